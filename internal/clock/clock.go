@@ -1,0 +1,22 @@
+// Package clock is the monotonic time that leases are counted in.
+package clock
+
+import "time"
+
+// Time is an instant on one process's monotonic clock. It means nothing to another process.
+type Time int64
+
+var start = time.Now()
+
+// Now reads the clock. Setting the wall clock does not move it.
+// It is never zero, so that the zero Time can mean "not yet".
+func Now() Time { return Time(time.Since(start)) + Time(time.Hour) }
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// Discount shortens a lease for its holder, whose clock may run up to 2% slower than the grantor's.
+func Discount(lease time.Duration) time.Duration { return lease - lease/50 }

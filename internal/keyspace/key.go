@@ -1,0 +1,135 @@
+// Package keyspace names what can be locked: keys, ranges, tables, and the shard that each lives in.
+package keyspace
+
+import (
+	"cmp"
+	"encoding/binary"
+	"strconv"
+	"strings"
+)
+
+// MaxKeyLen is the length of the longest key, in bytes.
+const MaxKeyLen = 1024
+
+// A Key is an ordered byte string. Keys can be compared with ==.
+//
+// Nearly all keys are 8 bytes long, and those cost no allocation and compare as one word.
+type Key struct {
+	head uint64 // the first 8 bytes, padded with zeros
+	rest string // empty for 8 bytes; else one byte of min(length, 9), then the bytes past the head
+}
+
+const signBit = 1 << 63
+
+// Int returns the 8-byte key that sorts as n does.
+func Int(n int64) Key { return Key{head: uint64(n) ^ signBit} }
+
+// Word returns the 8-byte key whose bytes are w, most significant first.
+func Word(w uint64) Key { return Key{head: w} }
+
+// Bytes returns the key made of a copy of b.
+func Bytes(b []byte) Key {
+	var head [8]byte
+	n := copy(head[:], b)
+	k := Key{head: binary.BigEndian.Uint64(head[:])}
+	if len(b) != 8 {
+		k.rest = string(rune(min(len(b), 9))) + string(b[n:])
+	}
+	return k
+}
+
+// Word returns the first 8 bytes of k, and whether they are the whole key.
+func (k Key) Word() (w uint64, whole bool) { return k.head, k.rest == "" }
+
+// Int is the inverse of the function Int. It reports false unless k is 8 bytes long.
+func (k Key) Int() (int64, bool) { return int64(k.head ^ signBit), k.rest == "" }
+
+// Len returns the length of k in bytes.
+func (k Key) Len() int {
+	switch {
+	case k.rest == "":
+		return 8
+	case k.rest[0] < 8:
+		return int(k.rest[0])
+	}
+	return 7 + len(k.rest)
+}
+
+// Append appends the bytes of k to b.
+func (k Key) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, k.head)
+	if n := k.Len(); n <= 8 {
+		return b[:len(b)-8+n]
+	}
+	return append(b, k.rest[1:]...)
+}
+
+// Compare orders keys as bytes.Compare orders their bytes.
+func (k Key) Compare(o Key) int {
+	if k.head != o.head {
+		return cmp.Compare(k.head, o.head)
+	}
+	return k.compareRest(o)
+}
+
+// Less reports whether k sorts before o.
+func (k Key) Less(o Key) bool {
+	if k.head != o.head {
+		return k.head < o.head
+	}
+	return k.compareRest(o) < 0
+}
+
+func (k Key) compareRest(o Key) int {
+	const eightBytes = "\x08"
+	return strings.Compare(cmp.Or(k.rest, eightBytes), cmp.Or(o.rest, eightBytes))
+}
+
+// Hash is the same in every process and version: it places the keys of sharded tables.
+func (k Key) Hash() uint64 {
+	h := k.head
+	for i := range len(k.rest) {
+		h = (h ^ uint64(k.rest[i])) * 0x100000001b3
+	}
+	return Mix(h)
+}
+
+// Mix scatters the bits of x. It is the finalizer of SplitMix64.
+func Mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// String shows a key to a person: as a number if it looks like one made by Int, else quoted and cut short.
+func (k Key) String() string {
+	b := k.Append(nil)
+	if n, ok := k.Int(); ok && strings.ContainsFunc(string(b), func(r rune) bool { return r < ' ' || r > '~' }) {
+		return strconv.FormatInt(n, 10)
+	}
+	const shown = 48
+	if len(b) > shown {
+		return strconv.Quote(string(b[:shown])) + "..."
+	}
+	return strconv.Quote(string(b))
+}
+
+// A Range is the keys from Lo to Hi, both included.
+type Range struct{ Lo, Hi Key }
+
+// Contains reports whether k lies in r.
+func (r Range) Contains(k Key) bool { return !k.Less(r.Lo) && !r.Hi.Less(k) }
+
+// Covers reports whether all of o lies in r.
+func (r Range) Covers(o Range) bool { return !o.Lo.Less(r.Lo) && !r.Hi.Less(o.Hi) }
+
+// Overlaps reports whether some key lies in both r and o.
+func (r Range) Overlaps(o Range) bool { return !r.Hi.Less(o.Lo) && !o.Hi.Less(r.Lo) }
+
+// String shows a range to a person, and a range of one key as that key.
+func (r Range) String() string {
+	if r.Lo == r.Hi {
+		return r.Lo.String()
+	}
+	return "[" + r.Lo.String() + ", " + r.Hi.String() + "]"
+}

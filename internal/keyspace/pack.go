@@ -1,0 +1,71 @@
+package keyspace
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// The first byte of a packed list says how its keys are laid out.
+const (
+	packedWords = 0 // 8 bytes each
+	packedBytes = 1 // each with its length as a uvarint in front
+)
+
+var errPacked = errors.New("malformed or oversized key")
+
+// Pack appends keys to b in the form that Unpack reads.
+func Pack(b []byte, keys []Key) []byte {
+	start := len(b)
+	b = append(b, packedWords)
+	for _, k := range keys {
+		if k.rest != "" {
+			return packBytes(b[:start], keys)
+		}
+		b = binary.BigEndian.AppendUint64(b, k.head)
+	}
+	return b
+}
+
+func packBytes(b []byte, keys []Key) []byte {
+	b = append(b, packedBytes)
+	for _, k := range keys {
+		b = k.Append(binary.AppendUvarint(b, uint64(k.Len())))
+	}
+	return b
+}
+
+// Unpack appends the keys packed in b to keys. They do not point into b.
+func Unpack(keys []Key, b []byte) ([]Key, error) {
+	if len(b) == 0 {
+		return keys, errPacked
+	}
+	form, b := b[0], b[1:]
+	if form == packedWords && len(b)%8 == 0 {
+		for ; len(b) > 0; b = b[8:] {
+			keys = append(keys, Key{head: binary.BigEndian.Uint64(b)})
+		}
+		return keys, nil
+	}
+	if form != packedBytes {
+		return keys, errPacked
+	}
+	for len(b) > 0 {
+		size, n := binary.Uvarint(b)
+		if n <= 0 || size > MaxKeyLen || int(size) > len(b)-n {
+			return keys, errPacked
+		}
+		keys = append(keys, Bytes(b[n:n+int(size)]))
+		b = b[n+int(size):]
+	}
+	return keys, nil
+}
+
+// Ascending reports whether keys are in order, with no duplicates.
+func Ascending(keys []Key) bool {
+	for i := 1; i < len(keys); i++ {
+		if !keys[i-1].Less(keys[i]) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,57 @@
+package keyspace
+
+import "strconv"
+
+// MaxShards is the most shards that a cluster can have.
+const MaxShards = 4096
+
+// A Table is a number. The top bit marks a sharded table.
+type Table uint64
+
+// Sharded returns the sharded table with the given number.
+func Sharded(id uint64) Table { return Table(id | signBit) }
+
+// IsSharded reports whether t spreads its keys over all shards.
+func (t Table) IsSharded() bool { return t&signBit != 0 }
+
+// Shard returns the shard of a whole table. Tables are usually numbered in
+// sequence, and the remainder spreads those more evenly than a hash would.
+func (t Table) Shard(shards int) int { return int(uint64(t) % uint64(shards)) }
+
+// ShardOf returns the shard that holds key k of table t.
+func (t Table) ShardOf(k Key, shards int) int {
+	if !t.IsSharded() {
+		return t.Shard(shards)
+	}
+	return int((k.Hash() + uint64(t)) % uint64(shards))
+}
+
+// String shows whole table 7 as "7" and sharded table 7 as "s7".
+func (t Table) String() string {
+	if t.IsSharded() {
+		return "s" + strconv.FormatUint(uint64(t&^signBit), 10)
+	}
+	return strconv.FormatUint(uint64(t), 10)
+}
+
+// A Mode says whether others may hold the same key.
+type Mode uint8
+
+// The zero Mode is neither, so that a forgotten mode is refused.
+const (
+	Shared Mode = iota + 1
+	Exclusive
+)
+
+// Conflicts reports whether two transactions cannot hold one key in modes m and o.
+func (m Mode) Conflicts(o Mode) bool { return m == Exclusive || o == Exclusive }
+
+func (m Mode) String() string {
+	switch m {
+	case Shared:
+		return "shared"
+	case Exclusive:
+		return "exclusive"
+	}
+	return "mode " + strconv.Itoa(int(m))
+}
