@@ -3,6 +3,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,13 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+)
+
+// Every POST names the version of this interface, and a node refuses any but its own.
+// A browser cannot send the header across origins, so no web page can drive a node.
+const (
+	VersionHeader = "Rowlock-Version"
+	Version       = "1"
 )
 
 // A Client calls any node. The zero Client is ready to use.
@@ -34,11 +42,21 @@ func get[T any](ctx context.Context, c Client, addr, path string) (T, error) {
 	return reply, err
 }
 
+func post[T any](ctx context.Context, c Client, addr, path string, request any) (T, error) {
+	var reply T
+	body, err := json.Marshal(request)
+	if err == nil {
+		err = c.do(ctx, http.MethodPost, addr, path, bytes.NewReader(body), &reply)
+	}
+	return reply, err
+}
+
 func (c Client) do(ctx context.Context, method, addr, path string, body io.Reader, reply any) error {
 	req, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, body)
 	if err != nil {
 		return fmt.Errorf("bad address %q", addr)
 	}
+	req.Header.Set(VersionHeader, Version)
 	hc := c.HTTP
 	if hc == nil {
 		hc = plain

@@ -4,7 +4,14 @@ import "context"
 
 // Stats is what one node says of itself. Counters run from the start of its process.
 type Stats struct {
-	Node string `json:"node"`
+	Node        string `json:"node"`
+	Incarnation string `json:"incarnation"` // changes when the node restarts or loses its lease
+	LeaseMillis int64  `json:"lease_ms"`    // what is left of its lease; at 0 it grants nothing
+	Coordinator bool   `json:"coordinator"` // it votes in etcd
+	Leader      bool   `json:"leader"`      // it leads etcd
+
+	Moves           uint64  `json:"moves"`             // shards that it handed over
+	LongestFreezeMs float64 `json:"longest_freeze_ms"` // the longest that one of them stood still here
 
 	Memory     int64 `json:"memory"` // lock memory in use, in bytes
 	PeakMemory int64 `json:"peak_memory"`

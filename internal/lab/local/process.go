@@ -1,0 +1,178 @@
+package local
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A process is a node, and its latest run. The Cluster's mutex guards it.
+type process struct {
+	Node
+	front Ports
+	os    *os.Process   // nil while it is down
+	ended chan struct{} // closed when the latest run has ended
+}
+
+func (c *Cluster) newProcess(i, port int) (p *process, err error) {
+	host := loopback
+	if c.cfg.Host != nil {
+		host = c.cfg.Host(i)
+	}
+	name, listen := "n"+strconv.Itoa(i), portsAt(host, port)
+	front := listen
+	if c.cfg.Front != nil {
+		front, err = c.cfg.Front(i, listen)
+	}
+	node := Node{Name: name, Addr: front.Addr, HTTP: front.HTTP, Dir: c.path(name), Log: c.path(name + ".log"), Listen: listen}
+	return &process{Node: node, front: front}, err
+}
+
+// command returns node i's command line. Only the very first start of the first node may found a cluster.
+func (c *Cluster) command(i int, founder bool) []string {
+	p := c.nodes[i]
+	argv := []string{c.cfg.Binary, "node", "--name", p.Name, "--dir", p.Dir,
+		"--listen", p.Listen.Addr, "--http", p.Listen.HTTP, "--etcd-listen", p.Listen.Etcd, "--peer-listen", p.Listen.Peer}
+	if p.front != p.Listen {
+		argv = append(argv, "--advertise", p.front.Addr, "--http-advertise", p.front.HTTP,
+			"--etcd-advertise", p.front.Etcd, "--peer-advertise", p.front.Peer)
+	}
+	if founder || len(c.nodes) == 1 {
+		argv = append(argv, "--new", "--expect", strconv.Itoa(len(c.nodes)))
+	} else {
+		var seeds []string
+		for _, seed := range c.nodes[:min(len(c.nodes), 7)] {
+			seeds = append(seeds, seed.Addr)
+		}
+		argv = append(argv, "--join", strings.Join(seeds, ","))
+	}
+	number := func(flag string, n int64) {
+		if n != 0 {
+			argv = append(argv, flag, strconv.FormatInt(n, 10))
+		}
+	}
+	number("--shards", int64(c.cfg.Shards))
+	number("--budget", int64(c.cfg.Budget))
+	number("--exact-limit", int64(c.cfg.ExactLimit))
+	number("--lock-memory", c.cfg.LockMemory)
+	if c.cfg.Args != nil {
+		argv = append(argv, c.cfg.Args(i)...)
+	}
+	if c.cfg.Wrap != nil {
+		argv = c.cfg.Wrap(i, argv)
+	}
+	return argv
+}
+
+// StartNode starts node i again, unless it is running. It does not wait for the node to join.
+func (c *Cluster) StartNode(i int) error { return c.start(i, false) }
+
+func (c *Cluster) start(i int, founder bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.nodes[i]
+	if c.stopped {
+		return errors.New("the cluster has stopped")
+	} else if p.os != nil {
+		return nil
+	}
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	argv := c.command(i, founder)
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), c.cfg.Env...)
+
+	started := make(chan error)
+	c.running.Go(func() {
+		began := time.Now()
+		run(cmd, func(err error) { started <- err })
+		if cmd.Process != nil {
+			c.ended(i, cmd.ProcessState, time.Since(began))
+		}
+	})
+	if err := <-started; err != nil {
+		return err
+	}
+	p.os, p.PID, p.ended = cmd.Process, cmd.Process.Pid, make(chan struct{})
+	return c.publish()
+}
+
+func (c *Cluster) ended(i int, state *os.ProcessState, lived time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.nodes[i]
+	p.os = nil
+	close(p.ended)
+	switch {
+	case c.stopped:
+	case !c.formed:
+		select {
+		case c.failed <- fmt.Errorf("node %s ended (%v): %s", p.Name, state, lastLine(p.Log)):
+		default:
+		}
+	default:
+		c.cfg.Log.Warn("a node ended", "node", p.Name, "how", state.String(), "restart", c.cfg.Restart)
+		if c.cfg.Restart {
+			// A node that cannot start is tried once a second.
+			time.AfterFunc(max(time.Second-lived, 100*time.Millisecond), func() { c.restart(i) })
+		}
+	}
+}
+
+func (c *Cluster) restart(i int) {
+	err := c.StartNode(i)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil && !c.stopped {
+		c.cfg.Log.Error("cannot restart a node", "node", c.nodes[i].Name, "err", err)
+		time.AfterFunc(time.Second, func() { c.restart(i) })
+	}
+}
+
+func lastLine(path string) string {
+	data, _ := os.ReadFile(path)
+	data = bytes.TrimSpace(data)
+	return strings.TrimPrefix(string(data[bytes.LastIndexByte(data, '\n')+1:]), "rowlock: ")
+}
+
+// Running reports whether node i has a process, paused or not.
+func (c *Cluster) Running(i int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[i].os != nil
+}
+
+// Signal sends sig to node i. SIGTERM makes it hand over its shards and end.
+func (c *Cluster) Signal(i int, sig os.Signal) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.nodes[i].os == nil {
+		return fmt.Errorf("node %s is not running", c.nodes[i].Name)
+	}
+	return c.nodes[i].os.Signal(sig)
+}
+
+// Ended returns a channel that is closed once the latest process of node i has ended.
+func (c *Cluster) Ended(i int) <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[i].ended
+}
+
+// Kill ends node i with SIGKILL, and waits until it is gone.
+func (c *Cluster) Kill(i int) error {
+	ended := c.Ended(i)
+	if err := c.Signal(i, os.Kill); err != nil {
+		return err
+	}
+	<-ended
+	return nil
+}

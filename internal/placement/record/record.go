@@ -1,0 +1,98 @@
+// Package record defines what a cluster keeps in etcd. It does no I/O.
+package record
+
+import (
+	"errors"
+	"fmt"
+)
+
+// MaxEpoch is the highest epoch that fits in a fence.
+const MaxEpoch = 1<<20 - 1
+
+// A Cluster is fixed when it is founded.
+type Cluster struct {
+	ID      string `json:"id"`
+	Shards  int    `json:"shards"`
+	Secret  []byte `json:"secret"`  // seals deadlock probes
+	Founder string `json:"founder"` // the addr of the node that would found it again, given an empty disk
+	Expect  int    `json:"expect"`  // no shard is placed before this many nodes have joined
+	Floor   uint64 `json:"floor"`   // every epoch is higher; not zero after a restore
+}
+
+// A Node says how to reach one node. Its Addr identifies it across restarts.
+type Node struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	HTTP string `json:"http,omitempty"`
+	Etcd string `json:"etcd,omitempty"` // where its etcd would serve clients, if it were a coordinator
+	Peer string `json:"peer,omitempty"` // and where it would speak raft
+}
+
+// A Member is one incarnation of a node. Writing it again renews its lease.
+type Member struct {
+	Node
+	ID       string          `json:"id"`
+	Capacity float64         `json:"capacity"`
+	Draining bool            `json:"draining,omitempty"`
+	Floor    uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
+	Loads    map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
+
+	Revision int64 `json:"-"` // of its last renewal
+	Joined   int64 `json:"-"` // the revision of its first
+}
+
+// An Owner names an incarnation in a shard's record, with enough to reach it.
+type Owner struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+}
+
+// Owner returns m as a shard's record names it.
+func (m Member) Owner() Owner { return Owner{m.ID, m.Name, m.Addr} }
+
+// A Shard says who may serve one shard. The zero Shard has never been placed.
+type Shard struct {
+	Owner   Owner  `json:"owner"`
+	Epoch   uint64 `json:"epoch"`
+	Inherit bool   `json:"inherit,omitempty"` // the locks of the epoch before are still held
+	Next    Owner  `json:"next,omitzero"`     // the owner should hand it over to this one
+
+	Revision int64 `json:"-"`
+}
+
+// A Roster lists the nodes that should be coordinators.
+type Roster struct {
+	Nodes    []Node `json:"nodes"`
+	Revision int64  `json:"revision,omitempty"`
+}
+
+// Has reports whether the node at addr is listed.
+func (r Roster) Has(addr string) bool {
+	for _, n := range r.Nodes {
+		if n.Addr == addr {
+			return true
+		}
+	}
+	return false
+}
+
+// A Backup is all that is worth keeping of a cluster: locks do not outlive their owners.
+type Backup struct {
+	Shards int    `json:"shards"`
+	Epoch  uint64 `json:"epoch"` // the highest of any shard
+	Tables Tables `json:"tables"`
+}
+
+// Skip returns b as a cluster restored from it should start: past the given number of
+// epochs that may have been used since it was taken, and past the epoch of fence.
+func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
+	if b.Shards < 1 {
+		return b, errors.New("not a rowlock backup")
+	}
+	b.Epoch = max(b.Epoch+min(epochs, MaxEpoch), uint64(max(fence, 0))>>43)
+	if b.Epoch >= MaxEpoch {
+		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, MaxEpoch)
+	}
+	return b, nil
+}

@@ -1,0 +1,71 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"rowlock/internal/keyspace"
+)
+
+// DefaultBudget applies where neither the table nor the cluster sets one.
+const DefaultBudget = 10_000
+
+// The coarsening policies.
+const (
+	SingleRange = "single-range"
+	KeepGaps    = "keep-gaps"
+)
+
+// Default stands in for a table, and names the settings of the whole cluster.
+const Default = "default"
+
+// Settings are a table's. A zero field is left to the cluster's default.
+type Settings struct {
+	Name       string `json:"name,omitempty"`
+	Budget     int    `json:"budget,omitempty"`
+	ExactLimit int    `json:"exact_limit,omitempty"`
+	Policy     string `json:"policy,omitempty"`
+}
+
+// Check says what is wrong with s, if anything.
+func (s Settings) Check() error {
+	switch {
+	case s.Budget < 0 || s.ExactLimit < 0:
+		return errors.New("a budget or an exact limit cannot be negative")
+	case s.ExactLimit != 0 && s.ExactLimit < s.Budget:
+		return fmt.Errorf("the exact limit (%d) cannot be below the budget (%d)", s.ExactLimit, s.Budget)
+	case s.Policy != "" && s.Policy != SingleRange && s.Policy != KeepGaps:
+		return fmt.Errorf("the policy is %s or %s, not %q", SingleRange, KeepGaps, s.Policy)
+	case len(s.Name) > 128:
+		return errors.New("a table's name has at most 128 bytes")
+	}
+	return nil
+}
+
+// Tables holds the settings that were made, under Default or a table's String.
+type Tables map[string]Settings
+
+// Of returns the settings in force for a table, with every gap filled.
+func (ts Tables) Of(table string) Settings {
+	s, d := ts[table], ts[Default]
+	s.Budget = cmp.Or(s.Budget, d.Budget, DefaultBudget)
+	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
+	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
+	return s
+}
+
+// ParseTable is the inverse of keyspace.Table's String.
+func ParseTable(text string) (keyspace.Table, error) {
+	digits, sharded := strings.CutPrefix(text, "s")
+	n, err := strconv.ParseUint(digits, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a table: want a number such as 7, or s7 for a sharded table", text)
+	}
+	if sharded {
+		return keyspace.Sharded(n), nil
+	}
+	return keyspace.Table(n), nil
+}
