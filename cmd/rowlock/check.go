@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/lab/check"
+	"rowlock/internal/lab/history"
+)
+
+var errBroken = errors.New("a promise was broken")
+
+func init() {
+	var asJSON bool
+	var stalls time.Duration
+	cmd := &cobra.Command{
+		Use:   "check PATH...",
+		Short: "Judge a recorded history against each promise",
+		Long: "Reads the history files of one run, given by name or by folder, and prints a verdict on each promise\n" +
+			"with how much evidence it rests on. Give it every client's file: a wait for a client that was left out\n" +
+			"looks like a wait for nobody. Exits 0 only if no promise was broken.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			merge, err := history.Open(paths...)
+			if err != nil {
+				return err
+			}
+			report, err := check.Run(cmd.Context(), merge, stalls)
+			if err != nil {
+				return err
+			}
+			return printVerdict(cmd, asJSON, report)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().DurationVar(&stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because of faults that the history does not record")
+	root.AddCommand(cmd)
+}
+
+type verdict interface{ Held() bool }
+
+func printVerdict(cmd *cobra.Command, asJSON bool, v verdict) (err error) {
+	if asJSON {
+		err = printJSON(cmd, v)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), v)
+	}
+	if err == nil && !v.Held() {
+		return errBroken
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/lab/history"
+)
+
+// A slow call proves nothing, since a fault may cost time. A call was blocked if its owner says so, or if it sat
+// unanswered while that same client was granted other calls in that same table during stuckTicks separate ticks.
+const (
+	servedTick = 100 * time.Millisecond
+	stuckTicks = 15
+)
+
+// served counts the ticks in which one table granted one client something.
+type served struct {
+	ticks int
+	until clock.Time
+}
+
+func (tb *table) noteServed(k *call) {
+	if s, now := tb.served[k.txn.id.Client], k.answer.At.Earliest; now > s.until && !tb.id.IsSharded() {
+		tb.served[k.txn.id.Client] = served{s.ticks + 1, now.Add(servedTick)}
+	}
+}
+
+// judgeWait requires that a call which was blocked had something in its way.
+func (c *Checker) judgeWait(k *call) {
+	end, blocked := c.now, k.table.served[k.txn.id.Client].ticks-k.servedAtAsk >= stuckTicks
+	if a := k.answer; a != nil {
+		end, blocked = a.At.Latest, blocked || a.Waited > 0 || a.Outcome == history.Conflict
+	}
+	// The evidence is the calls that a wrong lock could have blocked, whether or not one did.
+	promise := Freed
+	if slices.ContainsFunc(k.table.spans, func(r *claim) bool { return r.txn != k.txn }) {
+		promise = Outside
+	}
+	if !blocked {
+		if k.granted() {
+			c.report.Verdicts[promise].Evidence++
+		}
+		return
+	}
+	c.report.Waits++
+	c.after(end, func() {
+		if c.isBlind(period{k.ask.At.Earliest, end}) {
+			c.report.Unjudged++
+			return
+		}
+		if len(k.blockers) > 0 {
+			c.suspectThirdParty(k, end)
+			return
+		}
+		proof := []*history.Event{k.ask, k.answer}
+		for _, r := range k.table.spans {
+			if r.held() && r.txn != k.txn && len(proof) < 4 {
+				proof = append(proof, r.answer)
+			}
+		}
+		c.violate(promise, "a call was blocked, though no unreleased transaction had asked for its keys or a range over them", proof...)
+	})
+}
+
+// A suspect is a blocked call that had nothing in its way but calls which were themselves behind a range.
+type suspect struct {
+	end   clock.Time
+	proof []*history.Event
+}
+
+// suspectThirdParty applies the second half of rule 10. It needs to know that the range was still held when k ended.
+func (c *Checker) suspectThirdParty(k *call, end clock.Time) {
+	for _, r := range k.blockers[0].blockers {
+		behind := func(b *claim) bool { return r.answer.At.Before(b.ask.At) && b.call.certainlyWants(r) }
+		if r.kind == exact || !r.held() || r.txn == k.txn {
+			continue
+		}
+		if !slices.ContainsFunc(k.blockers, func(b *claim) bool { return b.kind != exact || b.span.Overlaps(r.span) || !behind(b) }) {
+			r.txn.suspects = append(r.txn.suspects, suspect{end, []*history.Event{r.answer, k.blockers[0].ask, k.ask, k.answer}})
+			return
+		}
+	}
+}
+
+func (c *Checker) judgeSuspects(t *txn) {
+	t.suspects = slices.DeleteFunc(t.suspects, func(s suspect) bool {
+		proven := s.end < t.believedAt()
+		if proven {
+			c.violate(Outside, fmt.Sprintf("a call was blocked only by one that waited for a range of %v", t.id), append(s.proof, t.belief)...)
+		}
+		return proven
+	})
+}

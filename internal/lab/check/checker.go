@@ -1,0 +1,181 @@
+// Package check judges a history against the promises, from the clients' view alone.
+//
+// It raises no false alarm, however clients pause and however far their clocks differ, because it keeps two
+// estimates of what a transaction holds and uses each only on its safe side:
+//
+//	        Ask     Answer            last nil from Err or Validate    Release returns nil
+//	certain          |====================================|
+//	possible |------------------------------------------------------------------|
+//
+// Two certain holds must not conflict, and a cycle of certain holds must not last. A call that waited must have had a
+// possible hold in its way, and a victim a cycle of them.
+//
+// A Checker does no I/O and reads no clock. It remembers the transactions that are running, a few seconds of those
+// that waited, and a cache of fences of fixed size.
+package check
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/history"
+)
+
+const (
+	never = clock.Time(math.MaxInt64)
+
+	// linger is how long a transaction may be in the way after its Release failed or its process died:
+	// a lease, and the longest that a fault keeps its last messages under way.
+	linger = 20 * time.Second
+)
+
+// Config is what the cluster was set to.
+type Config struct {
+	history.Settings
+	// Stalls is added to the 2 s that a cycle may stand, for faults that the history does not record.
+	Stalls time.Duration
+}
+
+// A Checker is given the events of a history in order of At.Earliest. It keeps them, and never changes them.
+type Checker struct {
+	config Config
+	report Report
+	now    clock.Time
+
+	txns   map[history.TxnID]*txn // until they can block nobody
+	tables map[keyspace.Table]*table
+	keys   map[uint64]*claim // the claims on single keys, chained by hash
+	fences fenceCache
+	stalls stalls
+
+	agenda   *btree.BTreeG[task]
+	tasks    uint64
+	nextScan clock.Time
+	blind    []period // when a source whose last calls were lost may have been in anyone's way
+}
+
+// A task is a judgement that must wait until every event that could have come before some instant has been seen.
+type task struct {
+	at    clock.Time
+	order uint64
+	run   func()
+}
+
+type period struct{ from, to clock.Time }
+
+func (p period) overlaps(o period) bool { return p.from <= o.to && o.from <= p.to }
+
+// New returns a Checker that has seen nothing.
+func New(config Config) *Checker {
+	sooner := func(a, b task) bool { return a.at < b.at || a.at == b.at && a.order < b.order }
+	return &Checker{
+		config: config,
+		report: newReport(),
+		txns:   map[history.TxnID]*txn{},
+		tables: map[keyspace.Table]*table{},
+		keys:   map[uint64]*claim{},
+		agenda: btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true}),
+	}
+}
+
+// Run checks all that m yields, under the settings that its files record.
+func Run(ctx context.Context, m *history.Merge, stalls time.Duration) (*Report, error) {
+	defer m.Close()
+	c := New(Config{Settings: m.Header.Settings, Stalls: stalls})
+	for {
+		e, err := m.Next()
+		if e == nil {
+			return c.Finish(), err
+		}
+		if c.Add(e); e.Kind == history.Tick && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Add takes the next event.
+func (c *Checker) Add(e *history.Event) {
+	c.advance(e.At.Earliest)
+	c.report.count(e)
+	switch t := c.txns[e.Txn]; {
+	case e.Kind == history.Ask:
+		c.ask(t, e)
+	case e.Kind == history.Stall || e.Kind == history.Unstall:
+		c.stalls.note(e)
+	case e.Kind == history.End:
+		c.endSource(e)
+	case t == nil: // a tick, or a transaction that asked for nothing
+	case e.Kind == history.Answer:
+		c.answer(t, e)
+	case e.Kind == history.Checked || e.Kind == history.Verified:
+		c.believe(t, e)
+	case e.Kind == history.Release:
+		t.release = cmp.Or(t.release, e)
+	case e.Kind == history.Released:
+		c.released(t, e)
+	}
+}
+
+// Finish makes the judgements that were still open, and returns the verdicts. Nothing may be added after it.
+func (c *Checker) Finish() *Report {
+	for _, t := range c.txns {
+		for _, call := range t.open {
+			c.judgeWait(call)
+		}
+	}
+	c.advance(never)
+	return &c.report
+}
+
+func (c *Checker) advance(now clock.Time) {
+	for {
+		next, ok := c.agenda.Min()
+		if !ok || next.at >= now {
+			break
+		}
+		c.agenda.PopMin()
+		next.run()
+	}
+	if c.now = now; now >= c.nextScan && now != never {
+		c.nextScan = now.Add(scanEvery)
+		c.findStandingCycles()
+	}
+}
+
+func (c *Checker) after(at clock.Time, run func()) {
+	c.tasks++
+	c.agenda.Set(task{at, c.tasks, run})
+}
+
+func (c *Checker) endSource(e *history.Event) {
+	until := e.At.Latest.Add(linger)
+	if e.Outcome != history.OK {
+		// It may have run on for as long as a kernel keeps pages unwritten.
+		c.blind = append(c.blind, period{e.At.Earliest, until.Add(35 * time.Second)})
+	}
+	for _, t := range c.txns {
+		if t.source == e.Source {
+			for _, call := range t.open {
+				c.judgeWait(call)
+			}
+			t.open = nil
+			c.retireAfter(t, until)
+		}
+	}
+}
+
+// isBlind reports whether calls that were never recorded may have been made during p.
+func (c *Checker) isBlind(p period) bool {
+	for _, b := range c.blind {
+		if b.overlaps(p) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,216 @@
+package check
+
+import (
+	"iter"
+	"slices"
+
+	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/history"
+)
+
+// A claim is a key or range that a transaction possibly holds or awaits.
+type claim struct {
+	*call      // that brought it about
+	span       keyspace.Range
+	mode       keyspace.Mode
+	kind       claimKind
+	prev, next *claim // of a key: the others with its hash
+}
+
+type claimKind uint8
+
+const (
+	exact     claimKind = iota
+	explicit            // asked for with LockRange
+	coarsened           // reported by a grant
+	reach               // all that a replacement could cover; never certainly held
+)
+
+// held reports whether cl is known to have been granted.
+func (cl *claim) held() bool { return cl.kind != reach && cl.granted() }
+
+// A holding is what one transaction has asked of one table.
+type holding struct {
+	txn    *txn
+	table  *table
+	claims []*claim // exact and explicit, less the keys that its ranges cover
+	ranges []*claim // coarsened, as of its newest grant
+	reach  *claim
+
+	hull     keyspace.Range // of all that it asked exclusive
+	hasHull  bool
+	asked    int   // entries, duplicates too
+	fence    int64 // of its newest grant
+	explicit bool  // it has used LockRange
+	unsure   bool  // it may hold more than it was told
+	index    int   // in table.holdings
+}
+
+type table struct {
+	history.Limits
+	id       keyspace.Table
+	holdings []*holding
+	spans    []*claim // every claim that is not exact
+	past     []*claim // the last few ranges that were held, for their fences
+	served   map[uint64]served
+}
+
+func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
+	for _, h := range t.holdings {
+		if h.table.id == id {
+			return h
+		}
+	}
+	tb := c.tables[id]
+	if tb == nil {
+		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]served{}}
+		c.tables[id] = tb
+	}
+	h := &holding{txn: t, table: tb, index: len(tb.holdings)}
+	tb.holdings, t.holdings = append(tb.holdings, h), append(t.holdings, h)
+	return h
+}
+
+func (c *Checker) dropHolding(h *holding) {
+	for _, cl := range h.claims {
+		c.drop(cl)
+	}
+	for _, cl := range h.ranges {
+		c.drop(cl)
+	}
+	if h.reach != nil {
+		c.drop(h.reach)
+	}
+	h.claims, h.ranges, h.reach = nil, nil, nil
+	all := h.table.holdings
+	last := all[len(all)-1]
+	all[h.index], last.index, all[len(all)-1] = last, h.index, nil
+	h.table.holdings = all[:len(all)-1]
+}
+
+func (cl *claim) hash() uint64 { return keyspace.Mix(cl.span.Lo.Hash() + uint64(cl.table.id)) }
+
+// stake records what a call asked for, unless the transaction is known to hold it already.
+func (c *Checker) stake(cl *claim) {
+	h := cl.holding
+	if h.asked++; cl.kind == explicit {
+		h.asked++
+	}
+	if cl.mode == keyspace.Exclusive {
+		h.widenHull(cl.span)
+	}
+	if cl.kind == exact && h.covers(cl.span) {
+		return
+	}
+	if cl.kind == exact {
+		hash := cl.hash()
+		head := c.keys[hash]
+		for o := head; o != nil; o = o.next {
+			if o.holding == h && o.span == cl.span && o.mode >= cl.mode && o.held() {
+				return
+			}
+		}
+		if cl.next = head; head != nil {
+			head.prev = cl
+		}
+		c.keys[hash] = cl
+	} else {
+		h.table.spans = append(h.table.spans, cl)
+	}
+	h.claims = append(h.claims, cl)
+	c.meet(cl, nil)
+}
+
+func (c *Checker) drop(cl *claim) {
+	switch tb := cl.table; {
+	case cl.kind != exact:
+		i := slices.Index(tb.spans, cl)
+		tb.spans = slices.Delete(tb.spans, i, i+1)
+		if cl.held() {
+			const kept = 4
+			tb.past = append(slices.Delete(tb.past, 0, max(0, len(tb.past)+1-kept)), cl)
+		}
+		return
+	case cl.prev != nil:
+		cl.prev.next = cl.next
+	case cl.next != nil:
+		c.keys[cl.hash()] = cl.next
+	default:
+		delete(c.keys, cl.hash())
+	}
+	if cl.next != nil {
+		cl.next.prev = cl.prev
+	}
+	cl.prev, cl.next = nil, nil
+}
+
+func (cl *claim) conflicts(o *claim) bool {
+	return o.span.Overlaps(cl.span) && cl.mode.Conflicts(o.mode) && o.txn != cl.txn && o.table == cl.table
+}
+
+// rivals yields the claims of other transactions that conflict with cl.
+func (cl *claim) rivals() iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		for _, o := range cl.table.spans {
+			if cl.conflicts(o) && !yield(o) {
+				return
+			}
+		}
+		if cl.kind == exact {
+			first := cl
+			for first.prev != nil {
+				first = first.prev
+			}
+			for o := first; o != nil; o = o.next {
+				if o != cl && cl.conflicts(o) && !yield(o) {
+					return
+				}
+			}
+			return
+		}
+		for _, h := range cl.table.holdings {
+			if h == cl.holding {
+				continue
+			}
+			for _, o := range h.claims {
+				if o.kind == exact && cl.conflicts(o) && !yield(o) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// meet notes, for a new claim and each of its rivals, that either may be in the other's way.
+// Rivals that touch known, a span that the transaction claimed before, have been noted already.
+func (c *Checker) meet(cl, known *claim) {
+	for o := range cl.rivals() {
+		if cl.kind != coarsened {
+			cl.blockedBy(o, c)
+		}
+		if o.kind != coarsened && (known == nil || !known.span.Overlaps(o.span)) {
+			o.blockedBy(cl, c)
+		}
+	}
+}
+
+func (cl *claim) blockedBy(o *claim, c *Checker) {
+	note := func(k *call) {
+		if k.possiblyWaiting().to < c.now {
+			return
+		}
+		if k.blockers == nil {
+			k.txn.waits = append(k.txn.waits, k)
+		}
+		k.blockers = append(k.blockers, o)
+	}
+	note(cl.call)
+	if cl.kind != reach {
+		return
+	}
+	for _, k := range cl.txn.open { // any of them may be the one that coarsens
+		if k != cl.call && k.holding == cl.holding {
+			note(k)
+		}
+	}
+}

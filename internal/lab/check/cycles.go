@@ -1,0 +1,150 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/lab/history"
+)
+
+const (
+	cycleLimit = 2 * time.Second
+	scanEvery  = 100 * time.Millisecond
+	// stallLimit is the most that one fault can add to a cycle: after a longer silence a lease has ended it.
+	stallLimit = 2 * time.Second
+)
+
+// stalls are the recent faults that delay messages. A call that was sent may not have arrived during one, so its
+// cycle may have closed later than the clients can tell; rule 12 also lets stalls add up.
+type stalls []stall
+
+type stall struct {
+	note string
+	period
+}
+
+func (s *stalls) note(e *history.Event) {
+	*s = slices.DeleteFunc(*s, func(old stall) bool { return old.to < e.At.Earliest.Add(-linger) })
+	if e.Kind == history.Stall {
+		*s = append(*s, stall{e.Note, period{e.At.Earliest, never}})
+	} else if i := slices.IndexFunc(*s, func(o stall) bool { return o.note == e.Note && o.to == never }); i >= 0 {
+		(*s)[i].to = e.At.Latest
+	}
+}
+
+func (s stalls) during(p period) (total time.Duration) {
+	for _, o := range s {
+		if p.from < p.to && o.overlaps(p) {
+			total += min(min(o.to, p.to).Sub(max(o.from, p.from)), stallLimit)
+		}
+	}
+	return total
+}
+
+// A link is an unanswered call, and a granted claim that it certainly conflicts with.
+type link struct {
+	waiter *call
+	holder *claim
+}
+
+func (l link) since() clock.Time { return max(l.waiter.ask.At.Latest, l.holder.answer.At.Latest) }
+
+// certainlyWants leaves out what only a replacement would wait for, as the clients cannot be sure of that.
+func (k *call) certainlyWants(b *claim) bool {
+	return k.txn != b.txn && k.ask.Mode.Conflicts(b.mode) &&
+		(slices.ContainsFunc(k.ask.Keys, b.span.Contains) || slices.ContainsFunc(k.ask.Ranges, b.span.Overlaps))
+}
+
+func (t *txn) certainLinks(since clock.Time) (links []link) {
+	for _, k := range t.open {
+		for _, b := range k.blockers {
+			if l := (link{k, b}); b.held() && l.since() <= since && k.certainlyWants(b) {
+				links = append(links, l)
+			}
+		}
+	}
+	return links
+}
+
+// A cycleSearch looks for a cycle of links that all existed at one time, among some of the transactions.
+type cycleSearch struct {
+	since  clock.Time
+	member func(*txn) bool
+	depth  map[*txn]int // where its link is on the path; -1 once it is known to lead to no cycle
+	path   []link
+}
+
+func (s *cycleSearch) from(t *txn) []link {
+	if depth, seen := s.depth[t]; seen || !s.member(t) {
+		if seen && depth >= 0 {
+			return s.path[depth:]
+		}
+		return nil
+	}
+	s.depth[t] = len(s.path)
+	for _, l := range t.certainLinks(s.since) {
+		s.path = append(s.path, l)
+		if cycle := s.from(l.holder.txn); cycle != nil {
+			return cycle
+		}
+		s.path = s.path[:len(s.path)-1]
+	}
+	s.depth[t] = -1
+	return nil
+}
+
+// findStandingCycles looks for cycles whose members all counted on their locks, and all waited, for too long.
+func (c *Checker) findStandingCycles() {
+	alive := c.now.Add(-2 * scanEvery) // a recorder calls Err more often than that
+	s := cycleSearch{since: alive.Add(-cycleLimit - c.config.Stalls), depth: map[*txn]int{}}
+	s.member = func(t *txn) bool {
+		return t.believedAt() >= alive && t.release == nil && !slices.ContainsFunc(t.open, func(k *call) bool { return k.reported })
+	}
+	for _, t := range c.txns {
+		if len(t.open) == 0 || t.open[0].ask.At.Latest > s.since {
+			continue
+		}
+		if cycle := s.from(t); cycle != nil {
+			c.judgeCycle(cycle)
+			for _, l := range s.path {
+				s.depth[l.waiter.txn] = -1
+			}
+			s.path = nil
+		}
+	}
+}
+
+func (c *Checker) judgeCycle(cycle []link) {
+	standing := period{0, never}
+	for _, l := range cycle {
+		standing = period{max(standing.from, l.since()), min(standing.to, l.waiter.txn.believedAt())}
+	}
+	stood := standing.to.Sub(standing.from)
+	c.report.LongestCycle = max(c.report.LongestCycle, stood)
+	if stood <= cycleLimit+c.config.Stalls+c.stalls.during(standing) {
+		return
+	}
+	var proof []*history.Event
+	for i, l := range cycle {
+		if l.waiter.reported = true; i < 8 {
+			proof = append(proof, l.holder.ask, l.holder.answer, l.waiter.ask, l.waiter.txn.belief)
+		}
+	}
+	c.violate(Broken, fmt.Sprintf("a cycle of %d had stood for %v", len(cycle), stood), proof...)
+}
+
+// timeCycle counts the cycle that a victim's error has just broken, if the clients could be sure of it.
+func (c *Checker) timeCycle(victim *call) {
+	t := victim.txn
+	t.open = append(t.open, victim)
+	s := cycleSearch{since: c.now, member: func(o *txn) bool { return o == t || o.release == nil && !o.victim }, depth: map[*txn]int{}}
+	if cycle := s.from(t); cycle != nil && cycle[0].waiter.txn == t {
+		c.report.Verdicts[Broken].Evidence++
+		if !victim.reported {
+			c.judgeCycle(cycle)
+		}
+	}
+	t.open = t.open[:len(t.open)-1]
+}

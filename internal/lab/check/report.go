@@ -1,0 +1,126 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"rowlock/internal/lab/history"
+)
+
+// A Promise indexes a Report's verdicts.
+type Promise int
+
+// The promises of the brief, split wherever the evidence differs.
+const (
+	Exclusion Promise = iota
+	Bound
+	Smallest
+	Outside
+	Broken
+	RealVictim
+	OneVictim
+	Freed
+	LossReported
+	Fences
+)
+
+// A Verdict is what the history says of one promise.
+type Verdict struct {
+	Promise    string
+	Evidence   int    // how many chances there were to break it. With none, the history says nothing
+	Unit       string // what Evidence counts
+	Violations int
+	Examples   []Violation // the first few
+}
+
+// A Violation is a broken promise, with the events that prove it.
+type Violation struct {
+	Why   string
+	Proof []string
+}
+
+// A Report is the verdict on a history.
+type Report struct {
+	Verdicts []Verdict
+
+	Events, Transactions, Waits int
+	PeakTransactions            int // that the checker had to remember at once
+	MostEntries                 int
+	LongestCycle                time.Duration // that is known to have stood
+	ClockSlack                  time.Duration // the widest bounds on an event's time
+	CutShort                    int           // sources whose last calls may be missing
+	Unjudged                    int           // waits and victims that missing calls could explain
+}
+
+func newReport() Report {
+	return Report{Verdicts: []Verdict{
+		Exclusion:    {Promise: "no two hold a key in conflict, gaps included", Unit: "keys and ranges granted"},
+		Bound:        {Promise: "at most the budget and two endpoints are retained", Unit: "grants"},
+		Smallest:     {Promise: "a range is the smallest that covers", Unit: "ranges"},
+		Outside:      {Promise: "a range blocks no key outside it", Unit: "calls granted at once beside a range"},
+		Broken:       {Promise: "a deadlock is broken within 2 s", Unit: "certain cycles"},
+		RealVictim:   {Promise: "a victim was on a real cycle", Unit: "victims"},
+		OneVictim:    {Promise: "a lone ring has one victim", Unit: "lone rings"},
+		Freed:        {Promise: "nothing blocks after its release", Unit: "other calls granted at once"},
+		LossReported: {Promise: "a lost lock is always reported", Unit: "holders known to have lost a lock"},
+		Fences:       {Promise: "fences rise", Unit: "pairs of conflicting grants"},
+	}}
+}
+
+func (r *Report) count(e *history.Event) {
+	r.Events++
+	r.ClockSlack = max(r.ClockSlack, e.At.Latest.Sub(e.At.Earliest))
+	if e.Kind == history.End && e.Outcome != history.OK {
+		r.CutShort++
+	}
+}
+
+func (c *Checker) violate(p Promise, why string, proof ...*history.Event) {
+	const examples = 3
+	v := &c.report.Verdicts[p]
+	if v.Violations++; v.Violations > examples {
+		return
+	}
+	proof = slices.DeleteFunc(slices.Clone(proof), func(e *history.Event) bool { return e == nil })
+	slices.SortStableFunc(proof, func(a, b *history.Event) int { return cmp.Compare(a.At.Earliest, b.At.Earliest) })
+	example := Violation{Why: why}
+	for _, e := range slices.Compact(proof) {
+		example.Proof = append(example.Proof, e.String())
+	}
+	v.Examples = append(v.Examples, example)
+}
+
+// Held reports whether no promise was broken.
+func (r *Report) Held() bool {
+	return !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return v.Violations > 0 })
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	for _, v := range r.Verdicts {
+		verdict := "held"
+		if v.Violations > 0 {
+			verdict = fmt.Sprintf("BROKEN %d times", v.Violations)
+		} else if v.Evidence == 0 {
+			verdict = "not tested"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d %s\n", verdict, v.Promise, v.Evidence, v.Unit)
+	}
+	_ = table.Flush() // to a Builder
+	fmt.Fprintf(&b, "\n%d events, %d transactions, %d waits; at most %d entries; longest cycle seen standing %v; times known within %v\n",
+		r.Events, r.Transactions, r.Waits, r.MostEntries, r.LongestCycle.Round(time.Millisecond), r.ClockSlack.Round(time.Microsecond))
+	if r.CutShort+r.Unjudged > 0 {
+		fmt.Fprintf(&b, "%d files were cut short; %d waits and victims could not be judged\n", r.CutShort, r.Unjudged)
+	}
+	for _, v := range r.Verdicts {
+		for _, example := range v.Examples {
+			fmt.Fprintf(&b, "\nBROKEN: %s\n  %s\n    %s\n", v.Promise, example.Why, strings.Join(example.Proof, "\n    "))
+		}
+	}
+	return b.String()
+}

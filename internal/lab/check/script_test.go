@@ -1,0 +1,135 @@
+package check
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/history"
+)
+
+var (
+	promises = map[string]Promise{"exclusion": Exclusion, "bound": Bound, "smallest": Smallest, "outside": Outside,
+		"broken": Broken, "victim": RealVictim, "one": OneVictim, "freed": Freed, "loss": LossReported, "fences": Fences}
+	kinds = map[string]history.Kind{"ask": history.Ask, "got": history.Answer, "fails": history.Answer,
+		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
+		"stall": history.Stall, "unstall": history.Unstall, "tick": history.Tick, "end": history.End}
+	outcomes = map[string]history.Outcome{"nil": history.OK, "deadlock": history.Deadlock, "aborted": history.Aborted,
+		"unavailable": history.Unavailable, "conflict": history.Conflict, "timeout": history.Timeout, "unknown": history.Unknown}
+)
+
+// Each history in testdata is headed by the one promise that it breaks, or by "held". Every promise must be broken by some.
+func TestScripts(t *testing.T) {
+	caught := map[string]bool{}
+	paths, _ := filepath.Glob("testdata/*")
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, script := range strings.Split(string(text), "=== ")[1:] {
+			title, body, _ := strings.Cut(strings.TrimSpace(script), "\n")
+			want, _, _ := strings.Cut(title, ":")
+			caught[want] = true
+			t.Run(title, func(t *testing.T) {
+				c := New(Config{Settings: history.Settings{Default: history.Limits{Budget: 3}}})
+				for _, e := range parse(t, body) {
+					c.Add(e)
+				}
+				report := c.Finish()
+				for name, p := range promises {
+					if broken := report.Verdicts[p].Violations > 0; broken != (name == want) {
+						t.Errorf("%s: broken is %v\n%v", name, broken, report)
+					}
+				}
+			})
+		}
+	}
+	for name := range promises {
+		if !caught[name] {
+			t.Errorf("no history breaks %q", name)
+		}
+	}
+}
+
+func parse(t *testing.T, script string) (events []*history.Event) {
+	for line := range strings.Lines(script) {
+		words := strings.Fields(line)
+		at, name := milliseconds(t, words[0]), uint64(words[1][0])
+		if words[2] == "busy" {
+			events = append(events, busy(at, milliseconds(t, words[3]))...)
+			continue
+		}
+		e := &history.Event{Kind: kinds[words[2]], At: instant(at), Source: int(name), Txn: history.TxnID{Seq: name}}
+		for _, word := range words[3:] {
+			parseWord(t, e, word)
+		}
+		events = append(events, e)
+	}
+	slices.SortStableFunc(events, func(a, b *history.Event) int { return cmp.Compare(a.At.Earliest, b.At.Earliest) })
+	return events
+}
+
+func parseWord(t *testing.T, e *history.Event, word string) {
+	name, value, _ := strings.Cut(word, "=")
+	outcome, isOutcome := outcomes[word]
+	switch {
+	case isOutcome:
+		e.Outcome = outcome
+	case word == "s":
+		e.Mode = keyspace.Shared
+	case word == "x":
+		e.Mode = keyspace.Exclusive
+	case word == "waited":
+		e.Waited = time.Millisecond
+	case name == "fence":
+		e.Fence = number(t, value)
+	case name == "entries":
+		e.Entries = int(number(t, value))
+	case name == "call":
+		e.Call = int(number(t, value))
+	case name == "ago":
+		e.Ago = milliseconds(t, value)
+	case name == "slack":
+		e.At = history.Instant{Earliest: e.At.Earliest.Add(-milliseconds(t, value)), Latest: e.At.Latest.Add(milliseconds(t, value))}
+	case strings.Contains(word, ".."):
+		lo, hi, _ := strings.Cut(cmp.Or(value, word), "..")
+		e.Ranges = append(e.Ranges, keyspace.Range{Lo: keyspace.Int(number(t, lo)), Hi: keyspace.Int(number(t, hi))})
+	default:
+		e.Keys = append(e.Keys, keyspace.Int(number(t, word)))
+	}
+}
+
+// busy is a transaction on key 1000 every 10 ms, each waiting for the one before.
+func busy(from, length time.Duration) (events []*history.Event) {
+	for at := from; at < from+length; at += 10 * time.Millisecond {
+		id, fence := history.TxnID{Seq: uint64(at)}, int64(at)
+		events = append(events,
+			&history.Event{Kind: history.Ask, At: instant(at), Txn: id, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(1000)}},
+			&history.Event{Kind: history.Answer, At: instant(at + 6*time.Millisecond), Txn: id, Fence: fence},
+			&history.Event{Kind: history.Release, At: instant(at + 15*time.Millisecond), Txn: id},
+			&history.Event{Kind: history.Released, At: instant(at + 17*time.Millisecond), Txn: id})
+	}
+	return events
+}
+
+func instant(d time.Duration) history.Instant { return history.Exactly(clock.Time(time.Hour + d)) }
+
+func milliseconds(t *testing.T, word string) time.Duration {
+	return time.Duration(number(t, word)) * time.Millisecond
+}
+
+func number(t *testing.T, word string) int64 {
+	n, err := strconv.ParseInt(word, 10, 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return n
+}

@@ -1,0 +1,116 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// tickEvery is how often a Writer measures its clock, and tells a reader that follows it that time has passed.
+const tickEvery = 100 * time.Millisecond
+
+// A Writer stamps events and appends them to one file. It is safe for concurrent use.
+type Writer struct {
+	reference *Reference
+	now       func() clock.Time
+	stop      chan struct{}
+	ticking   sync.WaitGroup
+
+	mu    sync.Mutex
+	out   *appender
+	codec codec
+	buf   []byte
+	err   error
+}
+
+// Create starts a history at path, which should end in Suffix.
+func Create(path string, s Settings, reference *Reference) (*Writer, error) {
+	return create(path, s, reference, clock.Now)
+}
+
+func create(path string, s Settings, reference *Reference, now func() clock.Time) (*Writer, error) {
+	w := &Writer{reference: reference, now: now, stop: make(chan struct{})}
+	w.codec.offset = offset{at: now(), least: -1 << 62, most: 1 << 62}
+	var err error
+	for try, measured := 0, 0; measured < 10; try++ {
+		if err = w.measure(); err == nil {
+			measured++
+		} else if try > 100 {
+			return nil, err
+		}
+	}
+	header, _ := json.Marshal(Header{s, reference.name})
+	// A reader never finds the file without its header, and no event is older than the file.
+	if w.out, err = newAppender(path + ".new"); err != nil {
+		return nil, err
+	}
+	if err = cmp.Or(w.out.record(header), os.Link(path+".new", path), os.Remove(path+".new")); err != nil {
+		return nil, errors.Join(err, w.out.close(false))
+	}
+	w.Add(&Event{Kind: Tick})
+	w.ticking.Go(w.tick)
+	return w, nil
+}
+
+// Add records e as happening now. An error is kept for Close, and ends the history.
+func (w *Writer) Add(e *Event) { w.addSince(e, 0) }
+
+// addSince also sets how long ago the call that e describes was made.
+func (w *Writer) addSince(e *Event, called clock.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err != nil {
+		return
+	}
+	now := w.now()
+	if called != 0 {
+		e.Ago = now.Sub(called) + w.codec.offset.drift(now.Sub(called))
+	}
+	w.buf = w.codec.append(w.buf[:0], now, e)
+	w.err = w.out.record(w.buf)
+}
+
+func (w *Writer) tick() {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.stop:
+			return
+		case <-ticker.C:
+			_ = w.measure() // without an answer the old bounds stand, and widen
+			w.Add(&Event{Kind: Tick})
+		}
+	}
+}
+
+func (w *Writer) measure() error {
+	o, err := w.reference.measure(w.now)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// Bounds that contradict the old ones show a clock that stood still, as a suspended machine's does.
+	if old := w.codec.offset.advance(o.at); old.least <= o.most && o.least <= old.most {
+		o.least, o.most = max(o.least, old.least), min(o.most, old.most)
+	}
+	w.codec.offset = o
+	return nil
+}
+
+// Close ends the history. No call may be made after it.
+func (w *Writer) Close() error {
+	close(w.stop)
+	w.ticking.Wait()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err := errors.Join(w.err, w.out.close(w.err == nil))
+	w.err = os.ErrClosed
+	return err
+}
