@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,7 +115,7 @@ func TestFollowFindsLateFilesInOrder(t *testing.T) {
 		first.Close()
 		second.Close()
 	}()
-	events := drain(t, m)
+	events := slices.DeleteFunc(drain(t, m), func(e *Event) bool { return e.Kind == End })
 	for i := range 100 {
 		if events[i].Call != i || events[i].Source != i%2 {
 			t.Fatalf("event %d is %+v", i, events[i])
