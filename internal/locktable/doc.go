@@ -1,0 +1,2 @@
+// Package locktable holds the locks of one shard: holders, queues, coarsening and memory accounting.
+package locktable

@@ -1,0 +1,169 @@
+package locktable
+
+import "rowlock/internal/keyspace"
+
+// An Edge says that a waiting call waits for another transaction. Edges are read off the claims, and never stored.
+type Edge struct {
+	Call    uint64
+	Blocker *Txn
+	Soft    bool // only the order of a queue makes the call wait, and Pass would end that
+	// Stamp differs between two sightings of an edge if the edge may have lapsed in between.
+	Stamp uint32
+	Table keyspace.Table
+	Mode  keyspace.Mode  // the call's
+	Keys  keyspace.Range // a key or range on which they meet
+}
+
+// Fork notes that t has waiting calls in other shards too.
+func (t *Txn) Fork() {
+	t.forked = true
+	t.shard.forks.add(t, &t.forkSlot)
+}
+
+func (t *Txn) isFork() bool { return t.forked || t.waiting > 1 }
+
+// Pass lets a waiting call ignore the reservations of earlier calls from now on.
+func (s *Shard) Pass(t *Txn, call uint64) {
+	if c := t.call(call); c != nil && c.age != 0 {
+		s.pass(c)
+	}
+}
+
+func (s *Shard) pass(c *call) {
+	c.passes, c.behind = true, nil
+	s.wake(c)
+}
+
+// Edges yields the edges of the waiting calls of t, each pair of call and blocker once. yield must not re-enter the shard.
+//
+// A call that conflicts with holders has hard edges to exactly those. Any other has soft edges to whoever holds up
+// the calls ahead of it. If that is t itself the call passes instead, so Work must follow. A call that Work has yet
+// to look at may have no edges.
+func (s *Shard) Edges(t *Txn, yield func(Edge)) {
+	for _, c := range t.calls {
+		if c.age == 0 || c.stale {
+			continue
+		}
+		edge := Edge{Call: c.id, Table: c.holding.table.id, Mode: c.mode}
+		stamp := c.shrunk
+		emit := func(blocker *Txn, at keyspace.Range) {
+			edge.Blocker, edge.Keys, edge.Stamp = blocker, at, stamp+blocker.shed
+			yield(edge)
+		}
+		if s.holders(c, emit) {
+			continue
+		}
+		edge.Soft = true
+		for w := c.behind; w != nil && w.holding != nil && !w.stale; w = w.behind {
+			stamp = uint32(keyspace.Mix(uint64(stamp+w.shrunk) + w.age<<32))
+			if w.holding == c.holding || c.holding.blocks(w.need) {
+				s.pass(c)
+				break
+			}
+			if w.holding.txn.isFork() {
+				emit(w.holding.txn, c.meeting(c.behind))
+				break
+			}
+			if s.holders(w, emit) {
+				break
+			}
+		}
+	}
+}
+
+// holders yields each transaction that holds something in conflict with the need of c, and reports whether there is one.
+func (s *Shard) holders(c *call, yield func(*Txn, keyspace.Range)) (found bool) {
+	search := s.tick()
+	for i := range c.need {
+		p := &c.need[i]
+		c.holding.table.held.conflicts(p, others(c.holding), func(held *claim, at keyspace.Range) step {
+			if p.kind == exactKeys {
+				at.Hi = at.Lo
+			}
+			if t := held.holding.txn; t.seen != search {
+				t.seen, found = search, true
+				yield(t, at)
+			}
+			return next
+		})
+	}
+	return found
+}
+
+// meeting returns a place where c meets the reservation of w.
+func (c *call) meeting(w *call) (where keyspace.Range) {
+	for i := range c.need {
+		for _, r := range w.reserved {
+			if r.mode.Conflicts(c.need[i].mode) && !r.meet(&c.need[i], func(_ *claim, at keyspace.Range) step {
+				where = at
+				return stop
+			}) {
+				return where
+			}
+		}
+	}
+	return c.need[0].span
+}
+
+// Blockers yields, once each, the transactions that hold up a waiting call. yield must not re-enter the shard.
+func (s *Shard) Blockers(yield func(*Txn)) {
+	search := s.tick()
+	once := func(t *Txn) {
+		if t.seen != search {
+			t.seen = search
+			yield(t)
+		}
+	}
+	for _, m := range s.contended {
+		// From the holders' side one waiter is proof enough, so that side is cheaper even if it is somewhat larger.
+		if tb := m.value; tb.held.size() <= 4*tb.wanted.size() {
+			s.blockersAmongHolders(tb, search, once)
+		} else {
+			s.blockersOfWaiters(tb, once)
+		}
+	}
+	for _, m := range s.forks {
+		for _, c := range m.value.calls {
+			if c.followers.first() != nil {
+				once(m.value)
+			}
+		}
+	}
+}
+
+func (s *Shard) blockersAmongHolders(tb *table, search uint64, yield func(*Txn)) {
+	var keys []keyspace.Key
+	for _, ranges := range []bool{true, false} { // a range usually settles the matter for all its holder's keys
+		tb.held.each(func(c *claim) {
+			if (c.kind != exactKeys) != ranges || c.holding.txn.seen == search {
+				return
+			}
+			keys = sorted(c.appendKeys(keys[:0]))
+			p := piece{keys: keys, span: c.span, mode: c.mode, kind: c.kind}
+			if !tb.wanted.conflicts(&p, others(c.holding), func(*claim, keyspace.Range) step { return stop }) {
+				yield(c.holding.txn)
+			}
+		})
+	}
+}
+
+func (s *Shard) blockersOfWaiters(tb *table, yield func(*Txn)) {
+	tb.wanted.each(func(c *claim) {
+		p := piece{keys: c.keys, span: c.span, mode: c.mode, kind: c.kind}
+		tb.held.conflicts(&p, others(c.holding), func(held *claim, _ keyspace.Range) step {
+			yield(held.holding.txn)
+			return next
+		})
+	})
+}
+
+// each visits the claims of l that have not been dropped.
+func (l *layer) each(visit func(*claim)) {
+	for i := range l {
+		for _, c := range l[i].claims {
+			if c != nil && c.holding != nil {
+				visit(c)
+			}
+		}
+	}
+}

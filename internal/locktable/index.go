@@ -1,0 +1,203 @@
+package locktable
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"rowlock/internal/keyspace"
+)
+
+const (
+	minRun     = 64   // fewer keys than this are indexed one by one
+	maxOverlap = 16   // the most runs that a search for one key has to look into
+	maxClaim   = 4096 // the most keys in one claim
+)
+
+// An index finds claims of one mode by key.
+type index struct {
+	keyTree
+	runs, ranges *spanNode
+	free         []uint32 // ids
+	size         int      // entries, dropped ones included
+	table        *table
+}
+
+// A layer is an index for each mode.
+type layer [2]index
+
+func (l *layer) of(mode keyspace.Mode) *index { return &l[mode-keyspace.Shared] }
+
+func (l *layer) size() int { return l[0].size + l[1].size }
+
+// against returns the indexes whose claims conflict with mode.
+func (l *layer) against(mode keyspace.Mode) []index {
+	if mode == keyspace.Exclusive {
+		return l[:]
+	}
+	return l[1:]
+}
+
+// conflicts visits the claims that conflict with p and pass f, and reports false if it was told to stop.
+func (l *layer) conflicts(p *piece, f filter, visit visitor) bool {
+	indexes := l.against(p.mode)
+	for i := range indexes {
+		if !indexes[i].meet(p, f, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *index) meet(p *piece, f filter, visit visitor) bool {
+	return x.size == 0 || x.ranges.meet(*p, f, visit) && x.meetKeys(p, f, visit)
+}
+
+func (x *index) meetKeys(p *piece, f filter, visit visitor) bool {
+	return x.runs.meet(*p, f, visit) && x.keyTree.meet(p, f, visit)
+}
+
+// A filter says which claims a search is about. Dropped ones never pass.
+type filter struct {
+	before  uint64 // only claims older than this
+	holding *holding
+	own     bool // only the claims of holding; otherwise all but those
+}
+
+func others(h *holding) filter { return filter{before: math.MaxUint64, holding: h} }
+
+func own(h *holding) filter { return filter{before: math.MaxUint64, holding: h, own: true} }
+
+func (f filter) passes(c *claim) bool {
+	return c.holding != nil && (c.holding == f.holding) == f.own && c.age < f.before
+}
+
+var claims = sync.Pool{New: func() any { return new(claim) }}
+
+// newClaim puts a claim of h into l. If p has keys, they are still to be added.
+func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
+	x, c := l.of(p.mode), claims.Get().(*claim)
+	c.holding, c.index, c.age, c.span, c.mode, c.kind = h, x, age, p.span, p.mode, p.kind
+	c.run = len(p.keys) >= minRun && x.runs.count(p.span, maxOverlap) < maxOverlap
+	if n := len(x.free); n > 0 {
+		c.id, x.free = x.free[n-1], x.free[:n-1]
+		x.claims[c.id] = c
+	} else {
+		c.id, x.claims = uint32(len(x.claims)), append(x.claims, c)
+		s.used += idBytes
+	}
+	x.table = h.table
+	x.table.users++
+	bytes := claimBytes + 8*int64(cap(c.words))
+	if priority := keyspace.Mix(s.tick() ^ s.config.Seed); c.kind != exactKeys {
+		x.ranges = x.ranges.insert(c, priority)
+		x.size += 2
+		bytes += spanBytes + tailBytes(c.span.Lo, c.span.Hi)
+	} else if c.run {
+		x.runs = x.runs.insert(c, priority)
+		bytes += spanBytes
+	}
+	s.charge(c, bytes)
+	return c
+}
+
+const idBytes = 12 // a place in index.claims and one in index.free
+
+func (s *Shard) charge(c *claim, bytes int64) {
+	c.bytes += bytes
+	s.used += bytes
+}
+
+// copyKeys adds a copy of keys to a held claim.
+func (s *Shard) copyKeys(c *claim, keys []keyspace.Key, tails int64) {
+	from, before := c.len(), 8*int64(cap(c.words))+keyBytes*int64(cap(c.keys))
+	if tails > 0 || len(c.keys) > 0 {
+		c.keys = append(c.keys, keys...)
+	} else {
+		c.words = slices.Grow(c.words, len(keys))[:from+len(keys)]
+		for i, words := 0, c.words[from:]; i < len(keys); i++ {
+			words[i] = head(keys[i])
+		}
+	}
+	c.span = hull(c.span, keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]})
+	s.charge(c, 8*int64(cap(c.words))+keyBytes*int64(cap(c.keys))-before+tails)
+	s.indexKeys(c, from)
+}
+
+// indexKeys makes the keys of c from the given position on known to its index.
+func (s *Shard) indexKeys(c *claim, from int) {
+	x := c.index
+	x.size += c.len() - from
+	if c.run {
+		return
+	}
+	before := x.bytes
+	for i := from; i < c.len(); i++ {
+		x.insert(c, i)
+	}
+	s.used += x.bytes - before
+}
+
+// drop ends a claim at once. Taking it out of its index is left to Work.
+func (s *Shard) drop(c *claim) {
+	s.wakeAll(&c.parked)
+	c.holding, c.call = nil, nil
+	s.dropped = append(s.dropped, c)
+}
+
+// sweep takes dropped claims out of their indexes, about so many keys of them.
+// The latest go first, so that a huge release delays no small one.
+func (s *Shard) sweep(keys int) {
+	for keys > 0 && len(s.dropped) > 0 {
+		c := s.dropped[len(s.dropped)-1]
+		if c.kind == exactKeys && !c.run {
+			if keys -= s.unindexKeys(c, keys); c.len() > 0 {
+				return
+			}
+		} else {
+			keys -= 4
+		}
+		s.dropped = pop(s.dropped)
+		s.freeClaim(c)
+	}
+}
+
+func (s *Shard) unindexKeys(c *claim, most int) int {
+	x, n := c.index, min(c.len(), most)
+	before, left := x.bytes, c.len()-n
+	for i := c.len() - 1; i >= left; i-- {
+		x.remove(c, i)
+	}
+	c.words, c.keys = c.words[:min(left, len(c.words))], c.keys[:min(left, len(c.keys))]
+	x.size -= n
+	s.used += x.bytes - before
+	return n
+}
+
+func (s *Shard) freeClaim(c *claim) {
+	x := c.index
+	if c.kind != exactKeys {
+		x.ranges = x.ranges.remove(c)
+	} else if c.run {
+		x.runs = x.runs.remove(c)
+	}
+	x.size -= c.entries()
+	x.claims[c.id], x.free = nil, append(x.free, c.id)
+	if len(x.free) == len(x.claims) {
+		s.used -= idBytes * int64(len(x.claims))
+		x.claims, x.free = emptied(x.claims), emptied(x.free)
+	}
+	s.used -= c.bytes
+	*c = claim{words: emptied(c.words)}
+	claims.Put(c)
+	s.leaveTable(x.table)
+}
+
+// emptied returns s with no elements, and lets go of its array unless that is small.
+func emptied[S ~[]T, T any](s S) S {
+	if cap(s) > 32 {
+		return nil
+	}
+	clear(s)
+	return s[:0]
+}

@@ -1,0 +1,174 @@
+package locktable
+
+import (
+	"math"
+	"sync"
+
+	"rowlock/internal/keyspace"
+)
+
+// Limits are a table's settings. They are read on each use, and lowering one takes no lock away.
+type Limits struct {
+	Budget     int  // exclusive entries that stay exact; at least 1
+	ExactLimit int  // entries in all; a value below the budget means the budget
+	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
+}
+
+// Config is what a shard needs from its owner.
+type Config struct {
+	Memory *Memory
+	Limits func(keyspace.Table) Limits
+	Seed   uint64 // keeps clients from choosing ranges that unbalance an index
+	// Done is told, from Work, that a waiting call was granted or has failed. It must not re-enter the shard.
+	Done func(t *Txn, call uint64, r Result)
+}
+
+// A Shard is all the tables of one shard. It is not safe for concurrent use.
+type Shard struct {
+	config     Config
+	tables     map[keyspace.Table]*table
+	mostTables int
+	txns       roster[*Txn]
+	forks      roster[*Txn]   // those that are, or have been, waiting in several places
+	contended  roster[*table] // those with waiting calls
+
+	due, backlog line     // calls to look at again
+	dropped      []*claim // still in their indexes
+
+	clock    uint64 // orders calls and claims
+	youngest uint64 // the age of the last call to wait
+
+	used, charged int64 // bytes: in use, and taken from config.Memory
+
+	scratch struct {
+		plan plan
+		call call
+		has  []uint8
+		keys []keyspace.Key
+	}
+}
+
+// A Txn is one transaction's state in one shard. It must not be used after Release.
+type Txn struct {
+	Data any // the owner's
+
+	shard    *Shard
+	holdings []*holding
+	byTable  map[keyspace.Table]*holding // only if there are many
+	calls    []*call
+	entries  int // held and asked for, in all tables: its size, when memory is short
+	locked   int64
+	seen     uint64 // the last search that reported it
+	waiting  int32
+	shed     uint32 // how often it has let go of locks
+	slot     slot
+	forkSlot slot
+	forked   bool
+}
+
+var txns = sync.Pool{New: func() any { return new(Txn) }}
+
+// NewShard returns an empty shard.
+func NewShard(c Config) *Shard {
+	return &Shard{config: c, tables: map[keyspace.Table]*table{}}
+}
+
+func (s *Shard) tick() uint64 {
+	s.clock++
+	return s.clock
+}
+
+// Begin returns a new transaction, or nil if memory is exhausted.
+func (s *Shard) Begin() *Txn {
+	if !s.admit(txnBytes, 0) {
+		return nil
+	}
+	s.used += txnBytes
+	t := txns.Get().(*Txn)
+	t.shard = s
+	s.txns.add(t, &t.slot)
+	return t
+}
+
+func (t *Txn) call(id uint64) *call {
+	for _, c := range t.calls {
+		if c.id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.
+func (s *Shard) Withdraw(t *Txn, call uint64) bool {
+	c := t.call(call)
+	if c != nil {
+		s.withdraw(c)
+		s.settle()
+	}
+	return c != nil
+}
+
+// Rollback frees the locks and upgrades that t asked for at levels above the given one. A coarsened range stays.
+// Calls at those levels must have been withdrawn.
+func (s *Shard) Rollback(t *Txn, level uint32) {
+	if level == math.MaxUint32 {
+		return
+	}
+	later := cut{mode: keyspace.Exclusive, level: level + 1, everywhere: true}
+	for _, h := range t.holdings {
+		if victims := later.victims(nil, h); len(victims) > 0 {
+			h.tally = later.tally(h, victims)
+			s.apply(&later, h, victims)
+			s.replan(h)
+			t.shed++
+		}
+	}
+	s.settle()
+}
+
+// Release ends t and withdraws its calls. From then on nothing of it blocks anyone; Work frees its memory.
+func (s *Shard) Release(t *Txn) {
+	for len(t.calls) > 0 {
+		s.withdraw(t.calls[len(t.calls)-1])
+	}
+	for _, h := range t.holdings {
+		s.freeHolding(h)
+	}
+	s.txns.remove(&t.slot)
+	s.forks.remove(&t.forkSlot)
+	*t = Txn{holdings: emptied(t.holdings), calls: emptied(t.calls)}
+	txns.Put(t)
+	s.used -= txnBytes
+	s.settle()
+}
+
+// sliceKeys is how many keys one call of Work deals with, so that it takes some tens of microseconds.
+const sliceKeys = 256
+
+// Work does one bounded slice of what other steps have put off, and reports whether there is more.
+// The owner calls it after every step, and between steps for as long as it returns true.
+func (s *Shard) Work() (more bool) {
+	for effort := 0; effort < sliceKeys; {
+		if c := s.backlog.first(); c != nil && (effort == 0 || s.due.first() == nil) {
+			s.wake(c)
+		}
+		c := s.due.first()
+		if c == nil {
+			s.sweep(sliceKeys - effort)
+			break
+		}
+		cost := 8 + 3*len(c.keys)
+		s.look(c)
+		s.sweep(min(cost, sliceKeys))
+		effort += cost
+	}
+	s.settle()
+	return s.due.first() != nil || s.backlog.first() != nil || len(s.dropped) > 0
+}
+
+// Close gives all memory back. Neither s nor its transactions may be used again.
+func (s *Shard) Close() {
+	s.config.Memory.Free(s.charged)
+	*s = Shard{config: s.config}
+}
