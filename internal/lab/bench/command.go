@@ -89,7 +89,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 		c.LockMemory = int64(n)
 		return err
 	})
-	f.StringVar(&c.Policy, "policy", "", "set this coarsening policy on the settlements' tables")
+	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
 	f.StringVar(&c.ServerCores, "server-cores", "", "pin the nodes to these `cores`: 0-3 to share them, 0-1/2-3 to deal them out")
 	f.StringVar(&c.GeneratorCores, "generator-cores", "", "pin this process to these `cores`")
 }

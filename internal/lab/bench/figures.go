@@ -185,6 +185,7 @@ func (r *Result) usageFigures(fs *figures) {
 	if first, last, _ := span(r.Client); len(r.Client) > 1 {
 		cpu("client", first, last)
 		fs.add("client_peak_rss_mib", float64(last.PeakRSS)/mib)
+		fs.add("stolen_cores", (last.StolenSeconds-first.StolenSeconds)/seconds)
 	}
 }
 

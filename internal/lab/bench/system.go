@@ -44,13 +44,15 @@ type Usage struct {
 	Probes         uint64  `json:"probes"`
 	Refused        uint64  `json:"refused"`
 	Reaped         uint64  `json:"reaped"`
-	Missing        int     `json:"missing"` // servers that did not answer, and are not counted
+	StolenSeconds  float64 `json:"stolen_seconds"` // from a generator's virtual machine, by its host
+	Missing        int     `json:"missing"`        // servers that did not answer, and are not counted
 }
 
 // Add counts another process.
 func (u *Usage) Add(o Usage) {
 	*u = Usage{u.CPUSeconds + o.CPUSeconds, u.RSS + o.RSS, max(u.PeakRSS, o.PeakRSS), u.LiveHeap + o.LiveHeap,
-		max(u.PeakLockMemory, o.PeakLockMemory), u.Probes + o.Probes, u.Refused + o.Refused, u.Reaped + o.Reaped, u.Missing + o.Missing}
+		max(u.PeakLockMemory, o.PeakLockMemory), u.Probes + o.Probes, u.Refused + o.Refused, u.Reaped + o.Reaped,
+		u.StolenSeconds + o.StolenSeconds, u.Missing + o.Missing}
 }
 
 // ProcessUsage reads the usage of processes on this machine from /proc.
@@ -74,6 +76,10 @@ func ownUsage() Usage {
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &ru) == nil {
 		u.CPUSeconds = time.Duration(ru.Utime.Nano() + ru.Stime.Nano()).Seconds()
 	}
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := fs.Stat() // zero if unreadable
+		u.StolenSeconds = stat.CPUTotal.Steal
+	}
 	return u
 }
 
@@ -94,7 +100,7 @@ func startPinned(ctx context.Context, c Config, start Starter) (*System, error) 
 	}
 	err = cores.Union(generator).Pin(os.Getpid())
 	runtime.GOMAXPROCS(len(cores.Union(generator)))
-	for i := 0; len(servers) > 1 && i < len(sys.PIDs); i++ {
+	for i := 0; len(servers) > 1 && len(sys.PIDs) > 1 && i < len(sys.PIDs); i++ {
 		err = errors.Join(err, servers[i%len(servers)].Pin(sys.PIDs[i]))
 	}
 	if err != nil {

@@ -40,3 +40,8 @@ func Parse(text string) ([]Set, error) {
 
 // Union returns the cores of all the sets.
 func Union(sets []Set) Set { return slices.Concat(sets...) }
+
+// String writes s as Parse reads it.
+func (s Set) String() string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint([]int(s)), "[]"), " ", ",")
+}

@@ -1,0 +1,136 @@
+package peer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/redis/rueidis"
+
+	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/bench"
+	"rowlock/internal/lab/workload"
+)
+
+const redisInstances = 4
+
+// Redis starts four instances without persistence, and deals the tables out among them.
+// A lock is a key with its holder's name and an expiry. There is no queue, no shared mode and no
+// deadlock detection, so a call that is refused tries again.
+func Redis(ctx context.Context, _ bench.Config) (*bench.System, error) {
+	if _, err := exec.LookPath("redis-server"); err != nil {
+		return nil, fmt.Errorf("redis is %w: apt-get install redis-server", ErrNotInstalled)
+	}
+	return run(func(g *group) (*bench.System, error) {
+		dir, err := g.tempDir()
+		if err != nil {
+			return nil, err
+		}
+		var addrs []string
+		for range redisInstances {
+			addr, port, err := g.reserve()
+			if err == nil {
+				err = g.start(ctx, exec.Command("redis-server", "--bind", "127.0.0.1", "--port", port, "--dir", dir,
+					"--save", "", "--appendonly", "no", "--latency-tracking", "no", "--loglevel", "warning"), listening(addr))
+			}
+			if err != nil {
+				return nil, err
+			}
+			addrs = append(addrs, addr)
+		}
+		return &bench.System{Name: "redis", PIDs: g.pids, Usage: g.usage,
+			Connect: func(context.Context) (bench.Conn, error) { return dialRedis(addrs) }}, nil
+	})
+}
+
+// A redis is a client of each instance.
+type redis []rueidis.Client
+
+func dialRedis(addrs []string) (r redis, _ error) {
+	for _, addr := range addrs {
+		// One pipelined connection gives the fullest batches.
+		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: true,
+			DisableCache: true, AlwaysPipelining: true, PipelineMultiplex: -1})
+		if err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+		r = append(r, client)
+	}
+	return r, nil
+}
+
+func (r redis) Close() error {
+	for _, client := range r {
+		client.Close()
+	}
+	return nil
+}
+
+func (r redis) Begin(workload.Options) workload.Txn {
+	return &redisTxn{redis: r, name: []string{strconv.FormatInt(rand.Int64(), 10)}} // Redis stores a number most cheaply
+}
+
+type redisTxn struct {
+	unleased
+	redis redis
+	name  []string
+	held  [redisInstances][]string
+}
+
+// scriptKeys is the most keys for one script: Lua's unpack takes only a few thousand.
+const scriptKeys = 1000
+
+var (
+	lockScript = rueidis.NewLuaScript(`
+		if redis.call('EXISTS', unpack(KEYS)) > 0 then return 0 end
+		for i = 1, #KEYS do redis.call('SET', KEYS[i], ARGV[1], 'EX', '600') end
+		return 1`)
+	releaseScript = rueidis.NewLuaScript(`
+		local mine, holders = {}, redis.call('MGET', unpack(KEYS))
+		for i = 1, #KEYS do if holders[i] == ARGV[1] then mine[#mine+1] = KEYS[i] end end
+		if #mine > 0 then redis.call('DEL', unpack(mine)) end
+		return 1`)
+)
+
+func (t *redisTxn) Lock(ctx context.Context, table keyspace.Table, _ keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
+	instance := table.Shard(redisInstances)
+	for chunk := range slices.Chunk(keys, scriptKeys) {
+		from := len(t.held[instance])
+		for _, k := range chunk {
+			t.held[instance] = append(t.held[instance], string(k.Append(binary.AppendUvarint(make([]byte, 0, 18), uint64(table)))))
+		}
+		for backoff := 200 * time.Microsecond; ; backoff = min(2*backoff, 5*time.Millisecond) {
+			granted, err := lockScript.Exec(ctx, t.redis[instance], t.held[instance][from:], t.name).AsBool()
+			if err != nil {
+				return workload.Grant{}, err
+			} else if granted {
+				break
+			}
+			time.Sleep(rand.N(backoff))
+		}
+	}
+	return workload.Grant{}, nil
+}
+
+func (t *redisTxn) Release(ctx context.Context) error {
+	var wg sync.WaitGroup
+	var errs [redisInstances]error
+	for instance, held := range t.held {
+		if len(held) > 0 {
+			wg.Go(func() {
+				for chunk := range slices.Chunk(held, scriptKeys) {
+					errs[instance] = errors.Join(errs[instance], releaseScript.Exec(ctx, t.redis[instance], chunk, t.name).Error())
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return errors.Join(errs[:]...)
+}

@@ -1,0 +1,191 @@
+package yardstick
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+)
+
+// A Suite is some trials, and the targets that they are judged by. It needs no other suite.
+type Suite struct {
+	Name    string
+	trials  []trial
+	targets []target
+}
+
+// A trial is one bench command, run on each of its systems in turn.
+type trial struct {
+	name, systems, args string
+	shown               string // the figures to report
+	callers             []int  // a closed loop: each system gets the number that suits it best
+	oneCore             bool   // the servers get only the first of their cores
+	// If load is set, the trial runs in an open loop at that multiple of the highest of these rates.
+	load   float64
+	loadOf string
+}
+
+// A target bounds a figure, or its ratio to the best of some others in the same round.
+// Figures are named "trial/system/figure".
+type target struct {
+	what, figure, over string
+	atMost, atLeast    float64 // with neither, the figure must be zero
+}
+
+const (
+	latency    = "bystander_p50_us bystander_p99_us bystander_p999_us worst_second_p99_us lateness_p99_us server_cpu_per_txn_us client_cpu_per_txn_us failed"
+	throughput = "txn_per_s bystander_p99_us server_cores server_cpu_per_txn_us client_cores failed"
+	bulk       = "lock_s release_us entries_retained server_cpu_s server_rss_growth_mib client_rss_growth_mib"
+	rings      = "rings rings_with_one_victim ring_p99_us ring_max_us"
+)
+
+// Suites are all that can be run. The first Standard of them hold the targets for one machine.
+var Suites = []Suite{
+	{"night", []trial{
+		{name: "night", systems: "rowlock baseline echo", args: "night", shown: latency + " day_bystander_p99_us peak_lock_memory_mib"},
+	}, []target{
+		{what: "p99 over the day's", figure: "night/rowlock/bystander_p99_us", over: "night/rowlock/day_bystander_p99_us", atMost: 1.25},
+		{what: "p99 over the echo's", figure: "night/rowlock/bystander_p99_us", over: "night/echo/bystander_p99_us", atMost: 2},
+		{what: "worst second over p99", figure: "night/rowlock/worst_second_p99_us", over: "night/rowlock/bystander_p99_us", atMost: 3},
+		{what: "failed transactions", figure: "night/rowlock/failed"},
+	}},
+	{"uniform", []trial{
+		{name: "uniform", systems: "rowlock baseline echo redis postgres", args: "uniform", shown: throughput, callers: []int{32, 128, 512, 2048}},
+	}, []target{
+		{what: "txn/s over Redis's", figure: "uniform/rowlock/txn_per_s", over: "uniform/redis/txn_per_s", atLeast: 4},
+		{what: "server CPU over Redis's", figure: "uniform/rowlock/server_cpu_per_txn_us", over: "uniform/redis/server_cpu_per_txn_us", atMost: 0.25},
+	}},
+	{"hot", []trial{
+		{name: "hot", systems: "rowlock baseline redis postgres", args: "hot", shown: throughput, callers: []int{8, 32, 128, 512}},
+		{name: "hot-same-load", systems: "rowlock redis postgres", args: "hot", shown: latency, load: 0.7, loadOf: "hot/redis hot/postgres"},
+	}, []target{
+		{what: "txn/s over the best peer's", figure: "hot/rowlock/txn_per_s", over: "hot/redis/txn_per_s hot/postgres/txn_per_s", atLeast: 1.5},
+		{what: "p99 over the best peer's, at 70% of its peak", figure: "hot-same-load/rowlock/bystander_p99_us",
+			over: "hot-same-load/redis/bystander_p99_us hot-same-load/postgres/bystander_p99_us", atMost: 1},
+	}},
+	{"one-table", []trial{
+		{name: "one-table", systems: "rowlock echo", args: "night --no-day --nodes 1 --tables 1 --clients 200", shown: throughput, callers: []int{200, 800, 3200}},
+	}, []target{
+		{what: "txn/s over the echo's", figure: "one-table/rowlock/txn_per_s", over: "one-table/echo/txn_per_s", atLeast: 0.8},
+		{what: "txn/s", figure: "one-table/rowlock/txn_per_s", atLeast: 40_000},
+	}},
+	{"thin", []trial{
+		{name: "thin", systems: "rowlock baseline echo", args: "day --nodes 1 --clients 200 --rate 7000", shown: latency},
+	}, []target{
+		{what: "server CPU over the echo's", figure: "thin/rowlock/server_cpu_per_txn_us", over: "thin/echo/server_cpu_per_txn_us", atMost: 1.3},
+	}},
+	{"bulk", []trial{
+		{name: "bulk", systems: "rowlock baseline redis postgres", args: "bulk --nodes 1", shown: bulk},
+	}, []target{
+		{what: "time to lock over the best peer's", figure: "bulk/rowlock/lock_s", over: "bulk/redis/lock_s bulk/postgres/lock_s", atMost: 0.1},
+		{what: "time to release over the best peer's", figure: "bulk/rowlock/release_us", over: "bulk/redis/release_us bulk/postgres/release_us", atMost: 0.001},
+	}},
+	{"memory", []trial{
+		{name: "8M", systems: "rowlock", args: "bulk --nodes 1", shown: bulk + " peak_lock_memory_mib server_peak_rss_mib"},
+		{name: "8M-by-10", systems: "rowlock", args: "bulk --nodes 1 --call-size 10", shown: bulk},
+		{name: "8M-at-once", systems: "rowlock", args: "bulk --nodes 1 --call-size 8000000", shown: bulk},
+		{name: "100M", systems: "rowlock", args: "bulk --nodes 1 --rows 100000000", shown: bulk + " peak_lock_memory_mib server_peak_rss_mib"},
+		{name: "exact", systems: "rowlock baseline", args: "bulk --nodes 1 --budget 8000000", shown: bulk + " heap_per_key_bytes rss_per_key_bytes"},
+	}, []target{
+		{what: "owner's RSS growth for 8M, MiB", figure: "8M/rowlock/server_rss_growth_mib", atMost: 32},
+		{what: "client's RSS growth for 8M, MiB", figure: "8M/rowlock/client_rss_growth_mib", atMost: 32},
+		{what: "lock memory for 100M over 8M", figure: "100M/rowlock/peak_lock_memory_mib", over: "8M/rowlock/peak_lock_memory_mib", atMost: 1.1},
+		{what: "owner's RSS for 100M over 8M", figure: "100M/rowlock/server_peak_rss_mib", over: "8M/rowlock/server_peak_rss_mib", atMost: 1.1},
+		{what: "live heap an exact key, bytes", figure: "exact/rowlock/heap_per_key_bytes", atMost: 64},
+		{what: "RSS an exact key, bytes", figure: "exact/rowlock/rss_per_key_bytes", atMost: 100},
+	}},
+	{"open", []trial{
+		{name: "open-1000", systems: "rowlock", args: "day --open 1000", shown: latency},
+		{name: "open-100000", systems: "rowlock", args: "day --open 100000", shown: latency},
+	}, []target{
+		{what: "server CPU with 100,000 over 1,000", figure: "open-100000/rowlock/server_cpu_per_txn_us", over: "open-1000/rowlock/server_cpu_per_txn_us", atMost: 1.5},
+		{what: "client CPU with 100,000 over 1,000", figure: "open-100000/rowlock/client_cpu_per_txn_us", over: "open-1000/rowlock/client_cpu_per_txn_us", atMost: 1.5},
+	}},
+	{"overload", []trial{ // on one core, so that it is the server and not the generator that is overloaded
+		{name: "peak", systems: "rowlock", args: "uniform --nodes 1", shown: throughput, oneCore: true},
+		{name: "overload", systems: "rowlock", args: "uniform --nodes 1 --rings 5", shown: throughput + " lateness_p99_us refused reaped " + rings,
+			oneCore: true, load: 2, loadOf: "peak/rowlock"},
+	}, []target{
+		{what: "txn/s over the peak", figure: "overload/rowlock/txn_per_s", over: "peak/rowlock/txn_per_s", atLeast: 0.8},
+		{what: "leases lost", figure: "overload/rowlock/reaped"},
+		{what: "slowest ring, µs", figure: "overload/rowlock/ring_max_us", atMost: 2e6},
+	}},
+
+	{"deadlocks", []trial{
+		{name: "rings", systems: "rowlock", args: "rings --transfers 2000", shown: rings + " transfer_p99_us transfer_deadlocks transfer_most_retries probes bystander_p99_us failed"},
+		{name: "ring-1000", systems: "rowlock", args: "rings --ring-size 1000 --rings 0.5 --stagger 0", shown: rings + " probes bystander_p99_us"},
+		{name: "herd-alone", systems: "rowlock", args: "herd --rate 0", shown: "herd_cpu_percent probes peak_lock_memory_mib failed"},
+		{name: "herd", systems: "rowlock", args: "herd --rings 20", shown: "herd_stall_us bystander_p99_us lateness_p99_us failed " + rings},
+	}, []target{
+		{what: "p99 of rings of 2 to 8, µs", figure: "rings/rowlock/ring_p99_us", atMost: 50e3},
+		{what: "slowest of them, µs", figure: "rings/rowlock/ring_max_us", atMost: 2e6},
+		{what: "slowest ring of 1,000, µs", figure: "ring-1000/rowlock/ring_max_us", atMost: 2e6},
+		{what: "CPU for 50,000 waiters, % of a core", figure: "herd-alone/rowlock/herd_cpu_percent", atMost: 5},
+		{what: "slowest ring beside them, µs", figure: "herd/rowlock/ring_max_us", atMost: 2e6},
+	}},
+	shardedSuite(),
+	shapesSuite(),
+}
+
+// Standard is how many of Suites run when none is named.
+const Standard = 9
+
+// shardedSuite raises the rate on one table, whole and sharded, to find where sharding starts to pay.
+func shardedSuite() Suite {
+	s := Suite{Name: "sharded"}
+	for _, rate := range []int{10_000, 20_000, 40_000, 80_000, 160_000} {
+		args := fmt.Sprint("day --tables 1 --warmup 1s --rate ", rate)
+		s.trials = append(s.trials,
+			trial{name: fmt.Sprint("whole-", rate), systems: "rowlock", args: args, shown: throughput},
+			trial{name: fmt.Sprint("sharded-", rate), systems: "rowlock", args: args + " --sharded", shown: throughput})
+	}
+	return s
+}
+
+// shapesSuite has one short transaction in 100 begin inside a span, to have enough of them to count.
+func shapesSuite() Suite {
+	s := Suite{Name: "shapes"}
+	for _, shape := range []string{"dense", "clustered", "outlier", "scattered"} {
+		for _, policy := range []string{"single-range", "keep-gaps"} {
+			args := fmt.Sprintf("--shape %s --policy %s", shape, policy)
+			s.trials = append(s.trials,
+				trial{name: shape + "-" + policy, systems: "rowlock", args: "night --no-day --warmup 1s --rate 10000 --inside 0.01 " + args,
+					shown: "blocked_by_gap_percent bystander_p99_us entries_retained settlement_call_p50_us failed"},
+				trial{name: shape + "-" + policy + "-alone", systems: "rowlock", args: "bulk --nodes 1 " + args, shown: "lock_s server_cpu_s"})
+		}
+		if shape == "clustered" || shape == "outlier" {
+			s.targets = append(s.targets, target{what: shape + ": blocked by a gap, keep-gaps over single-range", atMost: 0.01,
+				figure: shape + "-keep-gaps/rowlock/blocked_by_gap_percent", over: shape + "-single-range/rowlock/blocked_by_gap_percent"})
+		}
+	}
+	return s
+}
+
+// measure returns t's figure or ratio in one round, or NaN if something that it needs was not run.
+func (t target) measure(round figures) float64 {
+	if t.over == "" {
+		return round.get(t.figure)
+	}
+	var others []float64
+	for name := range strings.FieldsSeq(t.over) {
+		others = append(others, round.get(name))
+	}
+	if t.atLeast > 0 {
+		return round.get(t.figure) / slices.Max(others)
+	}
+	return round.get(t.figure) / slices.Min(others)
+}
+
+func (t target) verdict(value float64) (bound, verdict string) {
+	bound, met := fmt.Sprint("at most ", number(t.atMost)), value <= t.atMost
+	if t.atLeast > 0 {
+		bound, met = fmt.Sprint("at least ", number(t.atLeast)), value >= t.atLeast
+	}
+	switch {
+	case math.IsNaN(value):
+		return bound, "not measured"
+	case met:
+		return bound, "met"
+	}
+	return bound, "MISSED"
+}
