@@ -32,13 +32,15 @@ const ringPatience = 10 * time.Second
 
 // Run implements Workload.
 func (w Rings) Run(ctx context.Context, env *Env) {
-	stream := env.stream(Ring)
-	env.openLoop(ctx, Ring, w.Rate, func(ctx context.Context, n uint64, _ clock.Time) {
-		r := dice(stream, n)
-		ring := ring{id: 1 + n*uint64(env.parts()) + uint64(env.Part), firstTable: r.IntN(64),
-			size: w.MinSize + r.IntN(w.MaxSize-w.MinSize+1), stagger: time.Duration(r.Int64N(int64(w.Stagger) + 1))}
-		env.report(ring.plant(ctx, env))
-	})
+	env.openLoop(ctx, Ring, w.Rate, func(ctx context.Context, n uint64, _ clock.Time) { env.report(w.Plant(ctx, env, n)) })
+}
+
+// Plant plants ring number n now, and returns once its members have ended.
+func (w Rings) Plant(ctx context.Context, env *Env, n uint64) Outcome {
+	r := dice(env.stream(Ring), n)
+	ring := ring{id: 1 + n*uint64(env.parts()) + uint64(env.Part), firstTable: r.IntN(64),
+		size: w.MinSize + r.IntN(w.MaxSize-w.MinSize+1), stagger: time.Duration(r.Int64N(int64(w.Stagger) + 1))}
+	return ring.plant(ctx, env)
 }
 
 type ring struct {
@@ -89,7 +91,7 @@ func (g *ring) member(ctx context.Context, txn Txn, i int) {
 	o.Due = max(o.Due, asked)
 	if errors.Is(err, ErrDeadlock) {
 		o.Victims++
-		o.Acquired, err = min(cmp.Or(o.Acquired, answered), answered), nil
+		o.Acquired, o.Told, err = min(cmp.Or(o.Acquired, answered), answered), err, nil
 	}
 	o.Err = cmp.Or(o.Err, err, releaseErr)
 }

@@ -54,11 +54,12 @@ type Outcome struct {
 	Begun    clock.Time     // later than Due by the generator's own lateness
 	Acquired clock.Time     // when it had its last lock, or failed; of a ring, when its first victim was told
 	Released clock.Time
-	Calls    int  // to Lock
-	Keys     int  // granted
-	Entries  int  // the most that a settlement retained
-	Waited   bool // the service queued a call; of WantedRow and WantedGap, the first call
-	Victims  int  // of a ring, its members that were aborted; of a transfer, its attempts
+	Calls    int   // to Lock
+	Keys     int   // granted
+	Entries  int   // the most that a settlement retained
+	Waited   bool  // the service queued a call; of WantedRow and WantedGap, the first call
+	Victims  int   // of a ring, its members that were aborted; of a transfer, its attempts
+	Told     error // of a ring, the error that a victim got
 	Err      error
 }
 
