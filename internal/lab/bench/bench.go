@@ -14,6 +14,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/cores"
 	"rowlock/internal/lab/exclusion"
 	"rowlock/internal/lab/workload"
 )
@@ -37,6 +38,14 @@ func Run(ctx context.Context, c Config, start Starter) (*Result, error) {
 		return nil, err
 	}
 	defer sys.Stop()
+	if c.KeepAwake {
+		servers, _ := cores.Parse(c.ServerCores) // startPinned has checked it
+		stop, err := append(cores.Union(servers), cores.Allowed()...).KeepAwake()
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
 	r := runner{Config: c, sys: sys}
 	for range c.Clients {
 		conn, err := sys.Connect(ctx)

@@ -92,6 +92,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
 	f.StringVar(&c.ServerCores, "server-cores", "", "pin the nodes to these `cores`: 0-3 to share them, 0-1/2-3 to deal them out")
 	f.StringVar(&c.GeneratorCores, "generator-cores", "", "pin this process to these `cores`")
+	f.BoolVar(&c.KeepAwake, "keep-awake", false, "spin on those cores while they are idle: a halted virtual core is slow to wake")
 }
 
 func (c *Config) generatorFlags(f *pflag.FlagSet) {

@@ -21,6 +21,7 @@ type Config struct {
 	Policy         string   `json:"policy,omitempty"`
 	ServerCores    string   `json:"server_cores,omitempty"`
 	GeneratorCores string   `json:"generator_cores,omitempty"`
+	KeepAwake      bool     `json:"keep_awake"`
 
 	Seed      uint64        `json:"seed"`
 	Duration  time.Duration `json:"duration_ns"`

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -44,4 +46,30 @@ func Allowed() (s Set) {
 		}
 	}
 	return s
+}
+
+// KeepAwake spins on each core of s whenever nothing else wants it, until stop is called.
+// A virtual core that halts is given back to its host, and can take a millisecond to wake.
+// The spinners are processes of their own, so that their time is counted against nobody.
+func (s Set) KeepAwake() (stop func(), err error) {
+	var spinners []*exec.Cmd
+	stop = func() {
+		for _, cmd := range spinners {
+			_ = cmd.Process.Kill()
+			_ = cmd.Wait()
+		}
+	}
+	for _, core := range slices.Compact(slices.Sorted(slices.Values(s))) {
+		cmd := exec.Command("sh", "-c", "while :; do :; done")
+		cmd.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
+		if err = cmd.Start(); err == nil {
+			spinners = append(spinners, cmd)
+			err = errors.Join(unix.SchedSetAttr(cmd.Process.Pid, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0), Set{core}.Pin(cmd.Process.Pid))
+		}
+		if err != nil {
+			stop()
+			return nil, err
+		}
+	}
+	return stop, nil
 }

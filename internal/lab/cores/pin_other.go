@@ -14,3 +14,8 @@ func (s Set) Pin(int) error {
 
 // Allowed returns no cores, which pins nothing.
 func Allowed() Set { return nil }
+
+// KeepAwake fails.
+func (Set) KeepAwake() (stop func(), err error) {
+	return nil, errors.New("keeping cores awake needs Linux")
+}
