@@ -147,7 +147,7 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 		over = p.tally.counted() > limits.exact()
 	}
 	if over && (p.tally.entries() > h.tally.entries() || len(p.cut.cover) > 0) {
-		p.limit = limits.exact()
+		p.limit, p.keys = limits.exact(), nil
 		return p
 	}
 	p.listNeed(a)

@@ -310,6 +310,9 @@ func (s *Shard) wakeAll(q *line) {
 func (s *Shard) withdraw(c *call) {
 	h := c.holding
 	if c.age != 0 {
+		if c.followers.first() != nil {
+			s.replan(h) // the other calls of h may have passed those followers
+		}
 		c.link.leave()
 		s.wakeAll(&c.followers)
 		c.wanted, c.reserved = s.stake(c, nil, c.wanted, nil), s.stake(c, nil, c.reserved, nil)
