@@ -70,6 +70,21 @@ type TableChange struct {
 	Policy     *string `json:"policy,omitempty"`
 }
 
+// Apply returns s as c changes it.
+func (c TableChange) Apply(s record.Settings) record.Settings {
+	set(&s.Name, c.Name)
+	set(&s.Budget, c.Budget)
+	set(&s.ExactLimit, c.ExactLimit)
+	set(&s.Policy, c.Policy)
+	return s
+}
+
+func set[T any](field, to *T) {
+	if to != nil {
+		*field = *to
+	}
+}
+
 // SetTable changes a table's settings on the live cluster, and returns all of them.
 func (c Client) SetTable(ctx context.Context, addr string, change TableChange) (record.Tables, error) {
 	return post[record.Tables](ctx, c, addr, "/v1/tables", change)

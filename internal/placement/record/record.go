@@ -4,6 +4,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // MaxEpoch is the highest epoch that fits in a fence.
@@ -61,21 +62,42 @@ type Shard struct {
 	Revision int64 `json:"-"`
 }
 
-// A Roster lists the nodes that should be coordinators.
+// A Roster says where etcd is.
 type Roster struct {
-	Nodes    []Node `json:"nodes"`
-	Revision int64  `json:"revision,omitempty"`
+	Nodes    []Node   `json:"nodes,omitempty"`    // they should be coordinators
+	Retiring []Node   `json:"retiring,omitempty"` // they should not, but may still be
+	External []string `json:"external,omitempty"` // the addresses of an etcd that no node embeds
+	Revision int64    `json:"revision,omitempty"`
 }
 
-// Has reports whether the node at addr is listed.
+// Has reports whether the node at addr should be a coordinator.
 func (r Roster) Has(addr string) bool {
-	for _, n := range r.Nodes {
-		if n.Addr == addr {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Addr == addr })
 }
+
+// All lists every node that may be a coordinator.
+func (r Roster) All() []Node { return slices.Concat(r.Nodes, r.Retiring) }
+
+// Endpoints lists every address at which etcd may answer.
+func (r Roster) Endpoints() []string {
+	addrs := slices.Clone(r.External)
+	for _, n := range r.All() {
+		addrs = append(addrs, n.Etcd)
+	}
+	return addrs
+}
+
+// A Seat is what a node has of an etcd member: one that runs, one on its disk, or nothing.
+type Seat struct {
+	ID      uint64   `json:"id,omitempty"`
+	Running bool     `json:"running,omitempty"`
+	Term    uint64   `json:"term,omitempty"` // of the last entry in its log
+	Index   uint64   `json:"index,omitempty"`
+	Voters  []uint64 `json:"voters,omitempty"` // as far as it knows
+}
+
+// Votes reports whether the member runs, and is no longer a learner.
+func (s Seat) Votes() bool { return s.Running && slices.Contains(s.Voters, s.ID) }
 
 // A Backup is all that is worth keeping of a cluster: locks do not outlive their owners.
 type Backup struct {

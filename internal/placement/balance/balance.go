@@ -1,0 +1,183 @@
+// Package balance decides which node should own which shard. It does no I/O.
+//
+// Shards are spread by count, in proportion to capacity, except that no node gets a second shard
+// while another has none. Load overrides count where it is high and clearly uneven. No move raises
+// the busier of its two nodes, so under a steady load the moves come to an end.
+package balance
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// Busy is the load on a node, in calls a second, below which no shard is moved for it.
+	Busy = 2000
+	// idle is the load of a shard that weighs nothing.
+	idle = 100
+	// A move for load must cut the pressure on the busier of its two nodes to this share.
+	gain = 0.75
+)
+
+// A Node may own shards.
+type Node struct {
+	Capacity float64
+	Leaving  bool // it is to own none
+	Closed   bool // it keeps what it has, and gets no more
+}
+
+// A Shard has an index among the nodes as its Owner, or Nobody.
+type Shard struct {
+	Owner  int
+	Load   float64
+	Pinned bool // it may not move just now
+}
+
+// Nobody owns a shard that is new, or whose owner is gone.
+const Nobody = -1
+
+// A Move gives a shard to a node.
+type Move struct{ Shard, To int }
+
+type plan struct {
+	nodes  []Node
+	shards []Shard
+	owned  [][]int // by node
+	load   []float64
+	moves  []Move
+}
+
+func newPlan(nodes []Node, shards []Shard) *plan {
+	p := &plan{nodes: nodes, shards: slices.Clone(shards), owned: make([][]int, len(nodes)), load: make([]float64, len(nodes))}
+	for i := range p.shards {
+		s := &p.shards[i]
+		if s.Load < idle {
+			s.Load = 0
+		}
+		if s.Owner != Nobody {
+			p.owned[s.Owner] = append(p.owned[s.Owner], i)
+			p.load[s.Owner] += s.Load
+		}
+	}
+	return p
+}
+
+func (p *plan) move(shard, to int) {
+	s := &p.shards[shard]
+	if from := s.Owner; from != Nobody {
+		p.owned[from] = slices.DeleteFunc(p.owned[from], func(i int) bool { return i == shard })
+		p.load[from] -= s.Load
+	}
+	s.Owner, s.Pinned = to, true
+	p.owned[to] = append(p.owned[to], shard)
+	p.load[to] += s.Load
+	p.moves = append(p.moves, Move{shard, to})
+}
+
+// share is how many shards a node has for its capacity, were it given more (or fewer).
+func (p *plan) share(node, more int) float64 {
+	return float64(len(p.owned[node])+more) / p.nodes[node].Capacity
+}
+
+// pressure is the load on a node for its capacity, were it given more (or less).
+func (p *plan) pressure(node int, more float64) float64 {
+	return (p.load[node] + more) / p.nodes[node].Capacity
+}
+
+// best returns the node that should take a shard with the given load, or Nobody.
+func (p *plan) best(load float64) int {
+	best := Nobody
+	for i, n := range p.nodes {
+		if n.Leaving || n.Closed {
+			continue
+		}
+		if best == Nobody {
+			best = i
+			continue
+		}
+		byLoad := 0
+		if load > 0 {
+			byLoad = cmp.Compare(p.pressure(i, load), p.pressure(best, load))
+		}
+		if cmp.Or(byLoad, cmp.Compare(p.share(i, 0), p.share(best, 0)), cmp.Compare(p.nodes[best].Capacity, n.Capacity)) < 0 {
+			best = i
+		}
+	}
+	return best
+}
+
+func (p *plan) busiestFirst() []int {
+	order := make([]int, len(p.shards))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(p.shards[b].Load, p.shards[a].Load) })
+	return order
+}
+
+// Place finds an owner for each shard that has none, or whose owner is leaving.
+func Place(nodes []Node, shards []Shard) []Move {
+	p := newPlan(nodes, shards)
+	for _, i := range p.busiestFirst() {
+		s := p.shards[i]
+		if s.Owner != Nobody && (s.Pinned || !nodes[s.Owner].Leaving) {
+			continue
+		}
+		if to := p.best(s.Load); to != Nobody {
+			p.move(i, to)
+		}
+	}
+	return p.moves
+}
+
+// Even returns the moves that even out the counts, as far as they can without making load less even.
+func Even(nodes []Node, shards []Shard) []Move {
+	p := newPlan(nodes, shards)
+	spent := make([]bool, len(nodes)) // it has nothing that it could give
+	for {
+		from, to := Nobody, p.best(0)
+		for i := range nodes {
+			if !spent[i] && (from == Nobody || p.share(i, -1) > p.share(from, -1)) {
+				from = i
+			}
+		}
+		if from == Nobody || to == Nobody || p.share(from, -1) <= p.share(to, 0) {
+			return p.moves
+		}
+		if shard, ok := p.lightest(from); ok && p.harmless(shard, to) {
+			p.move(shard, to)
+		} else {
+			spent[from] = true
+		}
+	}
+}
+
+func (p *plan) lightest(node int) (shard int, ok bool) {
+	for _, i := range p.owned[node] {
+		if s := p.shards[i]; !s.Pinned && (!ok || s.Load <= p.shards[shard].Load) {
+			shard, ok = i, true
+		}
+	}
+	return shard, ok
+}
+
+func (p *plan) harmless(shard, to int) bool {
+	s := p.shards[shard]
+	return s.Load == 0 || p.pressure(to, s.Load) <= p.pressure(s.Owner, 0)
+}
+
+// Cool returns the moves that clearly relieve busy nodes.
+func Cool(nodes []Node, shards []Shard) []Move {
+	p := newPlan(nodes, shards)
+	for _, i := range p.busiestFirst() {
+		s := p.shards[i]
+		if s.Owner == Nobody || s.Pinned || s.Load == 0 || p.load[s.Owner] < Busy {
+			continue
+		}
+		to := p.best(s.Load)
+		if to != Nobody && max(p.pressure(to, s.Load), p.pressure(s.Owner, -s.Load)) < gain*p.pressure(s.Owner, 0) {
+			p.move(i, to)
+		}
+	}
+	return p.moves
+}

@@ -1,0 +1,136 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+)
+
+// goneAfter is how long a coordinator may be without a lease before it is replaced.
+const goneAfter = 3 * time.Second
+
+// seat returns the change, if any, that the roster needs.
+func (c *controller) seat(r round) []placement.Change {
+	if len(r.Roster.External) > 0 {
+		return nil
+	}
+	var live []record.Member
+	for i, m := range r.members {
+		if r.fit[i] {
+			live = append(live, m)
+		}
+	}
+	missing := map[string]clock.Time{}
+	for _, n := range r.Roster.All() {
+		if !slices.ContainsFunc(r.members, func(m record.Member) bool { return m.Addr == n.Addr }) {
+			missing[n.Addr] = cmp.Or(c.missing[n.Addr], r.now)
+		}
+	}
+	c.missing = missing
+	roster := choose(r.Roster, live, c.gone)
+	if slices.Equal(roster.Nodes, r.Roster.Nodes) {
+		return nil
+	}
+	var names []string
+	for _, n := range roster.Nodes {
+		names = append(names, n.Name)
+	}
+	c.log.Info("choosing coordinators", "nodes", names)
+	return []placement.Change{placement.SetRoster(roster)}
+}
+
+func (c *controller) gone(addr string) bool {
+	since, ok := c.missing[addr]
+	return ok && c.last.Sub(since) > goneAfter
+}
+
+// choose replaces the coordinators that are gone or draining, where it can, and grows the roster
+// to three or five once there are that many nodes. Larger nodes are chosen first.
+func choose(old record.Roster, live []record.Member, gone func(addr string) bool) record.Roster {
+	byAddr := map[string]record.Member{}
+	var spares []record.Member
+	staying := 0
+	for _, m := range live {
+		if byAddr[m.Addr] = m; m.Draining {
+			continue
+		}
+		if staying++; !old.Has(m.Addr) {
+			spares = append(spares, m)
+		}
+	}
+	slices.SortFunc(spares, func(a, b record.Member) int {
+		return cmp.Or(cmp.Compare(b.Capacity, a.Capacity), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	roster, size := record.Roster{Revision: old.Revision}, len(old.Nodes)
+	for _, n := range old.Nodes {
+		m, alive := byAddr[n.Addr]
+		switch {
+		case (m.Draining || gone(n.Addr)) && len(spares) > 0:
+			roster.Nodes, spares = append(roster.Nodes, spares[0].Node), spares[1:]
+		case gone(n.Addr) && size > 3:
+			size-- // three of five survive no further loss; three of three do
+		case alive:
+			roster.Nodes = append(roster.Nodes, m.Node)
+		default:
+			roster.Nodes = append(roster.Nodes, n)
+		}
+	}
+	for want := min(5, (staying-1)|1); len(roster.Nodes) < want && len(spares) > 0; spares = spares[1:] {
+		roster.Nodes = append(roster.Nodes, spares[0].Node)
+	}
+	roster.Retiring = slices.DeleteFunc(old.All(), func(n record.Node) bool { return roster.Has(n.Addr) })
+	return roster
+}
+
+// prune takes out of etcd the members whose nodes cannot do it themselves, and out of the roster
+// those that have left etcd.
+func (c *controller) prune(ctx context.Context, r round) error {
+	if len(r.Roster.External) > 0 || r.now.Sub(c.pruned) < 500*time.Millisecond {
+		return nil
+	}
+	c.pruned = r.now
+	// Leases must not wait for this.
+	ctx, cancel := context.WithTimeout(ctx, 400*time.Millisecond)
+	defer cancel()
+	members, err := c.store.Members(ctx)
+	if err != nil {
+		return err
+	}
+	for _, m := range members {
+		listed := slices.ContainsFunc(r.Roster.Nodes, func(n record.Node) bool { return n.Peer == m.Peer })
+		if !r.hasLease(m.Peer) && (m.Learner || !listed && r.quorumWithout(m, members)) {
+			c.log.Warn("removing a coordinator that is gone", "peer", m.Peer)
+			return c.store.Remove(ctx, m.ID)
+		}
+	}
+	roster := r.Roster
+	roster.Retiring = slices.DeleteFunc(slices.Clone(roster.Retiring), func(n record.Node) bool {
+		return !slices.ContainsFunc(members, func(m store.Member) bool { return m.Peer == n.Peer })
+	})
+	if len(roster.Retiring) == len(r.Roster.Retiring) {
+		return nil
+	}
+	return c.in.Apply(ctx, placement.SetRoster(roster))
+}
+
+func (r round) hasLease(peer string) bool {
+	return slices.ContainsFunc(r.members, func(m record.Member) bool { return m.Peer == peer })
+}
+
+func (r round) quorumWithout(out store.Member, members []store.Member) bool {
+	voters, alive := 0, 0
+	for _, m := range members {
+		if m != out && !m.Learner {
+			if voters++; r.hasLease(m.Peer) {
+				alive++
+			}
+		}
+	}
+	return alive > voters/2
+}

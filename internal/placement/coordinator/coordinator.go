@@ -1,0 +1,293 @@
+// Package coordinator runs etcd inside a node for as long as the roster says so.
+//
+// Raft assumes that a member never forgets a vote or an entry, and a process cannot tell whether
+// its disk is the one that it left. So a member's identity lasts for one process. A coordinator
+// that comes back and finds a quorum removes its old member, wipes its disk, and joins as a new
+// learner, which neither votes nor answers until it has caught up. Only when there is no quorum
+// without it does it start from its disk, and then by the rule of mayResume.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+)
+
+// Config describes a node that may become a coordinator.
+type Config struct {
+	Dir                    string // etcd's own folder
+	Self                   record.Node
+	ListenEtcd, ListenPeer string
+	TLS                    transport.TLSInfo // for both ports; empty for none
+	Store                  *store.Store
+	// Roster returns the roster as this process has read it from etcd (empty until it has),
+	// and a channel that is closed when that changes.
+	Roster func() (record.Roster, <-chan struct{})
+	// Survey asks the other nodes that may be coordinators for their seats.
+	Survey func(context.Context) []record.Seat
+	Log    *slog.Logger
+}
+
+// A Keeper keeps a node's etcd member in step with the roster.
+type Keeper struct {
+	cfg     Config
+	lonely  clock.Time // since when it has found no quorum
+	suspect []uint64   // voters to remove as soon as there is one
+
+	mu      sync.Mutex
+	etcd    *embed.Etcd
+	disk    record.Seat
+	resumed bool
+}
+
+// New looks at the disk, and starts nothing.
+func New(cfg Config) *Keeper {
+	k := &Keeper{cfg: cfg}
+	k.readDisk()
+	return k
+}
+
+func (k *Keeper) readDisk() {
+	disk, err := readDisk(k.cfg.Dir, k.cfg.Self.Peer)
+	if err != nil {
+		k.cfg.Log.Warn("ignoring etcd's data on this disk", "why", err)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.etcd, k.disk = nil, disk
+}
+
+func (k *Keeper) running() *embed.Etcd {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.etcd
+}
+
+// Seat says what this node has of an etcd member.
+func (k *Keeper) Seat() record.Seat {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.etcd != nil {
+		return runningSeat(k.etcd)
+	}
+	return k.disk
+}
+
+// Leads reports whether this node leads etcd.
+func (k *Keeper) Leads() bool {
+	e := k.running()
+	return e != nil && e.Server.Leader() == e.Server.MemberID()
+}
+
+// Resumed reports whether this process has started a member from its disk.
+func (k *Keeper) Resumed() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.resumed
+}
+
+// Found starts a new etcd cluster of this node alone. Call it before Run.
+func (k *Keeper) Found(clusterID string) error {
+	if err := k.wipe(); err != nil {
+		return err
+	}
+	return k.start(nil, clusterID)
+}
+
+func (k *Keeper) wipe() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.disk = record.Seat{}
+	return os.RemoveAll(k.cfg.Dir)
+}
+
+func (k *Keeper) start(members []store.Member, token string) error {
+	e, err := startEtcd(k.cfg, members, token)
+	if err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.etcd = e
+	return nil
+}
+
+// Run keeps the member until ctx ends, and then stops it.
+func (k *Keeper) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		roster, changed := k.cfg.Roster()
+		settled, err := k.step(ctx, roster)
+		pause := 20 * time.Millisecond
+		if err != nil && ctx.Err() == nil {
+			k.cfg.Log.Debug("a coordinator's step failed", "err", err)
+			pause = 100 * time.Millisecond
+		}
+		var stopped <-chan struct{}
+		if e := k.running(); e != nil {
+			stopped = e.Server.StopNotify()
+		}
+		again := time.After(pause)
+		if settled {
+			again = nil
+		}
+		select {
+		case <-again:
+		case <-changed:
+		case <-stopped:
+			k.cfg.Log.Info("this node's etcd member has stopped")
+			stopEtcd(k.running())
+			k.readDisk()
+		case <-ctx.Done():
+		}
+	}
+	if e := k.running(); e != nil {
+		stopEtcd(e)
+	}
+}
+
+// step takes the next step towards what the roster says, and reports whether none is left.
+func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	seat, wanted := k.Seat(), roster.Has(k.cfg.Self.Addr)
+	retiring := slices.Contains(roster.Retiring, k.cfg.Self)
+	switch {
+	case !seat.Running && seat.ID == 0 && !wanted && !retiring:
+		return true, nil
+	case !seat.Running:
+		return k.rejoin(ctx, wanted)
+	case len(k.suspect) > 0:
+		if err = k.cfg.Store.Remove(ctx, k.suspect[0]); err == nil {
+			k.suspect = k.suspect[1:]
+		}
+		return false, err
+	case !wanted && len(roster.Nodes) > 0:
+		return false, k.retire(ctx, roster, seat)
+	case !seat.Votes():
+		if k.cfg.Store.Promote(ctx, seat.ID) == nil {
+			k.cfg.Log.Info("this node is now a coordinator")
+		}
+		return false, nil
+	}
+	return true, nil
+}
+
+// rejoin is the step of a node whose member is not running.
+func (k *Keeper) rejoin(ctx context.Context, wanted bool) (settled bool, err error) {
+	patience := 300 * time.Millisecond
+	if k.lonely == 0 {
+		k.lonely, patience = clock.Now(), 1200*time.Millisecond // an election may be under way
+	}
+	ask, cancel := context.WithTimeout(ctx, patience)
+	members, err := k.cfg.Store.Members(ask)
+	cancel()
+	if err != nil {
+		return false, k.resume(context.WithoutCancel(ctx))
+	}
+	k.lonely = 0
+	// The disk is kept for as long as its member counts towards a quorum.
+	if i := slices.IndexFunc(members, func(m store.Member) bool { return m.Peer == k.cfg.Self.Peer }); i >= 0 {
+		k.cfg.Log.Info("a quorum lives without this node: giving up its old etcd member")
+		return false, k.cfg.Store.Remove(ctx, members[i].ID)
+	}
+	if err := k.wipe(); err != nil || !wanted {
+		return err == nil, err
+	}
+	// One learner at a time: each would wait for the other to tell its version.
+	if slices.ContainsFunc(members, func(m store.Member) bool { return m.Learner }) {
+		return false, nil
+	}
+	peerURL := k.cfg.url(k.cfg.Self.Peer)
+	if members, err = k.cfg.Store.AddLearner(ctx, peerURL.String()); err != nil {
+		return false, nil
+	}
+	// The member that is asked first may not have heard of the learner yet.
+	for range 5 {
+		if err = k.start(members, ""); err == nil {
+			return false, nil
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	k.cfg.Log.Warn("cannot start etcd", "err", err)
+	return false, err
+}
+
+func (k *Keeper) resume(ctx context.Context) error {
+	seat := k.Seat()
+	if seat.ID == 0 {
+		return errors.New("no quorum, and nothing on this disk")
+	}
+	v := mayResume(seat, k.cfg.Survey(ctx), clock.Now().Sub(k.lonely))
+	if !v.start {
+		return nil
+	}
+	k.cfg.Log.Warn("no quorum without this node: starting etcd from its disk", "absent_voters", len(v.absent))
+	k.mu.Lock()
+	k.resumed = true
+	k.mu.Unlock()
+	if err := k.start(nil, ""); err != nil {
+		k.cfg.Log.Error("cannot start etcd", "err", err)
+		return err
+	}
+	k.suspect, k.lonely = v.absent, 0
+	return nil
+}
+
+// retire takes a running member out, once its replacement votes.
+func (k *Keeper) retire(ctx context.Context, roster record.Roster, seat record.Seat) error {
+	members, err := k.cfg.Store.Members(ctx)
+	if err != nil {
+		return err
+	}
+	for _, n := range roster.Nodes {
+		if seat.Votes() && !slices.ContainsFunc(members, func(m store.Member) bool { return m.Peer == n.Peer && !m.Learner }) {
+			return nil
+		}
+	}
+	k.StepDown(ctx)
+	return k.cfg.Store.Remove(ctx, seat.ID)
+}
+
+// StepDown passes etcd's leadership to another member, if this one has it, to spare an election.
+func (k *Keeper) StepDown(ctx context.Context) {
+	e := k.running()
+	if e == nil {
+		return
+	}
+	done := make(chan error, 1)
+	go func() { done <- e.Server.TryTransferLeadershipOnShutdown() }()
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+	case <-ctx.Done():
+	}
+}
+
+// Needed reports whether the quorum would go with this node.
+func (k *Keeper) Needed(ctx context.Context) bool {
+	seat := k.Seat()
+	if !seat.Running {
+		return false
+	}
+	if !seat.Votes() {
+		return true // it is about to vote, perhaps as one of two
+	}
+	others := 0
+	for _, s := range k.cfg.Survey(ctx) {
+		if s.Votes() && s.ID != seat.ID && slices.Contains(seat.Voters, s.ID) {
+			others++
+		}
+	}
+	return others <= len(seat.Voters)/2
+}

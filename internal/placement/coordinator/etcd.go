@@ -1,0 +1,157 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/protobuf/proto"
+
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+)
+
+func init() {
+	wal.SegmentSizeBytes = 8 << 20 // etcd sets aside two of these; the whole state is far smaller
+}
+
+func (c Config) url(addr string) url.URL {
+	if c.TLS.Empty() {
+		return url.URL{Scheme: "http", Host: addr}
+	}
+	return url.URL{Scheme: "https", Host: addr}
+}
+
+// startEtcd starts a member: from the disk if that holds one, else as one of members, else alone.
+func startEtcd(c Config, members []store.Member, token string) (*embed.Etcd, error) {
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = "self", c.Dir
+	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = []url.URL{c.url(c.ListenEtcd)}, []url.URL{c.url(c.Self.Etcd)}
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{c.url(c.ListenPeer)}, []url.URL{c.url(c.Self.Peer)}
+	cfg.ClientTLSInfo, cfg.PeerTLSInfo = c.TLS, c.TLS
+
+	initial := []string{"self=" + cfg.AdvertisePeerUrls[0].String()}
+	for _, m := range members {
+		if u := c.url(m.Peer); m.Peer != c.Self.Peer {
+			initial = append(initial, fmt.Sprintf("%x=%s", m.ID, &u))
+		}
+	}
+	cfg.InitialCluster, cfg.InitialClusterToken = strings.Join(initial, ","), token
+	if token == "" {
+		cfg.ClusterState = embed.ClusterStateFlagExisting
+	}
+
+	// An election takes 0.5 to 1 s, which a lease rides out twice over.
+	cfg.TickMs, cfg.ElectionMs = 50, 500
+	// The check wants every link five seconds old. Learners, and the rules for removal, do its job.
+	cfg.StrictReconfigCheck = false
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 5000, 2500
+	cfg.EnableGRPCGateway = false
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log))
+	return embed.StartEtcd(cfg)
+}
+
+// quietLogger passes on only what etcd says before it ends the process, unless log is at debug level.
+func quietLogger(log *slog.Logger) *zap.Logger {
+	level := zapcore.DPanicLevel
+	if log.Enabled(context.Background(), slog.LevelDebug) {
+		level = zapcore.InfoLevel
+	}
+	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
+	return zap.New(zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level)).Named("etcd")
+}
+
+// stopEtcd stops the member at once. Close alone would wait seconds for watches to end.
+func stopEtcd(e *embed.Etcd) {
+	e.Server.HardStop()
+	for _, l := range e.Clients {
+		l.Close()
+	}
+	closed := make(chan struct{})
+	go func() {
+		e.Close()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+	case <-time.After(100 * time.Millisecond):
+	}
+}
+
+func runningSeat(e *embed.Etcd) record.Seat {
+	s := e.Server
+	seat := record.Seat{ID: uint64(s.MemberID()), Running: true, Term: s.Term(), Index: s.CommittedIndex()}
+	for _, m := range s.Cluster().Members() {
+		if !m.IsLearner {
+			seat.Voters = append(seat.Voters, uint64(m.ID))
+		}
+	}
+	return seat
+}
+
+// readDisk describes the member in dir. It returns the zero Seat if there is none that the node at peer could run.
+func readDisk(dir, peer string) (seat record.Seat, err error) {
+	walDir, lg := datadir.ToWALDir(dir), zap.NewNop()
+	if !wal.Exist(walDir) {
+		return seat, nil
+	}
+	defer func() { // etcd panics on a damaged file
+		if p := recover(); p != nil {
+			seat, err = record.Seat{}, fmt.Errorf("%v", p)
+		}
+	}()
+	if seat, err = readLog(walDir); err != nil {
+		return record.Seat{}, err
+	}
+	db := backend.NewDefaultBackend(lg, datadir.ToBackendFileName(dir))
+	defer db.Close()
+	members, _ := schema.NewMembershipBackend(lg, db).MustReadMembersFromBackend()
+	for id, m := range members {
+		if uint64(id) == seat.ID && !strings.HasSuffix(m.PeerURLs[0], "//"+peer) {
+			return record.Seat{}, fmt.Errorf("it is that of the coordinator at %s", m.PeerURLs[0])
+		}
+		if !m.IsLearner {
+			seat.Voters = append(seat.Voters, uint64(id))
+		}
+	}
+	return seat, nil
+}
+
+func readLog(dir string) (record.Seat, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return record.Seat{}, err
+	}
+	last := snapshots[len(snapshots)-1]
+	w, err := wal.OpenForRead(zap.NewNop(), dir, last)
+	if err != nil {
+		return record.Seat{}, err
+	}
+	defer w.Close()
+	metadata, _, entries, err := w.ReadAll()
+	if err != nil {
+		return record.Seat{}, err
+	}
+	var meta pb.Metadata
+	if err := proto.Unmarshal(metadata, &meta); err != nil {
+		return record.Seat{}, err
+	}
+	seat := record.Seat{ID: meta.GetNodeID(), Term: last.GetTerm(), Index: last.GetIndex()}
+	if n := len(entries); n > 0 {
+		seat.Term, seat.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
+	}
+	return seat, nil
+}

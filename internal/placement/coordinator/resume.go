@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rowlock/internal/placement/record"
+)
+
+const (
+	// doubt is how long a bare majority waits for one more voter. It is longer than a lease, so
+	// that nobody still trusts a renewal that the majority may have forgotten.
+	doubt = 6 * time.Second
+	// stuck is how long the others wait for the freshest majority, which can fail to be a quorum
+	// if the members were changing when they stopped.
+	stuck = 20 * time.Second
+)
+
+// A verdict says whether a member may start from its disk.
+type verdict struct {
+	start  bool
+	absent []uint64 // the voters to remove afterwards, because they may know more than those that start
+}
+
+// mayResume decides for a member that has found no quorum for waited, given the other nodes' seats.
+//
+// A committed entry was on a majority of disks. If one more than a majority report, and at most one
+// of them has gone back in time, the freshest log among them has every such entry. Only the
+// freshest majority start, so a leader needs all their votes, and raft gives those to the freshest
+// log alone. The rest then find a quorum, and join it as learners.
+func mayResume(self record.Seat, others []record.Seat, waited time.Duration) verdict {
+	seats := slices.DeleteFunc(append(slices.Clone(others), self), func(s record.Seat) bool { return s.ID == 0 })
+	slices.SortFunc(seats, func(a, b record.Seat) int {
+		return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index), cmp.Compare(a.ID, b.ID))
+	})
+	seats = slices.CompactFunc(seats, func(a, b record.Seat) bool { return a.ID == b.ID })
+	voters := seats[0].Voters
+	present := slices.DeleteFunc(slices.Clone(seats), func(s record.Seat) bool { return !slices.Contains(voters, s.ID) })
+	rank := 0 // among those that would run: the running ones, then the freshest
+	before := true
+	for _, s := range present {
+		if before = before && s.ID != self.ID; before || s.Running {
+			rank++
+		}
+	}
+	majority := len(voters)/2 + 1
+	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
+		// etcd writes its list of members lazily, so a log may hold a promotion that the list lacks.
+		recent := seats[0].Term == self.Term && seats[0].Index-self.Index < 100
+		return verdict{start: waited > stuck && recent && len(seats) >= majority}
+	}
+	if len(present) >= min(majority+1, len(voters)) {
+		return verdict{start: true}
+	}
+	absent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+		return slices.ContainsFunc(present, func(s record.Seat) bool { return s.ID == id })
+	})
+	return verdict{start: waited > doubt, absent: absent}
+}

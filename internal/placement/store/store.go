@@ -1,0 +1,219 @@
+// Package store talks to etcd without ever waiting on one member.
+//
+// etcd's own client balances over members and waits out a silent one, which takes longer than a
+// lease can spare. Here a call that is not answered soon is also sent to the next member, and the
+// first answer wins. So a call may take effect more than once, or late: every write must be
+// conditional, or harmless to repeat.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+)
+
+// patience is how long a member has to answer before the next is asked too.
+const patience = 200 * time.Millisecond
+
+// ErrNoQuorum is the error of a call that no member answered.
+var ErrNoQuorum = errors.New("no quorum of coordinators answers")
+
+// A Store is a set of etcd members, one of which is preferred for as long as it answers.
+type Store struct {
+	creds credentials.TransportCredentials
+
+	mu        sync.Mutex
+	members   []*member
+	preferred *member
+	switched  chan struct{} // closed when another member is preferred
+}
+
+type member struct {
+	addr string
+	conn *grpc.ClientConn // connects on first use
+}
+
+// New returns a Store with no members.
+func New(creds credentials.TransportCredentials) *Store {
+	return &Store{creds: creds, switched: make(chan struct{})}
+}
+
+// SetMembers replaces the members with those at addrs.
+func (s *Store) SetMembers(addrs []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var members []*member
+	for _, m := range s.members {
+		if slices.Contains(addrs, m.addr) {
+			members = append(members, m)
+		} else {
+			m.conn.Close()
+		}
+	}
+	for _, addr := range addrs {
+		if slices.ContainsFunc(members, func(m *member) bool { return m.addr == addr }) {
+			continue
+		}
+		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(s.creds), grpc.WithNoProxy(),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)),
+			grpc.WithKeepaliveParams(keepAlive),
+			grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20), // or every reply costs a ping
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+				MinConnectTimeout: 2 * time.Second,
+			}))
+		if err == nil {
+			members = append(members, &member{addr, conn})
+		}
+	}
+	s.members = members
+	if len(members) > 0 && !slices.Contains(members, s.preferred) {
+		s.prefer(members[rand.N(len(members))])
+	}
+}
+
+// Close ends every connection.
+func (s *Store) Close() { s.SetMembers(nil) }
+
+func (s *Store) prefer(m *member) {
+	if m != s.preferred {
+		s.preferred = m
+		close(s.switched)
+		s.switched = make(chan struct{})
+	}
+}
+
+// after returns the member to ask after last, and how many there are. The first is the preferred one.
+func (s *Store) after(last *member) (*member, int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := len(s.members)
+	if n == 0 {
+		return nil, 0
+	}
+	if i := slices.Index(s.members, last); i >= 0 {
+		return s.members[(i+1)%n], n
+	}
+	return s.preferred, n
+}
+
+// Race calls try on one member after another, without waiting for the earlier ones,
+// until one succeeds or ctx ends.
+func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	type answer struct {
+		from  *member
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer)
+	next := time.NewTimer(0)
+	defer next.Stop()
+	var last *member
+	cause, refusals, members := "timed out", 0, 0
+	for {
+		select {
+		case <-next.C:
+			next.Reset(patience)
+			if last, members = s.after(last); last == nil {
+				continue
+			}
+			go func(m *member) {
+				value, err := try(ctx, m.conn)
+				select {
+				case answers <- answer{m, value, err}:
+				case <-ctx.Done():
+				}
+			}(last)
+		case a := <-answers:
+			if a.err == nil {
+				s.mu.Lock()
+				if slices.Contains(s.members, a.from) {
+					s.prefer(a.from)
+				}
+				s.mu.Unlock()
+				return a.value, nil
+			}
+			cause = status.Convert(a.err).Message()
+			// Move on at once from a member that refuses, but rest when all have.
+			if refusals++; a.from == last && members > 0 && refusals%members != 0 {
+				next.Reset(0)
+			}
+		case <-ctx.Done():
+			var none T
+			return none, fmt.Errorf("%w (%s)", ErrNoQuorum, cause)
+		}
+	}
+}
+
+// KV returns the key-value interface of one member.
+func KV(conn *grpc.ClientConn) clientv3.KV {
+	return clientv3.NewKVFromKVClient(pb.NewKVClient(conn), nil)
+}
+
+// Txn runs a linearizable transaction. A false Succeeded may only mean that a copy of it got there first.
+func (s *Store) Txn(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op, otherwise ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.TxnResponse, error) {
+		return KV(conn).Txn(ctx).If(when...).Then(then...).Else(otherwise...).Commit()
+	})
+}
+
+// Do runs ops as one linearizable step.
+func (s *Store) Do(ctx context.Context, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return s.Txn(ctx, nil, ops)
+}
+
+// Watch passes on, in order, the changes under prefix after the given revision. It follows the
+// preferred member, and returns when that fails or another is preferred.
+func (s *Store) Watch(ctx context.Context, prefix string, after int64, changed func([]*clientv3.Event)) error {
+	s.mu.Lock()
+	m, switched := s.preferred, s.switched
+	s.mu.Unlock()
+	if m == nil {
+		return ErrNoQuorum
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-switched:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	stream, err := pb.NewWatchClient(m.conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	create := &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: after + 1}
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}); err != nil {
+		return err
+	}
+	for {
+		resp, err := stream.Recv()
+		if err != nil {
+			return err
+		} else if resp.Canceled {
+			return errors.New("etcd ended the watch")
+		}
+		if len(resp.Events) > 0 {
+			changed(resp.Events)
+		}
+	}
+}
+
+// keepAlive drops a connection that went silent, so that a healed network is not left to TCP's back-off.
+var keepAlive = keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 2 * time.Second}

@@ -1,0 +1,171 @@
+package placement
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+)
+
+// A Map is the shards, the table settings and the roster, as they were at one revision.
+// It is never changed once it has been handed out.
+type Map struct {
+	Version int64 // the revision of the last change
+	Shards  []record.Shard
+	Tables  record.Tables
+	Roster  record.Roster
+}
+
+// HighestEpoch returns the highest epoch of any shard.
+func (m *Map) HighestEpoch() (highest uint64) {
+	for _, s := range m.Shards {
+		highest = max(highest, s.Epoch)
+	}
+	return highest
+}
+
+// Owned lists the shards of the incarnation with the given ID.
+func (m *Map) Owned(id string) (shards []int) {
+	for i, s := range m.Shards {
+		if s.Owner.ID == id {
+			shards = append(shards, i)
+		}
+	}
+	return shards
+}
+
+// A View follows the map. It may lag, but it never goes back.
+type View struct {
+	store *store.Store
+
+	mu      sync.Mutex
+	current *Map
+	changed chan struct{}
+	rewatch context.CancelFunc
+}
+
+// NewView returns a view in which no shard is placed, until it is refreshed.
+func NewView(s *store.Store, shards int) *View {
+	return &View{store: s, current: &Map{Shards: make([]record.Shard, shards)}, changed: make(chan struct{}), rewatch: func() {}}
+}
+
+// Map returns the latest map, and a channel that is closed when there is a later one.
+func (v *View) Map() (*Map, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.current, v.changed
+}
+
+// Refresh returns a map with every change that was made before the call.
+func (v *View) Refresh(ctx context.Context) (*Map, error) {
+	_, err := v.refresh(ctx)
+	m, _ := v.Map()
+	return m, err
+}
+
+func (v *View) refresh(ctx context.Context) (revision int64, err error) {
+	m, _ := v.Map()
+	// Keys of the map are never deleted, so those written since are all that is missing.
+	resp, err := v.store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)}, nil,
+		clientv3.OpGet(mapPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(m.Version+1)))
+	if err != nil {
+		return 0, err
+	}
+	if !resp.Succeeded {
+		v.apply(found(resp, 0))
+	}
+	return resp.Header.Revision, nil
+}
+
+// follow keeps the view current until ctx ends.
+func (v *View) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		watch, cancel := context.WithCancel(ctx)
+		try, done := context.WithTimeout(ctx, Lease)
+		revision, err := v.refresh(try)
+		done()
+		if err == nil {
+			v.mu.Lock()
+			v.rewatch = cancel
+			v.mu.Unlock()
+			v.store.Watch(watch, mapPrefix, revision, func(events []*clientv3.Event) {
+				kvs := make([]*mvccpb.KeyValue, len(events))
+				for i, e := range events {
+					kvs[i] = e.Kv
+				}
+				v.apply(kvs)
+			})
+		}
+		cancel()
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// expect says that the map has reached version. A watch that does not bring it soon is stuck.
+func (v *View) expect(version int64) {
+	if m, _ := v.Map(); m.Version >= version {
+		return
+	}
+	time.AfterFunc(250*time.Millisecond, func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if v.current.Version < version {
+			v.rewatch()
+		}
+	})
+}
+
+func (v *View) apply(kvs []*mvccpb.KeyValue) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	old, m := v.current, *v.current
+	m.Shards = slices.Clone(m.Shards)
+	tables := record.Tables{}
+	for _, kv := range kvs {
+		if kv.ModRevision <= old.Version {
+			continue // the watch and a refresh can both bring a change
+		}
+		key := string(kv.Key)
+		if number, ok := strings.CutPrefix(key, shardPrefix); ok {
+			if i, err := strconv.Atoi(number); err == nil && i >= 0 && i < len(m.Shards) {
+				m.Shards[i] = decode(kv, record.Shard{Revision: kv.ModRevision})
+			}
+		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
+			tables[table] = decode(kv, record.Settings{})
+		} else if key == rosterKey {
+			m.Roster = decode(kv, record.Roster{})
+			m.Roster.Revision = kv.ModRevision
+		}
+		m.Version = max(m.Version, kv.ModRevision)
+	}
+	if m.Version == old.Version {
+		return
+	}
+	if len(tables) > 0 {
+		m.Tables = record.Tables{}
+		maps.Copy(m.Tables, old.Tables)
+		maps.Copy(m.Tables, tables)
+		maps.DeleteFunc(m.Tables, func(_ string, s record.Settings) bool { return s == record.Settings{} })
+	}
+	v.current = &m
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+// decode panics on a damaged record: taking a shard's for empty would hand the shard out twice.
+func decode[T any](kv *mvccpb.KeyValue, v T) T {
+	if err := json.Unmarshal(kv.Value, &v); err != nil {
+		panic("damaged record " + string(kv.Key) + ": " + err.Error())
+	}
+	return v
+}
