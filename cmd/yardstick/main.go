@@ -80,6 +80,7 @@ func compareCommand() *cobra.Command {
 	f.DurationVar(&c.Duration, "duration", 10*time.Second, "length of each run")
 	f.StringVar(&c.ServerCores, "server-cores", servers, "as for rowlock bench")
 	f.StringVar(&c.GeneratorCores, "generator-cores", generator, "as for rowlock bench")
+	f.BoolVar(&c.KeepAwake, "keep-awake", servers != "", "as for rowlock bench")
 	f.StringArrayVar(&c.Extra, "with", nil, "one more `flag` for every run, such as --with=--nodes=1")
 	f.StringVar(&c.Dir, "out", "yardstick-results", "`folder` for the raw results and the report")
 	return cmd
@@ -110,7 +111,8 @@ func compare(ctx context.Context, c *yardstick.Comparison, chosen []string) (fai
 	for _, s := range yardstick.Suites {
 		if slices.Contains(chosen, s.Name) && ctx.Err() == nil {
 			var report strings.Builder
-			fmt.Fprintf(&report, "\n== %s: %d rounds of %v, servers on cores %s, generator on %s\n", s.Name, c.Rounds, c.Duration, c.ServerCores, c.GeneratorCores)
+			fmt.Fprintf(&report, "\n== %s: %d rounds of %v, servers on cores %s, generator on %s, kept awake: %v\n",
+				s.Name, c.Rounds, c.Duration, c.ServerCores, c.GeneratorCores, c.KeepAwake)
 			err := c.Run(ctx, s, &report)
 			_, _ = io.WriteString(os.Stdout, report.String())
 			failures = errors.Join(failures, err, os.WriteFile(filepath.Join(c.Dir, s.Name+".txt"), []byte(report.String()), 0o644))

@@ -22,8 +22,8 @@ import (
 const redisInstances = 4
 
 // Redis starts four instances without persistence, and deals the tables out among them.
-// A lock is a key with its holder's name and an expiry. There is no queue, no shared mode and no
-// deadlock detection, so a call that is refused tries again.
+// A lock is a key with its holder's name, and counts while the holder's lease, another key, has not
+// expired. There is no queue, no shared mode and no deadlock detection: a call that is refused tries again.
 func Redis(ctx context.Context, _ bench.Config) (*bench.System, error) {
 	if _, err := exec.LookPath("redis-server"); err != nil {
 		return nil, fmt.Errorf("redis is %w: apt-get install redis-server", ErrNotInstalled)
@@ -89,13 +89,18 @@ const scriptKeys = 1000
 
 var (
 	lockScript = rueidis.NewLuaScript(`
-		if redis.call('EXISTS', unpack(KEYS)) > 0 then return 0 end
-		for i = 1, #KEYS do redis.call('SET', KEYS[i], ARGV[1], 'EX', '600') end
+		local holders, locks = redis.call('MGET', unpack(KEYS)), {}
+		for i = 1, #KEYS do
+			if holders[i] and holders[i] ~= ARGV[1] and redis.call('EXISTS', holders[i]) == 1 then return 0 end
+			locks[2*i-1], locks[2*i] = KEYS[i], ARGV[1]
+		end
+		redis.call('SET', ARGV[1], '1', 'EX', '600')
+		redis.call('MSET', unpack(locks))
 		return 1`)
 	releaseScript = rueidis.NewLuaScript(`
-		local mine, holders = {}, redis.call('MGET', unpack(KEYS))
+		local mine, holders = {ARGV[1]}, redis.call('MGET', unpack(KEYS))
 		for i = 1, #KEYS do if holders[i] == ARGV[1] then mine[#mine+1] = KEYS[i] end end
-		if #mine > 0 then redis.call('DEL', unpack(mine)) end
+		redis.call('DEL', unpack(mine))
 		return 1`)
 )
 

@@ -32,6 +32,7 @@ type Comparison struct {
 	Duration       time.Duration
 	ServerCores    string
 	GeneratorCores string
+	KeepAwake      bool
 	Extra          []string // more arguments for every run
 	Dir            string   // gets each run's raw result
 	Progress       io.Writer
@@ -122,7 +123,7 @@ func (c *Comparison) bench(ctx context.Context, t trial, system, label string, m
 		servers = fmt.Sprint(sets[0][0])
 	}
 	argv := slices.Concat(c.Commands[system], strings.Fields(t.args), []string{"--json", "--server-cores=" + servers,
-		"--generator-cores=" + c.GeneratorCores, fmt.Sprint("--duration=", c.Duration)}, c.Extra, more)
+		"--generator-cores=" + c.GeneratorCores, fmt.Sprint("--keep-awake=", c.KeepAwake), fmt.Sprint("--duration=", c.Duration)}, c.Extra, more)
 	var complaint strings.Builder
 	cmd, begun := exec.CommandContext(ctx, argv[0], argv[1:]...), time.Now()
 	cmd.Stderr, cmd.Cancel = &complaint, func() error { return cmd.Process.Signal(os.Interrupt) }
