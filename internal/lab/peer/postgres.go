@@ -95,19 +95,36 @@ func family(parent int) []int {
 
 type postgres struct{ pool *pgxpool.Pool }
 
-func (p postgres) Begin(workload.Options) workload.Txn { return &postgresTxn{pool: p.pool} }
-func (postgres) Close() error                          { return nil }
+func (postgres) Close() error { return nil }
+
+func (p postgres) Begin(o workload.Options) workload.Txn {
+	if o.Class == workload.Settling {
+		return &postgresTxn{pool: p.pool, queries: sessionLocks}
+	}
+	return &postgresTxn{pool: p.pool, queries: transactionLocks}
+}
+
+type queries struct{ exclusive, shared, release string }
+
+// After each statement that took more than 15 transaction locks, PostgreSQL scans all that the session
+// holds. That is quadratic for a settlement, which therefore takes session locks.
+var (
+	transactionLocks = &queries{
+		"select count(pg_advisory_xact_lock(k)) from unnest($1::bigint[]) k",
+		"select count(pg_advisory_xact_lock_shared(k)) from unnest($1::bigint[]) k",
+		"commit"}
+	sessionLocks = &queries{
+		"select count(pg_advisory_lock(k)) from unnest($1::bigint[]) k",
+		"select count(pg_advisory_lock_shared(k)) from unnest($1::bigint[]) k",
+		"commit; select pg_advisory_unlock_all()"}
+)
 
 // A postgresTxn takes one round trip for each call and one to release, as rowlock's does.
 type postgresTxn struct {
 	unleased
+	*queries
 	pool *pgxpool.Pool
 	conn *pgxpool.Conn
-}
-
-var lockQuery = map[keyspace.Mode]string{
-	keyspace.Exclusive: "select count(pg_advisory_xact_lock(k)) from unnest($1::bigint[]) k",
-	keyspace.Shared:    "select count(pg_advisory_xact_lock_shared(k)) from unnest($1::bigint[]) k",
 }
 
 func (t *postgresTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (_ workload.Grant, err error) {
@@ -123,7 +140,11 @@ func (t *postgresTxn) Lock(ctx context.Context, table keyspace.Table, mode keysp
 		n, _ := k.Int()
 		ids[i] = int64(table)<<48 + n // no workload's keys are that far from zero
 	}
-	batch.Queue(lockQuery[mode], ids)
+	query := t.exclusive
+	if mode == keyspace.Shared {
+		query = t.shared
+	}
+	batch.Queue(query, ids)
 	err = t.conn.SendBatch(ctx, &batch).Close()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == "40P01" {
 		err = workload.ErrDeadlock
@@ -136,6 +157,6 @@ func (t *postgresTxn) Release(ctx context.Context) error {
 		return nil
 	}
 	defer t.conn.Release()
-	_, err := t.conn.Exec(ctx, "commit")
+	_, err := t.conn.Exec(ctx, t.release)
 	return err
 }

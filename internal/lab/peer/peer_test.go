@@ -1,0 +1,32 @@
+package peer
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"rowlock/internal/lab/bench"
+)
+
+func TestPeersExcludeAndRelease(t *testing.T) {
+	hot, bulk := bench.Defaults("hot"), bench.Defaults("bulk")
+	hot.Callers, hot.Duration, hot.Warmup, hot.Hold = 8, 500*time.Millisecond, 0, time.Millisecond
+	bulk.Rows = []int64{30_000} // more than PostgreSQL takes by default
+	for name, start := range map[string]bench.Starter{"redis": Redis, "postgres": Postgres} {
+		for _, c := range []bench.Config{hot, bulk} {
+			t.Run(name+"/"+c.Workload, func(t *testing.T) {
+				r, err := bench.Run(t.Context(), c, start)
+				if errors.Is(err, ErrNotInstalled) && os.Getenv("CI") == "" {
+					t.Skip(err)
+				} else if err != nil {
+					t.Fatal(err)
+				}
+				failed, _ := r.Figure("failed")
+				if rate, _ := r.Figure("txn_per_s"); len(r.Violations()) > 0 || failed > 0 || rate == 0 && r.Bulk == nil {
+					t.Errorf("%v txn/s, %v failed, violations %q", rate, failed, r.Violations())
+				}
+			})
+		}
+	}
+}
