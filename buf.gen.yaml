@@ -1,0 +1,9 @@
+# Regenerate with: go generate .
+version: v2
+plugins:
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
+    out: .
+    opt: module=rowlock
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
+    out: .
+    opt: module=rowlock,features=marshal+unmarshal+unmarshal_unsafe+size

@@ -1,0 +1,141 @@
+// Package transport carries messages over TCP or TLS, each behind its length.
+//
+// On a thin link a message costs system calls and thread wake-ups, not bytes. So nothing here hands a message
+// to another goroutine: whoever queues one also writes it, and a write never blocks.
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+)
+
+const (
+	headerLen  = 4
+	readBuffer = 20 << 10 // holds the largest request
+	keptBuffer = 4 << 10  // a write buffer that grew past this and is mostly unused is let go
+)
+
+// Footprint is about how much memory an idle Conn and the goroutine that reads it take.
+const Footprint = readBuffer + 2*keptBuffer + 8<<10
+
+// A Message is a protobuf message with generated fast encoding.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// A Conn is one connection. One goroutine reads it; any may write.
+type Conn struct {
+	stream net.Conn // the socket, or TLS over it
+	socket *socket
+	in     *bufio.Reader
+	limit  int
+
+	mu      sync.Mutex
+	queued  []byte
+	spare   []byte
+	writing bool
+}
+
+func newConn(stream net.Conn, s *socket, limit int) *Conn {
+	s.neverBlock()
+	return &Conn{stream: stream, socket: s, in: bufio.NewReaderSize(stream, readBuffer), limit: limit}
+}
+
+// Queue encodes m for the next Flush. It reports whether m is the first in line, and so needs one.
+func (c *Conn) Queue(m Message) (first bool) {
+	size := m.SizeVT()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first = len(c.queued) == 0 && !c.writing
+	c.queued = binary.BigEndian.AppendUint32(c.queued, uint32(size))
+	start := len(c.queued)
+	c.queued = slices.Grow(c.queued, size)[:start+size]
+	_, _ = m.MarshalToSizedBufferVT(c.queued[start:]) // generated code fails only for a wrong size
+	return first
+}
+
+// Flush writes what is queued, without blocking. A failure shows as an error from Read.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	if c.writing || len(c.queued) == 0 {
+		c.mu.Unlock()
+		return
+	}
+	c.writing = true
+	if c.write() {
+		// Others queued more meanwhile. On a busy link that never ends, and the caller has work of its own.
+		go func() {
+			for c.mu.Lock(); c.write(); c.mu.Lock() {
+			}
+		}()
+	}
+}
+
+// write is entered with c.mu held and leaves it free.
+func (c *Conn) write() (more bool) {
+	b := c.queued
+	c.queued, c.spare = c.spare[:0], nil
+	c.mu.Unlock()
+	if _, err := c.stream.Write(b); err != nil {
+		c.Close()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cap(b) <= max(keptBuffer, 4*len(b)) {
+		c.spare = b
+	}
+	c.writing = len(c.queued) > 0
+	return c.writing
+}
+
+// Backlog returns how many bytes the peer has not made room for yet.
+func (c *Conn) Backlog() int { return int(c.socket.backlog.Load()) }
+
+// AwaitBacklog blocks until the peer has made room for everything, or the connection has failed.
+func (c *Conn) AwaitBacklog() { c.socket.awaitBacklog() }
+
+// Read blocks for the next message. Its bytes are valid until the next Read or Next.
+func (c *Conn) Read() ([]byte, error) {
+	header, err := c.in.Peek(headerLen)
+	if err != nil {
+		return nil, err
+	}
+	size := int64(binary.BigEndian.Uint32(header))
+	if size > int64(c.limit) {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooBig, size, c.limit)
+	}
+	total := headerLen + int(size)
+	if total > readBuffer {
+		frame := make([]byte, total)
+		_, err := io.ReadFull(c.in, frame)
+		return frame[headerLen:], err
+	}
+	frame, err := c.in.Peek(total)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = c.in.Discard(total)
+	return frame[headerLen:], nil
+}
+
+// Next is Read for a message that has already arrived. It never blocks.
+func (c *Conn) Next() ([]byte, bool) {
+	arrived, _ := c.in.Peek(c.in.Buffered())
+	if len(arrived) < headerLen || int64(binary.BigEndian.Uint32(arrived)) > int64(min(c.limit, len(arrived)-headerLen)) {
+		return nil, false
+	}
+	message, _ := c.Read()
+	return message, true
+}
+
+// Stream returns the connection underneath, for its addresses, deadlines and certificates.
+func (c *Conn) Stream() net.Conn { return c.stream }
+
+// Close drops the connection, with whatever is not written yet.
+func (c *Conn) Close() { _ = c.socket.Close() }

@@ -1,0 +1,34 @@
+// Package wire holds the messages between clients and nodes, generated from proto/rowlock/wire,
+// and the few numbers that both sides must agree on.
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+// Version changes when old and new peers can no longer understand each other.
+const Version = 1
+
+// Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
+const (
+	MaxKeyBytes = 16 << 10 // the packed keys of one request
+	MaxRequest  = MaxKeyBytes + 1<<10
+	MaxReply    = 4 << 20 // the routes of 4,096 shards, with long host names
+	MaxLabel    = 128
+	TokenLen    = 16
+)
+
+// The lease that a client may ask for, and the longest that it trusts one reply whatever it asked.
+const (
+	MinLease = 500 * time.Millisecond
+	MaxLease = time.Hour
+	MaxTrust = 2 * time.Second
+)
+
+// ClientID returns the public id of the client that knows token.
+func ClientID(token []byte) uint64 {
+	sum := sha256.Sum256(token)
+	return binary.BigEndian.Uint64(sum[:])
+}
