@@ -3,6 +3,7 @@ package keyspace
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // The first byte of a packed list says how its keys are laid out.
@@ -68,4 +69,19 @@ func Ascending(keys []Key) bool {
 		}
 	}
 	return true
+}
+
+// Sort puts keys in ascending order.
+func Sort(keys []Key) {
+	// A short transaction's few keys sort fastest with the comparison inlined.
+	if len(keys) > 32 {
+		slices.SortFunc(keys, Key.Compare)
+		return
+	}
+	for i, k := range keys {
+		for ; i > 0 && k.Less(keys[i-1]); i-- {
+			keys[i] = keys[i-1]
+		}
+		keys[i] = k
+	}
 }

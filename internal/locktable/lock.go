@@ -258,3 +258,13 @@ func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked
 	}
 	return picked
 }
+
+// Missing returns how many of keys, which are ascending and distinct, t does not hold in any mode.
+func (s *Shard) Missing(t *Txn, table keyspace.Table, keys []keyspace.Key) int {
+	h := t.find(table)
+	if h == nil {
+		return len(keys)
+	}
+	missing, _ := s.sift(h, &ask{mode: keyspace.Shared, level: math.MaxUint32}, keys)
+	return len(missing)
+}

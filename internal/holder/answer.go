@@ -1,0 +1,198 @@
+package holder
+
+import (
+	"fmt"
+	"time"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/wire"
+)
+
+func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
+	r := t.request(reply.Id)
+	// A shard that has gone elsewhere has been asked again there, and that answer is the one that counts.
+	if r == nil || !r.stake.shard.bound || r.stake.shard.link != l {
+		return
+	}
+	st, c := r.stake, r.call
+	switch r.op {
+	case wire.Op_RELEASE:
+		h.removeStake(st)
+		h.finishReleases(t)
+	case wire.Op_CHECK, wire.Op_ROLLBACK:
+		if !h.vouched(r, reply) {
+			return
+		}
+		r.remove()
+		if r.op == wire.Op_ROLLBACK {
+			st.level = max(r.level, st.pendingLevel())
+			if st.setEntries(reply.Retained); len(reply.Retained) == 0 {
+				st.believe(none)
+			}
+		}
+		if c != nil {
+			h.finishIfAnswered(c)
+		}
+	case wire.Op_WITHDRAW:
+		h.withdrawn(r, reply)
+	case wire.Op_COUNT:
+		r.remove()
+		if reply.Status != wire.Status_OK {
+			h.finish(c, failure(c, reply))
+			return
+		}
+		c.parts[c.next].missing = int(reply.Entries)
+		c.next++
+		h.nextPart(c)
+	default:
+		h.lockAnswered(r, reply)
+	}
+}
+
+func (t *Txn) request(id uint64) *request {
+	for _, st := range t.stakes {
+		for _, r := range st.requests {
+			if r.id == id {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// pendingLevel returns the highest level that a call not yet answered can lock at.
+func (st *stake) pendingLevel() (level uint32) {
+	for _, r := range st.requests {
+		level = max(level, r.level)
+	}
+	return level
+}
+
+// vouched checks an answer that speaks of the transaction's locks. If it returns false, r has been dealt with.
+func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
+	st := r.stake
+	h.checkTrust(st.shard)
+	switch {
+	case st.belief >= releasing:
+		return false
+	case st.belief != none && reply.Tenure != st.tenure:
+		h.lose(st, fmt.Errorf("shard %d no longer has its locks", st.shard.number))
+		return false
+	case h.now >= st.shard.trustedUntil():
+		// The answer is older than its lease, so it may no longer be true. Asking again is harmless.
+		h.resend(r)
+		return false
+	case st.belief == doubted:
+		st.believe(held)
+	}
+	return true
+}
+
+func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
+	c := r.call
+	switch reply.Status {
+	case wire.Status_OK:
+		if h.vouched(r, reply) {
+			h.granted(r, reply)
+			h.nextPart(c)
+		}
+	case wire.Status_STAGED:
+		if c.continues(c.next + 1) {
+			c.next++
+			h.transmit(r)
+		}
+	case wire.Status_DEADLOCK:
+		h.abort(c.txn, deadlock.ErrorOf(reply.Probe))
+	default:
+		r.remove()
+		switch {
+		case reply.Status == wire.Status_OVER_LIMIT && c.startCounting():
+			h.nextPart(c)
+		case len(c.Picked) > 0:
+			h.finish(c, nil) // what it has taken so far is its answer
+		default:
+			h.finish(c, failure(c, reply))
+		}
+	}
+}
+
+// withdrawn handles either answer that a withdrawal can get: the call's own, which won the race, or WITHDRAWN.
+func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
+	c := r.call
+	switch {
+	case reply.Status == wire.Status_WITHDRAWN:
+		r.remove()
+		r.stake.setEntries(reply.Retained)
+		if c != nil && len(c.Picked) > 0 {
+			h.finish(c, nil)
+		} else if c != nil {
+			h.finish(c, ErrWithdrawn)
+		}
+	case reply.Status == wire.Status_OK && c != nil && c.count != counting && h.now < r.stake.shard.trustedUntil() && h.vouched(r, reply):
+		h.granted(r, reply)
+		if c.next == len(c.parts) || len(c.Picked) > 0 {
+			h.finish(c, nil)
+		} else {
+			h.finish(c, ErrWithdrawn)
+		}
+	}
+}
+
+// granted notes a grant, and moves the call on to its next part.
+func (h *Holder) granted(r *request, reply *wire.Reply) {
+	st, c, t := r.stake, r.call, r.stake.txn
+	r.remove()
+	if c.op != wire.Op_LOCK_AVAILABLE || len(reply.Picked) > 0 {
+		st.tenure = reply.Tenure
+		st.believe(held)
+		c.noteFence(int(st.shard.number), reply.Fence)
+	}
+	if reply.Locked > st.locked {
+		t.locked, st.locked = t.locked+reply.Locked-st.locked, reply.Locked
+	}
+	c.Entries, c.Ranges = int(reply.Entries), unpackRanges(reply.Ranges)
+	c.Waited += time.Duration(reply.WaitedNs)
+	if c.table.IsSharded() {
+		c.Entries = st.noteEntries(c.table, c.Entries)
+	}
+	if c.op == wire.Op_LOCK_AVAILABLE {
+		candidates := c.keys[:c.parts[c.next].keys]
+		for _, i := range reply.Picked {
+			if int(i) < len(candidates) {
+				c.Picked = append(c.Picked, candidates[i])
+			}
+		}
+		c.keys = c.keys[len(candidates):]
+	}
+	// Asked again while it waited, a big call is granted as of its first part.
+	for c.next++; c.continues(c.next); {
+		c.next++
+	}
+	if len(t.calls) > 1 {
+		t.changed = true
+		h.watch(t)
+	}
+}
+
+func (c *Call) noteFence(shard int, fence int64) {
+	if !c.table.IsSharded() {
+		c.Fence = fence
+		return
+	}
+	if c.Fences == nil {
+		c.Fences, c.Fence = map[int]int64{}, fence
+	}
+	c.Fences[shard], c.Fence = fence, min(c.Fence, fence)
+}
+
+func unpackRanges(packed []byte) (ranges []keyspace.Range) {
+	if len(packed) == 0 {
+		return nil
+	}
+	ends, _ := keyspace.Unpack(nil, packed)
+	for ; len(ends) >= 2; ends = ends[2:] {
+		ranges = append(ranges, keyspace.Range{Lo: ends[0], Hi: ends[1]})
+	}
+	return ranges
+}

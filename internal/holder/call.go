@@ -1,0 +1,193 @@
+package holder
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/keyspace"
+	"rowlock/internal/wire"
+)
+
+// A Call is one thing that a transaction asks for. It is filled in by one of its Set methods, which need no
+// Holder and may take long; then it belongs to the Holder, from Start until Env.Finished. It can be used again.
+type Call struct {
+	Data any // the caller's
+
+	// The outcome.
+	Err     error
+	Fence   int64
+	Fences  map[int]int64 // by shard, for a sharded table
+	Ranges  []keyspace.Range
+	Entries int
+	Waited  time.Duration
+	Picked  []keyspace.Key
+
+	op     wire.Op
+	table  keyspace.Table
+	mode   keyspace.Mode
+	noWait bool
+	limit  int
+	level  uint32
+
+	packed []byte
+	parts  []part
+	next   int            // the part that is out
+	keys   []keyspace.Key // scratch space for sorting; SetAvailable leaves its candidates here
+
+	txn      *Txn // nil once finished
+	requests []*request
+	count    countState
+}
+
+// A part is as many of a call's keys in one shard as fit a request.
+type part struct {
+	shard      int
+	start, end int // in Call.packed
+	keys       int
+	missing    int // how many the transaction may not hold yet
+}
+
+// maxKeptKeys bounds the buffers that a reused Call keeps.
+const maxKeptKeys = 2048
+
+func (c *Call) reset(op wire.Op, table keyspace.Table, mode keyspace.Mode) {
+	*c = Call{Data: c.Data, op: op, table: table, mode: mode, packed: c.packed[:0], parts: c.parts[:0], keys: c.keys[:0], requests: c.requests[:0]}
+}
+
+// Trim lets go of the buffers of a big call.
+func (c *Call) Trim() {
+	if cap(c.keys) > maxKeptKeys || cap(c.packed) > 2*wire.MaxKeyBytes {
+		c.keys, c.packed, c.parts = nil, nil, nil
+	}
+}
+
+func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
+	if mode != keyspace.Shared && mode != keyspace.Exclusive {
+		return fmt.Errorf("%w: %s is neither Shared nor Exclusive", ErrInvalid, mode)
+	}
+	for _, k := range keys {
+		if k.Len() > keyspace.MaxKeyLen {
+			return fmt.Errorf("%w: a key has %d bytes, and the most is %d", ErrInvalid, k.Len(), keyspace.MaxKeyLen)
+		}
+	}
+	return nil
+}
+
+// SetLock makes c lock keys, which may come in any order and are not kept.
+func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noWait bool, keys []keyspace.Key) error {
+	c.reset(wire.Op_LOCK, table, mode)
+	c.noWait = noWait
+	if err := checkKeys(mode, keys...); err != nil {
+		return err
+	}
+	switch {
+	case table.IsSharded():
+		// One shard after another, in the same order everywhere, so that two single calls cannot deadlock.
+		c.keys = append(c.keys, keys...)
+		slices.SortFunc(c.keys, func(a, b keyspace.Key) int {
+			if d := table.ShardOf(a, shards) - table.ShardOf(b, shards); d != 0 {
+				return d
+			}
+			return a.Compare(b)
+		})
+		c.pack(shards, slices.Compact(c.keys))
+	case keyspace.Ascending(keys):
+		c.pack(shards, keys)
+	default:
+		c.keys = append(c.keys, keys...)
+		keyspace.Sort(c.keys)
+		c.pack(shards, slices.Compact(c.keys))
+	}
+	return nil
+}
+
+// SetRange makes c lock a range.
+func (c *Call) SetRange(shards int, table keyspace.Table, mode keyspace.Mode, lo, hi keyspace.Key) error {
+	c.reset(wire.Op_LOCK_RANGE, table, mode)
+	switch err := checkKeys(mode, lo, hi); {
+	case err != nil:
+		return err
+	case table.IsSharded():
+		return fmt.Errorf("%w: sharded table %s takes no ranges", ErrInvalid, table)
+	case hi.Less(lo):
+		return fmt.Errorf("%w: the range from %s to %s is inverted", ErrInvalid, lo, hi)
+	}
+	c.pack(shards, []keyspace.Key{lo, hi})
+	return nil
+}
+
+// SetAvailable makes c lock the first limit keys that are free.
+func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) error {
+	c.reset(wire.Op_LOCK_AVAILABLE, table, mode)
+	if err := checkKeys(mode, keys...); err != nil {
+		return err
+	}
+	if c.limit = min(limit, len(keys)); limit < 0 {
+		return fmt.Errorf("%w: the limit is %d", ErrInvalid, limit)
+	}
+	seen := make(map[keyspace.Key]bool, len(keys))
+	for _, k := range keys {
+		if !seen[k] && limit > 0 {
+			seen[k], c.keys = true, append(c.keys, k)
+		}
+	}
+	c.pack(shards, c.keys)
+	return nil
+}
+
+// SetRollback makes c free what was locked above a savepoint's level.
+func (c *Call) SetRollback(level uint32) {
+	c.reset(wire.Op_ROLLBACK, 0, 0)
+	c.level = level
+}
+
+// SetValidate makes c ask every owner whether the locks have been held without a break.
+func (c *Call) SetValidate() { c.reset(wire.Op_CHECK, 0, 0) }
+
+// SetRelease makes c end the transaction.
+func (c *Call) SetRelease() { c.reset(wire.Op_RELEASE, 0, 0) }
+
+// pack cuts keys into parts wherever the shard changes or a request is full.
+func (c *Call) pack(shards int, keys []keyspace.Key) {
+	c.packed = slices.Grow(c.packed, 8*len(keys)+len(keys)/1024+1)
+	for len(keys) > 0 {
+		shard, n, size := c.table.ShardOf(keys[0], shards), 0, 1
+		for _, k := range keys {
+			if size += k.Len() + 2; size > wire.MaxKeyBytes || c.table.IsSharded() && c.table.ShardOf(k, shards) != shard {
+				break
+			}
+			n++
+		}
+		start := len(c.packed)
+		c.packed = keyspace.Pack(c.packed, keys[:n])
+		c.parts = append(c.parts, part{shard: shard, start: start, end: len(c.packed), keys: n, missing: n})
+		keys = keys[n:]
+	}
+}
+
+func (c *Call) locks() bool {
+	return c.op == wire.Op_LOCK || c.op == wire.Op_LOCK_RANGE || c.op == wire.Op_LOCK_AVAILABLE
+}
+
+// continues reports whether part i belongs with the one before it, to be granted together.
+func (c *Call) continues(i int) bool {
+	return c.op == wire.Op_LOCK && c.count != counting && i > 0 && i < len(c.parts) && c.parts[i].shard == c.parts[i-1].shard
+}
+
+// firstPart returns where the parts begin that are granted together with the one that is out.
+func (c *Call) firstPart() int {
+	i := c.next
+	for c.continues(i) {
+		i--
+	}
+	return i
+}
+
+// givesUpOn reports whether c should fail, now that the shard of st has been away for long.
+func (c *Call) givesUpOn(st *stake) bool {
+	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st }) {
+		return false
+	}
+	return !c.locks() || slices.ContainsFunc(st.txn.stakes, func(o *stake) bool { return o != st && o.belief != none })
+}

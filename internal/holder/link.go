@@ -1,0 +1,252 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/wire"
+)
+
+// A Conn is where a link's requests go. Neither method may block or call the Holder.
+type Conn interface {
+	// Send must be done with the request when it returns.
+	Send(*wire.Request)
+	Close()
+}
+
+// A Link is the way to one address, over one connection after another.
+type Link struct {
+	addr     string
+	conn     Conn // nil between connections
+	welcomed bool
+	trouble  error // why it last failed, or why the node serves nothing
+
+	shards  []*shard   // those announced on this connection
+	trusted clock.Time // until when locks in them are safe
+
+	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
+	owedSince clock.Time    // 0 unless an answer is due and nothing has come
+	slowness  time.Duration // how long connecting took
+	nextDial  clock.Time
+	attempts  int // since the last welcome
+}
+
+func (h *Holder) link(addr string) *Link {
+	l := h.links[addr]
+	if l == nil {
+		l = &Link{addr: addr}
+		h.links[addr] = l
+		h.roster = append(h.roster, l)
+	}
+	return l
+}
+
+func (l *Link) silent(now clock.Time) bool {
+	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.slowness
+}
+
+// needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
+func (l *Link) needsDial(now clock.Time) bool { return l.conn == nil || l.silent(now) }
+
+func (h *Holder) dial(l *Link) {
+	if h.now < l.nextDial || !l.needsDial(h.now) {
+		return
+	}
+	// Quick while a lease can still be saved, then easy on a node that is down.
+	pause := 4 * TickEvery
+	if l.attempts++; l.attempts > 20 {
+		pause = renewEvery
+	}
+	l.nextDial = h.now.Add(pause)
+	h.env.Dial(l.addr)
+}
+
+// Connected offers a connection that took so long to make. It returns the Link to pass to Receive with
+// what arrives on it, or nil if the caller should close it.
+func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock.Time) *Link {
+	h.now = now
+	l := h.link(addr)
+	if !l.needsDial(now) {
+		return nil
+	}
+	h.hangup(l)
+	// A dial that sat out the node's pause says nothing about the distance.
+	l.conn, l.slowness = conn, min(took, silentAfter)
+	h.generation++
+	r := h.newRequest(wire.Op_HELLO)
+	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0}
+	h.send(l, r)
+	return l
+}
+
+// DialFailed reports an attempt that came to nothing.
+func (h *Holder) DialFailed(addr string, err error) {
+	if l := h.link(addr); !l.welcomed {
+		l.trouble = err
+	}
+}
+
+// Unreachable says why no node has answered, and whether every one has been tried.
+func (h *Holder) Unreachable() (all bool, why error) {
+	var reasons []error
+	for _, l := range h.roster {
+		if l.trouble != nil {
+			reasons = append(reasons, fmt.Errorf("%s: %w", l.addr, l.trouble))
+		}
+	}
+	return len(reasons) == len(h.roster), errors.Join(reasons[:min(len(reasons), 3)]...)
+}
+
+// Disconnected reports that conn has failed.
+func (h *Holder) Disconnected(l *Link, conn Conn, err error, now clock.Time) {
+	if h.now = now; l.conn == conn {
+		h.drop(l, err)
+	}
+}
+
+func (h *Holder) drop(l *Link, why error) {
+	l.trouble = why
+	needed := slices.ContainsFunc(l.shards, func(s *shard) bool { return len(s.stakes) > 0 })
+	if h.hangup(l); needed {
+		h.dial(l)
+	}
+}
+
+func (h *Holder) hangup(l *Link) {
+	if l.conn == nil {
+		return
+	}
+	for len(l.shards) > 0 {
+		h.unbind(l.shards[len(l.shards)-1])
+	}
+	l.conn.Close()
+	l.conn, l.welcomed, l.trusted, l.owedSince = nil, false, 0, 0
+}
+
+// newRequest returns scratch space that is valid until the next call.
+func (h *Holder) newRequest(op wire.Op) *wire.Request {
+	h.out = wire.Request{Op: op}
+	return &h.out
+}
+
+func (h *Holder) send(l *Link, r *wire.Request) {
+	r.Sent = int64(h.now)
+	switch r.Op {
+	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:
+		if l.owedSince == 0 {
+			l.owedSince = h.now
+		}
+	}
+	l.conn.Send(r)
+}
+
+// renew sends nothing on a link whose replies keep the lease fresh by themselves.
+func (h *Holder) renew(l *Link) {
+	if h.now.Sub(l.renewed) >= renewEvery-TickEvery {
+		l.renewed = h.now
+		h.send(l, h.newRequest(wire.Op_RENEW))
+	}
+}
+
+// Receive handles one reply from conn.
+func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
+	if h.now = now; l.conn != conn {
+		return
+	}
+	switch {
+	case r.Kind == wire.Kind_REFUSED:
+		h.drop(l, errors.New(r.Text))
+		return
+	case !l.welcomed:
+		if err := h.welcome(r); err != nil {
+			h.drop(l, err)
+			return
+		}
+		l.welcomed, l.attempts = true, 0
+	}
+	l.owedSince = 0
+	if r.Kind == wire.Kind_WELCOME || r.Kind == wire.Kind_SERVING {
+		// Before the lease is read: it does not cover the shards that have just left.
+		h.unbindMissing(l, r.Serving)
+	}
+	h.extendTrust(l, r)
+	switch r.Kind {
+	case wire.Kind_WELCOME, wire.Kind_SERVING:
+		if l.trouble = nil; r.Text != "" {
+			l.trouble = errors.New(r.Text)
+		}
+		h.bindAll(l, r.Serving)
+		h.route(r.Routes)
+	case wire.Kind_ROUTES:
+		h.route(r.Routes)
+	default:
+		if t := h.txns[r.Txn]; t != nil {
+			h.receiveFor(t, l, r)
+		}
+	}
+}
+
+func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
+	switch r.Kind {
+	case wire.Kind_ANSWER:
+		h.answer(t, l, r)
+	case wire.Kind_NUDGE:
+		h.startProbe(t, r.Fresh)
+	case wire.Kind_PROBED:
+		h.relayProbe(t, r.Probe)
+	case wire.Kind_KILL:
+		h.abort(t, errors.New(r.Text))
+	}
+}
+
+func (h *Holder) welcome(r *wire.Reply) error {
+	shards := int(r.Cluster.GetShards())
+	switch {
+	case r.Kind != wire.Kind_WELCOME || shards < 1 || shards > keyspace.MaxShards:
+		return errors.New("the node's welcome makes no sense")
+	case len(h.shards) == 0:
+		h.cluster, h.shards = r.Cluster.Id, make([]shard, shards)
+		for i := range h.shards {
+			h.shards[i].number = uint32(i)
+		}
+	case r.Cluster.Id != h.cluster || shards != len(h.shards):
+		return errors.New("the node belongs to another cluster")
+	}
+	return nil
+}
+
+// extendTrust counts the lease from when the request that it answers was sent.
+func (h *Holder) extendTrust(l *Link, r *wire.Reply) {
+	if h.now >= l.trusted {
+		// A renewal that comes too late cannot vouch for the time in between.
+		for _, s := range l.shards {
+			h.checkTrust(s)
+		}
+	}
+	sent := min(clock.Time(r.Echo), h.now)
+	l.renewed = max(l.renewed, sent)
+	l.trusted = max(l.trusted, sent.Add(clock.Discount(time.Duration(r.LeaseNs))))
+}
+
+// lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind.
+func (h *Holder) lookup(shards []uint32) {
+	if h.now < h.nextLookup {
+		return
+	}
+	h.nextLookup = h.now.Add(2 * TickEvery)
+	for range h.roster {
+		h.turn = (h.turn + 1) % len(h.roster)
+		if l := h.roster[h.turn]; l.welcomed && l.trouble == nil && !l.silent(h.now) {
+			r := h.newRequest(wire.Op_LOOKUP)
+			r.Shards = shards
+			h.send(l, r)
+			return
+		}
+	}
+	h.turn = (h.turn + 1) % len(h.roster)
+	h.dial(h.roster[h.turn])
+}

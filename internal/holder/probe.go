@@ -1,0 +1,94 @@
+package holder
+
+import (
+	"slices"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/wire"
+)
+
+// waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
+func (st *stake) waitingAt() bool { return slices.ContainsFunc(st.requests, (*request).waits) }
+
+// member returns t as probes know it, or nil if it is not waiting and so is on no cycle.
+func (h *Holder) member(t *Txn) *wire.Member {
+	if !slices.ContainsFunc(t.stakes, (*stake).waitingAt) {
+		return nil
+	}
+	if t.tracker == nil {
+		t.tracker = new(deadlock.Tracker)
+	}
+	return &wire.Member{Id: &wire.TxnID{Client: h.id, Seq: t.Seq}, Priority: t.Priority, Locked: t.Locked(), Born: t.Born}
+}
+
+func (h *Holder) startProbe(t *Txn, fresh bool) {
+	if self := h.member(t); self != nil {
+		h.sendProbe(t, t.tracker.Start(self, fresh, h.now))
+	}
+}
+
+func (h *Holder) relayProbe(t *Txn, p *wire.Probe) {
+	self := h.member(t)
+	if self == nil || p == nil {
+		return
+	}
+	// The owner has confirmed this call, but a withdrawal may be on its way there.
+	if r := t.request(p.Hop.GetCall()); p.Confirmation != nil && (r == nil || !r.waits()) {
+		return
+	}
+	h.sendProbe(t, t.tracker.Receive(self, p, h.now))
+}
+
+func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
+	if t.tracker.Owed() {
+		h.watch(t)
+	}
+	if p == nil {
+		return
+	}
+	for _, st := range t.stakes {
+		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
+			out := h.newRequest(wire.Op_PROBE)
+			out.Probe = p
+			h.sendFor(st, out)
+		}
+	}
+}
+
+// tendWaits looks after a transaction that owes a probe, or that has several calls out. Such a one can close
+// a cycle with no new wait, by gaining a lock. Calls that are merely on their way cost no message.
+func (h *Holder) tendWaits(t *Txn) {
+	var old, young int
+	for _, st := range t.stakes {
+		for _, r := range st.requests {
+			switch {
+			case !r.waits():
+			case h.now.Sub(r.since) < TickEvery/2:
+				young++
+			default:
+				old++
+			}
+		}
+	}
+	if old > 1 {
+		h.fork(t)
+	}
+	if old > 0 && t.changed || t.tracker != nil && t.tracker.Owed() {
+		h.startProbe(t, true)
+	}
+	if t.changed = t.changed && young > 0; young > 0 && (t.changed || old+young > 1) {
+		h.watch(t)
+	}
+}
+
+// fork tells owners that those who queue behind this transaction may be waiting for what it awaits elsewhere.
+func (h *Holder) fork(t *Txn) {
+	for _, st := range t.stakes {
+		for _, r := range st.requests {
+			if r.waits() && !r.forked {
+				r.forked = true
+				h.sendFor(st, h.newRequest(wire.Op_FORK))
+			}
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package holder
+
+import (
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/wire"
+)
+
+// A request is something that a stake's shard has yet to answer. It can outlive the call that made it.
+type request struct {
+	stake   *stake
+	call    *Call // nil if nobody waits for the answer
+	op      wire.Op
+	id      uint64
+	level   uint32
+	since   clock.Time
+	sent    bool
+	forked  bool  // the owner knows that the transaction has other calls out
+	reserve tally // keys of a sharded table that it may yet be granted
+}
+
+// waits reports whether r may be standing in a queue.
+func (r *request) waits() bool {
+	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.noWait
+}
+
+// Start begins c for t. It ends with Env.Finished, perhaps before Start returns.
+func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
+	h.now, c.txn = now, t
+	if c.op == wire.Op_RELEASE {
+		h.startRelease(c)
+		return
+	}
+	if err := h.ended(t); err != nil {
+		h.finish(c, err)
+		return
+	}
+	if c.op == wire.Op_ROLLBACK {
+		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
+	}
+	t.addCall(c)
+	if c.locks() {
+		c.level = t.level
+		h.nextPart(c)
+		return
+	}
+	for _, st := range t.stakes {
+		if c.op == wire.Op_ROLLBACK && st.asked && st.level > c.level || c.op == wire.Op_CHECK && st.belief != none {
+			h.ask(&request{stake: st, call: c, op: c.op, level: c.level})
+		}
+	}
+	h.finishIfAnswered(c)
+}
+
+func (t *Txn) addCall(c *Call) {
+	if t.calls == nil {
+		t.calls = t.callList[:0]
+	}
+	t.calls = append(t.calls, c)
+}
+
+// nextPart asks for the parts from c.next that are granted together, or finishes c if there are none.
+func (h *Holder) nextPart(c *Call) {
+	t := c.txn
+	if c.count == counting && c.next == len(c.parts) {
+		c.count, c.next = counted, 0
+	}
+	if c.next == len(c.parts) || c.op == wire.Op_LOCK_AVAILABLE && len(c.Picked) >= c.limit {
+		h.finish(c, nil)
+		return
+	}
+	st := h.stake(t, &h.shards[c.parts[c.next].shard])
+	st.level = max(st.level, c.level)
+	r := &st.firstRequest
+	if r.stake != nil {
+		r = new(request)
+	}
+	*r = request{stake: st, call: c, op: c.op, level: c.level}
+	if c.count == counting {
+		r.op = wire.Op_COUNT
+	}
+	h.ask(r)
+	if len(t.calls) > 1 {
+		t.changed = true
+		h.watch(t)
+	}
+	if st.shard.hopeless(h.now) && c.givesUpOn(st) {
+		h.abandon(c, st.shard.unavailable())
+	}
+}
+
+func (h *Holder) ask(r *request) {
+	h.lastID++
+	r.id, r.since = h.lastID, h.now
+	r.stake.requests = append(r.stake.requests, r)
+	if r.call != nil {
+		r.call.requests = append(r.call.requests, r)
+	}
+	h.transmit(r)
+}
+
+// resend starts a big call over, since its parts were only staged.
+func (h *Holder) resend(r *request) {
+	if r.op == wire.Op_LOCK {
+		r.call.next = r.call.firstPart()
+	}
+	if r.waits() && r.forked {
+		r.forked = false
+		h.watch(r.stake.txn)
+	}
+	h.transmit(r)
+}
+
+func (h *Holder) transmit(r *request) {
+	st := r.stake
+	if !st.shard.bound {
+		return
+	}
+	out := h.newRequest(r.op)
+	out.Id, out.Level = r.id, r.level
+	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
+		p := c.parts[c.next]
+		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
+		out.Keys, out.Part, out.More = c.packed[p.start:p.end], uint32(c.next-c.firstPart()), c.continues(c.next+1)
+		out.Alone = !st.asked && len(t.stakes) == 1 && len(t.calls) == 1
+		out.Limit = uint32(c.limit - len(c.Picked))
+		if c.table.IsSharded() && r.op != wire.Op_COUNT {
+			out.Elsewhere = uint32(c.reserve(r))
+		}
+	}
+	r.sent, st.asked = true, true
+	h.sendFor(st, out)
+}
+
+// sendFor addresses out to the shard of st, and drops it if that is not bound.
+func (h *Holder) sendFor(st *stake, out *wire.Request) {
+	if s := st.shard; s.bound {
+		out.Txn, out.Shard, out.Epoch = st.txn.Seq, s.number, s.epoch
+		h.send(s.link, out)
+	}
+}
+
+func (r *request) remove() {
+	is := func(o *request) bool { return o == r }
+	r.stake.requests = slices.DeleteFunc(r.stake.requests, is)
+	if r.call != nil {
+		r.call.requests = slices.DeleteFunc(r.call.requests, is)
+	}
+}
+
+// Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
+// finishes when it has; until then the caller may still Abandon it. It must not have finished.
+func (h *Holder) Withdraw(c *Call, now clock.Time) {
+	h.now = now
+	if !c.locks() || !c.requests[0].sent || !c.requests[0].stake.shard.bound {
+		h.abandon(c, ErrWithdrawn)
+		return
+	}
+	h.withdraw(c.requests[0])
+}
+
+// Abandon finishes c now. What it asked for is withdrawn, rolled back or released in the background.
+func (h *Holder) Abandon(c *Call, now clock.Time) {
+	h.now = now
+	h.abandon(c, ErrWithdrawn)
+}
+
+// Finished reports whether c has been handed back.
+func (c *Call) Finished() bool { return c.txn == nil }
+
+func (h *Holder) withdraw(r *request) {
+	if r.op != wire.Op_WITHDRAW {
+		r.op = wire.Op_WITHDRAW
+		h.transmit(r)
+	}
+}
+
+func (h *Holder) abandon(c *Call, err error) {
+	for len(c.requests) > 0 {
+		r := c.requests[0]
+		if c.op == wire.Op_CHECK || c.locks() && !r.sent {
+			r.remove()
+			continue
+		}
+		c.requests, r.call = slices.Delete(c.requests, 0, 1), nil
+		if c.locks() {
+			h.withdraw(r)
+		}
+	}
+	h.finish(c, err)
+}
+
+func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
+	for i := len(t.calls) - 1; i >= 0; i-- {
+		if c := t.calls[i]; which(c) {
+			h.abandon(c, err)
+		}
+	}
+}
+
+func (h *Holder) finishIfAnswered(c *Call) {
+	if len(c.requests) > 0 {
+		return
+	}
+	// Reading the clock can abort the transaction, which finishes c.
+	t := c.txn
+	if err := h.Err(t, h.now); slices.Contains(t.calls, c) {
+		h.finish(c, err)
+	}
+}
+
+func (h *Holder) finish(c *Call, err error) {
+	t := c.txn
+	t.calls = slices.DeleteFunc(t.calls, func(o *Call) bool { return o == c })
+	if len(t.calls) == 0 && t.tracker != nil {
+		t.tracker.Rest()
+	}
+	c.Err, c.txn = err, nil
+	h.env.Finished(c)
+}

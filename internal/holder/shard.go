@@ -1,0 +1,179 @@
+package holder
+
+import (
+	"fmt"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/wire"
+)
+
+// A shard is what the client knows of one: where it is, and who has a stake in it.
+type shard struct {
+	number uint32
+	epoch  uint64
+	origin uint64
+	link   *Link // the owner of that epoch, or nil
+	bound  bool  // link has announced the epoch on its present connection
+
+	trusted   clock.Time // what earlier connections promised
+	downSince clock.Time // 0 while all is well
+
+	stakes    []*stake
+	believers int // stakes that hold locks and have no doubt of it
+	lastStake clock.Time
+	wanted    bool
+}
+
+func (s *shard) trustedUntil() clock.Time {
+	if s.bound {
+		return max(s.trusted, s.link.trusted)
+	}
+	return s.trusted
+}
+
+func (s *shard) hopeless(now clock.Time) bool {
+	return s.downSince != 0 && now.Sub(s.downSince) >= giveUpAfter
+}
+
+// stillWanted keeps up the search for a missing shard for a while after its last call has given up.
+func (s *shard) stillWanted(now clock.Time) bool {
+	if len(s.stakes) == 0 && (s.downSince == 0 || now.Sub(s.lastStake) > giveUpAfter) {
+		s.wanted, s.downSince = false, 0
+	}
+	return s.wanted
+}
+
+func (s *shard) unavailable() error {
+	switch {
+	case s.link == nil:
+		return fmt.Errorf("%w: shard %d has no owner yet", ErrUnavailable, s.number)
+	case s.link.trouble != nil:
+		return fmt.Errorf("%w: shard %d, last at %s: %s", ErrUnavailable, s.number, s.link.addr, s.link.trouble.Error())
+	}
+	return fmt.Errorf("%w: shard %d, last at %s, does not answer", ErrUnavailable, s.number, s.link.addr)
+}
+
+// tend keeps up a wanted shard's lease and connection, and reports whether all is well with it.
+func (h *Holder) tend(s *shard) bool {
+	h.checkTrust(s)
+	if s.bound && len(s.stakes) > 0 {
+		h.renew(s.link)
+	}
+	if s.bound && !s.link.silent(h.now) {
+		s.downSince = 0
+		return true
+	}
+	h.noteDown(s)
+	if s.link != nil {
+		h.dial(s.link)
+	}
+	if s.hopeless(h.now) {
+		err := s.unavailable()
+		for _, st := range slices.Clone(s.stakes) {
+			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st) })
+		}
+	}
+	return false
+}
+
+func (h *Holder) noteDown(s *shard) {
+	if s.downSince == 0 && s.wanted {
+		if s.downSince = h.now; s.bound && s.link.owedSince != 0 {
+			s.downSince = s.link.owedSince
+		}
+	}
+}
+
+// checkTrust must come before anything that relies on a lock in s, and before the trust in s is extended.
+func (h *Holder) checkTrust(s *shard) {
+	if s.believers == 0 || h.now < s.trustedUntil() {
+		return
+	}
+	cause := fmt.Errorf("its lease on shard %d ran out", s.number)
+	for _, st := range slices.Clone(s.stakes) {
+		switch {
+		case st.belief != held:
+		case h.config.Lease > DefaultLease:
+			st.believe(doubted)
+			h.ask(&request{stake: st, op: wire.Op_CHECK})
+		default:
+			h.lose(st, cause)
+		}
+	}
+}
+
+// route takes in hearsay about where shards are. Only a higher epoch is news.
+func (h *Holder) route(routes []*wire.Route) {
+	for _, r := range routes {
+		if int(r.Shard) >= len(h.shards) || r.Epoch <= h.shards[r.Shard].epoch {
+			continue
+		}
+		s := &h.shards[r.Shard]
+		h.unbind(s)
+		if s.epoch, s.link = r.Epoch, h.link(r.Addr); s.wanted {
+			h.dial(s.link)
+		}
+	}
+}
+
+func (h *Holder) unbind(s *shard) {
+	if s.bound {
+		h.noteDown(s)
+		s.trusted, s.bound = s.trustedUntil(), false
+		s.link.shards = slices.DeleteFunc(s.link.shards, func(o *shard) bool { return o == s })
+	}
+}
+
+func (h *Holder) unbindMissing(l *Link, served []*wire.Served) {
+	epochs := make(map[uint32]uint64, len(served))
+	for _, a := range served {
+		epochs[a.Shard] = a.Epoch
+	}
+	for _, s := range slices.Clone(l.shards) {
+		if epochs[s.number] != s.epoch {
+			h.unbind(s)
+		}
+	}
+}
+
+func (h *Holder) bindAll(l *Link, served []*wire.Served) {
+	for _, a := range served {
+		if int(a.Shard) >= len(h.shards) {
+			continue
+		}
+		// Two links can announce one epoch, if a node goes by two addresses. The first keeps it.
+		if s := &h.shards[a.Shard]; a.Epoch > s.epoch || a.Epoch == s.epoch && !s.bound && h.mayRebind(s, l) {
+			h.bind(s, l, a)
+		}
+	}
+}
+
+// mayRebind keeps a shard's requests on one address, unless that has nothing under way.
+func (h *Holder) mayRebind(s *shard, l *Link) bool {
+	return s.link == l || s.link == nil || s.link.conn == nil
+}
+
+func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
+	h.unbind(s)
+	h.checkTrust(s)
+	if a.Origin != s.origin {
+		cause := fmt.Errorf("shard %d lost its state", s.number)
+		for _, st := range slices.Clone(s.stakes) {
+			if st.belief == held || st.belief == doubted {
+				h.lose(st, cause)
+			}
+		}
+		s.trusted = 0
+	}
+	s.epoch, s.origin, s.link, s.bound, s.downSince = a.Epoch, a.Origin, l, true, 0
+	l.shards = append(l.shards, s)
+	for _, st := range s.stakes {
+		for _, r := range st.requests {
+			h.resend(r)
+		}
+	}
+	if len(s.stakes) > 0 {
+		h.renew(l)
+	}
+}

@@ -1,0 +1,245 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/wire"
+)
+
+// A Txn is one transaction. Its exported fields are set before its first call, and the rest is the Holder's.
+type Txn struct {
+	Seq      uint64 // unique within the client
+	Label    string
+	Priority int64
+	Born     int64 // on a clock that clients roughly share; it only ranks victims
+	Carried  int64 // keys locked by earlier attempts
+	Data     any   // the caller's
+
+	stakes    []*stake // not yet confirmed as released
+	calls     []*Call  // not yet handed back
+	level     uint32
+	locked    int64
+	err       error // why it ended
+	releaseAt clock.Time
+	releasing bool
+	lostLocks bool
+
+	watched bool
+	changed bool // it gained a lock or a call while another call was out, which can close a cycle
+	tracker *deadlock.Tracker
+
+	// Most transactions fit here, and so cost one allocation.
+	someStakes [3]stake
+	stakeList  [3]*stake
+	callList   [1]*Call
+	made       int
+}
+
+// Locked returns how many keys t has locked, with those of its earlier attempts.
+func (t *Txn) Locked() int64 { return t.Carried + t.locked }
+
+// Savepoint returns the level that a rollback keeps. Calls from here on are above it.
+func (t *Txn) Savepoint() uint32 {
+	t.level++
+	return t.level - 1
+}
+
+// A stake is a transaction's business with one shard.
+type stake struct {
+	txn      *Txn
+	shard    *shard
+	index    int // in shard.stakes
+	belief   belief
+	asked    bool // something may have reached an owner
+	level    uint32
+	tenure   int64
+	locked   int64
+	entries  map[keyspace.Table]int // sharded tables only
+	requests []*request             // unanswered, oldest first
+
+	firstRequest request
+	requestList  [1]*request
+}
+
+// What a transaction believes about its locks in a shard.
+type belief uint8
+
+const (
+	none      belief = iota // it has been told of none
+	held                    // they are safe while the shard is trusted
+	doubted                 // the trust ran out under a long lease, and the owner has been asked
+	releasing               // it has no more use for them
+	lost                    // as releasing, but nobody waits for the confirmation
+)
+
+func (st *stake) believe(b belief) {
+	if st.belief == held {
+		st.shard.believers--
+	}
+	if st.belief = b; b == held {
+		st.shard.believers++
+	}
+}
+
+func (h *Holder) stake(t *Txn, s *shard) *stake {
+	for _, st := range t.stakes {
+		if st.shard == s {
+			return st
+		}
+	}
+	var st *stake
+	if t.made < len(t.someStakes) {
+		st = &t.someStakes[t.made]
+	} else {
+		st = new(stake)
+	}
+	if t.made++; t.made == 1 {
+		t.stakes = t.stakeList[:0]
+		h.txns[t.Seq] = t
+	}
+	st.txn, st.shard, st.index, st.requests = t, s, len(s.stakes), st.requestList[:0]
+	t.stakes, s.stakes, s.lastStake = append(t.stakes, st), append(s.stakes, st), h.now
+	if !s.wanted {
+		if h.Idle() {
+			h.ticked = h.now // the time without ticks was no pause
+		}
+		s.wanted, h.wanted = true, append(h.wanted, s)
+		if !s.bound {
+			h.tend(s)
+		}
+	}
+	return st
+}
+
+func (h *Holder) removeStake(st *stake) {
+	s, t := st.shard, st.txn
+	last := len(s.stakes) - 1
+	s.stakes[st.index], s.stakes[last].index = s.stakes[last], st.index
+	s.stakes = slices.Delete(s.stakes, last, last+1)
+	t.stakes = slices.DeleteFunc(t.stakes, func(o *stake) bool { return o == st })
+	if st.requests = nil; len(t.stakes) == 0 {
+		delete(h.txns, t.Seq)
+	}
+}
+
+// Err returns nil only if every lock that t was granted is still safe to rely on.
+func (h *Holder) Err(t *Txn, now clock.Time) error {
+	h.now = now
+	if err := h.ended(t); err != nil {
+		return err
+	}
+	for _, st := range t.stakes {
+		if st.belief == doubted {
+			return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, st.shard.number)
+		}
+	}
+	return nil
+}
+
+// ended returns why t can make no more calls.
+func (h *Holder) ended(t *Txn) error {
+	for i := 0; t.err == nil && i < len(t.stakes); i++ {
+		h.checkTrust(t.stakes[i].shard)
+	}
+	if h.closed {
+		h.abort(t, ErrClosed)
+	}
+	return t.err
+}
+
+// abort ends t but leaves it its locks for a moment, to undo its work.
+func (h *Holder) abort(t *Txn, cause error) {
+	if t.err != nil {
+		return
+	}
+	t.err = fmt.Errorf("%w: %w", ErrAborted, cause)
+	h.env.Ended(t)
+	err := t.err
+	if errors.Is(cause, deadlock.Err) {
+		err = cause
+	}
+	h.failCalls(t, err, func(*Call) bool { return true })
+	if len(t.stakes) > 0 {
+		t.releaseAt = h.now.Add(undoGrace)
+		h.watch(t)
+	}
+}
+
+// lose aborts a transaction that can no longer rely on a stake. The owner may have the locks yet, so they are released.
+func (h *Holder) lose(st *stake, cause error) {
+	h.abort(st.txn, cause)
+	h.release(st)
+	st.believe(lost)
+	st.txn.lostLocks = true
+}
+
+func (h *Holder) startRelease(c *Call) {
+	t := c.txn
+	if h.ended(t) == nil {
+		t.err = errReleased
+		h.env.Ended(t)
+		h.failCalls(t, t.err, func(*Call) bool { return true })
+	}
+	t.addCall(c)
+	h.releaseAll(t)
+	h.finishReleases(t)
+}
+
+func (h *Holder) releaseAll(t *Txn) {
+	if !t.releasing {
+		t.releasing = true
+		for i := len(t.stakes) - 1; i >= 0; i-- {
+			h.release(t.stakes[i])
+		}
+	}
+}
+
+func (h *Holder) release(st *stake) {
+	if st.belief >= releasing {
+		return
+	}
+	if st.believe(releasing); !st.asked {
+		h.removeStake(st)
+		return
+	}
+	// No lock request is ever sent again after this, and those already sent are ahead of it on the link.
+	st.requests = st.requests[:0]
+	st.firstRequest = request{stake: st, op: wire.Op_RELEASE}
+	h.ask(&st.firstRequest)
+}
+
+func (h *Holder) finishReleases(t *Txn) {
+	if !t.releasing || slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.belief != lost }) {
+		return
+	}
+	err := t.err
+	if err == errReleased || errors.Is(err, deadlock.Err) && !t.lostLocks {
+		err = nil
+	}
+	for len(t.calls) > 0 {
+		h.finish(t.calls[0], err)
+	}
+}
+
+func (h *Holder) watch(t *Txn) {
+	if !t.watched {
+		t.watched, h.watched = true, append(h.watched, t)
+	}
+}
+
+func (h *Holder) tendTxn(t *Txn) {
+	switch {
+	case t.err == nil:
+		h.tendWaits(t)
+	case t.releasing:
+	case h.now >= t.releaseAt:
+		h.releaseAll(t)
+	default:
+		h.watch(t)
+	}
+}

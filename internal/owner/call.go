@@ -1,0 +1,218 @@
+package owner
+
+import (
+	"slices"
+
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// call handles the requests that name keys.
+func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
+	req, problem := o.parse(s, r)
+	if problem != "" {
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_INVALID)
+		reply.Text = problem
+		o.send(l, reply)
+		return
+	}
+	s.calls++
+	o.counts.Calls++
+	if rec == nil {
+		locks := s.locks.Begin()
+		if locks == nil {
+			o.counts.Refused++
+			o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY))
+			return
+		}
+		rec = o.newRecord(l.client, s, r.Txn, locks)
+		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
+	}
+	rec.lastCall = o.now
+	switch r.Op {
+	case wire.Op_COUNT:
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
+		reply.Entries = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys))
+		o.send(l, reply)
+	case wire.Op_LOCK_AVAILABLE:
+		o.lockAvailable(l, rec, req, int(r.Limit))
+	default:
+		o.lock(l, rec, req, r.Alone)
+	}
+}
+
+// parse checks what a client can get wrong, or says what that was.
+func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem string) {
+	keys, err := keyspace.Unpack(o.keys[:0], r.Keys)
+	o.keys = keys
+	req := &o.request
+	*req = locktable.Request{
+		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
+		NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More,
+	}
+	switch {
+	case err != nil:
+		return nil, err.Error()
+	case len(keys) == 0:
+		return nil, "no keys"
+	case r.Mode != uint32(keyspace.Shared) && r.Mode != uint32(keyspace.Exclusive):
+		return nil, "unknown mode"
+	case len(r.Label) > wire.MaxLabel:
+		return nil, "the label is too long"
+	case !s.contains(req.Table, keys, o.config.Shards):
+		return nil, "the keys belong to another shard"
+	}
+	if req.Table.IsSharded() {
+		req.Elsewhere = int(r.Elsewhere)
+	}
+	switch r.Op {
+	case wire.Op_LOCK_RANGE:
+		if len(keys) != 2 || keys[1].Less(keys[0]) || req.Table.IsSharded() || r.More || r.Part > 0 {
+			return nil, "a range needs a whole table, and two ends in order"
+		}
+		req.IsRange, req.Range, req.Keys = true, keyspace.Range{Lo: keys[0], Hi: keys[1]}, nil
+	case wire.Op_LOCK_AVAILABLE:
+		if r.More || r.Part > 0 || !keyspace.Ascending(slices.SortedFunc(slices.Values(keys), keyspace.Key.Compare)) {
+			return nil, "the keys must be distinct, and in one part"
+		}
+	default:
+		if !keyspace.Ascending(keys) {
+			return nil, "the keys are not in ascending order"
+		}
+	}
+	return req, ""
+}
+
+func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, alone bool) {
+	if w := rec.waitingCall(req.ID); w != nil {
+		w.link = l // asked again after a reconnect or a move: it keeps its place
+		return
+	}
+	result := rec.shard.locks.Lock(rec.locks, req)
+	if result.Status != locktable.Waiting {
+		o.send(l, o.outcome(rec, req.ID, req.Table, result))
+		return
+	}
+	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
+	rec.shard.waiting++
+	o.counts.Waits++
+	if result.Gap {
+		o.counts.GapWaits++
+	}
+	if !alone {
+		o.newWaits = append(o.newWaits, newWait{rec, req.ID, o.now})
+	}
+}
+
+// waitEnded is how a lock table reports a call that has waited.
+func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) {
+	rec := recordOf(t)
+	w := rec.stopWaiting(id)
+	reply := o.outcome(rec, id, w.table, result)
+	reply.WaitedNs = int64(o.now.Sub(w.since))
+	o.send(w.link, reply)
+}
+
+// maxPicks is how many of a transaction's LOCK_AVAILABLE calls are remembered in case they come again.
+const maxPicks = 16
+
+func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limit int) {
+	// The first time may have taken keys that the client has not heard of. Ask for just those again.
+	positions := []uint32(nil)
+	if i := slices.IndexFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == req.ID }); i >= 0 {
+		var keys []keyspace.Key
+		for _, position := range rec.picks[i].Picked {
+			if int(position) < len(req.Keys) {
+				keys, positions = append(keys, req.Keys[position]), append(positions, position)
+			}
+		}
+		req.Keys, rec.picks = keys, slices.Delete(rec.picks, i, i+1)
+	}
+	picked, result := rec.shard.locks.LockAvailable(rec.locks, req, limit)
+	reply := o.outcome(rec, req.ID, req.Table, result)
+	for _, i := range picked {
+		position := uint32(i)
+		if positions != nil {
+			position = positions[i]
+		}
+		reply.Picked = append(reply.Picked, position)
+	}
+	if len(picked) > 0 {
+		rec.picks = append(rec.picks[max(0, len(rec.picks)+1-maxPicks):], &wire.Picks{Id: req.ID, Picked: reply.Picked})
+	}
+	o.send(l, reply)
+}
+
+// amend handles the requests that take something back, or only ask what is left.
+func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
+	if r.Op == wire.Op_WITHDRAW {
+		reply.Status = wire.Status_WITHDRAWN
+	}
+	if rec != nil {
+		reply.Tenure = rec.tenure
+		switch r.Op {
+		case wire.Op_WITHDRAW:
+			rec.withdraw(r.Id)
+			reply.Retained = retained(rec)
+		case wire.Op_ROLLBACK:
+			rec.shard.locks.Rollback(rec.locks, r.Level)
+			reply.Retained = retained(rec)
+		}
+	}
+	o.send(l, reply)
+}
+
+func retained(rec *record) (tables []*wire.Retained) {
+	rec.locks.Holdings(func(h locktable.Holding) {
+		if h.Entries > 0 {
+			tables = append(tables, &wire.Retained{Table: uint64(h.Table), Entries: uint64(h.Entries)})
+		}
+	})
+	return tables
+}
+
+func (o *Owner) newAnswer(txn, id uint64, status wire.Status) *wire.Reply {
+	reply := o.newReply(wire.Kind_ANSWER)
+	reply.Txn, reply.Id, reply.Status = txn, id, status
+	return reply
+}
+
+// outcome words a lock table's result for the client.
+func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result locktable.Result) *wire.Reply {
+	reply := o.newAnswer(rec.txn, id, wire.Status_OK)
+	switch result.Status {
+	case locktable.Granted:
+		reply.Fence, reply.Tenure = rec.shard.nextFence(), rec.tenure
+		reply.Entries, reply.Locked, reply.Ranges = uint64(result.Entries), result.Locked, o.packRanges(rec, table)
+		if result.Coarsened {
+			o.counts.Coarsenings++
+		}
+	case locktable.Staged:
+		reply.Status = wire.Status_STAGED
+	case locktable.Conflict:
+		reply.Status = wire.Status_CONFLICT
+	case locktable.OverLimit:
+		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
+		o.counts.Refused++
+	case locktable.OverMemory:
+		reply.Status = wire.Status_OVER_MEMORY
+		o.counts.Refused++
+	default:
+		reply.Status, reply.Text = wire.Status_INVALID, "a part of the call is out of order"
+	}
+	return reply
+}
+
+func (o *Owner) packRanges(rec *record, table keyspace.Table) []byte {
+	if o.ranges = rec.shard.locks.Ranges(rec.locks, table, o.ranges[:0]); len(o.ranges) == 0 {
+		return nil
+	}
+	o.keys = o.keys[:0]
+	for _, r := range o.ranges {
+		o.keys = append(o.keys, r.Lo, r.Hi)
+	}
+	o.packed = keyspace.Pack(o.packed[:0], o.keys)
+	return o.packed
+}

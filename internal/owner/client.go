@@ -1,0 +1,160 @@
+package owner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/wire"
+)
+
+// reapGrace lets a client that has lost its lease tell its transactions before anyone else gets their locks.
+const reapGrace = 50 * time.Millisecond
+
+// A Conn is where a link's replies go. None of its methods may block or call the Owner.
+type Conn interface {
+	// Send must be done with the reply when it returns.
+	Send(*wire.Reply)
+	// Congested reports that the peer is behind with reading, so that what can be dropped should be.
+	Congested() bool
+	Close()
+}
+
+// A Link is one connection from a client.
+type Link struct {
+	conn   Conn
+	client *client // nil until HELLO
+	closed bool
+	echo   int64      // the client's clock in its latest request
+	heard  clock.Time // when that request arrived
+}
+
+// NewLink returns the Link to pass to Receive with the requests that arrive on conn.
+func NewLink(conn Conn) *Link { return &Link{conn: conn} }
+
+// A client outlives its connections for as long as it has records here.
+type client struct {
+	id         uint64
+	link       *Link // nil between connections
+	generation uint64
+	lease      time.Duration
+	expires    clock.Time
+	shunned    clock.Time // no link is accepted before then
+	records    map[recordKey]*record
+}
+
+func (o *Owner) client(id uint64) *client {
+	c := o.clients[id]
+	if c == nil {
+		c = &client{id: id, records: map[recordKey]*record{}}
+		o.clients[id] = c
+		o.roster = append(o.roster, c)
+	}
+	return c
+}
+
+func (o *Owner) hello(l *Link, r *wire.Request) {
+	lease := time.Duration(r.Hello.GetLeaseNs())
+	if len(r.Hello.GetToken()) != wire.TokenLen || lease < wire.MinLease || lease > wire.MaxLease {
+		o.refuse(l, "HELLO has a bad token or lease")
+		return
+	}
+	c := o.client(wire.ClientID(r.Hello.Token))
+	switch {
+	case r.Hello.Generation <= c.generation:
+		o.refuse(l, "the client has opened a newer connection")
+		return
+	case o.now < c.shunned:
+		o.refuse(l, "the client did not end a transaction that was killed")
+		return
+	}
+	// Whatever is still under way on the old connection must not land after what comes on the new one.
+	o.Disconnect(c.link)
+	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
+	o.renew(l, r)
+
+	reply := o.newReply(wire.Kind_WELCOME)
+	reply.Cluster = &wire.Cluster{Id: o.config.Cluster, Shards: uint32(o.config.Shards)}
+	reply.Serving = o.served()
+	if o.lapsed {
+		reply.Text = noLease
+	}
+	if r.Hello.WantRoutes {
+		reply.Routes = o.lookup(nil)
+	}
+	o.send(l, reply)
+}
+
+func (o *Owner) renew(l *Link, r *wire.Request) {
+	l.echo, l.heard = r.Sent, o.now
+	l.client.expires = max(l.client.expires, o.now.Add(l.client.lease+reapGrace))
+}
+
+// Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
+func (o *Owner) Disconnect(l *Link) {
+	if l == nil || l.closed {
+		return
+	}
+	l.closed = true
+	l.conn.Close()
+	if l.client != nil {
+		l.client.link = nil
+	}
+}
+
+func (o *Owner) refuse(l *Link, why string) {
+	if l != nil && !l.closed {
+		l.conn.Send(&wire.Reply{Kind: wire.Kind_REFUSED, Text: why})
+		o.Disconnect(l)
+	}
+}
+
+// newReply returns scratch space that is valid until the next call.
+func (o *Owner) newReply(kind wire.Kind) *wire.Reply {
+	o.reply = wire.Reply{Kind: kind}
+	return &o.reply
+}
+
+// send adds the lease here, in the order of events. Added when the reply is written, it could make
+// a grant that has since been reaped look current.
+func (o *Owner) send(l *Link, r *wire.Reply) {
+	if l == nil || l.closed {
+		return
+	}
+	r.Echo = l.echo
+	r.LeaseNs = int64(max(0, min(l.client.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
+	l.conn.Send(r)
+}
+
+// reap frees the locks of clients whose lease has ended, and forgets those that have nothing here.
+func (o *Owner) reap() {
+	o.nextReap = o.now.Add(round)
+	o.roster = slices.DeleteFunc(o.roster, func(c *client) bool {
+		switch {
+		case len(c.records) == 0:
+		case o.now < c.expires:
+			o.nextReap = min(o.nextReap, c.expires)
+		default:
+			// Its waiting calls go too, and only a new connection makes it ask again.
+			o.refuse(c.link, "the client's lease ran out")
+			for _, rec := range c.sortedRecords() {
+				o.schedule(rec.shard)
+				o.release(rec)
+				o.counts.Reaped++
+			}
+		}
+		gone := c.link == nil && len(c.records) == 0 && o.now >= c.shunned
+		if gone {
+			delete(o.clients, c.id)
+		}
+		return gone
+	})
+}
+
+func (c *client) sortedRecords() []*record {
+	return slices.SortedFunc(maps.Values(c.records), func(a, b *record) int {
+		return cmp.Or(cmp.Compare(a.txn, b.txn), cmp.Compare(a.shard.number, b.shard.number))
+	})
+}

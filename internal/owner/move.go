@@ -1,0 +1,93 @@
+package owner
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// Freeze stops serving a shard and returns its state. From here on no reply renews a client's trust in it,
+// and it is only ever served again under the next epoch, here or by whoever stages the snapshot.
+func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
+	o.begin(now)
+	s := o.shard(number)
+	if s == nil {
+		return nil, fmt.Errorf("shard %d is not here", number)
+	}
+	o.stopServing(s)
+	txns, state := s.locks.Export()
+	snapshot := &wire.Snapshot{
+		Version: wire.Version, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin, LockTable: state,
+		TrustedNs: int64(max(0, min(wire.MaxTrust, o.leaseEnd.Sub(now)))),
+	}
+	for _, t := range txns {
+		rec := recordOf(t)
+		saved := &wire.Record{
+			Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, Picks: rec.picks,
+			AgeNs: int64(now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(now)),
+		}
+		for i := range rec.waiting {
+			w := &rec.waiting[i]
+			w.link = nil // the client will ask again under the next epoch
+			saved.Waiting = append(saved.Waiting, &wire.WaitingCall{Id: w.id, Table: uint64(w.table), AgeNs: int64(now.Sub(w.since))})
+		}
+		snapshot.Records = append(snapshot.Records, saved)
+	}
+	return snapshot, nil
+}
+
+// Stage takes in another owner's snapshot, ready for Open. Clients may trust the old owner's word until the time
+// returned, so the shard must not become this node's before its own lease reaches that far.
+func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) (trusted clock.Time, err error) {
+	o.begin(now)
+	number := int(snapshot.Shard)
+	switch old := o.shard(number); {
+	case snapshot.Version != wire.Version:
+		return 0, fmt.Errorf("the snapshot is of version %d of the protocol, and this is version %d", snapshot.Version, wire.Version)
+	case number >= len(o.shards):
+		return 0, fmt.Errorf("there is no shard %d", number)
+	case old != nil && (old.serving || old.epoch > snapshot.Epoch):
+		return 0, fmt.Errorf("shard %d is already here, at epoch %d", number, old.epoch)
+	}
+	o.Drop(number, now)
+	locks, txns, err := locktable.Import(o.tableConfig(), snapshot.LockTable)
+	if err != nil {
+		return 0, err
+	}
+	if len(txns) != len(snapshot.Records) {
+		locks.Close()
+		return 0, errors.New("the snapshot's records do not match its lock table")
+	}
+	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks}
+	o.shards[number] = s
+	for i, saved := range snapshot.Records {
+		o.restore(s, saved, txns[i])
+	}
+	return now.Add(stretch(snapshot.TrustedNs)), nil
+}
+
+func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
+	id := deadlock.IDOf(saved.Id)
+	c := o.client(id.Client)
+	c.expires = max(c.expires, o.now.Add(stretch(saved.LeaseLeftNs)))
+	o.nextReap = min(o.nextReap, c.expires)
+	rec := o.newRecord(c, s, id.Seq, locks)
+	rec.label, rec.tenure, rec.picks = saved.Label, saved.Tenure, saved.Picks
+	rec.began = o.now.Add(-time.Duration(saved.AgeNs))
+	for _, w := range saved.Waiting {
+		rec.waiting = append(rec.waiting, waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})
+	}
+	s.waiting += len(rec.waiting)
+}
+
+// stretch allows for this node's clock running faster than the one that measured the duration.
+func stretch(ns int64) time.Duration {
+	d := time.Duration(ns)
+	return d + (d - clock.Discount(d))
+}

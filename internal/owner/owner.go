@@ -1,0 +1,220 @@
+// Package owner is a node's half of the protocol: it turns the requests on its links into steps of its
+// lock tables, and keeps the leases and epochs that make their answers safe to believe.
+//
+// It does no I/O and reads no clock. An event and the time go in, and replies come out through Conn.
+// One event is handled at a time.
+//
+// Three rules keep a client from believing in a lock that is gone:
+//
+//  1. Every reply carries a lease, which ends before the client's locks are reaped and before the node's own does.
+//  2. That lease covers only the shards last announced on the same connection.
+//  3. Whenever a request may have been dropped, its connection is closed or its epoch is over. So the client sends
+//     again everything that is unanswered, in order, and nothing can overtake what was dropped.
+package owner
+
+import (
+	"fmt"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// round is how often holders are nudged, and what has expired is looked for.
+const round = 250 * time.Millisecond
+
+// Config is what never changes while a node runs.
+type Config struct {
+	Cluster string
+	Shards  int
+	Memory  *locktable.Memory
+	Secret  []byte // the same on every node
+	Seed    uint64 // for hashing keys
+}
+
+// An Owner is all the lock state of one node.
+type Owner struct {
+	config Config
+	limits func(keyspace.Table) locktable.Limits
+	now    clock.Time // of the event being handled
+
+	leaseEnd clock.Time
+	lapsed   bool
+
+	shards []*shard // by number; nil where the node has no state
+	busy   []*shard // those with deferred work
+	routes []*wire.Route
+
+	clients   map[uint64]*client
+	roster    []*client // the same, in an order that a replay repeats
+	nextRound clock.Time
+	nextReap  clock.Time
+
+	relay     *deadlock.Relay
+	newWaits  []newWait // oldest first
+	killed    []killing
+	deadlocks []Deadlock // the most recent
+	counts    Counts
+
+	// Scratch space, so that a common request allocates nothing.
+	reply   wire.Reply
+	request locktable.Request
+	keys    []keyspace.Key
+	ranges  []keyspace.Range
+	packed  []byte
+	unused  []*record
+}
+
+// DefaultBudget applies until SetLimits is called.
+const DefaultBudget = 10_000
+
+// New returns an Owner with no lease and no shards.
+func New(config Config) *Owner {
+	return &Owner{
+		config: config,
+		limits: func(keyspace.Table) locktable.Limits {
+			return locktable.Limits{Budget: DefaultBudget, ExactLimit: DefaultBudget}
+		},
+		lapsed:  true,
+		shards:  make([]*shard, config.Shards),
+		routes:  make([]*wire.Route, config.Shards),
+		clients: map[uint64]*client{},
+		relay:   deadlock.NewRelay(config.Secret),
+	}
+}
+
+// SetLimits changes the budgets and exact limits of tables.
+func (o *Owner) SetLimits(limits func(keyspace.Table) locktable.Limits) { o.limits = limits }
+
+// SetLease says until when no other node can be given this one's shards.
+func (o *Owner) SetLease(until, now clock.Time) {
+	o.begin(now)
+	o.leaseEnd = max(o.leaseEnd, until)
+	if o.lapsed && now < o.leaseEnd {
+		o.lapsed = false
+		for _, s := range o.shards {
+			o.schedule(s)
+		}
+		o.announce()
+	}
+}
+
+// begin starts every event. The lease is checked here and not on a timer, because a pause can come anywhere.
+func (o *Owner) begin(now clock.Time) {
+	o.now = now
+	if !o.lapsed && now >= o.leaseEnd {
+		o.lapsed = true
+		for _, c := range o.roster {
+			o.refuse(c.link, noLease)
+		}
+	}
+}
+
+const noLease = "the node cannot renew its lease: it is cut off from the coordinators, or they have no quorum"
+
+// Due returns when Tick should next be called.
+func (o *Owner) Due() clock.Time {
+	due := min(o.nextRound, o.nextReap)
+	if len(o.newWaits) > 0 {
+		// Waits that fall due close together share one wake-up.
+		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
+	}
+	return due
+}
+
+// Tick does what time alone has made due.
+func (o *Owner) Tick(now clock.Time) {
+	o.begin(now)
+	if now >= o.nextReap || now >= o.nextRound {
+		o.reap()
+	}
+	o.nudgeForNewWaits()
+	if now >= o.nextRound {
+		o.nextRound = now.Add(round)
+		o.nudgeBlockers()
+		o.enforceKills()
+	}
+}
+
+// Busy reports whether Work has something to do.
+func (o *Owner) Busy() bool { return len(o.busy) > 0 }
+
+// Work does one short slice of what was put off so as not to hold up other requests, such as a mass wake-up.
+func (o *Owner) Work(now clock.Time) {
+	o.begin(now)
+	if len(o.busy) > 0 {
+		s := o.busy[0]
+		o.busy, s.busy = o.busy[1:], false
+		o.work(s)
+	}
+}
+
+func (o *Owner) work(s *shard) {
+	if o.serves(s) && s.locks.Work() {
+		o.schedule(s)
+	}
+}
+
+func (o *Owner) schedule(s *shard) {
+	if s != nil && !s.busy {
+		s.busy = true
+		o.busy = append(o.busy, s)
+	}
+}
+
+// Receive handles one request.
+func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
+	if o.begin(now); l.closed {
+		return
+	}
+	if (r.Op == wire.Op_HELLO) != (l.client == nil) {
+		o.refuse(l, "a link begins with one HELLO")
+		return
+	}
+	if r.Op == wire.Op_HELLO {
+		o.hello(l, r)
+		return
+	}
+	o.renew(l, r)
+	switch r.Op {
+	case wire.Op_RENEW:
+		o.send(l, o.newReply(wire.Kind_RENEWED))
+	case wire.Op_LOOKUP:
+		reply := o.newReply(wire.Kind_ROUTES)
+		reply.Routes = o.lookup(r.Shards)
+		o.send(l, reply)
+	default:
+		if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
+			o.step(l, s, r)
+			o.work(s)
+		}
+	}
+}
+
+func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
+	rec := l.client.records[recordKey{r.Txn, s.number}]
+	switch r.Op {
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT:
+		o.call(l, s, rec, r)
+	case wire.Op_WITHDRAW, wire.Op_ROLLBACK, wire.Op_CHECK:
+		o.amend(l, rec, r)
+	case wire.Op_RELEASE:
+		if rec != nil {
+			o.release(rec)
+		}
+		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))
+	case wire.Op_FORK:
+		if rec != nil {
+			rec.locks.Fork()
+		}
+	case wire.Op_PROBE:
+		if rec != nil && r.Probe != nil {
+			o.probe(rec, r.Probe)
+		}
+	default:
+		o.refuse(l, fmt.Sprintf("unknown operation %d", r.Op))
+	}
+}

@@ -1,0 +1,102 @@
+package owner
+
+import (
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// A record is one transaction in one shard, from its first call there until its release.
+type record struct {
+	client *client // nil once released
+	txn    uint64
+	shard  *shard
+	index  int // in shard.records
+	locks  *locktable.Txn
+	tenure int64
+	label  string
+
+	began, lastCall, nudged clock.Time
+
+	waiting []waitingCall
+	picks   []*wire.Picks
+}
+
+type recordKey struct {
+	txn   uint64
+	shard int
+}
+
+type waitingCall struct {
+	id    uint64
+	table keyspace.Table
+	since clock.Time
+	// The connection that asked. A client asks again on a new one, and must not get two answers.
+	link *Link
+}
+
+func (rec *record) id() deadlock.TxnID { return deadlock.TxnID{Client: rec.client.id, Seq: rec.txn} }
+
+func recordOf(t *locktable.Txn) *record { return t.Data.(*record) }
+
+const maxUnusedRecords = 1024
+
+func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn) *record {
+	var rec *record
+	if n := len(o.unused); n > 0 {
+		rec, o.unused = o.unused[n-1], o.unused[:n-1]
+	} else {
+		rec = new(record)
+	}
+	*rec = record{client: c, txn: txn, shard: s, index: len(s.records), locks: locks, began: o.now, lastCall: o.now}
+	locks.Data = rec
+	s.records = append(s.records, rec)
+	c.records[recordKey{txn, s.number}] = rec
+	return rec
+}
+
+func (o *Owner) release(rec *record) {
+	rec.shard.locks.Release(rec.locks)
+	o.forget(rec)
+}
+
+func (o *Owner) forget(rec *record) {
+	s := rec.shard
+	s.waiting -= len(rec.waiting)
+	last := len(s.records) - 1
+	s.records[rec.index], s.records[last].index = s.records[last], rec.index
+	s.records = slices.Delete(s.records, last, last+1)
+	delete(rec.client.records, recordKey{rec.txn, s.number})
+	*rec = record{}
+	if len(o.unused) < maxUnusedRecords {
+		o.unused = append(o.unused, rec)
+	}
+}
+
+func (rec *record) waitingCall(id uint64) *waitingCall {
+	for i := range rec.waiting {
+		if rec.waiting[i].id == id {
+			return &rec.waiting[i]
+		}
+	}
+	return nil
+}
+
+// stopWaiting returns what was known of the call, and nothing if it was not waiting.
+func (rec *record) stopWaiting(id uint64) (w waitingCall) {
+	if i := slices.IndexFunc(rec.waiting, func(w waitingCall) bool { return w.id == id }); i >= 0 {
+		w = rec.waiting[i]
+		rec.waiting = slices.Delete(rec.waiting, i, i+1)
+		rec.shard.waiting--
+	}
+	return w
+}
+
+func (rec *record) withdraw(id uint64) waitingCall {
+	rec.shard.locks.Withdraw(rec.locks, id)
+	return rec.stopWaiting(id)
+}

@@ -1,0 +1,69 @@
+package owner
+
+import (
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+)
+
+// Counts are totals since the node started.
+type Counts struct {
+	Calls       uint64
+	Waits       uint64 // calls that had to wait
+	GapWaits    uint64 // those that waited only because of a coarsened range
+	Coarsenings uint64
+	Refused     uint64 // calls over a limit, or over the lock memory
+	Probes      uint64 // detection messages sent, nudges included
+	Deadlocks   uint64 // victims chosen here
+	Passes      uint64 // cycles resolved by changing the order of a queue
+	Reaped      uint64 // records whose client's lease ran out
+}
+
+// Stats describe a node at one instant.
+type Stats struct {
+	Counts
+	Memory, PeakMemory     int64
+	Txns, Waiters, Clients int
+	Shards                 []ShardStats // those that it serves
+}
+
+// ShardStats describe one shard. Calls are counted from when it came to this node.
+type ShardStats struct {
+	Shard         int
+	Epoch, Calls  uint64
+	Txns, Waiters int
+}
+
+// Stats takes time in proportion to the shards, not the locks.
+func (o *Owner) Stats(now clock.Time) Stats {
+	o.begin(now)
+	stats := Stats{Counts: o.counts, Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Clients: len(o.clients)}
+	for _, s := range o.shards {
+		if s == nil {
+			continue
+		}
+		stats.Txns += len(s.records)
+		stats.Waiters += s.waiting
+		if o.serves(s) {
+			stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.calls, len(s.records), s.waiting})
+		}
+	}
+	return stats
+}
+
+// A Deadlock is one that this node broke.
+type Deadlock struct {
+	At clock.Time
+	*deadlock.Error
+}
+
+const maxDeadlocks = 64
+
+func (o *Owner) remember(e *deadlock.Error) {
+	o.counts.Deadlocks++
+	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-maxDeadlocks):], Deadlock{o.now, e})
+}
+
+// Deadlocks returns the most recent ones, oldest first.
+func (o *Owner) Deadlocks() []Deadlock { return slices.Clone(o.deadlocks) }

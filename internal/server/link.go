@@ -1,0 +1,142 @@
+package server
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/owner"
+	"rowlock/internal/transport"
+	"rowlock/internal/wire"
+)
+
+// A client this far behind with its replies is not read from, and is sent no probes. Then it is only owed
+// the answers to its waiting calls, and its lease runs out unless it catches up.
+const congestedBytes = 64 << 10
+
+// maxBatch bounds how long one connection holds the mutex.
+const maxBatch = 64
+
+// A link is an owner.Conn on a real connection.
+type link struct {
+	server  *Server
+	conn    *transport.Conn
+	state   *owner.Link
+	charged int64 // lock memory, guarded by server.mu
+	closing atomic.Bool
+}
+
+func (l *link) Send(r *wire.Reply) {
+	if l.closing.Load() {
+		return
+	}
+	if l.conn.Queue(r) {
+		l.server.dirty = append(l.server.dirty, l)
+	}
+	if !l.charge() {
+		l.Close()
+	}
+}
+
+// charge brings the lock memory that l is charged for in line with its buffers, and reports whether they fit.
+func (l *link) charge() bool {
+	switch more := int64(transport.Footprint+2*l.conn.Backlog()) - l.charged; {
+	case more > 0 && !l.server.memory.Reserve(more):
+		return false
+	case more < 0:
+		l.server.memory.Free(-more)
+		fallthrough
+	default:
+		l.charged += more
+		return true
+	}
+}
+
+func (l *link) Congested() bool { return l.conn.Backlog() > congestedBytes }
+
+func (l *link) Close() {
+	if !l.closing.Swap(true) {
+		l.server.dirty = append(l.server.dirty, l)
+	}
+}
+
+func (l *link) flush() {
+	l.conn.Flush()
+	if l.closing.Load() {
+		l.conn.Close()
+	}
+}
+
+// serve runs one connection until it ends.
+func (s *Server) serve(conn *transport.Conn) {
+	l := &link{server: s, conn: conn}
+	l.state = owner.NewLink(l)
+	var err error
+	s.With(func(*owner.Owner, clock.Time) {
+		switch {
+		case s.links == nil:
+			err = refusal("the node is stopping")
+		case !l.charge():
+			err = refusal("the node has no lock memory left for another connection")
+		default:
+			s.links[l] = struct{}{}
+		}
+	})
+	if err == nil {
+		err = l.read()
+	}
+	if errors.As(err, new(refusal)) || errors.Is(err, transport.ErrTooBig) {
+		s.config.Log.Debug("closing a link", "from", conn.Stream().RemoteAddr(), "error", err)
+		conn.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: err.Error()})
+	}
+	s.With(func(o *owner.Owner, _ clock.Time) {
+		o.Disconnect(l.state)
+		delete(s.links, l)
+		s.memory.Free(l.charged)
+	})
+}
+
+// A refusal is an error that the client should hear of.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (l *link) read() error {
+	var request wire.Request
+	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(handshakeTimeout))
+	for first := true; ; first = false {
+		message, err := l.conn.Read()
+		if err != nil {
+			return err
+		}
+		if first {
+			_ = l.conn.Stream().SetReadDeadline(time.Time{})
+		}
+		if err := l.handle(message, &request); err != nil {
+			return err
+		}
+		if l.Congested() {
+			l.conn.AwaitBacklog()
+		}
+	}
+}
+
+// handle takes one message, and those that arrived with it.
+func (l *link) handle(message []byte, request *wire.Request) error {
+	s := l.server
+	now := s.lock()
+	defer s.unlock()
+	for n, more := 1, true; more; n++ {
+		*request = wire.Request{}
+		if err := request.UnmarshalVTUnsafe(message); err != nil {
+			return refusal("malformed request: " + err.Error())
+		}
+		s.owner.Receive(l.state, request, now)
+		if n == maxBatch {
+			break
+		}
+		message, more = l.conn.Next()
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+// Package server gives package owner its sockets and its clock.
+//
+// One mutex guards the owner. A connection's own goroutine takes it, handles every request that has arrived,
+// lets it go, and writes the replies: to its own client, and to any other whose call it has just let through.
+package server
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+	"rowlock/internal/owner"
+	"rowlock/internal/wire"
+)
+
+// Config is what never changes while a Server runs.
+type Config struct {
+	Cluster    string
+	Shards     int
+	LockMemory int64
+	Secret     []byte      // the same on every node
+	TLS        *tls.Config // nil for none; its NextProtos must include transport.Protocol
+	Log        *slog.Logger
+}
+
+// The owner's figures.
+type (
+	Stats      = owner.Stats
+	ShardStats = owner.ShardStats
+)
+
+// A Route says which node owns a shard.
+type Route struct {
+	Shard int
+	Epoch uint64
+	Addr  string
+}
+
+// A Server serves one node's shards. Its methods are safe for concurrent use.
+type Server struct {
+	config  Config
+	kick    chan struct{}
+	closed  chan struct{}
+	running sync.WaitGroup
+
+	mu     sync.Mutex
+	owner  *owner.Owner
+	memory *locktable.Memory
+	links  map[*link]struct{} // nil once closed
+	dirty  []*link            // those that need a flush or a close once mu is free
+	wake   clock.Time         // when run wakes by itself
+}
+
+// New returns a Server with no lease and no shards.
+func New(config Config) *Server {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{
+		config: config,
+		kick:   make(chan struct{}, 1),
+		closed: make(chan struct{}),
+		memory: locktable.NewMemory(config.LockMemory),
+		links:  map[*link]struct{}{},
+	}
+	s.owner = owner.New(owner.Config{
+		Cluster: config.Cluster, Shards: config.Shards, Memory: s.memory, Secret: config.Secret, Seed: rand.Uint64(),
+	})
+	s.running.Go(s.run)
+	return s
+}
+
+// lock returns the time, read under the mutex so that the owner never sees it go back.
+func (s *Server) lock() clock.Time {
+	s.mu.Lock()
+	return clock.Now()
+}
+
+// unlock does the system calls that were put off while the mutex was held.
+func (s *Server) unlock() {
+	var few [8]*link
+	dirty := append(few[:0], s.dirty...)
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+	kick := s.wake != 0 && (s.owner.Busy() || s.owner.Due() < s.wake)
+	if kick {
+		s.wake = 0
+	}
+	s.mu.Unlock()
+	for _, l := range dirty {
+		l.flush()
+	}
+	if kick {
+		select {
+		case s.kick <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// run gives the owner the time, and the slices of its deferred work.
+func (s *Server) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.closed:
+			return
+		case <-s.kick:
+		case <-timer.C:
+		}
+		now := s.lock()
+		for s.wake = 0; ; now = s.lock() {
+			s.owner.Tick(now)
+			if s.owner.Work(now); !s.owner.Busy() {
+				break
+			}
+			s.unlock()
+			runtime.Gosched()
+		}
+		s.wake = s.owner.Due()
+		timer.Reset(s.wake.Sub(now))
+		s.unlock()
+	}
+}
+
+// With calls f with the owner to itself. It holds up every request, so f must be quick.
+func (s *Server) With(f func(*owner.Owner, clock.Time)) {
+	now := s.lock()
+	defer s.unlock()
+	f(s.owner, now)
+}
+
+// SetLease says until when no other node can be given this one's shards. Past that, nothing is granted.
+func (s *Server) SetLease(until clock.Time) {
+	s.With(func(o *owner.Owner, now clock.Time) { o.SetLease(until, now) })
+}
+
+// SetLimits changes the budgets and exact limits of tables. limits is called for every request.
+func (s *Server) SetLimits(limits func(keyspace.Table) locktable.Limits) {
+	s.With(func(o *owner.Owner, _ clock.Time) { o.SetLimits(limits) })
+}
+
+// SetRoutes notes where some shards are, for the clients that ask.
+func (s *Server) SetRoutes(routes []Route) {
+	list := make([]*wire.Route, len(routes))
+	for i, r := range routes {
+		list[i] = &wire.Route{Shard: uint32(r.Shard), Epoch: r.Epoch, Addr: r.Addr}
+	}
+	s.With(func(o *owner.Owner, now clock.Time) { o.SetRoutes(list, now) })
+}
+
+// Open is owner.Owner.Open.
+func (s *Server) Open(shard int, epoch uint64, inherit bool) (err error) {
+	s.With(func(o *owner.Owner, now clock.Time) { err = o.Open(shard, epoch, inherit, now) })
+	return err
+}
+
+// Freeze is owner.Owner.Freeze, with the snapshot encoded.
+func (s *Server) Freeze(shard int) (_ []byte, err error) {
+	var snapshot *wire.Snapshot
+	s.With(func(o *owner.Owner, now clock.Time) { snapshot, err = o.Freeze(shard, now) })
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.MarshalVT()
+}
+
+// Stage is owner.Owner.Stage, with the snapshot encoded.
+func (s *Server) Stage(encoded []byte) (trusted clock.Time, err error) {
+	var snapshot wire.Snapshot
+	if err := snapshot.UnmarshalVT(encoded); err != nil {
+		return 0, err
+	}
+	s.With(func(o *owner.Owner, now clock.Time) { trusted, err = o.Stage(&snapshot, now) })
+	return trusted, err
+}
+
+// Drop forgets a shard, whatever state it is in.
+func (s *Server) Drop(shard int) {
+	s.With(func(o *owner.Owner, now clock.Time) { o.Drop(shard, now) })
+}
+
+// Stats describes the node now.
+func (s *Server) Stats() (stats Stats) {
+	s.With(func(o *owner.Owner, now clock.Time) { stats = o.Stats(now) })
+	return stats
+}
+
+// Close drops every link, closes the listeners given to Serve, and waits for its goroutines.
+func (s *Server) Close() {
+	s.With(func(o *owner.Owner, _ clock.Time) {
+		if s.links != nil {
+			for l := range s.links {
+				o.Disconnect(l.state)
+			}
+			s.links = nil
+			close(s.closed)
+		}
+	})
+	s.running.Wait()
+}
+
+// handshakeTimeout is how long a stranger may take to say what it wants.
+const handshakeTimeout = 5 * time.Second
