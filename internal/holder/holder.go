@@ -154,7 +154,7 @@ func (h *Holder) Close(now clock.Time) {
 	}
 }
 
-// Hangup closes every connection, and ends the calls that were still waiting for a release to be confirmed.
+// Hangup follows Close. It closes every connection, and fails the releases that have not been confirmed.
 func (h *Holder) Hangup(now clock.Time) {
 	h.now = now
 	for _, l := range h.roster {
@@ -162,7 +162,12 @@ func (h *Holder) Hangup(now clock.Time) {
 	}
 	for _, s := range h.wanted {
 		for _, st := range s.stakes {
-			h.failCalls(st.txn, s.unavailable(), func(*Call) bool { return true })
+			st.believe(lost)
+			if st.txn.err == errReleased {
+				st.txn.err = s.unavailable()
+			}
+			st.txn.lostLocks = true
+			h.finishReleases(st.txn)
 		}
 	}
 }

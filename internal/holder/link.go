@@ -20,10 +20,11 @@ type Conn interface {
 
 // A Link is the way to one address, over one connection after another.
 type Link struct {
-	addr     string
-	conn     Conn // nil between connections
-	welcomed bool
-	trouble  error // why it last failed, or why the node serves nothing
+	addr       string
+	conn       Conn // nil between connections
+	generation uint64
+	welcomed   bool
+	trouble    error // why it last failed, or why the node serves nothing
 
 	shards  []*shard   // those announced on this connection
 	trusted clock.Time // until when locks in them are safe
@@ -77,6 +78,7 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	// A dial that sat out the node's pause says nothing about the distance.
 	l.conn, l.slowness = conn, min(took, silentAfter)
 	h.generation++
+	l.generation = h.generation
 	r := h.newRequest(wire.Op_HELLO)
 	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0}
 	h.send(l, r)

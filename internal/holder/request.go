@@ -150,24 +150,22 @@ func (r *request) remove() {
 }
 
 // Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
-// finishes when it has; until then the caller may still Abandon it. It must not have finished.
+// finishes when it has; until then the caller may still Abandon it.
 func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	h.now = now
-	if !c.locks() || !c.requests[0].sent || !c.requests[0].stake.shard.bound {
-		h.abandon(c, ErrWithdrawn)
-		return
+	if c.txn != nil && c.locks() && c.requests[0].sent && c.requests[0].stake.shard.bound {
+		h.withdraw(c.requests[0])
+	} else {
+		h.Abandon(c, now)
 	}
-	h.withdraw(c.requests[0])
 }
 
-// Abandon finishes c now. What it asked for is withdrawn, rolled back or released in the background.
+// Abandon finishes c, unless it has finished. What it asked for is withdrawn, rolled back or released in the background.
 func (h *Holder) Abandon(c *Call, now clock.Time) {
-	h.now = now
-	h.abandon(c, ErrWithdrawn)
+	if h.now = now; c.txn != nil {
+		h.abandon(c, ErrWithdrawn)
+	}
 }
-
-// Finished reports whether c has been handed back.
-func (c *Call) Finished() bool { return c.txn == nil }
 
 func (h *Holder) withdraw(r *request) {
 	if r.op != wire.Op_WITHDRAW {

@@ -103,13 +103,17 @@ func (h *Holder) checkTrust(s *shard) {
 	}
 }
 
-// route takes in hearsay about where shards are. Only a higher epoch is news.
+// route takes in hearsay about where shards are. An older epoch is never news. The same one can be:
+// the owner may have been found through a seed, whose address need not always lead to the same node.
 func (h *Holder) route(routes []*wire.Route) {
 	for _, r := range routes {
-		if int(r.Shard) >= len(h.shards) || r.Epoch <= h.shards[r.Shard].epoch {
+		if int(r.Shard) >= len(h.shards) {
 			continue
 		}
 		s := &h.shards[r.Shard]
+		if r.Epoch < s.epoch || r.Epoch == s.epoch && s.bound {
+			continue
+		}
 		h.unbind(s)
 		if s.epoch, s.link = r.Epoch, h.link(r.Addr); s.wanted {
 			h.dial(s.link)
@@ -142,16 +146,11 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 		if int(a.Shard) >= len(h.shards) {
 			continue
 		}
-		// Two links can announce one epoch, if a node goes by two addresses. The first keeps it.
-		if s := &h.shards[a.Shard]; a.Epoch > s.epoch || a.Epoch == s.epoch && !s.bound && h.mayRebind(s, l) {
+		// A node that goes by two addresses has fenced the older connection.
+		if s := &h.shards[a.Shard]; a.Epoch > s.epoch || a.Epoch == s.epoch && (!s.bound || l.generation > s.link.generation) {
 			h.bind(s, l, a)
 		}
 	}
-}
-
-// mayRebind keeps a shard's requests on one address, unless that has nothing under way.
-func (h *Holder) mayRebind(s *shard, l *Link) bool {
-	return s.link == l || s.link == nil || s.link.conn == nil
 }
 
 func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {

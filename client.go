@@ -1,0 +1,130 @@
+package rowlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/driver"
+	"rowlock/internal/holder"
+	"rowlock/internal/wire"
+)
+
+// A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.
+type Client struct {
+	driver  *driver.Driver
+	lastSeq atomic.Uint64
+}
+
+// Dial connects to a cluster through any of the seeds, each the host:port of a node. It learns where the shards
+// are from the first that answers. It fails with ErrUnavailable once all have failed.
+func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) {
+	o := options{lease: holder.DefaultLease}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	if o.lease < wire.MinLease || o.lease > wire.MaxLease {
+		return nil, fmt.Errorf("%w: a lease of %v is not between %v and %v", ErrInvalid, o.lease, wire.MinLease, wire.MaxLease)
+	}
+	if len(seeds) == 0 {
+		return nil, fmt.Errorf("%w: no seeds", ErrInvalid)
+	}
+	for _, seed := range seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return nil, fmt.Errorf("%w: seed: %w", ErrInvalid, err)
+		}
+	}
+	d, err := driver.Start(ctx, driver.Config{Seeds: seeds, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{driver: d}, nil
+}
+
+// Shards returns how many shards the cluster has.
+func (c *Client) Shards() int { return c.driver.Shards() }
+
+// Close aborts and releases the transactions that are still open, and closes the connections.
+// Locks at an owner that does not answer at once go when their lease ends.
+func (c *Client) Close() error {
+	c.driver.Close()
+	return nil
+}
+
+// wallOffset makes ages comparable between clients. The wall clock is read only here, so setting it changes nothing.
+var wallOffset = time.Now().UnixNano() - int64(clock.Now())
+
+// Begin starts a transaction, without any I/O. It must be released.
+func (c *Client) Begin(opts ...TxnOption) *Txn {
+	t := &Txn{client: c}
+	t.state.Seq, t.state.Born, t.state.Data = c.lastSeq.Add(1), wallOffset+int64(clock.Now()), t
+	for _, opt := range opts {
+		opt(t)
+	}
+	return t
+}
+
+const (
+	firstBackoff = 500 * time.Microsecond
+	lastBackoff  = 200 * time.Millisecond
+	// A failed attempt waits this long for its release. A shard that is away gets it in the background.
+	releasePatience = 250 * time.Millisecond
+)
+
+// Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted
+// or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
+// the keys locked so far, so it does not lose every deadlock.
+//
+// Once f has returned nil it may have committed, so it is never called again. Run then returns what Release does.
+func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
+	t := c.Begin(opts...)
+	for backoff := firstBackoff; ; backoff = min(2*backoff, lastBackoff) {
+		if err := attempt(ctx, t, f); err == nil {
+			return t.Release(ctx)
+		} else if !retryable(err) {
+			return err
+		} else if ended := sleep(ctx, rand.N(backoff)); ended != nil {
+			return fmt.Errorf("%w, after: %w", ended, err)
+		}
+		retry := c.Begin(opts...)
+		c.driver.With(func(*holder.Holder, clock.Time) {
+			retry.state.Born, retry.state.Carried = t.state.Born, t.state.Locked()
+		})
+		t = retry
+	}
+}
+
+// attempt releases t unless f succeeds.
+func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) error {
+	succeeded := false
+	defer func() {
+		if !succeeded {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releasePatience)
+			defer cancel()
+			_ = t.Release(ctx) // f's own error says more
+		}
+	}()
+	err := f(ctx, t)
+	succeeded = err == nil
+	return err
+}
+
+func retryable(err error) bool {
+	return !errors.Is(err, holder.ErrClosed) &&
+		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

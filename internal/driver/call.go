@@ -1,0 +1,67 @@
+package driver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/holder"
+)
+
+// withdrawPatience is how long a caller whose context has ended waits to hear whether the grant won the race.
+const withdrawPatience = 150 * time.Millisecond
+
+// A Call is a holder.Call that a goroutine can wait for.
+type Call struct {
+	holder.Call
+	done chan struct{}
+}
+
+var calls = sync.Pool{New: func() any {
+	c := &Call{done: make(chan struct{}, 1)}
+	c.Data = c
+	return c
+}}
+
+// NewCall returns a Call to fill in, pass to Do, and Free.
+func NewCall() *Call { return calls.Get().(*Call) }
+
+// Free gives c back for reuse. The slices in its outcome stay the caller's.
+func (c *Call) Free() {
+	c.Trim()
+	calls.Put(c)
+}
+
+// Do runs c for t, and withdraws it if ctx ends first.
+func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
+	now := d.lock()
+	d.holder.Start(t, &c.Call, now)
+	d.unlock()
+	ended := ctx.Done()
+	if ended == nil {
+		<-c.done
+		return c.Err
+	}
+	select {
+	case <-c.done:
+		return c.Err
+	case <-ended:
+	}
+	if d.withdraw(c); c.Err == holder.ErrWithdrawn {
+		return ctx.Err()
+	}
+	return c.Err
+}
+
+func (d *Driver) withdraw(c *Call) {
+	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })
+	patience := time.NewTimer(withdrawPatience)
+	defer patience.Stop()
+	select {
+	case <-c.done:
+	case <-patience.C:
+		d.With(func(h *holder.Holder, now clock.Time) { h.Abandon(&c.Call, now) })
+		<-c.done
+	}
+}

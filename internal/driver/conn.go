@@ -1,0 +1,124 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/holder"
+	"rowlock/internal/transport"
+	"rowlock/internal/wire"
+)
+
+// dialTimeout ends one attempt. The holder starts others meanwhile.
+const dialTimeout = 3 * time.Second
+
+// maxBatch bounds how long one connection holds the mutex.
+const maxBatch = 32
+
+// A conn is a holder.Conn on a real connection.
+type conn struct {
+	driver  *Driver
+	stream  *transport.Conn
+	link    *holder.Link
+	closing atomic.Bool
+}
+
+func (c *conn) Send(r *wire.Request) {
+	if c.stream.Queue(r) {
+		c.driver.dirty = append(c.driver.dirty, c)
+	}
+}
+
+func (c *conn) Close() {
+	c.closing.Store(true)
+	c.driver.dirty = append(c.driver.dirty, c)
+}
+
+func (c *conn) flush() {
+	if c.closing.Load() {
+		c.stream.Close()
+	} else {
+		c.stream.Flush()
+	}
+}
+
+// connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
+func (d *Driver) connect(addr string) {
+	defer signal(d.answer)
+	began := time.Now()
+	stream, err := d.open(addr)
+	c := &conn{driver: d, stream: stream}
+	d.With(func(h *holder.Holder, now clock.Time) {
+		if err != nil {
+			h.DialFailed(addr, err)
+		} else if d.ctx.Err() == nil {
+			c.link = h.Connected(addr, c, time.Since(began), now)
+		}
+	})
+	if c.link != nil {
+		err = c.read()
+		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+	} else if err == nil {
+		stream.Close()
+	}
+}
+
+func (d *Driver) open(addr string) (_ *transport.Conn, err error) {
+	ctx, cancel := context.WithTimeout(d.ctx, dialTimeout)
+	defer cancel()
+	var raw net.Conn
+	if d.config.Dial != nil {
+		raw, err = d.config.Dial(ctx, addr)
+	} else {
+		// No keep-alives: a link that is in use has its lease, and one that is not should be silent.
+		raw, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	config := d.config.TLS
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return transport.Client(ctx, raw, config)
+}
+
+func (c *conn) read() error {
+	var reply wire.Reply
+	for first := true; ; first = false {
+		message, err := c.stream.Read()
+		if err != nil {
+			return fmt.Errorf("the connection broke: %w", err)
+		}
+		if err := c.handle(message, &reply); err != nil {
+			return fmt.Errorf("malformed reply: %w", err)
+		}
+		if first {
+			signal(c.driver.answer)
+		}
+	}
+}
+
+// handle takes one message, and those that arrived with it.
+func (c *conn) handle(message []byte, reply *wire.Reply) error {
+	d := c.driver
+	now := d.lock()
+	defer d.unlock()
+	for n, more := 1, true; more; n++ {
+		*reply = wire.Reply{}
+		if err := reply.UnmarshalVT(message); err != nil {
+			return err
+		}
+		d.holder.Receive(c.link, c, reply, now)
+		if n == maxBatch {
+			break
+		}
+		message, more = c.stream.Next()
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package rowlock
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"strings"
+	"time"
+
+	"rowlock/internal/wire"
+)
+
+// An Option configures a Client.
+type Option func(*options)
+
+type options struct {
+	lease time.Duration
+	tls   *tls.Config
+	dial  func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// WithLease sets how long owners keep the locks of a client that has gone silent: 1.5 s by default, and from
+// 0.5 s to an hour. A longer lease rides out the client's own pauses, and makes others wait longer when it dies.
+// After a silence of over 2 s, Txn.Err is ErrUnavailable until the owners have said that the locks were kept.
+func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
+
+// WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.
+func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
+
+// WithDialer replaces the way that TCP connections are made.
+func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
+	return func(o *options) { o.dial = dial }
+}
+
+// A TxnOption configures a transaction.
+type TxnOption func(*Txn)
+
+// WithPriority makes a transaction less likely, or if negative more likely, to be a deadlock's victim.
+// The victim has the lowest priority, then has locked the fewest keys, then is the youngest.
+func WithPriority(priority int) TxnOption {
+	return func(t *Txn) { t.state.Priority = int64(priority) }
+}
+
+// WithLabel names a transaction for people, in deadlock errors and operators' tools. It is cut to 128 bytes.
+func WithLabel(label string) TxnOption {
+	label = strings.ToValidUTF8(label[:min(len(label), wire.MaxLabel)], "")
+	return func(t *Txn) { t.state.Label = label }
+}
+
+// WithLockTimeout limits how long each call for locks may take. One that takes longer is withdrawn
+// and fails with ErrTimeout, and the transaction lives on.
+func WithLockTimeout(timeout time.Duration) TxnOption {
+	return func(t *Txn) { t.lockTimeout = timeout }
+}

@@ -1,0 +1,131 @@
+// Package rowlock is the client of a distributed row lock manager.
+//
+// A transaction locks keys and ranges of numbered tables, shared or exclusive, and holds them until it is released:
+//
+//	err := client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
+//		grant, err := txn.Lock(ctx, accounts, rowlock.Exclusive, rowlock.Int(from), rowlock.Int(to))
+//		if err != nil {
+//			return err
+//		}
+//		// Stamp grant.Fence on the rows, read them, and prepare the writes.
+//		if err := txn.Validate(ctx); err != nil {
+//			return err
+//		}
+//		return commit()
+//	})
+//
+// # Huge transactions
+//
+// Once a transaction's keys in a table pass the table's budget, its exclusive ones are replaced by the smallest
+// range that covers them, gaps included. So it can lock any number of rows in bounded memory, and keys outside
+// the range stay free. Shared keys are never widened; past the exact limit they fail with [ErrLimit].
+//
+// # Deadlocks
+//
+// Every cycle of waiting transactions is broken, usually within milliseconds, by failing one member's calls
+// with [ErrDeadlock]. [Client.Run] retries it.
+//
+// # Failures
+//
+// Locks are held under a lease that the client renews by itself. They are not replicated: when an owner fails, or
+// the client cannot reach it for a whole lease, the transactions that held locks there are aborted. [Txn.Err] and
+// [Txn.Done] tell of that before anyone else is granted the locks, and [Txn.Validate] is the gate before a commit.
+// No check can stop a process that is paused right after it; [Grant.Fence] lets the storage refuse its writes.
+package rowlock
+
+//go:generate go tool -modfile=tools/go.mod buf generate
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/holder"
+	"rowlock/internal/keyspace"
+)
+
+// A Key is an ordered byte string of at most 1 KiB. Keys can be compared with ==, and ordered with Compare.
+// Int and Append read one back.
+type Key = keyspace.Key
+
+// Int returns an 8-byte key that sorts as n does.
+func Int(n int64) Key { return keyspace.Int(n) }
+
+// Bytes returns the key made of a copy of b.
+func Bytes(b []byte) Key { return keyspace.Bytes(b) }
+
+// A Range is the keys from its field Lo to its field Hi, both included.
+type Range = keyspace.Range
+
+// A Table is a number below 1<<63, and needs no declaration. Table(7) is whole table 7, which lives in one shard.
+type Table = keyspace.Table
+
+// Sharded returns a table that spreads its keys over all shards, for traffic that one owner cannot carry.
+// It takes no ranges and is never coarsened. It is a different table from Table(id).
+func Sharded(id uint64) Table { return keyspace.Sharded(id) }
+
+// A Mode is Shared or Exclusive.
+type Mode = keyspace.Mode
+
+// Any number of transactions can hold a key shared, or one can hold it exclusive.
+const (
+	Shared    = keyspace.Shared
+	Exclusive = keyspace.Exclusive
+)
+
+// A TxnID names a transaction in errors, and in the output of the rowlock command.
+type TxnID = deadlock.TxnID
+
+// A Grant describes a call that succeeded.
+type Grant struct {
+	// Fence is larger than that of every earlier conflicting grant of the same keys, across owners and restarts.
+	// Storage is safe against any pause if it stamps an exclusive holder's fence on a row before the row is read,
+	// refusing a smaller one, and accepts the write only while that stamp is still there.
+	// On a sharded table, use FenceOf.
+	Fence int64
+	// Ranges are the exclusive ranges that the transaction now holds in the table: the lowest 16.
+	Ranges []Range
+	// Entries is what it retains in the table: one for a key, and two for a range.
+	Entries int
+	// Waited is how long the call stood in a queue.
+	Waited time.Duration
+
+	table  Table
+	shards int
+	fences map[int]int64
+}
+
+// FenceOf returns the fence for k, which must be one of the keys granted.
+func (g Grant) FenceOf(k Key) int64 {
+	if g.fences == nil {
+		return g.Fence
+	}
+	return g.fences[g.table.ShardOf(k, g.shards)]
+}
+
+// The kinds of failure, for errors.Is.
+var (
+	// ErrDeadlock fails the waiting calls of a deadlock's victim, as a *DeadlockError. The victim keeps its locks
+	// to undo its work, until Release but for at most a second. Its Err is both ErrDeadlock and ErrAborted.
+	ErrDeadlock = deadlock.Err
+	// ErrAborted means that the transaction has lost locks, or is about to. It must not commit.
+	ErrAborted = holder.ErrAborted
+	// ErrLimit means that a call would pass a table's exact limit or a node's lock memory. It changed nothing.
+	ErrLimit = holder.ErrLimit
+	// ErrConflict means that TryLock would have had to wait.
+	ErrConflict = holder.ErrConflict
+	// ErrUnavailable means that a shard cannot be reached now. Release the transaction, and try again.
+	ErrUnavailable = holder.ErrUnavailable
+	// ErrInvalid means that a call can never succeed as it is, such as one on a released transaction.
+	ErrInvalid = holder.ErrInvalid
+	// ErrTimeout means that a call outlasted WithLockTimeout. It is also context.DeadlineExceeded.
+	ErrTimeout = fmt.Errorf("rowlock: lock timeout: %w", context.DeadlineExceeded)
+)
+
+// A DeadlockError tells a victim which cycle it was on. Its field Cycle lists the Waits, the victim's first,
+// and Length counts them; of a cycle of hundreds, Cycle has only some.
+type DeadlockError = deadlock.Error
+
+// A Wait is one step of a cycle: Waiter (with its Label) asked for Keys of Table in Mode, and Holder has them.
+type Wait = deadlock.Wait

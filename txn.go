@@ -1,0 +1,168 @@
+package rowlock
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/driver"
+	"rowlock/internal/holder"
+)
+
+// A Txn is a transaction. Its methods may be called concurrently, and several calls may wait at once.
+//
+// When a call's context ends, the call is withdrawn. If the grant won the race it returns nil, and otherwise
+// the context's error; either way the transaction lives on with all that it held before.
+type Txn struct {
+	client      *Client
+	lockTimeout time.Duration
+
+	// Guarded by the driver's mutex.
+	state holder.Txn
+	done  chan struct{}
+	ended bool
+}
+
+// ID returns the name that the transaction goes by in deadlock errors and operators' tools.
+func (t *Txn) ID() TxnID { return TxnID{Client: t.client.driver.ID(), Seq: t.state.Seq} }
+
+// Lock waits until it can have all the keys, and holds none of them until then. They may come in any order and
+// any number, with duplicates. Asking exclusive for a key that is held shared upgrades it.
+//
+// On a sharded table the keys are granted one shard after another, so a call that fails may leave some held.
+func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	return t.lock(ctx, table, call, call.SetLock(t.client.Shards(), table, mode, false, keys))
+}
+
+// TryLock is Lock that fails with ErrConflict instead of waiting for another transaction, as NOWAIT does.
+// That includes a call that would pass the budget while others hold keys in the gaps.
+func (t *Txn) TryLock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	return t.lock(ctx, table, call, call.SetLock(t.client.Shards(), table, mode, true, keys))
+}
+
+// LockRange locks every key from lo to hi, both included. It counts as two entries.
+func (t *Txn) LockRange(ctx context.Context, table Table, mode Mode, lo, hi Key) (Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	return t.lock(ctx, table, call, call.SetRange(t.client.Shards(), table, mode, lo, hi))
+}
+
+// LockAvailable locks and returns the first keys that it can have without waiting, in the order given and at most
+// limit of them, as SKIP LOCKED does. If passing the budget would mean waiting for others in the gaps,
+// it takes only the keys that fit.
+func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit int, keys ...Key) ([]Key, Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	grant, err := t.lock(ctx, table, call, call.SetAvailable(t.client.Shards(), table, mode, limit, keys))
+	if err != nil {
+		return nil, Grant{}, err
+	}
+	return call.Picked, grant, nil
+}
+
+func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid error) (Grant, error) {
+	if invalid != nil {
+		return Grant{}, invalid
+	}
+	limited := ctx
+	if t.lockTimeout > 0 {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, t.lockTimeout)
+		defer cancel()
+	}
+	if err := t.do(limited, call); err != nil {
+		if err == context.DeadlineExceeded && ctx.Err() == nil {
+			err = ErrTimeout
+		}
+		return Grant{}, err
+	}
+	return Grant{
+		Fence: call.Fence, Ranges: call.Ranges, Entries: call.Entries, Waited: call.Waited,
+		table: table, shards: t.client.Shards(), fences: call.Fences,
+	}, nil
+}
+
+// do sends nothing for a caller that has already given up.
+func (t *Txn) do(ctx context.Context, call *driver.Call) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return t.client.driver.Do(ctx, &t.state, call)
+}
+
+// A Savepoint is a moment in a transaction that it can roll back to, any number of times.
+type Savepoint struct {
+	txn   *Txn
+	level uint32
+}
+
+// Savepoint marks the present, without any I/O.
+func (t *Txn) Savepoint() Savepoint {
+	sp := Savepoint{txn: t}
+	t.client.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })
+	return sp
+}
+
+// RollbackTo frees the locks and upgrades of the calls that began after sp, and fails those still waiting.
+// A coarsened range stays, since nobody knows any more which of its keys came first.
+// If ctx ends first, the rollback goes on in the background.
+func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
+	if sp.txn != t {
+		return fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)
+	}
+	call := driver.NewCall()
+	defer call.Free()
+	call.SetRollback(sp.level)
+	return t.client.driver.Do(ctx, &t.state, call)
+}
+
+// Done returns a channel that is closed when the transaction is aborted or released.
+func (t *Txn) Done() <-chan struct{} {
+	t.client.driver.With(func(h *holder.Holder, now clock.Time) {
+		if _ = h.Err(&t.state, now); t.done == nil {
+			if t.done = make(chan struct{}); t.ended {
+				close(t.done)
+			}
+		}
+	})
+	return t.done
+}
+
+func ended(state *holder.Txn) {
+	t := state.Data.(*Txn)
+	if t.ended = true; t.done != nil {
+		close(t.done)
+	}
+}
+
+// Err returns nil while every lock granted so far is still held. It does no I/O but it reads the clock,
+// so it is right at once after a pause. It is ErrAborted for good once a lock may have been lost,
+// and ErrInvalid after Release. See WithLease for when it is ErrUnavailable.
+func (t *Txn) Err() (err error) {
+	t.client.driver.With(func(h *holder.Holder, now clock.Time) { err = h.Err(&t.state, now) })
+	return err
+}
+
+// Validate is the gate before a commit. It asks each owner, and returns nil only if every lock has been held
+// without a break since it was granted.
+func (t *Txn) Validate(ctx context.Context) error {
+	call := driver.NewCall()
+	defer call.Free()
+	call.SetValidate()
+	return t.do(ctx, call)
+}
+
+// Release ends the transaction. Once it has returned nil, nothing of the transaction blocks anyone.
+// If ctx ends first, releasing goes on in the background. It returns ErrAborted if the transaction had been
+// aborted, other than as a deadlock's victim. Calling it again is harmless.
+func (t *Txn) Release(ctx context.Context) error {
+	call := driver.NewCall()
+	defer call.Free()
+	call.SetRelease()
+	return t.client.driver.Do(ctx, &t.state, call)
+}
