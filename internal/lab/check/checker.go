@@ -16,7 +16,6 @@ package check
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"time"
 
@@ -81,21 +80,6 @@ func New(config Config) *Checker {
 		tables: map[keyspace.Table]*table{},
 		keys:   map[uint64]*claim{},
 		agenda: btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true}),
-	}
-}
-
-// Run checks all that m yields, under the settings that its files record.
-func Run(ctx context.Context, m *history.Merge, stalls time.Duration) (*Report, error) {
-	defer m.Close()
-	c := New(Config{Settings: m.Header.Settings, Stalls: stalls})
-	for {
-		e, err := m.Next()
-		if e == nil {
-			return c.Finish(), err
-		}
-		if c.Add(e); e.Kind == history.Tick && ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
 	}
 }
 

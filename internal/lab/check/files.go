@@ -1,0 +1,43 @@
+package check
+
+import (
+	"context"
+	"time"
+
+	"rowlock/internal/lab/history"
+)
+
+// Run checks all that m yields, under the settings that its files record.
+func Run(ctx context.Context, m *history.Merge, stalls time.Duration) (*Report, error) {
+	defer m.Close()
+	c := New(Config{Settings: m.Header.Settings, Stalls: stalls})
+	for {
+		e, err := m.Next()
+		if e == nil {
+			return c.Finish(), err
+		}
+		if c.Add(e); e.Kind == history.Tick && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Follow checks the histories in dir, of which there must be one already, while this machine writes them.
+// Call verdict once their writers have all ended.
+func Follow(ctx context.Context, dir string) (verdict func() (*Report, error)) {
+	running, stop := context.WithCancel(ctx)
+	done := make(chan struct{})
+	var report *Report
+	m, err := history.Follow(running, dir)
+	go func() {
+		defer close(done)
+		if err == nil {
+			report, err = Run(ctx, m, 0)
+		}
+	}()
+	return func() (*Report, error) {
+		stop()
+		<-done
+		return report, err
+	}
+}

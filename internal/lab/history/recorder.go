@@ -1,0 +1,181 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/workload"
+)
+
+// checkEvery is how often a Recorder calls Err on the transactions that hold locks. Each nil extends the time for
+// which one is known to have counted on them, and a killed process has no other way to say so.
+const checkEvery = 40 * time.Millisecond
+
+// A Recorder is a client that writes down each of its calls. It is a workload.Client.
+type Recorder struct {
+	client *rowlock.Client
+	out    *Writer
+	stop   func()
+
+	mu      sync.Mutex
+	holders map[*Txn]bool
+}
+
+// NewRecorder records the calls made through it to c. Several Recorders may share out.
+func NewRecorder(c *rowlock.Client, out *Writer) *Recorder {
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	r := &Recorder{client: c, out: out, holders: map[*Txn]bool{}, stop: func() { cancel(); watching.Wait() }}
+	watching.Go(func() {
+		for ticks := time.Tick(checkEvery); ctx.Err() == nil; <-ticks {
+			r.mu.Lock()
+			holders := slices.Collect(maps.Keys(r.holders))
+			r.mu.Unlock()
+			for _, t := range holders {
+				_ = t.Err()
+			}
+		}
+	})
+	return r
+}
+
+// Close closes the client, and leaves the Writer open.
+func (r *Recorder) Close() error {
+	r.stop()
+	return r.client.Close()
+}
+
+// Begin implements workload.Client. It returns a *Txn.
+func (r *Recorder) Begin(o workload.Options) workload.Txn {
+	var options []rowlock.TxnOption
+	if o.LockTimeout > 0 {
+		options = append(options, rowlock.WithLockTimeout(o.LockTimeout))
+	}
+	txn := r.client.Begin(options...)
+	return &Txn{recorder: r, txn: txn, id: TxnID(txn.ID())}
+}
+
+// A Txn is a rowlock.Txn that is being recorded. Its calls may run concurrently.
+type Txn struct {
+	recorder *Recorder
+	txn      *rowlock.Txn
+	id       TxnID
+
+	mu                sync.Mutex
+	calls             int
+	holding, released bool
+}
+
+// Lock implements workload.Txn.
+func (t *Txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
+	call := t.ask(&Event{Table: table, Mode: mode, Keys: keys})
+	grant, err := t.txn.Lock(ctx, table, mode, keys...)
+	return t.answer(call, table, grant, err)
+}
+
+// TryLock is Lock without waiting.
+func (t *Txn) TryLock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
+	call := t.ask(&Event{Table: table, Mode: mode, Keys: keys})
+	grant, err := t.txn.TryLock(ctx, table, mode, keys...)
+	return t.answer(call, table, grant, err)
+}
+
+// LockRange is Lock for a range.
+func (t *Txn) LockRange(ctx context.Context, table keyspace.Table, mode keyspace.Mode, r keyspace.Range) (workload.Grant, error) {
+	call := t.ask(&Event{Table: table, Mode: mode, Ranges: []keyspace.Range{r}})
+	grant, err := t.txn.LockRange(ctx, table, mode, r.Lo, r.Hi)
+	return t.answer(call, table, grant, err)
+}
+
+func (t *Txn) ask(e *Event) (call int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.calls++
+	e.Kind, e.Txn, e.Call = Ask, t.id, t.calls
+	t.recorder.out.Add(e)
+	return e.Call
+}
+
+func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error) (workload.Grant, error) {
+	e := Event{Kind: Answer, Txn: t.id, Call: call, Outcome: OutcomeOf(err), Entries: g.Entries, Waited: g.Waited, Ranges: g.Ranges}
+	if !table.IsSharded() {
+		e.Fence = g.Fence
+	}
+	t.recorder.out.Add(&e)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err == nil && !t.holding && !t.released {
+		t.setHolding(true)
+	}
+	if e.Outcome == Deadlock {
+		err = fmt.Errorf("%w: %w", workload.ErrDeadlock, err)
+	}
+	return workload.Grant{Fence: g.Fence, Ranges: g.Ranges, Entries: g.Entries, Waited: g.Waited}, err
+}
+
+func (t *Txn) setHolding(holding bool) {
+	t.recorder.mu.Lock()
+	defer t.recorder.mu.Unlock()
+	if t.holding = holding; holding {
+		t.recorder.holders[t] = true
+	} else {
+		delete(t.recorder.holders, t)
+	}
+}
+
+// Err implements workload.Txn.
+func (t *Txn) Err() error { return t.observe(Checked, t.txn.Err) }
+
+// Validate implements workload.Txn.
+func (t *Txn) Validate(ctx context.Context) error {
+	return t.observe(Verified, func() error { return t.txn.Validate(ctx) })
+}
+
+// observe records when the question was put, since the process may be paused before it can record the answer.
+func (t *Txn) observe(kind Kind, question func() error) error {
+	called := clock.Now()
+	err := question()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.released {
+		t.recorder.out.addSince(&Event{Kind: kind, Txn: t.id, Outcome: OutcomeOf(err)}, called)
+	}
+	return err
+}
+
+// Release implements workload.Txn.
+func (t *Txn) Release(ctx context.Context) error {
+	_ = t.Err()
+	t.mu.Lock()
+	t.released = true
+	t.setHolding(false)
+	t.mu.Unlock()
+	t.recorder.out.Add(&Event{Kind: Release, Txn: t.id})
+	err := t.txn.Release(ctx)
+	t.recorder.out.Add(&Event{Kind: Released, Txn: t.id, Outcome: OutcomeOf(err)})
+	return err
+}
+
+var errorClasses = [...]error{Deadlock: rowlock.ErrDeadlock, Aborted: rowlock.ErrAborted, Unavailable: rowlock.ErrUnavailable,
+	Conflict: rowlock.ErrConflict, Limit: rowlock.ErrLimit, Invalid: rowlock.ErrInvalid, Timeout: context.DeadlineExceeded}
+
+// OutcomeOf classifies an error that the client returned.
+func OutcomeOf(err error) Outcome {
+	for outcome, class := range errorClasses {
+		if errors.Is(err, class) {
+			return Outcome(outcome)
+		}
+	}
+	if errors.Is(err, context.Canceled) {
+		return Timeout
+	}
+	return Unknown
+}
