@@ -41,6 +41,8 @@ type Config struct {
 	Host func(i int) string
 	Wrap func(i int, argv []string) []string
 
+	Started func(Node) // if set, is told of each new process; it must not call the Cluster
+
 	API api.Client
 	Log *slog.Logger // told when a node ends
 }

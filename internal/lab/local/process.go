@@ -93,7 +93,7 @@ func (c *Cluster) start(i int, founder bool) error {
 	started := make(chan error)
 	c.running.Go(func() {
 		began := time.Now()
-		run(cmd, func(err error) { started <- err })
+		RunChild(cmd, func(err error) { started <- err })
 		if cmd.Process != nil {
 			c.ended(i, cmd.ProcessState, time.Since(began))
 		}
@@ -102,6 +102,9 @@ func (c *Cluster) start(i int, founder bool) error {
 		return err
 	}
 	p.os, p.PID, p.ended = cmd.Process, cmd.Process.Pid, make(chan struct{})
+	if c.cfg.Started != nil {
+		c.cfg.Started(p.Node)
+	}
 	return c.publish()
 }
 

@@ -4,9 +4,9 @@ package local
 
 import "os/exec"
 
-// run runs cmd to its end, and calls started once it has begun or failed to.
+// RunChild runs cmd to its end, and calls started once it has begun or failed to.
 // Only Linux can make a child die with a parent that is killed.
-func run(cmd *exec.Cmd, started func(error)) {
+func RunChild(cmd *exec.Cmd, started func(error)) {
 	err := cmd.Start()
 	started(err)
 	if err == nil {

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/lab/chaos"
+	"rowlock/internal/lab/history"
+)
+
+func init() {
+	var cfg chaos.Config
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Run real nodes and clients under seeded faults, and check every promise",
+		Long: "Starts a cluster and client processes that run night, rings and bank, injects faults drawn from a seed, and\n" +
+			"checks the clients' history as it grows. Exits 0 only if every promise held and the cluster recovered with\n" +
+			"nothing left over. A failed run keeps its folder. The history takes about 8 MB for each 40,000 transactions.\n\n" +
+			"Faults: " + strings.Join(chaos.Kinds(), ", ") + ".",
+		Example: "  rowlock chaos\n  rowlock chaos --faults 1000 --rate 40000 --clients 4    # the soak: half an hour",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg.Seed, cfg.Live = cmp.Or(cfg.Seed, uint64(rand.Uint32())), cmd.ErrOrStderr()
+			fmt.Fprintln(cfg.Live, "seed", cfg.Seed)
+			return inScratch(cmd, &cfg.Dir, asJSON, func() (_ verdict, err error) {
+				if cfg.Binary, err = os.Executable(); err != nil {
+					return nil, err
+				}
+				return chaos.Run(cmd.Context(), cfg)
+			})
+		},
+	}
+	f := cmd.Flags()
+	f.Uint64Var(&cfg.Seed, "seed", 0, "of the faults and the traffic (default: a new one)")
+	f.IntVar(&cfg.Faults, "faults", 30, "how many faults")
+	f.DurationVar(&cfg.Gap, "gap", 1800*time.Millisecond, "the mean time between faults")
+	f.StringSliceVar(&cfg.Kinds, "kinds", nil, "only these faults")
+	f.Float64Var(&cfg.Rate, "rate", 4000, "short transactions a second")
+	f.IntVar(&cfg.Nodes, "nodes", 7, "node processes")
+	f.IntVar(&cfg.Clients, "clients", 3, "client processes")
+	f.IntVar(&cfg.Shards, "shards", 64, "shards")
+	f.IntVar(&cfg.Budget, "budget", 10_000, "the cluster's budget")
+	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
+	f.BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.AddCommand(recordCommand(), clockCommand(), failoverCommand(), rollingCommand())
+	root.AddCommand(cmd)
+}
+
+// inScratch prints run's verdict. Unless the user named a folder, run gets one that is kept only if it has a tale to tell.
+func inScratch(cmd *cobra.Command, dir *string, asJSON bool, run func() (verdict, error)) (err error) {
+	scratch := *dir == ""
+	if scratch {
+		if *dir, err = os.MkdirTemp("", "rowlock-chaos-"); err != nil {
+			return err
+		}
+	}
+	v, err := run()
+	if err == nil {
+		err = printVerdict(cmd, asJSON, v)
+	}
+	if err != nil && cmd.Context().Err() == nil {
+		return fmt.Errorf("%w (the logs and the history are in %s)", err, *dir)
+	}
+	if scratch {
+		err = cmp.Or(err, os.RemoveAll(*dir))
+	}
+	return err
+}
+
+func recordCommand() *cobra.Command {
+	var t chaos.Traffic
+	var clockAddr string
+	var prepared bool
+	cmd := &cobra.Command{
+		Use:   "record --addr ADDR --out FILE" + history.Suffix,
+		Short: "Run one client's share of the traffic against a running cluster, and record it",
+		Long: "For a cluster whose faults come from outside. Start `rowlock chaos clock` on a machine that stays up, and this\n" +
+			"on each client machine, with the same --seed, --parts, --rate and --clock. Then gather the files and run\n" +
+			"`rowlock check`. Nobody else may use the cluster meanwhile. It sets a small budget on 16 tables from 1048576 up.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if t.Part < 0 || t.Part >= t.Parts || !strings.HasSuffix(t.Path, history.Suffix) {
+				return fmt.Errorf("--part must be from 0 to --parts less 1, and --out must end in %s", history.Suffix)
+			}
+			if t.Reference = history.ThisMachine(); clockAddr != "" {
+				conn, err := net.Dial("udp", clockAddr)
+				if err != nil {
+					return err
+				}
+				defer conn.Close()
+				if t.Reference, err = history.Remote(conn, 30*time.Second); err != nil {
+					return err
+				}
+			}
+			if !prepared {
+				if err := chaos.Prepare(cmd.Context(), t.Seeds[0]); err != nil {
+					return err
+				}
+			}
+			return t.Record(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&t.Seeds, "addr", nil, "host:port of some nodes")
+	f.StringVar(&t.Path, "out", "", "the new history file")
+	f.StringVar(&clockAddr, "clock", "", "host:port of the reference clock (default: all clients are on this machine)")
+	f.Uint64Var(&t.Seed, "seed", 1, "of the traffic")
+	f.IntVar(&t.Part, "part", 0, "which client this is, from 0")
+	f.IntVar(&t.Parts, "parts", 1, "how many clients there are")
+	f.Float64Var(&t.Rate, "rate", 4000, "short transactions a second, of all clients together")
+	f.DurationVar(&t.Duration, "duration", time.Minute, "how long to begin transactions")
+	f.IntVar(&t.Budget, "budget", 10_000, "the cluster's budget")
+	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
+	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
+	return cmd
+}
+
+func clockCommand() *cobra.Command {
+	var listen string
+	var duration time.Duration
+	cmd := &cobra.Command{
+		Use:   "clock",
+		Short: "Be the reference clock for recorders on other machines",
+		Long:  "Answers UDP pings with its monotonic time, and does nothing else. It must run for the whole of a recording.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			conn, err := net.ListenPacket("udp", listen)
+			if err != nil {
+				return err
+			}
+			go history.ServeTime(conn)
+			select {
+			case <-cmd.Context().Done():
+			case <-time.After(duration):
+			}
+			return conn.Close()
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7123", "its UDP address")
+	cmd.Flags().DurationVar(&duration, "duration", time.Hour, "how long to run")
+	return cmd
+}
