@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 // Command returns the bench command for the systems that start starts. Peers get the very flags that rowlock does.
 func Command(start Starter) *cobra.Command {
 	var out output
+	var profile string
 	parent := &cobra.Command{
 		Use:   "bench WORKLOAD",
 		Short: "Measure a workload, and check what was granted",
@@ -30,11 +32,21 @@ It exits non-zero on a wrong answer. A workload only sets defaults, so its parts
 	}
 	parent.PersistentFlags().BoolVar(&out.json, "json", false, "print the raw result as JSON, in place of the table")
 	parent.PersistentFlags().StringVar(&out.save, "save", "", "also write that JSON to this `file`")
+	parent.PersistentFlags().StringVar(&profile, "cpu-profile", "", "write a profile of this generator to this `file`")
 	for _, p := range presets {
 		c := Defaults(p.name)
 		cmd := &cobra.Command{Use: p.name, Short: p.about, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("callers") && !cmd.Flags().Changed("rate") {
 				c.Rate = 0
+			}
+			if profile != "" {
+				f, err := os.Create(profile)
+				if err != nil {
+					return err
+				}
+				defer f.Close()
+				_ = pprof.StartCPUProfile(f) // fails only if one is running
+				defer pprof.StopCPUProfile()
 			}
 			result, err := Run(cmd.Context(), c, start)
 			return out.show(cmd, result, err)

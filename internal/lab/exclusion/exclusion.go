@@ -17,13 +17,16 @@ import (
 	"rowlock/internal/lab/workload"
 )
 
-// maxNoted bounds the keys noted for one transaction. A service that coarsens stays under it by
-// default; past it the older keys go unchecked.
-const maxNoted = 1 << 15
+// A settlement's ranges are checked in full, but only a sample of its exact keys:
+// noting them all would slow the generator most beside the services that never coarsen.
+const (
+	notedPerCall = 32
+	notedPerTxn  = 2048 // past it, the older keys are forgotten
+)
 
 // A Checker watches the clients that it wraps.
 type Checker struct {
-	buckets [1 << 13]bucket
+	buckets [1 << 12]bucket
 
 	ranges  atomic.Pointer[[]rangeNote] // copied on write: every grant reads it
 	writing sync.Mutex
@@ -105,13 +108,13 @@ func (t *txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode
 	if len(grant.Ranges) > 0 && !slices.Equal(grant.Ranges, t.ranges[table]) {
 		t.noteRanges(table, grant.Ranges)
 	}
-	if len(t.rows) > maxNoted {
+	if len(t.rows) > notedPerTxn {
 		t.forgetRows(func(row) bool { return true })
 	}
-	t.rows = slices.Grow(t.rows, min(len(keys), maxNoted))
-	for _, k := range keys[:min(len(keys), maxNoted)] {
-		if !covered(grant.Ranges, k) {
-			t.noteRow(row{table, k}, mode)
+	t.rows = slices.Grow(t.rows, min(len(keys), notedPerCall))
+	for i := 0; i < len(keys); i += 1 + len(keys)/notedPerCall {
+		if !covered(grant.Ranges, keys[i]) {
+			t.noteRow(row{table, keys[i]}, mode)
 		}
 	}
 	return grant, nil
