@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -38,11 +39,11 @@ type controller struct {
 // Run does the controller's job whenever the incarnation has it, until the incarnation ends.
 func Run(in *placement.Incarnation, s *store.Store, cluster record.Cluster, log *slog.Logger) {
 	for ctx := in.Context(); ctx.Err() == nil; {
-		select {
-		case <-in.Renewed():
-		case <-ctx.Done():
-		}
-		if !in.Controls() {
+		if renewed := in.Renewed(); !in.Controls() {
+			select {
+			case <-renewed:
+			case <-ctx.Done():
+			}
 			continue
 		}
 		log.Info("this node is now the controller")
@@ -110,6 +111,7 @@ func (c *controller) round(ctx context.Context) error {
 
 func (c *controller) observe(census placement.Census, m *placement.Map) round {
 	r := round{Map: m, now: clock.Now(), members: census.Members, index: map[string]int{}, floor: c.cluster.Floor}
+	slices.SortFunc(r.members, func(a, b record.Member) int { return record.CompareNames(a.Name, b.Name) })
 	newest := map[string]int64{}
 	for i, m := range r.members {
 		r.index[m.ID], r.floor, newest[m.Addr] = i, max(r.floor, m.Floor), max(newest[m.Addr], m.Joined)

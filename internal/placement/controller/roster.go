@@ -65,7 +65,7 @@ func choose(old record.Roster, live []record.Member, gone func(addr string) bool
 		}
 	}
 	slices.SortFunc(spares, func(a, b record.Member) int {
-		return cmp.Or(cmp.Compare(b.Capacity, a.Capacity), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(b.Capacity, a.Capacity), record.CompareNames(a.Name, b.Name))
 	})
 	roster, size := record.Roster{Revision: old.Revision}, len(old.Nodes)
 	for _, n := range old.Nodes {

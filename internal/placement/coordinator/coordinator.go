@@ -78,10 +78,18 @@ func (k *Keeper) running() *embed.Etcd {
 func (k *Keeper) Seat() record.Seat {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.etcd != nil {
-		return runningSeat(k.etcd)
+	if k.etcd == nil {
+		return k.disk
 	}
-	return k.disk
+	select {
+	case <-k.etcd.Server.ReadyNotify():
+	default:
+		if k.disk.ID == 0 {
+			// Until it has replayed the log, a new member takes everyone for a voter, itself too.
+			return record.Seat{ID: uint64(k.etcd.Server.MemberID()), Running: true}
+		}
+	}
+	return runningSeat(k.etcd)
 }
 
 // Leads reports whether this node leads etcd.
@@ -131,7 +139,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		pause := 20 * time.Millisecond
 		if err != nil && ctx.Err() == nil {
 			k.cfg.Log.Debug("a coordinator's step failed", "err", err)
-			pause = 100 * time.Millisecond
+			pause = 50 * time.Millisecond
 		}
 		var stopped <-chan struct{}
 		if e := k.running(); e != nil {
@@ -174,11 +182,13 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 		return false, err
 	case !wanted && len(roster.Nodes) > 0:
 		return false, k.retire(ctx, roster, seat)
+	case len(seat.Voters) == 0:
+		return false, nil // it is catching up
 	case !seat.Votes():
-		if k.cfg.Store.Promote(ctx, seat.ID) == nil {
+		if err = k.cfg.Store.Promote(ctx, seat.ID); err == nil {
 			k.cfg.Log.Info("this node is now a coordinator")
 		}
-		return false, nil
+		return false, err
 	}
 	return true, nil
 }
@@ -210,7 +220,7 @@ func (k *Keeper) rejoin(ctx context.Context, wanted bool) (settled bool, err err
 	}
 	peerURL := k.cfg.url(k.cfg.Self.Peer)
 	if members, err = k.cfg.Store.AddLearner(ctx, peerURL.String()); err != nil {
-		return false, nil
+		return false, err
 	}
 	// The member that is asked first may not have heard of the learner yet.
 	for range 5 {

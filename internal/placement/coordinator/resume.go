@@ -47,7 +47,7 @@ func mayResume(self record.Seat, others []record.Seat, waited time.Duration) ver
 	majority := len(voters)/2 + 1
 	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
 		// etcd writes its list of members lazily, so a log may hold a promotion that the list lacks.
-		recent := seats[0].Term == self.Term && seats[0].Index-self.Index < 100
+		recent := seats[0].Index < self.Index+100
 		return verdict{start: waited > stuck && recent && len(seats) >= majority}
 	}
 	if len(present) >= min(majority+1, len(voters)) {

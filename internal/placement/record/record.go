@@ -2,6 +2,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +29,9 @@ type Node struct {
 	Etcd string `json:"etcd,omitempty"` // where its etcd would serve clients, if it were a coordinator
 	Peer string `json:"peer,omitempty"` // and where it would speak raft
 }
+
+// CompareNames puts n2 before n10.
+func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
 
 // A Member is one incarnation of a node. Writing it again renews its lease.
 type Member struct {
