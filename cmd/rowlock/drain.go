@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "drain --addr ADDR [NODE]",
+		Short: "Move every shard off a node, aborting nobody",
+		Long: `Move every shard off the named node, or the one at --addr, with its holders and waiters.
+It gets none back until it restarts, or until --undo. If it is a coordinator, another node takes its place where there is one.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	undo := cmd.Flags().Bool("undo", false, "let the node take its share again")
+	adminCommand(cmd, 5*time.Minute, func(ctx context.Context, t target, args []string) error {
+		if len(args) == 1 {
+			s, err := t.Status(ctx, t.addr)
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == args[0] })
+			if i < 0 {
+				return fmt.Errorf("the cluster has no node %q", args[0])
+			}
+			t.addr = s.Nodes[i].Addr
+		}
+		if err := t.Drain(ctx, t.addr, api.Drain{Undo: *undo}); err != nil {
+			return fmt.Errorf("the node at %s: %w", t.addr, err)
+		} else if t.json {
+			return printJSON(cmd, map[string]any{"addr": t.addr, "drained": !*undo})
+		}
+		state := "owns no shard"
+		if *undo {
+			state = "takes shards again"
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "the node at", t.addr, state)
+		return err
+	})
+}

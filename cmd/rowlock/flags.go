@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+	"rowlock/internal/node"
+	"rowlock/internal/placement/record"
+)
+
+const defaultAddr = "127.0.0.1:7400"
+
+// clusterFlags adds the flags that describe a new cluster. Those left out stay zero.
+func clusterFlags(cmd *cobra.Command, shards, budget, exactLimit *int) {
+	f := cmd.Flags()
+	f.IntVar(shards, "shards", 0, fmt.Sprintf("a new cluster's number of shards (default %d)", node.DefaultShards))
+	f.IntVar(budget, "budget", 0, fmt.Sprintf("a new cluster's budget: the keys that a transaction keeps exact in one table (default %d)", record.DefaultBudget))
+	f.IntVar(exactLimit, "exact-limit", 0, "a new cluster's cap on keys that cannot be coarsened (default: the budget)")
+}
+
+// positive checks those of the named flags that were given.
+func positive(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		f := cmd.Flag(name)
+		if n, _ := strconv.ParseFloat(f.Value.String(), 64); f.Changed && n <= 0 {
+			return fmt.Errorf("--%s must be above 0, not %s", name, f.Value)
+		}
+	}
+	return nil
+}
+
+// A target is the node that a command talks to.
+type target struct {
+	api.Client
+	addr string
+	json bool
+}
+
+// adminCommand adds to root a command that talks to a running node, and gives up after timeout.
+func adminCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, t target, args []string) error) {
+	var t target
+	cmd.Flags().StringVar(&t.addr, "addr", defaultAddr, "the address of a node")
+	cmd.Flags().BoolVar(&t.json, "json", false, "print JSON")
+	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "how long to wait for the answer")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
+		return run(ctx, t, args)
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "owner --addr ADDR --table N", Short: "Show which node owns a table"}
+	table := cmd.Flags().String("table", "", "the table's `number`")
+	cmd.MarkFlagRequired("table")
+	adminCommand(cmd, 5*time.Second, func(ctx context.Context, t target, _ []string) error {
+		o, err := t.Owner(ctx, t.addr, *table)
+		if err != nil {
+			return err
+		}
+		if t.json {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), `{"shard": %d, "node": %s, "epoch": %d}`+"\n", o.Shard, quoteJSON(o.Node), o.Epoch)
+		} else {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "table %s is in shard %d, which %s owns in epoch %d\n", *table, o.Shard, o.Node, o.Epoch)
+		}
+		return err
+	})
+}
+
+func quoteJSON(s string) []byte {
+	quoted, _ := json.Marshal(s)
+	return quoted
+}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "status --addr ADDR", Short: "Show the cluster's nodes, and whether every shard serves"}
+	adminCommand(cmd, 15*time.Second, func(ctx context.Context, t target, _ []string) error {
+		s, err := t.Status(ctx, t.addr)
+		if err != nil {
+			return err
+		} else if t.json {
+			return printJSON(cmd, s)
+		}
+		return printStatus(cmd.OutOrStdout(), s)
+	})
+}
+
+func printStatus(out io.Writer, s api.Status) error {
+	state := "ready"
+	if !s.Ready {
+		state = "NOT READY: " + s.Problem
+	}
+	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %d, exact limit %d\n\n",
+		s.Cluster, s.From, state, s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "NODE\tADDR\tSHARDS\tTXNS\tWAITERS\tLOCK MEMORY\tROLE")
+	for _, n := range s.Nodes {
+		if n.Stats == nil {
+			fmt.Fprintf(w, "%s\t%s\t%d\t-\t-\t-\tDID NOT ANSWER\n", n.Name, n.Addr, len(n.Shards))
+			continue
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\t%s\n", n.Name, n.Addr, len(n.Shards),
+			n.Stats.Txns, n.Stats.Waiters, humanize.IBytes(uint64(n.Stats.Memory)), roles(n))
+	}
+	return w.Flush()
+}
+
+func roles(n api.NodeStatus) string {
+	var roles []string
+	add := func(has bool, role string) {
+		if has {
+			roles = append(roles, role)
+		}
+	}
+	add(n.Stats.LeaseMillis == 0, "NO LEASE")
+	add(n.Draining, "draining")
+	add(len(n.Shards) == 0 && !n.Draining, "standby")
+	add(n.Coordinator, "coordinator")
+	add(n.Leader, "etcd leader")
+	add(n.Controller, "controller")
+	return strings.Join(roles, ", ")
+}

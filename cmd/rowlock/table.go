@@ -1,0 +1,85 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+	"rowlock/internal/placement/record"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "table --addr ADDR [TABLE]",
+		Short: "Show or change table settings on a live cluster",
+		Long: `Show the settings in force, or change those of one TABLE: 7, s7 (sharded), or "default" for the whole cluster.
+A value of 0 or "" goes back to the default. Lowering a limit takes no lock away.`,
+		Example: "  rowlock table 7 --name accounts --budget 50000 --policy keep-gaps",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	f := cmd.Flags()
+	name := f.String("name", "", "a name for people")
+	budget := f.Int("budget", 0, "the keys that a transaction keeps exact")
+	limit := f.Int("exact-limit", 0, "the cap on keys that cannot be coarsened; never below the budget")
+	policy := f.String("policy", "", "how to coarsen: "+record.SingleRange+" or "+record.KeepGaps)
+	adminCommand(cmd, 10*time.Second, func(ctx context.Context, t target, args []string) error {
+		change := api.TableChange{Name: given(cmd, "name", name), Budget: given(cmd, "budget", budget),
+			ExactLimit: given(cmd, "exact-limit", limit), Policy: given(cmd, "policy", policy)}
+		tables, err := readOrChange(ctx, t, args, change)
+		if err != nil {
+			return err
+		} else if t.json {
+			return printJSON(cmd, tables)
+		}
+		w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY")
+		for _, table := range slices.SortedFunc(maps.Keys(tables), record.CompareNames) {
+			s := tables[table]
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", table, cmp.Or(s.Name, "-"), s.Budget, s.ExactLimit, s.Policy)
+		}
+		return w.Flush()
+	})
+}
+
+func given[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}
+
+// readOrChange returns the settings in force for the table in args, or for all that have any.
+func readOrChange(ctx context.Context, t target, args []string, change api.TableChange) (made record.Tables, err error) {
+	if len(args) == 1 && args[0] != record.Default {
+		table, err := record.ParseTable(args[0])
+		if err != nil {
+			return nil, err
+		}
+		args = []string{table.String()}
+	}
+	switch {
+	case change == api.TableChange{}:
+		made, err = t.Tables(ctx, t.addr)
+	case len(args) == 0:
+		err = errors.New(`name the table to change, or "default"`)
+	default:
+		change.Table = args[0]
+		made, err = t.SetTable(ctx, t.addr, change)
+	}
+	if len(args) == 0 {
+		args = append(slices.Collect(maps.Keys(made)), record.Default)
+	}
+	inForce := record.Tables{}
+	for _, table := range args {
+		inForce[table] = made.Of(table)
+	}
+	return inForce, err
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/lab/local"
+	"rowlock/internal/node"
+)
+
+func init() {
+	var cfg local.Config
+	var noRestart bool
+	memory := size(node.DefaultLockMemory)
+	cmd := &cobra.Command{
+		Use:   "up --nodes N --dir DIR",
+		Short: "Run a cluster of node processes on this machine",
+		Long: `Start node processes on free loopback ports, restart any that ends, and stop them all on SIGINT or SIGTERM.
+Once every shard serves, DIR/cluster.json lists them. A folder that was used before resumes its cluster.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := positive(cmd, "nodes", "shards", "budget", "exact-limit"); err != nil {
+				return err
+			}
+			cfg.Restart, cfg.LockMemory = !noRestart, int64(memory)
+			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			ctx := cmd.Context()
+			c, err := local.Start(ctx, cfg)
+			if err != nil {
+				if ctx.Err() != nil {
+					return nil
+				}
+				return err
+			}
+			defer c.Stop()
+			first := c.Nodes()[0]
+			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP http://%s\n",
+				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, first.HTTP)
+			<-ctx.Done()
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes")
+	f.StringVar(&cfg.Dir, "dir", "", "the folder for cluster.json, and the nodes' data and logs")
+	f.Var(&memory, "lock-memory", "the most memory that each node spends on locks")
+	f.BoolVar(&noRestart, "no-restart", false, "leave a node down once it has ended")
+	clusterFlags(cmd, &cfg.Shards, &cfg.Budget, &cfg.ExactLimit)
+	cmd.MarkFlagRequired("dir")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,184 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"rowlock/internal/api"
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/record"
+)
+
+func (n *node) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", answer(func(*http.Request) (string, error) { return "ok", nil }))
+	mux.Handle("GET /readyz", answer(func(*http.Request) (string, error) { return "ok", n.ready() }))
+	mux.Handle("GET /v1/stats", answer(n.getStats))
+	mux.Handle("GET /v1/status", answer(n.getStatus))
+	mux.Handle("GET /v1/owner", answer(n.getOwner))
+	mux.Handle("GET /v1/tables", answer(n.getTables))
+	mux.Handle("GET /v1/backup", answer(n.getBackup))
+	mux.Handle("POST /v1/tables", accept(n.setTable))
+	mux.Handle("POST /v1/drain", accept(n.drain))
+	// These are for other nodes.
+	mux.Handle("POST /v1/hello", accept(n.hello))
+	mux.Handle("POST /v1/handover/{step}", answer(n.handOver))
+	return mux
+}
+
+// answer serves f's result as JSON. An error means that the node is unavailable, unless it is an *api.Error.
+func answer[T any](f func(*http.Request) (T, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if v := r.Header.Get(api.VersionHeader); v != api.Version && (v != "" || r.Method != http.MethodGet) {
+			http.Error(w, fmt.Sprintf("this node needs the header %s: %s, and got %q", api.VersionHeader, api.Version, v), http.StatusUpgradeRequired)
+			return
+		}
+		reply, err := f(r)
+		if refusal, ok := errors.AsType[*api.Error](err); ok {
+			http.Error(w, refusal.Message, refusal.Status)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			w.Header().Set("Content-Type", "application/json")
+			json.NewEncoder(w).Encode(reply)
+		}
+	}
+}
+
+// accept is answer for a request with a JSON body.
+func accept[Q, T any](f func(context.Context, Q) (T, error)) http.HandlerFunc {
+	return answer(func(r *http.Request) (reply T, err error) {
+		var request Q
+		if err := json.NewDecoder(io.LimitReader(r.Body, 64<<10)).Decode(&request); err != nil {
+			return reply, invalid(err)
+		}
+		return f(r.Context(), request)
+	})
+}
+
+func invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &api.Error{Status: http.StatusBadRequest, Message: err.Error()}
+}
+
+var errNotJoined = errors.New("this node has not joined: it waits for other nodes, or for a quorum of coordinators")
+
+// freshMap reads the map from a quorum.
+func (n *node) freshMap(ctx context.Context) (*placement.Map, error) {
+	a := n.agent.Load()
+	if a == nil {
+		return nil, errNotJoined
+	}
+	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
+	defer cancel()
+	return a.in.View.Refresh(ctx)
+}
+
+func (n *node) getOwner(r *http.Request) (api.Owner, error) {
+	table, err := record.ParseTable(r.FormValue("table"))
+	if err == nil && table.IsSharded() {
+		err = errors.New("a sharded table has keys in every shard")
+	}
+	if err != nil {
+		return api.Owner{}, invalid(err)
+	}
+	m, err := n.freshMap(r.Context())
+	if err != nil {
+		return api.Owner{}, err
+	}
+	shard := table.Shard(len(m.Shards))
+	s := m.Shards[shard]
+	if s.Epoch == 0 {
+		return api.Owner{}, fmt.Errorf("shard %d has no owner yet", shard)
+	}
+	return api.Owner{Shard: shard, Node: s.Owner.Name, Epoch: s.Epoch}, nil
+}
+
+func (n *node) getTables(r *http.Request) (record.Tables, error) {
+	b, err := n.getBackup(r)
+	return b.Tables, err
+}
+
+func (n *node) getBackup(r *http.Request) (record.Backup, error) {
+	m, err := n.freshMap(r.Context())
+	if err != nil {
+		return record.Backup{}, err
+	}
+	return record.Backup{Shards: len(m.Shards), Epoch: m.HighestEpoch(), Tables: m.Tables}, nil
+}
+
+func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, error) {
+	if c.Table != record.Default {
+		table, err := record.ParseTable(c.Table)
+		if err != nil {
+			return nil, invalid(err)
+		}
+		c.Table = table.String()
+	}
+	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
+	defer cancel()
+	err := placement.ChangeTable(ctx, n.store, c.Table, func(s *record.Settings) error {
+		*s = c.Apply(*s)
+		return invalid(s.Check())
+	})
+	if err != nil {
+		return nil, err
+	}
+	m, err := n.freshMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return m.Tables, nil
+}
+
+func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error) {
+	a := n.agent.Load()
+	if a == nil {
+		return none, errNotJoined
+	}
+	n.drained.Store(!d.Undo)
+	renew, cancel := context.WithTimeout(ctx, placement.Lease)
+	defer cancel()
+	if err := a.in.Renew(renew); err != nil || d.Undo {
+		return none, err
+	}
+	if err = n.awaitEmpty(ctx, a.in); errors.Is(err, errAlone) {
+		n.drained.Store(false)
+	}
+	return none, err
+}
+
+func (n *node) hello(_ context.Context, h api.Hello) (api.Hello, error) {
+	err := n.directory.heard(h)
+	return n.directory.hello(), err
+}
+
+func (n *node) handOver(r *http.Request) (none struct{}, err error) {
+	query := r.URL.Query()
+	a := n.agent.Load()
+	if a == nil || a.in.ID != query.Get("to") {
+		return none, errors.New("the move is for another incarnation")
+	}
+	shard, badShard := strconv.Atoi(query.Get("shard"))
+	epoch, badEpoch := strconv.ParseUint(query.Get("epoch"), 10, 64)
+	if badShard != nil || badEpoch != nil || shard < 0 || shard >= len(a.slots) {
+		return none, invalid(errors.New("no such shard or epoch"))
+	}
+	var snapshot []byte
+	if r.PathValue("step") == "stage" {
+		if snapshot, err = io.ReadAll(http.MaxBytesReader(nil, r.Body, n.cfg.LockMemory)); err != nil {
+			return none, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
+	defer cancel()
+	return none, a.receive(ctx, shard, epoch, snapshot)
+}

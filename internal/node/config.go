@@ -1,0 +1,124 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+
+	"rowlock/internal/keyspace"
+	"rowlock/internal/placement/record"
+)
+
+// Defaults for what a Config leaves out.
+const (
+	DefaultShards     = 64
+	DefaultLockMemory = 2 << 30
+)
+
+// Ports are a node's four addresses, each as host:port.
+type Ports struct {
+	Addr string // clients' links, and the admin interface
+	HTTP string // the admin interface
+	Etcd string // etcd's clients, while the node is a coordinator
+	Peer string // raft, likewise
+}
+
+func (p *Ports) all() []*string { return []*string{&p.Addr, &p.HTTP, &p.Etcd, &p.Peer} }
+
+// Config describes a node.
+type Config struct {
+	Name string // by default, its advertised Addr
+	Dir  string
+	// Listen needs only Addr: the other ports follow it.
+	// Advertise is what others are told. By default it is Listen, on the host of its own Addr.
+	Listen, Advertise Ports
+
+	Join []string // the Addr of some other nodes. With none, the node may found a cluster.
+	Etcd []string // an external etcd, used instead of coordinators
+
+	Capacity   float64 // its weight in placement
+	LockMemory int64
+
+	// These matter only when the node founds a cluster.
+	New      bool // found it without first listening for an old one
+	Expect   int  // how many nodes to wait for
+	Shards   int
+	Defaults record.Settings
+
+	Log *slog.Logger
+}
+
+// complete fills in the defaults, and says what is wrong.
+func (c *Config) complete() error {
+	c.Capacity, c.LockMemory = cmp.Or(c.Capacity, 1), cmp.Or(c.LockMemory, DefaultLockMemory)
+	c.Log = cmp.Or(c.Log, slog.Default())
+	switch {
+	case c.Dir == "":
+		return errors.New("a node needs a data folder (--dir)")
+	case c.Shards < 0 || c.Shards > keyspace.MaxShards:
+		return fmt.Errorf("a cluster has 1 to %d shards, not %d", keyspace.MaxShards, c.Shards)
+	case !(c.Capacity > 0 && c.Capacity <= 1e6):
+		return fmt.Errorf("a capacity is above 0 and at most a million, not %v", c.Capacity)
+	case c.New && len(c.Join) > 0:
+		return errors.New("a node founds a cluster (--new) or joins one (--join), not both")
+	}
+	for _, addr := range append(c.Join[:len(c.Join):len(c.Join)], c.Etcd...) {
+		if _, _, err := split(addr); err != nil {
+			return err
+		}
+	}
+	if err := c.completePorts(); err != nil {
+		return err
+	}
+	c.Name = cmp.Or(c.Name, c.Advertise.Addr)
+	return c.Defaults.Check()
+}
+
+func (c *Config) completePorts() error {
+	listenHost, first, err := split(c.Listen.Addr)
+	if err != nil {
+		return err
+	}
+	host, _, err := split(cmp.Or(c.Advertise.Addr, c.Listen.Addr))
+	if err != nil {
+		return err
+	}
+	for i, listen := range c.Listen.all() {
+		*listen = cmp.Or(*listen, net.JoinHostPort(listenHost, strconv.Itoa(first+i)))
+		own, port, err := split(*listen)
+		if err != nil {
+			return err
+		}
+		// etcd listens only on an IP address.
+		ip, err := net.ResolveIPAddr("ip", cmp.Or(own, "0.0.0.0"))
+		if err != nil {
+			return fmt.Errorf("cannot listen on %s: %w", *listen, err)
+		}
+		*listen = net.JoinHostPort(ip.String(), strconv.Itoa(port))
+		advertise := c.Advertise.all()[i]
+		*advertise = cmp.Or(*advertise, net.JoinHostPort(host, strconv.Itoa(port)))
+		told, _, err := split(*advertise)
+		if err != nil {
+			return err
+		} else if told == "" || net.ParseIP(told).IsUnspecified() {
+			return fmt.Errorf("other nodes cannot reach %s: give this machine's address with --advertise", *advertise)
+		}
+	}
+	return nil
+}
+
+func split(addr string) (host string, port int, err error) {
+	host, digits, _ := net.SplitHostPort(addr)
+	if port, _ = strconv.Atoi(digits); port < 1 || port > 65535 {
+		return "", 0, fmt.Errorf("%q is not an address: want host:port", addr)
+	}
+	return host, port, nil
+}
+
+func (c *Config) self() record.Node {
+	a := c.Advertise
+	return record.Node{Name: c.Name, Addr: a.Addr, HTTP: a.HTTP, Etcd: a.Etcd, Peer: a.Peer}
+}

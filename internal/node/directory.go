@@ -1,0 +1,194 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/api"
+	"rowlock/internal/folder"
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+)
+
+// identity is what a node keeps on disk, besides etcd's data. No lock depends on it.
+type identity struct {
+	Cluster string        `json:"cluster"`
+	Founder string        `json:"founder,omitempty"`
+	Roster  record.Roster `json:"roster"`
+}
+
+const identityFile = "node.json"
+
+// A directory knows which cluster a node belongs to and where its etcd is, with or without a quorum.
+type directory struct {
+	cfg   Config
+	peers api.Client
+	store *store.Store
+	seat  func() record.Seat
+
+	mu      sync.Mutex
+	id      identity
+	blank   map[string]bool // the nodes without a cluster that wait for this one to found it
+	current record.Roster   // as read from etcd by this process; id's may be hearsay
+	changed chan struct{}
+
+	saving sync.Mutex
+	saved  string
+}
+
+func openDirectory(cfg Config, peers api.Client, s *store.Store) (*directory, error) {
+	d := &directory{cfg: cfg, peers: peers, store: s, blank: map[string]bool{}, changed: make(chan struct{})}
+	_, err := folder.Read(filepath.Join(cfg.Dir, identityFile), &d.id)
+	d.saved = fmt.Sprint(d.id)
+	d.point()
+	return d, err
+}
+
+// point tells the store where etcd is.
+func (d *directory) point() {
+	if len(d.cfg.Etcd) > 0 {
+		d.store.SetMembers(d.cfg.Etcd)
+	} else {
+		d.store.SetMembers(d.id.Roster.Endpoints())
+	}
+}
+
+func (d *directory) identity() identity {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.id
+}
+
+func (d *directory) save() error {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	id := d.identity()
+	if fmt.Sprint(id) == d.saved {
+		return nil
+	}
+	if err := folder.Write(filepath.Join(d.cfg.Dir, identityFile), id); err != nil {
+		return err
+	}
+	d.saved = fmt.Sprint(id)
+	return nil
+}
+
+func (d *directory) foreign(cluster string) error {
+	return fmt.Errorf("%s is the data folder of another cluster (%s, not %s)", d.cfg.Dir, d.id.Cluster, cluster)
+}
+
+// belong ties the node to a cluster for good.
+func (d *directory) belong(c record.Cluster) error {
+	d.mu.Lock()
+	if d.id.Cluster != "" && d.id.Cluster != c.ID {
+		defer d.mu.Unlock()
+		return d.foreign(c.ID)
+	}
+	d.id.Cluster, d.id.Founder = c.ID, c.Founder
+	d.mu.Unlock()
+	return d.save()
+}
+
+// setRoster takes the roster from etcd itself.
+func (d *directory) setRoster(r record.Roster) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if r.Revision == d.current.Revision && len(d.current.Endpoints()) > 0 {
+		return
+	}
+	d.current, d.id.Roster = r, r
+	d.point()
+	close(d.changed)
+	d.changed = make(chan struct{})
+}
+
+func (d *directory) roster() (record.Roster, <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.current, d.changed
+}
+
+func (d *directory) hello() api.Hello {
+	id := d.identity()
+	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Roster: id.Roster, Seat: d.seat()}
+}
+
+// heard learns from another node's greeting, or its answer to ours.
+func (d *directory) heard(h api.Hello) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case h.Cluster == "":
+		if h.Addr != d.cfg.Advertise.Addr && len(d.blank) < witnesses {
+			d.blank[h.Addr] = true
+		}
+	case d.id.Cluster != "" && h.Cluster != d.id.Cluster:
+		return &api.Error{Status: http.StatusConflict, Message: d.id.Cluster}
+	case d.id.Cluster == "" || h.Roster.Revision > d.id.Roster.Revision:
+		d.id.Cluster, d.id.Roster = h.Cluster, h.Roster
+		d.point()
+	}
+	return nil
+}
+
+func (d *directory) waiting() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.blank)
+}
+
+// greet says hello to several nodes at once. The error is set if the only ones to answer are of another cluster.
+func (d *directory) greet(ctx context.Context, addrs []string) (answers []api.Hello, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	hello := d.hello()
+	for _, addr := range slices.Compact(slices.Sorted(slices.Values(addrs))) {
+		if addr == "" || addr == hello.Addr {
+			continue
+		}
+		wg.Go(func() {
+			h, failure := d.peers.Hello(ctx, addr, hello)
+			mu.Lock()
+			defer mu.Unlock()
+			if refusal, ok := errors.AsType[*api.Error](failure); ok && refusal.Status == http.StatusConflict {
+				err = d.foreign(refusal.Message + " of " + addr)
+			} else if ok && refusal.Status == http.StatusUpgradeRequired {
+				err = fmt.Errorf("%s refuses this node: %w", addr, refusal)
+			} else if failure == nil && d.heard(h) == nil && h.Cluster != "" {
+				answers = append(answers, h)
+			}
+		})
+	}
+	wg.Wait()
+	if len(answers) > 0 {
+		err = nil
+	}
+	return answers, err
+}
+
+// known lists the nodes most likely to know where etcd is.
+func (d *directory) known() []string {
+	id := d.identity()
+	addrs := append(slices.Clone(d.cfg.Join), id.Founder)
+	for _, n := range id.Roster.All() {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
+}
+
+// survey returns the seat of each node that may be a coordinator.
+func (d *directory) survey(ctx context.Context) (seats []record.Seat) {
+	answers, _ := d.greet(ctx, d.known())
+	for _, h := range answers {
+		seats = append(seats, h.Seat)
+	}
+	return seats
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/record"
+)
+
+// stall is how long a node that is draining waits for the next sign of progress.
+const stall = 8 * time.Second
+
+var errAlone = errors.New("no other node can take its shards")
+
+// leave hands over this node's shards and its part in etcd, for as long as that gets anywhere.
+func (n *node) leave(ctx context.Context) {
+	n.stopping.Store(true)
+	a := n.agent.Load()
+	if a == nil {
+		return
+	}
+	n.log.Info("stopping: handing over")
+	a.in.Hurry()
+	n.keeper.StepDown(ctx)
+	err := n.awaitEmpty(ctx, a.in)
+	for began := time.Now(); err == nil && time.Since(began) < stall && n.keeper.Needed(ctx); {
+		if err = n.othersStay(ctx, a.in); err == nil {
+			err = sleep(ctx, 50*time.Millisecond)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if err == nil {
+		n.keeper.StepDown(ctx)
+		err = a.in.Resign(ctx)
+	}
+	if err != nil {
+		n.log.Warn("stopping without a full hand-over", "why", err)
+	}
+}
+
+// awaitEmpty returns nil once a draining incarnation owns nothing and is being offered nothing.
+func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error {
+	fewest, progress := -1, time.Now()
+	for {
+		if err := n.othersStay(ctx, in); err != nil {
+			return err
+		}
+		m, _ := in.View.Map()
+		owned := len(m.Owned(in.ID))
+		if owned == 0 && !slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Next.ID == in.ID }) {
+			return nil
+		}
+		if fewest < 0 || owned < fewest {
+			fewest, progress = owned, time.Now()
+		} else if time.Since(progress) > stall {
+			return fmt.Errorf("%d shards have not moved in %v", owned, stall)
+		}
+		if err := sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// othersStay returns nil if there is a quorum, and a node that is not leaving.
+func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	census, err := placement.ReadCensus(ctx, n.store)
+	if err != nil {
+		return err
+	}
+	late := in.OlderThan(placement.Lease)
+	if !slices.ContainsFunc(census.Members, func(m record.Member) bool {
+		return m.Addr != n.self.Addr && !m.Draining && m.Revision > late
+	}) {
+		return errAlone
+	}
+	return nil
+}

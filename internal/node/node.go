@@ -1,0 +1,225 @@
+// Package node is one rowlock process, wired together: a lock server, the incarnation whose lease
+// lets it grant, perhaps an etcd member and the controller, and the admin interface.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/folder"
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/controller"
+	"rowlock/internal/placement/coordinator"
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+	"rowlock/internal/server"
+)
+
+// resumeMargin is how many epochs are skipped after etcd had to start from a disk, in case that
+// disk had forgotten some.
+const resumeMargin = 100
+
+type node struct {
+	cfg       Config
+	self      record.Node
+	log       *slog.Logger
+	network   *network
+	store     *store.Store
+	directory *directory
+	keeper    *coordinator.Keeper
+	tasks     sync.WaitGroup
+
+	server atomic.Pointer[server.Server] // nil until the cluster is known
+	agent  atomic.Pointer[agent]         // the latest incarnation's; nil before the first
+
+	drained  atomic.Bool // by an operator
+	stopping atomic.Bool
+	floor    atomic.Uint64
+	loads    atomic.Pointer[map[int]float64]
+	moves    moveStats
+}
+
+// Run runs a node until ctx ends, and then hands over what it can before it returns.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	release, err := folder.Claim(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name)}
+	if n.network, err = openNetwork(cfg); err != nil {
+		return err
+	}
+	defer n.network.close()
+	n.store = store.New(n.network.etcdDial)
+	defer n.store.Close()
+	if n.directory, err = openDirectory(cfg, n.network.peers, n.store); err != nil {
+		return err
+	}
+	n.keeper = coordinator.New(coordinator.Config{
+		Dir: filepath.Join(cfg.Dir, "etcd"), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
+		TLS: n.network.etcdListen, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Log: n.log,
+	})
+	n.directory.seat = n.keeper.Seat
+
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() {
+		n.leave(life)
+		end()
+	})()
+	err = n.run(life)
+	if life.Err() != nil {
+		err = nil
+	}
+	end()
+	n.tasks.Wait()
+	return err
+}
+
+func (n *node) run(ctx context.Context) error {
+	web := &http.Server{Handler: n.routes(), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)}
+	defer web.Close()
+	gate := newGate(n.network.addr)
+	go web.Serve(gate.early)
+	go web.Serve(n.network.http)
+
+	if err := n.discover(ctx); err != nil {
+		return err
+	}
+	n.tasks.Go(func() { n.keeper.Run(ctx) })
+	n.tasks.Go(func() { n.keepInTouch(ctx) })
+	cluster, err := n.connect(ctx)
+	if err != nil {
+		return err
+	}
+	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret, Log: n.log})
+	defer srv.Close()
+	n.server.Store(srv)
+	go web.Serve(srv.Serve(gate.late))
+	gate.opened.Store(true)
+	n.tasks.Go(func() { n.measureLoads(ctx, srv) })
+
+	for err == nil {
+		if err = n.incarnate(ctx, srv, cluster); err == nil {
+			_, err = n.connect(ctx)
+		}
+	}
+	return err
+}
+
+// connect waits for a quorum, and checks that etcd holds this node's cluster.
+func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
+	err = n.insist(ctx, func(ctx context.Context) (err error) {
+		if cluster, err = placement.ReadCluster(ctx, n.store); err != nil || !n.keeper.Resumed() || n.floor.Load() != 0 {
+			return err
+		}
+		m, err := placement.NewView(n.store, cluster.Shards).Refresh(ctx)
+		if err == nil {
+			n.floor.Store(m.HighestEpoch() + resumeMargin)
+		}
+		return err
+	})
+	if errors.Is(err, placement.ErrNoCluster) {
+		err = fmt.Errorf("etcd has lost the cluster of %s: restore it from a backup, into empty folders", n.cfg.Dir)
+	}
+	if err == nil {
+		err = n.directory.belong(cluster)
+	}
+	if err == nil && n.cfg.Shards != 0 && n.cfg.Shards != cluster.Shards {
+		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, n.cfg.Shards)
+	}
+	return cluster, err
+}
+
+// insist repeats a call to etcd until a quorum answers it.
+func (n *node) insist(ctx context.Context, call func(context.Context) error) error {
+	for try := 0; ; try++ {
+		attempt, cancel := context.WithTimeout(ctx, placement.Lease)
+		err := call(attempt)
+		cancel()
+		if !errors.Is(err, store.ErrNoQuorum) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		if try%10 == 0 {
+			n.log.Warn("waiting for etcd", "why", err)
+		}
+	}
+}
+
+// incarnate serves as one incarnation. It returns nil if the node should begin another.
+func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record.Cluster) error {
+	in, err := placement.Join(ctx, placement.Config{Store: n.store, Cluster: cluster, Self: n.member, Renewed: srv.SetLease, Log: n.log})
+	if err != nil {
+		return err
+	}
+	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
+	a := newAgent(n, srv, in, cluster.Shards)
+	n.agent.Store(a)
+	n.tasks.Go(func() { controller.Run(in, n.store, cluster, n.log) })
+	a.run()
+	why := in.Wait()
+	if n.stopping.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	// If etcd has gone back in time, this node may be the only one to remember these epochs.
+	m, _ := in.View.Map()
+	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
+	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
+	return nil
+}
+
+func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
+
+func (n *node) member() record.Member {
+	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Floor: n.floor.Load()}
+	if loads := n.loads.Load(); loads != nil {
+		m.Loads = *loads
+	}
+	return m
+}
+
+// keepInTouch looks for the coordinators while renewals fail, in case they have all been replaced.
+// Coordinators also keep greeting the founder, which may have lost its disk.
+func (n *node) keepInTouch(ctx context.Context) {
+	for sleep(ctx, knockEvery) == nil {
+		var addrs []string
+		if id := n.directory.identity(); id.Roster.Has(n.self.Addr) {
+			addrs = append(addrs, id.Founder)
+		}
+		if a := n.agent.Load(); a == nil || a.in.Left() < placement.Lease/2 {
+			known := n.directory.known()
+			addrs = append(addrs, known[rand.N(len(known))])
+			if a != nil {
+				m, _ := a.in.View.Map()
+				addrs = append(addrs, m.Shards[rand.N(len(m.Shards))].Owner.Addr)
+			}
+		}
+		n.directory.greet(ctx, addrs)
+		if err := n.directory.save(); err != nil {
+			n.log.Warn("cannot save where the coordinators are", "err", err)
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"rowlock/internal/api"
+	"rowlock/internal/server"
+)
+
+func (n *node) getStats(r *http.Request) (api.Stats, error) {
+	if r.FormValue("gc") != "" {
+		runtime.GC()
+	}
+	return n.stats(), nil
+}
+
+func (n *node) stats() api.Stats {
+	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Seat().Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{},
+		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
+	moves, longest := n.moves.read()
+	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
+	if a := n.agent.Load(); a != nil {
+		s.Incarnation, s.LeaseMillis = a.in.ID, a.in.Left().Milliseconds()
+		from := a.server.Stats()
+		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
+		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
+		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
+		for _, shard := range from.Shards {
+			s.Shards = append(s.Shards, api.ShardStats{Shard: shard.Shard, Epoch: shard.Epoch, Calls: shard.Calls, Txns: shard.Txns, Waiters: shard.Waiters})
+		}
+	}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		s.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	if self, err := procfs.Self(); err == nil {
+		if status, err := self.NewStatus(); err == nil {
+			s.RSS, s.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
+		}
+	}
+	return s
+}
+
+// measureLoads keeps the shards' call rates, which each renewal carries to the controller.
+func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
+	before, then := map[int]server.ShardStats{}, time.Now()
+	for sleep(ctx, time.Second) == nil {
+		loads, after, now := map[int]float64{}, map[int]server.ShardStats{}, time.Now()
+		for _, s := range srv.Stats().Shards {
+			after[s.Shard] = s
+			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
+				loads[s.Shard] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
+			}
+		}
+		n.loads.Store(&loads)
+		before, then = after, now
+	}
+}
+
+func liveHeap() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+// TuneGC suits this process's garbage collector to a node, unless GOGC or GOMEMLIMIT says otherwise.
+// Go's default lets the heap double: a small one is then collected too often, and a large one wastes gigabytes.
+func TuneGC(lockMemory int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(lockMemory + lockMemory/4 + 512<<20)
+	}
+	if os.Getenv("GOGC") == "" {
+		retune(0)
+	}
+}
+
+// retune runs after each collection. It allows 16 MiB of garbage, or 40% of the heap if that is more.
+func retune(int) {
+	debug.SetGCPercent(int(min(max(100*(16<<20)/max(liveHeap(), 1), 40), 400)))
+	runtime.AddCleanup(new([32]byte), retune, 0)
+}
