@@ -1,0 +1,139 @@
+package node_test
+
+import (
+	"flag"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+var (
+	nodes  = flag.Int("nodes", 5, "how many nodes the benchmarks run")
+	shards = flag.Int("shards", 64, "how many shards they have")
+)
+
+// BenchmarkIdle reports the time to form a cluster, and what it costs while nobody locks anything.
+func BenchmarkIdle(b *testing.B) {
+	localtest.Binary(b)
+	began := time.Now()
+	c := start(b, local.Config{Nodes: *nodes, Shards: *shards})
+	formed := time.Since(began)
+	time.Sleep(2 * time.Second)
+	before := c.status()
+	for b.Loop() {
+		time.Sleep(10 * time.Second)
+	}
+	var plain, plainRSS, coordinators, coordinatorRSS float64
+	for i, n := range c.status().Nodes {
+		cpu, rss := (n.Stats.CPUSeconds-before.Nodes[i].Stats.CPUSeconds)/b.Elapsed().Seconds(), float64(n.Stats.RSS)/(1<<20)
+		switch {
+		case n.Controller && !n.Coordinator:
+			b.ReportMetric(100*cpu, "controller-%cpu")
+		case n.Coordinator:
+			coordinators, coordinatorRSS = coordinators+cpu, max(coordinatorRSS, rss)
+		default:
+			plain, plainRSS = plain+cpu/float64(*nodes-5), max(plainRSS, rss)
+		}
+	}
+	b.ReportMetric(formed.Seconds(), "form-s")
+	b.ReportMetric(100*coordinators, "all-coordinators-%cpu")
+	b.ReportMetric(coordinatorRSS, "coordinator-MiB")
+	b.ReportMetric(100*plain, "node-%cpu")
+	b.ReportMetric(plainRSS, "node-MiB")
+}
+
+// BenchmarkFailover reports how long the shards of silenced nodes are without an owner,
+// and the least that a surviving node had left of its lease meanwhile.
+func BenchmarkFailover(b *testing.B) {
+	c := start(b, local.Config{Nodes: *nodes, Shards: *shards})
+	plain := func(n api.NodeStatus) bool { return !n.Leader && !n.Controller }
+	for _, fault := range []struct {
+		name   string
+		signal syscall.Signal
+		count  int
+		victim func(api.NodeStatus) bool
+	}{
+		{"kill", syscall.SIGKILL, 1, plain},
+		{"pause", syscall.SIGSTOP, 1, plain},
+		{"kill-controller", syscall.SIGKILL, 1, func(n api.NodeStatus) bool { return n.Controller }},
+		{"kill-leader", syscall.SIGKILL, 1, func(n api.NodeStatus) bool { return n.Leader }},
+		{"pause-leader", syscall.SIGSTOP, 1, func(n api.NodeStatus) bool { return n.Leader }},
+		{"kill-20-with-controller", syscall.SIGKILL, 20, func(n api.NodeStatus) bool { return !n.Coordinator || n.Controller }},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			var seconds []float64
+			least := time.Hour
+			for b.Loop() {
+				all := c.status().Nodes
+				if i := slices.IndexFunc(all, func(n api.NodeStatus) bool { return n.Controller }); i >= 0 {
+					all[0], all[i] = all[i], all[0]
+				}
+				victims := slices.DeleteFunc(all, func(n api.NodeStatus) bool { return !fault.victim(n) })
+				if len(victims) < fault.count {
+					b.Skip("too few nodes")
+				}
+				took, left := c.failOver(victims[:fault.count], fault.signal)
+				seconds, least = append(seconds, took.Seconds()), min(least, left)
+			}
+			slices.Sort(seconds)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(seconds[len(seconds)/2], "median-s")
+			b.ReportMetric(seconds[len(seconds)-1], "worst-s")
+			b.ReportMetric(least.Seconds(), "least-lease-left-s")
+		})
+	}
+}
+
+// failOver silences victims until their shards have new owners, and then brings them back.
+func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took, leastLeft time.Duration) {
+	var lost []int
+	down := map[string]bool{}
+	for _, v := range victims {
+		lost, down[v.Name] = append(lost, v.Shards...), true
+	}
+	survivors := slices.DeleteFunc(c.Nodes(), func(n local.Node) bool { return down[n.Name] })
+	began := time.Now()
+	for name := range down {
+		c.Signal(index(name), signal)
+	}
+	done := make(chan struct{})
+	var sampler sync.WaitGroup
+	leastLeft = time.Hour
+	sampler.Go(func() {
+		for i := 0; ; i++ {
+			if s, err := c.admin.Stats(c.Context(), survivors[i%len(survivors)].Addr); err == nil {
+				leastLeft = min(leastLeft, time.Duration(s.LeaseMillis)*time.Millisecond)
+			}
+			select {
+			case <-done:
+				return
+			case <-time.After(5 * time.Millisecond):
+			}
+		}
+	})
+	for _, shard := range lost {
+		c.eventually("a lost shard serves", func() bool {
+			o, err := c.admin.Owner(c.Context(), survivors[0].Addr, itoa(shard))
+			if err != nil || down[o.Node] {
+				return false
+			}
+			s, err := c.admin.Stats(c.Context(), c.addr(index(o.Node)))
+			return err == nil && slices.ContainsFunc(s.Shards, func(s api.ShardStats) bool { return s.Shard == shard })
+		})
+	}
+	took = time.Since(began)
+	close(done)
+	sampler.Wait()
+	for name := range down {
+		c.Signal(index(name), syscall.SIGCONT)
+		c.must(c.StartNode(index(name)))
+	}
+	c.awaitEven()
+	return took, leastLeft
+}

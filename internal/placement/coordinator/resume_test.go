@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/placement/record"
+)
+
+func TestWhoMayStartFromDisk(t *testing.T) {
+	three, five := []uint64{1, 2, 3}, []uint64{1, 2, 3, 4, 5}
+	disk := func(id, index uint64, voters []uint64) record.Seat {
+		return record.Seat{ID: id, Term: 2, Index: index, Voters: voters}
+	}
+	running := func(s record.Seat) record.Seat {
+		s.Running = true
+		return s
+	}
+	for _, c := range []struct {
+		name   string
+		seats  []record.Seat
+		waited time.Duration
+		start  []uint64
+	}{
+		{"alone", []record.Seat{disk(1, 9, []uint64{1})}, 0, []uint64{1}},
+		{"an old disk stays out", []record.Seat{disk(1, 10, three), disk(2, 900, three), disk(3, 800, three)}, time.Hour, []uint64{2, 3}},
+		{"all equal: a majority start", []record.Seat{disk(1, 9, three), disk(2, 9, three), disk(3, 9, three)}, 0, []uint64{1, 2}},
+		{"the freshest joins one that runs", []record.Seat{disk(1, 10, three), disk(2, 900, three), running(disk(3, 5, three))}, 0, []uint64{2}},
+		{"a bare majority waits", []record.Seat{disk(1, 10, three), disk(2, 900, three)}, time.Second, nil},
+		{"an empty disk is no witness", []record.Seat{disk(1, 10, three), disk(2, 900, three), {}}, time.Second, nil},
+		{"but not for ever", []record.Seat{disk(1, 10, three), disk(2, 900, three)}, 7 * time.Second, []uint64{1, 2}},
+		{"a minority never starts", []record.Seat{disk(1, 9, five), disk(2, 9, five)}, time.Hour, nil},
+		{"four of five are enough", []record.Seat{disk(1, 1, five), disk(2, 9, five), disk(3, 8, five), disk(4, 7, five)}, 0, []uint64{2, 3, 4}},
+		{"a disk from when it was alone", []record.Seat{disk(7, 10, []uint64{7}), disk(2, 900, three)}, time.Hour, []uint64{}},
+		{"a later term beats a longer log", []record.Seat{disk(1, 90, three), disk(2, 80, three), {ID: 3, Term: 3, Index: 5, Voters: three}}, 0, []uint64{1, 3}},
+	} {
+		var start []uint64
+		for i, s := range c.seats {
+			if s.ID != 0 && !s.Running && mayResume(s, slices.Delete(slices.Clone(c.seats), i, i+1), c.waited).start {
+				start = append(start, s.ID)
+			}
+		}
+		if !slices.Equal(start, c.start) {
+			t.Errorf("%s: %v start, want %v", c.name, start, c.start)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/placement/etcdtest"
+	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
+)
+
+type member struct {
+	*Incarnation
+	t     *testing.T
+	store *store.Store
+	until atomic.Int64
+}
+
+func newCluster(t *testing.T) (etcd string) {
+	t.Parallel()
+	etcd = etcdtest.Start(t)
+	must(t, Found(t.Context(), etcdtest.Store(t, etcd), record.Cluster{ID: "c", Shards: 2}, nil, record.Roster{}))
+	return etcd
+}
+
+func join(t *testing.T, etcd ...string) *member {
+	m := &member{t: t, store: etcdtest.Store(t, etcd...)}
+	var err error
+	m.Incarnation, err = Join(t.Context(), Config{
+		Store: m.store, Cluster: record.Cluster{Shards: 2}, Log: slog.New(slog.DiscardHandler),
+		Self:    func() record.Member { return record.Member{} },
+		Renewed: func(until clock.Time) { m.until.Store(int64(until)) },
+	})
+	must(t, err)
+	return m
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (m *member) owner() record.Owner { return record.Owner{ID: m.ID} }
+
+// shard applies changes, and returns shard 0.
+func (m *member) shard(changes ...Change) record.Shard {
+	m.t.Helper()
+	must(m.t, m.Apply(m.t.Context(), changes...))
+	current, _ := m.View.Map()
+	return current.Shards[0]
+}
+
+// expire does the controller's part until it has tried to end some incarnation.
+func (m *member) expire(census func() Census) {
+	for {
+		_, err := m.Census(m.t.Context())
+		must(m.t, err)
+		ended, err := m.Expire(m.t.Context(), census().Members)
+		if must(m.t, err); len(ended) > 0 {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (m *member) census() Census {
+	c, err := m.Census(m.t.Context())
+	must(m.t, err)
+	return c
+}
+
+func TestAShardIsNotReassignedWhileItsOwnerTrustsItsLease(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	a.store.SetMembers(nil) // cut off
+
+	if got := b.shard(Assign(0, s, b.owner(), 0)); got != s {
+		t.Fatalf("a live owner's shard became %+v", got)
+	}
+	b.expire(b.census)
+	if left := clock.Time(a.until.Load()).Sub(clock.Now()); left > 0 {
+		t.Fatalf("ended with %v of its lease left", left)
+	}
+	if got := b.shard(Assign(0, s, b.owner(), 0)); got.Owner != b.owner() || got.Epoch != 2 || got.Inherit {
+		t.Fatalf("after the lease, the shard is %+v", got)
+	}
+
+	a.store.SetMembers([]string{etcd})
+	if err := a.Wait(); !errors.Is(err, ErrExpired) {
+		t.Fatalf("back in touch, the old owner ended with %v", err)
+	}
+	if clock.Time(a.until.Load()) > clock.Now() {
+		t.Fatal("an ended lease was renewed")
+	}
+}
+
+// This is the case that etcd's own leases get wrong: whoever judges them acts on what it knew before a pause.
+func TestAControllerWithOldNewsEndsNobody(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	old := b.census()
+	b.expire(func() Census { return old })
+	must(t, a.Renew(t.Context()))
+	if n := len(b.census().Members); n != 2 {
+		t.Fatalf("%d members are left", n)
+	}
+}
+
+func TestOnlyOneOutcomeOfAMoveHappens(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := a.shard(Assign(0, record.Shard{}, a.owner(), 41))
+	s = a.shard(Propose(0, s, b.owner()))
+	kept := a.shard(HandOver(0, s, a.owner()))
+	if late := a.shard(HandOver(0, s, b.owner())); late != kept || kept.Epoch != 43 || !kept.Inherit || kept.Next.ID != "" {
+		t.Fatalf("kept %+v, and then a late swap left %+v", kept, late)
+	}
+}
+
+func TestAnOwnerCannotResignAndTheResignedOwnNothing(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	if a.Resign(t.Context()) == nil {
+		t.Fatal("an owner resigned")
+	}
+	must(t, b.Resign(t.Context()))
+	if got := a.shard(HandOver(0, s, b.owner())); got != s {
+		t.Fatalf("a shard went to an ended incarnation: %+v", got)
+	}
+	if err := b.Apply(t.Context(), Propose(0, s, a.owner())); !errors.Is(err, ErrExpired) {
+		t.Fatalf("an ended incarnation's write returned %v", err)
+	}
+}
+
+func TestAnIncarnationEndsIfEtcdForgetsItsRenewal(t *testing.T) {
+	a := join(t, newCluster(t))
+	for range 5 {
+		must(t, a.Renew(t.Context()))
+	}
+	// An etcd that knows the incarnation, but is at an earlier revision.
+	past := etcdtest.Start(t)
+	_, err := etcdtest.Store(t, past).Do(t.Context(), clientv3.OpPut(a.key(), "{}"))
+	must(t, err)
+	a.store.SetMembers([]string{past})
+	if err := a.Wait(); !errors.Is(err, ErrRolledBack) {
+		t.Fatalf("it ended with %v", err)
+	}
+}
+
+func TestASilentMemberStopsNeitherRenewalsNorTheView(t *testing.T) {
+	etcd := newCluster(t)
+	silent, err := net.Listen("tcp", "127.0.0.1:0") // connects, and never answers
+	must(t, err)
+	defer silent.Close()
+	a, b := join(t, etcd), join(t, etcd)
+	a.store.SetMembers([]string{silent.Addr().String()})
+	a.store.SetMembers([]string{silent.Addr().String(), etcd})
+
+	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	must(t, a.Renew(ctx))
+	for m, changed := a.View.Map(); m.Shards[0] != s; m, changed = a.View.Map() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			t.Fatal("the view did not catch up")
+		}
+	}
+}

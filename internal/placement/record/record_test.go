@@ -1,0 +1,34 @@
+package record
+
+import "testing"
+
+func TestSettingsInForce(t *testing.T) {
+	for name, c := range map[string]struct {
+		made          Tables
+		budget, limit int
+	}{
+		"nothing set":                      {nil, 10_000, 10_000},
+		"the cluster's budget":             {Tables{Default: {Budget: 50}}, 50, 50},
+		"the limit follows a lower budget": {Tables{Default: {Budget: 50}, "7": {Budget: 3}}, 3, 3},
+		"a raised limit stays raised":      {Tables{Default: {Budget: 50, ExactLimit: 80}, "7": {Budget: 3}}, 3, 80},
+		"the limit is never below":         {Tables{Default: {Budget: 50, ExactLimit: 80}, "7": {Budget: 90}}, 90, 90},
+		"another table's":                  {Tables{"s7": {Budget: 3}}, 10_000, 10_000},
+	} {
+		if s := c.made.Of("7"); s.Budget != c.budget || s.ExactLimit != c.limit || s.Policy != SingleRange {
+			t.Errorf("%s: got %+v, want budget %d and limit %d", name, s, c.budget, c.limit)
+		}
+	}
+}
+
+func TestARestoreSkipsPastTheMarginAndTheFence(t *testing.T) {
+	b := Backup{Shards: 1, Epoch: 7}
+	if got, err := b.Skip(100, 50<<43|9); err != nil || got.Epoch != 107 {
+		t.Errorf("by the margin: %d, %v", got.Epoch, err)
+	}
+	if got, err := b.Skip(100, 500<<43|9); err != nil || got.Epoch != 500 {
+		t.Errorf("by the fence: %d, %v", got.Epoch, err)
+	}
+	if _, err := b.Skip(1<<64-1, 0); err == nil {
+		t.Error("skipped past the last epoch")
+	}
+}
