@@ -23,12 +23,15 @@ import (
 	"rowlock/internal/lab/yardstick"
 )
 
-var peers = map[string]bench.Starter{"redis": peer.Redis, "postgres": peer.Postgres}
+var self, _ = os.Executable() // if it is unknown, running it fails
+
+var peers = map[string]bench.Starter{"echo": peer.Echo(self, "serve-echo"), "redis": peer.Redis, "postgres": peer.Postgres}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root := compareCommand()
+	root.AddCommand(serveEchoCommand())
 	for name, start := range peers {
 		cmd := bench.Command(start)
 		cmd.Use, cmd.Short = name+" WORKLOAD", "Run one workload of rowlock bench on "+name
@@ -54,7 +57,7 @@ func compareCommand() *cobra.Command {
 		Long: "Run rowlock and its peers in turn, and compare them with the targets. It fails on a wrong answer, not on a missed target.\n" +
 			"Suites run by default: " + strings.Join(names[:yardstick.Standard], " ") + "\nOthers: " + strings.Join(names[yardstick.Standard:], " "),
 		ValidArgs: names, Args: cobra.OnlyValidArgs, SilenceErrors: true, SilenceUsage: true,
-		RunE: func(cmd *cobra.Command, chosen []string) (err error) {
+		RunE: func(cmd *cobra.Command, chosen []string) error {
 			if len(chosen) == 0 {
 				chosen = names[:yardstick.Standard]
 			}
@@ -65,9 +68,7 @@ func compareCommand() *cobra.Command {
 					return fmt.Errorf("building rowlock (or give --rowlock): %w: %s", err, out)
 				}
 			}
-			if c.Commands, err = commands(rowlock, baseline, skip); err != nil {
-				return err
-			}
+			c.Commands = commands(rowlock, baseline, skip)
 			return compare(cmd.Context(), &c, chosen)
 		},
 	}
@@ -86,8 +87,7 @@ func compareCommand() *cobra.Command {
 	return cmd
 }
 
-func commands(rowlock, baseline string, skip []string) (map[string][]string, error) {
-	self, err := os.Executable()
+func commands(rowlock, baseline string, skip []string) map[string][]string {
 	all := map[string][]string{"rowlock": {rowlock, "bench"}}
 	if baseline != "" {
 		all["baseline"] = []string{baseline, "bench"}
@@ -98,7 +98,7 @@ func commands(rowlock, baseline string, skip []string) (map[string][]string, err
 	for _, name := range skip {
 		delete(all, name)
 	}
-	return all, err
+	return all
 }
 
 func compare(ctx context.Context, c *yardstick.Comparison, chosen []string) (failures error) {

@@ -2,9 +2,9 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/keyspace"
 )
 
@@ -45,4 +45,4 @@ type Grant struct {
 }
 
 // ErrDeadlock is matched by the error that a deadlock's victim gets.
-var ErrDeadlock = errors.New("deadlock")
+var ErrDeadlock = rowlock.ErrDeadlock

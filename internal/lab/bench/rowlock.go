@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/workload"
+)
+
+// Rowlock returns the Starter of clusters whose nodes run binary, or this program if that is empty.
+func Rowlock(binary string) Starter {
+	return func(ctx context.Context, c Config) (*System, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(c.Nodes)*time.Second)
+		defer cancel()
+		sys, seeds := &System{Name: "rowlock", Stop: func() {}}, c.Addr
+		if len(seeds) == 0 {
+			cluster, stop, err := StartCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget, LockMemory: c.LockMemory})
+			if err != nil {
+				return nil, err
+			}
+			seeds, sys.Stop = cluster.Seeds(), stop
+			for _, n := range cluster.Nodes() {
+				sys.PIDs = append(sys.PIDs, n.PID)
+			}
+		}
+		sys.Connect = Dial(seeds)
+		if err := survey(ctx, c, seeds, sys); err != nil {
+			sys.Stop()
+			return nil, err
+		}
+		return sys, nil
+	}
+}
+
+// StartCluster starts a cluster in a temporary folder, which stop removes.
+func StartCluster(ctx context.Context, config local.Config) (cluster *local.Cluster, stop func(), err error) {
+	if config.Dir, err = os.MkdirTemp("", "rowlock-"); err != nil {
+		return nil, nil, err
+	}
+	if cluster, err = local.Start(ctx, config); err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(config.Dir))
+	}
+	return cluster, func() {
+		cluster.Stop()
+		os.RemoveAll(config.Dir)
+	}, nil
+}
+
+// Dial returns System.Connect for servers that speak rowlock's protocol.
+func Dial(seeds []string) func(context.Context) (Conn, error) {
+	return func(ctx context.Context) (Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+		defer cancel()
+		client, err := rowlock.Dial(ctx, seeds)
+		return workload.Rowlock{Client: client}, err
+	}
+}
+
+// survey sets the policy and learns the nodes and the bound. Only the first generator does:
+// hundreds of them would each have every node asked.
+func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
+	if c.Generator > 0 {
+		return nil
+	}
+	var admin api.Client
+	status, err := admin.Status(ctx, seeds[0])
+	if err != nil {
+		return err
+	}
+	for _, s := range c.settlements() {
+		if c.Policy != "" {
+			if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: s.Table.String(), Policy: &c.Policy}); err != nil {
+				return err
+			}
+		}
+	}
+	tables, err := admin.Tables(ctx, seeds[0])
+	for _, s := range c.settlements() {
+		sys.MaxEntries = max(sys.MaxEntries, tables.Of(s.Table.String()).ExactLimit+2)
+	}
+	sys.Usage = func(ctx context.Context, afterGC bool) Usage { return nodesUsage(ctx, status.Nodes, afterGC) }
+	return err
+}
+
+func nodesUsage(ctx context.Context, nodes []api.NodeStatus, afterGC bool) (sum Usage) {
+	ask := api.Client{}.Stats
+	if afterGC {
+		ask = api.Client{}.StatsAfterGC
+	}
+	var wg sync.WaitGroup
+	usages := slices.Repeat([]Usage{{Missing: 1}}, len(nodes))
+	for i, n := range nodes {
+		wg.Go(func() {
+			if s, err := ask(ctx, n.Addr); err == nil {
+				usages[i] = Usage{CPUSeconds: s.CPUSeconds, RSS: s.RSS, PeakRSS: s.PeakRSS, LiveHeap: s.LiveHeap,
+					PeakLockMemory: s.PeakMemory, Probes: s.Probes, Refused: s.Refused, Reaped: s.Reaped}
+			}
+		})
+	}
+	wg.Wait()
+	for _, u := range usages {
+		sum.Add(u)
+	}
+	return sum
+}
