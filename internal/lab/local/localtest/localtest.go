@@ -22,16 +22,16 @@ import (
 // Binary returns the path of a rowlock binary built from the tree under test.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	path, err := Build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-// build keeps one binary for each source tree, so that the tests of many packages link it once:
+// Build is Binary for a TestMain. It keeps one binary for each source tree, so that the tests of many packages link it once:
 // go build leaves alone a binary that is up to date.
-var build = sync.OnceValues(func() (string, error) {
+var Build = sync.OnceValues(func() (string, error) {
 	mod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)

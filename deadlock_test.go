@@ -1,0 +1,276 @@
+package rowlock_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+// chain makes n transactions that each hold key 0 of a table of their own, on several clients.
+func chain(t *testing.T, n int) (txns []*rowlock.Txn, tables []rowlock.Table) {
+	clients := []*rowlock.Client{dial(t, shared), dial(t, shared), dial(t, shared)}
+	for i := range n {
+		txns, tables = append(txns, clients[i%len(clients)].Begin()), append(tables, newTable())
+		lock(t, txns[i], tables[i], x, 0)
+	}
+	return txns, tables
+}
+
+// unwind has each transaction wait for the next one's key and then release. It returns the victims.
+func unwind(t *testing.T, txns []*rowlock.Txn, next []rowlock.Table) (victims []int) {
+	var mu sync.Mutex
+	var members sync.WaitGroup
+	began := time.Now()
+	for i, txn := range txns {
+		members.Go(func() {
+			_, err := txn.Lock(soon(t), next[i], x, rowlock.Int(0))
+			mu.Lock()
+			if errors.Is(err, rowlock.ErrDeadlock) {
+				victims = append(victims, i)
+				t.Logf("a victim after %v", time.Since(began))
+			} else if err != nil {
+				t.Error(err)
+			}
+			mu.Unlock()
+			if err := txn.Release(soon(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	members.Wait()
+	return victims
+}
+
+func TestARingLosesOnlyItsYoungest(t *testing.T) {
+	for _, n := range []int{2, 3, 8, 1000} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			txns, tables := chain(t, n)
+			if victims := unwind(t, txns, append(tables[1:], tables[0])); len(victims) != 1 || victims[0] != n-1 {
+				t.Fatalf("the victims are %v", victims)
+			}
+		})
+	}
+}
+
+func TestAChainHasNoVictim(t *testing.T) {
+	txns, tables := chain(t, 1001)
+	time.AfterFunc(2*settle, func() { txns[1000].Release(t.Context()) })
+	if victims := unwind(t, txns[:1000], tables[1:]); len(victims) > 0 {
+		t.Fatalf("the victims are %v", victims)
+	}
+}
+
+// scene is two tables on different shards, and four transactions on clients of their own, oldest first.
+func scene(t *testing.T) (p, q rowlock.Table, a, b, c, d *rowlock.Txn) {
+	t.Parallel()
+	begin := func(label string) *rowlock.Txn { return dial(t, shared).Begin(rowlock.WithLabel(label)) }
+	return newTable(), newTable(), begin("A"), begin("B"), begin("C"), begin("D")
+}
+
+// wantVictim checks that one call loses, and that the other is granted once the loser has released.
+func wantVictim(t *testing.T, victim *rowlock.Txn, lost, won <-chan error) {
+	t.Helper()
+	wantOutcome(t, lost, rowlock.ErrDeadlock)
+	release(t, victim)
+	wantOutcome(t, won, nil)
+}
+
+func TestTheVictimIsToldTheCycleAndKeepsItsLocksForAMoment(t *testing.T) {
+	p, q, a, b, _, _ := scene(t)
+	lock(t, a, p, x, 11)
+	lock(t, b, q, x, 22)
+	winning := start(t, a, q, x, 22)
+	err := wantOutcome(t, start(t, b, p, s, 11), rowlock.ErrDeadlock)
+	want := fmt.Sprintf(`%s ("B") waits for shared 11 in table %s, held by %s; %[3]s ("A") waits for exclusive 22`, b.ID(), p, a.ID())
+	if !strings.Contains(err.Error(), want) {
+		t.Errorf("got %q, want it to say %q", err, want)
+	}
+	if <-b.Done(); len(winning) > 0 {
+		t.Error("the victim had no time to undo its work")
+	}
+	wantOutcome(t, winning, nil) // though it never calls Release
+	wantErr(t, b.Err(), rowlock.ErrDeadlock)
+	release(t, b)
+}
+
+func TestPriorityComesBeforeSize(t *testing.T) {
+	p, q, a, _, _, _ := scene(t)
+	b := dial(t, shared).Begin(rowlock.WithPriority(1))
+	lock(t, a, p, x, 1, 2, 3)
+	lock(t, b, q, x, 1)
+	wantVictim(t, a, start(t, a, q, x, 1), start(t, b, p, x, 1))
+}
+
+func TestASettlementAwaitingItsReplacementBeatsAnOlderShortTransaction(t *testing.T) {
+	p, _, short, settlement, _, _ := scene(t)
+	lock(t, settlement, p, x, 1, 2, 3, 4, 5, 6)
+	lock(t, settlement, p, x, 10, 11, 12)
+	lock(t, short, p, x, 8, 20, 21)
+	wantVictim(t, short, start(t, short, p, x, 4), start(t, settlement, p, x, 13))
+}
+
+func TestTwoUpgradesDeadlockAndOneDoesNot(t *testing.T) {
+	p, _, a, b, _, _ := scene(t)
+	lock(t, a, p, s, 1, 2)
+	lock(t, b, p, s, 1, 2)
+	upgrading := start(t, a, p, x, 1)
+	wantWaiting(t, upgrading)
+	wantVictim(t, b, start(t, b, p, x, 2), upgrading)
+}
+
+func TestACycleAfterTheLockChangedHands(t *testing.T) {
+	p, q, a, b, c, _ := scene(t)
+	lock(t, a, q, x, 1, 2, 3)
+	lock(t, c, p, x, 1)
+	first := start(t, b, p, x, 1)
+	wantWaiting(t, first)
+	second := start(t, a, p, x, 1)
+	wantWaiting(t, second)
+	release(t, c)
+	wantOutcome(t, first, nil)
+	wantVictim(t, b, start(t, b, q, x, 1), second)
+}
+
+func TestACycleClosedByAGrantToATransactionThatWaitsElsewhere(t *testing.T) {
+	p, q, a, b, c, _ := scene(t)
+	lock(t, a, q, x, 1, 2, 3)
+	lock(t, c, p, x, 1)
+	here, there := start(t, b, p, x, 1), start(t, b, q, x, 1)
+	wantWaiting(t, here, there)
+	behind := start(t, a, p, x, 1)
+	wantWaiting(t, here, there, behind)
+	release(t, c)
+	wantVictim(t, b, there, behind)
+}
+
+func TestACycleThroughASharedHolderThatJoinedLater(t *testing.T) {
+	p, q, a, b, c, d := scene(t)
+	lock(t, a, q, x, 1, 2, 3)
+	lock(t, c, p, s, 1)
+	_, err := d.LockRange(soon(t), p, x, rowlock.Int(10), rowlock.Int(20))
+	wantErr(t, err, nil)
+	writing := start(t, a, p, x, 1, 15) // the range keeps it from reserving key 1
+	wantWaiting(t, writing)
+	lock(t, b, p, s, 1)
+	wantOutcome(t, start(t, b, q, x, 1), rowlock.ErrDeadlock)
+	release(t, b, c, d)
+	wantOutcome(t, writing, nil)
+}
+
+func TestACycleAfterAHolderCoarsenedOverTheKey(t *testing.T) {
+	p, q, a, b, _, d := scene(t)
+	lock(t, a, q, x, 1)
+	_, err := d.LockRange(soon(t), p, x, rowlock.Int(100), rowlock.Int(200))
+	wantErr(t, err, nil)
+	first, second := start(t, a, p, x, 5, 150), start(t, b, q, x, 1)
+	wantWaiting(t, first, second)
+	lock(t, b, p, x, 1, 2, 8, 9)
+	wantVictim(t, a, first, second)
+}
+
+func TestACycleAfterAWaitingReplacementGrew(t *testing.T) {
+	p, q, a, b, c, _ := scene(t)
+	lock(t, a, q, x, 1, 2)
+	lock(t, a, p, x, 1, 5)
+	lock(t, c, p, x, 3)
+	lock(t, b, p, x, 20)
+	widening, behind := start(t, a, p, x, 7, 8), start(t, b, q, x, 1)
+	wantWaiting(t, widening, behind)
+	lock(t, a, p, x, 30)
+	wantOutcome(t, behind, rowlock.ErrDeadlock)
+	release(t, b, c)
+	wantOutcome(t, widening, nil)
+}
+
+func TestADiamondHasNoVictim(t *testing.T) {
+	p, q, a, b, c, d := scene(t)
+	lock(t, a, q, x, 9)
+	lock(t, b, p, s, 1)
+	lock(t, c, p, s, 1)
+	lock(t, d, q, x, 1)
+	wantWaiting(t, start(t, a, p, x, 1), start(t, a, p, x, 1, 2), start(t, b, q, s, 1), start(t, c, q, s, 1))
+}
+
+func TestACycleThatATimeoutHasOpenedHasNoVictim(t *testing.T) {
+	p, q, a, b, _, _ := scene(t)
+	lock(t, a, p, x, 1)
+	lock(t, b, q, x, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err := a.Lock(ctx, q, x, rowlock.Int(1))
+	wantErr(t, err, context.DeadlineExceeded)
+	wantWaiting(t, start(t, b, p, x, 1))
+	wantErr(t, a.Err(), nil)
+}
+
+func TestACycleOfQueueOrderIsResolvedByPassing(t *testing.T) {
+	p, q, a, b, c, _ := scene(t)
+	lock(t, a, p, s, 1)
+	lock(t, c, q, x, 1)
+	writing := start(t, b, p, x, 1)
+	wantWaiting(t, writing)
+	queued := start(t, c, p, s, 1)
+	wantWaiting(t, queued)
+	closing := start(t, a, q, x, 1)
+	wantOutcome(t, queued, nil)
+	release(t, c)
+	wantOutcome(t, closing, nil)
+	release(t, a)
+	wantOutcome(t, writing, nil)
+}
+
+func TestRunRetriesUntilEveryTransferIsDone(t *testing.T) {
+	t.Parallel()
+	c, accounts := dial(t, shared), []rowlock.Table{newTable(), newTable(), newTable()}
+	var attempts atomic.Int64
+	var workers sync.WaitGroup
+	const transfers = 8 * 20
+	for worker := range 8 {
+		workers.Go(func() {
+			for i := range transfers / 8 {
+				err := c.Run(t.Context(), func(ctx context.Context, txn *rowlock.Txn) error {
+					attempts.Add(1)
+					for _, mode := range []rowlock.Mode{s, x} {
+						for j := range 2 {
+							if _, err := txn.Lock(ctx, accounts[(worker+i+j)%3], mode, rowlock.Int(1)); err != nil {
+								return err
+							}
+						}
+					}
+					return nil
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	if workers.Wait(); attempts.Load() == transfers {
+		t.Fatal("nothing deadlocked")
+	}
+}
+
+func TestThoseWhoNeitherWaitNorBlockCostNoProbe(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{})
+	c, table := dial(t, cluster), newTable()
+	for i := range int64(100) {
+		txn := c.Begin()
+		lock(t, txn, table, x, i)
+		lock(t, txn, table+1, s, 0)
+	}
+	time.Sleep(settle)
+	if probes := total(t, cluster, func(s api.Stats) int64 { return int64(s.Probes) }); probes != 0 {
+		t.Fatalf("%d probes", probes)
+	}
+}

@@ -1,0 +1,135 @@
+package owner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// An inbox is a Conn that keeps what it is sent.
+type inbox struct {
+	replies []*wire.Reply
+	closed  bool
+}
+
+func (in *inbox) Send(r *wire.Reply) {
+	encoded, _ := r.MarshalVT()
+	kept := new(wire.Reply)
+	_ = kept.UnmarshalVT(encoded)
+	in.replies = append(in.replies, kept)
+}
+func (in *inbox) Congested() bool { return false }
+func (in *inbox) Close()          { in.closed = true }
+
+func (in *inbox) last() *wire.Reply { return in.replies[len(in.replies)-1] }
+
+func at(d time.Duration) clock.Time { return clock.Time(time.Hour).Add(d) }
+
+func serving(t testing.TB, lease time.Duration) *Owner {
+	o := New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
+	o.SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 3} })
+	o.SetLease(at(lease), at(0))
+	if err := o.Open(0, 1, false, at(0)); err != nil {
+		t.Fatal(err)
+	}
+	return o
+}
+
+func connect(o *Owner, client byte, now clock.Time) (*Link, *inbox) {
+	in := new(inbox)
+	l := NewLink(in)
+	o.Receive(l, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{
+		Token: slices.Repeat([]byte{client}, wire.TokenLen), Generation: uint64(now), LeaseNs: int64(time.Second),
+	}}, now)
+	return l, in
+}
+
+func lockKey(key int64, epoch uint64) *wire.Request {
+	return &wire.Request{
+		Op: wire.Op_LOCK, Id: 1, Txn: 1, Epoch: epoch,
+		Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, []keyspace.Key{keyspace.Int(key)}),
+	}
+}
+
+func TestNoLeaseOutlastsTheNodes(t *testing.T) {
+	o := serving(t, 3*time.Second)
+	l, in := connect(o, 1, at(0))
+	o.Receive(l, lockKey(1, 1), at(2600*time.Millisecond))
+	if lease := time.Duration(in.last().LeaseNs); lease != 400*time.Millisecond {
+		t.Fatalf("a lease of %v", lease)
+	}
+}
+
+// The node is paused between a release arriving and being handled.
+func TestAWaiterIsNotGrantedAfterTheNodesLease(t *testing.T) {
+	o := serving(t, 500*time.Millisecond)
+	holder, _ := connect(o, 1, at(0))
+	waiter, in := connect(o, 2, at(0))
+	o.Receive(holder, lockKey(1, 1), at(0))
+	o.Receive(waiter, lockKey(1, 1), at(0))
+	o.Receive(holder, &wire.Request{Op: wire.Op_RELEASE, Id: 2, Txn: 1, Epoch: 1}, at(time.Second))
+	if !in.closed || slices.ContainsFunc(in.replies, func(r *wire.Reply) bool { return r.Kind == wire.Kind_ANSWER }) {
+		t.Fatalf("the waiter got %v", in.replies)
+	}
+}
+
+func TestAMoveKeepsHoldersUntilTheirLeaseEnds(t *testing.T) {
+	from, to := serving(t, time.Hour), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
+	holder, granted := connect(from, 1, at(0))
+	from.Receive(holder, lockKey(1, 1), at(0))
+	fence := granted.last().Fence
+	snapshot, _ := from.Freeze(0, at(0))
+	to.SetLease(at(time.Hour), at(0))
+	if _, err := to.Stage(snapshot, at(0)); err != nil || to.Open(0, 2, true, at(0)) != nil {
+		t.Fatal("the move failed", err)
+	}
+	waiter, in := connect(to, 2, at(0))
+	to.Receive(waiter, lockKey(1, 2), at(900*time.Millisecond))
+	for now := time.Second; in.last().Kind != wire.Kind_ANSWER && now < 2*time.Second; now += 100 * time.Millisecond {
+		to.Tick(at(now))
+		if to.Work(at(now)); in.last().Kind == wire.Kind_ANSWER && now <= time.Second {
+			t.Fatal("granted within the holder's lease")
+		}
+	}
+	if in.last().Fence <= fence {
+		t.Fatalf("the waiter got %v after fence %d", in.last(), fence)
+	}
+}
+
+// Whatever one client sends, it cannot crash the node, free another's lock, or leave anything behind.
+func FuzzReceive(f *testing.F) {
+	for op := range wire.Op_name {
+		request := lockKey(1, 1)
+		request.Op, request.Probe = wire.Op(op), &wire.Probe{Confirmation: &wire.Confirmation{}}
+		first, _ := lockKey(2, 1).MarshalVT()
+		second, _ := request.MarshalVT()
+		f.Add(first, second, second)
+	}
+	f.Fuzz(func(t *testing.T, a, b, c []byte) {
+		o := serving(t, time.Hour)
+		bystander, _ := connect(o, 1, at(0))
+		o.Receive(bystander, lockKey(1, 1), at(0))
+		stranger, _ := connect(o, 2, at(0))
+		for i, message := range [][]byte{a, b, c} {
+			var request wire.Request
+			if now := at(time.Duration(i) * 300 * time.Millisecond); request.UnmarshalVTUnsafe(message) == nil {
+				o.Receive(stranger, &request, now)
+				o.Tick(now)
+			}
+		}
+		if o.find(o.shards[0].records[0].id(), o.shards[0]).client != bystander.client {
+			t.Fatal("the bystander's record is gone")
+		}
+		for o.Tick(at(time.Minute)); o.Busy(); {
+			o.Work(at(time.Minute))
+		}
+		if stats := o.Stats(at(time.Minute)); stats.Txns+stats.Waiters+len(o.shards[0].records) > 0 {
+			t.Fatalf("left behind: %+v", stats)
+		}
+	})
+}

@@ -1,0 +1,180 @@
+package rowlock_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+// A cable carries one client's connections. Pulling it loses what is under way and tells neither end.
+type cable struct {
+	mu     sync.Mutex
+	pulled bool
+	pulls  int
+}
+
+func (c *cable) set(pulled bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pulled = pulled; pulled {
+		c.pulls++
+	}
+}
+
+func (c *cable) state() (pulled bool, pulls int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pulled, c.pulls
+}
+
+func (c *cable) option() rowlock.Option {
+	return rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		pulled, pulls := c.state()
+		if pulled {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return &cabled{conn, c, pulls}, err
+	})
+}
+
+type cabled struct {
+	net.Conn
+	cable *cable
+	pulls int
+}
+
+func (c *cabled) dead() bool {
+	_, pulls := c.cable.state()
+	return pulls != c.pulls
+}
+
+func (c *cabled) Write(b []byte) (int, error) {
+	if c.dead() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+func (c *cabled) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || !c.dead() {
+			return n, err
+		}
+	}
+}
+
+func TestAnIdleClientKeepsItsLocksThroughAShortOutage(t *testing.T) {
+	t.Parallel()
+	var cable cable
+	c, other, table := dial(t, shared, cable.option()), dial(t, shared), newTable()
+	txn, blocker := c.Begin(), other.Begin()
+	lock(t, txn, table, x, 1)
+	lock(t, blocker, table, x, 2)
+	waiting := start(t, txn, table, x, 2)
+	time.Sleep(2 * time.Second)
+	cable.set(true)
+	release(t, blocker) // the grant is lost on its way
+	time.Sleep(600 * time.Millisecond)
+	cable.set(false)
+	wantOutcome(t, waiting, nil)
+	time.Sleep(2 * time.Second)
+	wantErr(t, txn.Validate(soon(t)), nil)
+	wantHeld(t, other, table, 1, 2)
+}
+
+func TestACutOffClientKnowsBeforeItsLocksGoToAnother(t *testing.T) {
+	t.Parallel()
+	var cable cable
+	c, table := dial(t, shared, cable.option()), newTable()
+	txn := c.Begin()
+	before := lock(t, txn, table, x, 1)
+	cable.set(true)
+	after := lock(t, dial(t, shared).Begin(), table, x, 1)
+	wantErr(t, txn.Err(), rowlock.ErrAborted)
+	if <-txn.Done(); after.Fence <= before.Fence {
+		t.Fatalf("fence %d came after %d", after.Fence, before.Fence)
+	}
+	wantErr(t, txn.Release(soon(t)), rowlock.ErrAborted)
+	cable.set(false)
+	wantFree(t, c, table, 2)
+}
+
+func TestALongLeaseIsInDoubtUntilTheOwnerSpeaks(t *testing.T) {
+	t.Parallel()
+	for lease, want := range map[time.Duration]error{time.Minute: nil, 2 * time.Second: rowlock.ErrAborted} {
+		t.Run(lease.String(), func(t *testing.T) {
+			t.Parallel()
+			var cable cable
+			txn, table := dial(t, shared, cable.option(), rowlock.WithLease(lease)).Begin(), newTable()
+			lock(t, txn, table, x, 1)
+			cable.set(true)
+			time.Sleep(3 * time.Second)
+			wantErr(t, txn.Err(), rowlock.ErrUnavailable)
+			cable.set(false)
+			eventually(t, "the owner's word", func() bool { return !errors.Is(txn.Err(), rowlock.ErrUnavailable) })
+			wantErr(t, txn.Validate(soon(t)), want)
+		})
+	}
+}
+
+func TestAReleaseThatTimesOutCarriesOn(t *testing.T) {
+	t.Parallel()
+	var cable cable
+	txn, table := dial(t, shared, cable.option(), rowlock.WithLease(time.Minute)).Begin(), newTable()
+	lock(t, txn, table, x, 1)
+	cable.set(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	wantErr(t, txn.Release(ctx), context.DeadlineExceeded)
+	cable.set(false)
+	lock(t, dial(t, shared).Begin(), table, x, 1)
+	release(t, txn)
+}
+
+// tableOn returns a new table whose owner is, or is not, the given node.
+func tableOn(t *testing.T, cluster *local.Cluster, node string, on bool) rowlock.Table {
+	for {
+		table := newTable()
+		owner, err := api.Client{}.Owner(soon(t), cluster.Seeds()[0], table.String())
+		if wantErr(t, err, nil); (owner.Node == node) == on {
+			return table
+		}
+	}
+}
+
+func TestALostOwnerAbortsOnlyThoseThatHeldLocksThere(t *testing.T) {
+	t.Parallel()
+	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := localtest.Start(t, local.Config{Nodes: 4, Shards: 8})
+			c := dial(t, cluster)
+			lost, kept := tableOn(t, cluster, "n3", true), tableOn(t, cluster, "n3", false)
+			there, elsewhere, newcomer := c.Begin(), c.Begin(), c.Begin()
+			before := lock(t, there, lost, x, 1)
+			lock(t, elsewhere, kept, x, 1)
+			wantErr(t, cluster.Signal(3, signal), nil)
+			time.Sleep(100 * time.Millisecond)
+
+			unavailable := start(t, elsewhere, lost, x, 2)
+			after := lock(t, newcomer, lost, x, 1)
+			if wantErr(t, there.Err(), rowlock.ErrAborted); after.Fence <= before.Fence {
+				t.Fatalf("fence %d came after %d", after.Fence, before.Fence)
+			}
+			wantOutcome(t, unavailable, rowlock.ErrUnavailable)
+			wantErr(t, elsewhere.Validate(soon(t)), nil)
+			release(t, elsewhere, newcomer)
+		})
+	}
+}
