@@ -144,6 +144,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 		}
 	}
 	l.conn.Send(r)
+	r.Keys = nil // or the scratch request would keep a huge call's keys alive
 }
 
 // renew sends nothing on a link whose replies keep the lease fresh by themselves.

@@ -80,26 +80,30 @@ func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
 	if p.Confirmation != nil {
-		o.confirm(rec, p)
+		if !o.confirm(rec, p) {
+			// The search took only the first way that it found to rec. Another may be part of a cycle that still stands.
+			o.nudge(rec, true)
+		}
 		return
 	}
 	edges, holders := edgesOf(rec)
 	o.relay.Cross(p, edges, func(i int, next *wire.Probe) { o.forwardProbe(holders[i], next) })
 }
 
-func (o *Owner) confirm(holder *record, p *wire.Probe) {
+func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	waiter := o.find(deadlock.IDOf(p.Hop.GetWaiter()), holder.shard)
 	if waiter == nil {
-		return
+		return false
 	}
 	edges, _ := edgesOf(waiter)
 	i := slices.IndexFunc(edges, func(e deadlock.Edge) bool { return e.Call == p.Hop.Call && e.Holder == holder.id() })
 	if i < 0 {
-		return
+		return false
 	}
 	switch call := p.Hop.Call; o.relay.Confirm(p, edges[i]) {
 	case deadlock.Forward:
 		o.forwardProbe(waiter, p)
+		return true
 	case deadlock.Pass:
 		if edges[i].Soft {
 			waiter.shard.locks.Pass(waiter.locks, call)
@@ -117,6 +121,7 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) {
 			o.remember(deadlock.ErrorOf(p))
 		}
 	}
+	return false
 }
 
 func edgesOf(rec *record) (edges []deadlock.Edge, holders []*record) {
