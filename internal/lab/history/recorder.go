@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -114,9 +113,6 @@ func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error)
 	defer t.mu.Unlock()
 	if err == nil && !t.holding && !t.released {
 		t.setHolding(true)
-	}
-	if e.Outcome == Deadlock {
-		err = fmt.Errorf("%w: %w", workload.ErrDeadlock, err)
 	}
 	return workload.Grant{Fence: g.Fence, Ranges: g.Ranges, Entries: g.Entries, Waited: g.Waited}, err
 }

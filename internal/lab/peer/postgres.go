@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/procfs"
 
+	"rowlock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/bench"
 	"rowlock/internal/lab/workload"
@@ -147,7 +148,7 @@ func (t *postgresTxn) Lock(ctx context.Context, table keyspace.Table, mode keysp
 	batch.Queue(query, ids)
 	err = t.conn.SendBatch(ctx, &batch).Close()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == "40P01" {
-		err = workload.ErrDeadlock
+		err = rowlock.ErrDeadlock
 	}
 	return workload.Grant{}, err
 }

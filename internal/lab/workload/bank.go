@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 )
@@ -32,7 +33,7 @@ func (w Bank) Run(ctx context.Context, env *Env) {
 		}
 		o.Err = Retry(ctx, env.client(n), Options{Class: Transfer}, func(txn Txn) error {
 			err := transfer(ctx, txn, from, to, &o)
-			if errors.Is(err, ErrDeadlock) {
+			if errors.Is(err, rowlock.ErrDeadlock) {
 				o.Victims++
 			}
 			return err
@@ -70,7 +71,7 @@ func Retry(ctx context.Context, c Client, o Options, attempt func(Txn) error) er
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, 100*time.Millisecond) {
 		txn := c.Begin(o)
 		err := cmp.Or(attempt(txn), txn.Release(ctx))
-		if !errors.Is(err, ErrDeadlock) || !sleep(ctx, rand.N(backoff)) {
+		if !errors.Is(err, rowlock.ErrDeadlock) || !sleep(ctx, rand.N(backoff)) {
 			return err
 		}
 	}

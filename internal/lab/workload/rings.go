@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 )
@@ -89,7 +90,7 @@ func (g *ring) member(ctx context.Context, txn Txn, i int) {
 	defer g.mu.Unlock()
 	o := &g.outcome
 	o.Due = max(o.Due, asked)
-	if errors.Is(err, ErrDeadlock) {
+	if errors.Is(err, rowlock.ErrDeadlock) {
 		o.Victims++
 		o.Acquired, o.Told, err = min(cmp.Or(o.Acquired, answered), answered), err, nil
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"rowlock"
 	"rowlock/internal/keyspace"
 )
 
@@ -18,7 +17,7 @@ type Retrier interface {
 	Run(ctx context.Context, o Options, attempt func(Txn) error) error
 }
 
-// A Txn is a transaction, with the meanings of rowlock.Txn. Workloads make one call on it at a time,
+// A Txn is a transaction, with the meanings and errors of rowlock.Txn. Workloads make one call on it at a time,
 // though a checker may call Err meanwhile. They always end with Release.
 type Txn interface {
 	// Lock is given keys in ascending order, without duplicates. It must not keep the slice.
@@ -43,6 +42,3 @@ type Grant struct {
 	Entries int              // retained in the table
 	Waited  time.Duration
 }
-
-// ErrDeadlock is matched by the error that a deadlock's victim gets.
-var ErrDeadlock = rowlock.ErrDeadlock
