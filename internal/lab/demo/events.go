@@ -1,0 +1,93 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/api"
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/workload"
+)
+
+// A night is a demo under way.
+type night struct {
+	*screen
+	cluster *local.Cluster
+	env     *workload.Env
+
+	doomed      int // the node to kill
+	doomedTable keyspace.Table
+}
+
+// chooseDoomed picks an owner of a daytime table that has no settlement, which its crash would abort.
+func (n *night) chooseDoomed(ctx context.Context) error {
+	var spared []string
+	for table := range keyspace.Table(64) {
+		owner, err := api.Client{}.Owner(ctx, n.cluster.Seeds()[0], table.String())
+		if err != nil {
+			return err
+		}
+		if table < 2 {
+			spared = append(spared, owner.Node)
+		} else if !slices.Contains(spared, owner.Node) {
+			n.doomed, n.doomedTable = slices.IndexFunc(n.cluster.Nodes(), func(node local.Node) bool { return node.Name == owner.Node }), table
+			return nil
+		}
+	}
+	return errors.New("two nodes own every shard")
+}
+
+func (n *night) await(ctx context.Context, sinceStart time.Duration) {
+	select {
+	case <-time.After(n.start.Add(sinceStart).Sub(clock.Now())):
+	case <-ctx.Done():
+	}
+}
+
+func (n *night) plantDeadlock(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	o := workload.Rings{MinSize: clients, MaxSize: clients}.Plant(ctx, n.env, 0)
+	switch {
+	case o.Err != nil:
+		return fmt.Errorf("a member of the planted deadlock failed: %w", o.Err)
+	case o.Victims != 1 || o.Acquired.Sub(o.Due) > 2*time.Second:
+		return fmt.Errorf("the planted deadlock had %d victims, after %s", o.Victims, took(o.Due, o.Acquired))
+	}
+	n.say("Planted a deadlock of %d transactions across shards. After %s its one victim was told:\n%s",
+		clients, took(o.Due, o.Acquired), strings.NewReplacer("; ", "\n  ", "transactions: ", "transactions:\n  ").Replace(o.Told.Error()))
+	return nil
+}
+
+// killOwner kills a node on which a transaction holds a key, and has another ask for that key.
+// The holder must know of its loss by the time that the other is granted it.
+func (n *night) killOwner(ctx context.Context) error {
+	name, key := n.cluster.Nodes()[n.doomed].Name, []keyspace.Key{keyspace.Int(-1)}
+	holder, heir := n.env.Clients[0].Begin(workload.Options{}), n.env.Clients[1].Begin(workload.Options{})
+	defer heir.Release(ctx)
+	defer holder.Release(ctx)
+	if _, err := holder.Lock(ctx, n.doomedTable, keyspace.Exclusive, key); err != nil {
+		return fmt.Errorf("before the crash: %w", err)
+	}
+	if err := n.cluster.Kill(n.doomed); err != nil {
+		return err
+	}
+	killed := clock.Now()
+	n.say("Killed %s, the owner of table %v. Its shards refuse grants until nobody can trust its locks.", name, n.doomedTable)
+	if _, err := heir.Lock(ctx, n.doomedTable, keyspace.Exclusive, key); err != nil {
+		return fmt.Errorf("table %v did not serve again: %w", n.doomedTable, err)
+	}
+	told := holder.Err()
+	if told == nil {
+		return errors.New("a transaction lost its lock in the crash, and was not told")
+	}
+	n.say("Table %v serves again after %s. A transaction that held a lock there was told:\n%v", n.doomedTable, took(killed, clock.Now()), told)
+	return nil
+}
