@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -91,11 +92,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 		} else if ended := sleep(ctx, rand.N(backoff)); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
-		retry := c.Begin(opts...)
-		c.driver.With(func(*holder.Holder, clock.Time) {
-			retry.state.Born, retry.state.Carried = t.state.Born, t.state.Locked()
-		})
-		t = retry
+		t = c.Begin(append(slices.Clip(opts), WithRetryOf(t))...)
 	}
 }
 

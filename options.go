@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/holder"
 	"rowlock/internal/wire"
 )
 
@@ -51,4 +53,14 @@ func WithLabel(label string) TxnOption {
 // and fails with ErrTimeout, and the transaction lives on.
 func WithLockTimeout(timeout time.Duration) TxnOption {
 	return func(t *Txn) { t.lockTimeout = timeout }
+}
+
+// WithRetryOf gives a transaction the age of an earlier attempt at the same work, and the count of the keys that
+// it locked, so that the work does not lose every deadlock. Client.Run does this by itself.
+func WithRetryOf(earlier *Txn) TxnOption {
+	return func(t *Txn) {
+		earlier.client.driver.With(func(*holder.Holder, clock.Time) {
+			t.state.Born, t.state.Carried = earlier.state.Born, earlier.state.Locked()
+		})
+	}
 }

@@ -148,6 +148,24 @@ func (t *Txn) Err() (err error) {
 	return err
 }
 
+// HeldUntil returns an instant before which nobody else can be granted the locks held so far, whatever fails and
+// even if the transaction is aborted meanwhile. Only Release, RollbackTo and Client.Close end them sooner. It is under
+// a second away, and moves on as the lease is renewed. It does no I/O, and its error is that of Err.
+func (t *Txn) HeldUntil() (time.Time, error) {
+	var left time.Duration
+	var err error
+	before := time.Now()
+	t.client.driver.With(func(h *holder.Holder, now clock.Time) {
+		var until clock.Time
+		until, err = h.HeldUntil(&t.state, now)
+		left = until.Sub(now)
+	})
+	if err != nil {
+		return time.Time{}, err
+	}
+	return before.Add(left), nil
+}
+
 // Validate is the gate before a commit. It asks each owner, and returns nil only if every lock has been held
 // without a break since it was granted.
 func (t *Txn) Validate(ctx context.Context) error {

@@ -141,6 +141,18 @@ func (h *Holder) Err(t *Txn, now clock.Time) error {
 	return nil
 }
 
+// HeldUntil returns how long t's locks are certain to last unless it gives them up, or what Err returns.
+// That is no longer than the grace that it would get if it were aborted at once.
+func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
+	until, err := now.Add(undoGrace), h.Err(t, now)
+	for _, st := range t.stakes {
+		if st.belief == held {
+			until = min(until, st.shard.trustedUntil())
+		}
+	}
+	return until, err
+}
+
 // ended returns why t can make no more calls.
 func (h *Holder) ended(t *Txn) error {
 	for i := 0; t.err == nil && i < len(t.stakes); i++ {
