@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"rowlock/internal/folder"
+	"rowlock/internal/gateway"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/controller"
 	"rowlock/internal/placement/coordinator"
@@ -89,8 +90,13 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (n *node) run(ctx context.Context) error {
-	web := &http.Server{Handler: n.routes(), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+	routes := n.routes()
+	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Ready: n.ready, Memory: n.cfg.LockMemory / 4})
+	defer public.Close()
+	public.Mount(routes)
+	web := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)}
+	gateway.EnableGRPC(web)
 	defer web.Close()
 	gate := newGate(n.network.addr)
 	go web.Serve(gate.early)

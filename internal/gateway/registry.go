@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"rowlock"
+)
+
+// How many finished transactions are remembered, to tell a late request what became of them.
+// Safety needs none of it: only Begin makes a handle, so a request for a forgotten one can do nothing.
+const (
+	keepReleased = 1 << 15
+	keepFailed   = 1 << 11 // these keep their whole session
+)
+
+var (
+	errReleased = fmt.Errorf("%w: the transaction has been released", rowlock.ErrInvalid)
+	errUnknown  = fmt.Errorf("%w: this node does not know the transaction: it ended long ago, "+
+		"the node has restarted, or another node began it", rowlock.ErrAborted)
+)
+
+// A registry finds sessions by their handles.
+type registry struct {
+	mu               sync.Mutex
+	live             map[string]*session
+	finished         map[string]*session // nil for one that was released in good order
+	released, failed []string            // the handles in finished, oldest first
+}
+
+func newRegistry() *registry {
+	return &registry{live: map[string]*session{}, finished: map[string]*session{}}
+}
+
+func (r *registry) add(s *session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.live[s.handle] = s
+}
+
+func (r *registry) find(handle string) (*session, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s := r.live[handle]; s != nil {
+		return s, nil
+	}
+	switch s, known := r.finished[handle]; {
+	case !known:
+		return nil, errUnknown
+	case s == nil:
+		return nil, errReleased
+	default:
+		return s, nil
+	}
+}
+
+func (r *registry) open() []*session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Values(r.live))
+}
+
+func (r *registry) finish(s *session, failed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.live[s.handle] == nil {
+		return
+	}
+	delete(r.live, s.handle)
+	queue, keep, kept := &r.released, keepReleased, (*session)(nil)
+	if failed {
+		queue, keep, kept = &r.failed, keepFailed, s
+	}
+	r.finished[s.handle] = kept
+	if *queue = append(*queue, s.handle); len(*queue) > keep {
+		delete(r.finished, (*queue)[0])
+		*queue = (*queue)[1:]
+	}
+}
