@@ -13,6 +13,14 @@ type TxnID struct{ Client, Seq uint64 }
 
 func (id TxnID) String() string { return fmt.Sprintf("%016x-%d", id.Client, id.Seq) }
 
+// ParseTxnID is the inverse of String.
+func ParseTxnID(text string) (id TxnID, err error) {
+	if _, err := fmt.Sscanf(text, "%x-%d", &id.Client, &id.Seq); err != nil || id.String() != text {
+		return TxnID{}, fmt.Errorf("%q is not a transaction's id: want one such as 9f3a07c2e15b4d68-17", text)
+	}
+	return id, nil
+}
+
 // Compare orders ids by client, then by when they began.
 func (id TxnID) Compare(o TxnID) int {
 	return cmp.Or(cmp.Compare(id.Client, o.Client), cmp.Compare(id.Seq, o.Seq))

@@ -198,6 +198,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)
 	case wire.Kind_NUDGE:
+		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
 		h.startProbe(t, r.Fresh)
 	case wire.Kind_PROBED:
 		h.relayProbe(t, r.Probe)

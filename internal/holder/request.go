@@ -214,6 +214,6 @@ func (h *Holder) finish(c *Call, err error) {
 	if len(t.calls) == 0 && t.tracker != nil {
 		t.tracker.Rest()
 	}
-	c.Err, c.txn = err, nil
+	c.Err, c.txn, t.idleSince = err, nil, 0
 	h.env.Finished(c)
 }

@@ -29,6 +29,8 @@ type Txn struct {
 	releasing bool
 	lostLocks bool
 
+	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
+
 	watched bool
 	changed bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker *deadlock.Tracker

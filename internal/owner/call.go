@@ -97,6 +97,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, alone bool) {
 	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
 	rec.shard.waiting++
 	o.counts.Waits++
+	o.noteWait(rec, req.ID, req.Table)
 	if result.Gap {
 		o.counts.GapWaits++
 	}
@@ -109,6 +110,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, alone bool) {
 func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) {
 	rec := recordOf(t)
 	w := rec.stopWaiting(id)
+	o.noteWaited(rec, w)
 	reply := o.outcome(rec, id, w.table, result)
 	reply.WaitedNs = int64(o.now.Sub(w.since))
 	o.send(w.link, reply)
@@ -154,7 +156,7 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 		reply.Tenure = rec.tenure
 		switch r.Op {
 		case wire.Op_WITHDRAW:
-			rec.withdraw(r.Id)
+			o.noteWaited(rec, rec.withdraw(r.Id))
 			reply.Retained = retained(rec)
 		case wire.Op_ROLLBACK:
 			rec.shard.locks.Rollback(rec.locks, r.Level)

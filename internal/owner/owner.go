@@ -33,6 +33,8 @@ type Config struct {
 	Memory  *locktable.Memory
 	Secret  []byte // the same on every node
 	Seed    uint64 // for hashing keys
+	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
+	IdleLimit time.Duration
 }
 
 // An Owner is all the lock state of one node.
@@ -58,6 +60,8 @@ type Owner struct {
 	killed    []killing
 	deadlocks []Deadlock // the most recent
 	counts    Counts
+
+	contention contention
 
 	// Scratch space, so that a common request allocates nothing.
 	reply   wire.Reply

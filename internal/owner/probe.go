@@ -58,7 +58,7 @@ func (o *Owner) nudge(rec *record, fresh bool) {
 	if rec.nudged != o.now {
 		rec.nudged = o.now
 		reply := o.newReply(wire.Kind_NUDGE)
-		reply.Fresh = fresh
+		reply.Fresh, reply.IdleLimitNs = fresh, int64(o.config.IdleLimit)
 		o.sendProbe(rec, reply)
 	}
 }
@@ -114,7 +114,7 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	case deadlock.Abort:
 		// A victim that cannot be told would only ask again. Its lease or the next round will see to it.
 		if l := waiter.waitingCall(call).link; l != nil && !l.closed {
-			waiter.withdraw(call)
+			o.noteWaited(waiter, waiter.withdraw(call))
 			reply := o.newAnswer(waiter.txn, call, wire.Status_DEADLOCK)
 			reply.Probe = p
 			o.send(l, reply)

@@ -24,8 +24,9 @@ type Config struct {
 	Cluster    string
 	Shards     int
 	LockMemory int64
-	Secret     []byte      // the same on every node
-	TLS        *tls.Config // nil for none; its NextProtos must include transport.Protocol
+	Secret     []byte        // the same on every node
+	TLS        *tls.Config   // nil for none; its NextProtos must include transport.Protocol
+	IdleLimit  time.Duration // as in owner.Config
 	Log        *slog.Logger
 }
 
@@ -49,6 +50,8 @@ type Server struct {
 	closed  chan struct{}
 	running sync.WaitGroup
 
+	surveying chan struct{}
+
 	mu     sync.Mutex
 	owner  *owner.Owner
 	memory *locktable.Memory
@@ -63,14 +66,16 @@ func New(config Config) *Server {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{
-		config: config,
-		kick:   make(chan struct{}, 1),
-		closed: make(chan struct{}),
-		memory: locktable.NewMemory(config.LockMemory),
-		links:  map[*link]struct{}{},
+		config:    config,
+		kick:      make(chan struct{}, 1),
+		closed:    make(chan struct{}),
+		surveying: make(chan struct{}, 1),
+		memory:    locktable.NewMemory(config.LockMemory),
+		links:     map[*link]struct{}{},
 	}
 	s.owner = owner.New(owner.Config{
 		Cluster: config.Cluster, Shards: config.Shards, Memory: s.memory, Secret: config.Secret, Seed: rand.Uint64(),
+		IdleLimit: config.IdleLimit,
 	})
 	s.running.Go(s.run)
 	return s

@@ -1,0 +1,99 @@
+package locktable
+
+import (
+	"slices"
+
+	"rowlock/internal/keyspace"
+)
+
+// These let an operator's tools read a transaction one table or one call at a time. They change nothing.
+
+// Tables returns how many tables t has used.
+func (t *Txn) Tables() int { return len(t.holdings) }
+
+// TableAt returns one of those tables. Each keeps its position until t is released.
+func (t *Txn) TableAt(i int) keyspace.Table { return t.holdings[i].table.id }
+
+// HoldingAt describes what t holds in that table, if anything, with a Sample that is spread over all its keys.
+func (t *Txn) HoldingAt(i int) (Holding, bool) {
+	h := t.holdings[i]
+	if len(h.claims) == 0 {
+		return Holding{}, false
+	}
+	d := h.describe()
+	if h.tally.keys > shownKeys {
+		d.Sample = h.spread(d.Sample[:0])
+	}
+	return d, true
+}
+
+const spreadKeys = 32
+
+func (h *holding) spread(keys []keyspace.Key) []keyspace.Key {
+	claims := min(len(h.claims), spreadKeys)
+	for i := range claims {
+		c := h.claims[i*len(h.claims)/claims].value
+		n := min(c.len(), spreadKeys/claims)
+		for j := range n {
+			keys = append(keys, c.key(j*c.len()/n))
+		}
+	}
+	keyspace.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// Holds reports whether t holds a key, exactly or by a range.
+func (t *Txn) Holds(table keyspace.Table, k keyspace.Key) bool {
+	h := t.find(table)
+	return h != nil && h.blocks([]piece{keysPiece([]keyspace.Key{k}, keyspace.Exclusive)})
+}
+
+// A Block is one reason why a call waits.
+type Block struct {
+	Blocker *Txn
+	Mode    keyspace.Mode  // the call's
+	Keys    keyspace.Range // where the call meets the blocker
+	Claim   keyspace.Range // the blocker's range there, or else the key
+	Gap     bool           // as in Result
+	Queued  bool           // the blocker holds nothing in its way, but has a call ahead of it
+}
+
+// shownConflicts bounds the search for a call's blockers: a range may meet every key of a table.
+const shownConflicts = 16
+
+// Blocks appends to buf why a call waits, for at most so many blockers. Unlike Edges it never lets a call pass.
+// It finds nothing for a call that is about to be granted.
+func (t *Txn) Blocks(buf []Block, call uint64, most int) []Block {
+	c := t.call(call)
+	if c == nil || c.age == 0 {
+		return buf
+	}
+	start, seen := len(buf), 0
+	for i := range c.need {
+		p := &c.need[i]
+		more := c.holding.table.held.conflicts(p, others(c.holding), func(held *claim, at keyspace.Range) step {
+			b := Block{Blocker: held.holding.txn, Mode: c.mode, Keys: at, Claim: held.span, Gap: c.gap}
+			if p.kind == exactKeys {
+				b.Keys = only(at.Lo)
+			}
+			if held.kind == exactKeys {
+				b.Claim = only(at.Lo)
+			}
+			if !slices.ContainsFunc(buf[start:], func(o Block) bool { return o.Blocker == b.Blocker }) {
+				buf = append(buf, b)
+			}
+			if seen++; seen == shownConflicts || len(buf)-start == most {
+				return stop
+			}
+			return next
+		})
+		if !more {
+			break
+		}
+	}
+	if ahead := c.behind; seen == 0 && len(c.need) > 0 && ahead != nil && ahead.holding != nil {
+		at := c.meeting(ahead)
+		buf = append(buf, Block{Blocker: ahead.holding.txn, Mode: c.mode, Keys: at, Claim: at, Gap: c.gap, Queued: true})
+	}
+	return buf
+}

@@ -1,0 +1,163 @@
+package owner
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+	"rowlock/internal/locktable"
+)
+
+// A Filter selects holdings and waiting calls. Zero fields select everything.
+type Filter struct {
+	Table *keyspace.Table
+	Key   *keyspace.Key
+	Txns  map[deadlock.TxnID]bool
+	Label string        // a part of it
+	Older time.Duration // the age of a holder, or how long a call has waited
+}
+
+// A Survey walks a node's transactions in small steps, between which the node carries on.
+// It sees whatever lasts from its first step to its last, perhaps twice, and may see anything else.
+type Survey struct {
+	Filter
+	Holdings, Waits bool // what to look for
+
+	// What it has found. The caller empties these between steps, as it likes.
+	Held    []Held
+	Waiting []Waiting
+
+	shard  int
+	left   int // the records of the shard that are still to come; 0 before it is entered
+	at     deadlock.TxnID
+	item   int // of the record at left-1, if that is still at's: its tables, then its waiting calls
+	blocks []locktable.Block
+}
+
+// A Sighting is what one shard knows of a transaction.
+type Sighting struct {
+	ID    deadlock.TxnID
+	Label string
+	Shard int
+	Age   time.Duration // since its first call
+	Idle  time.Duration // since its last call ended
+	From  fmt.Stringer  // its client's connection, if there is one and it can say
+}
+
+// Held is what a transaction holds in one table.
+type Held struct {
+	Txn Sighting
+	locktable.Holding
+}
+
+// Waiting is a waiting call and one of its blockers.
+type Waiting struct {
+	Waiter, Blocker Sighting
+	Call            uint64
+	Waited          time.Duration
+	Table           keyspace.Table
+	Mode            keyspace.Mode
+	Keys, Claim     keyspace.Range // as in locktable.Block
+	Gap, Queued     bool
+	Extra           bool // the call has been reported with another blocker
+}
+
+const (
+	shownBlockers = 8  // of one call
+	skippedAtOnce = 32 // records that are of no interest
+)
+
+// Survey takes one step, which describes at most one holding or one call, and reports whether there are more.
+func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
+	o.begin(now)
+	for range skippedAtOnce {
+		if v.shard == len(o.shards) {
+			return false
+		}
+		s := o.shards[v.shard]
+		if s == nil || !v.concerns(s, len(o.shards)) || len(s.records) == 0 {
+			v.shard, v.left = v.shard+1, 0
+			continue
+		}
+		// Backwards, because a release moves the last record into its place: one that has been seen, or is new.
+		if v.left == 0 || v.left > len(s.records) {
+			v.left = len(s.records)
+		}
+		if o.surveyRecord(v, s.records[v.left-1]) {
+			return true
+		}
+		if v.left, v.at = v.left-1, (deadlock.TxnID{}); v.left == 0 {
+			v.shard++
+		}
+	}
+	return true
+}
+
+func (v *Survey) concerns(s *shard, shards int) bool {
+	return (v.Holdings || s.waiting > 0) && (v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number)
+}
+
+// surveyRecord looks at the next item of rec, and reports whether there was one.
+func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
+	if !v.Holdings && len(rec.waiting) == 0 || v.Txns != nil && !v.Txns[rec.id()] || !strings.Contains(rec.label, v.Label) {
+		return false
+	}
+	if v.at != rec.id() {
+		v.at, v.item = rec.id(), 0
+	}
+	tables := 0
+	if v.Holdings {
+		tables = rec.locks.Tables()
+	}
+	i := v.item
+	switch v.item++; {
+	case i < tables:
+		o.surveyHolding(v, rec, i)
+	case v.Waits && i-tables < len(rec.waiting):
+		o.surveyCall(v, rec, &rec.waiting[i-tables])
+	default:
+		return false
+	}
+	return true
+}
+
+func (o *Owner) surveyHolding(v *Survey, rec *record, i int) {
+	table := rec.locks.TableAt(i)
+	if v.Table != nil && *v.Table != table || o.now.Sub(rec.began) < v.Older || v.Key != nil && !rec.locks.Holds(table, *v.Key) {
+		return
+	}
+	if h, ok := rec.locks.HoldingAt(i); ok {
+		v.Held = append(v.Held, Held{o.sight(rec), h})
+	}
+}
+
+func (o *Owner) surveyCall(v *Survey, rec *record, w *waitingCall) {
+	if v.Table != nil && *v.Table != w.table || o.now.Sub(w.since) < v.Older {
+		return
+	}
+	extra := false
+	v.blocks = rec.locks.Blocks(v.blocks[:0], w.id, shownBlockers)
+	for _, b := range v.blocks {
+		if v.Key == nil || b.Keys.Contains(*v.Key) {
+			v.Waiting = append(v.Waiting, Waiting{
+				Waiter: o.sight(rec), Blocker: o.sight(recordOf(b.Blocker)), Call: w.id, Waited: o.now.Sub(w.since),
+				Table: w.table, Mode: b.Mode, Keys: b.Keys, Claim: b.Claim, Gap: b.Gap, Queued: b.Queued, Extra: extra,
+			})
+			extra = true
+		}
+	}
+}
+
+func (o *Owner) sight(rec *record) Sighting {
+	s := Sighting{ID: rec.id(), Label: rec.label, Shard: rec.shard.number, Age: o.now.Sub(rec.began)}
+	if len(rec.waiting) == 0 {
+		s.Idle = o.now.Sub(rec.lastCall)
+	}
+	if l := rec.client.link; l != nil {
+		s.From, _ = l.conn.(fmt.Stringer)
+	}
+	return s
+}
