@@ -1,0 +1,198 @@
+package api
+
+import (
+	"context"
+	"time"
+)
+
+// The answers below are put together from many instants, since no node stops to give one.
+// Their durations are in milliseconds.
+
+// A Txn is a transaction, as the owners that were asked know it.
+type Txn struct {
+	ID     string  `json:"id"`
+	Label  string  `json:"label"`
+	Client string  `json:"client"`  // the address that it is connected from; empty while it is not
+	AgeMs  float64 `json:"age_ms"`  // since its first call to them
+	IdleMs float64 `json:"idle_ms"` // since its last call to them ended
+}
+
+// A Key is shown in two ways.
+type Key struct {
+	Text string `json:"text"` // a number, or quoted and cut short
+	Hex  string `json:"hex"`  // its first 64 bytes
+}
+
+// A Range is the keys from Lo to Hi. They are the same for a single key.
+type Range struct {
+	Lo Key `json:"lo"`
+	Hi Key `json:"hi"`
+}
+
+func (r Range) String() string {
+	if r.Lo == r.Hi {
+		return r.Lo.Text
+	}
+	return "[" + r.Lo.Text + ", " + r.Hi.Text + "]"
+}
+
+// A HeldRange is a range in a Holding.
+type HeldRange struct {
+	Range
+	Mode      string `json:"mode"`
+	Coarsened bool   `json:"coarsened"`
+}
+
+// A Holding is what one transaction holds in one table of one shard.
+type Holding struct {
+	Txn       Txn         `json:"txn"`
+	Node      string      `json:"node"`
+	Shard     int         `json:"shard"`
+	Table     string      `json:"table"`
+	Shared    int         `json:"shared"`    // exact keys
+	Exclusive int         `json:"exclusive"` // exact keys
+	Sample    []Key       `json:"sample"`    // at most 32 of those
+	Ranges    []HeldRange `json:"ranges"`    // at most 16
+	Bounds    Range       `json:"bounds"`
+	Locked    int64       `json:"locked"`  // keys so far, with those folded into ranges
+	Entries   int         `json:"entries"` // retained; a range is 2
+	Bytes     int64       `json:"bytes"`
+}
+
+// A Wait is a waiting call, and one transaction that it waits for.
+type Wait struct {
+	Waiter   Txn     `json:"waiter"`
+	Blocker  Txn     `json:"blocker"`
+	Node     string  `json:"node"`
+	Table    string  `json:"table"`
+	Mode     string  `json:"mode"`
+	Keys     Range   `json:"keys"` // where the two meet
+	WaitedMs float64 `json:"waited_ms"`
+	Gap      bool    `json:"gap"`    // it waits only because of a coarsened range
+	Queued   bool    `json:"queued"` // the blocker is only ahead of it in a queue
+}
+
+// Coverage says what an answer about the whole cluster leaves out.
+type Coverage struct {
+	Unanswered []string `json:"unanswered"` // names of nodes
+}
+
+// Locks is who holds what, and who waits for it.
+type Locks struct {
+	Coverage
+	Held         []Holding `json:"held"`    // oldest or largest first
+	Waiting      []Wait    `json:"waiting"` // longest first
+	TotalHeld    int       `json:"total_held"`
+	TotalWaiting int       `json:"total_waiting"`
+}
+
+// Waits is the blocking chains, the one that holds up the most calls first.
+type Waits struct {
+	Coverage
+	Links        []Link `json:"links"` // each root, and then depth first those who wait for it
+	TotalWaiting int    `json:"total_waiting"`
+	MoreChains   int    `json:"more_chains"` // known, but past the limit
+}
+
+// A Link is one transaction's place in a chain.
+type Link struct {
+	Depth   int   `json:"depth"` // 0 for a root
+	Txn     Txn   `json:"txn"`
+	Wait    *Wait `json:"wait"`    // for the link above it; nil for a root
+	Behind  int   `json:"behind"`  // calls that it holds up, directly or not
+	Omitted int   `json:"omitted"` // calls that wait for it directly, and are not listed
+	Repeat  bool  `json:"repeat"`  // it has been listed before, with its waiters
+	// A root normally waits for nobody. These mark one that is on a cycle about to be broken,
+	// and one whose chain was too long to follow to its end.
+	Cycle  bool `json:"cycle"`
+	Unsure bool `json:"unsure"`
+}
+
+// Deadlocks lists those that were broken, the latest first. Each node remembers 64.
+type Deadlocks struct {
+	Coverage
+	Deadlocks []Deadlock `json:"deadlocks"`
+}
+
+// A Deadlock is a cycle that was broken.
+type Deadlock struct {
+	At     time.Time `json:"at"`
+	AgoMs  float64   `json:"ago_ms"`
+	Node   string    `json:"node"`
+	Length int       `json:"length"`
+	Cycle  []Step    `json:"cycle"` // the victim's first; of a long cycle, only some
+}
+
+// A Step is one wait of a cycle.
+type Step struct {
+	Waiter string `json:"waiter"`
+	Label  string `json:"label"` // the waiter's
+	Holder string `json:"holder"`
+	Table  string `json:"table"`
+	Mode   string `json:"mode"`
+	Keys   Range  `json:"keys"`
+}
+
+// Top is the most contended keys, and the largest transactions.
+type Top struct {
+	Coverage
+	Keys []HotKey `json:"keys"`
+	Txns []BigTxn `json:"txns"`
+}
+
+// A HotKey is a key, or a held range, that calls wait for.
+type HotKey struct {
+	Node    string `json:"node"`
+	Table   string `json:"table"`
+	Keys    Range  `json:"keys"`
+	Waiting int    `json:"waiting"` // calls, now
+	Recent  int    `json:"recent"`  // calls that began to wait in the last 10 s; estimated past 320 a second and node
+}
+
+// A BigTxn adds up a transaction's holdings.
+type BigTxn struct {
+	Txn     Txn    `json:"txn"`
+	Table   string `json:"table"` // where it has locked the most
+	Locked  int64  `json:"locked"`
+	Entries int    `json:"entries"`
+	Bytes   int64  `json:"bytes"`
+}
+
+// Locks asks the node at addr about the whole cluster, as do the next three.
+func (c Client) Locks(ctx context.Context, addr string, q Query) (Locks, error) {
+	return get[Locks](ctx, c, addr, "/v1/locks?"+q.Encode())
+}
+
+// Waits follows the calls that q selects to the roots of their chains.
+func (c Client) Waits(ctx context.Context, addr string, q Query) (Waits, error) {
+	return get[Waits](ctx, c, addr, "/v1/waits?"+q.Encode())
+}
+
+// Deadlocks lists those with a step that q selects.
+func (c Client) Deadlocks(ctx context.Context, addr string, q Query) (Deadlocks, error) {
+	return get[Deadlocks](ctx, c, addr, "/v1/deadlocks?"+q.Encode())
+}
+
+// Top ranks what q selects.
+func (c Client) Top(ctx context.Context, addr string, q Query) (Top, error) {
+	return get[Top](ctx, c, addr, "/v1/top?"+q.Encode())
+}
+
+// A Kill asks to end a transaction.
+type Kill struct {
+	Txn    string `json:"txn"`
+	Reason string `json:"reason"` // for its client's error
+}
+
+// Killed is the outcome of a Kill.
+type Killed struct {
+	Coverage
+	Found     []string `json:"found"`     // the nodes where it had locks or calls
+	Remaining []string `json:"remaining"` // those where it still has
+	TookMs    float64  `json:"took_ms"`
+}
+
+// Kill ends a transaction throughout the cluster, and returns once its locks are gone.
+func (c Client) Kill(ctx context.Context, addr string, k Kill) (Killed, error) {
+	return post[Killed](ctx, c, addr, "/v1/kill", k)
+}

@@ -1,0 +1,53 @@
+package api
+
+import "context"
+
+// Parts says what a Report should have, one letter for each.
+type Parts string
+
+// The parts of a Report.
+const (
+	LocksPart     Parts = "l"
+	BlockersPart  Parts = "b"
+	DeadlocksPart Parts = "d"
+	TopPart       Parts = "t"
+)
+
+// A Report is one node's share of an answer about the whole cluster. Its size is bounded, whatever the node holds.
+type Report struct {
+	Locks        Locks      `json:"locks"`
+	Blockers     []Blocker  `json:"blockers"`
+	Cut          bool       `json:"cut"` // Blockers leaves out some waits
+	TotalWaiting int        `json:"total_waiting"`
+	Deadlocks    []Deadlock `json:"deadlocks"`
+	Top          Top        `json:"top"`
+	WaitCounts   []uint64   `json:"wait_counts"` // the histogram of wait times
+}
+
+// A Blocker is a transaction that calls wait for on one node.
+type Blocker struct {
+	Calls int    `json:"calls"`
+	Waits []Wait `json:"waits"` // the longest of them, and at least one
+}
+
+// Report asks the node at addr about itself.
+func (c Client) Report(ctx context.Context, addr string, parts Parts, q Query) (Report, error) {
+	return get[Report](ctx, c, addr, "/v1/node/report?parts="+string(parts)+"&"+q.Encode())
+}
+
+// KillHere tells the node at addr to end a transaction, and reports whether that has anything there yet.
+func (c Client) KillHere(ctx context.Context, addr string, k Kill) (bool, error) {
+	return post[bool](ctx, c, addr, "/v1/node/kill", k)
+}
+
+// An Overview is all that the console shows, apart from one table's keys.
+type Overview struct {
+	Coverage
+	AtMs       int64               `json:"at_ms"` // Unix time at the node that answered
+	Status     Status              `json:"status"`
+	Waits      Waits               `json:"waits"`
+	Deadlocks  []Deadlock          `json:"deadlocks"`
+	Top        Top                 `json:"top"`
+	WaitCounts map[string][]uint64 `json:"wait_counts"` // by node
+	WaitBounds []float64           `json:"wait_bounds_ms"`
+}
