@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync"
 
 	"rowlock/internal/keyspace"
 )
@@ -27,12 +28,13 @@ func (s *Shard) cover(h *holding, a *ask, limits Limits) []keyspace.Range {
 	if a.mode == keyspace.Shared {
 		shared += len(a.keys) + 2
 	}
-	o := outline{most: limits.coverSize(shared)}
+	o := newOutline(limits.coverSize(shared))
 	for _, m := range h.claims {
 		if m.value.mode == keyspace.Exclusive {
-			o.addClaim(m.value)
+			o.claims = append(o.claims, m.value)
 		}
 	}
+	o.addClaims()
 	if a.mode == keyspace.Exclusive {
 		o.addAsk(a)
 	}
@@ -42,15 +44,24 @@ func (s *Shard) cover(h *holding, a *ask, limits Limits) []keyspace.Range {
 // fold replaces the keys of a with their cover.
 func (s *Shard) fold(h *holding, a *ask, limits Limits) {
 	_, fresh := s.survey(h, a, a.keys)
-	o := outline{most: limits.coverSize(0)}
+	o := newOutline(limits.coverSize(0))
 	o.addAsk(a)
 	a.folded, a.keys, a.locked = o.close(h), nil, a.locked+int64(fresh.keys)
 }
 
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
 type outline struct {
-	spans []keyspace.Range
-	most  int // ranges
+	claims []*claim
+	spans  []keyspace.Range
+	most   int // ranges
+}
+
+var outlines = sync.Pool{New: func() any { return new(outline) }}
+
+func newOutline(most int) *outline {
+	o := outlines.Get().(*outline)
+	o.claims, o.spans, o.most = o.claims[:0], o.spans[:0], most
+	return o
 }
 
 func (o *outline) add(r keyspace.Range) {
@@ -61,13 +72,18 @@ func (o *outline) add(r keyspace.Range) {
 	}
 }
 
-func (o *outline) addClaim(c *claim) {
-	if o.most == 1 || c.kind != exactKeys {
-		o.add(c.span)
-		return
+func (o *outline) addClaims() {
+	if o.most > 1 { // so that an ascending settlement's spans come out sorted
+		slices.SortFunc(o.claims, func(a, b *claim) int { return byLo(a.span, b.span) })
 	}
-	for i := range c.len() {
-		o.add(only(c.key(i)))
+	for _, c := range o.claims {
+		if o.most == 1 || c.kind != exactKeys {
+			o.add(c.span)
+			continue
+		}
+		for i := range c.len() {
+			o.add(only(c.key(i)))
+		}
 	}
 }
 
@@ -89,8 +105,9 @@ func (o *outline) addAsk(a *ask) {
 
 // close joins the spans into as many ranges as there may be.
 func (o *outline) close(h *holding) []keyspace.Range {
+	defer outlines.Put(o)
 	if len(o.spans) <= 1 {
-		return o.spans
+		return append([]keyspace.Range(nil), o.spans...)
 	}
 	slices.SortFunc(o.spans, byLo)
 	spans := o.spans[:1]

@@ -15,6 +15,7 @@ type table struct {
 	reserved layer // the part of that which later calls must leave alone
 	users    int   // holdings and claims
 	waiters  int
+	sealed   int  // waiters
 	slot     slot // in Shard.contended
 }
 

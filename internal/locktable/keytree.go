@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -54,17 +55,36 @@ type keyNode struct {
 	fences  []place
 }
 
+const fanout = 64
+
+// A node and its arrays are one object, which saves a cache miss on each level.
+type (
+	leafNode struct {
+		keyNode
+		entries [fanout]entry
+	}
+	innerNode struct {
+		keyNode
+		kids   [fanout]*keyNode
+		fences [fanout]place
+	}
+)
+
 const (
-	fanout     = 64
-	nodeBytes  = int64(unsafe.Sizeof(keyNode{}))
-	leafBytes  = nodeBytes + fanout*int64(unsafe.Sizeof(entry{}))
-	innerBytes = nodeBytes + fanout*int64(unsafe.Sizeof(place{})+8)
+	leafBytes  = int64(unsafe.Sizeof(leafNode{})) + 48
+	innerBytes = int64(unsafe.Sizeof(innerNode{})) + 48
 )
 
 var (
-	leaves = sync.Pool{New: func() any { return &keyNode{entries: make([]entry, 0, fanout)} }}
+	leaves = sync.Pool{New: func() any {
+		n := new(leafNode)
+		n.keyNode.entries = n.entries[:0]
+		return &n.keyNode
+	}}
 	inners = sync.Pool{New: func() any {
-		return &keyNode{kids: make([]*keyNode, 0, fanout), fences: make([]place, 0, fanout)}
+		n := new(innerNode)
+		n.keyNode.kids, n.keyNode.fences = n.kids[:0], n.fences[:0]
+		return &n.keyNode
 	}}
 )
 
@@ -96,18 +116,28 @@ func (t *keyTree) placeOf(e entry) place {
 	return place{c.key(int(e.at)), c.age, e.id}
 }
 
+// isBelow is 1 if a < b, else 0, without a branch.
+func isBelow(a, b uint64) int {
+	_, borrow := bits.Sub64(a, b, 0)
+	return int(borrow)
+}
+
 // kidFor returns which kid p belongs in.
+//
+// It counts every eighth fence below p, and then those in between. A binary search
+// makes fewer comparisons, but waits for each one's cache miss and mispredicts half of them.
 func (n *keyNode) kidFor(p *place) int {
-	w, lo, hi := head(p.key), 0, len(n.fences)
-	for lo < hi {
-		mid := int(uint(lo+hi) / 2)
-		if f := &n.fences[mid]; w < head(f.key) || w == head(f.key) && p.less(f) {
-			hi = mid
-		} else {
-			lo = mid + 1
-		}
+	w, fences, i := head(p.key), n.fences, 0
+	for j := 7; j < len(fences); j += 8 {
+		i += 8 * isBelow(head(fences[j].key), w)
 	}
-	return lo
+	for j, end := i, min(i+7, len(fences)); j < end; j++ {
+		i += isBelow(head(fences[j].key), w)
+	}
+	if i == len(fences) || head(fences[i].key) != w {
+		return i
+	}
+	return i + sort.Search(len(fences)-i, func(j int) bool { return p.less(&fences[i+j]) })
 }
 
 // search returns how many entries of a leaf are less than p.
@@ -130,16 +160,14 @@ func (t *keyTree) search(entries []entry, p *place) int {
 	return i + sort.Search(len(entries)-i, reached)
 }
 
-func headsBelow(entries []entry, w uint64) int {
-	lo, hi := 0, len(entries)
-	for lo < hi {
-		if mid := int(uint(lo+hi) / 2); entries[mid].head < w {
-			lo = mid + 1
-		} else {
-			hi = mid
-		}
+func headsBelow(entries []entry, w uint64) (i int) {
+	for j := 7; j < len(entries); j += 8 {
+		i += 8 * isBelow(entries[j].head, w)
 	}
-	return lo
+	for _, e := range entries[i:min(i+7, len(entries))] {
+		i += isBelow(e.head, w)
+	}
+	return i
 }
 
 // insert adds key number at of c.

@@ -103,7 +103,8 @@ func (c *mcall) judge(limits Limits, sharded bool, cover mlocks) (v verdict) {
 		asked = c.folded
 	}
 	v.need = asked.where(func(l mlock) bool { return !held.satisfy(l) })
-	if len(v.need) == 0 {
+	// Keys that were folded may have come to be held without all that they were folded into.
+	if len(v.need) == 0 && (c.folded == nil || cover == nil) {
 		return verdict{after: held}
 	}
 	v.after = append(held.where(func(l mlock) bool { return !v.need.ranges().satisfy(l) }), v.need...)

@@ -228,10 +228,6 @@ func (w *world) answered(c *mcall, r Result) {
 		cover = w.locksOf(c.txn).exclusive()
 	}
 	v := c.judge(w.limits, w.table.IsSharded(), cover)
-	if w.limits.KeepGaps && c.folded != nil && r.Status == Granted && r.Coarsened != v.coarsens {
-		c.folded = mlocks{c.asked.hull()} // its keys had come to be held, but not all that they were folded into
-		v = c.judge(w.limits, false, cover)
-	}
 	switch {
 	case r.Status == OverLimit && (v.overLimit || w.limits.KeepGaps && v.coarsens):
 	case r.Status == Conflict && (!w.quiet || w.justified(c, v.need) || w.limits.KeepGaps && v.overLimit):

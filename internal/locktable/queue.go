@@ -46,6 +46,16 @@ func (w *window) narrow(r keyspace.Range) {
 	w.span, w.confined = r, true
 }
 
+func (c *call) setWindow(w window) {
+	tb := c.holding.table
+	if c.window.sealed {
+		tb.sealed--
+	}
+	if c.window = w; w.sealed {
+		tb.sealed++
+	}
+}
+
 // An obstacle is why a call cannot be granted: one claim, held or reserved, and the window that ranges leave the call.
 type obstacle struct {
 	claim  *claim
@@ -109,7 +119,7 @@ func (c *call) findCallAhead(need []piece, o *obstacle) {
 	firstWillDo := tb.held[0].ranges == nil && tb.reserved[0].ranges == nil
 	visit := func(r *claim, at keyspace.Range) step {
 		if c.holdsUp(r.call) {
-			if c.holding.blocks([]piece{{span: at, mode: keyspace.Exclusive, kind: explicitRange}}) {
+			if c.holding.blocks([]piece{keysPiece([]keyspace.Key{at.Lo}, keyspace.Exclusive)}) {
 				return nextKey // an upgrade: all who queue for this key wait for it in the end
 			}
 			return next
@@ -225,7 +235,7 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 
 // reserve makes c reserve what it needs inside w.
 func (s *Shard) reserve(c *call, w window) {
-	c.window = w
+	c.setWindow(w)
 	s.wakeAll(&c.followers)
 	parts := c.need
 	if w.confined {
@@ -272,6 +282,9 @@ func (s *Shard) stake(c *call, l *layer, old []*claim, pieces []piece) []*claim 
 
 // confine wakes the calls younger than age that want something in p, which a range has just come to block.
 func (s *Shard) confine(h *holding, p *piece, age uint64) {
+	if h.table.sealed == h.table.waiters {
+		return // which keeps the hand-over of a hot range from visiting its whole queue
+	}
 	for i := range h.table.wanted {
 		h.table.wanted[i].meet(p, others(h), func(r *claim, _ keyspace.Range) step {
 			if r.age > age && !r.call.window.sealed {
@@ -316,6 +329,7 @@ func (s *Shard) withdraw(c *call) {
 		c.link.leave()
 		s.wakeAll(&c.followers)
 		c.wanted, c.reserved = s.stake(c, nil, c.wanted, nil), s.stake(c, nil, c.reserved, nil)
+		c.setWindow(window{})
 		h.txn.waiting--
 		if h.table.waiters--; h.table.waiters == 0 {
 			s.contended.remove(&h.table.slot)

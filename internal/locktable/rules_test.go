@@ -44,9 +44,6 @@ func (w *world) verdict(c *mcall) verdict {
 		for _, r := range real.cover {
 			cover = append(cover, w.mlock(r, keyspace.Exclusive, 0, coarseRange))
 		}
-		if c.folded != nil && cover != nil {
-			return verdict{need: cover}
-		}
 	}
 	return c.judge(w.limits, w.table.IsSharded(), cover)
 }
