@@ -17,11 +17,14 @@ const (
 // An index finds claims of one mode by key.
 type index struct {
 	keyTree
+	hash         keyHash // only for held keys: calls that wait for one key must be found in order
 	runs, ranges *spanNode
 	free         []uint32 // ids
 	size         int      // entries, dropped ones included
 	table        *table
 }
+
+func (x *index) heapBytes() int64 { return x.bytes + x.hash.heapBytes() }
 
 // A layer is an index for each mode.
 type layer [2]index
@@ -50,11 +53,11 @@ func (l *layer) conflicts(p *piece, f filter, visit visitor) bool {
 }
 
 func (x *index) meet(p *piece, f filter, visit visitor) bool {
-	return x.size == 0 || x.ranges.meet(*p, f, visit) && x.meetKeys(p, f, visit)
+	return x.size == 0 || (x.ranges == nil || x.ranges.meet(*p, f, visit)) && x.meetKeys(p, f, visit)
 }
 
 func (x *index) meetKeys(p *piece, f filter, visit visitor) bool {
-	return x.runs.meet(*p, f, visit) && x.keyTree.meet(p, f, visit)
+	return x.hash.meet(x.claims, p, f, visit) && x.keyTree.meet(p, f, visit) && (x.runs == nil || x.runs.meet(*p, f, visit))
 }
 
 // A filter says which claims a search is about. Dropped ones never pass.
@@ -86,7 +89,7 @@ func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
 		c.id, x.claims = uint32(len(x.claims)), append(x.claims, c)
 		s.used += idBytes
 	}
-	x.table = h.table
+	x.table, x.hash.seed = h.table, s.config.Seed
 	x.table.users++
 	bytes := claimBytes + 8*int64(cap(c.words))
 	if priority := keyspace.Mix(s.tick() ^ s.config.Seed); c.kind != exactKeys {
@@ -131,11 +134,13 @@ func (s *Shard) indexKeys(c *claim, from int) {
 	if c.run {
 		return
 	}
-	before := x.bytes
+	before := x.heapBytes()
 	for i := from; i < c.len(); i++ {
-		x.insert(c, i)
+		if c.call != nil || !x.hash.insert(c, i) {
+			x.insert(c, i)
+		}
 	}
-	s.used += x.bytes - before
+	s.used += x.heapBytes() - before
 }
 
 // drop ends a claim at once. Taking it out of its index is left to Work.
@@ -164,13 +169,15 @@ func (s *Shard) sweep(keys int) {
 
 func (s *Shard) unindexKeys(c *claim, most int) int {
 	x, n := c.index, min(c.len(), most)
-	before, left := x.bytes, c.len()-n
+	before, left := x.heapBytes(), c.len()-n
 	for i := c.len() - 1; i >= left; i-- {
-		x.remove(c, i)
+		if !x.hash.remove(c, i) {
+			x.remove(c, i)
+		}
 	}
 	c.words, c.keys = c.words[:min(left, len(c.words))], c.keys[:min(left, len(c.keys))]
 	x.size -= n
-	s.used += x.bytes - before
+	s.used += x.heapBytes() - before
 	return n
 }
 

@@ -106,7 +106,8 @@ func (c *claim) gives(a *ask) (flags uint8) {
 
 // owns reports whether one range of h already gives a all of r.
 func (h *holding) owns(a *ask, r keyspace.Range) bool {
-	return !h.meet(&piece{span: only(r.Lo), kind: explicitRange}, func(c *claim, _ keyspace.Range) step {
+	lo := keysPiece([]keyspace.Key{r.Lo}, a.mode)
+	return !h.meet(&lo, func(c *claim, _ keyspace.Range) step {
 		if c.gives(a) == hasEnough && c.span.Covers(r) {
 			return stop
 		}

@@ -18,7 +18,7 @@ type Limits struct {
 type Config struct {
 	Memory *Memory
 	Limits func(keyspace.Table) Limits
-	Seed   uint64 // keeps clients from choosing ranges that unbalance an index
+	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
 	// Done is told, from Work, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
 }
