@@ -196,10 +196,14 @@ func BenchmarkRange(b *testing.B) {
 					r.want(Granted, r.lockRange(r.Begin(), keyspace.Exclusive, i*100, i*100+9))
 				}
 			}
-			for b.Loop() {
+			pass := func() {
 				t, at := r.Begin(), r.rand.Int64N(100_000)*100
 				r.want(Granted, r.lockRange(t, keyspace.Exclusive, at+10, at+90))
 				r.finish(t)
+			}
+			pass() // the first range has the keys put in order
+			for b.Loop() {
+				pass()
 			}
 		})
 	}
@@ -254,10 +258,13 @@ func BenchmarkCrowdBehindRange(b *testing.B) {
 		}
 		start := time.Now()
 		wake.time(func() { r.Release(settlement) })
-		if wake.drain(r); len(r.granted) != 50_000 {
-			b.Fatalf("%d calls were granted", len(r.granted))
+		for more := true; len(r.granted) < 50_000; wake.time(func() { more = r.Work() }) {
+			if !more {
+				b.Fatalf("%d calls were granted", len(r.granted))
+			}
 		}
 		b.ReportMetric(float64(time.Since(start))/1e6, "wake-all-ms")
+		wake.drain(r)
 	}
 	widen.report(b, "widen")
 	blockers.report(b, "blockers")

@@ -14,7 +14,8 @@ const (
 	maxClaim   = 4096 // the most keys in one claim
 )
 
-// An index finds claims of one mode by key.
+// An index finds claims of one mode by key. A range is in ranges. The keys of a big call are in runs, by their bounds
+// alone, unless too many runs overlap there. Any other key is in hash or in the tree.
 type index struct {
 	keyTree
 	hash         keyHash // only for held keys: calls that wait for one key must be found in order
@@ -22,9 +23,11 @@ type index struct {
 	free         []uint32 // ids
 	size         int      // entries, dropped ones included
 	table        *table
+	unordered    int  // how many keys Work is to move from hash to the tree
+	slot         slot // in Shard.unordered
 }
 
-func (x *index) heapBytes() int64 { return x.bytes + x.hash.heapBytes() }
+func (x *index) heapBytes() int64 { return x.bytes + x.hash.bytes }
 
 // A layer is an index for each mode.
 type layer [2]index
@@ -75,11 +78,22 @@ func (f filter) passes(c *claim) bool {
 	return c.holding != nil && (c.holding == f.holding) == f.own && c.age < f.before
 }
 
-var claims = sync.Pool{New: func() any { return new(claim) }}
+// A short transaction's claim comes with room for its keys. The room is always the same,
+// because what a claim is charged must not depend on what a pool happens to have.
+const roomyWords = 32
+
+var (
+	bareClaims  = sync.Pool{New: func() any { return new(claim) }}
+	roomyClaims = sync.Pool{New: func() any { return &claim{words: make([]uint64, 0, roomyWords)} }}
+)
 
 // newClaim puts a claim of h into l. If p has keys, they are still to be added.
 func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
-	x, c := l.of(p.mode), claims.Get().(*claim)
+	pool := &bareClaims
+	if l == &h.table.held && p.kind == exactKeys && len(p.keys) <= roomyWords {
+		pool = &roomyClaims
+	}
+	x, c := l.of(p.mode), pool.Get().(*claim)
 	c.holding, c.index, c.age, c.span, c.mode, c.kind = h, x, age, p.span, p.mode, p.kind
 	c.run = len(p.keys) >= minRun && x.runs.count(p.span, maxOverlap) < maxOverlap
 	if n := len(x.free); n > 0 {
@@ -141,70 +155,4 @@ func (s *Shard) indexKeys(c *claim, from int) {
 		}
 	}
 	s.used += x.heapBytes() - before
-}
-
-// drop ends a claim at once. Taking it out of its index is left to Work.
-func (s *Shard) drop(c *claim) {
-	s.wakeAll(&c.parked)
-	c.holding, c.call = nil, nil
-	s.dropped = append(s.dropped, c)
-}
-
-// sweep takes dropped claims out of their indexes, about so many keys of them.
-// The latest go first, so that a huge release delays no small one.
-func (s *Shard) sweep(keys int) {
-	for keys > 0 && len(s.dropped) > 0 {
-		c := s.dropped[len(s.dropped)-1]
-		if c.kind == exactKeys && !c.run {
-			if keys -= s.unindexKeys(c, keys); c.len() > 0 {
-				return
-			}
-		} else {
-			keys -= 4
-		}
-		s.dropped = pop(s.dropped)
-		s.freeClaim(c)
-	}
-}
-
-func (s *Shard) unindexKeys(c *claim, most int) int {
-	x, n := c.index, min(c.len(), most)
-	before, left := x.heapBytes(), c.len()-n
-	for i := c.len() - 1; i >= left; i-- {
-		if !x.hash.remove(c, i) {
-			x.remove(c, i)
-		}
-	}
-	c.words, c.keys = c.words[:min(left, len(c.words))], c.keys[:min(left, len(c.keys))]
-	x.size -= n
-	s.used += x.heapBytes() - before
-	return n
-}
-
-func (s *Shard) freeClaim(c *claim) {
-	x := c.index
-	if c.kind != exactKeys {
-		x.ranges = x.ranges.remove(c)
-	} else if c.run {
-		x.runs = x.runs.remove(c)
-	}
-	x.size -= c.entries()
-	x.claims[c.id], x.free = nil, append(x.free, c.id)
-	if len(x.free) == len(x.claims) {
-		s.used -= idBytes * int64(len(x.claims))
-		x.claims, x.free = emptied(x.claims), emptied(x.free)
-	}
-	s.used -= c.bytes
-	*c = claim{words: emptied(c.words)}
-	claims.Put(c)
-	s.leaveTable(x.table)
-}
-
-// emptied returns s with no elements, and lets go of its array unless that is small.
-func emptied[S ~[]T, T any](s S) S {
-	if cap(s) > 32 {
-		return nil
-	}
-	clear(s)
-	return s[:0]
 }

@@ -100,3 +100,12 @@ func without[T comparable](s []T, v T) []T {
 	copy(s[i:], s[i+1:])
 	return pop(s)
 }
+
+// emptied returns s with no elements, and lets go of its array unless that is small.
+func emptied[S ~[]T, T any](s S) S {
+	if cap(s) > 32 {
+		return nil
+	}
+	clear(s)
+	return s[:0]
+}

@@ -174,7 +174,7 @@ func (s *Shard) admitGrant(h *holding, p *plan) bool {
 	if len(p.keys) == 0 && growth <= 0 {
 		return true
 	}
-	return s.admit(p.cost(), h.txn.entries+growth)
+	return s.admit(cost(p.need), h.txn.entries+growth)
 }
 
 func (s *Shard) admitWait(h *holding, a *ask, p *plan) bool {
@@ -185,17 +185,7 @@ func (s *Shard) admitWait(h *holding, a *ask, p *plan) bool {
 	if p.tally.entries() < h.tally.entries() {
 		entries = 0 // it waits in order to shrink
 	}
-	return s.admit(a.cost()+2*p.cost(), entries)
-}
-
-// cost estimates the bytes that claims on the need of p take.
-func (p *plan) cost() int64 {
-	perKey := 8 + entryBytes
-	tails := tailBytes(p.keys...)
-	if tails > 0 {
-		perKey += keyBytes
-	}
-	return int64(len(p.need))*(claimBytes+spanBytes) + perKey*int64(len(p.keys)) + tails
+	return s.admit(a.cost()+2*cost(p.need), entries)
 }
 
 func (h *holding) overLimit(limit int) Result {

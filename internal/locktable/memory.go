@@ -76,7 +76,7 @@ const (
 	spanBytes    = int64(unsafe.Sizeof(spanNode{}))
 	pieceBytes   = int64(unsafe.Sizeof(piece{}))
 	keyBytes     = int64(unsafe.Sizeof(keyspace.Key{}))
-	entryBytes   = 2 * int64(unsafe.Sizeof(entry{})) // in a leaf that is half full
+	entryBytes   = 2 * int64(unsafe.Sizeof(entry{})) // in a leaf or a segment that is half full
 )
 
 // tailBytes returns what keys keep on the heap beyond their first 8 bytes.
@@ -87,6 +87,18 @@ func tailBytes(keys ...keyspace.Key) (n int64) {
 		}
 	}
 	return n
+}
+
+// cost estimates the bytes that claims on pieces take.
+func cost(pieces []piece) (bytes int64) {
+	for i := range pieces {
+		keys := pieces[i].keys
+		tails := tailBytes(keys...)
+		if bytes += claimBytes + 8*roomyWords + (8+entryBytes)*int64(len(keys)) + tails; tails > 0 {
+			bytes += keyBytes * int64(len(keys))
+		}
+	}
+	return bytes
 }
 
 // admit reserves about the bytes that a transaction needs to grow to the given number of entries.

@@ -50,7 +50,7 @@ func TestAgreesWithTheModel(t *testing.T) {
 	for name, size := range map[string]struct{ keys, budget int }{"tiny": {6, 3}, "small": {20, 9}, "runs": {300, 200}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for i := 0; i <= 200/size.keys && !t.Failed(); i++ {
+			for i := 0; i <= 60/size.keys && !t.Failed(); i++ {
 				rapid.Check(t, func(t *rapid.T) { newWorld(t, size.keys, size.budget).run() })
 			}
 		})

@@ -34,6 +34,7 @@ type Shard struct {
 
 	due, backlog line     // calls to look at again
 	dropped      []*claim // still in their indexes
+	unordered    roster[*index]
 
 	clock    uint64 // orders calls and claims
 	youngest uint64 // the age of the last call to wait
@@ -141,30 +142,6 @@ func (s *Shard) Release(t *Txn) {
 	txns.Put(t)
 	s.used -= txnBytes
 	s.settle()
-}
-
-// sliceKeys is how many keys one call of Work deals with, so that it takes some tens of microseconds.
-const sliceKeys = 256
-
-// Work does one bounded slice of what other steps have put off, and reports whether there is more.
-// The owner calls it after every step, and between steps for as long as it returns true.
-func (s *Shard) Work() (more bool) {
-	for effort := 0; effort < sliceKeys; {
-		if c := s.backlog.first(); c != nil && (effort == 0 || s.due.first() == nil) {
-			s.wake(c)
-		}
-		c := s.due.first()
-		if c == nil {
-			s.sweep(sliceKeys - effort)
-			break
-		}
-		cost := 8 + 3*len(c.keys)
-		s.look(c)
-		s.sweep(min(cost, sliceKeys))
-		effort += cost
-	}
-	s.settle()
-	return s.due.first() != nil || s.backlog.first() != nil || len(s.dropped) > 0
 }
 
 // Close gives all memory back. Neither s nor its transactions may be used again.

@@ -180,7 +180,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		if !ok || !h.table.held.conflicts(&p, others(h), func(*claim, keyspace.Range) step { return stop }) {
 			return errSnapshot
 		}
-		if s.settle(); !s.admit((&plan{keys: p.keys, need: []piece{p}}).cost(), 0) {
+		if s.settle(); !s.admit(cost([]piece{p}), 0) {
 			return errNoRoom
 		}
 		if p.kind != exactKeys {
@@ -239,7 +239,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errSnapshot
 	}
 	p := s.plan(h, &a)
-	if s.settle(); !s.admit(a.cost()+2*p.cost(), 0) {
+	if s.settle(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes}

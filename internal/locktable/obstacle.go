@@ -1,0 +1,132 @@
+package locktable
+
+import "rowlock/internal/keyspace"
+
+// A window is the part of a table in which a call may reserve.
+type window struct {
+	span     keyspace.Range
+	confined bool // otherwise it is the whole table
+	sealed   bool // it lies in an exclusive range, where the reservation holds up nobody who is not held up anyway
+}
+
+func (w *window) narrow(r keyspace.Range) {
+	if w.confined {
+		r = intersect(w.span, r)
+	}
+	w.span, w.confined = r, true
+}
+
+func (c *call) setWindow(w window) {
+	tb := c.holding.table
+	if c.window.sealed {
+		tb.sealed--
+	}
+	if c.window = w; w.sealed {
+		tb.sealed++
+	}
+}
+
+// An obstacle is why a call cannot be granted: one claim, held or reserved, and the window that ranges leave the call.
+type obstacle struct {
+	claim  *claim
+	window window
+}
+
+// obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
+// its window opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
+func (c *call) obstacle(need []piece) (o obstacle) {
+	tb := c.holding.table
+	if c.findRanges(need, keyspace.Exclusive, &o); o.claim == nil {
+		c.findRanges(need, keyspace.Shared, &o)
+	}
+	if !o.window.sealed && !c.passes && tb.reserved.size() > 0 {
+		c.findCallAhead(need, &o)
+	}
+	for i := 0; o.claim == nil && i < len(need); i++ {
+		tb.held.conflicts(&need[i], others(c.holding), func(held *claim, _ keyspace.Range) step {
+			o.claim = held
+			return stop
+		})
+	}
+	return o
+}
+
+func (c *call) earlier() filter { return filter{before: c.age, holding: c.holding} }
+
+// findRanges narrows o to the ranges of one mode, awaited or held, that block need.
+func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
+	awaited, held := c.holding.table.reserved.of(mode).ranges, c.holding.table.held.of(mode).ranges
+	if c.passes {
+		awaited = nil
+	}
+	if awaited == nil && held == nil {
+		return
+	}
+	visit := func(r *claim, _ keyspace.Range) step {
+		if r.call != nil && c.holdsUp(r.call) {
+			return next
+		}
+		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
+			o.claim = r
+		}
+		if o.window.narrow(r.span); mode == keyspace.Exclusive {
+			o.window.sealed = true
+			return stop
+		}
+		return next
+	}
+	for _, p := range need {
+		if mode.Conflicts(p.mode) && !(awaited.meet(p, c.earlier(), visit) && held.meet(p, others(c.holding), visit)) {
+			return
+		}
+	}
+}
+
+// findCallAhead looks for earlier calls that reserve keys of need. Whoever is behind a confined call is confined with it.
+func (c *call) findCallAhead(need []piece, o *obstacle) {
+	tb := c.holding.table
+	// Only a shared range can confine a call ahead without blocking this one itself.
+	firstWillDo := tb.held[0].ranges == nil && tb.reserved[0].ranges == nil
+	visit := func(r *claim, at keyspace.Range) step {
+		if c.holdsUp(r.call) {
+			if c.holding.blocks([]piece{keysPiece([]keyspace.Key{at.Lo}, keyspace.Exclusive)}) {
+				return nextKey // an upgrade: all who queue for this key wait for it in the end
+			}
+			return next
+		}
+		ahead := r.call.window
+		if o.claim == nil || ahead.confined && !o.window.confined {
+			o.claim = r
+		}
+		if ahead.confined {
+			o.window.narrow(ahead.span)
+		}
+		if firstWillDo {
+			return stop
+		}
+		return nextKey
+	}
+	for i := range need {
+		indexes := tb.reserved.against(need[i].mode)
+		for j := len(indexes) - 1; j >= 0; j-- {
+			if !indexes[j].meetKeys(&need[i], c.earlier(), visit) {
+				return
+			}
+		}
+	}
+}
+
+// holdsUp reports whether w waits for the transaction of c anyway, so that queueing behind w would close a cycle.
+// It looks only a few calls ahead; Edges finds the longer cycles.
+func (c *call) holdsUp(w *call) bool {
+	h := c.holding
+	if len(h.claims) == 0 && len(h.txn.calls) == 0 {
+		return false
+	}
+	for steps := 0; w != nil && w.holding != nil && steps < 4; w, steps = w.behind, steps+1 {
+		if w.holding == h || h.blocks(w.need) {
+			return true
+		}
+	}
+	return false
+}

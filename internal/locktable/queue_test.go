@@ -1,0 +1,119 @@
+package locktable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"rowlock/internal/keyspace"
+)
+
+// Under traffic that never leaves its keys free, a call is granted once those ahead of it have gone (rule 4).
+func TestNobodyStarves(t *testing.T) {
+	one, all := []keyspace.Key{keyspace.Int(0)}, ascending(make([]keyspace.Key, 8), 0)
+	oneOfAll := func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Exclusive, all[r.rand.IntN(len(all))]) }
+	writer := func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Exclusive, one...) }
+	for name, c := range map[string]struct{ traffic, call func(*rig, *Txn) Result }{
+		"a writer among readers": {func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Shared, one...) }, writer},
+		"a writer among shared ranges": {func(r *rig, t *Txn) Result {
+			return r.lockRange(t, keyspace.Shared, -r.rand.Int64N(9), r.rand.Int64N(9))
+		}, writer},
+		"many keys among hot keys": {oneOfAll, func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Exclusive, all...) }},
+		"a range":                  {oneOfAll, func(r *rig, t *Txn) Result { return r.lockRange(t, keyspace.Shared, 0, 99) }},
+		"a replacement": {oneOfAll, func(r *rig, t *Txn) Result {
+			return r.lock(t, keyspace.Exclusive, ascending(make([]keyspace.Key, 20), -5)...)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const ahead = 30
+			r := newRig(t, 10, 1<<30)
+			arrive := func() {
+				if txn := r.Begin(); c.traffic(r, txn).Status == Granted {
+					r.granted = append(r.granted, txn)
+				}
+			}
+			for range ahead {
+				arrive()
+			}
+			patient := r.Begin()
+			r.want(Waiting, c.call(r, patient))
+			for gone := 0; !slices.Contains(r.granted, patient); gone++ {
+				if gone == ahead {
+					t.Fatal("all who came first have gone, and it still waits")
+				}
+				arrive()
+				first := r.granted[0]
+				r.granted = r.granted[1:]
+				r.finish(first)
+			}
+		})
+	}
+}
+
+func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
+	const crowd = 5000
+	r := newRig(t, 10_000, 1<<30)
+	settlement := r.Begin()
+	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, 0, crowd))
+	for i := range int64(crowd) {
+		r.open(Waiting, keyspace.Int(i))
+	}
+	holder, bystander := r.open(Granted, keyspace.Int(-1)), r.open(Waiting, keyspace.Int(-1))
+	r.Release(settlement)
+	r.Work()
+	r.open(Waiting, keyspace.Int(crowd-1)) // free, but someone has been waiting for it
+	r.Release(holder)
+	if r.drain(); len(r.granted) != crowd+1 || slices.Index(r.granted, bystander) > 50 {
+		t.Errorf("%d calls were granted, the bystander's as number %d", len(r.granted), slices.Index(r.granted, bystander))
+	}
+}
+
+func TestWideningWakesNobodyInside(t *testing.T) {
+	r, keys := newRig(t, 10, 1<<30), make([]keyspace.Key, 11)
+	settlement := r.open(Granted, ascending(keys, 0)...)
+	waiter := r.open(Waiting, keyspace.Int(-1), keyspace.Int(5))
+	var stamps []uint32
+	for i := range int64(3) {
+		r.Edges(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+		r.want(Granted, r.lock(settlement, keyspace.Exclusive, ascending(keys, 100*(i+1))...))
+		if r.nextDue() != nil {
+			t.Fatal("a call was woken")
+		}
+	}
+	if len(stamps) != 3 || len(slices.Compact(stamps)) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+// A simulator replays a shard from a seed, down to which call is refused for lack of memory.
+func TestSameStepsGiveSameAnswers(t *testing.T) {
+	replay := func() string {
+		var log strings.Builder
+		r := newRig(t, 100, 1<<19)
+		r.config.Done = func(t *Txn, call uint64, res Result) { fmt.Fprintln(&log, call, res) }
+		var txns []*Txn
+		for i := range 3000 {
+			if txn := r.Begin(); txn != nil {
+				txn.Data, txns = i, append(txns, txn)
+			}
+			txn, from := txns[r.rand.IntN(len(txns))], r.rand.Int64N(100_000)
+			res := r.lock(txn, keyspace.Mode(1+i%2), ascending(make([]keyspace.Key, 1+r.rand.IntN(80)), from)...)
+			r.Edges(txn, func(e Edge) { fmt.Fprintln(&log, e.Blocker.Data, e.Keys) })
+			if i%50 == 0 {
+				r.Blockers(func(t *Txn) { fmt.Fprintln(&log, t.Data) })
+			}
+			if len(txns) > 300 {
+				r.Release(txns[0])
+				txns = txns[1:]
+			}
+			fmt.Fprintln(&log, res, r.Work(), r.memory.Used())
+		}
+		return log.String()
+	}
+	if first := replay(); first != replay() {
+		t.Error("two runs differ")
+	} else if !strings.Contains(first, OverMemory.String()) {
+		t.Error("memory never ran out")
+	}
+}
