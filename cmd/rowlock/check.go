@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +16,7 @@ import (
 var errBroken = errors.New("a promise was broken")
 
 func init() {
-	var asJSON bool
+	var asJSON, list bool
 	var stalls time.Duration
 	cmd := &cobra.Command{
 		Use:   "check PATH...",
@@ -28,6 +30,9 @@ func init() {
 			if err != nil {
 				return err
 			}
+			if list {
+				return printEvents(cmd.OutOrStdout(), merge)
+			}
 			report, err := check.Run(cmd.Context(), merge, stalls)
 			if err != nil {
 				return err
@@ -37,7 +42,22 @@ func init() {
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because of faults that the history does not record")
+	cmd.Flags().BoolVar(&list, "events", false, "print every event instead, to look into a violation")
 	root.AddCommand(cmd)
+}
+
+func printEvents(to io.Writer, merge *history.Merge) error {
+	defer merge.Close()
+	out := bufio.NewWriter(to)
+	for {
+		e, err := merge.Next()
+		if e == nil {
+			return errors.Join(err, out.Flush())
+		}
+		if _, err := fmt.Fprintln(out, e); err != nil {
+			return err
+		}
+	}
 }
 
 type verdict interface{ Held() bool }

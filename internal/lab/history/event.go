@@ -127,7 +127,7 @@ func (e *Event) what() string {
 	case End:
 		return fmt.Sprintf("source %d ends", e.Source)
 	}
-	return "tick"
+	return fmt.Sprintf("source %d ticks", e.Source)
 }
 
 func few[T fmt.Stringer](items []T) string {
