@@ -18,6 +18,7 @@ type request struct {
 	sent    bool
 	forked  bool  // the owner knows that the transaction has other calls out
 	reserve tally // keys of a sharded table that it may yet be granted
+	total   int   // the sum for the owner to check; the same each time that it is sent
 }
 
 // waits reports whether r may be standing in a queue.
@@ -38,6 +39,9 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	if c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
+		for _, o := range t.calls {
+			o.forgetCount()
+		}
 	}
 	t.addCall(c)
 	if c.locks() {
@@ -79,6 +83,8 @@ func (h *Holder) nextPart(c *Call) {
 	*r = request{stake: st, call: c, op: c.op, level: c.level}
 	if c.count == counting {
 		r.op = wire.Op_COUNT
+	} else if c.table.IsSharded() && c.op == wire.Op_LOCK {
+		c.admit(r)
 	}
 	h.ask(r)
 	if len(t.calls) > 1 {
@@ -125,8 +131,9 @@ func (h *Holder) transmit(r *request) {
 		out.Keys, out.Part, out.More = c.packed[p.start:p.end], uint32(c.next-c.firstPart()), c.continues(c.next+1)
 		out.Alone = !st.asked && len(t.stakes) == 1 && len(t.calls) == 1
 		out.Limit = uint32(c.limit - len(c.Picked))
-		if c.table.IsSharded() && r.op != wire.Op_COUNT {
-			out.Elsewhere = uint32(c.reserve(r))
+		if out.Total = uint32(r.total); c.table.IsSharded() && r.op == wire.Op_LOCK_AVAILABLE {
+			c.reserve(r)
+			out.Elsewhere = uint32(r.elsewhere())
 		}
 	}
 	r.sent, st.asked = true, true

@@ -38,7 +38,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	case wire.Op_LOCK_AVAILABLE:
 		o.lockAvailable(l, rec, req, int(r.Limit))
 	default:
-		o.lock(l, rec, req, r.Alone)
+		o.lock(l, rec, req, r)
 	}
 }
 
@@ -84,10 +84,17 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	return req, ""
 }
 
-func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, alone bool) {
+func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
 		w.link = l // asked again after a reconnect or a move: it keeps its place
 		return
+	}
+	if r.Total > 0 && r.Part == 0 {
+		if limits := o.limits(req.Table); int(r.Total) > max(limits.Budget, limits.ExactLimit) {
+			refusal := locktable.Result{Status: locktable.OverLimit, Limit: max(limits.Budget, limits.ExactLimit)}
+			o.send(l, o.outcome(rec, req.ID, req.Table, refusal))
+			return
+		}
 	}
 	result := rec.shard.locks.Lock(rec.locks, req)
 	if result.Status != locktable.Waiting {
@@ -101,7 +108,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, alone bool) {
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	if !alone {
+	if !r.Alone {
 		o.newWaits = append(o.newWaits, newWait{rec, req.ID, o.now})
 	}
 }

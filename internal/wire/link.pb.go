@@ -277,8 +277,10 @@ type Request struct {
 	// A big call comes in parts under one id, each sent when the last is STAGED.
 	Part uint32 `protobuf:"varint,14,opt,name=part,proto3" json:"part,omitempty"`
 	More bool   `protobuf:"varint,15,opt,name=more,proto3" json:"more,omitempty"`
-	// Sharded tables: the entries that the transaction may retain in this table apart from this shard's.
+	// LOCK_AVAILABLE on a sharded table: the entries that the transaction may retain in it apart from this shard's.
 	Elsewhere uint32 `protobuf:"varint,16,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// LOCK on a sharded table, at the call's first shard: the most that it may retain in all shards after the call.
+	Total uint32 `protobuf:"varint,21,opt,name=total,proto3" json:"total,omitempty"`
 	// LOCK_AVAILABLE: the most keys to take.
 	Limit uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
 	Hello *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -427,6 +429,13 @@ func (x *Request) GetMore() bool {
 func (x *Request) GetElsewhere() uint32 {
 	if x != nil {
 		return x.Elsewhere
+	}
+	return 0
+}
+
+func (x *Request) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
 	}
 	return 0
 }
@@ -972,7 +981,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xf0\x03\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\x86\x04\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -991,6 +1000,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x0e \x01(\rR\x04part\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04more\x12\x1c\n" +
 	"\telsewhere\x18\x10 \x01(\rR\telsewhere\x12\x14\n" +
+	"\x05total\x18\x15 \x01(\rR\x05total\x12\x14\n" +
 	"\x05limit\x18\x11 \x01(\rR\x05limit\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
