@@ -2,11 +2,15 @@ package node_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
@@ -76,4 +80,115 @@ func (c cluster) awaitEven() (s api.Status) {
 		return byCount(slices.MaxFunc(s.Nodes, byCount), slices.MinFunc(s.Nodes, byCount)) <= 1
 	})
 	return s
+}
+
+func (c cluster) owner(via int, table rowlock.Table) api.Owner {
+	c.Helper()
+	var o api.Owner
+	c.eventually("a table's owner is known", func() bool {
+		var err error
+		o, err = c.admin.Owner(c.Context(), c.addr(via), table.String())
+		return err == nil
+	})
+	return o
+}
+
+func (c cluster) find(is func(api.NodeStatus) bool) (found api.NodeStatus) {
+	c.Helper()
+	c.eventually("a node has the role", func() bool {
+		nodes := c.status().Nodes
+		i := slices.IndexFunc(nodes, is)
+		if i >= 0 {
+			found = nodes[i]
+		}
+		return i >= 0
+	})
+	return found
+}
+
+func leads(n api.NodeStatus) bool { return n.Leader }
+
+func (c cluster) dial() *rowlock.Client {
+	c.Helper()
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	defer cancel()
+	// A long lease, so that a test that is itself short of CPU does not lose its locks.
+	client, err := rowlock.Dial(ctx, c.Seeds(), rowlock.WithLease(10*time.Second))
+	c.must(err)
+	c.Cleanup(func() { client.Close() })
+	return client
+}
+
+// hold locks key 1 of a table in a new transaction, and returns that with its fence.
+func (c cluster) hold(client *rowlock.Client, table rowlock.Table) (*rowlock.Txn, int64) {
+	c.Helper()
+	ctx, cancel := context.WithTimeout(c.Context(), patience)
+	defer cancel()
+	txn := client.Begin()
+	grant, err := txn.Lock(ctx, table, rowlock.Exclusive, rowlock.Int(1))
+	c.must(err)
+	return txn, grant.Fence
+}
+
+// fences returns a fresh fence from each of the first n tables.
+func (c cluster) fences(n int) (fences []int64) {
+	c.Helper()
+	client := c.dial()
+	defer client.Close()
+	for table := range rowlock.Table(n) {
+		txn, fence := c.hold(client, table)
+		c.must(txn.Release(c.Context()))
+		fences = append(fences, fence)
+	}
+	return fences
+}
+
+func (c cluster) fencesRose(before []int64) []int64 {
+	c.Helper()
+	after := c.fences(len(before))
+	for table := range before {
+		if after[table] <= before[table] {
+			c.Errorf("table %d's fence went from %#x to %#x", table, before[table], after[table])
+		}
+	}
+	return after
+}
+
+// term stops node i as an operator would.
+func (c cluster) term(i int) {
+	c.Helper()
+	ended := c.Ended(i)
+	c.must(c.Signal(i, syscall.SIGTERM))
+	select {
+	case <-ended:
+	case <-time.After(patience):
+		c.Fatalf("n%d did not stop", i)
+	}
+}
+
+// saveDisk copies node i's folder, and returns a function that puts the copy in its place.
+func (c cluster) saveDisk(i int) (restore func()) {
+	c.Helper()
+	dir, saved := c.Nodes()[i].Dir, filepath.Join(c.TempDir(), "disk")
+	c.must(c.Kill(i))
+	c.must(os.CopyFS(saved, os.DirFS(dir)))
+	c.must(c.StartNode(i))
+	return func() {
+		c.must(os.RemoveAll(dir))
+		c.must(os.Rename(saved, dir))
+	}
+}
+
+func (c cluster) setBudget(table string, budget int) {
+	c.Helper()
+	_, err := c.admin.SetTable(c.Context(), c.addr(0), api.TableChange{Table: table, Budget: &budget})
+	c.must(err)
+}
+
+func (c cluster) wantBudget(via int, table string, want int) {
+	c.Helper()
+	tables, err := c.admin.Tables(c.Context(), c.addr(via))
+	if c.must(err); tables.Of(table).Budget != want {
+		c.Errorf("n%d has the settings %v, want a budget of %d for table %s", via, tables, want, table)
+	}
 }

@@ -1,0 +1,152 @@
+package node_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/node"
+	"rowlock/internal/placement/etcdtest"
+)
+
+func TestACoordinatorWithAnOldOrEmptyDiskCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	id, fences := c.status().Cluster, c.fences(3)
+	goBack := c.saveDisk(0)
+	c.status()
+	c.setBudget("7", 70)
+	for _, damage := range []func(){goBack, func() { c.must(os.RemoveAll(c.Nodes()[0].Dir)) }} {
+		c.must(c.Kill(0))
+		damage()
+		c.must(c.StartNode(0))
+		if s := c.status(); s.Cluster != id || !s.Nodes[0].Coordinator {
+			t.Fatalf("the status is %+v", s)
+		}
+		c.wantBudget(0, "7", 70)
+		fences = c.fencesRose(fences)
+	}
+}
+
+func TestAFullRestartKeepsSettingsAndFencesEvenWithAnOldDisk(t *testing.T) {
+	t.Parallel()
+	cfg := local.Config{Nodes: 3, Shards: 3, Dir: t.TempDir()}
+	c := start(t, cfg)
+	goBack := c.saveDisk(0)
+	c.status()
+	// Only n0 and n1 have this write, so n0's old disk and n2's would make a quorum without it.
+	c.must(c.Kill(2))
+	c.setBudget("7", 70)
+	fences, seeds := c.fences(2), c.Seeds()
+	c.Stop()
+	goBack()
+
+	c = start(t, cfg)
+	c.wantBudget(0, "7", 70)
+	c.fencesRose(fences)
+	if c.addr(2) != seeds[2] {
+		t.Errorf("n2 moved from %s to %s", seeds[2], c.addr(2))
+	}
+}
+
+func TestACoordinatorThatIsGoneIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 4})
+	fences := c.fences(4)
+	c.must(c.Kill(0))
+	if s := c.status(); len(s.Nodes) != 3 || !s.Nodes[2].Coordinator {
+		t.Fatalf("the status is %+v", s)
+	}
+	// Of the first three coordinators only one is left.
+	c.must(c.Kill(1))
+	c.fencesRose(fences)
+}
+
+func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	binary, dir := localtest.Binary(t), t.TempDir()
+	var addrs []string
+	for range 3 {
+		ports, claim, err := local.Reserve()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer claim.Close()
+		addrs = append(addrs, ports.Addr)
+	}
+	c := cluster{TB: t}
+	run := func(i int, flags ...string) (kill func()) {
+		cmd := exec.Command(binary, append([]string{"node", "--shards", "3", "--dir", filepath.Join(dir, itoa(i)), "--listen", addrs[i]}, flags...)...)
+		cmd.Stderr = t.Output()
+		c.must(cmd.Start())
+		kill = func() {
+			cmd.Process.Kill()
+			cmd.Wait()
+		}
+		t.Cleanup(kill)
+		return kill
+	}
+	whole := func() (s api.Status) {
+		c.eventually("three coordinators are ready", func() bool {
+			s, _ = c.admin.Status(t.Context(), addrs[0])
+			return s.Ready && len(s.Nodes) == 3 && s.Nodes[0].Coordinator && s.Nodes[1].Coordinator && s.Nodes[2].Coordinator
+		})
+		return s
+	}
+	killFounder, killB, killC := run(0, "--expect", "3"), run(1, "--join", addrs[0]), run(2, "--join", addrs[0])
+	id := whole().Cluster
+
+	// Everything stops, and the founder comes back first, with nobody to tell it of the cluster.
+	killFounder()
+	killB()
+	killC()
+	c.must(os.RemoveAll(filepath.Join(dir, "0")))
+	run(0, "--expect", "3")
+	time.Sleep(2 * time.Second)
+	run(1, "--join", addrs[0])
+	run(2, "--join", addrs[0])
+	if got := whole().Cluster; got != id {
+		t.Fatalf("cluster %s became %s", id, got)
+	}
+}
+
+func TestARestoredClusterKeepsSettingsAndFencesRise(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 4})
+	c.setBudget("7", 70)
+	backup, err := c.admin.Backup(t.Context(), c.addr(1))
+	c.must(err)
+	c.must(c.admin.Drain(t.Context(), c.addr(1), api.Drain{})) // epochs rise after the backup
+	fences := c.fences(4)
+	c.Stop()
+
+	dir := t.TempDir()
+	backup, err = backup.Skip(10, 0)
+	c.must(err)
+	c.must(node.Restore(filepath.Join(dir, "n0"), backup))
+	c = start(t, local.Config{Dir: dir})
+	c.wantBudget(0, "7", 70)
+	c.fencesRose(fences)
+	if shards := c.status().Shards; shards != 4 {
+		t.Errorf("it has %d shards", shards)
+	}
+}
+
+func TestWithAnExternalEtcdOneNodeOfThreeIsEnough(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	c := start(t, local.Config{Nodes: 3, Shards: 3, Args: func(int) []string { return []string{"--etcd", "http://" + etcd} }})
+	fences := c.fences(3)
+	controller := index(c.find(func(n api.NodeStatus) bool { return n.Controller }).Name)
+	c.must(c.Kill(controller))
+	c.must(c.Kill((controller + 1) % 3))
+	c.fencesRose(fences)
+	if s := c.status(); len(s.Nodes) != 1 || s.Nodes[0].Coordinator {
+		t.Errorf("the status is %+v", s)
+	}
+}

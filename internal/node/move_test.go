@@ -1,0 +1,134 @@
+package node_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+)
+
+// occupy gives each of the first n tables a holder and a waiter. The function
+// that it returns checks that each holder kept its lock, and that its waiter gets it next.
+func (c cluster) occupy(n int) (check func()) {
+	client := c.dial()
+	var checks []func()
+	for table := range rowlock.Table(n) {
+		holder, fence := c.hold(client, table)
+		granted := make(chan error, 1)
+		var grant rowlock.Grant
+		go func() {
+			var err error
+			grant, err = client.Begin().Lock(c.Context(), table, rowlock.Exclusive, rowlock.Int(1))
+			granted <- err
+		}()
+		checks = append(checks, func() {
+			if len(granted) > 0 {
+				c.Fatalf("table %d's waiter returned early: %v", table, <-granted)
+			}
+			c.must(holder.Validate(c.Context()))
+			c.must(holder.Release(c.Context()))
+			if c.must(<-granted); grant.Fence <= fence {
+				c.Errorf("table %d's fence went from %#x to %#x", table, fence, grant.Fence)
+			}
+		})
+	}
+	return func() {
+		for _, check := range checks {
+			check()
+		}
+	}
+}
+
+func TestARollingRestartAbortsNobody(t *testing.T) {
+	for _, nodes := range []int{2, 3, 5} {
+		t.Run(itoa(nodes), func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: nodes, Shards: 10})
+			check := c.occupy(10)
+			// The operator is hasty: the next node is stopped as soon as the last has a process again.
+			for i := range nodes {
+				c.term(i)
+				c.must(c.StartNode(i))
+				c.eventually("the node answers", func() bool {
+					_, err := c.admin.Stats(t.Context(), c.addr(i))
+					return err == nil
+				})
+			}
+			c.awaitEven()
+			check()
+		})
+	}
+}
+
+func TestDrainingMovesShardsAndTheCoordinatorsPart(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 8})
+	check := c.occupy(8)
+	leader := c.find(leads)
+	c.must(c.admin.Drain(t.Context(), leader.Addr, api.Drain{}))
+	if n := c.status().Nodes[index(leader.Name)]; len(n.Shards) > 0 || n.Coordinator || !n.Draining {
+		t.Errorf("the drained node is %+v", n)
+	}
+	c.must(c.admin.Drain(t.Context(), leader.Addr, api.Drain{Undo: true}))
+	c.awaitEven()
+	check()
+}
+
+func TestAMoveToASilentNodeAbortsNobody(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 3})
+	check := c.occupy(3)
+	c.must(c.Signal(3, syscall.SIGSTOP)) // the standby, and so the first choice
+	c.must(c.admin.Drain(t.Context(), c.addr(1), api.Drain{}))
+	check()
+}
+
+func TestStoppingEveryNodeAtOnceDoesNotHang(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4})
+	for i := range 4 {
+		c.must(c.Signal(i, syscall.SIGTERM))
+	}
+	c.eventually("every node has ended", func() bool { return !slices.ContainsFunc([]int{0, 1, 2, 3}, c.Running) })
+}
+
+func TestShardsStartSpreadByCapacity(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 16, Args: func(i int) []string { return []string{"--capacity", itoa(1 + i/2)} }})
+	for i, n := range c.status().Nodes {
+		if want := 4 * (1 + i/2); len(n.Shards) != want || n.Stats.Moves != 0 {
+			t.Errorf("%s has %d shards after %d moves, want %d after none", n.Name, len(n.Shards), n.Stats.Moves, want)
+		}
+	}
+	if o := c.owner(0, 16); o != (api.Owner{Shard: 0, Node: "n2", Epoch: 1}) {
+		t.Errorf("table 16 is at %+v", o)
+	}
+}
+
+func TestATablesBudgetChangesOnALiveCluster(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 2, Budget: 5})
+	client := c.dial()
+	coarsens := func(table rowlock.Table, keys int) bool {
+		txn := client.Begin()
+		defer txn.Release(t.Context())
+		var grant rowlock.Grant
+		for key := range int64(keys) {
+			var err error
+			grant, err = txn.Lock(t.Context(), table, rowlock.Exclusive, rowlock.Int(2*key))
+			c.must(err)
+		}
+		return len(grant.Ranges) > 0
+	}
+	if coarsens(1, 5) || !coarsens(1, 6) {
+		t.Error("the cluster's budget is not 5")
+	}
+	c.setBudget("1", 3)
+	c.eventually("table 1 has a budget of 3", func() bool { return coarsens(1, 4) })
+	if coarsens(3, 4) {
+		t.Error("another table has it too")
+	}
+}
