@@ -15,6 +15,7 @@ import (
 type Hello struct {
 	Cluster string        `json:"cluster,omitempty"` // empty until the node belongs to one
 	Addr    string        `json:"addr"`
+	Leaving bool          `json:"leaving,omitempty"`
 	Roster  record.Roster `json:"roster"`
 	Seat    record.Seat   `json:"seat"`
 }

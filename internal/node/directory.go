@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,18 +20,23 @@ import (
 // identity is what a node keeps on disk, besides etcd's data. No lock depends on it.
 type identity struct {
 	Cluster string        `json:"cluster"`
+	Peer    string        `json:"peer"` // where the other coordinators would look for the etcd member in this folder
 	Founder string        `json:"founder,omitempty"`
 	Roster  record.Roster `json:"roster"`
 }
 
-const identityFile = "node.json"
+const (
+	identityFile = "node.json"
+	etcdFolder   = "etcd"
+)
 
 // A directory knows which cluster a node belongs to and where its etcd is, with or without a quorum.
 type directory struct {
-	cfg   Config
-	peers api.Client
-	store *store.Store
-	seat  func() record.Seat
+	cfg     Config
+	peers   api.Client
+	store   *store.Store
+	seat    func() record.Seat
+	leaving func() bool
 
 	mu      sync.Mutex
 	id      identity
@@ -45,7 +51,11 @@ type directory struct {
 func openDirectory(cfg Config, peers api.Client, s *store.Store) (*directory, error) {
 	d := &directory{cfg: cfg, peers: peers, store: s, blank: map[string]bool{}, changed: make(chan struct{})}
 	_, err := folder.Read(filepath.Join(cfg.Dir, identityFile), &d.id)
+	if _, missing := os.Stat(filepath.Join(cfg.Dir, etcdFolder)); missing == nil && d.id.Peer != "" && d.id.Peer != cfg.Advertise.Peer {
+		err = fmt.Errorf("%s is the data folder of the coordinator with the peer address %s: use that address, or an empty folder", cfg.Dir, d.id.Peer)
+	}
 	d.saved = fmt.Sprint(d.id)
+	d.id.Peer = cfg.Advertise.Peer
 	d.point()
 	return d, err
 }
@@ -69,7 +79,7 @@ func (d *directory) save() error {
 	d.saving.Lock()
 	defer d.saving.Unlock()
 	id := d.identity()
-	if fmt.Sprint(id) == d.saved {
+	if id.Cluster == "" || fmt.Sprint(id) == d.saved {
 		return nil
 	}
 	if err := folder.Write(filepath.Join(d.cfg.Dir, identityFile), id); err != nil {
@@ -79,8 +89,8 @@ func (d *directory) save() error {
 	return nil
 }
 
-func (d *directory) foreign(cluster string) error {
-	return fmt.Errorf("%s is the data folder of another cluster (%s, not %s)", d.cfg.Dir, d.id.Cluster, cluster)
+func (d *directory) foreign(own, other string) error {
+	return fmt.Errorf("%s is the data folder of another cluster (%s, not %s)", d.cfg.Dir, own, other)
 }
 
 // belong ties the node to a cluster for good.
@@ -88,7 +98,7 @@ func (d *directory) belong(c record.Cluster) error {
 	d.mu.Lock()
 	if d.id.Cluster != "" && d.id.Cluster != c.ID {
 		defer d.mu.Unlock()
-		return d.foreign(c.ID)
+		return d.foreign(d.id.Cluster, c.ID)
 	}
 	d.id.Cluster, d.id.Founder = c.ID, c.Founder
 	d.mu.Unlock()
@@ -108,15 +118,20 @@ func (d *directory) setRoster(r record.Roster) {
 	d.changed = make(chan struct{})
 }
 
+// roster returns the roster from etcd, once it is on disk: after a power cut the coordinators must find each other.
 func (d *directory) roster() (record.Roster, <-chan struct{}) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.current, d.changed
+	r, changed := d.current, d.changed
+	d.mu.Unlock()
+	if err := d.save(); err != nil {
+		d.cfg.Log.Warn("cannot save where the coordinators are", "err", err)
+	}
+	return r, changed
 }
 
 func (d *directory) hello() api.Hello {
 	id := d.identity()
-	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Roster: id.Roster, Seat: d.seat()}
+	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Leaving: d.leaving(), Roster: id.Roster, Seat: d.seat()}
 }
 
 // heard learns from another node's greeting, or its answer to ours.
@@ -159,7 +174,7 @@ func (d *directory) greet(ctx context.Context, addrs []string) (answers []api.He
 			mu.Lock()
 			defer mu.Unlock()
 			if refusal, ok := errors.AsType[*api.Error](failure); ok && refusal.Status == http.StatusConflict {
-				err = d.foreign(refusal.Message + " of " + addr)
+				err = d.foreign(hello.Cluster, refusal.Message)
 			} else if ok && refusal.Status == http.StatusUpgradeRequired {
 				err = fmt.Errorf("%s refuses this node: %w", addr, refusal)
 			} else if failure == nil && d.heard(h) == nil && h.Cluster != "" {

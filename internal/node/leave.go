@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/api"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
 )
@@ -66,19 +67,26 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 	}
 }
 
-// othersStay returns nil if there is a quorum, and a node that is not leaving.
+// othersStay returns nil if there is a quorum, and a node that is not leaving. In a hasty rolling
+// restart that node may be only just starting, so it is given a moment to join.
 func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	census, err := placement.ReadCensus(ctx, n.store)
-	if err != nil {
-		return err
+	for began := time.Now(); time.Since(began) < stall; {
+		read, cancel := context.WithTimeout(ctx, 2*time.Second)
+		census, err := placement.ReadCensus(read, n.store)
+		cancel()
+		late := in.OlderThan(placement.Lease)
+		if err != nil || slices.ContainsFunc(census.Members, func(m record.Member) bool {
+			return m.Addr != n.self.Addr && !m.Draining && m.Revision > late
+		}) {
+			return err
+		}
+		answers, _ := n.directory.greet(ctx, n.directory.known())
+		if time.Since(began) > time.Second && !slices.ContainsFunc(answers, func(h api.Hello) bool { return !h.Leaving }) {
+			break
+		}
+		if err := sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
 	}
-	late := in.OlderThan(placement.Lease)
-	if !slices.ContainsFunc(census.Members, func(m record.Member) bool {
-		return m.Addr != n.self.Addr && !m.Draining && m.Revision > late
-	}) {
-		return errAlone
-	}
-	return nil
+	return errAlone
 }

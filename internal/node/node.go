@@ -70,10 +70,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	n.keeper = coordinator.New(coordinator.Config{
-		Dir: filepath.Join(cfg.Dir, "etcd"), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
+		Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
 		TLS: n.network.etcdListen, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Log: n.log,
 	})
-	n.directory.seat = n.keeper.Seat
+	n.directory.seat, n.directory.leaving = n.keeper.Seat, n.draining
 
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() {
@@ -215,9 +215,6 @@ func (n *node) keepInTouch(ctx context.Context) {
 			}
 		}
 		n.directory.greet(ctx, addrs)
-		if err := n.directory.save(); err != nil {
-			n.log.Warn("cannot save where the coordinators are", "err", err)
-		}
 	}
 }
 

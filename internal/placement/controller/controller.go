@@ -30,6 +30,7 @@ type controller struct {
 	joined  int64      // the newest member's revision
 	quiet   clock.Time // when members last came or went
 	moved   clock.Time // when a shard last changed hands
+	stirred clock.Time // when a node was last new or late
 	shards  []history
 	shunned map[string]clock.Time // by ID: until when, after a move to it failed
 	missing map[string]clock.Time // by addr: since when a coordinator has had no lease
@@ -55,8 +56,12 @@ func Run(in *placement.Incarnation, s *store.Store, cluster record.Cluster, log 
 			if err := c.round(ctx); err != nil {
 				log.Debug("a controller's round failed", "err", err)
 			}
-			// A round reads every member, so a large cluster has fewer of them.
-			time.Sleep(min(max(80*time.Millisecond, 10*clock.Now().Sub(began)), 250*time.Millisecond))
+			// A round reads every member, so there are many only while something is afoot.
+			pause := 250 * time.Millisecond
+			if now := clock.Now(); now.Sub(c.stirred) < settle {
+				pause = min(max(40*time.Millisecond, 5*now.Sub(began)), pause)
+			}
+			time.Sleep(pause)
 		}
 	}
 }
@@ -131,6 +136,9 @@ func (c *controller) observe(census placement.Census, m *placement.Map) round {
 		if at, ok := r.index[s.Owner.ID]; ok {
 			c.shards[i].load += weight * (r.members[at].Loads[i] - c.shards[i].load)
 		}
+	}
+	if r.nodes < len(r.members) || c.quiet == r.now {
+		c.stirred = r.now
 	}
 	c.last = r.now
 	return r

@@ -91,7 +91,11 @@ func choose(old record.Roster, live []record.Member, gone func(addr string) bool
 // prune takes out of etcd the members whose nodes cannot do it themselves, and out of the roster
 // those that have left etcd.
 func (c *controller) prune(ctx context.Context, r round) error {
-	if len(r.Roster.External) > 0 || r.now.Sub(c.pruned) < 500*time.Millisecond {
+	every := 2 * time.Second
+	if len(r.Roster.Retiring) > 0 {
+		every = 100 * time.Millisecond
+	}
+	if len(r.Roster.External) > 0 || r.now.Sub(c.pruned) < every {
 		return nil
 	}
 	c.pruned = r.now

@@ -32,7 +32,7 @@ type Config struct {
 	TLS                    transport.TLSInfo // for both ports; empty for none
 	Store                  *store.Store
 	// Roster returns the roster as this process has read it from etcd (empty until it has),
-	// and a channel that is closed when that changes.
+	// and a channel that is closed when that changes. The node must remember it across a crash.
 	Roster func() (record.Roster, <-chan struct{})
 	// Survey asks the other nodes that may be coordinators for their seats.
 	Survey func(context.Context) []record.Seat
@@ -41,14 +41,16 @@ type Config struct {
 
 // A Keeper keeps a node's etcd member in step with the roster.
 type Keeper struct {
-	cfg     Config
-	lonely  clock.Time // since when it has found no quorum
-	suspect []uint64   // voters to remove as soon as there is one
+	cfg      Config
+	lonely   clock.Time // since when it has found no quorum
+	suspect  []uint64   // voters to remove as soon as there is one
+	deferred int        // how often it has put off joining
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
 	disk    record.Seat
 	resumed bool
+	joining bool // the running member is new, and not yet known to vote
 }
 
 // New looks at the disk, and starts nothing.
@@ -59,7 +61,7 @@ func New(cfg Config) *Keeper {
 }
 
 func (k *Keeper) readDisk() {
-	disk, err := readDisk(k.cfg.Dir, k.cfg.Self.Peer)
+	disk, err := readDisk(k.cfg.Dir)
 	if err != nil {
 		k.cfg.Log.Warn("ignoring etcd's data on this disk", "why", err)
 	}
@@ -81,13 +83,9 @@ func (k *Keeper) Seat() record.Seat {
 	if k.etcd == nil {
 		return k.disk
 	}
-	select {
-	case <-k.etcd.Server.ReadyNotify():
-	default:
-		if k.disk.ID == 0 {
-			// Until it has replayed the log, a new member takes everyone for a voter, itself too.
-			return record.Seat{ID: uint64(k.etcd.Server.MemberID()), Running: true}
-		}
+	if k.joining {
+		// Until it has replayed the log, a new member takes everyone for a voter, itself too.
+		return record.Seat{ID: uint64(k.etcd.Server.MemberID()), Running: true}
 	}
 	return runningSeat(k.etcd)
 }
@@ -127,7 +125,7 @@ func (k *Keeper) start(members []store.Member, token string) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.etcd = e
+	k.etcd, k.joining = e, members != nil
 	return nil
 }
 
@@ -174,7 +172,7 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 	case !seat.Running && seat.ID == 0 && !wanted && !retiring:
 		return true, nil
 	case !seat.Running:
-		return k.rejoin(ctx, wanted)
+		return k.rejoin(ctx, roster)
 	case len(k.suspect) > 0:
 		if err = k.cfg.Store.Remove(ctx, k.suspect[0]); err == nil {
 			k.suspect = k.suspect[1:]
@@ -182,22 +180,35 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 		return false, err
 	case !wanted && len(roster.Nodes) > 0:
 		return false, k.retire(ctx, roster, seat)
-	case len(seat.Voters) == 0:
-		return false, nil // it is catching up
 	case !seat.Votes():
-		if err = k.cfg.Store.Promote(ctx, seat.ID); err == nil {
-			k.cfg.Log.Info("this node is now a coordinator")
-		}
-		return false, err
+		return false, k.promote(ctx, seat.ID)
 	}
 	return true, nil
 }
 
+func (k *Keeper) promote(ctx context.Context, id uint64) error {
+	select {
+	case <-k.running().Server.ReadyNotify():
+	case <-ctx.Done():
+		return errors.New("still catching up")
+	}
+	if err := k.cfg.Store.Promote(ctx, id); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.joining {
+		k.cfg.Log.Info("this node is now a coordinator")
+	}
+	k.joining = false
+	return nil
+}
+
 // rejoin is the step of a node whose member is not running.
-func (k *Keeper) rejoin(ctx context.Context, wanted bool) (settled bool, err error) {
+func (k *Keeper) rejoin(ctx context.Context, roster record.Roster) (settled bool, err error) {
 	patience := 300 * time.Millisecond
 	if k.lonely == 0 {
-		k.lonely, patience = clock.Now(), 1200*time.Millisecond // an election may be under way
+		k.lonely, patience = clock.Now(), 600*time.Millisecond // time for other coordinators to greet this node
 	}
 	ask, cancel := context.WithTimeout(ctx, patience)
 	members, err := k.cfg.Store.Members(ask)
@@ -211,26 +222,40 @@ func (k *Keeper) rejoin(ctx context.Context, wanted bool) (settled bool, err err
 		k.cfg.Log.Info("a quorum lives without this node: giving up its old etcd member")
 		return false, k.cfg.Store.Remove(ctx, members[i].ID)
 	}
-	if err := k.wipe(); err != nil || !wanted {
+	if err := k.wipe(); err != nil || !roster.Has(k.cfg.Self.Addr) {
 		return err == nil, err
 	}
-	// One learner at a time: each would wait for the other to tell its version.
+	return false, k.join(ctx, roster, members)
+}
+
+// join starts a new member, as a learner.
+func (k *Keeper) join(ctx context.Context, roster record.Roster, members []store.Member) error {
+	// A new member asks each of the others for its version, and waits many seconds for one that is
+	// silent. So learners come one at a time, and after the controller has removed whom they replace.
 	if slices.ContainsFunc(members, func(m store.Member) bool { return m.Learner }) {
-		return false, nil
+		return nil
 	}
+	if len(roster.Retiring) > 0 {
+		running := slices.DeleteFunc(k.cfg.Survey(ctx), func(s record.Seat) bool { return !s.Running })
+		if k.deferred++; len(running) < len(members) && k.deferred <= 3 {
+			return nil
+		}
+	}
+	k.deferred = 0
 	peerURL := k.cfg.url(k.cfg.Self.Peer)
-	if members, err = k.cfg.Store.AddLearner(ctx, peerURL.String()); err != nil {
-		return false, err
+	members, err := k.cfg.Store.AddLearner(ctx, peerURL.String())
+	if err != nil {
+		return err
 	}
 	// The member that is asked first may not have heard of the learner yet.
 	for range 5 {
 		if err = k.start(members, ""); err == nil {
-			return false, nil
+			return nil
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
 	k.cfg.Log.Warn("cannot start etcd", "err", err)
-	return false, err
+	return err
 }
 
 func (k *Keeper) resume(ctx context.Context) error {

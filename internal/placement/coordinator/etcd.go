@@ -9,15 +9,10 @@ import (
 	"strings"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-	"google.golang.org/protobuf/proto"
 
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
@@ -100,58 +95,4 @@ func runningSeat(e *embed.Etcd) record.Seat {
 		}
 	}
 	return seat
-}
-
-// readDisk describes the member in dir. It returns the zero Seat if there is none that the node at peer could run.
-func readDisk(dir, peer string) (seat record.Seat, err error) {
-	walDir, lg := datadir.ToWALDir(dir), zap.NewNop()
-	if !wal.Exist(walDir) {
-		return seat, nil
-	}
-	defer func() { // etcd panics on a damaged file
-		if p := recover(); p != nil {
-			seat, err = record.Seat{}, fmt.Errorf("%v", p)
-		}
-	}()
-	if seat, err = readLog(walDir); err != nil {
-		return record.Seat{}, err
-	}
-	db := backend.NewDefaultBackend(lg, datadir.ToBackendFileName(dir))
-	defer db.Close()
-	members, _ := schema.NewMembershipBackend(lg, db).MustReadMembersFromBackend()
-	for id, m := range members {
-		if uint64(id) == seat.ID && !strings.HasSuffix(m.PeerURLs[0], "//"+peer) {
-			return record.Seat{}, fmt.Errorf("it is that of the coordinator at %s", m.PeerURLs[0])
-		}
-		if !m.IsLearner {
-			seat.Voters = append(seat.Voters, uint64(id))
-		}
-	}
-	return seat, nil
-}
-
-func readLog(dir string) (record.Seat, error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
-	if err != nil {
-		return record.Seat{}, err
-	}
-	last := snapshots[len(snapshots)-1]
-	w, err := wal.OpenForRead(zap.NewNop(), dir, last)
-	if err != nil {
-		return record.Seat{}, err
-	}
-	defer w.Close()
-	metadata, _, entries, err := w.ReadAll()
-	if err != nil {
-		return record.Seat{}, err
-	}
-	var meta pb.Metadata
-	if err := proto.Unmarshal(metadata, &meta); err != nil {
-		return record.Seat{}, err
-	}
-	seat := record.Seat{ID: meta.GetNodeID(), Term: last.GetTerm(), Index: last.GetIndex()}
-	if n := len(entries); n > 0 {
-		seat.Term, seat.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
-	}
-	return seat, nil
 }

@@ -46,7 +46,6 @@ func mayResume(self record.Seat, others []record.Seat, waited time.Duration) ver
 	}
 	majority := len(voters)/2 + 1
 	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
-		// etcd writes its list of members lazily, so a log may hold a promotion that the list lacks.
 		old := func(s record.Seat) bool { return !s.Running && s.Index+100 < seats[0].Index }
 		return verdict{start: waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority}
 	}

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 )
 
@@ -59,11 +60,17 @@ func (s *Store) AddLearner(ctx context.Context, peerURL string) ([]Member, error
 	return members(resp.GetMembers()), err
 }
 
-// Promote lets a learner vote. etcd refuses until it has caught up.
+// Promote lets a learner vote, and returns nil once that would survive a power cut.
+// etcd refuses until the learner has caught up.
 func (s *Store) Promote(ctx context.Context, id uint64) error {
 	_, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberPromoteResponse, error) {
 		return c.MemberPromote(ctx, &pb.MemberPromoteRequest{ID: id})
 	})
+	if err != nil && !errors.Is(err, rpctypes.ErrMemberNotLearner) {
+		return err
+	}
+	// A member heeds the change once it knows it to be committed, which reaches its disk only with the next entry.
+	_, err = s.Do(ctx, clientv3.OpDelete("/rowlock/nothing"))
 	return err
 }
 

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowlock/internal/api"
+	"rowlock/internal/folder"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+// upProcess is a running "rowlock up".
+type upProcess struct {
+	*exec.Cmd
+	t   *testing.T
+	dir string
+}
+
+func startUp(t *testing.T, dir string, flags ...string) upProcess {
+	up := upProcess{exec.Command(localtest.Binary(t), append([]string{"up", "--dir", dir}, flags...)...), t, dir}
+	up.Stderr = t.Output()
+	if err := up.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		up.Process.Signal(syscall.SIGTERM)
+		up.Wait()
+	})
+	up.until("cluster.json is there", func() bool { return len(up.nodes()) > 0 })
+	return up
+}
+
+func (up upProcess) nodes() []local.Node {
+	var file struct{ Nodes []local.Node }
+	if _, err := folder.Read(filepath.Join(up.dir, "cluster.json"), &file); err != nil {
+		up.t.Fatal(err)
+	}
+	return file.Nodes
+}
+
+func (up upProcess) until(what string, holds func() bool) {
+	up.t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			up.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// ask runs a command against the first node.
+func (up upProcess) ask(args ...string) string {
+	up.t.Helper()
+	out, err := exec.Command(up.Path, append(args, "--addr", up.nodes()[0].Addr)...).CombinedOutput()
+	if err != nil {
+		up.t.Fatalf("%v: %v: %s", args, err, out)
+	}
+	return string(out)
+}
+
+func listens(n local.Node) bool {
+	conn, err := net.Dial("tcp", n.Addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
+
+func TestUpServesRestartsAndStops(t *testing.T) {
+	t.Parallel()
+	up := startUp(t, t.TempDir(), "--nodes", "3", "--shards", "8", "--budget", "50")
+	if got, want := up.ask("owner", "--table", "10", "--json"), `{"shard": 2, "node": "n2", "epoch": 1}`+"\n"; got != want {
+		t.Errorf("owner printed %q, want %q", got, want)
+	}
+	var s api.Status
+	if err := json.Unmarshal([]byte(up.ask("status", "--json")), &s); err != nil || !s.Ready || s.Serving != 8 || s.Defaults.ExactLimit != 50 {
+		t.Errorf("the status is %+v (%v)", s, err)
+	}
+	up.ask("table", "7", "--name", "accounts", "--policy", "keep-gaps")
+	if got := strings.Join(strings.Fields(up.ask("table")), " "); !strings.Contains(got, "7 accounts 50 50 keep-gaps default - 50 50 single-range") {
+		t.Errorf("table printed %q", got)
+	}
+	up.ask("drain", "n1")
+	if got := up.ask("status"); !strings.Contains(got, "draining") {
+		t.Errorf("status printed %q", got)
+	}
+
+	old := up.nodes()
+	syscall.Kill(old[2].PID, syscall.SIGKILL)
+	up.until("n2 is back", func() bool { return up.nodes()[2].PID != old[2].PID && listens(old[2]) })
+
+	up.Process.Signal(syscall.SIGINT)
+	if err := up.Wait(); err != nil || listens(old[0]) || listens(old[2]) {
+		t.Errorf("up ended with %v, or left a node running", err)
+	}
+}
+
+func TestNodesDieWithUpAndABackupOutlivesThem(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux ends a child with its parent")
+	}
+	up := startUp(t, t.TempDir(), "--nodes", "1", "--shards", "4")
+	backup := filepath.Join(t.TempDir(), "backup.json")
+	up.ask("backup", backup)
+	up.Process.Kill()
+	up.until("the node is gone", func() bool { return !listens(up.nodes()[0]) })
+
+	// The same backup, restored twice, never gives the same epochs.
+	for _, epoch := range []string{"10002", "20002"} {
+		dir := t.TempDir()
+		if out, err := exec.Command(up.Path, "restore", backup, "--dir", filepath.Join(dir, "n0")).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		if got := startUp(t, dir, "--nodes", "1").ask("owner", "--table", "5"); !strings.Contains(got, "shard 1, which n0 owns in epoch "+epoch) {
+			t.Errorf("owner printed %q", got)
+		}
+	}
+}
+
+func TestAMistakeGetsOneClearLine(t *testing.T) {
+	t.Parallel()
+	live, stopped := localtest.Start(t, local.Config{}).Nodes()[0], localtest.Start(t, local.Config{})
+	stopped.Stop()
+	foreign := stopped.Nodes()[0]
+	free, claim, err := local.Reserve()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer claim.Close()
+	os.RemoveAll(filepath.Join(foreign.Dir, "etcd"))
+	for line, want := range map[string]string{
+		"up --dir NEW --wrong":                                      "unknown flag: --wrong",
+		"up --dir NEW --nodes 0":                                    "--nodes must be above 0",
+		"up --dir NEW --shards 5000":                                "1 to 4096 shards",
+		"up --dir NEW --lock-memory lots":                           "want a size",
+		"up --dir NEW --budget 9 --exact-limit 3":                   "cannot be below the budget",
+		"up --dir " + filepath.Dir(live.Dir):                        "in use by another rowlock process",
+		"node --dir NEW --listen " + live.Addr:                      "address already in use",
+		"node --dir NEW --listen 0.0.0.0:7400":                      "--advertise",
+		"node --dir /dev/null/x --listen FREE":                      "cannot write to the folder",
+		"node --listen FREE --dir " + live.Dir:                      "in use by another rowlock process",
+		"node --listen FREE --join LIVE --dir " + foreign.Dir:       "data folder of another cluster",
+		"node --dir NEW --listen FREE --join LIVE --shards 3":       "has 64 shards, not 3",
+		"owner --addr FREE --table 1":                               "no answer from",
+		"owner --addr LIVE --table x":                               "is not a table",
+		"table --addr LIVE 7 --policy wide":                         "single-range or keep-gaps",
+		"drain --addr LIVE":                                         "no other node can take its shards",
+		"restore --dir NEW " + filepath.Join(live.Dir, "node.json"): "not a rowlock backup",
+	} {
+		args := strings.Fields(strings.NewReplacer("NEW", t.TempDir(), "FREE", free.Addr, "LIVE", live.Addr).Replace(line))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		out, err := exec.CommandContext(ctx, localtest.Binary(t), args...).CombinedOutput()
+		cancel()
+		if err == nil || strings.Count(string(out), "\n") != 1 || !strings.Contains(string(out), want) {
+			t.Errorf("%s: ended with %v and printed %q, want one line with %q", line, err, out, want)
+		}
+	}
+}
