@@ -165,7 +165,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 // newcomer stands for a call of h that has not had to wait yet, and is younger than all that have.
 func (s *Shard) newcomer(h *holding) *call {
 	c := &s.scratch.call
-	c.holding, c.age = h, s.rank(h.txn)|math.MaxUint32
+	c.holding, c.age = h, math.MaxUint64
 	return c
 }
 

@@ -43,15 +43,12 @@ func (r *rig) newHotTxn(now time.Duration) *hotTxn {
 
 // BenchmarkHotKeys runs so many clients in a closed loop, in simulated time, with round trips of 100 to 300 µs.
 func BenchmarkHotKeys(b *testing.B) {
-	for i := range 9 {
-		clients, order := []int{16, 64, 512}[i/3], Order(i%3)
-		b.Run(fmt.Sprintf("clients=%d,%s", clients, []string{"first-come", "oldest-first", "blocks-most"}[order]), func(b *testing.B) {
+	for _, clients := range []int{16, 64, 512} {
+		b.Run(fmt.Sprintf("clients=%d", clients), func(b *testing.B) {
 			const length = 10 * time.Second
 			var latencies steps
 			for b.Loop() {
-				r := newRig(b, 10_000, 1<<30)
-				r.config.Order = order
-				latencies = r.runHot(clients, length)
+				latencies = newRig(b, 10_000, 1<<30).runHot(clients, length)
 			}
 			b.ReportMetric(float64(len(latencies))/length.Seconds(), "txn/s")
 			latencies.report(b, "txn")

@@ -116,7 +116,7 @@ func (s *Shard) reserve(c *call, w window) {
 		parts = clipAll(parts, w.span)
 	}
 	c.reserved = s.stake(c, &c.holding.table.reserved, c.reserved, parts)
-	if w.sealed || c.age == s.youngest && s.config.Order == FirstCome {
+	if w.sealed || c.age == s.youngest {
 		return
 	}
 	for i := range parts {
@@ -212,7 +212,7 @@ func (s *Shard) withdraw(c *call) {
 // enqueue gives c the next age. It is to be parked in the same step.
 func (s *Shard) enqueue(c *call) {
 	h := c.holding
-	c.age = s.rank(h.txn) | s.tick()
+	c.age = s.tick()
 	s.youngest = c.age
 	h.txn.calls = append(h.txn.calls, c)
 	if h.txn.waiting++; h.txn.waiting > 1 {

@@ -18,7 +18,6 @@ type Limits struct {
 type Config struct {
 	Memory *Memory
 	Limits func(keyspace.Table) Limits
-	Order  Order
 	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
 	// Done is told, from Work, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
@@ -60,7 +59,6 @@ type Txn struct {
 	calls    []*call
 	entries  int // held and asked for, in all tables: its size, when memory is short
 	locked   int64
-	born     uint64
 	seen     uint64 // the last search that reported it
 	waiting  int32
 	shed     uint32 // how often it has let go of locks
@@ -88,7 +86,7 @@ func (s *Shard) Begin() *Txn {
 	}
 	s.used += txnBytes
 	t := txns.Get().(*Txn)
-	t.shard, t.born = s, s.tick()
+	t.shard = s
 	s.txns.add(t, &t.slot)
 	return t
 }
