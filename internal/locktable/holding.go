@@ -17,6 +17,9 @@ type table struct {
 	waiters  int
 	sealed   int  // waiters
 	slot     slot // in Shard.contended
+
+	// A table that keeps gaps looks for hundreds of ranges at once, and cannot read a hash table for each.
+	treeOnly bool
 }
 
 // A holding is what one transaction has in one table.
@@ -92,7 +95,7 @@ func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
 	tb := s.tables[id]
 	if tb == nil {
 		tb = tables.Get().(*table)
-		tb.id, s.tables[id] = id, tb
+		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
 		s.mostTables = max(s.mostTables, len(s.tables))
 		s.used += tableBytes
 	}

@@ -150,7 +150,7 @@ func (s *Shard) indexKeys(c *claim, from int) {
 	}
 	before := x.heapBytes()
 	for i := from; i < c.len(); i++ {
-		if c.call != nil || !x.hash.insert(c, i) {
+		if c.call != nil || x.table.treeOnly || !x.hash.insert(c, i) {
 			x.insert(c, i)
 		}
 	}

@@ -142,6 +142,7 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 	p.count(h, a, fresh)
 
 	limits := s.config.Limits(h.table.id)
+	h.table.treeOnly = limits.KeepGaps
 	over := p.tally.counted()+a.elsewhere > limits.exact()
 	if !h.table.id.IsSharded() && (over || p.tally.budgeted() > limits.Budget || len(a.folded) > 0) {
 		s.coarsen(p, h, a, limits)
