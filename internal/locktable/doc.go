@@ -50,7 +50,8 @@
 //   - o, an earlier call, stopped reserving the key. Only reserve and withdraw change a reservation, and both wake
 //     the call's followers.
 //   - The need of c changed, or its transaction came to block o. Either that transaction gained or lost something,
-//     and grant and Rollback wake its calls; or the need of o changed, and reserve woke its followers.
+//     and grant and Rollback wake its calls (grant skips those that stay exact and wait for a holder, whose key it
+//     cannot have gained); or the need of o changed, and reserve woke its followers.
 //   - c was told to pass, which wakes it.
 //
 // In each case c was in Work's line after the change, so its last look came later, which is a contradiction. (New

@@ -27,7 +27,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 			s.confine(h, &p.need[i], 0)
 		}
 	}
-	s.replan(h)
+	s.replanAfterGain(h)
 	r := h.result(Granted)
 	r.Coarsened = len(p.cut.cover) > 0
 	return r

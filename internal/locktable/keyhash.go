@@ -96,7 +96,8 @@ func (t *keyHash) put(b bucket) bool {
 		return false
 	}
 	seg.buckets[at] = b
-	if seg.used++; seg.used > len(seg.buckets)/8*7 || len(seg.buckets) < fullBuckets && seg.used > len(seg.buckets)/2 {
+	// A small table is kept sparse: what its searches cost is mispredicted collisions, not cache misses.
+	if seg.used++; seg.used > len(seg.buckets)/8*7 || len(seg.buckets) < fullBuckets && seg.used > len(seg.buckets)/4 {
 		t.rehash(i, 2*len(seg.buckets))
 	}
 	return true
@@ -127,7 +128,7 @@ func (t *keyHash) remove(c *claim, at int) bool {
 		last := t.segments[n-1]
 		t.segments = pop(t.segments)
 		t.dissolve(last)
-	} else if n == 1 && len(buckets) > minBuckets && seg.used < len(buckets)/8 {
+	} else if n == 1 && len(buckets) > minBuckets && seg.used < len(buckets)/32 {
 		t.rehash(i, len(buckets)/2)
 	}
 	return true

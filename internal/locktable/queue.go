@@ -167,10 +167,30 @@ func (s *Shard) confine(h *holding, p *piece, age uint64) {
 // replan wakes the waiting calls of a holding that has changed.
 func (s *Shard) replan(h *holding) {
 	for _, c := range h.txn.calls {
-		if c.holding == h && c.age != 0 && !c.stale {
-			c.stale = true
-			s.wake(c)
+		if c.holding == h {
+			s.outdate(c)
 		}
+	}
+}
+
+// replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
+// Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
+func (s *Shard) replanAfterGain(h *holding) {
+	if h.txn.waiting == 0 {
+		return
+	}
+	room := s.config.Limits(h.table.id).Budget - h.tally.counted()
+	for _, c := range h.txn.calls {
+		if c.holding == h && (c.behind != nil || c.isRange || c.cover != nil || len(c.keys)+c.elsewhere > room) {
+			s.outdate(c)
+		}
+	}
+}
+
+func (s *Shard) outdate(c *call) {
+	if c.age != 0 && !c.stale {
+		c.stale = true
+		s.wake(c)
 	}
 }
 
