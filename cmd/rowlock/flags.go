@@ -44,13 +44,16 @@ type target struct {
 // adminCommand adds to root a command that talks to a running node, and gives up after timeout.
 func adminCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, t target, args []string) error) {
 	var t target
-	cmd.Flags().StringVar(&t.addr, "addr", defaultAddr, "the address of a node")
+	cmd.Flags().StringVar(&t.addr, "addr", defaultAddr, "the address of a node (or $ROWLOCK_ADDR)")
 	cmd.Flags().BoolVar(&t.json, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "how long to wait for the answer")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := fromEnvironment(cmd.Flags(), "addr"); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
 		return run(ctx, t, args)

@@ -13,6 +13,7 @@ import (
 func init() {
 	var cfg node.Config
 	var level slog.Level
+	var logJSON bool
 	memory := size(node.DefaultLockMemory)
 	cmd := &cobra.Command{
 		Use:   "node --dir DIR [--join ADDR]",
@@ -35,6 +36,10 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 			}
 			cfg.LockMemory = int64(memory)
 			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			if logJSON {
+				cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			}
+			cfg.Version = root.Version
 			node.TuneGC(cfg.LockMemory)
 			return node.Run(cmd.Context(), cfg)
 		},
@@ -47,6 +52,8 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringSliceVar(&cfg.Etcd, "etcd", nil, "addresses of an external etcd, to use instead of embedding one")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
+	f.DurationVar(&cfg.IdleLimit, "idle-limit", 0, "end a transaction that makes no call for this long while others wait for it here (default: never)")
+	f.BoolVar(&logJSON, "log-json", false, "log JSON, not key=value")
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the `level` to log from: debug, info, warn or error")
 
 	f.StringVar(&cfg.Listen.Addr, "listen", defaultAddr, "where it listens for clients and other nodes")
@@ -61,6 +68,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.IntVar(&cfg.Expect, "expect", 1, "when founding: wait for this many nodes. Above 1, a founder that loses its disk can never found a second cluster")
 	f.BoolVar(&cfg.New, "new", false, "when founding: do not first listen for an existing cluster")
 	clusterFlags(cmd, &cfg.Shards, &cfg.Defaults.Budget, &cfg.Defaults.ExactLimit)
+	configurable(cmd)
 	cmd.MarkFlagRequired("dir")
 	root.AddCommand(cmd)
 }

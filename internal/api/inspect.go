@@ -77,6 +77,9 @@ type Coverage struct {
 	Unanswered []string `json:"unanswered"` // names of nodes
 }
 
+// Missing returns the nodes that did not answer.
+func (c Coverage) Missing() []string { return c.Unanswered }
+
 // Locks is who holds what, and who waits for it.
 type Locks struct {
 	Coverage

@@ -32,7 +32,7 @@ type Blocker struct {
 
 // Report asks the node at addr about itself.
 func (c Client) Report(ctx context.Context, addr string, parts Parts, q Query) (Report, error) {
-	return get[Report](ctx, c, addr, "/v1/node/report?parts="+string(parts)+"&"+q.Encode())
+	return get[Report](ctx, c, addr, "/v1/node/report/"+string(parts)+"?"+q.Encode())
 }
 
 // KillHere tells the node at addr to end a transaction, and reports whether that has anything there yet.

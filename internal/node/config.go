@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"time"
 
 	"rowlock/internal/keyspace"
 	"rowlock/internal/placement/record"
@@ -41,6 +42,7 @@ type Config struct {
 
 	Capacity   float64 // its weight in placement
 	LockMemory int64
+	IdleLimit  time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
 
 	// These matter only when the node founds a cluster.
 	New      bool // found it without first listening for an old one
@@ -48,7 +50,8 @@ type Config struct {
 	Shards   int
 	Defaults record.Settings
 
-	Log *slog.Logger
+	Version string // of the program
+	Log     *slog.Logger
 }
 
 // complete fills in the defaults, and says what is wrong.
@@ -62,6 +65,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("a cluster has 1 to %d shards, not %d", keyspace.MaxShards, c.Shards)
 	case !(c.Capacity > 0 && c.Capacity <= 1e6):
 		return fmt.Errorf("a capacity is above 0 and at most a million, not %v", c.Capacity)
+	case c.IdleLimit != 0 && c.IdleLimit < time.Second:
+		return fmt.Errorf("an idle limit is a second or more, or 0 for none, not %v", c.IdleLimit)
 	case c.New && len(c.Join) > 0:
 		return errors.New("a node founds a cluster (--new) or joins one (--join), not both")
 	}

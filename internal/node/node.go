@@ -111,7 +111,8 @@ func (n *node) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret, Log: n.log})
+	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
+		IdleLimit: n.cfg.IdleLimit, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)
 	go web.Serve(srv.Serve(gate.late))

@@ -37,12 +37,14 @@ func (n *node) ready() error {
 	return nil
 }
 
-func (n *node) getStatus(r *http.Request) (api.Status, error) {
+func (n *node) getStatus(r *http.Request) (api.Status, error) { return n.status(r.Context()) }
+
+func (n *node) status(ctx context.Context) (api.Status, error) {
 	s := api.Status{Cluster: n.directory.identity().Cluster, From: n.self.Name, Unanswered: []string{}}
 	m, census := &placement.Map{Roster: n.directory.identity().Roster}, placement.Census{}
 	err := errNotJoined
 	if a := n.agent.Load(); a != nil {
-		ctx, cancel := context.WithTimeout(r.Context(), 1500*time.Millisecond)
+		ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 		defer cancel()
 		census, err = placement.ReadCensus(ctx, n.store)
 		if m, _ = a.in.View.Map(); err == nil && m.Version < census.Version {
@@ -51,7 +53,7 @@ func (n *node) getStatus(r *http.Request) (api.Status, error) {
 	}
 	s.Quorum, s.Shards, s.Defaults = err == nil, len(m.Shards), m.Tables.Of(record.Default)
 	s.Nodes = n.listNodes(m, census)
-	n.askNodes(r.Context(), s.Nodes)
+	n.askNodes(ctx, s.Nodes)
 	problems := judge(&s, m, census)
 	if err != nil {
 		problems = []string{fmt.Sprintf("%v: nodes grant nothing once their leases run out, and resume when a majority of the %d coordinators is back",

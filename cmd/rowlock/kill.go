@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "kill TXN",
+		Short: "End a transaction, and wait until its locks are gone",
+		Long: `End a transaction. Its client is told first, and has a second to undo its work.
+A client that is paused or will not let go is cut off, and the locks go once it can no longer trust them,
+within 5 s. That can abort its other transactions too.`,
+		Args: cobra.ExactArgs(1),
+	}
+	reason := cmd.Flags().String("reason", "", "the `text` that its client finds in the error")
+	adminCommand(cmd, 30*time.Second, func(ctx context.Context, t target, args []string) error {
+		k, err := t.Kill(ctx, t.addr, api.Kill{Txn: args[0], Reason: *reason})
+		if err != nil {
+			return err
+		}
+		if t.json {
+			err = printJSON(cmd, k)
+		} else if len(k.Found) > 0 && len(k.Remaining) == 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "killed %s: its locks on %s were gone after %s\n", args[0], strings.Join(k.Found, ", "), elapsed(k.TookMs))
+		}
+		switch {
+		case len(k.Remaining) > 0:
+			return fmt.Errorf("%s still has locks on %s", args[0], strings.Join(k.Remaining, ", "))
+		case len(k.Unanswered) > 0:
+			return fmt.Errorf("no answer from %s, where %s may still have locks", strings.Join(k.Unanswered, ", "), args[0])
+		case len(k.Found) == 0:
+			return fmt.Errorf("no node knows %s: it may have ended", args[0])
+		}
+		return err
+	})
+}

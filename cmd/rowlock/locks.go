@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "locks",
+		Short: "Show who holds what, oldest first, and who waits for it",
+		Example: `  rowlock locks --table 7 --key 42
+  rowlock locks --older 1m`,
+	}
+	q := inspectCommand(cmd, api.Client.Locks, printLocks)
+	cmd.Flags().DurationVar(&q.Older, "older", 0, "only holders and waiting calls of at least this age")
+	cmd.Flags().BoolVar(&q.Largest, "largest", false, "list the largest first")
+}
+
+func printLocks(w io.Writer, l api.Locks) {
+	if len(l.Held) > 0 {
+		fmt.Fprintln(w, "TXN\tLABEL\tAGE\tIDLE\tNODE\tTABLE\tHOLDS")
+	}
+	for _, h := range l.Held {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.Txn.ID, label(h.Txn.Label), elapsed(h.Txn.AgeMs), elapsed(h.Txn.IdleMs), h.Node, h.Table, holds(h))
+	}
+	fmt.Fprintf(w, "%d of %d holdings\n", len(l.Held), l.TotalHeld)
+	if len(l.Waiting) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nWAITING TXN\tLABEL\tWAITED\tBLOCKER\tWAITS FOR")
+	for _, c := range l.Waiting {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", c.Waiter.ID, label(c.Waiter.Label), elapsed(c.WaitedMs), c.Blocker.ID, awaited(c))
+	}
+	fmt.Fprintf(w, "%d of %d waiting calls\n", len(l.Waiting), l.TotalWaiting)
+}
+
+func holds(h api.Holding) string {
+	const shown = 4
+	var parts []string
+	for _, r := range h.Ranges[:min(len(h.Ranges), shown)] {
+		kind := r.Mode
+		if r.Coarsened {
+			kind = "coarsened"
+		}
+		parts = append(parts, fmt.Sprintf("%s %s", kind, r.Range))
+	}
+	exact := h.Shared + h.Exclusive
+	if more := (h.Entries-exact)/2 - len(parts); more > 0 {
+		parts = append(parts, fmt.Sprintf("%d more ranges", more))
+	}
+	mode := fmt.Sprintf("%d shared, %d exclusive:", h.Shared, h.Exclusive)
+	if h.Shared == 0 {
+		mode = "exclusive"
+	} else if h.Exclusive == 0 {
+		mode = "shared"
+	}
+	if exact > 0 {
+		for _, k := range h.Sample[:min(len(h.Sample), shown)] {
+			mode += " " + k.Text
+		}
+		if exact > shown {
+			mode += fmt.Sprintf(" and %s more", humanize.Comma(int64(exact-shown)))
+		}
+		parts = append(parts, mode)
+	}
+	return strings.Join(parts, "; ")
+}

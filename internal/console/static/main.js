@@ -1,0 +1,95 @@
+// Asks this node for an overview every second while the page is in view, and draws it.
+import { html, byId, empty, count, keys, duration, bytes } from './draw.js';
+import { measure, drawTiles } from './rates.js';
+import { drawNodes, drawShards } from './nodes.js';
+import { drawKeyspace } from './keyspace.js';
+import { drawGraph, drawDeadlocks } from './graph.js';
+
+let overview, rates, paused = false;
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(15000) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+function say(state, problem) {
+  Object.assign(byId('state'), { textContent: state, className: problem ? 'pill bad' : 'pill good' });
+  Object.assign(byId('problem'), { textContent: problem, hidden: !problem });
+}
+
+function drawHeader({ status, unanswered }) {
+  const silent = unanswered.filter(node => !status.unanswered.includes(node));
+  say(status.ready ? 'ready' : status.quorum ? 'not ready' : 'no quorum',
+    [status.problem, silent.length && `no report from ${silent.join(', ')}`].filter(Boolean).join('; '));
+  byId('summary').textContent = `${status.nodes.length} nodes · ${status.serving} of ${status.shards} shards serve · ` +
+    `budget ${count(status.defaults.budget)} · cluster ${status.cluster}, seen from ${status.from}`;
+}
+
+function drawList(id, items, nothing, columns) {
+  const line = item => html('tr', { onclick: () => chooseTable(item.table) }, Object.values(columns).map(cell => html('td', {}, cell(item))));
+  byId(id).replaceChildren(!items.length ? empty(nothing) : html('table', {},
+    html('thead', {}, html('tr', {}, Object.keys(columns).map(title => html('th', {}, title)))), html('tbody', {}, items.map(line))));
+}
+
+function drawTop(top) {
+  drawList('hot', top.keys, 'No call has waited in the last 10 s.', {
+    'table': k => k.table, 'key or range': k => keys(k.keys), 'waiting': k => count(k.waiting), 'waits in 10 s': k => count(k.recent), 'node': k => k.node,
+  });
+  drawList('large', top.txns, 'No transaction holds a lock just now.', {
+    'transaction': t => html('code', {}, t.txn.id), 'label': t => t.txn.label, 'keys locked': t => count(t.locked),
+    'retained': t => count(t.entries), 'memory': t => bytes(t.bytes), 'age': t => duration(t.txn.age_ms),
+  });
+}
+
+function chooseTable(table) {
+  byId('table').value = table;
+  history.replaceState(null, '', '#' + encodeURIComponent(table));
+  refreshKeyspace();
+}
+
+// With no table chosen, it follows the worst chain, or else the largest transaction.
+async function refreshKeyspace() {
+  const input = byId('table'), chosen = input.value.trim();
+  const blocked = overview?.waits.links[1]?.wait.table;
+  input.placeholder = blocked ?? overview?.top.txns[0]?.table ?? (input.placeholder || '0');
+  byId('table-note').textContent = chosen ? 'clear it to follow the action' : 'follows the action until you type one';
+  try {
+    const locks = await get('v1/locks?' + new URLSearchParams({ table: chosen || input.placeholder, largest: 1, limit: 100 }));
+    if (input.value.trim() === chosen) drawKeyspace(locks);
+  } catch (error) {
+    byId('keyspace').replaceChildren(empty(error.message));
+  }
+}
+
+async function refresh() {
+  const next = await get('v1/overview');
+  if (paused || next.at_ms === overview?.at_ms) return;
+  overview = next;
+  rates = measure(overview);
+  drawHeader(overview);
+  drawTiles();
+  drawNodes(overview.status, rates);
+  drawShards(overview.status, rates);
+  drawGraph(overview.waits);
+  drawDeadlocks(overview.deadlocks);
+  drawTop(overview.top);
+  document.body.classList.remove('stale');
+  await refreshKeyspace();
+}
+
+async function poll() {
+  if (!paused && !document.hidden) {
+    await refresh().catch(error => {
+      say('no answer', `This node gives no overview (${error.message.trim()}). Every node serves this page.`);
+      document.body.classList.add('stale');
+    });
+  }
+  setTimeout(poll, 1000);
+}
+
+byId('pause').addEventListener('click', event => event.target.setAttribute('aria-pressed', paused = !paused));
+byId('node-filter').addEventListener('input', () => overview && drawNodes(overview.status, rates));
+byId('table').addEventListener('change', event => chooseTable(event.target.value.trim()));
+byId('table').value = decodeURIComponent(location.hash.slice(1));
+poll();

@@ -1,0 +1,194 @@
+// Package shell lets a person take locks by hand, with one transaction at a time.
+package shell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"rowlock"
+)
+
+// Help lists the commands.
+const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..5000 for each of those
+  share TABLE KEY...     lock keys shared
+  try   TABLE KEY...     lock keys exclusive, or fail at once
+  range TABLE LO HI      lock a range exclusive; add "shared" to share it
+  savepoint, rollback    note what is held, and go back to that
+  validate               ask the owners whether every lock has been held without a break
+  release                end the transaction; the next lock begins another
+  begin [LABEL]          begin one with a label
+  sleep DURATION         do nothing for a while, such as 2s
+  help, quit             Ctrl-C withdraws a waiting call, and Ctrl-D quits
+`
+
+type shell struct {
+	client     *rowlock.Client
+	out        io.Writer
+	txn        *rowlock.Txn // nil between transactions
+	savepoints []rowlock.Savepoint
+}
+
+// Run does the commands that come from in until it ends, or ctx does. Unless in is a terminal,
+// it also returns an error if any of them failed.
+func Run(ctx context.Context, client *rowlock.Client, in io.Reader, out io.Writer) error {
+	t, err := openTerminal(in, out)
+	if err != nil {
+		return err
+	}
+	defer t.close()
+	s := &shell{client: client, out: t.out}
+	if t.interactive {
+		fmt.Fprintf(s.out, "Connected to %d shards. Try \"lock 1 42\", or \"help\".\n", client.Shards())
+	}
+	failures := 0
+	for {
+		line, more := s.await(ctx, t)
+		words := strings.Fields(line)
+		if !more || len(words) > 0 && (words[0] == "quit" || words[0] == "exit") {
+			break
+		} else if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+			continue
+		}
+		command, done := t.interruptible(ctx)
+		err := s.do(command, words[0], words[1:])
+		if done(); err != nil {
+			failures++
+			s.report(ctx, err)
+		}
+	}
+	if failures > 0 && !t.interactive {
+		return fmt.Errorf("%d of the commands failed", failures)
+	}
+	return nil
+}
+
+// await returns the next line. A person hears at once of an abort; a script, from its next command.
+func (s *shell) await(ctx context.Context, t *terminal) (line string, more bool) {
+	lines := t.next()
+	for {
+		var aborted <-chan struct{}
+		if s.txn != nil && t.interactive {
+			aborted = s.txn.Done()
+		}
+		select {
+		case line, more = <-lines:
+			return line, more
+		case <-aborted:
+			s.report(ctx, s.txn.Err())
+		case <-ctx.Done():
+			return "", false
+		}
+	}
+}
+
+// report shows an error, and releases the transaction if that was its end.
+func (s *shell) report(ctx context.Context, err error) {
+	if d, ok := errors.AsType[*rowlock.DeadlockError](err); ok {
+		fmt.Fprintf(s.out, "deadlock of %d transactions, and this one is the victim:\n", d.Length)
+		for _, w := range d.Cycle {
+			fmt.Fprintf(s.out, "  %s\n", w)
+		}
+	} else if errors.Is(err, context.Canceled) {
+		fmt.Fprintln(s.out, "withdrawn")
+	} else {
+		fmt.Fprintln(s.out, "error:", strings.TrimPrefix(err.Error(), "rowlock: "))
+	}
+	if s.txn != nil && errors.Is(s.txn.Err(), rowlock.ErrAborted) {
+		_ = s.release(ctx) // it would only repeat err
+	}
+}
+
+func (s *shell) do(ctx context.Context, verb string, args []string) error {
+	switch verb {
+	case "lock", "share", "try", "range":
+		return s.lock(ctx, verb, args)
+	case "begin":
+		return s.begin(strings.Join(args, " "))
+	case "sleep":
+		return s.sleep(ctx, strings.Join(args, ""))
+	case "help":
+		_, err := io.WriteString(s.out, Help)
+		return err
+	}
+	do := map[string]func(context.Context) error{"savepoint": s.savepoint, "rollback": s.rollback, "validate": s.validate, "release": s.release}[verb]
+	switch {
+	case do == nil:
+		return fmt.Errorf("there is no command %q: try help", verb)
+	case len(args) > 0:
+		return fmt.Errorf("%s takes nothing after it", verb)
+	case s.txn == nil:
+		return errors.New("there is no transaction")
+	}
+	return do(ctx)
+}
+
+func (s *shell) begin(label string) error {
+	if s.txn != nil {
+		return errors.New("a transaction is open: release it first")
+	}
+	if label == "" {
+		label = "shell"
+	}
+	s.txn, s.savepoints = s.client.Begin(rowlock.WithLabel(label)), nil
+	fmt.Fprintln(s.out, "began", s.txn.ID())
+	return nil
+}
+
+func (s *shell) sleep(ctx context.Context, text string) error {
+	d, err := time.ParseDuration(text)
+	if err != nil {
+		return errors.New("sleep takes a duration, such as 2s")
+	}
+	var aborted <-chan struct{}
+	if s.txn != nil {
+		aborted = s.txn.Done()
+	}
+	select {
+	case <-aborted:
+		return s.txn.Err()
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (s *shell) savepoint(context.Context) error {
+	s.savepoints = append(s.savepoints, s.txn.Savepoint())
+	fmt.Fprintln(s.out, "savepoint", len(s.savepoints))
+	return nil
+}
+
+func (s *shell) rollback(ctx context.Context) error {
+	n := len(s.savepoints)
+	if n == 0 {
+		return errors.New("there is no savepoint")
+	}
+	if err := s.txn.RollbackTo(ctx, s.savepoints[n-1]); err != nil {
+		return err
+	}
+	s.savepoints = s.savepoints[:n-1]
+	fmt.Fprintln(s.out, "rolled back to savepoint", n)
+	return nil
+}
+
+func (s *shell) validate(ctx context.Context) error {
+	err := s.txn.Validate(ctx)
+	if err == nil {
+		fmt.Fprintln(s.out, "every lock has been held without a break")
+	}
+	return err
+}
+
+func (s *shell) release(ctx context.Context) error {
+	txn := s.txn
+	s.txn = nil
+	err := txn.Release(ctx)
+	if err == nil || errors.Is(err, rowlock.ErrAborted) {
+		fmt.Fprintln(s.out, "released", txn.ID())
+	}
+	return err
+}
