@@ -121,11 +121,11 @@ func compare(ctx context.Context, c *yardstick.Comparison, chosen []string) (fai
 	return failures
 }
 
-// splitCores gives the servers four cores, or half of a small machine, and the generator up to twelve of the rest.
+// splitCores gives the servers four cores, or half of a small machine, and the generator up to sixteen of the rest.
 func splitCores(all cores.Set) (servers, generator string) {
 	if len(all) < 2 {
 		return "", ""
 	}
 	n := min(4, len(all)/2)
-	return all[:n].String(), all[n:min(n+12, len(all))].String()
+	return all[:n].String(), all[n:min(n+16, len(all))].String()
 }

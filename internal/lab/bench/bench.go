@@ -135,7 +135,7 @@ func (r runner) measure(ctx context.Context, start clock.Time) *Result {
 	r.drive(ctx, r.Traffic(), env)
 	sampler.Wait()
 	r.sample(ctx, result, false)
-	result.Tallies = meter.Tallies()
+	result.Elapsed, result.Tallies = clock.Now().Sub(start), meter.Tallies()
 	result.Conflicts, result.FirstConflict = checker.Violations()
 	return result
 }

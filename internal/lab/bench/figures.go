@@ -106,6 +106,7 @@ func (r *Result) shortFigures(fs *figures) {
 	if r.Config.Rate > 0 {
 		fs.add("lateness_p50_us", b.Lateness.Micros(0.5))
 		fs.add("lateness_p99_us", b.Lateness.Micros(0.99))
+		fs.add("lateness_max_us", b.Lateness.Micros(1))
 	}
 	if r.Config.Herd > 0 {
 		fs.add("herd_stall_us", worst(r.Seconds[min(int(workload.HerdRelease*r.Config.Duration.Seconds()), len(r.Seconds)):], 1))
@@ -162,7 +163,7 @@ func span(samples []Usage) (first, last Usage, ok bool) {
 }
 
 func (r *Result) usageFigures(fs *figures) {
-	seconds := r.Config.Duration.Seconds()
+	seconds := max(r.Elapsed, r.Config.Duration).Seconds()
 	cpu := func(who string, first, last Usage) {
 		fs.add(who+"_cores", (last.CPUSeconds-first.CPUSeconds)/seconds)
 		// The servers work for every generator, so their cost a transaction is known only after a merge.
@@ -179,7 +180,7 @@ func (r *Result) usageFigures(fs *figures) {
 		fs.add("reaped", float64(last.Reaped-first.Reaped))
 		if s := r.Server; r.Config.Herd > 0 && len(s) == samples+1 {
 			// The fourth fifth, when all are waiting, less the first, when none is.
-			fs.add("herd_cpu_percent", 100*(s[4].CPUSeconds-s[3].CPUSeconds-s[1].CPUSeconds+s[0].CPUSeconds)/(seconds/samples))
+			fs.add("herd_cpu_percent", 100*(s[4].CPUSeconds-s[3].CPUSeconds-s[1].CPUSeconds+s[0].CPUSeconds)/(r.Config.Duration.Seconds()/samples))
 		}
 	}
 	if first, last, _ := span(r.Client); len(r.Client) > 1 {

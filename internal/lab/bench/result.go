@@ -15,10 +15,11 @@ import (
 
 // A Result is the raw record of a run, by one generator or several.
 type Result struct {
-	System     string    `json:"system"`
-	Config     Config    `json:"config"`
-	Generators []int     `json:"generators"` // those that it includes
-	Started    time.Time `json:"started"`
+	System     string        `json:"system"`
+	Config     Config        `json:"config"`
+	Generators []int         `json:"generators"` // those that it includes
+	Started    time.Time     `json:"started"`
+	Elapsed    time.Duration `json:"elapsed_ns"` // until the last transaction ended
 
 	Conflicts     int64  `json:"conflicts"` // wrong answers to who holds a key
 	FirstConflict string `json:"first_conflict,omitempty"`
@@ -71,6 +72,7 @@ func (r *Result) Merge(o *Result) error {
 		return errors.New("its generator is counted already")
 	}
 	r.Generators = append(r.Generators, o.Generators...)
+	r.Elapsed = max(r.Elapsed, o.Elapsed)
 	r.Conflicts, r.FirstConflict = r.Conflicts+o.Conflicts, cmp.Or(r.FirstConflict, o.FirstConflict)
 	if len(r.Server) == 0 {
 		r.Server = o.Server

@@ -21,6 +21,14 @@ import (
 // ErrNotInstalled is matched by the error of a peer whose server is missing.
 var ErrNotInstalled = errors.New("not installed")
 
+// supported refuses what Redis and PostgreSQL, with their bounded pools, would only hang on.
+func supported(c bench.Config) error {
+	if len(c.Addr) > 0 || c.Open > 0 || c.Herd > 0 || c.Rings > 0 || c.Transfers > 0 {
+		return errors.New("this peer runs only short transactions and settlements, on servers of its own")
+	}
+	return nil
+}
+
 // A group is the server processes of one peer, and all else that stopping it must undo.
 type group struct {
 	pids  []int

@@ -24,8 +24,11 @@ import (
 // Postgres starts PostgreSQL, with a pooled connection for each caller and a lock table that fits the run.
 // Nothing is written, so nothing waits for a disk.
 func Postgres(ctx context.Context, c bench.Config) (*bench.System, error) {
+	if err := supported(c); err != nil {
+		return nil, err
+	}
 	return run(func(g *group) (*bench.System, error) {
-		conns, locks := cmp.Or(c.Callers, 64), int64(15*c.Open)
+		conns, locks := cmp.Or(c.Callers, 64), int64(0)
 		for _, rows := range c.Rows {
 			locks += rows
 		}

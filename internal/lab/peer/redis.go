@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,7 +25,10 @@ const redisInstances = 4
 // Redis starts four instances without persistence, and deals the tables out among them.
 // A lock is a key with its holder's name, and counts while the holder's lease, another key, has not
 // expired. There is no queue, no shared mode and no deadlock detection: a call that is refused tries again.
-func Redis(ctx context.Context, _ bench.Config) (*bench.System, error) {
+func Redis(ctx context.Context, c bench.Config) (*bench.System, error) {
+	if err := supported(c); err != nil {
+		return nil, err
+	}
 	if _, err := exec.LookPath("redis-server"); err != nil {
 		return nil, fmt.Errorf("redis is %w: apt-get install redis-server", ErrNotInstalled)
 	}
@@ -45,15 +49,19 @@ func Redis(ctx context.Context, _ bench.Config) (*bench.System, error) {
 			}
 			addrs = append(addrs, addr)
 		}
+		admitted := make(chan struct{}, cmp.Or(c.Callers, 1024))
 		return &bench.System{Name: "redis", PIDs: g.pids, Usage: g.usage,
-			Connect: func(context.Context) (bench.Conn, error) { return dialRedis(addrs) }}, nil
+			Connect: func(context.Context) (bench.Conn, error) { return dialRedis(addrs, admitted) }}, nil
 	})
 }
 
-// A redis is a client of each instance.
-type redis []rueidis.Client
+type redis struct {
+	instances []rueidis.Client
+	admitted  chan struct{} // a token for each open transaction. Without a bound, an open loop drowns in its own retries
+}
 
-func dialRedis(addrs []string) (r redis, _ error) {
+func dialRedis(addrs []string, admitted chan struct{}) (*redis, error) {
+	r := &redis{admitted: admitted}
 	for _, addr := range addrs {
 		// One pipelined connection gives the fullest batches.
 		client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ForceSingleClient: true,
@@ -61,25 +69,26 @@ func dialRedis(addrs []string) (r redis, _ error) {
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
-		r = append(r, client)
+		r.instances = append(r.instances, client)
 	}
 	return r, nil
 }
 
-func (r redis) Close() error {
-	for _, client := range r {
+func (r *redis) Close() error {
+	for _, client := range r.instances {
 		client.Close()
 	}
 	return nil
 }
 
-func (r redis) Begin(workload.Options) workload.Txn {
+func (r *redis) Begin(workload.Options) workload.Txn {
 	return &redisTxn{redis: r, name: []string{strconv.FormatInt(rand.Int64(), 10)}} // Redis stores a number most cheaply
 }
 
 type redisTxn struct {
 	unleased
-	redis redis
+	*redis
+	begun bool
 	name  []string
 	held  [redisInstances][]string
 }
@@ -105,6 +114,10 @@ var (
 )
 
 func (t *redisTxn) Lock(ctx context.Context, table keyspace.Table, _ keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
+	if !t.begun {
+		t.admitted <- struct{}{}
+		t.begun = true
+	}
 	instance := table.Shard(redisInstances)
 	for chunk := range slices.Chunk(keys, scriptKeys) {
 		from := len(t.held[instance])
@@ -112,7 +125,7 @@ func (t *redisTxn) Lock(ctx context.Context, table keyspace.Table, _ keyspace.Mo
 			t.held[instance] = append(t.held[instance], string(k.Append(binary.AppendUvarint(make([]byte, 0, 18), uint64(table)))))
 		}
 		for backoff := 200 * time.Microsecond; ; backoff = min(2*backoff, 5*time.Millisecond) {
-			granted, err := lockScript.Exec(ctx, t.redis[instance], t.held[instance][from:], t.name).AsBool()
+			granted, err := lockScript.Exec(ctx, t.instances[instance], t.held[instance][from:], t.name).AsBool()
 			if err != nil {
 				return workload.Grant{}, err
 			} else if granted {
@@ -125,13 +138,16 @@ func (t *redisTxn) Lock(ctx context.Context, table keyspace.Table, _ keyspace.Mo
 }
 
 func (t *redisTxn) Release(ctx context.Context) error {
+	if t.begun {
+		defer func() { <-t.admitted }()
+	}
 	var wg sync.WaitGroup
 	var errs [redisInstances]error
 	for instance, held := range t.held {
 		if len(held) > 0 {
 			wg.Go(func() {
 				for chunk := range slices.Chunk(held, scriptKeys) {
-					errs[instance] = errors.Join(errs[instance], releaseScript.Exec(ctx, t.redis[instance], chunk, t.name).Error())
+					errs[instance] = errors.Join(errs[instance], releaseScript.Exec(ctx, t.instances[instance], chunk, t.name).Error())
 				}
 			})
 		}

@@ -57,10 +57,10 @@ var Suites = []Suite{
 	}},
 	{"hot", []trial{
 		{name: "hot", systems: "rowlock baseline redis postgres", args: "hot", shown: throughput, callers: []int{8, 32, 128, 512}},
-		{name: "hot-same-load", systems: "rowlock redis postgres", args: "hot", shown: latency, load: 0.7, loadOf: "hot/redis hot/postgres"},
+		{name: "hot-same-load", systems: "rowlock redis postgres", args: "hot", shown: latency, load: 0.5, loadOf: "hot/redis hot/postgres"},
 	}, []target{
 		{what: "txn/s over the best peer's", figure: "hot/rowlock/txn_per_s", over: "hot/redis/txn_per_s hot/postgres/txn_per_s", atLeast: 1.5},
-		{what: "p99 over the best peer's, at 70% of its peak", figure: "hot-same-load/rowlock/bystander_p99_us",
+		{what: "p99 over the best peer's, at half of its peak", figure: "hot-same-load/rowlock/bystander_p99_us",
 			over: "hot-same-load/redis/bystander_p99_us hot-same-load/postgres/bystander_p99_us", atMost: 1},
 	}},
 	{"one-table", []trial{
@@ -82,8 +82,6 @@ var Suites = []Suite{
 	}},
 	{"memory", []trial{
 		{name: "8M", systems: "rowlock", args: "bulk --nodes 1", shown: bulk + " peak_lock_memory_mib server_peak_rss_mib"},
-		{name: "8M-by-10", systems: "rowlock", args: "bulk --nodes 1 --call-size 10", shown: bulk},
-		{name: "8M-at-once", systems: "rowlock", args: "bulk --nodes 1 --call-size 8000000", shown: bulk},
 		{name: "100M", systems: "rowlock", args: "bulk --nodes 1 --rows 100000000", shown: bulk + " peak_lock_memory_mib server_peak_rss_mib"},
 		{name: "exact", systems: "rowlock baseline", args: "bulk --nodes 1 --budget 8000000", shown: bulk + " heap_per_key_bytes rss_per_key_bytes"},
 	}, []target{
@@ -115,7 +113,7 @@ var Suites = []Suite{
 		{name: "rings", systems: "rowlock", args: "rings --transfers 2000", shown: rings + " transfer_p99_us transfer_deadlocks transfer_most_retries probes bystander_p99_us failed"},
 		{name: "ring-1000", systems: "rowlock", args: "rings --ring-size 1000 --rings 0.5 --stagger 0", shown: rings + " probes bystander_p99_us"},
 		{name: "herd-alone", systems: "rowlock", args: "herd --rate 0", shown: "herd_cpu_percent probes peak_lock_memory_mib failed"},
-		{name: "herd", systems: "rowlock", args: "herd --rings 20", shown: "herd_stall_us bystander_p99_us lateness_p99_us failed " + rings},
+		{name: "herd", systems: "rowlock", args: "herd --rings 20", shown: "herd_stall_us lateness_max_us bystander_p99_us failed " + rings},
 	}, []target{
 		{what: "p99 of rings of 2 to 8, µs", figure: "rings/rowlock/ring_p99_us", atMost: 50e3},
 		{what: "slowest of them, µs", figure: "rings/rowlock/ring_max_us", atMost: 2e6},
@@ -123,6 +121,10 @@ var Suites = []Suite{
 		{what: "CPU for 50,000 waiters, % of a core", figure: "herd-alone/rowlock/herd_cpu_percent", atMost: 5},
 		{what: "slowest ring beside them, µs", figure: "herd/rowlock/ring_max_us", atMost: 2e6},
 	}},
+	{"call-sizes", []trial{
+		{name: "8M-by-10", systems: "rowlock", args: "bulk --nodes 1 --call-size 10", shown: bulk},
+		{name: "8M-at-once", systems: "rowlock", args: "bulk --nodes 1 --call-size 8000000", shown: bulk},
+	}, nil},
 	shardedSuite(),
 	shapesSuite(),
 }

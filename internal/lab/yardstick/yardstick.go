@@ -89,7 +89,7 @@ func (c *Comparison) loadArgs(ctx context.Context, t trial, system string, round
 		for name := range strings.FieldsSeq(t.loadOf) {
 			rate = max(rate, t.load*float64(round[name+"/txn_per_s"]))
 		}
-		// PostgreSQL's pool is as large as the callers that suited it.
+		// A peer lets in as many transactions at once as suited it in the closed loop.
 		return []string{fmt.Sprintf("--rate=%.0f", rate), fmt.Sprint("--callers=", c.callers[strings.Fields(t.args)[0]+"/"+system])}
 	}
 	if len(t.callers) == 0 {
