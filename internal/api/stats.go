@@ -43,6 +43,7 @@ type ShardStats struct {
 	Calls   uint64 `json:"calls"`
 	Txns    int    `json:"txns"`
 	Waiters int    `json:"waiters"`
+	Memory  int64  `json:"memory"`
 }
 
 // Stats asks the node at addr about itself.

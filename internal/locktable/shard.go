@@ -144,6 +144,9 @@ func (s *Shard) Release(t *Txn) {
 	s.settle()
 }
 
+// Memory returns the bytes that the shard uses.
+func (s *Shard) Memory() int64 { return s.used }
+
 // Close gives all memory back. Neither s nor its transactions may be used again.
 func (s *Shard) Close() {
 	s.config.Memory.Free(s.charged)

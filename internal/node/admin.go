@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"rowlock/internal/api"
 	"rowlock/internal/placement"
@@ -179,7 +178,7 @@ func (n *node) handOver(r *http.Request) (none struct{}, err error) {
 			return none, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(r.Context(), placement.Lease)
 	defer cancel()
 	return none, a.receive(ctx, shard, epoch, snapshot)
 }

@@ -130,6 +130,20 @@ func (c cluster) hold(client *rowlock.Client, table rowlock.Table) (*rowlock.Txn
 	return txn, grant.Fence
 }
 
+// holdMany locks that many keys of a table in a new transaction.
+func (c cluster) holdMany(table rowlock.Table, keys int64) *rowlock.Txn {
+	c.Helper()
+	txn, batch := c.dial().Begin(), []rowlock.Key{}
+	for key := range keys {
+		if batch = append(batch, rowlock.Int(2*key)); len(batch) == 10_000 || key == keys-1 {
+			_, err := txn.Lock(c.Context(), table, rowlock.Exclusive, batch...)
+			c.must(err)
+			batch = batch[:0]
+		}
+	}
+	return txn
+}
+
 // fences returns a fresh fence from each of the first n tables.
 func (c cluster) fences(n int) (fences []int64) {
 	c.Helper()

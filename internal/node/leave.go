@@ -59,7 +59,7 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 		if fewest < 0 || owned < fewest {
 			fewest, progress = owned, time.Now()
 		} else if time.Since(progress) > stall {
-			return fmt.Errorf("%d shards have not moved in %v", owned, stall)
+			return fmt.Errorf("%d shards have not moved in %v; the node keeps trying, and its log says why", owned, stall)
 		}
 		if err := sleep(ctx, 50*time.Millisecond); err != nil {
 			return err

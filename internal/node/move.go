@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 	// stageWithin bounds the wait for the receiver. Clients' leases are not renewed during a
 	// freeze, and the swap and the opening must fit in what is left of them.
 	stageWithin = 500 * time.Millisecond
+	// heavy is the most lock memory that is sure to move in that time. Coarsening keeps shards
+	// far below it. A heavier one waits until it is lighter, unless its node is stopping.
+	heavy = 16 << 20
 )
 
 func (a *agent) handOver(shard int, s record.Shard) error {
@@ -36,12 +40,18 @@ func (a *agent) handOver(shard int, s record.Shard) error {
 		return a.ctx.Err()
 	}
 	send := func(snapshot []byte) error {
-		ctx, cancel := context.WithTimeout(a.ctx, stageWithin)
+		within := stageWithin
+		if len(snapshot) > heavy/2 && a.node.stopping.Load() {
+			within = placement.Lease // keeping it would only lose it
+		}
+		ctx, cancel := context.WithTimeout(a.ctx, within)
 		defer cancel()
 		return a.node.network.peers.HandOver(ctx, s.Next, shard, s.Epoch, snapshot)
 	}
-	// A renewal of each side's own shows that it can reach etcd just now.
-	err := a.fresh(a.ctx)
+	err := a.light(shard)
+	if err == nil {
+		err = a.fresh(a.ctx) // as the receiver will: neither side may be cut off from etcd just now
+	}
 	if err == nil {
 		err = send(nil)
 	}
@@ -63,6 +73,15 @@ func (a *agent) handOver(shard int, s record.Shard) error {
 		return err
 	}
 	a.node.moves.note(time.Since(began))
+	return nil
+}
+
+func (a *agent) light(shard int) error {
+	for _, s := range a.server.Stats().Shards {
+		if s.Shard == shard && s.Memory > heavy && !a.node.stopping.Load() {
+			return fmt.Errorf("its %d MiB of locks cannot move without aborting their holders", s.Memory>>20)
+		}
+	}
 	return nil
 }
 

@@ -98,7 +98,7 @@ func newGate(l net.Listener) *gate {
 				g.late.conns <- conn
 			default:
 				// A client would wait for an answer that HTTP never gives: let it try again soon.
-				time.AfterFunc(time.Second, func() { conn.Close() })
+				time.AfterFunc(2*time.Second, func() { conn.Close() })
 				g.early.conns <- conn
 			}
 		}

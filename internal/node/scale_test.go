@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"flag"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
@@ -136,4 +138,67 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 	}
 	c.awaitEven()
 	return took, leastLeft
+}
+
+// BenchmarkMove reports how long a planned move keeps a shard frozen, by the exact keys held in it.
+func BenchmarkMove(b *testing.B) {
+	for _, keys := range []int64{1, 10_000, 100_000, 500_000, 2_000_000} {
+		b.Run(itoa(int(keys)), func(b *testing.B) {
+			c := start(b, local.Config{Nodes: 4, Shards: 1, Budget: 10_000_000})
+			txn := c.holdMany(0, keys)
+			for b.Loop() {
+				from := c.addr(index(c.owner(0, 0).Node))
+				c.must(c.admin.Drain(b.Context(), from, api.Drain{}))
+				c.must(c.admin.Drain(b.Context(), from, api.Drain{Undo: true}))
+			}
+			var longest, memory float64
+			for _, n := range c.status().Nodes {
+				longest, memory = max(longest, n.Stats.LongestFreezeMs), max(memory, float64(n.Stats.Memory)/(1<<20))
+			}
+			b.ReportMetric(longest, "longest-freeze-ms")
+			b.ReportMetric(memory, "lock-MiB")
+			c.must(txn.Validate(b.Context()))
+		})
+	}
+}
+
+// BenchmarkSkew loads two shards that start on one node of three, and reports the moves that follow.
+func BenchmarkSkew(b *testing.B) {
+	c := start(b, local.Config{Nodes: 3, Shards: 12})
+	client := c.dial()
+	ctx, stop := context.WithCancel(b.Context())
+	var load sync.WaitGroup
+	for i := range 16 {
+		load.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				txn := client.Begin()
+				txn.Lock(ctx, rowlock.Table(i%2*3), rowlock.Exclusive, rowlock.Int(int64(i)))
+				txn.Release(ctx)
+			}
+		})
+	}
+	began := time.Now()
+	var moves, calls uint64
+	var last time.Duration
+	for b.Loop() {
+		for range 60 {
+			time.Sleep(time.Second)
+			before := moves
+			moves, calls = 0, 0
+			for _, n := range c.status().Nodes {
+				moves, calls = moves+n.Stats.Moves, calls+n.Stats.Calls
+			}
+			if moves > before {
+				last = time.Since(began)
+			}
+		}
+	}
+	stop()
+	load.Wait()
+	if c.owner(0, 0).Node == c.owner(0, 3).Node {
+		b.Error("the busy shards still share a node")
+	}
+	b.ReportMetric(float64(calls)/b.Elapsed().Seconds(), "calls/s")
+	b.ReportMetric(float64(moves), "moves")
+	b.ReportMetric(last.Seconds(), "last-move-s")
 }

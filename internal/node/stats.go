@@ -36,7 +36,8 @@ func (n *node) stats() api.Stats {
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
 		for _, shard := range from.Shards {
-			s.Shards = append(s.Shards, api.ShardStats{Shard: shard.Shard, Epoch: shard.Epoch, Calls: shard.Calls, Txns: shard.Txns, Waiters: shard.Waiters})
+			s.Shards = append(s.Shards, api.ShardStats{Shard: shard.Shard, Epoch: shard.Epoch, Calls: shard.Calls,
+				Txns: shard.Txns, Waiters: shard.Waiters, Memory: shard.Memory})
 		}
 	}
 	var usage syscall.Rusage

@@ -33,6 +33,7 @@ type ShardStats struct {
 	Shard         int
 	Epoch, Calls  uint64
 	Txns, Waiters int
+	Memory        int64
 }
 
 // Stats takes time in proportion to the shards, not the locks.
@@ -46,7 +47,7 @@ func (o *Owner) Stats(now clock.Time) Stats {
 		stats.Txns += len(s.records)
 		stats.Waiters += s.waiting
 		if o.serves(s) {
-			stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.calls, len(s.records), s.waiting})
+			stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.calls, len(s.records), s.waiting, s.locks.Memory()})
 		}
 	}
 	return stats
