@@ -155,6 +155,13 @@ func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
 	return until, err
 }
 
+// Trusted reports whether Err would return nil. Unlike Err it changes nothing, so it suits an observer.
+func (t *Txn) Trusted(now clock.Time) bool {
+	return t.err == nil && !slices.ContainsFunc(t.stakes, func(st *stake) bool {
+		return st.belief == doubted || st.belief == held && now >= st.shard.trustedUntil()
+	})
+}
+
 // ended returns why t can make no more calls.
 func (h *Holder) ended(t *Txn) error {
 	for i := 0; t.err == nil && i < len(t.stakes); i++ {

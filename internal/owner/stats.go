@@ -5,6 +5,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
+	"rowlock/internal/locktable"
 )
 
 // Counts are totals since the node started.
@@ -68,3 +69,15 @@ func (o *Owner) remember(e *deadlock.Error) {
 
 // Deadlocks returns the most recent ones, oldest first.
 func (o *Owner) Deadlocks() []Deadlock { return slices.Clone(o.deadlocks) }
+
+// Txns yields the transactions in a shard, and reports whether the shard is open here: neither frozen nor staged.
+func (o *Owner) Txns(shard int, yield func(deadlock.TxnID, *locktable.Txn)) (open bool) {
+	s := o.shard(shard)
+	if s == nil {
+		return false
+	}
+	for _, rec := range s.records {
+		yield(rec.id(), rec.locks)
+	}
+	return s.serving
+}
