@@ -30,6 +30,7 @@ type Link struct {
 	trusted clock.Time // until when locks in them are safe
 
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
+	echo      clock.Time    // when the latest left that it has heard
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
@@ -171,7 +172,10 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 		l.welcomed, l.attempts = true, 0
 	}
-	l.owedSince = 0
+	// A node that nudges may yet be hearing nothing. Only a new echo shows that requests get through.
+	if echo := clock.Time(r.Echo); echo > l.echo || echo >= l.owedSince {
+		l.echo, l.owedSince = echo, 0
+	}
 	if r.Kind == wire.Kind_WELCOME || r.Kind == wire.Kind_SERVING {
 		// Before the lease is read: it does not cover the shards that have just left.
 		h.unbindMissing(l, r.Serving)
