@@ -14,7 +14,7 @@ type request struct {
 	op      wire.Op
 	id      uint64
 	level   uint32
-	since   clock.Time
+	since   clock.Time // when it last left
 	sent    bool
 	forked  bool  // the owner knows that the transaction has other calls out
 	reserve tally // keys of a sharded table that it may yet be granted
@@ -98,7 +98,7 @@ func (h *Holder) nextPart(c *Call) {
 
 func (h *Holder) ask(r *request) {
 	h.lastID++
-	r.id, r.since = h.lastID, h.now
+	r.id = h.lastID
 	r.stake.requests = append(r.stake.requests, r)
 	if r.call != nil {
 		r.call.requests = append(r.call.requests, r)
@@ -111,11 +111,11 @@ func (h *Holder) resend(r *request) {
 	if r.op == wire.Op_LOCK {
 		r.call.next = r.call.firstPart()
 	}
-	if r.waits() && r.forked {
-		r.forked = false
-		h.watch(r.stake.txn)
-	}
 	h.transmit(r)
+	if t := r.stake.txn; r.waits() && len(t.calls) > 1 {
+		r.forked, t.changed = false, true
+		h.watch(t)
+	}
 }
 
 func (h *Holder) transmit(r *request) {
@@ -136,7 +136,7 @@ func (h *Holder) transmit(r *request) {
 			out.Elsewhere = uint32(r.elsewhere())
 		}
 	}
-	r.sent, st.asked = true, true
+	r.sent, r.since, st.asked = true, h.now, true
 	h.sendFor(st, out)
 }
 
