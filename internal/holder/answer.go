@@ -144,7 +144,9 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 	st, c, t := r.stake, r.call, r.stake.txn
 	r.remove()
 	if c.op != wire.Op_LOCK_AVAILABLE || len(reply.Picked) > 0 {
-		st.tenure = reply.Tenure
+		if st.tenure != reply.Tenure {
+			st.tenure, st.locked = reply.Tenure, 0 // a new record counts from nothing
+		}
 		st.believe(held)
 		c.noteFence(int(st.shard.number), reply.Fence)
 	}
