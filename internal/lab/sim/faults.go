@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"time"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/holder"
+	"rowlock/internal/lab/sim/world"
+)
+
+func (r *run) planFaults() {
+	sometime := func(times int, f func()) {
+		for range times {
+			r.After(r.Between(warmUp+100*time.Millisecond, r.length), f)
+		}
+	}
+	sometime(r.faults, r.fault)
+	if r.moves {
+		sometime(1+r.Rand.IntN(4), r.move)
+	}
+	if r.kills {
+		sometime(3, r.kill)
+	}
+}
+
+// faultLength favours the lengths around a lease, where the mistakes are.
+func (r *run) faultLength() time.Duration {
+	const ms = time.Millisecond
+	return oneOf(r.Rand, r.Between(0, 400*ms), r.Between(800*ms, 1000*ms), r.Between(1000*ms, 2200*ms), r.Between(2200*ms, 5000*ms))
+}
+
+func (r *run) fault() {
+	n, c, d := oneOf(r.Rand, r.Nodes...), oneOf(r.Rand, r.Clients...), r.faultLength()
+	some := world.Hosts(r.Rand.Uint64())
+	sides := oneOf(r.Rand, [][2]world.Hosts{
+		{c.Host, n.Host}, {n.Host, c.Host}, {c.Host, ^c.Host}, {^c.Host, c.Host}, {n.Host, ^n.Host}, {n.Host, world.Etcd}, {some, ^some},
+	}...)
+	switch r.Rand.IntN(16) {
+	case 0, 1:
+		r.Partition(sides[0], sides[1], d)
+	case 2, 3:
+		r.Deafen(sides[0], sides[1], d)
+	case 4:
+		r.Slow(sides[0], sides[1], oneOf(r.Rand, d/50, d/5, d), d)
+	case 5, 6, 7:
+		r.Cut(oneOf(r.Rand, 0, d/50, d))
+	case 8, 9:
+		r.Stall(d)
+	case 10, 11:
+		r.Pause(&c.Process, d)
+	case 12, 13:
+		r.harm(n)
+	case 14:
+		r.replace(c)
+	default:
+		if r.OneIn(2) {
+			r.Stale(n, d)
+		} else {
+			r.LoseQuorum(d)
+		}
+	}
+}
+
+func (r *run) harm(n *world.Node) {
+	if r.OneIn(2) {
+		r.Pause(&n.Process, r.faultLength())
+	} else {
+		r.Restart(n, r.OneIn(2), r.faultLength())
+	}
+}
+
+// replace ends a client, by a crash or by Close, and starts another.
+func (r *run) replace(c *world.Client) {
+	if r.closing[c] {
+		return
+	}
+	r.closing[c] = true
+	crash := func() { r.Crash(&c.Process, r.OneIn(2)).To = r.Now + c.Lease + time.Second }
+	if r.addClient(); !r.OneIn(3) {
+		crash()
+		return
+	}
+	c.After(0, func() {
+		r.Logf("%s closes", c.Name)
+		c.Holder.Close(c.Clock())
+		c.After(500*time.Millisecond, func() {
+			c.Holder.Hangup(c.Clock())
+			crash()
+		})
+	})
+}
+
+func (r *run) move() {
+	r.Move(r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), func(from, to *world.Node) {
+		if r.faults > 1 && r.OneIn(10) {
+			victim := oneOf(r.Rand, from, to)
+			r.After(0, func() { r.harm(victim) })
+		}
+	})
+}
+
+func (r *run) kill() {
+	if len(r.open) == 0 {
+		return
+	}
+	t := oneOf(r.Rand, r.open...)
+	r.Logf("an operator kills %s", t)
+	t.killed = true
+	for _, n := range r.Nodes {
+		n.After(0, func() { n.Owner.Kill(deadlock.TxnID{Client: t.client.Holder.ID(), Seq: t.Seq}, "killed", n.Clock()) })
+	}
+}
+
+// aftermath is how long a fault may still be felt once it is over, while connections are made again.
+const aftermath = 300 * time.Millisecond
+
+// disturbance returns how many faults have come between the given hosts since then, and how long they kept them apart.
+func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
+	for _, f := range r.Faults {
+		a, b := f.A&among, f.B&among
+		if a == 0 || b == 0 || f.To+4*f.Extra+aftermath < since {
+			continue
+		}
+		faults++
+		total += min(f.To, r.Now) - f.From + 4*f.Extra
+		if f.Kind == world.Crash {
+			total += world.Forever // a crash loses state however short it is
+		}
+	}
+	return faults, total
+}
+
+func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
+	faults, _ := r.disturbance(since, among)
+	return faults > 0
+}
+
+// excused reports whether faults among the given hosts could rightly have cost t its locks or a call.
+// One that is over within a second cannot, nor can a planned move. Several add up, each with its aftermath.
+func (r *run) excused(t *txn, among world.Hosts) bool {
+	faults, total := r.disturbance(t.began-holder.DefaultLease, among)
+	return total+time.Duration(faults-1)*aftermath > time.Second
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestEveryPromiseHolds(t *testing.T) {
+	counts, violations := Sweep(t.Context(), 1, 500, runtime.GOMAXPROCS(0))
+	for _, v := range violations {
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+	}
+	t.Log(counts)
+	// A workload that no longer reached these would pass for nothing.
+	for _, n := range []int{counts.Moves, counts.Coarsened, counts.Staged, counts.Victims, counts.Passes, counts.Aborts, counts.Unavailable} {
+		if n < 50 {
+			t.Fatal("too little happened")
+		}
+	}
+}
+
+func TestASeedRepeatsItself(t *testing.T) {
+	for seed := range uint64(40) {
+		var first, second strings.Builder
+		traced, _ := Run(seed, &first)
+		_, _ = Run(seed, &second)
+		if first.String() != second.String() {
+			t.Errorf("seed %d gave two traces", seed)
+		}
+		if untraced, _ := Run(seed, nil); untraced != traced {
+			t.Errorf("seed %d goes differently when traced:\n%v\n%v", seed, traced, untraced)
+		}
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		_, _ = Run(seed, nil)
+	}
+}
