@@ -44,6 +44,7 @@ func init() {
 	f.DurationVar(&cfg.Gap, "gap", 1800*time.Millisecond, "the mean time between faults")
 	f.StringSliceVar(&cfg.Kinds, "kinds", nil, "only these faults")
 	f.Float64Var(&cfg.Rate, "rate", 4000, "short transactions a second")
+	f.DurationVar(&cfg.Stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because this machine is overloaded")
 	f.IntVar(&cfg.Nodes, "nodes", 7, "node processes")
 	f.IntVar(&cfg.Clients, "clients", 3, "client processes")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")

@@ -37,7 +37,8 @@ type Config struct {
 	Gap    time.Duration // the mean time between faults
 	Kinds  []string      // all, if empty
 
-	Live io.Writer // is told the timeline as it happens
+	Stalls time.Duration // as in check.Config: for a machine so busy that it stalls the processes too
+	Live   io.Writer     // is told the timeline as it happens
 }
 
 // calm is how long traffic goes on after the last fault has begun.
@@ -90,7 +91,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), settings(r.Budget), history.ThisMachine()); err != nil {
 		return nil, err
 	}
-	verdict := check.Follow(ctx, r.historyDir())
+	verdict := check.Follow(ctx, r.historyDir(), r.Stalls)
 	err = errors.Join(r.drive(steps), r.faults.Close())
 	r.cluster.Stop()
 	report, checkErr := verdict()

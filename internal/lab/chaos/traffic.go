@@ -52,8 +52,14 @@ func Prepare(ctx context.Context, addr string) error {
 	budget := tangledBudget
 	for table := range settings(0).Tables {
 		change := api.TableChange{Table: table.String(), Budget: &budget, ExactLimit: &budget}
-		if _, err := (api.Client{}).SetTable(ctx, addr, change); err != nil {
-			return fmt.Errorf("setting the budget of table %v: %w", table, err)
+		for try := 1; ; try++ {
+			_, err := api.Client{}.SetTable(ctx, addr, change)
+			if err == nil {
+				break
+			}
+			if try == 3 || !sleep(ctx, time.Second) {
+				return fmt.Errorf("setting the budget of table %v: %w", table, err)
+			}
 		}
 	}
 	time.Sleep(500 * time.Millisecond) // owners learn of it by a watch

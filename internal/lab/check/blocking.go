@@ -28,11 +28,15 @@ func (tb *table) noteServed(k *call) {
 	}
 }
 
+func (k *call) toldOfConflict() bool {
+	return k.answer != nil && (k.answer.Waited > 0 || k.answer.Outcome == history.Conflict)
+}
+
 // judgeWait requires that a call which was blocked had something in its way.
 func (c *Checker) judgeWait(k *call) {
-	end, blocked := c.now, k.table.served[k.txn.id.Client].ticks-k.servedAtAsk >= stuckTicks
-	if a := k.answer; a != nil {
-		end, blocked = a.At.Latest, blocked || a.Waited > 0 || a.Outcome == history.Conflict
+	end, blocked := c.now, k.toldOfConflict() || k.table.served[k.txn.id.Client].ticks-k.servedAtAsk >= stuckTicks
+	if k.answer != nil {
+		end = k.answer.At.Latest
 	}
 	// The evidence is the calls that a wrong lock could have blocked, whether or not one did.
 	promise := Freed
@@ -61,7 +65,11 @@ func (c *Checker) judgeWait(k *call) {
 				proof = append(proof, r.answer)
 			}
 		}
-		c.violate(promise, "a call was blocked, though no unreleased transaction had asked for its keys or a range over them", proof...)
+		how := "was passed over for " + (stuckTicks * servedTick).String() + " while its table granted its client other calls"
+		if k.toldOfConflict() {
+			how = "was blocked"
+		}
+		c.violate(promise, "a call "+how+", though no unreleased transaction had asked for its keys or a range over them", proof...)
 	})
 }
 

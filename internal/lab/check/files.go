@@ -24,7 +24,7 @@ func Run(ctx context.Context, m *history.Merge, stalls time.Duration) (*Report, 
 
 // Follow checks the histories in dir, of which there must be one already, while this machine writes them.
 // Call verdict once their writers have all ended.
-func Follow(ctx context.Context, dir string) (verdict func() (*Report, error)) {
+func Follow(ctx context.Context, dir string, stalls time.Duration) (verdict func() (*Report, error)) {
 	running, stop := context.WithCancel(ctx)
 	done := make(chan struct{})
 	var report *Report
@@ -32,7 +32,7 @@ func Follow(ctx context.Context, dir string) (verdict func() (*Report, error)) {
 	go func() {
 		defer close(done)
 		if err == nil {
-			report, err = Run(ctx, m, 0)
+			report, err = Run(ctx, m, stalls)
 		}
 	}()
 	return func() (*Report, error) {
