@@ -23,6 +23,7 @@ type link struct {
 	server  *Server
 	conn    *transport.Conn
 	state   *owner.Link
+	request wire.Request
 	charged int64 // lock memory, guarded by server.mu
 	closing atomic.Bool
 }
@@ -72,6 +73,7 @@ func (l *link) flush() {
 func (s *Server) serve(conn *transport.Conn) {
 	l := &link{server: s, conn: conn}
 	l.state = owner.NewLink(l)
+	defer conn.Free()
 	var err error
 	s.With(func(*owner.Owner, clock.Time) {
 		switch {
@@ -81,9 +83,11 @@ func (s *Server) serve(conn *transport.Conn) {
 			err = refusal("the node has no lock memory left for another connection")
 		default:
 			s.links[l] = struct{}{}
+			s.running.Add(1)
 		}
 	})
 	if err == nil {
+		defer s.running.Done()
 		err = l.read()
 	}
 	if errors.As(err, new(refusal)) || errors.Is(err, transport.ErrTooBig) {
@@ -102,29 +106,29 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
+var errCongested = errors.New("congested")
+
 func (l *link) read() error {
-	var request wire.Request
 	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(handshakeTimeout))
-	for first := true; ; first = false {
-		message, err := l.conn.Read()
-		if err != nil {
+	hello, err := l.conn.Read()
+	if err != nil {
+		return err
+	}
+	_ = l.conn.Stream().SetReadDeadline(time.Time{})
+	if err := l.handle(hello); err != nil && err != errCongested {
+		return err
+	}
+	for {
+		l.conn.AwaitBacklog()
+		if err := l.server.poller.Each(l.conn, l.handle); err != errCongested {
 			return err
-		}
-		if first {
-			_ = l.conn.Stream().SetReadDeadline(time.Time{})
-		}
-		if err := l.handle(message, &request); err != nil {
-			return err
-		}
-		if l.Congested() {
-			l.conn.AwaitBacklog()
 		}
 	}
 }
 
 // handle takes one message, and those that arrived with it.
-func (l *link) handle(message []byte, request *wire.Request) error {
-	s := l.server
+func (l *link) handle(message []byte) error {
+	s, request := l.server, &l.request
 	now := s.lock()
 	defer s.unlock()
 	for n, more := 1, true; more; n++ {
@@ -137,6 +141,9 @@ func (l *link) handle(message []byte, request *wire.Request) error {
 			break
 		}
 		message, more = l.conn.Next()
+	}
+	if l.Congested() {
+		return errCongested
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package server gives package owner its sockets and its clock.
 //
-// One mutex guards the owner. A connection's own goroutine takes it, handles every request that has arrived,
-// lets it go, and writes the replies: to its own client, and to any other whose call it has just let through.
+// One mutex guards the owner. The poller takes it for each connection that is ready, handles the requests that have
+// arrived, lets it go, and writes the replies: to that client, and to any other whose call it has just let through.
 package server
 
 import (
@@ -16,6 +16,7 @@ import (
 	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
 	"rowlock/internal/owner"
+	"rowlock/internal/transport"
 	"rowlock/internal/wire"
 )
 
@@ -46,6 +47,8 @@ type Route struct {
 // A Server serves one node's shards. Its methods are safe for concurrent use.
 type Server struct {
 	config  Config
+	poller  *transport.Poller
+	closing sync.Once
 	kick    chan struct{}
 	closed  chan struct{}
 	running sync.WaitGroup
@@ -67,6 +70,7 @@ func New(config Config) *Server {
 	}
 	s := &Server{
 		config:    config,
+		poller:    transport.NewPoller(),
 		kick:      make(chan struct{}, 1),
 		closed:    make(chan struct{}),
 		surveying: make(chan struct{}, 1),
@@ -200,16 +204,17 @@ func (s *Server) Stats() (stats Stats) {
 
 // Close drops every link, closes the listeners given to Serve, and waits for its goroutines.
 func (s *Server) Close() {
-	s.With(func(o *owner.Owner, _ clock.Time) {
-		if s.links != nil {
+	s.closing.Do(func() {
+		s.With(func(o *owner.Owner, _ clock.Time) {
 			for l := range s.links {
 				o.Disconnect(l.state)
 			}
 			s.links = nil
-			close(s.closed)
-		}
+		})
+		close(s.closed)
+		s.running.Wait()
+		s.poller.Close()
 	})
-	s.running.Wait()
 }
 
 // handshakeTimeout is how long a stranger may take to say what it wants.

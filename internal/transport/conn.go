@@ -124,6 +124,18 @@ func (c *Conn) Read() ([]byte, error) {
 	return frame[headerLen:], nil
 }
 
+func (c *Conn) each(handle func([]byte) error) error {
+	for {
+		message, err := c.Read()
+		if err == nil {
+			err = handle(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // Next is Read for a message that has already arrived. It never blocks.
 func (c *Conn) Next() ([]byte, bool) {
 	arrived, _ := c.in.Peek(c.in.Buffered())
@@ -139,3 +151,11 @@ func (c *Conn) Stream() net.Conn { return c.stream }
 
 // Close drops the connection, with whatever is not written yet.
 func (c *Conn) Close() { _ = c.socket.Close() }
+
+// Free is the last thing that the reader does with a connection that it has given to a Poller.
+func (c *Conn) Free() {
+	c.Close()
+	if c.AwaitBacklog(); c.socket.file != nil {
+		c.socket.file.close()
+	}
+}

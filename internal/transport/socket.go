@@ -16,6 +16,8 @@ type socket struct {
 
 	mu       sync.Mutex
 	direct   *direct // nil unless the connection is a plain file descriptor
+	file     *file   // not nil once a Poller reads it, in place of Conn
+	closed   bool
 	pending  []byte
 	draining chan struct{} // not nil while the goroutine runs; closed when it ends
 }
@@ -30,18 +32,31 @@ func (s *socket) neverBlock() {
 	s.eager.Store(true)
 }
 
+func (s *socket) Read(b []byte) (int, error) {
+	if s.file != nil {
+		return s.file.read(b)
+	}
+	return s.Conn.Read(b)
+}
+
 func (s *socket) Write(b []byte) (int, error) {
 	if !s.eager.Load() {
 		return s.Conn.Write(b)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.closed {
+		return 0, net.ErrClosed
+	}
 	rest := b
 	if s.draining == nil {
-		if s.direct != nil {
-			if rest = b[s.direct.write(b):]; len(rest) == 0 {
-				return len(b), nil
-			}
+		if s.file != nil {
+			rest = b[tryWrite(uintptr(s.file.fd), b):]
+		} else if s.direct != nil {
+			rest = b[s.direct.write(b):]
+		}
+		if len(rest) == 0 {
+			return len(b), nil
 		}
 		s.draining = make(chan struct{})
 		go s.drain()
@@ -58,7 +73,7 @@ func (s *socket) drain() {
 		b := s.pending
 		s.pending = nil
 		s.mu.Unlock()
-		if _, err := s.Conn.Write(b); err != nil {
+		if s.writeAll(b) != nil {
 			_ = s.Close()
 		}
 		s.backlog.Add(-int64(len(b)))
@@ -66,6 +81,24 @@ func (s *socket) drain() {
 	}
 	close(s.draining)
 	s.draining = nil
+}
+
+func (s *socket) writeAll(b []byte) error {
+	if s.file != nil {
+		return s.file.writeAll(b)
+	}
+	_, err := s.Conn.Write(b)
+	return err
+}
+
+func (s *socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.file != nil && !s.closed {
+		s.file.shut()
+	}
+	s.closed = true
+	return s.Conn.Close()
 }
 
 func (s *socket) awaitBacklog() {

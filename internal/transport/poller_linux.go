@@ -1,0 +1,236 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	spinFor = func() time.Duration {
+		n, _ := strconv.Atoi(os.Getenv("RL_SPIN"))
+		return time.Duration(n) * time.Microsecond
+	}()
+	noPoll = os.Getenv("RL_NOPOLL") != ""
+)
+
+// A Poller reads many connections on one thread.
+//
+// With a goroutine for each, every message on a thin link wakes one thread to read it and another to look for
+// more work, and the lock table moves to a new core's cache. Here one wake-up serves all that has arrived.
+type Poller struct {
+	epoll, wake int
+	stopped     chan struct{}
+
+	mu      sync.Mutex
+	readers map[int32]*reader // by file descriptor
+}
+
+type reader struct {
+	conn   *Conn
+	file   *file
+	handle func([]byte) error
+	ended  chan error
+}
+
+// NewPoller returns nil, which also works, where the system cannot provide one.
+func NewPoller() *Poller {
+	if noPoll {
+		return nil
+	}
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	p := &Poller{epoll: epoll, stopped: make(chan struct{}), readers: map[int32]*reader{}}
+	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake) != nil {
+		unix.Close(epoll)
+		return nil
+	}
+	go p.run()
+	return p
+}
+
+func (p *Poller) watch(fd int) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
+}
+
+// Close may be called once every Each has returned.
+func (p *Poller) Close() {
+	if p != nil {
+		_, _ = unix.Write(p.wake, []byte{1, 1, 1, 1, 1, 1, 1, 1})
+		<-p.stopped
+		unix.Close(p.wake)
+		unix.Close(p.epoll)
+	}
+}
+
+// Each calls handle with each message that arrives on c, which must not be over the size of a request,
+// until that or the connection fails. handle must not block; it may take further messages with Next.
+// Afterwards c is read only by Each, and must be freed.
+func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
+	if p == nil || !c.socket.detach() {
+		return c.each(handle)
+	}
+	r := &reader{c, c.socket.file, handle, make(chan error, 1)}
+	if err := c.each(handle); err != errDrained {
+		return err
+	}
+	p.mu.Lock()
+	err := p.watch(r.file.fd)
+	if err == nil {
+		p.readers[int32(r.file.fd)] = r
+	}
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return <-r.ended
+}
+
+// A batch of this many ready connections is worth waking another thread for.
+const share = 16
+
+func (p *Poller) run() {
+	defer close(p.stopped)
+	events := make([]unix.EpollEvent, 256)
+	var ready []*reader
+	for {
+		ready = ready[:0]
+		n := p.wait(events)
+		p.mu.Lock()
+		for _, e := range events[:n] {
+			if int(e.Fd) == p.wake {
+				p.mu.Unlock()
+				return
+			}
+			ready = append(ready, p.readers[e.Fd])
+		}
+		p.mu.Unlock()
+		if n < 2*share {
+			for _, r := range ready {
+				p.read(r)
+			}
+		} else {
+			p.readTogether(ready)
+		}
+		clear(ready)
+	}
+}
+
+func (p *Poller) wait(events []unix.EpollEvent) int {
+	if spinFor > 0 {
+		for began := time.Now(); time.Since(began) < spinFor; {
+			n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+			if errno == 0 && n > 0 {
+				return int(n)
+			}
+			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		}
+	}
+	n, _ := unix.EpollWait(p.epoll, events, -1) // it fails only when a signal interrupts it
+	return max(n, 0)
+}
+
+// readTogether spreads the system calls over the cores when one thread has fallen behind.
+func (p *Poller) readTogether(ready []*reader) {
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1); i <= int64(len(ready)); i = next.Add(1) {
+			p.read(ready[i-1])
+		}
+	}
+	var others sync.WaitGroup
+	for range min(len(ready)/share, runtime.GOMAXPROCS(0)) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}
+
+func (p *Poller) read(r *reader) {
+	r.file.readable = true
+	if err := r.conn.each(r.handle); err != errDrained {
+		p.mu.Lock()
+		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, r.file.fd, nil)
+		delete(p.readers, int32(r.file.fd))
+		p.mu.Unlock()
+		r.ended <- err
+	}
+}
+
+// errDrained says that nothing more can be read until the next turn. TLS resumes after a temporary error.
+var errDrained error = &net.OpError{Op: "read", Err: unix.EAGAIN}
+
+// A file is a socket taken out of the Go runtime's hands, which would otherwise wake a thread for each message too.
+type file struct {
+	fd       int
+	readable bool // one read a turn: it is fair, and saves the read that finds nothing
+}
+
+// detach reports whether s is now a file.
+func (s *socket) detach() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.file == nil && s.direct != nil && s.draining == nil {
+		_ = s.direct.raw.Control(func(fd uintptr) {
+			if own, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0); err == nil {
+				s.file = &file{fd: own}
+			}
+		})
+		if s.file != nil {
+			_ = s.Conn.Close()
+		}
+	}
+	return s.file != nil
+}
+
+func (f *file) read(b []byte) (int, error) {
+	if !f.readable {
+		return 0, errDrained
+	}
+	f.readable = false
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_DONTWAIT, 0, 0)
+	switch {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+		return 0, errDrained
+	case errno != 0:
+		return 0, errno
+	case n == 0:
+		return 0, io.EOF
+	}
+	return int(n), nil
+}
+
+func tryWrite(fd uintptr, b []byte) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// writeAll lends a copy of the descriptor to the runtime, to wait without holding a thread.
+func (f *file) writeAll(b []byte) error {
+	fd, err := unix.FcntlInt(uintptr(f.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	lent := os.NewFile(uintptr(fd), "link")
+	_, err = lent.Write(b)
+	return errors.Join(err, lent.Close())
+}
+
+// shut ends the connection but keeps the descriptor, whose number must not be reused while others hold it.
+func (f *file) shut() { _ = unix.Shutdown(f.fd, unix.SHUT_RDWR) }
+
+func (f *file) close() { _ = unix.Close(f.fd) }

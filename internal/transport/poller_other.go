@@ -1,0 +1,25 @@
+//go:build !linux
+
+package transport
+
+// A Poller does nothing on this system: each connection is read by its own goroutine, and written by another.
+type Poller struct{}
+
+// NewPoller returns nil, which also works.
+func NewPoller() *Poller { return nil }
+
+// Close does nothing.
+func (*Poller) Close() {}
+
+// Each calls handle with each message that arrives on c, until that or the connection fails.
+func (*Poller) Each(c *Conn, handle func([]byte) error) error { return c.each(handle) }
+
+func tryWrite(uintptr, []byte) int { return 0 }
+
+// No socket becomes a file here.
+type file struct{ fd int }
+
+func (*file) read([]byte) (int, error) { panic("unreachable") }
+func (*file) writeAll([]byte) error    { panic("unreachable") }
+func (*file) shut()                    {}
+func (*file) close()                   {}

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package transport
-
-func tryWrite(uintptr, []byte) int { return 0 }
