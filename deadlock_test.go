@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,14 +31,13 @@ func chain(t *testing.T, n int) (txns []*rowlock.Txn, tables []rowlock.Table) {
 func unwind(t *testing.T, txns []*rowlock.Txn, next []rowlock.Table) (victims []int) {
 	var mu sync.Mutex
 	var members sync.WaitGroup
-	began := time.Now()
+	began, last := time.Now(), time.Duration(0)
 	for i, txn := range txns {
 		members.Go(func() {
 			_, err := txn.Lock(soon(t), next[i], x, rowlock.Int(0))
 			mu.Lock()
 			if errors.Is(err, rowlock.ErrDeadlock) {
-				victims = append(victims, i)
-				t.Logf("a victim after %v", time.Since(began))
+				victims, last = append(victims, i), time.Since(began)
 			} else if err != nil {
 				t.Error(err)
 			}
@@ -48,6 +48,7 @@ func unwind(t *testing.T, txns []*rowlock.Txn, next []rowlock.Table) (victims []
 		})
 	}
 	members.Wait()
+	t.Logf("%d victims, the last after %v", len(victims), last)
 	return victims
 }
 
@@ -272,5 +273,23 @@ func TestThoseWhoNeitherWaitNorBlockCostNoProbe(t *testing.T) {
 	time.Sleep(settle)
 	if probes := total(t, cluster, func(s api.Stats) int64 { return int64(s.Probes) }); probes != 0 {
 		t.Fatalf("%d probes", probes)
+	}
+}
+
+// In a knot everyone waits for many others, and nearly all must go. Probes must not bury the renewals meanwhile.
+func TestAKnotIsUndone(t *testing.T) {
+	for name, knot := range map[string]struct{ members, tables int }{"upgraders of one key": {500, 1}, "readers of one key who write another": {100, 2}} {
+		t.Run(name, func(t *testing.T) {
+			clients, tables := []*rowlock.Client{dial(t, shared), dial(t, shared)}, []rowlock.Table{newTable(), newTable()}
+			var txns []*rowlock.Txn
+			var next []rowlock.Table
+			for i := range knot.members {
+				txns, next = append(txns, clients[i/2%2].Begin()), append(next, tables[(i+1)%knot.tables])
+				lock(t, txns[i], tables[i%knot.tables], s, 0)
+			}
+			if victims := unwind(t, txns, next); slices.Contains(victims, 0) || len(victims) < knot.members/2 {
+				t.Fatalf("the victims are %v", victims)
+			}
+		})
 	}
 }

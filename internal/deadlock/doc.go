@@ -21,6 +21,9 @@
 // the call. If the path crossed a soft edge (a place in a queue) it only goes back that far, and the owner
 // lets that call pass.
 //
+// A cycle of two inside one shard, such as a double upgrade, needs neither pass: its owner sees both edges at once,
+// and breaks it in the step that closes it (Pair).
+//
 // # Why every victim was on a real cycle
 //
 // Each edge was seen in the search and again in the confirmation. Call ids are never reused, and a stamp

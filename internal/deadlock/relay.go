@@ -51,26 +51,32 @@ func NewRelay(secret []byte) *Relay { return &Relay{mac: hmac.New(sha256.New, se
 // Forget drops the record of visits. Call it every round, so that a lost probe is not taken for a delivered one.
 func (r *Relay) Forget() { r.visits = nil }
 
-// Cross sends a searching probe over the edges of one waiter. It calls send with the index of each edge
-// that is worth crossing, and the probe as that edge's holder must see it.
-func (r *Relay) Cross(p *wire.Probe, edges []Edge, send func(i int, p *wire.Probe)) {
-	origin := IDOf(p.Origin)
-	for i, e := range edges {
-		if !p.Fresh && e.Holder.outranks(origin) {
-			continue
-		}
-		next := &wire.Probe{
-			Origin: p.Origin, Round: p.Round, Fresh: p.Fresh, Target: p.Target, Soft: p.Soft || e.Soft,
-			Path: p.Path + mix(e.Waiter.Client, e.Call), Length: p.Length + 1,
-			Hop: &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp},
-		}
-		if e.Soft && !p.Soft {
-			next.Target = &wire.Member{Id: next.Hop.Waiter}
-		}
-		if len(edges) == 1 || e.Holder == origin || r.firstVisit(visit{searchOf(next), e.Holder}) {
-			send(i, next)
-		}
+// Cross returns a searching probe as the holder of e must see it, or nil if it is not worth sending.
+// fans says that the waiter has other edges too.
+func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
+	s := searchOf(p)
+	s.soft = s.soft || e.Soft
+	if !p.Fresh && e.Holder.outranks(s.origin) || fans && e.Holder != s.origin && !r.firstVisit(visit{s, e.Holder}) {
+		return nil
 	}
+	next := &wire.Probe{
+		Origin: p.Origin, Round: p.Round, Fresh: p.Fresh, Target: p.Target, Soft: s.soft,
+		Path: p.Path + mix(e.Waiter.Client, e.Call), Length: p.Length + 1,
+		Hop: &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp},
+	}
+	if e.Soft && !p.Soft {
+		next.Target = &wire.Member{Id: next.Hop.Waiter}
+	}
+	return next
+}
+
+// Pair returns the proof of a cycle of two that one owner sees whole, as a confirmation would have left it.
+func Pair(a, b *wire.Member, aWaits, bWaits Wait) *wire.Probe {
+	if weaker(b, a) {
+		a = b
+	}
+	story := appendWait(appendWait(nil, aWaits, true), bWaits, true)
+	return &wire.Probe{Target: a, Length: 2, Confirmation: &wire.Confirmation{Story: story}}
 }
 
 func (r *Relay) firstVisit(v visit) bool {

@@ -14,7 +14,7 @@ const (
 	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
 	roundGap = 400 * time.Millisecond
 	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.
-	crumbLife = 5 * time.Second
+	crumbLife = 30 * time.Second
 	maxCrumbs = 4096
 )
 
@@ -24,7 +24,7 @@ const (
 // and any other to every shard where the transaction waits.
 type Tracker struct {
 	round   uint32
-	started clock.Time
+	started clock.Time // the last periodic probe
 	credit  clock.Time // fresh probes are paid for up to here
 	owed    bool
 
@@ -51,10 +51,11 @@ func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Pro
 			return nil
 		}
 		t.credit = max(t.credit, now).Add(freshGap)
-	} else if t.started != 0 && now.Sub(t.started) < roundGap {
+	} else if now.Sub(t.started) < roundGap {
 		return nil
+	} else {
+		t.started = now
 	}
-	t.started = now
 	t.round++
 	return &wire.Probe{Origin: self.Id, Round: t.round, Fresh: fresh, Target: self}
 }

@@ -173,7 +173,7 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 	}
 	if len(t.calls) > 1 {
 		t.changed = true
-		h.watch(t)
+		h.tendWaits(t)
 	}
 }
 

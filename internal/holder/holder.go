@@ -76,7 +76,9 @@ type Holder struct {
 	watched []*Txn          // those that Tick must look at
 	lastID  uint64
 
-	out wire.Request // scratch space, so that a request allocates nothing
+	// Scratch space, so that a request allocates nothing.
+	out    wire.Request
+	weight wire.Member
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.

@@ -70,7 +70,7 @@ func (h *Holder) tendWaits(t *Txn) {
 			}
 		}
 	}
-	if old > 1 {
+	if old > 1 || old > 0 && t.changed {
 		h.fork(t)
 	}
 	if old > 0 && t.changed || t.tracker != nil && t.tracker.Owed() {
@@ -81,7 +81,8 @@ func (h *Holder) tendWaits(t *Txn) {
 	}
 }
 
-// fork tells owners that those who queue behind this transaction may be waiting for what it awaits elsewhere.
+// fork tells owners that the transaction has other calls: those who queue behind it may be waiting for what it
+// awaits elsewhere, and it may no longer rank as it did when it asked.
 func (h *Holder) fork(t *Txn) {
 	for _, st := range t.stakes {
 		for _, r := range st.requests {

@@ -130,6 +130,10 @@ func (h *Holder) transmit(r *request) {
 		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
 		out.Keys, out.Part, out.More = c.packed[p.start:p.end], uint32(c.next-c.firstPart()), c.continues(c.next+1)
 		out.Alone = !st.asked && len(t.stakes) == 1 && len(t.calls) == 1
+		if st.belief == held && len(t.calls) == 1 {
+			h.weight = wire.Member{Priority: t.Priority, Locked: t.Locked(), Born: t.Born}
+			out.Weight = &h.weight
+		}
 		out.Limit = uint32(c.limit - len(c.Picked))
 		if out.Total = uint32(r.total); c.table.IsSharded() && r.op == wire.Op_LOCK_AVAILABLE {
 			c.reserve(r)

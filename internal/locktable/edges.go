@@ -71,6 +71,21 @@ func (s *Shard) Edges(t *Txn, yield func(Edge)) {
 	}
 }
 
+// EdgeTo returns a hard edge from a call of t to blocker, however many others block it too. Call 0 stands for any.
+func (t *Txn) EdgeTo(blocker *Txn, call uint64) (Edge, bool) {
+	for _, c := range t.calls {
+		if c.age == 0 || c.stale || blocker == t || call != 0 && call != c.id {
+			continue
+		}
+		if h := blocker.find(c.holding.table.id); h != nil {
+			if at, found := h.conflict(c.need); found {
+				return Edge{Call: c.id, Blocker: blocker, Stamp: c.shrunk + blocker.shed, Table: h.table.id, Mode: c.mode, Keys: at}, true
+			}
+		}
+	}
+	return Edge{}, false
+}
+
 // holders yields each transaction that holds something in conflict with the need of c, and reports whether there is one.
 func (s *Shard) holders(c *call, yield func(*Txn, keyspace.Range)) (found bool) {
 	search := s.tick()

@@ -206,17 +206,23 @@ func (h *holding) meet(p *piece, visit visitor) bool {
 
 // blocks reports whether h holds something that conflicts with need.
 func (h *holding) blocks(need []piece) bool {
-	for i := range need {
+	_, found := h.conflict(need)
+	return found
+}
+
+// conflict returns a key or range on which h conflicts with need.
+func (h *holding) conflict(need []piece) (where keyspace.Range, found bool) {
+	for i := 0; i < len(need) && !found; i++ {
 		p := &need[i]
-		free := h.meet(p, func(c *claim, _ keyspace.Range) step {
-			if c.mode.Conflicts(p.mode) {
-				return stop
+		found = !h.meet(p, func(c *claim, at keyspace.Range) step {
+			if !c.mode.Conflicts(p.mode) {
+				return next
 			}
-			return next
+			if where = at; p.kind == exactKeys {
+				where.Hi = at.Lo
+			}
+			return stop
 		})
-		if !free {
-			return true
-		}
 	}
-	return false
+	return where, found
 }

@@ -108,6 +108,11 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if result.Gap {
 		o.counts.GapWaits++
 	}
+	if r.Weight != nil {
+		r.Weight.Id = rec.id().Wire()
+		rec.waiting[len(rec.waiting)-1].weight = r.Weight
+		o.breakPairs(rec)
+	}
 	if !r.Alone {
 		o.newWaits = append(o.newWaits, newWait{rec, req.ID, o.now})
 	}

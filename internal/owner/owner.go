@@ -56,7 +56,9 @@ type Owner struct {
 	nextReap  clock.Time
 
 	relay     *deadlock.Relay
-	newWaits  []newWait // oldest first
+	newWaits  []newWait  // oldest first
+	spent     clock.Time // of the allowance for wide waiters, up to here
+	postponed []postponed
 	killed    []killing
 	deadlocks []Deadlock // the most recent
 	counts    Counts
@@ -69,6 +71,7 @@ type Owner struct {
 	keys    []keyspace.Key
 	ranges  []keyspace.Range
 	packed  []byte
+	edges   []locktable.Edge
 	unused  []*record
 }
 
@@ -126,6 +129,9 @@ func (o *Owner) Due() clock.Time {
 		// Waits that fall due close together share one wake-up.
 		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
 	}
+	if len(o.postponed) > 0 {
+		due = min(due, o.affordableAt())
+	}
 	return due
 }
 
@@ -135,6 +141,7 @@ func (o *Owner) Tick(now clock.Time) {
 	if now >= o.nextReap || now >= o.nextRound {
 		o.reap()
 	}
+	o.resume()
 	o.nudgeForNewWaits()
 	if now >= o.nextRound {
 		o.nextRound = now.Add(round)
@@ -212,7 +219,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))
 	case wire.Op_FORK:
 		if rec != nil {
-			rec.locks.Fork()
+			rec.fork()
 		}
 	case wire.Op_PROBE:
 		if rec != nil && r.Probe != nil {

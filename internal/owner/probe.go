@@ -37,9 +37,17 @@ func (o *Owner) nudgeForNewWaits() {
 }
 
 func (o *Owner) nudgeBlockersOf(rec *record) {
-	if s := rec.shard; o.serves(s) {
-		s.locks.Edges(rec.locks, func(e locktable.Edge) { o.nudge(recordOf(e.Blocker), true) })
-		o.schedule(s) // reading the edges can let a call pass
+	if !o.serves(rec.shard) {
+		return
+	}
+	defer o.work(rec.shard) // reading the edges can let a call pass
+	if edges := o.edgesOf(rec); rec.wide && !o.affordable() {
+		o.nudge(rec, true) // one message, and its own probe goes as far as can be afforded
+	} else {
+		for _, e := range edges {
+			o.spend(rec, messageCost)
+			o.nudge(recordOf(e.Blocker), true)
+		}
 	}
 }
 
@@ -79,62 +87,136 @@ func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
 
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
-	if p.Confirmation != nil {
-		if !o.confirm(rec, p) {
-			// The search took only the first way that it found to rec. Another may be part of a cycle that still stands.
-			o.nudge(rec, true)
+	switch {
+	case p.Confirmation == nil:
+		o.search(rec, p)
+	case !o.confirm(rec, p):
+		// The search took only the first way that it found to rec. Another may be part of a cycle that still stands.
+		o.nudge(rec, true)
+	}
+}
+
+func (o *Owner) search(rec *record, p *wire.Probe) {
+	if origin := o.find(deadlock.IDOf(p.Origin), rec.shard); origin != nil && rec.wide {
+		if e, found := rec.locks.EdgeTo(origin.locks, 0); found {
+			o.cross(rec, p, []locktable.Edge{e})
+			return
 		}
+	}
+	if rec.wide && !o.affordable() {
+		o.postpone(rec, p)
 		return
 	}
-	edges, holders := edgesOf(rec)
-	o.relay.Cross(p, edges, func(i int, next *wire.Probe) { o.forwardProbe(holders[i], next) })
+	o.cross(rec, p, o.thin(p, o.edgesOf(rec)))
+}
+
+func (o *Owner) cross(rec *record, p *wire.Probe, edges []locktable.Edge) {
+	for _, e := range edges {
+		if next := o.relay.Cross(p, describe(rec, e), len(edges) > 1); next != nil {
+			o.spend(rec, messageCost)
+			o.forwardProbe(recordOf(e.Blocker), next)
+		}
+	}
 }
 
 func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	waiter := o.find(deadlock.IDOf(p.Hop.GetWaiter()), holder.shard)
-	if waiter == nil {
+	if waiter == nil || p.Hop.Call == 0 {
 		return false
 	}
-	edges, _ := edgesOf(waiter)
-	i := slices.IndexFunc(edges, func(e deadlock.Edge) bool { return e.Call == p.Hop.Call && e.Holder == holder.id() })
-	if i < 0 {
+	call := p.Hop.Call
+	e, found := waiter.locks.EdgeTo(holder.locks, call)
+	if !found && p.Soft {
+		edges := o.edgesOf(waiter)
+		if i := slices.IndexFunc(edges, func(e locktable.Edge) bool { return e.Call == call && e.Blocker == holder.locks }); i >= 0 {
+			e, found = edges[i], true
+		}
+	}
+	if !found {
 		return false
 	}
-	switch call := p.Hop.Call; o.relay.Confirm(p, edges[i]) {
+	switch o.relay.Confirm(p, describe(waiter, e)) {
 	case deadlock.Forward:
 		o.forwardProbe(waiter, p)
 		return true
 	case deadlock.Pass:
-		if edges[i].Soft {
+		if e.Soft {
 			waiter.shard.locks.Pass(waiter.locks, call)
 			o.counts.Passes++
 		}
 		// It may be on another cycle, which this one was hiding.
 		o.newWaits = append(o.newWaits, newWait{waiter, call, o.now})
 	case deadlock.Abort:
-		// A victim that cannot be told would only ask again. Its lease or the next round will see to it.
-		if l := waiter.waitingCall(call).link; l != nil && !l.closed {
-			o.noteWaited(waiter, waiter.withdraw(call))
-			reply := o.newAnswer(waiter.txn, call, wire.Status_DEADLOCK)
-			reply.Probe = p
-			o.send(l, reply)
-			o.remember(deadlock.ErrorOf(p))
-		}
+		o.abort(waiter, call, p)
 	}
 	return false
 }
 
-func edgesOf(rec *record) (edges []deadlock.Edge, holders []*record) {
-	s := rec.shard
-	s.locks.Edges(rec.locks, func(e locktable.Edge) {
-		holder := recordOf(e.Blocker)
-		holders = append(holders, holder)
-		edges = append(edges, deadlock.Edge{
-			Wait: deadlock.Wait{Waiter: rec.id(), Holder: holder.id(), Label: rec.label, Table: e.Table, Mode: e.Mode, Keys: e.Keys},
-			Call: e.Call, Shard: uint32(s.number), Epoch: s.epoch, Stamp: e.Stamp, Soft: e.Soft,
-		})
-	})
-	return edges, holders
+// abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.
+func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
+	if l := victim.waitingCall(call).link; l != nil && !l.closed {
+		o.noteWaited(victim, victim.withdraw(call))
+		reply := o.newAnswer(victim.txn, call, wire.Status_DEADLOCK)
+		reply.Probe = proof
+		o.send(l, reply)
+		o.remember(deadlock.ErrorOf(proof))
+	}
+}
+
+// breakPairs breaks the cycles of two that a new wait of rec closes inside its shard, with no probe.
+// Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
+func (o *Owner) breakPairs(rec *record) {
+	self := rec.weight()
+	if self == nil {
+		return
+	}
+	type loser struct {
+		edge  locktable.Edge
+		proof *wire.Probe
+	}
+	var losers []loser
+	for _, there := range o.edgesOf(rec) {
+		other := recordOf(there.Blocker)
+		weight := other.weight()
+		if weight == nil || there.Soft {
+			continue
+		}
+		if back, found := other.locks.EdgeTo(rec.locks, 0); found {
+			proof := deadlock.Pair(self, weight, describe(rec, there).Wait, describe(other, back).Wait)
+			if proof.Target == self {
+				o.abort(rec, there.Call, proof) // which breaks the others too
+				return
+			}
+			losers = append(losers, loser{back, proof})
+		}
+	}
+	for _, l := range losers {
+		o.abort(o.find(deadlock.IDOf(l.proof.Target.Id), rec.shard), l.edge.Call, l.proof)
+	}
+}
+
+// weight returns nil unless rec waits, can be told, and is known to rank as it did when it asked.
+func (rec *record) weight() *wire.Member {
+	if len(rec.waiting) != 1 || rec.waiting[0].link == nil || rec.waiting[0].link.closed {
+		return nil
+	}
+	return rec.waiting[0].weight
+}
+
+// edgesOf returns scratch space that is valid until the next call.
+func (o *Owner) edgesOf(rec *record) []locktable.Edge {
+	o.edges = o.edges[:0]
+	rec.shard.locks.Edges(rec.locks, func(e locktable.Edge) { o.edges = append(o.edges, e) })
+	rec.wide = len(o.edges) > narrow
+	o.spend(rec, edgeCost*time.Duration(len(o.edges)))
+	return o.edges
+}
+
+func describe(rec *record, e locktable.Edge) deadlock.Edge {
+	return deadlock.Edge{
+		Wait: deadlock.Wait{Waiter: rec.id(), Holder: recordOf(e.Blocker).id(), Label: rec.label, Table: e.Table, Mode: e.Mode, Keys: e.Keys},
+		Call: e.Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Stamp: e.Stamp, Soft: e.Soft,
+	}
 }
 
 func (o *Owner) find(id deadlock.TxnID, s *shard) *record {

@@ -19,6 +19,7 @@ type record struct {
 	locks  *locktable.Txn
 	tenure int64
 	label  string
+	wide   bool // it had many blockers when last looked at
 
 	began, lastCall, nudged clock.Time
 
@@ -36,7 +37,8 @@ type waitingCall struct {
 	table keyspace.Table
 	since clock.Time
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
-	link *Link
+	link   *Link
+	weight *wire.Member // nil if unknown, or if other calls may have changed it
 }
 
 func (rec *record) id() deadlock.TxnID { return deadlock.TxnID{Client: rec.client.id, Seq: rec.txn} }
@@ -99,4 +101,11 @@ func (rec *record) stopWaiting(id uint64) (w waitingCall) {
 func (rec *record) withdraw(id uint64) waitingCall {
 	rec.shard.locks.Withdraw(rec.locks, id)
 	return rec.stopWaiting(id)
+}
+
+func (rec *record) fork() {
+	rec.locks.Fork()
+	for i := range rec.waiting {
+		rec.waiting[i].weight = nil
+	}
 }
