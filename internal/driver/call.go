@@ -16,6 +16,8 @@ const withdrawPatience = 150 * time.Millisecond
 type Call struct {
 	holder.Call
 	done chan struct{}
+	txn  *holder.Txn // until it is started
+	next *Call       // in Driver.inbox
 }
 
 var calls = sync.Pool{New: func() any {
@@ -35,9 +37,8 @@ func (c *Call) Free() {
 
 // Do runs c for t, and withdraws it if ctx ends first.
 func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
-	now := d.lock()
-	d.holder.Start(t, &c.Call, now)
-	d.unlock()
+	c.txn = t
+	d.submit(c)
 	ended := ctx.Done()
 	if ended == nil {
 		<-c.done
@@ -52,6 +53,35 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 		return ctx.Err()
 	}
 	return c.Err
+}
+
+// submit has c started by whoever takes the mutex next. Only the caller that finds the inbox empty goes for it,
+// so that a crowd of callers cannot queue on the mutex ahead of the replies and renewals that they all depend on.
+func (d *Driver) submit(c *Call) {
+	for {
+		ahead := d.inbox.Load()
+		if c.next = ahead; !d.inbox.CompareAndSwap(ahead, c) {
+			continue
+		}
+		if ahead == nil {
+			d.lock()
+			d.unlock()
+		}
+		return
+	}
+}
+
+// startSubmitted empties the inbox, oldest first. The mutex is held.
+func (d *Driver) startSubmitted(c *Call, now clock.Time) {
+	var oldest *Call
+	for c != nil {
+		c.next, oldest, c = oldest, c, c.next
+	}
+	for oldest != nil {
+		c, t := oldest, oldest.txn
+		oldest, c.next, c.txn = c.next, nil, nil
+		d.holder.Start(t, &c.Call, now)
+	}
 }
 
 func (d *Driver) withdraw(c *Call) {

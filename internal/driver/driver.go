@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -39,6 +40,8 @@ type Driver struct {
 	closing sync.Once
 	kick    chan struct{}
 	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
+
+	inbox atomic.Pointer[Call] // newest first
 
 	mu       sync.Mutex
 	holder   *holder.Holder
@@ -94,10 +97,17 @@ func (d *Driver) ID() uint64 { return d.holder.ID() }
 // Shards returns how many shards the cluster has.
 func (d *Driver) Shards() int { return d.shards }
 
-// lock returns the time, read under the mutex so that the holder never sees it go back.
+// lock starts the calls that were submitted, and returns the time. That is read under the mutex,
+// so that the holder never sees it go back.
 func (d *Driver) lock() clock.Time {
 	d.mu.Lock()
-	return clock.Now()
+	var submitted *Call
+	if d.inbox.Load() != nil {
+		submitted = d.inbox.Swap(nil)
+	}
+	now := clock.Now()
+	d.startSubmitted(submitted, now)
+	return now
 }
 
 // unlock does the system calls and wake-ups that were put off while the mutex was held.

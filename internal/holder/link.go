@@ -26,6 +26,8 @@ type Link struct {
 	welcomed   bool
 	trouble    error // why it last failed, or why the node serves nothing
 
+	window window
+
 	shards  []*shard   // those announced on this connection
 	trusted clock.Time // until when locks in them are safe
 
@@ -127,6 +129,7 @@ func (h *Holder) hangup(l *Link) {
 		h.unbind(l.shards[len(l.shards)-1])
 	}
 	l.conn.Close()
+	l.window = window{}
 	l.conn, l.welcomed, l.trusted, l.owedSince = nil, false, 0, 0
 }
 
@@ -144,6 +147,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 			l.owedSince = h.now
 		}
 	}
+	l.window.sent(h.now)
 	l.conn.Send(r)
 	r.Keys = nil // or the scratch request would keep a huge call's keys alive
 }
@@ -195,6 +199,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			h.receiveFor(t, l, r)
 		}
 	}
+	l.window.echoed(clock.Time(r.Echo), now)
+	h.letThrough(l)
 }
 
 func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {

@@ -74,7 +74,12 @@ func (h *Holder) nextPart(c *Call) {
 		h.finish(c, nil)
 		return
 	}
-	st := h.stake(t, &h.shards[c.parts[c.next].shard])
+	s := &h.shards[c.parts[c.next].shard]
+	if err := h.overloaded(t, s); err != nil {
+		h.finish(c, err)
+		return
+	}
+	st := h.stake(t, s)
 	st.level = max(st.level, c.level)
 	r := &st.firstRequest
 	if r.stake != nil {
@@ -119,10 +124,13 @@ func (h *Holder) resend(r *request) {
 }
 
 func (h *Holder) transmit(r *request) {
-	st := r.stake
-	if !st.shard.bound {
-		return
+	if r.stake.shard.bound && !h.holdBack(r) {
+		h.sendRequest(r)
 	}
+}
+
+func (h *Holder) sendRequest(r *request) {
+	st := r.stake
 	out := h.newRequest(r.op)
 	out.Id, out.Level = r.id, r.level
 	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
