@@ -9,8 +9,8 @@ import (
 	"rowlock/internal/keyspace"
 )
 
-// A Herd is many calls waiting behind one range, in table 0. They arrive during the second fifth
-// of the run, and the range is released at HerdRelease. Of several generators, the first runs it.
+// A Herd is many calls waiting behind one range, in table 0. It is taken, and they arrive, during the
+// second fifth of the run, and it is released at HerdRelease. Of several generators, the first runs it.
 type Herd struct{ Waiters int }
 
 // HerdRelease is the share of the run that has passed when a herd is let go.
@@ -26,6 +26,7 @@ func (h Herd) Run(ctx context.Context, env *Env) {
 	}
 	s := Settlement{Rows: int64(h.Waiters), CallSize: h.Waiters, Shape: Dense}
 	rows := s.AppendRows(nil, 0)
+	until(0.2)
 	holder, whole := env.client(0).Begin(Options{Class: Settling}), Outcome{Class: Settling, Due: clock.Now(), Begun: clock.Now()}
 	grant, err := holder.Lock(ctx, 0, keyspace.Exclusive, rows)
 	whole.Calls, whole.Keys, whole.Entries, whole.Err = 1, len(rows), grant.Entries, err

@@ -73,6 +73,7 @@ var Suites = []Suite{
 		{name: "thin", systems: "rowlock baseline echo", args: "day --nodes 1 --clients 200 --rate 7000", shown: latency},
 	}, []target{
 		{what: "server CPU over the echo's", figure: "thin/rowlock/server_cpu_per_txn_us", over: "thin/echo/server_cpu_per_txn_us", atMost: 1.3},
+		{what: "failed transactions", figure: "thin/rowlock/failed"},
 	}},
 	{"bulk", []trial{
 		{name: "bulk", systems: "rowlock baseline redis postgres", args: "bulk --nodes 1", shown: bulk},
@@ -98,6 +99,8 @@ var Suites = []Suite{
 	}, []target{
 		{what: "server CPU with 100,000 over 1,000", figure: "open-100000/rowlock/server_cpu_per_txn_us", over: "open-1000/rowlock/server_cpu_per_txn_us", atMost: 1.5},
 		{what: "client CPU with 100,000 over 1,000", figure: "open-100000/rowlock/client_cpu_per_txn_us", over: "open-1000/rowlock/client_cpu_per_txn_us", atMost: 1.5},
+		{what: "failed transactions with 1,000", figure: "open-1000/rowlock/failed"},
+		{what: "failed transactions with 100,000", figure: "open-100000/rowlock/failed"},
 	}},
 	{"overload", []trial{ // on one core, so that it is the server and not the generator that is overloaded
 		{name: "peak", systems: "rowlock", args: "uniform --nodes 1", shown: throughput, oneCore: true},
