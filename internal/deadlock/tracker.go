@@ -57,7 +57,7 @@ func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Pro
 		t.started = now
 	}
 	t.round++
-	return &wire.Probe{Origin: self.Id, Round: t.round, Fresh: fresh, Target: self}
+	return &wire.Probe{Origin: self.Id, Round: t.round, Fresh: fresh}
 }
 
 // Receive takes a probe that has reached self, which is waiting. It may change and return p.
@@ -73,6 +73,7 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		}
 		return p
 	case id == s.origin:
+		weigh(self, p)
 		return t.confirm(p, now)
 	case id.outranks(s.origin):
 		if !p.Fresh {
@@ -83,10 +84,16 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		return nil
 	}
 	t.leaveCrumb(s, p.Hop, now)
-	if !p.Soft && weaker(self, p.Target) {
+	weigh(self, p)
+	return p
+}
+
+// weigh is done when a probe arrives, at its origin too. The grant that made the edge it came by was ahead of it on
+// the same link, and so is counted. Weighed at the start, an origin could lose for the lack of those very keys.
+func weigh(self *wire.Member, p *wire.Probe) {
+	if !p.Soft && (p.Target == nil || weaker(self, p.Target)) {
 		p.Target = self
 	}
-	return p
 }
 
 // confirm turns round a probe that has come home.
