@@ -270,3 +270,17 @@ func BenchmarkCrowdBehindRange(b *testing.B) {
 	blockers.report(b, "blockers")
 	wake.report(b, "wake")
 }
+
+// Blockers is at its worst when neither side is small: 5,000 calls wait among 20,000 holders.
+func BenchmarkBlockers(b *testing.B) {
+	r := newRig(b, 10_000, 1<<32)
+	for i := range 20_000 {
+		keys := r.scattered(3, keyspace.Int)
+		if r.open(Granted, keys...); i%4 == 0 {
+			r.open(Waiting, sorted(append(r.scattered(2, keyspace.Int), keys[0]))...)
+		}
+	}
+	for b.Loop() {
+		r.Blockers(func(*Txn) {})
+	}
+}

@@ -130,11 +130,8 @@ func (s *Shard) Blockers(yield func(*Txn)) {
 		}
 	}
 	for _, m := range s.contended {
-		// From the holders' side one waiter is proof enough, so that side is cheaper even if it is somewhat larger.
-		if tb := m.value; tb.held.size() <= 4*tb.wanted.size() {
-			s.blockersAmongHolders(tb, search, once)
-		} else {
-			s.blockersOfWaiters(tb, once)
+		if tb := m.value; tb.wanted.size() > tb.held.size() || !tb.blockersOfWaiters(once) {
+			tb.blockersAmongHolders(search, once)
 		}
 	}
 	for _, m := range s.forks {
@@ -146,7 +143,8 @@ func (s *Shard) Blockers(yield func(*Txn)) {
 	}
 }
 
-func (s *Shard) blockersAmongHolders(tb *table, search uint64, yield func(*Txn)) {
+// blockersAmongHolders asks of each holder whether anyone wants what it has. One waiter is proof enough.
+func (tb *table) blockersAmongHolders(search uint64, yield func(*Txn)) {
 	var keys []keyspace.Key
 	for _, ranges := range []bool{true, false} { // a range usually settles the matter for all its holder's keys
 		tb.held.each(func(c *claim) {
@@ -162,14 +160,22 @@ func (s *Shard) blockersAmongHolders(tb *table, search uint64, yield func(*Txn))
 	}
 }
 
-func (s *Shard) blockersOfWaiters(tb *table, yield func(*Txn)) {
+// blockersOfWaiters looks up the holders of all that is wanted. It gives up
+// once it has met more than there are, as when many calls wait for the same many readers.
+func (tb *table) blockersOfWaiters(yield func(*Txn)) (finished bool) {
+	patience := tb.held.size()
 	tb.wanted.each(func(c *claim) {
+		if patience < 0 {
+			return
+		}
 		p := piece{keys: c.keys, span: c.span, mode: c.mode, kind: c.kind}
 		tb.held.conflicts(&p, others(c.holding), func(held *claim, _ keyspace.Range) step {
+			patience--
 			yield(held.holding.txn)
 			return next
 		})
 	})
+	return patience >= 0
 }
 
 // each visits the claims of l that have not been dropped.

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"runtime"
+	"sync"
 	"testing"
 
 	"rowlock/internal/keyspace"
@@ -97,6 +98,27 @@ func TestShortTransactionsGetThroughWhenMemoryIsFull(t *testing.T) {
 	}
 	if !r.memory.Reserve(limit/50) || r.memory.Peak() > limit {
 		t.Errorf("no room was kept for links, or the peak of %d passed the limit", r.memory.Peak())
+	}
+}
+
+func TestShardsShareOneMemory(t *testing.T) {
+	const limit = 8 << 20
+	memory := NewMemory(limit)
+	var shards sync.WaitGroup
+	for range 4 {
+		r := newRig(t, 10_000, 0)
+		r.config.Memory = memory
+		shards.Go(func() {
+			defer r.Close()
+			for txn := r.Begin(); txn != nil; txn = r.Begin() {
+				if r.lock(txn, keyspace.Exclusive, r.scattered(30, keyspace.Int)...); r.calls%3 == 0 {
+					r.finish(txn)
+				}
+			}
+		})
+	}
+	if shards.Wait(); memory.Used() != 0 || memory.Peak() > limit || memory.Peak() < limit*9/10 {
+		t.Errorf("%d bytes are left, after a peak of %d", memory.Used(), memory.Peak())
 	}
 }
 

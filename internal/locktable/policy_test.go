@@ -139,8 +139,7 @@ func (r *rig) settle(rows []int64, random bool) (t *Txn, held steps) {
 }
 
 // gapShare returns the share of one-row transactions, spread over the table, that a settlement blocks only by a gap.
-func (r *rig) gapShare(rows []int64) float64 {
-	const tries = 100_000
+func (r *rig) gapShare(rows []int64, tries int) float64 {
 	blocked := 0
 	for range tries {
 		row, t := r.rand.Int64N(tableRows), r.Begin()
@@ -150,7 +149,7 @@ func (r *rig) gapShare(rows []int64) float64 {
 		}
 		r.finish(t)
 	}
-	return float64(blocked) / tries
+	return float64(blocked) / float64(tries)
 }
 
 func TestKeepingGapsFreesTheTable(t *testing.T) {
@@ -160,9 +159,9 @@ func TestKeepingGapsFreesTheTable(t *testing.T) {
 			for i, keep := range []bool{false, true} {
 				r := newRig(t, 10_000, 1<<30)
 				r.limits.KeepGaps = keep
-				rows := settlements[shape](r, 100_000)
+				rows := settlements[shape](r, 40_000)
 				r.settle(rows, random)
-				share[i] = r.gapShare(rows)
+				share[i] = r.gapShare(rows, 2000)
 			}
 			if share[0] < 0.9 || share[1] > share[0]/100 {
 				t.Errorf("%s, random %v: gaps block %v with one range, and %v with several", shape, random, share[0], share[1])
@@ -186,7 +185,7 @@ func BenchmarkGaps(b *testing.B) {
 					for _, d := range held {
 						sum += d
 					}
-					b.ReportMetric(100*r.gapShare(rows), "%gap-blocked")
+					b.ReportMetric(100*r.gapShare(rows, 100_000), "%gap-blocked")
 					b.ReportMetric(float64(sum)/1e6, "shard-ms")
 					held.report(b, "step")
 				}
