@@ -34,7 +34,10 @@ A range that had to read a large hash table has all of it moved, in slices. One 
 main job, where keys are held for a millisecond, the tree stays nearly empty. The tree is needed anyway, for a key with several holders
 and for waiting calls, which must be found in order of age.
 
-The price is 200 lines, and two weak spots:
+With 8M exact keys held (one run each), calls of 1,000 took 8.7 bytes of live heap and 10 of RSS a key, and calls of 10 took 61 and 68.
+`Release` returned in 0.9 and 1.6 ms, and the memory was back, in slices, after 5 ms and 2.8 s.
+
+The price is 250 lines, and two weak spots:
 - The *first* range over a large hash table reads it whole (1.4 ms for 200,000 keys), as do any that come before the move has finished.
 - Waiting calls are always in the tree, at the tree's cost for long keys.
 

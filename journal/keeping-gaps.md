@@ -27,7 +27,7 @@ on a heavily loaded VM. Each cell is *ascending order / random order*.
 
 ## Choice
 
-Both stay, chosen per table. Keeping gaps frees the table for clusters and outliers: not one of 100,000 was blocked. It costs 7 to 20 times
+Both stay, chosen per table. Keeping gaps frees the table for clusters and outliers: not one of 100,000 was blocked. It costs 7 to 21 times
 the shard's time, and each coarsening holds the shard for a third of a millisecond or more, which bystanders feel. So it is not the default.
 
 **Neither helps a settlement that is scattered uniformly**, nor, by construction, one with many more than 512 clusters. Raise that table's

@@ -41,6 +41,6 @@ Single runs on a heavily loaded VM:
 - Granting the 50,000 first took 2.7 s, nearly all of it in the trees. Held keys now go to a hash table, and the waiters' old entries are
   taken out after the last grant.
 - The naive model found a call that had passed an awaited range, because that range waited behind another call of its own transaction,
-  and that went on reserving outside the range after this other call was withdrawn. Only about one random history in 20,000 shows it.
+  and that went on reserving outside the range after this other call was withdrawn. It is rare: one run of 20,000 random histories missed it.
 - To see whether the model can fail, we removed eight wake-ups and stamps, one at a time. It caught seven in a default run. The eighth,
   an awaited range that grows over a waiting call, now has a script.
