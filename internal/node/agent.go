@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/keyspace"
@@ -30,6 +31,7 @@ type agent struct {
 // A slot is what the server has of one shard. Whoever has put a token in turn may touch the rest.
 type slot struct {
 	turn  chan struct{}
+	used  atomic.Bool // somebody has had the turn
 	phase phase
 	epoch uint64
 }
@@ -59,7 +61,7 @@ func (a *agent) run() {
 	for a.ctx.Err() == nil {
 		m, changed := a.latest()
 		for i, s := range m.Shards {
-			if s.Revision != before.Shards[i].Revision {
+			if s.Revision != before.Shards[i].Revision && (s.Owner.ID == a.in.ID || a.slots[i].used.Load()) {
 				workers.Go(func() { a.settle(i) })
 			}
 		}
@@ -125,6 +127,7 @@ func limits(tables record.Tables) func(keyspace.Table) locktable.Limits {
 func (a *agent) take(ctx context.Context, shard int) (done func(), err error) {
 	select {
 	case a.slots[shard].turn <- struct{}{}:
+		a.slots[shard].used.Store(true)
 		return func() { <-a.slots[shard].turn }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

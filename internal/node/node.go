@@ -202,12 +202,12 @@ func (n *node) member() record.Member {
 // keepInTouch looks for the coordinators while renewals fail, in case they have all been replaced.
 // Coordinators also keep greeting the founder, which may have lost its disk.
 func (n *node) keepInTouch(ctx context.Context) {
-	for sleep(ctx, knockEvery) == nil {
+	for round := 1; sleep(ctx, knockEvery) == nil; round++ {
 		var addrs []string
 		if id := n.directory.identity(); id.Roster.Has(n.self.Addr) {
 			addrs = append(addrs, id.Founder)
 		}
-		if a := n.agent.Load(); a == nil || a.in.Left() < placement.Lease/2 {
+		if a := n.agent.Load(); (a == nil || a.in.Left() == 0) && round%3 == 0 {
 			known := n.directory.known()
 			addrs = append(addrs, known[rand.N(len(known))])
 			if a != nil {

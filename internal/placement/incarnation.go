@@ -10,7 +10,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/placement/record"
@@ -28,7 +27,7 @@ const (
 // The reasons for which an incarnation ends.
 var (
 	ErrExpired    = errors.New("its lease was ended")
-	ErrRolledBack = errors.New("etcd has forgotten a renewal that it acknowledged")
+	ErrRolledBack = errors.New("etcd has forgotten something that it acknowledged")
 	ErrResigned   = errors.New("it resigned")
 )
 
@@ -126,76 +125,6 @@ func (in *Incarnation) lastRenewal() (renewal, <-chan struct{}) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.last, in.renewed
-}
-
-func (in *Incarnation) keepAlive() {
-	lapsed := false
-	for in.ctx.Err() == nil {
-		last, _ := in.lastRenewal()
-		select {
-		case <-time.After(last.sent.Add(renewEvery).Sub(clock.Now())):
-		case <-in.hurry:
-		case <-in.ctx.Done():
-			return
-		}
-		switch err := in.renew(); {
-		case err == nil && lapsed:
-			in.cfg.Log.Info("the lease is renewed: granting again")
-			lapsed = false
-		case err == nil, in.ctx.Err() != nil:
-		case !errors.Is(err, store.ErrNoQuorum):
-			in.end(err)
-		case !lapsed && clock.Now() >= last.until():
-			in.cfg.Log.Error("the lease has run out: granting nothing until it is renewed", "why", err)
-			lapsed = true
-		}
-	}
-}
-
-// renew writes the record again. In the same step it keeps the controller's job, or takes it if
-// its holder is late, and learns the version of the map.
-func (in *Incarnation) renew() error {
-	ctx, cancel := context.WithTimeout(in.ctx, Lease/2)
-	defer cancel()
-	mayControl := clientv3.Compare(clientv3.ModRevision(controllerKey), "<", in.OlderThan(Late)+1)
-	if in.controls.Load() {
-		mayControl = clientv3.Compare(clientv3.Value(controllerKey), "=", in.ID)
-	}
-	control := clientv3.OpTxn([]clientv3.Cmp{mayControl}, []clientv3.Op{clientv3.OpPut(controllerKey, in.ID)}, nil)
-	alive, ops := in.alive(), []clientv3.Op{in.record(), control, clientv3.OpGet(controllerKey), clientv3.OpGet(versionKey)}
-
-	type answer struct {
-		sent clock.Time
-		resp *clientv3.TxnResponse
-	}
-	a, err := store.Race(ctx, in.cfg.Store, func(ctx context.Context, conn *grpc.ClientConn) (answer, error) {
-		sent := clock.Now()
-		resp, err := store.KV(conn).Txn(ctx).If(alive).Then(ops...).Else(clientv3.OpGet(in.key())).Commit()
-		return answer{sent, resp}, err
-	})
-	if err != nil {
-		return err
-	}
-	if !a.resp.Succeeded {
-		if last, _ := in.lastRenewal(); len(found(a.resp, 0)) > 0 || a.resp.Header.Revision < last.revision {
-			return ErrRolledBack
-		}
-		return ErrExpired
-	}
-	in.timeline.saw(a.resp.Header.Revision, clock.Now())
-	controller := found(a.resp, 2)
-	in.controls.Store(len(controller) > 0 && string(controller[0].Value) == in.ID)
-	for _, kv := range found(a.resp, 3) {
-		in.View.expect(kv.ModRevision)
-	}
-	r := renewal{a.sent, a.resp.Header.Revision}
-	in.cfg.Renewed(r.until())
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.last = r
-	close(in.renewed)
-	in.renewed = make(chan struct{})
-	return nil
 }
 
 // await renews at once, and again, until a renewal satisfies ok.

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -114,6 +115,52 @@ func TestAControllerWithOldNewsEndsNobody(t *testing.T) {
 	must(t, a.Renew(t.Context()))
 	if n := len(b.census().Members); n != 2 {
 		t.Fatalf("%d members are left", n)
+	}
+}
+
+// deafRelay passes on what is sent to etcd, and no answer once deaf is set.
+func deafRelay(t *testing.T, etcd string, deaf *atomic.Bool) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for node, err := l.Accept(); err == nil; node, err = l.Accept() {
+			member, err := net.Dial("tcp", etcd)
+			if err != nil {
+				return
+			}
+			go func() {
+				io.Copy(member, node)
+				member.Close()
+			}()
+			go func() {
+				buf := make([]byte, 4096)
+				for n, err := member.Read(buf); err == nil; n, err = member.Read(buf) {
+					if !deaf.Load() {
+						node.Write(buf[:n])
+					}
+				}
+			}()
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestANodeThatHearsNoAnswersStopsRenewing(t *testing.T) {
+	etcd := newCluster(t)
+	var deaf atomic.Bool
+	a, b := join(t, deafRelay(t, etcd, &deaf)), join(t, etcd)
+	written := func() int64 {
+		resp, err := b.store.Do(t.Context(), clientv3.OpGet(a.key()))
+		must(t, err)
+		return found(resp, 0)[0].Version
+	}
+	deaf.Store(true)
+	before := written()
+	time.Sleep(Lease)
+	// It grants nothing by now, so these writes would only keep its shards from everyone else.
+	if n := written() - before; n > 2 {
+		t.Fatalf("it wrote %d renewals into the void", n)
 	}
 }
 

@@ -176,12 +176,13 @@ func (c *Cluster) setDefaults(ctx context.Context) error {
 // WaitReady returns once every running node has joined, every shard serves and every coordinator votes.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	for {
+		began := time.Now()
 		problem := c.problem(ctx)
 		if problem == nil {
 			return nil
 		}
 		select {
-		case <-time.After(30*time.Millisecond + time.Duration(c.cfg.Nodes)*time.Millisecond):
+		case <-time.After(30*time.Millisecond + min(2*time.Since(began), time.Second)):
 		case err := <-c.failed:
 			return err
 		case <-ctx.Done():
@@ -201,8 +202,14 @@ func (c *Cluster) problem(ctx context.Context) error {
 		return errors.New("no node is running")
 	}
 	// The status is asked to its end, so that the last word on a failure is the cluster's own.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second+time.Duration(len(running))*10*time.Millisecond)
 	defer cancel()
+	// A status asks every node, so it is not asked for before there is any hope.
+	if len(running) > 16 {
+		if _, err := c.cfg.API.Owner(ctx, running[0].Addr, "4095"); err != nil {
+			return err
+		}
+	}
 	s, err := c.cfg.API.Status(ctx, running[0].Addr)
 	switch {
 	case err != nil:

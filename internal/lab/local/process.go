@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -88,7 +90,12 @@ func (c *Cluster) start(i int, founder bool) error {
 	defer log.Close()
 	argv := c.command(i, founder)
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), c.cfg.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if len(c.nodes) > max(runtime.NumCPU(), 16) && i >= 5 {
+		// Each would otherwise collect its garbage on every core. The first five carry etcd.
+		cmd.Env = []string{"GOMAXPROCS=2"}
+	}
+	cmd.Env = slices.Concat(cmd.Env, os.Environ(), c.cfg.Env) // the last of a name counts
 
 	started := make(chan error)
 	c.running.Go(func() {

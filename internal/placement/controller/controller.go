@@ -108,7 +108,7 @@ func (c *controller) round(ctx context.Context) error {
 	if m.HighestEpoch() == 0 && r.nodes < c.cluster.Expect {
 		return nil
 	}
-	if changes := append(c.place(r), c.seat(r)...); len(changes) > 0 {
+	if changes := append(c.seat(r), c.place(r)...); len(changes) > 0 {
 		return c.in.Apply(ctx, changes...)
 	}
 	return c.prune(ctx, r)

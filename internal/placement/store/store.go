@@ -9,7 +9,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,11 +20,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/status"
 )
-
-// patience is how long a member has to answer before the next is asked too.
-const patience = 200 * time.Millisecond
 
 // ErrNoQuorum is the error of a call that no member answered.
 var ErrNoQuorum = errors.New("no quorum of coordinators answers")
@@ -38,6 +33,9 @@ type Store struct {
 	members   []*member
 	preferred *member
 	switched  chan struct{} // closed when another member is preferred
+	home      *member       // drawn at random, and tried again now and then, so that nodes stay spread
+	homesick  time.Time     // when
+	latency   time.Duration // of answers, smoothed
 }
 
 type member struct {
@@ -78,9 +76,13 @@ func (s *Store) SetMembers(addrs []string) {
 			members = append(members, &member{addr, conn})
 		}
 	}
-	s.members = members
-	if len(members) > 0 && !slices.Contains(members, s.preferred) {
-		s.prefer(members[rand.N(len(members))])
+	same := slices.Equal(s.members, members)
+	if s.members = members; same || len(members) == 0 {
+		return
+	}
+	s.home, s.homesick = members[rand.N(len(members))], time.Now().Add(time.Second+rand.N(time.Second))
+	if !slices.Contains(members, s.preferred) {
+		s.prefer(s.home)
 	}
 }
 
@@ -92,70 +94,6 @@ func (s *Store) prefer(m *member) {
 		s.preferred = m
 		close(s.switched)
 		s.switched = make(chan struct{})
-	}
-}
-
-// after returns the member to ask after last, and how many there are. The first is the preferred one.
-func (s *Store) after(last *member) (*member, int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	n := len(s.members)
-	if n == 0 {
-		return nil, 0
-	}
-	if i := slices.Index(s.members, last); i >= 0 {
-		return s.members[(i+1)%n], n
-	}
-	return s.preferred, n
-}
-
-// Race calls try on one member after another, without waiting for the earlier ones,
-// until one succeeds or ctx ends.
-func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
-	type answer struct {
-		from  *member
-		value T
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan answer)
-	next := time.NewTimer(0)
-	defer next.Stop()
-	var last *member
-	cause, refusals, members := "timed out", 0, 0
-	for {
-		select {
-		case <-next.C:
-			next.Reset(patience)
-			if last, members = s.after(last); last == nil {
-				continue
-			}
-			go func(m *member) {
-				value, err := try(ctx, m.conn)
-				select {
-				case answers <- answer{m, value, err}:
-				case <-ctx.Done():
-				}
-			}(last)
-		case a := <-answers:
-			if a.err == nil {
-				s.mu.Lock()
-				if slices.Contains(s.members, a.from) {
-					s.prefer(a.from)
-				}
-				s.mu.Unlock()
-				return a.value, nil
-			}
-			cause = status.Convert(a.err).Message()
-			// Move on at once from a member that refuses, but rest when all have.
-			if refusals++; a.from == last && members > 0 && refusals%members != 0 {
-				next.Reset(0)
-			}
-		case <-ctx.Done():
-			var none T
-			return none, fmt.Errorf("%w (%s)", ErrNoQuorum, cause)
-		}
 	}
 }
 

@@ -91,7 +91,7 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 
 func showLogs(t testing.TB, dir string) {
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
-	for _, path := range logs {
+	for _, path := range logs[:min(len(logs), 10)] {
 		data, _ := os.ReadFile(path)
 		lines := bytes.SplitAfter(data, []byte("\n"))
 		t.Logf("%s:\n%s", filepath.Base(path), bytes.Join(lines[max(0, len(lines)-40):], nil))

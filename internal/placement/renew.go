@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/placement/store"
+)
+
+func (in *Incarnation) keepAlive() {
+	lapsed := false
+	for in.ctx.Err() == nil {
+		last, _ := in.lastRenewal()
+		select {
+		case <-time.After(last.sent.Add(renewEvery).Sub(clock.Now())):
+		case <-in.hurry:
+		case <-in.ctx.Done():
+			return
+		}
+		switch err := in.renew(); {
+		case err == nil && lapsed:
+			in.cfg.Log.Info("the lease is renewed: granting again")
+			lapsed = false
+		case err == nil, in.ctx.Err() != nil:
+		case !errors.Is(err, store.ErrNoQuorum):
+			in.end(err)
+		case !lapsed && clock.Now() >= last.until():
+			in.cfg.Log.Error("the lease has run out: granting nothing until it is renewed", "why", err)
+			lapsed = true
+		}
+	}
+}
+
+// renew writes the record again, and learns the version of the map and who the controller is.
+func (in *Incarnation) renew() error {
+	last, _ := in.lastRenewal()
+	seen, _ := in.View.Map()
+	sent, resp, err := in.write(last)
+	if err != nil {
+		return err
+	}
+	if !resp.Succeeded {
+		if len(found(resp, 0)) > 0 || resp.Header.Revision < last.revision {
+			return ErrRolledBack
+		}
+		return ErrExpired
+	}
+	for _, version := range found(resp, 3) {
+		if version.ModRevision < seen.Version {
+			return ErrRolledBack
+		}
+		in.View.expect(version.ModRevision)
+	}
+	in.timeline.saw(resp.Header.Revision, clock.Now())
+	controller := found(resp, 2)
+	in.controls.Store(len(controller) > 0 && string(controller[0].Value) == in.ID)
+
+	r := renewal{sent, resp.Header.Revision}
+	in.cfg.Renewed(r.until())
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.last = r
+	close(in.renewed)
+	in.renewed = make(chan struct{})
+	return nil
+}
+
+// write sends a renewal, and says when the copy that was answered was sent. The same step keeps
+// the controller's job, or takes it if its holder is late.
+func (in *Incarnation) write(last renewal) (clock.Time, *clientv3.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(in.ctx, Lease)
+	defer cancel()
+	mayControl := clientv3.Compare(clientv3.ModRevision(controllerKey), "<", in.OlderThan(Late)+1)
+	if in.controls.Load() {
+		mayControl = clientv3.Compare(clientv3.Value(controllerKey), "=", in.ID)
+	}
+	control := clientv3.OpTxn([]clientv3.Cmp{mayControl}, []clientv3.Op{clientv3.OpPut(controllerKey, in.ID)}, nil)
+	alive, ops := in.alive(), []clientv3.Op{in.record(), control, clientv3.OpGet(controllerKey), clientv3.OpGet(versionKey)}
+
+	type answer struct {
+		sent clock.Time
+		resp *clientv3.TxnResponse
+	}
+	a, err := store.Race(ctx, in.cfg.Store, func(ctx context.Context, conn *grpc.ClientConn) (answer, error) {
+		// A node that is heard but hears nothing would keep a lease that it cannot use.
+		// So once an answer is overdue, it writes only to a member that has just answered a read.
+		if clock.Now().Sub(last.sent) > renewEvery*5/4 {
+			if _, err := store.KV(conn).Get(ctx, versionKey, clientv3.WithSerializable()); err != nil {
+				return answer{}, err
+			}
+		}
+		sent := clock.Now()
+		resp, err := store.KV(conn).Txn(ctx).If(alive).Then(ops...).Else(clientv3.OpGet(in.key())).Commit()
+		return answer{sent, resp}, err
+	})
+	return a.sent, a.resp, err
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+)
+
+// patience is how long a member has to answer before the next is asked too. It grows when answers
+// are slow, or an etcd that is short of CPU would be sent several copies of everything.
+func (s *Store) patience() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return min(max(200*time.Millisecond, 4*s.latency), time.Second)
+}
+
+// after returns the member to ask after last, and how many there are.
+func (s *Store) after(last *member) (*member, int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := len(s.members)
+	if n == 0 {
+		return nil, 0
+	}
+	if i := slices.Index(s.members, last); i >= 0 {
+		return s.members[(i+1)%n], n
+	}
+	if now := time.Now(); s.preferred != s.home && now.After(s.homesick) {
+		s.homesick = now.Add(5*time.Second + rand.N(5*time.Second))
+		return s.home, n
+	}
+	return s.preferred, n
+}
+
+func (s *Store) answered(m *member, took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// One answer that waited out an election says little.
+	s.latency += (min(took, 2*s.latency+100*time.Millisecond) - s.latency) / 4
+	if slices.Contains(s.members, m) {
+		s.prefer(m)
+	}
+}
+
+// Race calls try on one member after another, without waiting for the earlier ones,
+// until one succeeds or ctx ends.
+func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	type answer struct {
+		from  *member
+		sent  time.Time
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, asked := make(chan answer), map[*member]time.Time{}
+	next := time.NewTimer(0)
+	defer next.Stop()
+	var last *member
+	cause, refusals, members, patience := "timed out", 0, 0, s.patience()
+	for {
+		select {
+		case <-next.C:
+			next.Reset(patience)
+			// A member is asked again in the end: what it passed to a dying leader is lost without a word.
+			if last, members = s.after(last); last == nil || time.Since(asked[last]) < 2*patience {
+				continue
+			}
+			asked[last] = time.Now()
+			go func(a answer) {
+				a.value, a.err = try(ctx, a.from.conn)
+				select {
+				case answers <- a:
+				case <-ctx.Done():
+				}
+			}(answer{from: last, sent: time.Now()})
+		case a := <-answers:
+			if a.err == nil {
+				s.answered(a.from, time.Since(a.sent))
+				return a.value, nil
+			}
+			cause = status.Convert(a.err).Message()
+			delete(asked, a.from)
+			// Move on at once from a member that refuses, but rest when all have.
+			if refusals++; a.from == last && members > 0 && refusals%members != 0 {
+				next.Reset(0)
+			}
+		case <-ctx.Done():
+			var none T
+			return none, fmt.Errorf("%w (%s)", ErrNoQuorum, cause)
+		}
+	}
+}
