@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,12 @@ import (
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
 )
+
+// These tests mostly wait for leases to run out, so even two cores can carry four at once.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", "4")
+	os.Exit(m.Run())
+}
 
 // A cluster is real processes, with the questions that tests ask of them.
 type cluster struct {
