@@ -37,6 +37,7 @@ const (
 	throughput = "txn_per_s bystander_p99_us server_cores server_cpu_per_txn_us client_cores failed"
 	bulk       = "lock_s release_us entries_retained server_cpu_s server_rss_growth_mib client_rss_growth_mib"
 	rings      = "rings rings_with_one_victim ring_p99_us ring_max_us"
+	transfers  = "transfer_p99_us transfer_deadlocks transfer_most_retries probes bystander_p99_us failed"
 )
 
 // Suites are all that can be run. The first Standard of them hold the targets for one machine.
@@ -113,13 +114,15 @@ var Suites = []Suite{
 	}},
 
 	{"deadlocks", []trial{
-		{name: "rings", systems: "rowlock", args: "rings --transfers 2000", shown: rings + " transfer_p99_us transfer_deadlocks transfer_most_retries probes bystander_p99_us failed"},
+		{name: "rings", systems: "rowlock", args: "rings --transfers 2000 --accounts 10000", shown: rings + " " + transfers},
+		{name: "bank", systems: "rowlock", args: "bank --rings 20", shown: transfers + " " + rings}, // its hottest account is close to saturated
 		{name: "ring-1000", systems: "rowlock", args: "rings --ring-size 1000 --rings 0.5 --stagger 0", shown: rings + " probes bystander_p99_us"},
 		{name: "herd-alone", systems: "rowlock", args: "herd --rate 0", shown: "herd_cpu_percent probes peak_lock_memory_mib failed"},
 		{name: "herd", systems: "rowlock", args: "herd --rings 20", shown: "herd_stall_us lateness_max_us bystander_p99_us failed " + rings},
 	}, []target{
 		{what: "p99 of rings of 2 to 8, µs", figure: "rings/rowlock/ring_p99_us", atMost: 50e3},
 		{what: "slowest of them, µs", figure: "rings/rowlock/ring_max_us", atMost: 2e6},
+		{what: "slowest of them beside the bank, µs", figure: "bank/rowlock/ring_max_us", atMost: 2e6},
 		{what: "slowest ring of 1,000, µs", figure: "ring-1000/rowlock/ring_max_us", atMost: 2e6},
 		{what: "CPU for 50,000 waiters, % of a core", figure: "herd-alone/rowlock/herd_cpu_percent", atMost: 5},
 		{what: "slowest ring beside them, µs", figure: "herd/rowlock/ring_max_us", atMost: 2e6},
