@@ -141,6 +141,9 @@ func (h *Holder) newRequest(op wire.Op) *wire.Request {
 
 func (h *Holder) send(l *Link, r *wire.Request) {
 	r.Sent = int64(h.now)
+	if unheard := h.now.Sub(l.owedSince); l.owedSince != 0 && unheard > TickEvery {
+		r.UnheardNs = int64(unheard)
+	}
 	switch r.Op {
 	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:
 		if l.owedSince == 0 {

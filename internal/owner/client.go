@@ -27,8 +27,9 @@ type Link struct {
 	conn   Conn
 	client *client // nil until HELLO
 	closed bool
-	echo   int64      // the client's clock in its latest request
-	heard  clock.Time // when that request arrived
+	echo   int64         // the client's clock in its latest request
+	heard  clock.Time    // when that request arrived
+	lease  time.Duration // what it earned
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -87,9 +88,11 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	o.send(l, reply)
 }
 
+// renew lets a client that cannot hear run out of lease like one that cannot speak. It may hold locks that it
+// was never told of, and no probe gets through it, so nothing else would end a cycle that it is on.
 func (o *Owner) renew(l *Link, r *wire.Request) {
-	l.echo, l.heard = r.Sent, o.now
-	l.client.expires = max(l.client.expires, o.now.Add(l.client.lease+reapGrace))
+	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
+	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
 }
 
 // Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
@@ -124,7 +127,7 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 		return
 	}
 	r.Echo = l.echo
-	r.LeaseNs = int64(max(0, min(l.client.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
+	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
 	l.conn.Send(r)
 }
 

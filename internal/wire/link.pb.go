@@ -287,8 +287,10 @@ type Request struct {
 	Weight *Member `protobuf:"bytes,22,opt,name=weight,proto3" json:"weight,omitempty"`
 	Hello  *Hello  `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
-	Shards        []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Probe         *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
+	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
+	// How long the client has been waiting to hear anything. The lease is renewed for that much less.
+	UnheardNs     int64 `protobuf:"varint,23,opt,name=unheard_ns,json=unheardNs,proto3" json:"unheard_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *Request) GetProbe() *Probe {
 		return x.Probe
 	}
 	return nil
+}
+
+func (x *Request) GetUnheardNs() int64 {
+	if x != nil {
+		return x.UnheardNs
+	}
+	return 0
 }
 
 type Hello struct {
@@ -990,7 +999,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xb4\x04\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xd3\x04\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1014,7 +1023,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06weight\x18\x16 \x01(\v2\x14.rowlock.wire.MemberR\x06weight\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
-	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\"y\n" +
+	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +
+	"\n" +
+	"unheard_ns\x18\x17 \x01(\x03R\tunheardNs\"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
