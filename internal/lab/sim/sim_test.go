@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"flag"
 	"runtime"
 	"strings"
 	"testing"
 )
 
+var seeds = flag.Int("seeds", 500, "how many seeds to try")
+
 func TestEveryPromiseHolds(t *testing.T) {
-	counts, violations := Sweep(t.Context(), 1, 500, runtime.GOMAXPROCS(0))
+	counts, violations := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0))
 	for _, v := range violations {
 		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
 	}

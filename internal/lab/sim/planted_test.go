@@ -1,0 +1,84 @@
+//go:build planted
+
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// TestPlantedBugsAreCaught builds the simulator once with each bug in testdata/planted, which never touches
+// the source tree. Run it with: go test -tags planted -run Planted -v ./internal/lab/sim
+//
+// A file there has comments, the promise that must be seen broken, and lines to replace:
+//
+//	breaks PROMISE
+//	in PATH
+//	- text that occurs there once
+//	+ what takes its place
+func TestPlantedBugsAreCaught(t *testing.T) {
+	files, _ := filepath.Glob("testdata/planted/*")
+	if len(files) == 0 {
+		t.Fatal("there are no bugs to plant")
+	}
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			promise, overlay := plant(t, file)
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".").CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+, at \S+ s, broke "`+regexp.QuoteMeta(promise)+`".*`).FindAll(out, -1)
+			if len(caught) == 0 {
+				t.Fatalf("no seed broke %q:\n%.2000s", promise, out)
+			}
+			t.Logf("caught by %d of %d seeds, first by %s", len(caught), *seeds, caught[0])
+		})
+	}
+}
+
+// plant returns the promise that a bug breaks, and the file that tells the go command where the changed sources are.
+func plant(t *testing.T, file string) (promise, overlay string) {
+	sources := map[string]string{}
+	var path, old string
+	for line := range strings.Lines(read(t, file)) {
+		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
+		case "breaks":
+			promise = rest
+		case "in":
+			path, _ = filepath.Abs(filepath.Join("../../..", rest))
+			sources[path] = read(t, path)
+		case "-":
+			old = rest
+		case "+":
+			if n := strings.Count(sources[path], old); n != 1 {
+				t.Fatalf("the bug no longer fits: %s has %q %d times", path, old, n)
+			}
+			sources[path] = strings.Replace(sources[path], old, rest, 1)
+		}
+	}
+	replace := map[string]string{}
+	for path, source := range sources {
+		replace[path] = write(t, []byte(source))
+	}
+	encoded, _ := json.Marshal(map[string]any{"Replace": replace})
+	return promise, write(t, encoded)
+}
+
+func read(t *testing.T, path string) string {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(b)
+}
+
+func write(t *testing.T, content []byte) (path string) {
+	path = filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
