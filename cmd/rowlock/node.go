@@ -57,6 +57,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the `level` to log from: debug, info, warn or error")
 
 	f.StringVar(&cfg.Listen.Addr, "listen", defaultAddr, "where it listens for clients and other nodes")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can connect is an admin")
 	f.StringVar(&cfg.Listen.HTTP, "http", "", "where it serves HTTP (default: the port after --listen)")
 	f.StringVar(&cfg.Listen.Etcd, "etcd-listen", "", "where it serves etcd's clients, as a coordinator (default: two ports after)")
 	f.StringVar(&cfg.Listen.Peer, "peer-listen", "", "where it speaks raft, as a coordinator (default: three ports after)")

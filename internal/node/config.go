@@ -37,6 +37,8 @@ type Config struct {
 	// Advertise is what others are told. By default it is Listen, on the host of its own Addr.
 	Listen, Advertise Ports
 
+	Insecure bool // allows addresses beyond loopback without TLS
+
 	Join []string // the Addr of some other nodes. With none, the node may found a cluster.
 	Etcd []string // an external etcd, used instead of coordinators
 
@@ -101,6 +103,9 @@ func (c *Config) completePorts() error {
 		ip, err := net.ResolveIPAddr("ip", cmp.Or(own, "0.0.0.0"))
 		if err != nil {
 			return fmt.Errorf("cannot listen on %s: %w", *listen, err)
+		}
+		if !ip.IP.IsLoopback() && !c.Insecure {
+			return fmt.Errorf("%s is open to other machines, and anyone who reaches it can take or free any lock: allow that with --insecure", *listen)
 		}
 		*listen = net.JoinHostPort(ip.String(), strconv.Itoa(port))
 		advertise := c.Advertise.all()[i]

@@ -62,6 +62,9 @@ func (c *Cluster) command(i int, founder bool) []string {
 	number("--budget", int64(c.cfg.Budget))
 	number("--exact-limit", int64(c.cfg.ExactLimit))
 	number("--lock-memory", c.cfg.LockMemory)
+	if c.cfg.Host != nil {
+		argv = append(argv, "--insecure")
+	}
 	if c.cfg.Args != nil {
 		argv = append(argv, c.cfg.Args(i)...)
 	}
