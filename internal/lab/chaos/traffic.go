@@ -137,6 +137,7 @@ func (t Traffic) nights(ctx context.Context, env workload.Env, end clock.Time, s
 			workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
 			workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
 			relay{shards},
+			handover{lanes: 2},
 			tangle{callers: 4 + int(t.Rate/1000)/max(t.Parts, 1)},
 		}
 		all.Go(func() {

@@ -14,7 +14,7 @@ import (
 	"rowlock/internal/lab/workload"
 )
 
-// Ordinary traffic seldom wants a key at the very moment that it is wrongly free. These two workloads always do.
+// Ordinary traffic seldom wants a key at the very moment that it is wrongly free. These workloads always do.
 
 // A relay has every process queue for one key in each shard, and hold it for up to two leases. The moment that a
 // shard forgets the holder, a rival is granted the key, and the holder's next nil from Err proves it. Holds this
@@ -31,6 +31,38 @@ func (w relay) Run(ctx context.Context, env *workload.Env) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		_ = txn.Validate(ctx)
+	})
+}
+
+// A handover is a cycle that nobody waited on at first. Two transactions queue for a key that a third holds;
+// whichever is handed it then asks for a key of the other, which is now waiting for a holder that it never saw.
+type handover struct{ lanes int }
+
+func (w handover) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.lanes, func(_ int, r *rand.Rand, first *history.Txn) {
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		table, key := keyspace.Table(r.IntN(64)), []keyspace.Key{keyspace.Int(math.MinInt64/2 - r.Int64N(1<<60))}
+		lock := func(txn workload.Txn, nth int) error {
+			_, err := txn.Lock(ctx, table+keyspace.Table(nth), keyspace.Exclusive, key)
+			return err
+		}
+		if lock(first, 0) != nil {
+			return
+		}
+		var members sync.WaitGroup
+		for i := range 2 {
+			members.Go(func() {
+				txn := env.Clients[i%len(env.Clients)].Begin(workload.Options{})
+				if lock(txn, 1+i) == nil && lock(txn, 0) == nil {
+					_ = lock(txn, 2-i)
+				}
+				_ = txn.Release(ctx)
+			})
+		}
+		time.Sleep(between(r, 20*time.Millisecond, time.Second))
+		_ = first.Release(ctx)
+		members.Wait()
 	})
 }
 
