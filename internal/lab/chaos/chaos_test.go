@@ -1,0 +1,96 @@
+//go:build linux
+
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"testing"
+	"time"
+
+	"rowlock/internal/lab/check"
+	"rowlock/internal/lab/history"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+// Other packages' tests run beside this one, on as few as two cores, and stall it more than its history shows.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard,
+		Nodes: 5, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Held() {
+		t.Fatal(r)
+	}
+	for _, v := range r.Report.Verdicts {
+		if v.Evidence == 0 {
+			t.Errorf("the run says nothing on %q:\n%v", v.Promise, r)
+		}
+	}
+}
+
+func TestTheSeedFixesThePlan(t *testing.T) {
+	plan := func(seed uint64) (faults []string, end time.Duration) {
+		steps, err := Config{Seed: seed, Nodes: 7, Clients: 3, Faults: 1000, Gap: 1800 * ms}.plan()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range steps {
+			faults, end = append(faults, fmt.Sprint(s.name, s.at, s.length, s.node, s.client, s.dice.Int())), s.at
+		}
+		return faults, end
+	}
+	one, end := plan(1)
+	again, _ := plan(1)
+	other, _ := plan(2)
+	if !reflect.DeepEqual(one, again) || reflect.DeepEqual(one, other) || (end-30*time.Minute).Abs() > 2*time.Minute {
+		t.Errorf("1,000 faults take %v, and begin %v, %v, %v", end, one[0], again[0], other[0])
+	}
+}
+
+// Two clusters that know nothing of each other are the bluntest double grant: each client is served correctly.
+// The recorders share no clock but the reference, as on separate machines.
+func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
+	t.Parallel()
+	server, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	go history.ServeTime(server)
+	dir := t.TempDir()
+	var recorders sync.WaitGroup
+	for part, cluster := range []*local.Cluster{localtest.Start(t, local.Config{Shards: 4}), localtest.Start(t, local.Config{Shards: 4})} {
+		conn, err := net.Dial("udp", server.LocalAddr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		traffic := Traffic{Seeds: cluster.Seeds(), Part: part, Parts: 2, Rate: 100, Duration: 2 * time.Second,
+			Path: filepath.Join(dir, fmt.Sprint(part, history.Suffix))}
+		if traffic.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		recorders.Go(func() {
+			if err := errors.Join(Prepare(t.Context(), traffic.Seeds[0]), traffic.Record(t.Context(), io.Discard)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	recorders.Wait()
+	merge, err := history.Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report, err := check.Run(t.Context(), merge, 0); err != nil || report.Verdicts[check.Exclusion].Violations == 0 {
+		t.Fatal(report, err)
+	}
+}
