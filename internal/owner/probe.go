@@ -155,10 +155,10 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.
 func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 	if l := victim.waitingCall(call).link; l != nil && !l.closed {
-		o.noteWaited(victim, victim.withdraw(call))
 		reply := o.newAnswer(victim.txn, call, wire.Status_DEADLOCK)
 		reply.Probe = proof
-		o.send(l, reply)
+		o.send(l, reply) // first, so that the simulator can see the cycle as it stands
+		o.noteWaited(victim, victim.withdraw(call))
 		o.remember(deadlock.ErrorOf(proof))
 	}
 }

@@ -97,6 +97,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 			r.probed = append(r.probed, t)
 		}
 	case m.Status == wire.Status_DEADLOCK:
+		r.look(n) // the cycle may have closed in this very step
 		t.victim = t.asks[m.Id]
 		r.checkChoice(t.victim)
 	case m.Status == wire.Status_STAGED:
@@ -117,6 +118,12 @@ func (r *run) Opened(n *world.Node, shard int) {
 
 // NodeStepped is for world.Observer.
 func (r *run) NodeStepped(n *world.Node) {
+	r.look(n)
+	r.checkProbed(n)
+}
+
+// look brings the views of a node's shards up to date, and checks them if they have changed.
+func (r *run) look(n *world.Node) {
 	changed := false
 	for shard := range r.views {
 		v, s := &r.views[shard], &r.scratch
@@ -134,6 +141,9 @@ func (r *run) NodeStepped(n *world.Node) {
 		r.findEdges()
 		r.checkBeliefs()
 	}
+}
+
+func (r *run) checkProbed(n *world.Node) {
 	for _, t := range r.probed {
 		if t.involved != r.version+1 {
 			r.fail(Quiet, "%s sends %s a probe", n.Name, t)
