@@ -6,6 +6,7 @@ import (
 	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/lab/sim/world"
+	"rowlock/internal/wire"
 )
 
 func (r *run) planFaults() {
@@ -14,7 +15,7 @@ func (r *run) planFaults() {
 			r.After(r.Between(warmUp+100*time.Millisecond, r.length), f)
 		}
 	}
-	sometime(r.faults, r.fault)
+	sometime(r.faults, func() { r.fault(oneOf(r.Rand, r.Clients...)) })
 	if r.moves {
 		sometime(1+r.Rand.IntN(4), r.move)
 	}
@@ -26,11 +27,35 @@ func (r *run) planFaults() {
 // faultLength favours the lengths around a lease, where the mistakes are.
 func (r *run) faultLength() time.Duration {
 	const ms = time.Millisecond
-	return oneOf(r.Rand, r.Between(0, 400*ms), r.Between(800*ms, 1000*ms), r.Between(1000*ms, 2200*ms), r.Between(2200*ms, 5000*ms))
+	return oneOf(r.Rand, r.Between(0, 400*ms), r.Between(800*ms, 1000*ms), r.Between(1400*ms, 1650*ms),
+		r.Between(1000*ms, 2200*ms), r.Between(2200*ms, 5000*ms))
 }
 
-func (r *run) fault() {
-	n, c, d := oneOf(r.Rand, r.Nodes...), oneOf(r.Rand, r.Clients...), r.faultLength()
+// ambush strikes while a rare request is under way, which faults at random times seldom manage.
+func (r *run) ambush(c *world.Client, m *wire.Request) {
+	rare := m.Op == wire.Op_ROLLBACK || m.Op == wire.Op_WITHDRAW || m.Op == wire.Op_CHECK || m.Op == wire.Op_LOCK_AVAILABLE ||
+		m.Part > 0 || m.Probe.GetConfirmation() != nil
+	if !rare || r.ambushes == 0 || r.Now > r.length || !r.OneIn(6) {
+		return
+	}
+	r.ambushes--
+	n := r.views[m.Shard].node
+	r.After(r.Between(0, 2*r.Latency), func() {
+		switch r.Rand.IntN(4) {
+		case 0:
+			r.Deafen(n.Host, c.Host, r.faultLength())
+		case 1:
+			r.Pause(&n.Process, r.faultLength())
+		case 2:
+			r.Stall(r.faultLength())
+		default:
+			r.fault(c)
+		}
+	})
+}
+
+func (r *run) fault(c *world.Client) {
+	n, d := oneOf(r.Rand, r.Nodes...), r.faultLength()
 	some := world.Hosts(r.Rand.Uint64())
 	sides := oneOf(r.Rand, [][2]world.Hosts{
 		{c.Host, n.Host}, {n.Host, c.Host}, {c.Host, ^c.Host}, {^c.Host, c.Host}, {n.Host, ^n.Host}, {n.Host, world.Etcd}, {some, ^some},

@@ -21,6 +21,7 @@ type profile struct {
 	think      time.Duration
 	operations []operation // with repeats, to draw from
 	faults     int
+	ambushes   int
 
 	overlap, timeouts, longLeases, kills, moves bool
 }
@@ -49,6 +50,12 @@ func newProfile(random *rand.Rand) profile {
 
 		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, longLeases: random.IntN(4) == 0,
 		kills: random.IntN(5) == 0, moves: random.IntN(2) == 0,
+	}
+	if random.IntN(3) == 0 {
+		p.ambushes = 1 + random.IntN(4)
+	}
+	if random.IntN(25) == 0 {
+		p.perClient = 6 // enough for a waiter to have many blockers
 	}
 	p.length = warmUp + min(4*time.Second, 500*ms+50*p.think)
 	for i := range 1 + random.IntN(maxTables) {

@@ -66,7 +66,7 @@ type standing struct {
 // Requested is for world.Observer.
 func (r *run) Requested(c *world.Client, m *wire.Request) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
-	switch m.Op {
+	switch r.ambush(c, m); m.Op {
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE:
 		keys, _ := keyspace.Unpack(nil, m.Keys)
 		set, mode, table := setOf(keys), keyspace.Mode(m.Mode), placeOf(keyspace.Table(m.Table))

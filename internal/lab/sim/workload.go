@@ -37,11 +37,14 @@ type txn struct {
 	shards uint64
 
 	stepsLeft int
+	lastTable int
+	lastKeys  []keyspace.Key
 	level     uint32
 	rollbacks int
 	calls     []*call // not yet finished
 	asks      map[uint64]*ask
 
+	hasty                       bool // it starts all its calls without waiting for any
 	killed, releasing, released bool
 	cause                       error // why it ended
 	endedAt                     time.Duration
@@ -105,6 +108,7 @@ func (r *run) begin(c *world.Client, last *txn) {
 	if last != nil && errors.Is(last.cause, deadlock.Err) {
 		t.Born, t.Priority, t.Carried = last.Born, last.Priority, last.Locked()
 	}
+	t.hasty = r.overlap && r.OneIn(6)
 	r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: t.Seq}] = t
 	r.open = append(r.open, t)
 	r.next(t)
@@ -134,7 +138,7 @@ func (r *run) step(t *txn) {
 		c.op = lock
 	}
 	r.prepare(c)
-	if r.overlap && r.OneIn(3) {
+	if r.overlap && r.OneIn(3) || t.hasty {
 		c.then = nil
 		r.next(t)
 	}
@@ -170,11 +174,20 @@ func (r *run) prepare(c *call) {
 		return
 	}
 	c.table, c.mode = r.Rand.IntN(len(r.tables)), oneOf(r.Rand, keyspace.Shared, keyspace.Exclusive, keyspace.Exclusive)
+	last := c.txn.lastKeys
+	again := len(last) > 0 && r.OneIn(3) // calls of one transaction on the same keys are where the subtleties are
+	if again {
+		c.table = c.txn.lastTable
+	}
 	tb := r.tables[c.table]
 	keys := make([]keyspace.Key, oneOf(r.Rand, 1, 1, 1, 2, 3, 1+r.Rand.IntN(len(tb.keys))))
 	for i := range keys {
 		keys[i] = oneOf(r.Rand, tb.keys...)
 	}
+	if again {
+		keys = append(keys, oneOf(r.Rand, last...))
+	}
+	c.txn.lastTable, c.txn.lastKeys = c.table, keys
 	var err error
 	switch c.keys = setOf(keys); {
 	case c.op == lockRange && !tb.id.IsSharded():
