@@ -29,7 +29,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		rec = o.newRecord(l.client, s, r.Txn, locks)
 		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
 	}
-	rec.lastCall = o.now
+	rec.lastCall, rec.lastID = o.now, max(rec.lastID, r.Id)
 	switch r.Op {
 	case wire.Op_COUNT:
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
@@ -171,7 +171,10 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 			o.noteWaited(rec, rec.withdraw(r.Id))
 			reply.Retained = retained(rec)
 		case wire.Op_ROLLBACK:
-			rec.shard.locks.Rollback(rec.locks, r.Level)
+			// Done again after later calls, it would free their locks too.
+			if r.Id > rec.lastID {
+				rec.shard.locks.Rollback(rec.locks, r.Level)
+			}
 			reply.Retained = retained(rec)
 		}
 	}

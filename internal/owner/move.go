@@ -29,7 +29,7 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 	for _, t := range txns {
 		rec := recordOf(t)
 		saved := &wire.Record{
-			Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, Picks: rec.picks,
+			Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, LastId: rec.lastID, Picks: rec.picks,
 			AgeNs: int64(now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(now)),
 		}
 		for i := range rec.waiting {
@@ -78,7 +78,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
 	c.expires = max(c.expires, o.now.Add(stretch(saved.LeaseLeftNs)))
 	o.nextReap = min(o.nextReap, c.expires)
 	rec := o.newRecord(c, s, id.Seq, locks)
-	rec.label, rec.tenure, rec.picks = saved.Label, saved.Tenure, saved.Picks
+	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
 	rec.began = o.now.Add(-time.Duration(saved.AgeNs))
 	for _, w := range saved.Waiting {
 		rec.waiting = append(rec.waiting, waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})

@@ -18,6 +18,7 @@ type record struct {
 	index  int // in shard.records
 	locks  *locktable.Txn
 	tenure int64
+	lastID uint64 // of the latest call; a client's ids rise
 	label  string
 	wide   bool // it had many blockers when last looked at
 

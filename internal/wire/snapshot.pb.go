@@ -127,6 +127,7 @@ type Record struct {
 	LeaseLeftNs   int64          `protobuf:"varint,5,opt,name=lease_left_ns,json=leaseLeftNs,proto3" json:"lease_left_ns,omitempty"`
 	Waiting       []*WaitingCall `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	Picks         []*Picks       `protobuf:"bytes,7,rep,name=picks,proto3" json:"picks,omitempty"`
+	LastId        uint64         `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +209,13 @@ func (x *Record) GetPicks() []*Picks {
 		return x.Picks
 	}
 	return nil
+}
+
+func (x *Record) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
 }
 
 type WaitingCall struct {
@@ -337,7 +345,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"trusted_ns\x18\x05 \x01(\x03R\ttrustedNs\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTable\"\xf6\x01\n" +
+	"lock_table\x18\a \x01(\fR\tlockTable\"\x8f\x02\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x16\n" +
@@ -345,7 +353,8 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06age_ns\x18\x04 \x01(\x03R\x05ageNs\x12\"\n" +
 	"\rlease_left_ns\x18\x05 \x01(\x03R\vleaseLeftNs\x123\n" +
 	"\awaiting\x18\x06 \x03(\v2\x19.rowlock.wire.WaitingCallR\awaiting\x12)\n" +
-	"\x05picks\x18\a \x03(\v2\x13.rowlock.wire.PicksR\x05picks\"J\n" +
+	"\x05picks\x18\a \x03(\v2\x13.rowlock.wire.PicksR\x05picks\x12\x17\n" +
+	"\alast_id\x18\b \x01(\x04R\x06lastId\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +
