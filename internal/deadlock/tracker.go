@@ -30,7 +30,7 @@ type Tracker struct {
 
 	crumbs, oldCrumbs map[search]*wire.Hop
 	rotated           clock.Time
-	found             map[uint64]finding // by the hash of the cycle's calls
+	found             map[uint64]finding // by a cycle's path, and by just its members
 }
 
 type finding struct {
@@ -109,7 +109,13 @@ func (t *Tracker) confirm(p *wire.Probe, now clock.Time) *wire.Probe {
 		} else if t.found == nil || len(t.found) >= maxCrumbs {
 			t.found = map[uint64]finding{}
 		}
-		t.found[p.Path] = finding{p.Target, now}
+		// The same members can be found through other calls, with other weights. Let the first verdict arrive.
+		if f, known := t.found[p.Path&members]; known && IDOf(f.target.GetId()) != IDOf(p.Target.GetId()) && now.Sub(f.sent) < roundGap/2 {
+			t.owed = true
+			return nil
+		}
+		f = finding{p.Target, now}
+		t.found[p.Path], t.found[p.Path&members] = f, f
 	}
 	p.Confirmation = &wire.Confirmation{Closing: p.Hop}
 	return p
