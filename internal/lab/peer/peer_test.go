@@ -2,11 +2,11 @@ package peer
 
 import (
 	"errors"
-	"os"
 	"testing"
 	"time"
 
 	"rowlock/internal/lab/bench"
+	"rowlock/internal/lab/local/localtest"
 )
 
 func TestPeersExcludeAndRelease(t *testing.T) {
@@ -17,8 +17,8 @@ func TestPeersExcludeAndRelease(t *testing.T) {
 		for _, c := range []bench.Config{hot, bulk} {
 			t.Run(name+"/"+c.Workload, func(t *testing.T) {
 				r, err := bench.Run(t.Context(), c, start)
-				if errors.Is(err, ErrNotInstalled) && os.Getenv("CI") == "" {
-					t.Skip(err)
+				if errors.Is(err, ErrNotInstalled) {
+					localtest.Missing(t, err)
 				} else if err != nil {
 					t.Fatal(err)
 				}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
@@ -32,29 +33,50 @@ func Postgres(ctx context.Context, c bench.Config) (*bench.System, error) {
 		for _, rows := range c.Rows {
 			locks += rows
 		}
-		addr, port, err := g.reserve()
-		if err != nil {
-			return nil, err
-		}
-		server, err := initPostgres(ctx, g)
-		if err != nil {
-			return nil, err
-		}
-		server.Args = append(server.Args, "-p", port, "--listen_addresses=127.0.0.1", "--unix_socket_directories=",
+		url, err := startPostgres(ctx, g,
 			"--fsync=off", "--synchronous_commit=off", "--autovacuum=off", "--jit=off", "--track_activities=off", "--track_counts=off",
 			"--update_process_title=off", "--plan_cache_mode=force_generic_plan",
 			fmt.Sprint("--max_connections=", conns+16), fmt.Sprint("--max_locks_per_transaction=", 64+locks/int64(conns)))
-		pool, err := pgxpool.New(context.WithoutCancel(ctx), fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable&pool_max_conns=%d", addr, conns))
 		if err != nil {
 			return nil, err
 		}
-		if err := g.start(ctx, server, func() error { return pool.Ping(ctx) }); err != nil {
+		pool, err := pgxpool.New(context.WithoutCancel(ctx), fmt.Sprint(url, "&pool_max_conns=", conns))
+		if err != nil {
 			return nil, err
 		}
 		g.undos = append(g.undos, pool.Reset) // Close would wait for transactions left open
 		return &bench.System{Name: "postgres",
 			Connect: func(context.Context) (bench.Conn, error) { return postgres{pool}, nil },
 			Usage:   func(context.Context, bool) bench.Usage { return bench.ProcessUsage(family(g.pids[0])...) }}, nil
+	})
+}
+
+// ScratchPostgres starts an empty PostgreSQL with the given flags. stop ends it and removes its files.
+func ScratchPostgres(ctx context.Context, flags ...string) (url string, stop func(), err error) {
+	g := &group{}
+	if url, err = startPostgres(ctx, g, flags...); err != nil {
+		g.stop()
+	}
+	return url, g.stop, err
+}
+
+func startPostgres(ctx context.Context, g *group, flags ...string) (url string, err error) {
+	addr, port, err := g.reserve()
+	if err != nil {
+		return "", err
+	}
+	server, err := initPostgres(ctx, g)
+	if err != nil {
+		return "", err
+	}
+	server.Args = slices.Concat(server.Args, []string{"-p", port, "--listen_addresses=127.0.0.1", "--unix_socket_directories="}, flags)
+	url = fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable", addr)
+	return url, g.start(ctx, server, func() error {
+		conn, err := pgconn.Connect(ctx, url)
+		if err != nil {
+			return err
+		}
+		return conn.Close(ctx)
 	})
 }
 
