@@ -12,7 +12,7 @@ import (
 
 // connect dials the cluster that the tests run, whose budget is 3 keys.
 func connect(ctx context.Context) *rowlock.Client {
-	client, err := rowlock.Dial(ctx, shared.Seeds()) // such as []string{"10.0.0.1:7400"}
+	client, err := rowlock.Dial(ctx, shared.Seeds()) // such as []string{"127.0.0.1:7400"}
 	check(err)
 	return client
 }

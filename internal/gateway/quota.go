@@ -49,7 +49,11 @@ func (a *account) take(bytes int64) error {
 	q := a.quota
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.used+bytes > q.limit || q.byCaller[a.caller]+bytes > q.limit/2 {
+	limit := q.limit
+	if a.taken == 0 {
+		limit -= limit / 8 // newcomers are refused first, so that those under way can finish
+	}
+	if q.used+bytes > limit || q.byCaller[a.caller]+bytes > limit/2 {
 		return connect.NewError(connect.CodeResourceExhausted,
 			fmt.Errorf("this node has no more room for the %s of %s: send fewer or smaller ones, or use more nodes", q.what, a.caller))
 	}

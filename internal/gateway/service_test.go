@@ -16,6 +16,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"rowlock"
+	"rowlock/internal/api"
 	"rowlock/internal/gateway"
 	pb "rowlock/internal/gateway/rowlockv1"
 )
@@ -168,11 +169,11 @@ func TestTheVictimIsToldTheCycleAndItsRetryWins(t *testing.T) {
 
 func TestACallerThatFillsItsShareCanStillRenewAndRelease(t *testing.T) {
 	t.Parallel()
-	const memory = 64 << 20 // room for 511 waiting calls, which is more than HTTP/2 allows a connection by default
+	const memory = 32 << 20 // room for about 220 waiting calls
 	_, locks := serve(t, gateway.Config{Memory: memory})
 	table, holder, waiter := newTable(), begin(t, locks, minute), begin(t, locks, minute)
 	must(locks.Lock(soon(t), exclusive(holder, table, 1)))(t)
-	outcomes := make(chan error, 600)
+	outcomes := make(chan error, 300)
 	for range cap(outcomes) {
 		go func() { outcomes <- second(locks.Lock(t.Context(), exclusive(waiter, table, 1))) }()
 	}
@@ -189,12 +190,15 @@ func TestACallerThatFillsItsShareCanStillRenewAndRelease(t *testing.T) {
 	must(locks.Lock(soon(t), exclusive(waiter, table, 2)))(t)
 
 	var err error
+	idle := begin(t, locks, minute)
 	for open := 0; err == nil; open++ {
 		if _, err = locks.Begin(t.Context(), &pb.BeginRequest{LeaseMs: minute}); open > memory/8/2048 {
 			t.Fatalf("%d transactions are open", open)
 		}
 	}
 	wantCode(t, err, connect.CodeResourceExhausted)
+	must(locks.Lock(soon(t), exclusive(idle, table, 3)))(t)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: idle}))(t)
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: waiter}))(t)
 	begin(t, locks, minute)
 }
@@ -239,10 +243,10 @@ func TestStockHealthChecksAndReflection(t *testing.T) {
 	}
 }
 
-// BenchmarkTransaction locks 15 keys and releases them, from 64 callers for each CPU.
+// BenchmarkTransaction locks three keys and releases them, from 64 callers for each CPU.
 func BenchmarkTransaction(b *testing.B) {
 	ctx, addr := context.Background(), shared.Nodes()[0].HTTP
-	ns := []int64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+	ns := []int64{1, 2, 3}
 	through := func(locks pb.LocksClient) func(uint64) error {
 		return func(table uint64) error {
 			begun, err := locks.Begin(ctx, &pb.BeginRequest{})
@@ -265,6 +269,8 @@ func BenchmarkTransaction(b *testing.B) {
 		"go": direct, "grpc": through(locksAt(b, addr)), "json": through(pb.NewLocksClient(http1, "http://"+addr, connect.WithProtoJSON())),
 	} {
 		b.Run(name, func(b *testing.B) {
+			before := nodesCPU(b)
+			defer func() { b.ReportMetric(1e6*(nodesCPU(b)-before)/float64(b.N), "node-µs/op") }()
 			b.SetParallelism(64)
 			b.RunParallel(func(next *testing.PB) {
 				for table := newTable(); next.Next(); {
@@ -276,4 +282,11 @@ func BenchmarkTransaction(b *testing.B) {
 			})
 		})
 	}
+}
+
+func nodesCPU(t testing.TB) (seconds float64) {
+	for _, addr := range shared.Seeds() {
+		seconds += must(api.Client{}.Stats(soon(t), addr))(t).CPUSeconds
+	}
+	return seconds
 }
