@@ -15,7 +15,7 @@ import (
 )
 
 // inspectCommand adds a command that asks about the whole cluster, and returns the query that its flags fill in.
-func inspectCommand[T interface{ Missing() []string }](cmd *cobra.Command,
+func inspectCommand[T interface{ Gaps() api.Coverage }](cmd *cobra.Command,
 	ask func(api.Client, context.Context, string, api.Query) (T, error), show func(io.Writer, T)) *api.Query {
 	var q api.Query
 	f := cmd.Flags()
@@ -36,15 +36,18 @@ func inspectCommand[T interface{ Missing() []string }](cmd *cobra.Command,
 		}
 		w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		show(w, answer)
-		printMissing(w, answer.Missing())
+		printGaps(w, answer.Gaps())
 		return w.Flush()
 	})
 	return &q
 }
 
-func printMissing(w io.Writer, nodes []string) {
-	if len(nodes) > 0 {
-		fmt.Fprintf(w, "INCOMPLETE: no answer from %s\n", strings.Join(nodes, ", "))
+func printGaps(w io.Writer, c api.Coverage) {
+	if len(c.Unanswered) > 0 {
+		fmt.Fprintf(w, "INCOMPLETE: no answer from %s\n", strings.Join(c.Unanswered, ", "))
+	}
+	if len(c.Unfinished) > 0 {
+		fmt.Fprintf(w, "INCOMPLETE: too busy to look at everything: %s\n", strings.Join(c.Unfinished, ", "))
 	}
 }
 

@@ -57,7 +57,7 @@ func state(l api.Link) string {
 	case l.Wait != nil:
 		return fmt.Sprintf("waited %s for %s", elapsed(l.Wait.WaitedMs), awaited(*l.Wait))
 	case l.Cycle:
-		return "on a cycle, which is about to be broken"
+		return "seems to be on a cycle, which will not last"
 	case l.Unsure:
 		return "may be waiting too: follow it with --txn"
 	}

@@ -75,10 +75,11 @@ type Wait struct {
 // Coverage says what an answer about the whole cluster leaves out.
 type Coverage struct {
 	Unanswered []string `json:"unanswered"` // names of nodes
+	Unfinished []string `json:"unfinished"` // those that were too busy to look at everything, and told what they saw
 }
 
-// Missing returns the nodes that did not answer.
-func (c Coverage) Missing() []string { return c.Unanswered }
+// Gaps returns c, from any answer that has one.
+func (c Coverage) Gaps() Coverage { return c }
 
 // Locks is who holds what, and who waits for it.
 type Locks struct {
@@ -105,7 +106,7 @@ type Link struct {
 	Behind  int   `json:"behind"`  // calls that it holds up, directly or not
 	Omitted int   `json:"omitted"` // calls that wait for it directly, and are not listed
 	Repeat  bool  `json:"repeat"`  // it has been listed before, with its waiters
-	// A root normally waits for nobody. These mark one that is on a cycle about to be broken,
+	// A root normally waits for nobody. These mark one that seems to be on a cycle,
 	// and one whose chain was too long to follow to its end.
 	Cycle  bool `json:"cycle"`
 	Unsure bool `json:"unsure"`
@@ -189,10 +190,10 @@ type Kill struct {
 
 // Killed is the outcome of a Kill.
 type Killed struct {
-	Coverage
-	Found     []string `json:"found"`     // the nodes where it had locks or calls
-	Remaining []string `json:"remaining"` // those where it still has
-	TookMs    float64  `json:"took_ms"`
+	Unanswered []string `json:"unanswered"` // names of nodes
+	Found      []string `json:"found"`      // the nodes where it had locks or calls
+	Remaining  []string `json:"remaining"`  // those where it still has
+	TookMs     float64  `json:"took_ms"`
 }
 
 // Kill ends a transaction throughout the cluster, and returns once its locks are gone.

@@ -17,7 +17,8 @@ const (
 type Report struct {
 	Locks        Locks      `json:"locks"`
 	Blockers     []Blocker  `json:"blockers"`
-	Cut          bool       `json:"cut"` // Blockers leaves out some waits
+	Cut          bool       `json:"cut"`        // Blockers leaves out some waits
+	Unfinished   bool       `json:"unfinished"` // the node ran out of time
 	TotalWaiting int        `json:"total_waiting"`
 	Deadlocks    []Deadlock `json:"deadlocks"`
 	Top          Top        `json:"top"`

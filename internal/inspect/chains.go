@@ -45,7 +45,7 @@ func (in *Inspector) chains(ctx context.Context, reports []api.Report, nodes []a
 			break
 		}
 		reports, nodes, coverage = in.reports(ctx, nodes, api.BlockersPart, api.Query{Txns: unsure})
-		w.Unanswered = append(w.Unanswered, coverage.Unanswered...)
+		w.Unanswered, w.Unfinished = union(w.Unanswered, coverage.Unanswered), union(w.Unfinished, coverage.Unfinished)
 		g.add(reports)
 	}
 	w.Links, w.MoreChains = g.list(limit, cut)
@@ -78,7 +78,7 @@ func (g graph) vertex(t api.Txn) *vertex {
 // add reports whether any node left waits out.
 func (g graph) add(reports []api.Report) (cut bool) {
 	for _, r := range reports {
-		cut = cut || r.Cut
+		cut = cut || r.Cut || r.Unfinished
 		for _, b := range r.Blockers {
 			for _, w := range b.Waits {
 				v := g.vertex(w.Blocker)

@@ -45,12 +45,13 @@ type Inspector struct {
 func New(config Config) *Inspector { return &Inspector{config: config} }
 
 const (
-	patience    = 2 * time.Second // with one node
+	surveyTime  = 1500 * time.Millisecond  // after which a node reports what it has seen
+	patience    = surveyTime + time.Second // with one node
 	askedAtOnce = 256
 )
 
 // askAll calls ask for all nodes at once. It returns the answers, those who gave them, and the names of the rest.
-func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, c api.Coverage) {
+func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, unanswered []string) {
 	all, errs := make([]T, len(nodes)), make([]error, len(nodes))
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, askedAtOnce)
@@ -64,21 +65,28 @@ func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context
 		})
 	}
 	wg.Wait()
-	c.Unanswered = []string{}
+	unanswered = []string{}
 	for i, n := range nodes {
 		if errs[i] != nil {
-			c.Unanswered = append(c.Unanswered, n.Name)
+			unanswered = append(unanswered, n.Name)
 		} else {
 			answers, from = append(answers, all[i]), append(from, n)
 		}
 	}
-	return answers, from, c
+	return answers, from, unanswered
 }
 
 func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts api.Parts, q api.Query) ([]api.Report, []api.NodeStatus, api.Coverage) {
-	return askAll(ctx, nodes, func(ctx context.Context, addr string) (api.Report, error) {
+	reports, from, unanswered := askAll(ctx, nodes, func(ctx context.Context, addr string) (api.Report, error) {
 		return in.config.Peers.Report(ctx, addr, parts, q)
 	})
+	c := api.Coverage{Unanswered: unanswered, Unfinished: []string{}}
+	for i, r := range reports {
+		if r.Unfinished {
+			c.Unfinished = append(c.Unfinished, from[i].Name)
+		}
+	}
+	return reports, from, c
 }
 
 // owners checks q, and lists the nodes that can hold something that it selects.
@@ -146,6 +154,13 @@ func first[T any](items []T, n int, order func(a, b T) int) []T {
 	}
 	slices.SortStableFunc(items, order)
 	return items[:min(len(items), n)]
+}
+
+// union returns the names that are in either list, once each.
+func union(a, b []string) []string {
+	all := append(append([]string{}, a...), b...)
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func convert[A, B any](from []A, f func(A) B) []B {

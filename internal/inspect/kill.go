@@ -21,7 +21,7 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 	if _, _, err := parseKill(k); err != nil {
 		return api.Killed{}, err
 	}
-	result, start := api.Killed{Coverage: api.Coverage{Unanswered: []string{}}, Found: []string{}}, time.Now()
+	result, start := api.Killed{}, time.Now()
 	defer func() {
 		in.config.Log.Warn("asked to kill a transaction", "txn", k.Txn, "reason", k.Reason, "found", result.Found, "remaining", result.Remaining)
 	}()
@@ -31,16 +31,16 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 			return result, err
 		}
 		nodes = slices.DeleteFunc(nodes, func(n api.NodeStatus) bool { return slices.Contains(result.Unanswered, n.Name) })
-		has, from, coverage := askAll(ctx, nodes, func(ctx context.Context, addr string) (bool, error) {
+		has, from, unanswered := askAll(ctx, nodes, func(ctx context.Context, addr string) (bool, error) {
 			return in.config.Peers.KillHere(ctx, addr, k)
 		})
-		result.Unanswered, result.Remaining = append(result.Unanswered, coverage.Unanswered...), []string{}
+		result.Unanswered, result.Remaining = union(result.Unanswered, unanswered), []string{}
 		for i, n := range from {
 			if has[i] {
 				result.Remaining = append(result.Remaining, n.Name)
 			}
 		}
-		result.Found = slices.Compact(slices.Sorted(slices.Values(append(result.Found, result.Remaining...))))
+		result.Found = union(result.Found, result.Remaining)
 		result.TookMs = millis(time.Since(start))
 		if len(result.Remaining) == 0 || time.Since(start) > killTimeout {
 			return result, ctx.Err()

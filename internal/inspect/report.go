@@ -49,9 +49,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 	}
 	if len(sections) > 0 {
 		v := &owner.Survey{Filter: f, Holdings: wants(api.LocksPart) || wants(api.TopPart), Waits: true}
-		if r.TotalWaiting, err = survey(ctx, srv, v, sections); err != nil {
-			return r, err
-		}
+		r.TotalWaiting, r.Unfinished = survey(ctx, srv, v, sections)
 	}
 	for _, s := range sections {
 		s.write(in, &r)
@@ -66,7 +64,9 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 }
 
 // survey shows the sections each finding once, and counts the waiting calls.
-func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections []section) (calls int, err error) {
+func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections []section) (calls int, unfinished bool) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
 	type item struct {
 		txn    deadlock.TxnID
 		number uint64 // of a table or a call
@@ -81,7 +81,7 @@ func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections [
 		seen[item{of.ID, number, isCall}] = true
 		return len(seen) > before
 	}
-	err = srv.Survey(ctx, v, func() {
+	err := srv.Survey(ctx, v, func() {
 		held, waiting, fresh := v.Held, v.Waiting, false
 		// Both lists go through the shards in order, so taking them in step leaves one shard's items to remember.
 		for len(held)+len(waiting) > 0 {
@@ -105,7 +105,7 @@ func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections [
 			}
 		}
 	})
-	return calls, err
+	return calls, err != nil
 }
 
 func longestFirst(a, b owner.Waiting) int { return cmp.Compare(b.Waited, a.Waited) }

@@ -3,7 +3,6 @@ package inspect
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"rowlock/internal/api"
@@ -130,7 +129,7 @@ func (l *topList) write(in *Inspector, r *api.Report) {
 	txns := ranking[*bulk]{most: l.limit, order: func(a, b *bulk) int {
 		return cmp.Or(cmp.Compare(size(b.locked, b.entries), size(a.locked, a.entries)), a.txn.ID.Compare(b.txn.ID))
 	}}
-	for b := range maps.Values(l.txns) {
+	for _, b := range l.txns {
 		txns.add(b)
 	}
 	r.Top.Txns = convert(txns.list(), func(b *bulk) api.BigTxn {

@@ -8,8 +8,12 @@ import (
 	"rowlock/internal/owner"
 )
 
-// surveySlice is how long a survey holds the mutex at a time, and how long it then leaves it alone.
-const surveySlice = 100 * time.Microsecond
+// A survey holds the mutex for surveySlice at a time, and then leaves it alone for at least as long. On a node so
+// overloaded that a turn comes only after many milliseconds, it takes a twentieth of that, or it would never end.
+const (
+	surveySlice        = 100 * time.Microsecond
+	longestSurveySlice = 2 * time.Millisecond
+)
 
 // Survey runs v to its end. After each slice it calls found, without the mutex, and then empties v's findings.
 func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) error {
@@ -20,10 +24,11 @@ func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) erro
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for more := true; ; time.Sleep(surveySlice) {
+	for more, last := true, clock.Now(); ; time.Sleep(surveySlice) {
 		s.With(func(o *owner.Owner, start clock.Time) {
-			for now := start; more && now.Sub(start) < surveySlice; now = clock.Now() {
-				more = o.Survey(v, now)
+			slice := min(max(start.Sub(last)/20, surveySlice), longestSurveySlice)
+			for last = start; more && last.Sub(start) < slice; last = clock.Now() {
+				more = o.Survey(v, last)
 			}
 		})
 		found()

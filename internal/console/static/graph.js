@@ -87,7 +87,7 @@ function ring(d) {
 function figure(d) {
   const victim = d.cycle[0];
   return html('figure', {}, ring(d), html('figcaption', {},
-    victim && [html('span', {}, victim.label || shortId(victim.waiter)), html('small', {}, `table ${victim.table}, key ${keys(victim.keys)}`)],
+    victim && [html('span', {}, victim.label || shortId(victim.waiter)), html('small', {}, `${keys(victim.keys)} in table ${victim.table}`)],
     html('small', {}, `${duration(d.ago_ms)} ago on ${d.node}`)));
 }
 

@@ -18,10 +18,10 @@ function say(state, problem) {
   Object.assign(byId('problem'), { textContent: problem, hidden: !problem });
 }
 
-function drawHeader({ status, unanswered }) {
-  const silent = unanswered.filter(node => !status.unanswered.includes(node));
-  say(status.ready ? 'ready' : status.quorum ? 'not ready' : 'no quorum',
-    [status.problem, silent.length && `no report from ${silent.join(', ')}`].filter(Boolean).join('; '));
+function drawHeader({ status, unanswered, unfinished }) {
+  const silent = [...unanswered, ...unfinished].filter(node => !status.unanswered.includes(node));
+  say(status.ready ? (silent.length ? 'incomplete' : 'ready') : status.quorum ? 'not ready' : 'no quorum',
+    [status.problem, silent.length && `this page lacks locks and waits of ${silent.join(', ')}`].filter(Boolean).join('; '));
   byId('summary').textContent = `${status.nodes.length} nodes · ${status.serving} of ${status.shards} shards serve · ` +
     `budget ${count(status.defaults.budget)} · cluster ${status.cluster}, seen from ${status.from}`;
 }

@@ -18,19 +18,19 @@ export function drawNodes(status, rates) {
 function role(node) {
   if (isDown(node)) return node.stats ? 'no lease' : 'no answer';
   const work = node.draining ? 'draining' : node.shards.length ? `${node.shards.length} shard${node.shards.length > 1 ? 's' : ''}` : 'standby';
-  return work + (node.leader ? ', etcd leader' : node.coordinator ? ', coordinator' : '');
+  return work + (node.leader ? ', etcd leader' : node.coordinator ? ', etcd' : '');
 }
 
 function card(node, calls, most) {
   const s = node.stats;
-  const facts = s ? [`${rate(calls)} calls/s`, `${count(s.waiters)} waiting`, `${bytes(s.memory)} of locks`, `${bytes(s.rss)} in all`] : [];
+  const facts = s ? [`${rate(calls)} calls/s`, `${count(s.waiters)} waiting`, `${bytes(s.memory)} locks`, `${bytes(s.rss)} RSS`] : [];
   const small = facts.map(fact => html('small', {}, fact));
   return html('div', {
     class: classes({ node: true, down: isDown(node), standby: !isDown(node) && !node.shards.length }),
     title: [`${node.name} at ${node.addr}`, role(node), ...facts].join('\n'),
   },
-  html('b', {}, node.name), html('small', {}, role(node)),
-  s && [small.slice(0, 2), bar(calls / most.calls, 'blue'), small.slice(2), bar(s.memory / most.memory, 'violet')]);
+  html('div', {}, html('b', {}, node.name), html('small', {}, role(node))),
+  s && [html('div', {}, small.slice(0, 2)), bar(calls / most.calls, 'blue'), html('div', {}, small.slice(2)), bar(s.memory / most.memory, 'violet')]);
 }
 
 export function drawShards(status, rates) {
