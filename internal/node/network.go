@@ -98,10 +98,21 @@ func newGate(l net.Listener) *gate {
 				g.late.conns <- conn
 			default:
 				// A client would wait for an answer that HTTP never gives: let it try again soon.
-				time.AfterFunc(2*time.Second, func() { conn.Close() })
-				g.early.conns <- conn
+				g.early.conns <- unanswered{conn, time.AfterFunc(2*time.Second, func() { conn.Close() })}
 			}
 		}
 	}()
 	return g
+}
+
+// unanswered is a connection that will be closed unless it gets an answer. One that does speaks HTTP,
+// and may be in the middle of a later request when the time is up.
+type unanswered struct {
+	net.Conn
+	closing *time.Timer
+}
+
+func (c unanswered) Write(b []byte) (int, error) {
+	c.closing.Stop()
+	return c.Conn.Write(b)
 }
