@@ -25,7 +25,7 @@ func init() {
 
 func printLocks(w io.Writer, l api.Locks) {
 	if len(l.Held) > 0 {
-		fmt.Fprintln(w, "TXN\tLABEL\tAGE\tIDLE\tNODE\tTABLE\tHOLDS")
+		fmt.Fprintln(w, "TXN\tLABEL\tAGE\tIDLE HERE\tNODE\tTABLE\tHOLDS")
 	}
 	for _, h := range l.Held {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.Txn.ID, label(h.Txn.Label), elapsed(h.Txn.AgeMs), elapsed(h.Txn.IdleMs), h.Node, h.Table, holds(h))

@@ -42,7 +42,7 @@ func printWaits(w io.Writer, waits api.Waits) {
 		fmt.Fprintf(w, "%s%s\t%s\t%d\t%s\t%s\n", indent(l.Depth), l.Txn.ID, label(l.Txn.Label), l.Behind, elapsed(l.Txn.AgeMs), state(l))
 	}
 	closeTo(0)
-	if fmt.Fprintf(w, "%d waiting calls", waits.TotalWaiting); waits.MoreChains > 0 {
+	if fmt.Fprintf(w, "waiting calls: %d", waits.TotalWaiting); waits.MoreChains > 0 {
 		fmt.Fprintf(w, "; %d more chains are past the limit", waits.MoreChains)
 	}
 	fmt.Fprintln(w)
@@ -58,8 +58,10 @@ func state(l api.Link) string {
 		return fmt.Sprintf("waited %s for %s", elapsed(l.Wait.WaitedMs), awaited(*l.Wait))
 	case l.Cycle:
 		return "seems to be on a cycle, which will not last"
-	case l.Unsure:
-		return "may be waiting too: follow it with --txn"
 	}
-	return fmt.Sprintf("ROOT: idle here for %s, client %s", elapsed(l.Txn.IdleMs), clientOf(l.Txn))
+	root := "ROOT"
+	if l.Unsure {
+		root = "PERHAPS A ROOT"
+	}
+	return fmt.Sprintf("%s: idle here for %s, client %s", root, elapsed(l.Txn.IdleMs), clientOf(l.Txn))
 }

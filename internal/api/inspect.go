@@ -107,7 +107,7 @@ type Link struct {
 	Omitted int   `json:"omitted"` // calls that wait for it directly, and are not listed
 	Repeat  bool  `json:"repeat"`  // it has been listed before, with its waiters
 	// A root normally waits for nobody. These mark one that seems to be on a cycle,
-	// and one whose chain was too long to follow to its end.
+	// and one that may be waiting after all: its chain was too long to follow, or a node gave no full answer.
 	Cycle  bool `json:"cycle"`
 	Unsure bool `json:"unsure"`
 }
@@ -144,7 +144,7 @@ type Top struct {
 	Txns []BigTxn `json:"txns"`
 }
 
-// A HotKey is a key, or a held range, that calls wait for.
+// A HotKey is a key, or the span of one holder's ranges, that calls wait for.
 type HotKey struct {
 	Node    string `json:"node"`
 	Table   string `json:"table"`

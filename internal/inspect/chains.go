@@ -48,7 +48,9 @@ func (in *Inspector) chains(ctx context.Context, reports []api.Report, nodes []a
 		w.Unanswered, w.Unfinished = union(w.Unanswered, coverage.Unanswered), union(w.Unfinished, coverage.Unfinished)
 		g.add(reports)
 	}
-	w.Links, w.MoreChains = g.list(limit, cut)
+	w.Links, w.MoreChains = g.list(limit, func(root *vertex) bool {
+		return cut && !root.checked || len(w.Unanswered)+len(w.Unfinished) > 0
+	})
 	return w
 }
 
@@ -147,7 +149,7 @@ func (g graph) roots() (roots []*vertex) {
 }
 
 // list returns at most limit links, and how many chains did not fit.
-func (g graph) list(limit int, cut bool) (links []api.Link, more int) {
+func (g graph) list(limit int, unsure func(root *vertex) bool) (links []api.Link, more int) {
 	links = []api.Link{}
 	roots := g.roots()
 	for i, v := range roots {
@@ -156,8 +158,8 @@ func (g graph) list(limit int, cut bool) (links []api.Link, more int) {
 			return links, len(roots) - i
 		}
 		// The worst chain must not crowd out the next ones.
-		end := limit - min(2*(len(roots)-i-1), left/2)
-		links = g.descend(links, api.Link{Cycle: v.waiting, Unsure: cut && !v.checked}, v, end)
+		end := limit - min(shownWaits*(len(roots)-i-1), (left-1)/2)
+		links = g.descend(links, api.Link{Cycle: v.waiting, Unsure: unsure(v)}, v, end)
 	}
 	return links, 0
 }

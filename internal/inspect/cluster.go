@@ -57,7 +57,7 @@ func mergeDeadlocks(reports []api.Report, limit int) []api.Deadlock {
 const (
 	overviewLife  = 800 * time.Millisecond // a console asks every second
 	overviewRows  = 8
-	overviewLinks = 18
+	overviewLinks = 14
 )
 
 // Overview is shared by all who ask at about the same time, so that ten consoles cost the cluster what one does.

@@ -136,8 +136,10 @@ type ranking[T any] struct {
 	full  bool // items[most-1] is the one to beat
 }
 
+func (r *ranking[T]) wants(item T) bool { return !r.full || r.order(item, r.items[r.most-1]) < 0 }
+
 func (r *ranking[T]) add(item T) {
-	if r.full && r.order(item, r.items[r.most-1]) >= 0 {
+	if !r.wants(item) {
 		return
 	}
 	if r.items = append(r.items, item); len(r.items) == 2*r.most {

@@ -243,6 +243,17 @@ func rankKeys(s *scene) {
 		s.Errorf("got %q, want %q", got, want)
 	}
 
+	// A range that grows stays one row.
+	growing := s.hold("growing", table+1, 10, 20, 30, 40, 50)
+	s.ask(s.client.Begin(), table+1, 15)
+	s.awaitWaiting(3)
+	s.must(<-s.ask(growing, table+1, 60, 70, 80, 90, 99))
+	top, err = s.Top(s.Context(), s.addr, api.Query{Table: "602"})
+	if s.must(err); len(top.Keys) != 1 || top.Keys[0].Keys.String() != "[10, 99]" || top.Keys[0].Waiting != 1 || top.Keys[0].Recent != 1 {
+		s.Errorf("got %+v", top.Keys)
+	}
+	s.must(growing.Release(s.Context()))
+
 	a, b, _ := s.tablesApart()
 	s.must(<-s.ask(s.hold("spread", a, 1, 2, 3), b, 1, 2, 3, 4, 5, 6))
 	top, err = s.Top(s.Context(), s.addr, api.Query{Limit: 2})
@@ -263,10 +274,12 @@ func refuseQueries(s *scene) {
 func nameSilentNode(s *scene) {
 	_, b, silent := s.tablesApart()
 	s.hold("elsewhere", b, 1)
+	s.ask(s.client.Begin(), b, 1)
+	s.awaitWaiting(1)
 	s.must(s.cluster.Signal(silent, syscall.SIGSTOP))
 	defer s.cluster.Kill(silent)
-	l, err := s.Locks(s.Context(), s.addr, api.Query{})
-	if s.must(err); !slices.Equal(l.Unanswered, []string{"n1"}) || len(l.Held) != 1 {
-		s.Errorf("got %+v", l)
+	w, err := s.Waits(s.Context(), s.addr, api.Query{})
+	if s.must(err); !slices.Equal(w.Unanswered, []string{"n1"}) || len(w.Links) != 2 || !w.Links[0].Unsure {
+		s.Errorf("the root may be waiting on n1, which is silent: got %+v", w)
 	}
 }

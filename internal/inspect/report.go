@@ -48,7 +48,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 		sections = append(sections, newTopList(srv, f, q.Limit))
 	}
 	if len(sections) > 0 {
-		v := &owner.Survey{Filter: f, Holdings: wants(api.LocksPart) || wants(api.TopPart), Waits: true}
+		v := &owner.Survey{Filter: f, Holdings: wants(api.LocksPart) || wants(api.TopPart), Samples: wants(api.LocksPart), Waits: true}
 		r.TotalWaiting, r.Unfinished = survey(ctx, srv, v, sections)
 	}
 	for _, s := range sections {
@@ -129,7 +129,10 @@ func size(locked int64, entries int) int64 { return max(locked, int64(entries)) 
 
 func (l *lockList) held(h *owner.Held) {
 	l.total++
-	l.holdings.add(*h)
+	if l.holdings.wants(*h) {
+		h.Sample = slices.Clone(h.Sample)
+		l.holdings.add(*h)
+	}
 }
 
 func (l *lockList) waiting(w *owner.Waiting) {

@@ -61,12 +61,17 @@ type topList struct {
 	txns  map[deadlock.TxnID]*bulk
 }
 
+// A place is a key, or all the ranges of one holder: a settlement's range is a new one every few calls.
 type place struct {
-	table keyspace.Table
-	keys  keyspace.Range
+	table  keyspace.Table
+	key    keyspace.Key
+	holder deadlock.TxnID
 }
 
-type heat struct{ waiting, recent int }
+type heat struct {
+	keys            keyspace.Range
+	waiting, recent int
+}
 
 type bulk struct {
 	txn                 owner.Sighting
@@ -85,20 +90,28 @@ func newTopList(srv *server.Server, f owner.Filter, limit int) *topList {
 	since := clock.Now().Add(-owner.SampledFor)
 	for _, s := range samples {
 		if s.At > since && meets(f, s.Table, s.Claim) {
-			l.warm(place{s.Table, s.Claim}, heat{recent: s.Calls})
+			l.warm(s.Table, s.Blocker, heat{keys: s.Claim, recent: s.Calls})
 		}
 	}
 	return l
 }
 
-func (l *topList) warm(p place, by heat) {
-	h := l.keys[p]
-	l.keys[p] = heat{h.waiting + by.waiting, h.recent + by.recent}
+func (l *topList) warm(table keyspace.Table, holder deadlock.TxnID, by heat) {
+	p := place{table: table, holder: holder}
+	if by.keys.Lo == by.keys.Hi {
+		p = place{table: table, key: by.keys.Lo}
+	}
+	if h, known := l.keys[p]; known {
+		ends := []keyspace.Key{h.keys.Lo, h.keys.Hi, by.keys.Lo, by.keys.Hi}
+		by.keys = keyspace.Range{Lo: slices.MinFunc(ends, keyspace.Key.Compare), Hi: slices.MaxFunc(ends, keyspace.Key.Compare)}
+		by.waiting, by.recent = h.waiting+by.waiting, h.recent+by.recent
+	}
+	l.keys[p] = by
 }
 
 func (l *topList) waiting(w *owner.Waiting) {
 	if !w.Extra {
-		l.warm(place{w.Table, w.Claim}, heat{waiting: 1})
+		l.warm(w.Table, w.Blocker.ID, heat{keys: w.Claim, waiting: 1})
 	}
 }
 
@@ -118,13 +131,13 @@ func (l *topList) held(h *owner.Held) {
 func (l *topList) write(in *Inspector, r *api.Report) {
 	keys := ranking[place]{most: l.limit, order: func(a, b place) int {
 		x, y := l.keys[a], l.keys[b]
-		return cmp.Or(cmp.Compare(y.waiting+y.recent, x.waiting+x.recent), cmp.Compare(a.table, b.table), a.keys.Lo.Compare(b.keys.Lo))
+		return cmp.Or(cmp.Compare(y.waiting+y.recent, x.waiting+x.recent), cmp.Compare(a.table, b.table), x.keys.Lo.Compare(y.keys.Lo))
 	}}
 	for p := range l.keys {
 		keys.add(p)
 	}
 	r.Top.Keys = convert(keys.list(), func(p place) api.HotKey {
-		return api.HotKey{Node: in.config.Name, Table: p.table.String(), Keys: rangeOf(p.keys), Waiting: l.keys[p].waiting, Recent: l.keys[p].recent}
+		return api.HotKey{Node: in.config.Name, Table: p.table.String(), Keys: rangeOf(l.keys[p].keys), Waiting: l.keys[p].waiting, Recent: l.keys[p].recent}
 	})
 	txns := ranking[*bulk]{most: l.limit, order: func(a, b *bulk) int {
 		return cmp.Or(cmp.Compare(size(b.locked, b.entries), size(a.locked, a.entries)), a.txn.ID.Compare(b.txn.ID))

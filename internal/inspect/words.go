@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"rowlock/internal/api"
@@ -31,9 +32,10 @@ func txnOf(s owner.Sighting) api.Txn {
 }
 
 func (in *Inspector) holdingOf(h owner.Held) api.Holding {
+	keyspace.Sort(h.Sample)
 	return api.Holding{
 		Txn: txnOf(h.Txn), Node: in.config.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
-		Shared: h.Shared, Exclusive: h.Exclusive, Sample: convert(h.Sample, keyOf), Bounds: rangeOf(h.Bounds),
+		Shared: h.Shared, Exclusive: h.Exclusive, Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
 		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes,
 		Ranges: convert(h.Ranges, func(r locktable.HeldRange) api.HeldRange {
 			return api.HeldRange{Range: rangeOf(r.Range), Mode: r.Mode.String(), Coarsened: r.Coarsened}

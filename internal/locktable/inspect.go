@@ -61,12 +61,12 @@ type HeldRange struct {
 func (t *Txn) Holdings(yield func(Holding)) {
 	for _, h := range t.holdings {
 		if len(h.claims) > 0 {
-			yield(h.describe())
+			yield(h.describe(shownKeys))
 		}
 	}
 }
 
-func (h *holding) describe() Holding {
+func (h *holding) describe(sample int) Holding {
 	d := Holding{
 		Table: h.table.id, Shared: h.tally.keys - h.tally.exclusive, Exclusive: h.tally.exclusive,
 		Entries: h.tally.entries(), Bounds: h.claims[0].value.span, Locked: h.locked,
@@ -84,7 +84,7 @@ func (h *holding) describe() Holding {
 		if c.kind != exactKeys && len(d.Ranges) < shownRanges {
 			d.Ranges = append(d.Ranges, HeldRange{c.span, c.mode, c.kind == coarseRange})
 		}
-		for i := 0; i < c.len() && len(d.Sample) < shownKeys; i++ {
+		for i := 0; i < c.len() && len(d.Sample) < sample; i++ {
 			d.Sample = append(d.Sample, c.key(i))
 		}
 	}

@@ -14,32 +14,31 @@ func (t *Txn) Tables() int { return len(t.holdings) }
 // TableAt returns one of those tables. Each keeps its position until t is released.
 func (t *Txn) TableAt(i int) keyspace.Table { return t.holdings[i].table.id }
 
-// HoldingAt describes what t holds in that table, if anything, with a Sample that is spread over all its keys.
+// HoldingAt describes what t holds in that table, if anything, and leaves out the Sample, which costs the most.
 func (t *Txn) HoldingAt(i int) (Holding, bool) {
-	h := t.holdings[i]
-	if len(h.claims) == 0 {
-		return Holding{}, false
+	if h := t.holdings[i]; len(h.claims) > 0 {
+		return h.describe(0), true
 	}
-	d := h.describe()
-	if h.tally.keys > shownKeys {
-		d.Sample = h.spread(d.Sample[:0])
-	}
-	return d, true
+	return Holding{}, false
 }
 
 const spreadKeys = 32
 
-func (h *holding) spread(keys []keyspace.Key) []keyspace.Key {
+// SampleAt appends to buf at most 32 exact keys from all over that holding, in no order and perhaps twice.
+func (t *Txn) SampleAt(buf []keyspace.Key, i int) []keyspace.Key {
+	h := t.holdings[i]
 	claims := min(len(h.claims), spreadKeys)
 	for i := range claims {
 		c := h.claims[i*len(h.claims)/claims].value
-		n := min(c.len(), spreadKeys/claims)
+		n := c.len()
+		if h.records > spreadKeys {
+			n = min(n, spreadKeys/claims)
+		}
 		for j := range n {
-			keys = append(keys, c.key(j*c.len()/n))
+			buf = append(buf, c.key(j*c.len()/n))
 		}
 	}
-	keyspace.Sort(keys)
-	return slices.Compact(keys)
+	return buf
 }
 
 // Holds reports whether t holds a key, exactly or by a range.

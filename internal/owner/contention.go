@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
 )
@@ -32,10 +33,11 @@ func WaitBound(bucket int) time.Duration { return 50 * time.Microsecond << bucke
 
 // A WaitSample stands for some calls that began to wait.
 type WaitSample struct {
-	At    clock.Time
-	Table keyspace.Table
-	Claim keyspace.Range // the key, or the blocker's range
-	Calls int
+	At      clock.Time
+	Table   keyspace.Table
+	Blocker deadlock.TxnID
+	Claim   keyspace.Range // the key, or the blocker's range
+	Calls   int
 }
 
 // Finding what a call waits for costs a search, so only the first few of each window pay, and stand for the rest.
@@ -63,7 +65,7 @@ func (o *Owner) noteWait(rec *record, call uint64, table keyspace.Table) {
 		if len(c.samples) < MaxWaitSamples {
 			c.samples = append(c.samples, WaitSample{})
 		}
-		c.samples[c.taken%MaxWaitSamples] = WaitSample{o.now, table, b.Claim, 1}
+		c.samples[c.taken%MaxWaitSamples] = WaitSample{o.now, table, recordOf(b.Blocker).id(), b.Claim, 1}
 		c.taken++
 		c.waits++
 	}

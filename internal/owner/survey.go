@@ -24,9 +24,9 @@ type Filter struct {
 // It sees whatever lasts from its first step to its last, perhaps twice, and may see anything else.
 type Survey struct {
 	Filter
-	Holdings, Waits bool // what to look for
+	Holdings, Samples, Waits bool // what to look for
 
-	// What it has found. The caller empties these between steps, as it likes.
+	// What it has found since Forget. Samples are in no order.
 	Held    []Held
 	Waiting []Waiting
 
@@ -35,7 +35,11 @@ type Survey struct {
 	at     deadlock.TxnID
 	item   int // of the record at left-1, if that is still at's: its tables, then its waiting calls
 	blocks []locktable.Block
+	keys   []keyspace.Key // of all the samples: a step that allocates may be made to help the garbage collector
 }
+
+// Forget empties the findings. Their space is used again, that of their samples too.
+func (v *Survey) Forget() { v.Held, v.Waiting, v.keys = v.Held[:0], v.Waiting[:0], v.keys[:0] }
 
 // A Sighting is what one shard knows of a transaction.
 type Sighting struct {
@@ -130,6 +134,10 @@ func (o *Owner) surveyHolding(v *Survey, rec *record, i int) {
 		return
 	}
 	if h, ok := rec.locks.HoldingAt(i); ok {
+		if start := len(v.keys); v.Samples {
+			v.keys = rec.locks.SampleAt(v.keys, i)
+			h.Sample = v.keys[start:]
+		}
 		v.Held = append(v.Held, Held{o.sight(rec), h})
 	}
 }

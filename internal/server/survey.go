@@ -2,17 +2,20 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/owner"
 )
 
-// A survey holds the mutex for surveySlice at a time, and then leaves it alone for at least as long. On a node so
+// A survey holds the mutex for surveySlice at a time, and then lets in whoever waits. On a node so
 // overloaded that a turn comes only after many milliseconds, it takes a twentieth of that, or it would never end.
 const (
 	surveySlice        = 100 * time.Microsecond
 	longestSurveySlice = 2 * time.Millisecond
+	// Only a sleep lets a node with one core poll its sockets, and a sleep takes a millisecond.
+	slicesPerSleep = 4
 )
 
 // Survey runs v to its end. After each slice it calls found, without the mutex, and then empties v's findings.
@@ -24,7 +27,8 @@ func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) erro
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for more, last := true, clock.Now(); ; time.Sleep(surveySlice) {
+	more, last := true, clock.Now()
+	for n := 1; ; n++ {
 		s.With(func(o *owner.Owner, start clock.Time) {
 			slice := min(max(start.Sub(last)/20, surveySlice), longestSurveySlice)
 			for last = start; more && last.Sub(start) < slice; last = clock.Now() {
@@ -32,10 +36,13 @@ func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) erro
 			}
 		})
 		found()
-		if v.Held, v.Waiting = v.Held[:0], v.Waiting[:0]; !more {
+		if v.Forget(); !more {
 			return nil
 		} else if ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if runtime.Gosched(); n%slicesPerSleep == 0 {
+			time.Sleep(time.Millisecond)
 		}
 	}
 }

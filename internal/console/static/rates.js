@@ -57,7 +57,7 @@ const tiles = [
   ['calls', 'Lock calls a second', 'blue', rate, p => `${count(p.txns)} open transactions`],
   ['p99', 'p99 wait, of calls that wait', 'green', ms => (ms ? duration(ms) : 'none'),
     p => `${percent(p.waits, p.calls)} of calls wait` + (p.p50 ? `; median ${duration(p.p50)}` : '')],
-  ['waiters', 'Waiting calls', 'amber', count, p => `${percent(p.gapWaits, p.waits)} of new waits are for a coarsened range`],
+  ['waiters', 'Waiting calls', 'amber', count, p => `${percent(p.gapWaits, p.waits)} of waits are from coarsening`],
   ['deadlocks', 'Deadlocks a second', 'red', rate, p => `${count(p.deadlocksEver)} broken so far`],
   ['memory', 'Lock memory', 'violet', bytes, p => `${bytes(p.fullest)} on the fullest node`],
 ];

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+// The first page of docs/troubleshooting.md, by a blocker whose label would clear the operator's screen.
+func TestFindTheBlockerAndEndIt(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	cluster := localtest.Start(t, local.Config{Shards: 2, Budget: 2})
+	run := func(want string, args ...string) (match []string, err error) {
+		t.Helper()
+		cmd := exec.Command(localtest.Binary(t), args...)
+		cmd.Env = append(os.Environ(), "ROWLOCK_ADDR="+cluster.Seeds()[0])
+		out, err := cmd.CombinedOutput()
+		if match = regexp.MustCompile(want).FindStringSubmatch(string(out)); match == nil || strings.Contains(string(out), "\x1b") {
+			t.Fatalf("rowlock %s: want %q in:\n%s", args, want, out)
+		}
+		return match, err
+	}
+	client, err := rowlock.Dial(ctx, cluster.Seeds(), rowlock.WithLease(time.Minute))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	blocker := client.Begin(rowlock.WithLabel("job\x1b[2J"))
+	if _, err := blocker.Lock(ctx, 7, rowlock.Exclusive, rowlock.Int(10), rowlock.Int(20), rowlock.Int(30)); err != nil {
+		t.Fatal(err)
+	}
+	granted := make(chan error, 1)
+	go func() {
+		_, err := client.Begin(rowlock.WithLabel("payment")).Lock(ctx, 7, rowlock.Shared, rowlock.Int(15))
+		granted <- err
+	}()
+	for count := "0"; count == "0"; {
+		match, _ := run(`"total_waiting": (\d)`, "waits", "--json")
+		count = match[1]
+	}
+
+	chain, _ := run(`\n(\S+) +"job\\x1b\[2J" +1 .* ROOT: .*\n  \S+ +payment .* shared 15 in table 7 \(coarsened range\)`, "waits")
+	run(`coarsened \[10, 30\]\n1 of 1 holdings`, "locks", "--table", "7", "--key", "15")
+	run(`(?s)7 +\[10, 30\] +1 +\d +n0.*job\S+ +3 +2 `, "top")
+	run("no deadlocks", "deadlocks")
+	if _, err := run("its locks on n0 were gone", "kill", chain[1]); err != nil || <-granted != nil || !errors.Is(blocker.Err(), rowlock.ErrAborted) {
+		t.Errorf("kill: %v; the blocker: %v", err, blocker.Err())
+	}
+	if _, err := run("no node knows", "kill", chain[1]); err == nil {
+		t.Error("killing nothing counts as a success")
+	}
+	run("rowlock version ", "--version")
+	run("complete .* rowlock", "completion", "bash")
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	t.Setenv("ROWLOCK_CONFIG", path)
+	t.Setenv("ROWLOCK_NAME", "environment")
+	t.Setenv("ROWLOCK_LOCK_MEMORY", "2KiB")
+	for file, want := range map[string]string{
+		"{name: file, lock-memory: 1KiB, dir: 007, join: [a, b]}": "flag 2048 007 [a b]",
+		"{dir: d, join: 'a,b'}":                                   "flag 2048 d [a b]",
+		"":                                                        `required flag(s) "dir" not set`,
+		"dir: d\ndri: d":                                          `node.yaml:2: there is no setting "dri"`,
+		"dir: {a: b}":                                             "node.yaml:1: dir takes a plain value",
+		"shards: many":                                            `node.yaml:1: invalid argument "many"`,
+	} {
+		if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		cmd := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
+		f, memory := cmd.Flags(), size(1)
+		name, dir, join := f.String("name", "", ""), f.String("dir", "", ""), f.StringSlice("join", nil, "")
+		f.Var(&memory, "lock-memory", "")
+		f.Int("shards", 0, "")
+		cmd.MarkFlagRequired("dir")
+		configurable(cmd)
+		cmd.RunE = func(*cobra.Command, []string) error { return fmt.Errorf("%s %d %s %v", *name, memory, *dir, *join) }
+		cmd.SetArgs([]string{"--name", "flag"})
+		if got := cmd.Execute().Error(); !strings.Contains(got, want) {
+			t.Errorf("with the file %q: got %q, want %q", file, got, want)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+# Example Prometheus rules. Scrape /metrics on every node's HTTP port, under the job "rowlock".
+# They take that job to be one cluster. docs/troubleshooting.md has a section for each alert.
+groups:
+  - name: rowlock
+    rules:
+      - alert: RowlockLongWait
+        expr: rowlock_longest_wait_seconds > 30
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: A call on {{ $labels.instance }} has waited {{ $value | humanizeDuration }}. Run "rowlock waits".
+
+      - alert: RowlockSlowWaits
+        # Over 1% of all calls, whether they had to wait or not, waited more than 102 ms.
+        expr: >
+          (sum(rate(rowlock_wait_seconds_count[2m])) - sum(rate(rowlock_wait_seconds_bucket{le="0.1024"}[2m])))
+          / sum(rate(rowlock_calls_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The p99 wait for a lock is over 100 ms. Run "rowlock top".
+
+      - alert: RowlockCoarseningBlocksOthers
+        expr: sum(rate(rowlock_gap_waits_total[5m])) / sum(rate(rowlock_calls_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls wait only because of a coarsened range."
+
+      - alert: RowlockManyDeadlocks
+        expr: sum(rate(rowlock_deadlocks_total[5m])) > 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value | humanize }} deadlocks a second. Run "rowlock deadlocks".'
+
+      - alert: RowlockLockMemoryHigh
+        expr: rowlock_lock_memory_bytes / rowlock_lock_memory_limit_bytes > 0.7
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its lock memory."
+
+      - alert: RowlockCallsRefused
+        expr: rate(rowlock_refused_calls_total[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing calls, for an exact limit or for want of lock memory."
+
+      - alert: RowlockClientsLosingLocks
+        expr: sum(rate(rowlock_reaped_transactions_total[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Clients keep dying, pausing or being cut off while they hold locks.
+
+      - alert: RowlockShardsNotServed
+        expr: sum(rowlock_serving_shards) < max(rowlock_cluster_shards)
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: Only {{ $value }} shards are served. Run "rowlock status".
+
+      - alert: RowlockNoQuorum
+        expr: max(rowlock_quorum) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No node can renew its lease, so nothing is granted. Bring back a majority of the coordinators.
+
+      - alert: RowlockNodeCutOff
+        expr: rowlock_quorum == 0 and on () max(rowlock_quorum) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its lease, although other nodes can."
+
+      - alert: RowlockCoordinatorMissing
+        expr: sum(rowlock_coordinator) < max(rowlock_coordinators)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Only {{ $value }} coordinators vote, so fewer more can be lost.
+
+      - alert: RowlockNodeDown
+        expr: up{job="rowlock"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."

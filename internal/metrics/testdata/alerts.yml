@@ -1,0 +1,39 @@
+rule_files: [../../../deploy/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster, and then everything but the quorum goes wrong on node b
+    interval: 1m
+    input_series:
+      - {series: 'up{job="rowlock",instance="c"}', values: 1x20 0x20}
+      - {series: 'rowlock_quorum{instance="a"}', values: 1x41}
+      - {series: 'rowlock_quorum{instance="b"}', values: 1x20 0x20}
+      - {series: 'rowlock_cluster_shards{instance="a"}', values: 64x41}
+      - {series: 'rowlock_serving_shards{instance="a"}', values: 32x41}
+      - {series: 'rowlock_serving_shards{instance="b"}', values: 32x20 0x20}
+      - {series: 'rowlock_coordinators{instance="a"}', values: 2x41}
+      - {series: 'rowlock_coordinator{instance="a"}', values: 1x41}
+      - {series: 'rowlock_coordinator{instance="b"}', values: 1x20 0x20}
+      - {series: 'rowlock_longest_wait_seconds{instance="b"}', values: 1x20 60+60x20}
+      - {series: 'rowlock_lock_memory_limit_bytes{instance="b"}', values: 100x41}
+      - {series: 'rowlock_lock_memory_bytes{instance="b"}', values: 10x20 80x20}
+      - {series: 'rowlock_calls_total{instance="b"}', values: 0+100000x41}
+      - {series: 'rowlock_wait_seconds_count{instance="b"}', values: 0+5000x41}
+      - {series: 'rowlock_wait_seconds_bucket{instance="b",le="0.1024"}', values: 0+4900x20 100000+2000x20}
+      - {series: 'rowlock_gap_waits_total{instance="b"}', values: 0+100x20 5000+3000x20}
+      - {series: 'rowlock_deadlocks_total{instance="b"}', values: 0+60x20 2000+1000x20}
+      - {series: 'rowlock_refused_calls_total{instance="b"}', values: 0x5 1x14 2+1x20}
+      - {series: 'rowlock_reaped_transactions_total{instance="b"}', values: 0x5 1x14 2+1x20}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[19m])', eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 11}]}
+      - {expr: 'ALERTS{alertname="RowlockNoQuorum"}', eval_time: 40m, exp_samples: []}
+
+  - name: without a quorum, no single node is blamed
+    interval: 1m
+    input_series:
+      - {series: 'rowlock_quorum{instance="a"}', values: 0x5}
+      - {series: 'rowlock_quorum{instance="b"}', values: 0x5}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockNoQuorum",alertstate="firing",severity="page"}', value: 1}]
