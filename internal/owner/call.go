@@ -113,7 +113,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		rec.waiting[len(rec.waiting)-1].weight = r.Weight
 		o.breakPairs(rec)
 	}
-	if !r.Alone && !o.NoProbes {
+	if !r.Alone {
 		o.newWaits = append(o.newWaits, newWait{rec, req.ID, o.now})
 	}
 }

@@ -39,8 +39,6 @@ type Config struct {
 
 // An Owner is all the lock state of one node.
 type Owner struct {
-	NoProbes bool // leave cycles to a deadlock.Detector
-
 	config Config
 	limits func(keyspace.Table) locktable.Limits
 	now    clock.Time // of the event being handled
@@ -147,9 +145,7 @@ func (o *Owner) Tick(now clock.Time) {
 	o.nudgeForNewWaits()
 	if now >= o.nextRound {
 		o.nextRound = now.Add(round)
-		if !o.NoProbes {
-			o.nudgeBlockers()
-		}
+		o.nudgeBlockers()
 		o.enforceKills()
 	}
 }

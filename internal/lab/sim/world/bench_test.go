@@ -48,9 +48,6 @@ func newBed(seed uint64, roundTrip time.Duration) *bed {
 		}
 	}
 	d.run(time.Second)
-	if *snapshotEvery > 0 {
-		d.startDetectors()
-	}
 	return d
 }
 
