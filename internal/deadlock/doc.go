@@ -34,7 +34,8 @@
 // # Why a cycle has one victim
 //
 // Only the member of top rank finds it, and that one keeps to the victim that it first chose for those calls,
-// even if weights have changed since. A call can fail only once.
+// even if weights have changed since. A call can fail only once. If the same members are found through other calls,
+// a different victim is put off until the first has had time to hear.
 //
 // # Why every cycle is broken in time
 //

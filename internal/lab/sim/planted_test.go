@@ -18,6 +18,7 @@ import (
 // A file there has comments, the promise that must be seen broken, and lines to replace:
 //
 //	breaks PROMISE
+//	seeds N, if the bug seldom shows
 //	in PATH
 //	- text that occurs there once
 //	+ what takes its place
@@ -28,25 +29,28 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
-			promise, overlay := plant(t, file)
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".").CombinedOutput()
+			promise, seeds, overlay := plant(t, file)
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".", "-seeds", seeds).CombinedOutput()
 			caught := regexp.MustCompile(`seed \d+, at \S+ s, broke "`+regexp.QuoteMeta(promise)+`".*`).FindAll(out, -1)
 			if len(caught) == 0 {
 				t.Fatalf("no seed broke %q:\n%.2000s", promise, out)
 			}
-			t.Logf("caught by %d of %d seeds, first by %s", len(caught), *seeds, caught[0])
+			t.Logf("caught by %d of %s seeds, first by %s", len(caught), seeds, caught[0])
 		})
 	}
 }
 
-// plant returns the promise that a bug breaks, and the file that tells the go command where the changed sources are.
-func plant(t *testing.T, file string) (promise, overlay string) {
+// plant returns the promise that a bug breaks, the seeds to try, and the file that tells the go command where the changed sources are.
+func plant(t *testing.T, file string) (promise, seeds, overlay string) {
+	seeds = "500"
 	sources := map[string]string{}
 	var path, old string
 	for line := range strings.Lines(read(t, file)) {
 		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
 		case "breaks":
 			promise = rest
+		case "seeds":
+			seeds = rest
 		case "in":
 			path, _ = filepath.Abs(filepath.Join("../../..", rest))
 			sources[path] = read(t, path)
@@ -64,7 +68,7 @@ func plant(t *testing.T, file string) (promise, overlay string) {
 		replace[path] = write(t, []byte(source))
 	}
 	encoded, _ := json.Marshal(map[string]any{"Replace": replace})
-	return promise, write(t, encoded)
+	return promise, seeds, write(t, encoded)
 }
 
 func read(t *testing.T, path string) string {
