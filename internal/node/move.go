@@ -27,9 +27,9 @@ const (
 	// stageWithin bounds the wait for the receiver. Clients' leases are not renewed during a
 	// freeze, and the swap and the opening must fit in what is left of them.
 	stageWithin = 500 * time.Millisecond
-	// heavy is the most lock memory that is sure to move in that time. Coarsening keeps shards
+	// heavy is the most lock memory that moves in that time on a busy machine. Coarsening keeps shards
 	// far below it. A heavier one waits until it is lighter, unless its node is stopping.
-	heavy = 16 << 20
+	heavy = 8 << 20
 )
 
 func (a *agent) handOver(shard int, s record.Shard) error {

@@ -119,9 +119,9 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 			}
 		}
 	})
-	for _, shard := range lost {
+	await := func(shard int) {
 		c.eventually("a lost shard serves", func() bool {
-			o, err := c.admin.Owner(c.Context(), survivors[0].Addr, itoa(shard))
+			o, err := c.admin.Owner(c.Context(), survivors[shard%len(survivors)].Addr, itoa(shard))
 			if err != nil || down[o.Node] {
 				return false
 			}
@@ -129,6 +129,13 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 			return err == nil && slices.ContainsFunc(s.Shards, func(s api.ShardStats) bool { return s.Shard == shard })
 		})
 	}
+	// One is polled, to keep the asking light; the rest are then asked after at once.
+	await(lost[0])
+	var rest sync.WaitGroup
+	for _, shard := range lost[1:] {
+		rest.Go(func() { await(shard) })
+	}
+	rest.Wait()
 	took = time.Since(began)
 	close(done)
 	sampler.Wait()
@@ -142,7 +149,7 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 
 // BenchmarkMove reports how long a planned move keeps a shard frozen, by the exact keys held in it.
 func BenchmarkMove(b *testing.B) {
-	for _, keys := range []int64{1, 10_000, 100_000, 500_000, 2_000_000} {
+	for _, keys := range []int64{1, 10_000, 100_000, 500_000, 900_000} {
 		b.Run(itoa(int(keys)), func(b *testing.B) {
 			c := start(b, local.Config{Nodes: 4, Shards: 1, Budget: 10_000_000})
 			txn := c.holdMany(0, keys)

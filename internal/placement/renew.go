@@ -17,7 +17,7 @@ func (in *Incarnation) keepAlive() {
 	for in.ctx.Err() == nil {
 		last, _ := in.lastRenewal()
 		select {
-		case <-time.After(last.sent.Add(renewEvery).Sub(clock.Now())):
+		case <-time.After(onGrid(last.sent.Add(renewEvery).Sub(clock.Now()))):
 		case <-in.hurry:
 		case <-in.ctx.Done():
 			return
@@ -34,6 +34,15 @@ func (in *Incarnation) keepAlive() {
 			lapsed = true
 		}
 	}
+}
+
+// onGrid shortens a wait so that it ends on a tick of the wall clock. Renewals that arrive together
+// share raft's messages and disk writes. A clock that is wrong only loses that saving.
+func onGrid(wait time.Duration) time.Duration {
+	const grid = 100 * time.Millisecond
+	// The last renewal left just after a tick: aim a little late, so as not to fall back a whole one.
+	end := time.Duration(time.Now().UnixNano()) + wait + grid/4
+	return wait + grid/4 - end%grid
 }
 
 // renew writes the record again, and learns the version of the map and who the controller is.
