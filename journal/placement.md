@@ -1,0 +1,32 @@
+# Placing shards: by count until load says otherwise
+
+**Problem.** Shards must start evenly spread, follow capacity, and part when they are busy, without moving for ever: each move is a short freeze. And nothing may
+cost the square of the nodes.
+
+## Who decides
+
+| option | failover | a node joins | knows load |
+| --- | --- | --- | --- |
+| every node hashes shards over the members | no decider to lose | all N nodes hear of it: N² to form | no |
+| nodes race to claim orphans | N writes for each shard | N² to form | no |
+| one controller, on any node | as fast, if a new one knows the leases' ages (see node-leases.md) | one reader hears of it | yes |
+
+Only the controller was built. Its job is a key that rides on the renewals, and goes to whoever renews first once it is 1.2 s old. It reads all members four times a second,
+more often while one is late. Other nodes follow only the map. Forming still sends every shard's record to every node: shards × nodes events, once.
+
+## The rules (`internal/placement/balance`)
+
+- A new shard goes to the node with the fewest for its capacity, counted *before* it is added. Counting after would give a node of capacity 4 three shards while small nodes
+  had none. Ties go to the larger node, so the low shards, where the first tables live, start apart and on the large nodes.
+- Nothing is placed until the expected nodes have joined, so a new cluster makes no moves.
+- Nothing is evened out while a node is late or has just restarted. Its orphans will fill the emptiest node anyway, so a crash and restart moves no other shard.
+- Load is each shard's calls a second, smoothed over 5 s. A shard moves for it only off a node with 2,000 calls a second or more, only if the busier of the two nodes gains
+  a quarter, and only 10 s after the last move. A move for count may not make load less even. So no move raises the peak, and they end; a property test checks both.
+
+## Figures
+
+- Two busy shards that start on one node of three, 3,200 calls a second (`-bench Skew`): two moves, the last after 10.7 s, and none in the 50 s that followed.
+- A model of 200 nodes, 8 of capacity 4, with 64 tables at Zipf 0.8 and the busiest on the small nodes: after 16 moves every shard above 2,000 calls a second is on a large node.
+- Deciding for 1,000 nodes and 1,024 shards takes 0.44 ms when nothing needs to move.
+
+Load is calls, not keys or CPU, so a settlement's calls of 1,000 keys weigh too little.
