@@ -33,6 +33,7 @@ type Link struct {
 
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
 	echo      clock.Time    // when the latest left that it has heard
+	heard     clock.Time    // when its latest reply came
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
@@ -51,6 +52,16 @@ func (h *Holder) link(addr string) *Link {
 
 func (l *Link) silent(now clock.Time) bool {
 	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.slowness
+}
+
+// echoed takes a reply for a sign of life only if it shows that requests get through. A node that nudges may be
+// hearing nothing, and after a silence the way back can recover, with old replies, well before the way there.
+func (l *Link) echoed(echo, now clock.Time) {
+	old := l.silent(now) && now.Sub(echo) > silentAfter+l.slowness
+	if !old && (echo > l.echo || echo >= l.owedSince) {
+		l.owedSince = 0
+	}
+	l.echo, l.heard = echo, now
 }
 
 // needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
@@ -141,7 +152,7 @@ func (h *Holder) newRequest(op wire.Op) *wire.Request {
 
 func (h *Holder) send(l *Link, r *wire.Request) {
 	r.Sent = int64(h.now)
-	if unheard := h.now.Sub(l.owedSince); l.owedSince != 0 && unheard > TickEvery {
+	if unheard := h.now.Sub(max(l.owedSince, l.heard)); l.owedSince != 0 && unheard > TickEvery {
 		r.UnheardNs = int64(unheard)
 	}
 	switch r.Op {
@@ -179,9 +190,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 		l.welcomed, l.attempts = true, 0
 	}
-	// A node that nudges may yet be hearing nothing. Only a new echo shows that requests get through.
-	if echo := clock.Time(r.Echo); echo > l.echo || echo >= l.owedSince {
-		l.echo, l.owedSince = echo, 0
+	if l.echoed(clock.Time(r.Echo), now); l.silent(now) {
+		h.renew(l) // even if it is idle, or it would stay under suspicion
 	}
 	if r.Kind == wire.Kind_WELCOME || r.Kind == wire.Kind_SERVING {
 		// Before the lease is read: it does not cover the shards that have just left.
