@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
@@ -15,6 +16,9 @@ type belief struct {
 	granted  []grant
 	believed [maxTables]claim // the sum of granted
 	lost     string           // which of that its owners were once without, if any
+
+	certain      [maxTables]claim // what it had when HeldUntil last answered
+	certainUntil clock.Time
 
 	allowed []*call           // those whose keys it may be holding
 	asked   [maxTables]keySet // all that it ever asked for exclusive
@@ -46,7 +50,7 @@ func (b *belief) believe(g grant) {
 // disown gives up what lies above a savepoint, as the rollback begins.
 func (b *belief) disown(level uint32) {
 	granted := b.granted
-	b.granted, b.believed = nil, [maxTables]claim{}
+	b.granted, b.believed, b.certainUntil = nil, [maxTables]claim{}, 0
 	for _, g := range granted {
 		if g.level <= level {
 			b.believe(g)

@@ -120,7 +120,10 @@ func (r *run) next(t *txn) {
 
 func (r *run) step(t *txn) {
 	if r.OneIn(3) {
-		r.checkErr(t, t.client.Holder.Err(&t.Txn, t.client.Clock()))
+		until, err := t.client.Holder.HeldUntil(&t.Txn, t.client.Clock())
+		if r.checkErr(t, err); err == nil {
+			t.certain, t.certainUntil = t.believed, until
+		}
 	}
 	if t.stepsLeft--; t.stepsLeft < 0 || t.cause != nil {
 		r.end(t)
