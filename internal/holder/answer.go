@@ -81,6 +81,9 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		return false
 	case h.now >= st.shard.trustedUntil():
 		// The answer is older than its lease, so it may no longer be true. Asking again is harmless.
+		if r.op == wire.Op_ROLLBACK {
+			r.op = wire.Op_CHECK // it is done, and a second answer would come after those of later calls
+		}
 		h.resend(r)
 		return false
 	case st.belief == doubted:
