@@ -230,13 +230,29 @@ func (r *run) auditCycles() {
 			} else if faults > 1 || long {
 				bound += stalls + time.Duration(faults)*aftermath
 			}
-			if r.Now-since > bound {
+			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {
 				r.fail(Broken, "%v", k)
 			}
 			// There may be an older cycle among the older edges.
 			edges = append(edges, where(k, func(e edge) bool { return e.since < since })...)
 		}
 	}
+}
+
+// lapTime is the contract's other limit: a given round trip allows only so long a ring. Breaking one takes up to
+// two rounds of nudges, and then three round trips a member. It passes the bound only when messages are delayed.
+func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time.Duration {
+	oneWay := r.Latency + r.Jitter
+	for _, f := range r.Faults {
+		if f.Among(among) && f.To+f.Extra > since {
+			oneWay += f.Extra
+		}
+	}
+	members := map[*txn]bool{}
+	for _, e := range cycle {
+		members[e.holder] = true
+	}
+	return 500*time.Millisecond + time.Duration(3*len(members))*2*oneWay
 }
 
 // auditQueues looks for a missed wake-up: calls that wait in a table where none of them waits for a holder.

@@ -142,7 +142,7 @@ const aftermath = 300 * time.Millisecond
 // disturbance returns how many faults have come between the given hosts since then, and how long they kept them apart.
 func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
 	for _, f := range r.Faults {
-		if f.A&among == 0 || f.B&among == 0 || f.To+4*f.Extra+aftermath < since {
+		if !f.Among(among) || f.To+4*f.Extra+aftermath < since {
 			continue
 		}
 		faults++

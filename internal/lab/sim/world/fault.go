@@ -41,6 +41,9 @@ type Fault struct {
 	Extra    time.Duration // what a Delay adds to each message
 }
 
+// Among reports whether f comes between any of the given hosts.
+func (f *Fault) Among(hosts Hosts) bool { return f.joins(hosts, hosts) }
+
 func (f *Fault) joins(a, b Hosts) bool { return f.A&a != 0 && f.B&b != 0 }
 
 func (w *World) note(kind Kind, a, b Hosts, d time.Duration) *Fault {
@@ -59,7 +62,10 @@ func (w *World) Partition(a, b Hosts, d time.Duration) { w.note(Partition, a, b,
 func (w *World) Deafen(a, b Hosts, d time.Duration) { w.note(OneWay, a, b, d) }
 
 // Slow adds up to extra to each message between a and b, for d.
-func (w *World) Slow(a, b Hosts, extra, d time.Duration) { w.note(Delay, a, b, d).Extra = extra }
+func (w *World) Slow(a, b Hosts, extra, d time.Duration) {
+	w.note(Delay, a, b, d).Extra = extra
+	w.Logf("  by up to %v", extra)
+}
 
 // Stale keeps news of the placement from n for d. It can still renew its lease.
 func (w *World) Stale(n *Node, d time.Duration) { w.note(Stale, n.Host, Everyone, d) }
