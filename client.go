@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/certs"
 	"rowlock/internal/clock"
 	"rowlock/internal/driver"
 	"rowlock/internal/holder"
@@ -39,6 +40,13 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 		if _, _, err := net.SplitHostPort(seed); err != nil {
 			return nil, fmt.Errorf("%w: seed: %w", ErrInvalid, err)
 		}
+	}
+	if o.certs != "" {
+		folder, err := certs.Load(o.certs, nil)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		o.tls = folder.Dialling
 	}
 	d, err := driver.Start(ctx, driver.Config{Seeds: seeds, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
 	if err != nil {

@@ -17,7 +17,8 @@ type Option func(*options)
 
 type options struct {
 	lease time.Duration
-	tls   *tls.Config
+	tls   func() *tls.Config
+	certs string
 	dial  func(ctx context.Context, addr string) (net.Conn, error)
 }
 
@@ -27,7 +28,13 @@ type options struct {
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
 // WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.
-func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
+func WithTLS(config *tls.Config) Option {
+	return func(o *options) { o.tls = func() *tls.Config { return config } }
+}
+
+// WithCerts makes the client connect with mutual TLS, by the ca.crt, tls.crt and tls.key in dir, as
+// "rowlock certs" writes them. New connections follow changes to those files. An empty dir does nothing.
+func WithCerts(dir string) Option { return func(o *options) { o.certs = dir } }
 
 // WithDialer replaces the way that TCP connections are made.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {

@@ -34,6 +34,10 @@ func positive(cmd *cobra.Command, names ...string) error {
 	return nil
 }
 
+func certsFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("certs", "", "the `folder` of the certificate to present, if the cluster has TLS (or $ROWLOCK_CERTS)")
+}
+
 // A target is the node that a command talks to.
 type target struct {
 	api.Client
@@ -44,14 +48,18 @@ type target struct {
 // adminCommand adds to root a command that talks to a running node, and gives up after timeout.
 func adminCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, t target, args []string) error) {
 	var t target
+	certs := certsFlag(cmd)
 	cmd.Flags().StringVar(&t.addr, "addr", defaultAddr, "the address of a node (or $ROWLOCK_ADDR)")
 	cmd.Flags().BoolVar(&t.json, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "how long to wait for the answer")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := fromEnvironment(cmd.Flags(), "addr"); err != nil {
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := fromEnvironment(cmd.Flags(), "addr", "certs"); err != nil {
+			return err
+		}
+		if t.Client, err = api.NewClient(*certs); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)

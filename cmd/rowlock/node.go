@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/node"
+	"rowlock/internal/owner"
+	"rowlock/internal/room"
 )
 
 func init() {
@@ -27,7 +29,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
   rowlock node --dir c --listen 127.0.0.1:7420 --join 127.0.0.1:7400`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := positive(cmd, "shards", "budget", "exact-limit", "expect", "capacity"); err != nil {
+			if err := positive(cmd, "shards", "budget", "exact-limit", "expect", "capacity", "max-connections", "max-txns"); err != nil {
 				return err
 			}
 			for i, endpoint := range cfg.Etcd {
@@ -57,7 +59,11 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the `level` to log from: debug, info, warn or error")
 
 	f.StringVar(&cfg.Listen.Addr, "listen", defaultAddr, "where it listens for clients and other nodes")
+	f.StringVar(&cfg.Certs, "certs", "", "a `folder` from \"rowlock certs node\": every port then speaks mutual TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can connect is an admin")
+	f.StringSliceVar(&cfg.HTTPNames, "http-names", nil, "host names for HTTP to answer to, besides IP addresses, this machine's, and those advertised or certified")
+	f.IntVar(&cfg.MaxConnections, "max-connections", room.DefaultPerHost, "the most links, and the most HTTP connections, from one host")
+	f.IntVar(&cfg.MaxTxns, "max-txns", owner.DefaultMaxTxns, "the most transactions of one client, each counted once for each of its shards here")
 	f.StringVar(&cfg.Listen.HTTP, "http", "", "where it serves HTTP (default: the port after --listen)")
 	f.StringVar(&cfg.Listen.Etcd, "etcd-listen", "", "where it serves etcd's clients, as a coordinator (default: two ports after)")
 	f.StringVar(&cfg.Listen.Peer, "peer-listen", "", "where it speaks raft, as a coordinator (default: three ports after)")

@@ -12,6 +12,7 @@ import (
 
 func init() {
 	var addr string
+	var certs *string
 	cmd := &cobra.Command{
 		Use:   "shell --addr ADDR",
 		Short: "Take locks by hand",
@@ -20,12 +21,12 @@ func init() {
 		Example: `  printf 'lock 1 10 20\nsleep 1m\n' | rowlock shell`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := fromEnvironment(cmd.Flags(), "addr"); err != nil {
+			if err := fromEnvironment(cmd.Flags(), "addr", "certs"); err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), 5*time.Second)
 			defer cancel()
-			client, err := rowlock.Dial(ctx, []string{addr})
+			client, err := rowlock.Dial(ctx, []string{addr}, rowlock.WithCerts(*certs))
 			if err != nil {
 				return err
 			}
@@ -34,5 +35,6 @@ func init() {
 		},
 	}
 	cmd.Flags().StringVar(&addr, "addr", defaultAddr, "the address of a node (or $ROWLOCK_ADDR)")
+	certs = certsFlag(cmd)
 	root.AddCommand(cmd)
 }

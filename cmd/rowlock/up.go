@@ -36,9 +36,13 @@ Once every shard serves, DIR/cluster.json lists them. A folder that was used bef
 				return err
 			}
 			defer c.Stop()
-			first := c.Nodes()[0]
-			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP http://%s\n",
-				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, first.HTTP)
+			first, scheme := c.Nodes()[0], "http"
+			if cfg.TLS {
+				scheme = "https"
+				fmt.Fprintf(cmd.OutOrStdout(), "present --certs %s, or %s\n", c.Certs("admin"), c.Certs("client"))
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP %s://%s\n",
+				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, scheme, first.HTTP)
 			<-ctx.Done()
 			return nil
 		},
@@ -48,6 +52,7 @@ Once every shard serves, DIR/cluster.json lists them. A folder that was used bef
 	f.StringVar(&cfg.Dir, "dir", "", "the folder for cluster.json, and the nodes' data and logs")
 	f.Var(&memory, "lock-memory", "the most memory that each node spends on locks")
 	f.BoolVar(&noRestart, "no-restart", false, "leave a node down once it has ended")
+	f.BoolVar(&cfg.TLS, "tls", false, "use mutual TLS, with a CA and certificates that it makes in DIR/certs")
 	clusterFlags(cmd, &cfg.Shards, &cfg.Budget, &cfg.ExactLimit)
 	cmd.MarkFlagRequired("dir")
 	root.AddCommand(cmd)

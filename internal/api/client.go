@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"rowlock/internal/certs"
 )
 
 // Every POST names the version of this interface, and a node refuses any but its own.
@@ -21,9 +23,30 @@ const (
 	Version       = "1"
 )
 
-// A Client calls any node. The zero Client is ready to use.
+// ProgramHeader shows that a request comes from no web page, whatever name it calls the node by.
+const ProgramHeader = "Sec-Rowlock-Program"
+
+// A Client calls any node. The zero Client is ready to use, without TLS.
 type Client struct {
-	HTTP *http.Client // nil for plain connections
+	HTTP   *http.Client
+	secure bool
+}
+
+// NewClient returns a Client that presents the certificates in dir, or none if that is empty.
+func NewClient(dir string) (Client, error) {
+	if dir == "" {
+		return Client{}, nil
+	}
+	folder, err := certs.Load(dir, nil)
+	return Over(&http.Transport{}, folder), err
+}
+
+// Over returns a Client that uses t, with TLS unless folder is nil.
+func Over(t *http.Transport, folder *certs.Folder) Client {
+	if folder != nil {
+		t.DialTLSContext = folder.Dial
+	}
+	return Client{&http.Client{Transport: t}, folder != nil}
 }
 
 // An Error is a node's refusal, as opposed to its silence.
@@ -52,17 +75,24 @@ func post[T any](ctx context.Context, c Client, addr, path string, request any) 
 }
 
 func (c Client) do(ctx context.Context, method, addr, path string, body io.Reader, reply any) error {
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, body)
+	scheme := "http://"
+	if c.secure {
+		scheme = "https://"
+	}
+	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, body)
 	if err != nil {
 		return fmt.Errorf("bad address %q", addr)
 	}
 	req.Header.Set(VersionHeader, Version)
+	req.Header.Set(ProgramHeader, "1")
 	hc := c.HTTP
 	if hc == nil {
 		hc = plain
 	}
 	resp, err := hc.Do(req)
-	if ue, ok := errors.AsType[*url.Error](err); ok {
+	if ue, ok := errors.AsType[*url.Error](err); ok && certs.Refused(err) {
+		return fmt.Errorf("TLS with %s failed: %w", addr, ue.Err)
+	} else if ok {
 		return fmt.Errorf("no answer from %s: %w", addr, ue.Err)
 	}
 	defer resp.Body.Close()

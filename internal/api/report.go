@@ -52,3 +52,8 @@ type Overview struct {
 	WaitCounts map[string][]uint64 `json:"wait_counts"` // by node
 	WaitBounds []float64           `json:"wait_bounds_ms"`
 }
+
+// Overview asks the node at addr for what the console shows.
+func (c Client) Overview(ctx context.Context, addr string) (Overview, error) {
+	return get[Overview](ctx, c, addr, "/v1/overview")
+}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -80,7 +81,10 @@ func (d *Driver) open(addr string) (_ *transport.Conn, err error) {
 	if err != nil {
 		return nil, err
 	}
-	config := d.config.TLS
+	var config *tls.Config
+	if d.config.TLS != nil {
+		config = d.config.TLS()
+	}
 	if config != nil && config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(addr)

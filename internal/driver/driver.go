@@ -25,7 +25,7 @@ import (
 type Config struct {
 	Seeds []string
 	Lease time.Duration
-	TLS   *tls.Config                                              // nil for none
+	TLS   func() *tls.Config                                       // nil for none
 	Dial  func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
 	Ended func(*holder.Txn)                                        // called with the mutex held
 }

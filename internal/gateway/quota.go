@@ -13,6 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	pb "rowlock/internal/gateway/rowlockv1"
+
+	"rowlock/internal/certs"
 )
 
 // What things cost, in bytes of memory, rounded up.
@@ -74,10 +76,11 @@ func (a *account) close() {
 	a.taken = 0
 }
 
-// An arrival says when a request came, and from which host.
+// An arrival says when a request came, and from which host and certificate.
 type arrival struct {
 	at     time.Time
 	caller string
+	who    certs.Identity
 }
 
 type arrivalKey struct{}
@@ -98,7 +101,7 @@ func (g *Gateway) admit(next http.Handler) http.Handler {
 			return
 		}
 		defer a.close()
-		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), caller}))
+		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), caller, certs.Peer(r.TLS)}))
 		r.Body = chargedBody{r.Body, &a}
 		next.ServeHTTP(w, r)
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,7 +20,7 @@ const (
 var (
 	errReleased = fmt.Errorf("%w: the transaction has been released", rowlock.ErrInvalid)
 	errUnknown  = fmt.Errorf("%w: this node does not know the transaction: it ended long ago, "+
-		"the node has restarted, or another node began it", rowlock.ErrAborted)
+		"the node has restarted, or another node or caller began it", rowlock.ErrAborted)
 )
 
 // A registry finds sessions by their handles.
@@ -40,14 +41,15 @@ func (r *registry) add(s *session) {
 	r.live[s.handle] = s
 }
 
-func (r *registry) find(handle string) (*session, error) {
+func (r *registry) find(ctx context.Context, handle string) (*session, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s := r.live[handle]; s != nil {
-		return s, nil
+	s, known := r.live[handle]
+	if !known {
+		s, known = r.finished[handle]
 	}
-	switch s, known := r.finished[handle]; {
-	case !known:
+	switch {
+	case !known || s != nil && s.who != arrivalOf(ctx).who:
 		return nil, errUnknown
 	case s == nil:
 		return nil, errReleased

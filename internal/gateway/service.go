@@ -32,7 +32,7 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 		rowlock.WithPriority(int(r.Priority)), rowlock.WithLabel(label), rowlock.WithLockTimeout(millis(r.LockTimeoutMs)),
 	}
 	if r.RetryOf != "" {
-		if earlier, _ := g.sessions.find(r.RetryOf); earlier != nil {
+		if earlier, _ := g.sessions.find(ctx, r.RetryOf); earlier != nil {
 			opts = append(opts, rowlock.WithRetryOf(earlier.txn))
 		}
 	}
@@ -57,7 +57,7 @@ type lockRequest interface {
 type lockCall func(*rowlock.Txn, rowlock.Table, rowlock.Mode, []rowlock.Key) (rowlock.Grant, []rowlock.Key, error)
 
 func (g service) lock(ctx context.Context, r lockRequest, sharded bool, asked []*pb.Key, call lockCall) (_ *pb.Grant, trustMs uint32, err error) {
-	s, err := g.resume(r.GetTxn())
+	s, err := g.resume(ctx, r.GetTxn())
 	table, badTable := tableFrom(r.GetTable(), sharded)
 	mode, badMode := modeFrom(r.GetMode())
 	keys, badKey := keysFrom(asked)
@@ -117,8 +117,8 @@ func (g service) LockAvailable(ctx context.Context, r *pb.LockAvailableRequest) 
 	return reply, err
 }
 
-func (g service) Savepoint(_ context.Context, r *pb.SavepointRequest) (*pb.SavepointResponse, error) {
-	s, err := g.resume(r.Txn)
+func (g service) Savepoint(ctx context.Context, r *pb.SavepointRequest) (*pb.SavepointResponse, error) {
+	s, err := g.resume(ctx, r.Txn)
 	if err == nil {
 		err = s.txn.Err()
 	}
@@ -130,7 +130,7 @@ func (g service) Savepoint(_ context.Context, r *pb.SavepointRequest) (*pb.Savep
 }
 
 func (g service) RollbackTo(ctx context.Context, r *pb.RollbackToRequest) (*pb.RollbackToResponse, error) {
-	s, err := g.resume(r.Txn)
+	s, err := g.resume(ctx, r.Txn)
 	if err == nil {
 		err = s.explain(s.rollBack(ctx, r.Savepoint, r.Rollbacks))
 	}
@@ -144,7 +144,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns))}, arrivalOf(ctx).at
 	for i, handle := range r.Txns {
 		renewal := &pb.Renewal{}
-		s, err := g.resume(handle)
+		s, err := g.resume(ctx, handle)
 		if err == nil {
 			renewal.TrustMs, _, err = s.promise(arrived)
 		}
@@ -158,7 +158,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 }
 
 func (g service) Validate(ctx context.Context, r *pb.ValidateRequest) (*pb.ValidateResponse, error) {
-	s, err := g.resume(r.Txn)
+	s, err := g.resume(ctx, r.Txn)
 	if err != nil {
 		return nil, status(err)
 	} else if err := s.txn.Validate(ctx); err != nil {
@@ -169,7 +169,7 @@ func (g service) Validate(ctx context.Context, r *pb.ValidateRequest) (*pb.Valid
 }
 
 func (g service) Release(ctx context.Context, r *pb.ReleaseRequest) (*pb.ReleaseResponse, error) {
-	s, err := g.sessions.find(r.Txn)
+	s, err := g.sessions.find(ctx, r.Txn)
 	if err == nil {
 		err = s.release(ctx)
 	} else if errors.Is(err, errReleased) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/certs"
 	"rowlock/internal/clock"
 )
 
@@ -16,6 +17,7 @@ import (
 type session struct {
 	gateway *Gateway
 	handle  string
+	who     certs.Identity // only that certificate's holder can use the handle
 	txn     *rowlock.Txn
 	lease   time.Duration
 
@@ -34,7 +36,7 @@ type session struct {
 }
 
 func (g *Gateway) begin(from arrival, txn *rowlock.Txn, lease time.Duration) (*session, error) {
-	s := &session{gateway: g, handle: rand.Text(), txn: txn, lease: lease, account: account{quota: g.txns, caller: from.caller}}
+	s := &session{gateway: g, handle: rand.Text(), who: from.who, txn: txn, lease: lease, account: account{quota: g.txns, caller: from.caller}}
 	if err := s.account.take(txnCost); err != nil {
 		return nil, err
 	}
@@ -46,8 +48,8 @@ func (g *Gateway) begin(from arrival, txn *rowlock.Txn, lease time.Duration) (*s
 }
 
 // resume returns the session that a request names, and renews its lease.
-func (g *Gateway) resume(handle string) (*session, error) {
-	s, err := g.sessions.find(handle)
+func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
+	s, err := g.sessions.find(ctx, handle)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,9 @@ func failure(c *Call, r *wire.Reply) error {
 		return fmt.Errorf("%w: a transaction may retain %d exact keys in table %s; %s, or raise the table's exact limit",
 			ErrLimit, r.Entries, c.table, advice)
 	case wire.Status_OVER_MEMORY:
+		if r.Text != "" {
+			return fmt.Errorf("%w: %s", ErrLimit, r.Text)
+		}
 		return fmt.Errorf("%w: the owner of table %s is short of lock memory; lock a range or fewer keys, or try again later", ErrLimit, c.table)
 	case wire.Status_WITHDRAWN:
 		return ErrWithdrawn

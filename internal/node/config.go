@@ -37,7 +37,11 @@ type Config struct {
 	// Advertise is what others are told. By default it is Listen, on the host of its own Addr.
 	Listen, Advertise Ports
 
-	Insecure bool // allows addresses beyond loopback without TLS
+	Certs          string   // a certs.Folder: every port then speaks mutual TLS
+	Insecure       bool     // allows addresses beyond loopback without
+	HTTPNames      []string // more names by which a browser may reach it
+	MaxConnections int      // links from one host, and as many HTTP connections; 0 for the default
+	MaxTxns        int      // as in owner.Config
 
 	Join []string // the Addr of some other nodes. With none, the node may found a cluster.
 	Etcd []string // an external etcd, used instead of coordinators
@@ -69,6 +73,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("a capacity is above 0 and at most a million, not %v", c.Capacity)
 	case c.IdleLimit != 0 && c.IdleLimit < time.Second:
 		return fmt.Errorf("an idle limit is a second or more, or 0 for none, not %v", c.IdleLimit)
+	case c.Insecure && c.Certs != "":
+		return errors.New("a node has certificates (--certs) or does without (--insecure), not both")
 	case c.New && len(c.Join) > 0:
 		return errors.New("a node founds a cluster (--new) or joins one (--join), not both")
 	}
@@ -104,9 +110,6 @@ func (c *Config) completePorts() error {
 		if err != nil {
 			return fmt.Errorf("cannot listen on %s: %w", *listen, err)
 		}
-		if !ip.IP.IsLoopback() && !c.Insecure {
-			return fmt.Errorf("%s is open to other machines, and anyone who reaches it can take or free any lock: allow that with --insecure", *listen)
-		}
 		*listen = net.JoinHostPort(ip.String(), strconv.Itoa(port))
 		advertise := c.Advertise.all()[i]
 		*advertise = cmp.Or(*advertise, net.JoinHostPort(host, strconv.Itoa(port)))
@@ -115,6 +118,9 @@ func (c *Config) completePorts() error {
 			return err
 		} else if told == "" || net.ParseIP(told).IsUnspecified() {
 			return fmt.Errorf("other nodes cannot reach %s: give this machine's address with --advertise", *advertise)
+		}
+		if !ip.IP.IsLoopback() && !c.Insecure && c.Certs == "" {
+			return fmt.Errorf("%s is open to other machines, and anyone who reaches it would be an admin: give the node --certs, or allow that with --insecure", *listen)
 		}
 	}
 	return nil

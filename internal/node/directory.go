@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowlock/internal/api"
+	"rowlock/internal/certs"
 	"rowlock/internal/folder"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
@@ -21,6 +22,7 @@ import (
 type identity struct {
 	Cluster string        `json:"cluster"`
 	Peer    string        `json:"peer"` // where the other coordinators would look for the etcd member in this folder
+	TLS     bool          `json:"tls,omitempty"`
 	Founder string        `json:"founder,omitempty"`
 	Roster  record.Roster `json:"roster"`
 }
@@ -54,8 +56,12 @@ func openDirectory(cfg Config, peers api.Client, s *store.Store) (*directory, er
 	if _, missing := os.Stat(filepath.Join(cfg.Dir, etcdFolder)); missing == nil && d.id.Peer != "" && d.id.Peer != cfg.Advertise.Peer {
 		err = fmt.Errorf("%s is the data folder of the coordinator with the peer address %s: use that address, or an empty folder", cfg.Dir, d.id.Peer)
 	}
+	if d.id.Cluster != "" && len(cfg.Etcd) == 0 && d.id.TLS != (cfg.Certs != "") {
+		err = fmt.Errorf("%s is the data folder of a cluster %s TLS, and that changes only by a backup and a restore",
+			cfg.Dir, map[bool]string{true: "with", false: "without"}[d.id.TLS])
+	}
 	d.saved = fmt.Sprint(d.id)
-	d.id.Peer = cfg.Advertise.Peer
+	d.id.Peer, d.id.TLS = cfg.Advertise.Peer, cfg.Certs != ""
 	d.point()
 	return d, err
 }
@@ -175,8 +181,10 @@ func (d *directory) greet(ctx context.Context, addrs []string) (answers []api.He
 			defer mu.Unlock()
 			if refusal, ok := errors.AsType[*api.Error](failure); ok && refusal.Status == http.StatusConflict {
 				err = d.foreign(hello.Cluster, refusal.Message)
-			} else if ok && refusal.Status == http.StatusUpgradeRequired {
+			} else if ok && slices.Contains([]int{http.StatusUpgradeRequired, http.StatusForbidden, http.StatusBadRequest}, refusal.Status) {
 				err = fmt.Errorf("%s refuses this node: %w", addr, refusal)
+			} else if certs.Refused(failure) && hello.Cluster == "" {
+				err = failure
 			} else if failure == nil && d.heard(h) == nil && h.Cluster != "" {
 				answers = append(answers, h)
 			}

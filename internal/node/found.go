@@ -77,7 +77,7 @@ func (n *node) found(ctx context.Context) error {
 		if err := n.keeper.Found(cluster.ID); err != nil {
 			return fmt.Errorf("cannot start etcd: %w", err)
 		}
-		n.store.SetMembers([]string{n.cfg.Listen.Etcd})
+		n.store.SetMembers([]string{n.self.Etcd})
 	}
 	err := n.insist(ctx, func(ctx context.Context) (err error) {
 		if err = placement.Found(ctx, n.store, cluster, from.Tables, roster); err == nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -8,45 +9,75 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"rowlock/internal/api"
+	"rowlock/internal/certs"
+	"rowlock/internal/placement/coordinator"
+	"rowlock/internal/room"
 )
 
 // A network is every way in which a node listens or dials.
 type network struct {
 	addr, http net.Listener
+	etcd, peer net.Listener // nil unless the node relays them to its etcd member
+	shares     room.Shares
+	certs      *certs.Folder                    // nil without TLS
 	peers      api.Client                       // to other nodes' Addr
 	etcdDial   credentials.TransportCredentials // to etcd's client ports
-	etcdListen transport.TLSInfo                // the embedded etcd's ports, and its dialling of peers
 }
 
-func openNetwork(cfg Config) (*network, error) {
-	if len(cfg.Etcd) == 0 {
-		// These are needed only once the node is a coordinator, which is too late to say so.
-		for _, addr := range []string{cfg.Listen.Etcd, cfg.Listen.Peer} {
-			l, err := listen(addr)
-			if err != nil {
-				return nil, err
-			}
-			defer l.Close()
+func openNetwork(cfg Config) (_ *network, err error) {
+	n := &network{shares: room.Share(cfg.MaxConnections), etcdDial: insecure.NewCredentials()}
+	if n.certs, err = loadCerts(cfg); err != nil {
+		return nil, err
+	} else if n.certs != nil {
+		n.etcdDial = freshCredentials{credentials.NewTLS(nil), n.certs}
+	}
+	n.peers = api.Over(&http.Transport{IdleConnTimeout: 5 * time.Second, MaxIdleConnsPerHost: movesAtOnce}, n.certs)
+	listeners := []*net.Listener{&n.addr, &n.http, &n.etcd, &n.peer}
+	if len(cfg.Etcd) > 0 {
+		listeners = listeners[:2]
+	}
+	for i, l := range listeners {
+		if *l, err = listen(*cfg.Listen.all()[i]); err != nil {
+			n.close()
+			return nil, err
 		}
 	}
-	n := &network{
-		peers:    api.Client{HTTP: &http.Client{Transport: &http.Transport{IdleConnTimeout: 5 * time.Second, MaxIdleConnsPerHost: movesAtOnce}}},
-		etcdDial: insecure.NewCredentials(),
-	}
-	var err error
-	if n.addr, err = listen(cfg.Listen.Addr); err != nil {
-		return nil, err
-	}
-	if n.http, err = listen(cfg.Listen.HTTP); err != nil {
-		n.addr.Close()
-		return nil, err
+	if n.etcd != nil && n.certs == nil {
+		// etcd opens these once the node is a coordinator, which is too late to say that they are taken.
+		n.etcd.Close()
+		n.peer.Close()
+		n.etcd, n.peer = nil, nil
 	}
 	return n, nil
+}
+
+// listening returns the TLS of a port that speaks HTTP and the given protocols, or nil for none.
+func (n *network) listening(protocols ...string) *tls.Config {
+	if n.certs == nil {
+		return nil
+	}
+	return n.certs.Listening(certs.Client, append(protocols, "h2", "http/1.1")...)
+}
+
+// web adds TLS, if any, to a listener for HTTP alone.
+func (n *network) web(l net.Listener) net.Listener {
+	if n.certs == nil {
+		return l
+	}
+	return tls.NewListener(l, n.listening())
+}
+
+// relayEtcd serves etcd's two ports, if they are the node's to serve.
+func (n *network) relayEtcd(k *coordinator.Keeper) {
+	if n.etcd != nil {
+		strangers := room.New("handshakes", n.shares.Handshakes)
+		go relay(n.etcd, n.certs.Listening(certs.Node, "h2"), strangers, k.DialEtcd)
+		go relay(n.peer, n.certs.Listening(certs.Node), strangers, k.DialPeer)
+	}
 }
 
 func listen(addr string) (net.Listener, error) {
@@ -58,8 +89,11 @@ func listen(addr string) (net.Listener, error) {
 }
 
 func (n *network) close() {
-	n.addr.Close()
-	n.http.Close()
+	for _, l := range []net.Listener{n.addr, n.http, n.etcd, n.peer} {
+		if l != nil {
+			l.Close()
+		}
+	}
 	n.peers.HTTP.CloseIdleConnections()
 }
 
@@ -88,19 +122,15 @@ func newGate(l net.Listener) *gate {
 	go func() {
 		defer close(g.early.conns)
 		defer close(g.late.conns)
-		for {
-			switch conn, err := l.Accept(); {
-			case errors.Is(err, net.ErrClosed):
-				return
-			case err != nil:
-				time.Sleep(10 * time.Millisecond) // out of file descriptors
-			case g.opened.Load():
+		accepted(l, func(conn net.Conn) {
+			if g.opened.Load() {
 				g.late.conns <- conn
-			default:
-				// A client would wait for an answer that HTTP never gives: let it try again soon.
-				g.early.conns <- unanswered{conn, time.AfterFunc(2*time.Second, func() { conn.Close() })}
+				return
 			}
-		}
+			// A client would wait for an answer that HTTP never gives: let it try again soon.
+			time.AfterFunc(2*time.Second, func() { conn.Close() })
+			g.early.conns <- conn
+		})
 	}()
 	return g
 }

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock"
+	"rowlock/internal/access"
 	"rowlock/internal/folder"
 	"rowlock/internal/gateway"
 	"rowlock/internal/placement"
@@ -22,7 +24,9 @@ import (
 	"rowlock/internal/placement/coordinator"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
+	"rowlock/internal/room"
 	"rowlock/internal/server"
+	"rowlock/internal/transport"
 )
 
 // resumeMargin is how many epochs are skipped after etcd had to start from a disk, in case that
@@ -71,8 +75,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n.keeper = coordinator.New(coordinator.Config{
 		Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
-		TLS: n.network.etcdListen, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Log: n.log,
+		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Log: n.log,
 	})
+	n.network.relayEtcd(n.keeper)
 	n.directory.seat, n.directory.leaving = n.keeper.Seat, n.draining
 
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -91,16 +96,19 @@ func Run(ctx context.Context, cfg Config) error {
 
 func (n *node) run(ctx context.Context) error {
 	routes := n.routes()
-	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Ready: n.ready, Memory: n.cfg.LockMemory / 4})
+	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Options: []rowlock.Option{rowlock.WithCerts(n.cfg.Certs)},
+		Ready: n.ready, Memory: n.cfg.LockMemory / 4})
 	defer public.Close()
 	public.Mount(routes)
-	web := &http.Server{Handler: routes, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+	guarded := access.Guard(access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}, routes)
+	web := &http.Server{Handler: guarded, MaxHeaderBytes: 32 << 10, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)}
 	gateway.EnableGRPC(web)
+	room.Bound(web, n.network.shares.HTTP)
 	defer web.Close()
 	gate := newGate(n.network.addr)
-	go web.Serve(gate.early)
-	go web.Serve(n.network.http)
+	go web.Serve(n.network.web(gate.early))
+	go web.Serve(n.network.web(n.network.http))
 
 	if err := n.discover(ctx); err != nil {
 		return err
@@ -112,6 +120,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
+		TLS: n.network.listening(transport.Protocol), MaxConnections: n.cfg.MaxConnections, MaxTxns: n.cfg.MaxTxns,
 		IdleLimit: n.cfg.IdleLimit, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"fmt"
 	"slices"
 
 	"rowlock/internal/keyspace"
@@ -19,6 +20,13 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	}
 	s.calls++
 	o.counts.Calls++
+	if rec == nil && len(l.client.records) >= o.config.MaxTxns {
+		o.counts.Refused++
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
+		reply.Text = fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", len(l.client.records))
+		o.send(l, reply)
+		return
+	}
 	if rec == nil {
 		locks := s.locks.Begin()
 		if locks == nil {

@@ -13,6 +13,7 @@
 package owner
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -35,6 +36,8 @@ type Config struct {
 	Seed    uint64 // for hashing keys
 	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
 	IdleLimit time.Duration
+	// MaxTxns is how many transactions one client may have here, each counted once for each of its shards. 0 is the default.
+	MaxTxns int
 }
 
 // An Owner is all the lock state of one node.
@@ -78,8 +81,12 @@ type Owner struct {
 // DefaultBudget applies until SetLimits is called.
 const DefaultBudget = 10_000
 
+// DefaultMaxTxns lets a client's 100,000 transactions each use ten of a node's shards.
+const DefaultMaxTxns = 1_000_000
+
 // New returns an Owner with no lease and no shards.
 func New(config Config) *Owner {
+	config.MaxTxns = cmp.Or(config.MaxTxns, DefaultMaxTxns)
 	return &Owner{
 		config: config,
 		limits: func(keyspace.Table) locktable.Limits {

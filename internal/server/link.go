@@ -26,6 +26,7 @@ type link struct {
 	request wire.Request
 	charged int64 // lock memory, guarded by server.mu
 	closing atomic.Bool
+	heard   atomic.Int64 // the clock.Time of its last request
 }
 
 func (l *link) Send(r *wire.Reply) {
@@ -42,7 +43,7 @@ func (l *link) Send(r *wire.Reply) {
 
 // charge brings the lock memory that l is charged for in line with its buffers, and reports whether they fit.
 func (l *link) charge() bool {
-	switch more := int64(transport.Footprint+2*l.conn.Backlog()) - l.charged; {
+	switch more := int64(l.server.footprint+2*l.conn.Backlog()) - l.charged; {
 	case more > 0 && !l.server.memory.Reserve(more):
 		return false
 	case more < 0:
@@ -69,14 +70,32 @@ func (l *link) flush() {
 	}
 }
 
+// silence is how long a link must have been unused to lose its place. One that carries locks is renewed sooner.
+const silence = wire.MaxTrust
+
+// yield closes a link that is not in use. Its client loses nothing, and connects again when it needs to.
+func (l *link) yield() bool {
+	idle := clock.Now().Sub(clock.Time(l.heard.Load())) > silence
+	if idle {
+		l.conn.Close()
+	}
+	return idle
+}
+
 // serve runs one connection until it ends.
 func (s *Server) serve(conn *transport.Conn) {
 	l := &link{server: s, conn: conn}
 	l.state = owner.NewLink(l)
+	l.heard.Store(int64(clock.Now()))
 	defer conn.Free()
-	var err error
+	place, err := s.linked.Enter(conn.Stream().RemoteAddr(), l.yield)
+	if err == nil {
+		defer place.Leave()
+	}
 	s.With(func(*owner.Owner, clock.Time) {
 		switch {
+		case err != nil:
+			err = refusal(err.Error())
 		case s.links == nil:
 			err = refusal("the node is stopping")
 		case !l.charge():
@@ -131,13 +150,15 @@ func (l *link) handle(message []byte) error {
 	s, request := l.server, &l.request
 	now := s.lock()
 	defer s.unlock()
+	l.heard.Store(int64(now))
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
 		s.owner.Receive(l.state, request, now)
-		if n == maxBatch {
+		// Six bytes can ask for every route, so what is not yet charged for must go out first.
+		if n == maxBatch || request.Op == wire.Op_LOOKUP {
 			break
 		}
 		message, more = l.conn.Next()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock/internal/room"
 	"rowlock/internal/transport"
 )
 
@@ -25,7 +26,7 @@ func (s *Server) Serve(l net.Listener) (rest net.Listener) {
 			c, err := l.Accept()
 			switch {
 			case err == nil:
-				go s.sort(c, others)
+				go s.sort(c, s.strangers.Wait(c), others)
 			case errors.Is(err, net.ErrClosed):
 				_ = others.Close()
 				return
@@ -39,9 +40,9 @@ func (s *Server) Serve(l net.Listener) (rest net.Listener) {
 	return others
 }
 
-func (s *Server) sort(c net.Conn, others *sieve) {
+func (s *Server) sort(c net.Conn, waiting *room.Place, others *sieve) {
 	conn, other, err := transport.Server(c, s.config.TLS, handshakeTimeout)
-	switch {
+	switch waiting.Leave(); {
 	case err != nil:
 		s.config.Log.Debug("refused a connection", "from", c.RemoteAddr(), "error", err)
 	case conn != nil:

@@ -16,19 +16,22 @@ import (
 	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
 	"rowlock/internal/owner"
+	"rowlock/internal/room"
 	"rowlock/internal/transport"
 	"rowlock/internal/wire"
 )
 
 // Config is what never changes while a Server runs.
 type Config struct {
-	Cluster    string
-	Shards     int
-	LockMemory int64
-	Secret     []byte        // the same on every node
-	TLS        *tls.Config   // nil for none; its NextProtos must include transport.Protocol
-	IdleLimit  time.Duration // as in owner.Config
-	Log        *slog.Logger
+	Cluster        string
+	Shards         int
+	LockMemory     int64
+	Secret         []byte        // the same on every node
+	TLS            *tls.Config   // nil for none; its NextProtos must include transport.Protocol
+	IdleLimit      time.Duration // as in owner.Config
+	MaxTxns        int           // likewise
+	MaxConnections int           // links from one host; 0 for the default
+	Log            *slog.Logger
 }
 
 // The owner's figures.
@@ -55,6 +58,9 @@ type Server struct {
 
 	surveying chan struct{}
 
+	footprint         int // of one link
+	strangers, linked *room.Room
+
 	mu     sync.Mutex
 	owner  *owner.Owner
 	memory *locktable.Memory
@@ -77,9 +83,14 @@ func New(config Config) *Server {
 		memory:    locktable.NewMemory(config.LockMemory),
 		links:     map[*link]struct{}{},
 	}
+	// Links may take half the lock memory, so that there is always some for locks.
+	shares := room.Share(config.MaxConnections)
+	s.footprint = transport.Footprint(config.TLS != nil)
+	shares.Links.Total = min(shares.Links.Total, int(config.LockMemory/2)/s.footprint)
+	s.strangers, s.linked = room.New("handshakes", shares.Handshakes), room.New("links", shares.Links)
 	s.owner = owner.New(owner.Config{
 		Cluster: config.Cluster, Shards: config.Shards, Memory: s.memory, Secret: config.Secret, Seed: rand.Uint64(),
-		IdleLimit: config.IdleLimit,
+		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns,
 	})
 	s.running.Go(s.run)
 	return s

@@ -21,7 +21,13 @@ const (
 )
 
 // Footprint is about how much memory an idle Conn and the goroutine that reads it take.
-const Footprint = readBuffer + 2*keptBuffer + 8<<10
+func Footprint(secure bool) int {
+	const plain = readBuffer + 2*keptBuffer + 8<<10
+	if secure {
+		return plain + 40<<10 // a buffer for the largest record, certificates, and the stack of a handshake
+	}
+	return plain
+}
 
 // A Message is a protobuf message with generated fast encoding.
 type Message interface {

@@ -19,6 +19,9 @@ const Protocol = "rowlock"
 // Each side opens with the magic and its version. No HTTP request starts with the magic's first byte.
 const magic = "\x00rowlock"
 
+// wantsTLS answers a peer that speaks without. A link's client finds that it is no greeting.
+const wantsTLS = "HTTP/1.0 400 Bad Request\r\n\r\nthis node speaks TLS, and wants a certificate (--certs)\n"
+
 var greeting = append([]byte(magic), wire.Version)
 
 var (
@@ -68,6 +71,9 @@ func Server(c net.Conn, config *tls.Config, timeout time.Duration) (link *Conn, 
 	if config != nil {
 		secure := tls.Server(s, config)
 		if err := secure.Handshake(); err != nil {
+			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+				_, _ = io.WriteString(c, wantsTLS)
+			}
 			return nil, nil, err
 		}
 		if secure.ConnectionState().NegotiatedProtocol != Protocol {

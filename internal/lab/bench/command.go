@@ -101,6 +101,9 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 		c.LockMemory = int64(n)
 		return err
 	})
+	f.BoolVar(&c.TLS, "tls", false, "start the cluster with mutual TLS")
+	f.StringVar(&c.Certs, "certs", "", "the `folder` of an admin's certificate for the cluster at --addr")
+	f.IntVar(&c.Consoles, "consoles", 0, "make the requests of this many open consoles, each at another node")
 	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
 	f.StringVar(&c.ServerCores, "server-cores", "", "pin the nodes to these `cores`: 0-3 to share them, 0-1/2-3 to deal them out")
 	f.StringVar(&c.GeneratorCores, "generator-cores", "", "pin this process to these `cores`")

@@ -21,6 +21,9 @@ type Config struct {
 	Policy         string   `json:"policy,omitempty"`
 	ServerCores    string   `json:"server_cores,omitempty"`
 	GeneratorCores string   `json:"generator_cores,omitempty"`
+	TLS            bool     `json:"tls,omitempty"`
+	Certs          string   `json:"-"`
+	Consoles       int      `json:"consoles,omitempty"`
 	KeepAwake      bool     `json:"keep_awake"`
 
 	Seed      uint64        `json:"seed"`
@@ -107,6 +110,8 @@ func (c Config) Validate() error {
 		return errors.New("rates, counts and times cannot be negative")
 	case c.RingMin < 2 || c.RingMax < c.RingMin || c.RingMax > workload.MaxRing:
 		return fmt.Errorf("--ring-size must be from 2 to %d", workload.MaxRing)
+	case c.TLS && len(c.Addr) > 0 || c.Certs != "" && len(c.Addr) == 0:
+		return errors.New("--tls is for a cluster that the run starts, and --certs for the one at --addr")
 	case c.Accounts < 2:
 		return errors.New("--accounts must be at least 2")
 	case !slices.Contains(workload.Shapes, workload.Shape(c.Shape)):

@@ -21,16 +21,17 @@ func Rowlock(binary string) Starter {
 		defer cancel()
 		sys, seeds := &System{Name: "rowlock", Stop: func() {}}, c.Addr
 		if len(seeds) == 0 {
-			cluster, stop, err := StartCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget, LockMemory: c.LockMemory})
+			cluster, stop, err := StartCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
+				LockMemory: c.LockMemory, TLS: c.TLS})
 			if err != nil {
 				return nil, err
 			}
-			seeds, sys.Stop = cluster.Seeds(), stop
+			seeds, sys.Stop, c.Certs = cluster.Seeds(), stop, cluster.Certs("admin")
 			for _, n := range cluster.Nodes() {
 				sys.PIDs = append(sys.PIDs, n.PID)
 			}
 		}
-		sys.Connect = Dial(seeds)
+		sys.Connect = Dial(seeds, rowlock.WithCerts(c.Certs))
 		if err := survey(ctx, c, seeds, sys); err != nil {
 			sys.Stop()
 			return nil, err
@@ -54,11 +55,11 @@ func StartCluster(ctx context.Context, config local.Config) (cluster *local.Clus
 }
 
 // Dial returns System.Connect for servers that speak rowlock's protocol.
-func Dial(seeds []string) func(context.Context) (Conn, error) {
+func Dial(seeds []string, opts ...rowlock.Option) func(context.Context) (Conn, error) {
 	return func(ctx context.Context) (Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 		defer cancel()
-		client, err := rowlock.Dial(ctx, seeds)
+		client, err := rowlock.Dial(ctx, seeds, opts...)
 		return workload.Rowlock{Client: client}, err
 	}
 }
@@ -69,7 +70,10 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	if c.Generator > 0 {
 		return nil
 	}
-	var admin api.Client
+	admin, err := api.NewClient(c.Certs)
+	if err != nil {
+		return err
+	}
 	status, err := admin.Status(ctx, seeds[0])
 	if err != nil {
 		return err
@@ -85,14 +89,15 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	for _, s := range c.settlements() {
 		sys.MaxEntries = max(sys.MaxEntries, tables.Of(s.Table.String()).ExactLimit+2)
 	}
-	sys.Usage = func(ctx context.Context, afterGC bool) Usage { return nodesUsage(ctx, status.Nodes, afterGC) }
+	sys.Usage = func(ctx context.Context, afterGC bool) Usage { return nodesUsage(ctx, admin, status.Nodes, afterGC) }
+	openConsoles(c, admin, status.Nodes, sys)
 	return err
 }
 
-func nodesUsage(ctx context.Context, nodes []api.NodeStatus, afterGC bool) (sum Usage) {
-	ask := api.Client{}.Stats
+func nodesUsage(ctx context.Context, admin api.Client, nodes []api.NodeStatus, afterGC bool) (sum Usage) {
+	ask := admin.Stats
 	if afterGC {
-		ask = api.Client{}.StatsAfterGC
+		ask = admin.StatsAfterGC
 	}
 	var wg sync.WaitGroup
 	usages := slices.Repeat([]Usage{{Missing: 1}}, len(nodes))

@@ -30,6 +30,7 @@ type Config struct {
 	ExactLimit int
 	LockMemory int64
 	Restart    bool // start a node again whenever it ends
+	TLS        bool // make certificates, and use them: see Certs
 
 	Args func(i int) []string // more flags for node i
 	Env  []string             // added to each node's environment
@@ -105,6 +106,9 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 func (c *Cluster) form(ctx context.Context) error {
 	os.Remove(c.path("cluster.json")) // its presence says that the cluster serves
 	l, err := c.layOut()
+	if err == nil {
+		err = c.secure()
+	}
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,9 @@ func (c *Cluster) command(i int, founder bool) []string {
 	number("--budget", int64(c.cfg.Budget))
 	number("--exact-limit", int64(c.cfg.ExactLimit))
 	number("--lock-memory", c.cfg.LockMemory)
-	if c.cfg.Host != nil {
+	if c.cfg.TLS {
+		argv = append(argv, "--certs", c.Certs(p.Name))
+	} else if c.cfg.Host != nil {
 		argv = append(argv, "--insecure")
 	}
 	if c.cfg.Args != nil {

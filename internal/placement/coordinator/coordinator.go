@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"rowlock/internal/certs"
 	"rowlock/internal/clock"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
@@ -29,8 +29,9 @@ type Config struct {
 	Dir                    string // etcd's own folder
 	Self                   record.Node
 	ListenEtcd, ListenPeer string
-	TLS                    transport.TLSInfo // for both ports; empty for none
-	Store                  *store.Store
+	// With Certs the member opens neither port: the node does, and relays to DialEtcd and DialPeer.
+	Certs *certs.Folder
+	Store *store.Store
 	// Roster returns the roster as this process has read it from etcd (empty until it has),
 	// and a channel that is closed when that changes. The node must remember it across a crash.
 	Roster func() (record.Roster, <-chan struct{})
@@ -45,6 +46,8 @@ type Keeper struct {
 	lonely   clock.Time // since when it has found no quorum
 	suspect  []uint64   // voters to remove as soon as there is one
 	deferred int        // how often it has put off joining
+	bundle   string     // the CAs that the running member started with
+	outdated clock.Time // since when there have been others
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
@@ -119,6 +122,9 @@ func (k *Keeper) wipe() error {
 }
 
 func (k *Keeper) start(members []store.Member, token string) error {
+	if k.cfg.Certs != nil {
+		k.bundle = k.cfg.Certs.Bundle()
+	}
 	e, err := startEtcd(k.cfg, members, token)
 	if err != nil {
 		return err
@@ -133,6 +139,7 @@ func (k *Keeper) start(members []store.Member, token string) error {
 func (k *Keeper) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		roster, changed := k.cfg.Roster()
+		k.followBundle(ctx, roster)
 		settled, err := k.step(ctx, roster)
 		pause := 20 * time.Millisecond
 		if err != nil && ctx.Err() == nil {
@@ -144,7 +151,9 @@ func (k *Keeper) Run(ctx context.Context) {
 			stopped = e.Server.StopNotify()
 		}
 		again := time.After(pause)
-		if settled {
+		if settled && k.cfg.Certs != nil && stopped != nil {
+			again = time.After(turn / 4)
+		} else if settled {
 			again = nil
 		}
 		select {

@@ -23,7 +23,7 @@ func init() {
 }
 
 func (c Config) url(addr string) url.URL {
-	if c.TLS.Empty() {
+	if c.Certs == nil {
 		return url.URL{Scheme: "http", Host: addr}
 	}
 	return url.URL{Scheme: "https", Host: addr}
@@ -35,7 +35,11 @@ func startEtcd(c Config, members []store.Member, token string) (*embed.Etcd, err
 	cfg.Name, cfg.Dir = "self", c.Dir
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = []url.URL{c.url(c.ListenEtcd)}, []url.URL{c.url(c.Self.Etcd)}
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = []url.URL{c.url(c.ListenPeer)}, []url.URL{c.url(c.Self.Peer)}
-	cfg.ClientTLSInfo, cfg.PeerTLSInfo = c.TLS, c.TLS
+	if c.Certs != nil {
+		if err := secure(cfg, c); err != nil {
+			return nil, err
+		}
+	}
 
 	initial := []string{"self=" + cfg.AdvertisePeerUrls[0].String()}
 	for _, m := range members {

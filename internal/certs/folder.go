@@ -1,0 +1,154 @@
+package certs
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// The files of a Folder, named as in a Kubernetes TLS secret.
+const (
+	BundleFile = "ca.crt" // every CA to trust
+	CertFile   = "tls.crt"
+	KeyFile    = "tls.key"
+)
+
+// recheck is how often a Folder that is in use looks at its files.
+const recheck = time.Second
+
+// A Folder is one holder's certificate, key and CA bundle. It follows its files, and keeps
+// the last good ones while they are missing or do not fit together. It starts no goroutine.
+type Folder struct {
+	Dir string
+	log *slog.Logger
+
+	mu      sync.Mutex
+	checked time.Time
+	seen    files // good or not
+	current *contents
+}
+
+type files struct{ bundle, cert, key string }
+
+type contents struct {
+	bundle string
+	pair   tls.Certificate
+	roots  *x509.CertPool
+}
+
+// Load reads a folder. log, unless nil, is told whenever it changes.
+func Load(dir string, log *slog.Logger) (*Folder, error) {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	f := &Folder{Dir: dir, log: log, checked: time.Now()}
+	var err error
+	if f.seen, err = readFiles(dir); err == nil {
+		f.current, err = f.seen.parse(Client)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot use the certificates in %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func readFiles(dir string) (f files, err error) {
+	read := func(name string) string {
+		data, failure := os.ReadFile(filepath.Join(dir, name))
+		if err == nil {
+			err = failure
+		}
+		return string(data)
+	}
+	f = files{read(BundleFile), read(CertFile), read(KeyFile)}
+	return f, err
+}
+
+func (f files) parse(least Role) (_ *contents, err error) {
+	c := &contents{bundle: f.bundle, roots: x509.NewCertPool()}
+	if !c.roots.AppendCertsFromPEM([]byte(f.bundle)) {
+		return nil, errors.New(BundleFile + " holds no certificate")
+	}
+	if c.pair, err = tls.X509KeyPair([]byte(f.cert), []byte(f.key)); err != nil {
+		return nil, err
+	}
+	if IdentityOf(c.pair.Leaf).Role < least {
+		return nil, fmt.Errorf("%s has the common name %q, and not %q", CertFile, c.pair.Leaf.Subject.CommonName, least.CommonName())
+	}
+	between := x509.NewCertPool()
+	between.AppendCertsFromPEM([]byte(f.cert))
+	_, err = c.pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return c, err
+}
+
+func (f *Folder) contents() *contents {
+	// A handshake must not queue behind a slow disk, so the files are read without the mutex.
+	f.mu.Lock()
+	current, due := f.current, time.Since(f.checked) >= recheck
+	if due {
+		f.checked = time.Now()
+	}
+	f.mu.Unlock()
+	if !due {
+		return current
+	}
+	found, err := readFiles(f.Dir)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if found == f.seen {
+		return f.current
+	}
+	var next *contents
+	if f.seen = found; err == nil {
+		next, err = found.parse(IdentityOf(f.current.pair.Leaf).Role)
+	}
+	if err != nil {
+		f.log.Warn("keeping the certificates in use: the new ones are no good", "dir", f.Dir, "why", err)
+	} else {
+		f.current = next
+		f.log.Info("reloaded the certificates", "dir", f.Dir, "expires", next.pair.Leaf.NotAfter)
+	}
+	return f.current
+}
+
+// Leaf returns the certificate in use.
+func (f *Folder) Leaf() *x509.Certificate { return f.contents().pair.Leaf }
+
+// Bundle returns the text of the CA bundle in use.
+func (f *Folder) Bundle() string { return f.contents().bundle }
+
+// Listening returns the configuration of a port that is open to the given role and those above it.
+func (f *Folder) Listening(least Role, protocols ...string) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		c := f.contents()
+		return &tls.Config{
+			MinVersion: tls.VersionTLS13, NextProtos: protocols, Certificates: []tls.Certificate{c.pair},
+			ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.roots, VerifyConnection: require(least),
+			SessionTicketsDisabled: true, // every connection faces the present bundle
+		}, nil
+	}}
+}
+
+// Dialling returns the configuration for a connection to a node, made now. The caller sets its ServerName.
+func (f *Folder) Dialling() *tls.Config {
+	c := f.contents()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: c.roots, VerifyConnection: require(Node),
+		// Unlike Certificates, this presents it to a node that asks for another CA, which then says what is wrong.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil },
+	}
+}
+
+// Dial connects to a node, and fits http.Transport.DialTLSContext.
+func (f *Folder) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	// The transport lets a dial outlive its request.
+	return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: 10 * time.Second}, Config: f.Dialling()}).DialContext(ctx, network, addr)
+}
