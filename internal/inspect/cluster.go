@@ -68,11 +68,12 @@ func (in *Inspector) Overview(ctx context.Context) (api.Overview, error) {
 		return in.overview, nil
 	}
 	ctx = context.WithoutCancel(ctx) // others will read it, and every step has a time limit
+	asked := time.Now() // which is when the counters are read, however long a silent node keeps the answer back
 	status, err := in.config.Status(ctx)
 	if err != nil {
 		return api.Overview{}, err
 	}
-	o := api.Overview{AtMs: time.Now().UnixMilli(), Status: status, WaitCounts: map[string][]uint64{}}
+	o := api.Overview{AtMs: asked.UnixMilli(), Status: status, WaitCounts: map[string][]uint64{}}
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(n api.NodeStatus) bool {
 		return n.Stats == nil || len(n.Shards) == 0 && n.Stats.Deadlocks == 0
 	})

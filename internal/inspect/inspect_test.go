@@ -223,6 +223,8 @@ func rememberDeadlock(s *scene) {
 
 func rankKeys(s *scene) {
 	const table = 601 // no other test has waited here
+	// Counts are exact only for the first 32 waits of each 100 ms, and an earlier test may just have used those up.
+	time.Sleep(100 * time.Millisecond)
 	holder := s.hold("holder", table, 1, 2)
 	var outcomes []<-chan error
 	for _, key := range []int64{1, 2, 2, 2} {
