@@ -1,10 +1,14 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
+	"runtime"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -20,12 +24,15 @@ const dialTimeout = 3 * time.Second
 // maxBatch bounds how long one connection holds the mutex.
 const maxBatch = 32
 
+var busyBatch = func() int { n, _ := strconv.Atoi(os.Getenv("RL_BUSY")); return cmp.Or(n, 4) }()
+
 // A conn is a holder.Conn on a real connection.
 type conn struct {
 	driver  *Driver
 	stream  *transport.Conn
 	link    *holder.Link
 	closing atomic.Bool
+	busy    atomic.Bool // its last read woke several callers
 }
 
 func (c *conn) Send(r *wire.Request) {
@@ -43,6 +50,10 @@ func (c *conn) flush() {
 	if c.closing.Load() {
 		c.stream.Close()
 	} else {
+		if c.busy.Load() {
+			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
+			runtime.Gosched()
+		}
 		c.stream.Flush()
 	}
 }
@@ -124,5 +135,6 @@ func (c *conn) handle(message []byte, reply *wire.Reply) error {
 		}
 		message, more = c.stream.Next()
 	}
+	c.busy.Store(len(d.finished) >= busyBatch)
 	return nil
 }

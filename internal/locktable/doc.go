@@ -23,7 +23,8 @@
 //  2. A call is granted when no other transaction holds anything in conflict with its need, and no earlier call of
 //     another transaction reserves anything in conflict with it. A call that needs nothing is granted at once.
 //  3. A waiting call reserves its need. So later calls cannot keep taking its keys in turn, and it is granted once
-//     the holders and the calls that came before it have gone.
+//     the holders and the calls that came before it have gone. One that joins a crowded table reserves its keys
+//     one by one, as each stops it, which comes to the same in the end and makes no convoy.
 //  4. But a call that a range blocks, held or awaited, is confined: it reserves only inside that range, its window.
 //     Otherwise a settlement would hold up every key that anyone asked for together with one of its own. Several
 //     ranges leave it what they have in common, and a call behind a confined call gets that call's window.

@@ -29,6 +29,7 @@ func (c *call) setWindow(w window) {
 // An obstacle is why a call cannot be granted: one claim, held or reserved, and the window that ranges leave the call.
 type obstacle struct {
 	claim  *claim
+	key    keyspace.Key // where, unless a range is the cause
 	window window
 }
 
@@ -43,8 +44,8 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 		c.findCallAhead(need, &o)
 	}
 	for i := 0; o.claim == nil && i < len(need); i++ {
-		tb.held.conflicts(&need[i], others(c.holding), func(held *claim, _ keyspace.Range) step {
-			o.claim = held
+		tb.held.conflicts(&need[i], others(c.holding), func(held *claim, at keyspace.Range) step {
+			o.claim, o.key = held, at.Lo
 			return stop
 		})
 	}
@@ -96,7 +97,7 @@ func (c *call) findCallAhead(need []piece, o *obstacle) {
 		}
 		ahead := r.call.window
 		if o.claim == nil || ahead.confined && !o.window.confined {
-			o.claim = r
+			o.claim, o.key = r, at.Lo
 		}
 		if ahead.confined {
 			o.window.narrow(ahead.span)

@@ -21,6 +21,7 @@ type call struct {
 	need      []piece          // as of the last look
 	cover     []keyspace.Range // likewise: the replacement
 	window    window
+	stops     []keyspace.Key // if not nil, it reserves only these: see noteStop
 	wanted    []*claim
 	reserved  []*claim
 	link      link
@@ -67,12 +68,37 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	}
 	c.cover = p.cut.cover
 	changed := c.need == nil || len(a.keys) != len(c.keys) || !slices.EqualFunc(c.need, p.need, samePiece)
+	stopped := s.noteStop(c, p, o, changed)
 	if changed {
 		s.want(c, a, p)
 	}
-	if changed || o.window != c.window {
+	if changed || stopped || o.window != c.window {
 		s.reserve(c, o.window)
 	}
+}
+
+const (
+	defaultCrowd = 32 // waiting calls in one table
+	maxStops     = 64
+)
+
+// noteStop keeps a call that joins a crowd from reserving any keys but those that have stopped it, and reports
+// whether that has changed. Reserving them all would put everyone who wants any of them behind its longest queue,
+// and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
+func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
+	simple := o.claim != nil && !o.window.confined && len(p.need) == 1 && p.need[0].kind == exactKeys && len(p.keys) <= maxStops
+	switch joins := c.need == nil && c.holding.table.waiters > s.crowd; {
+	case !joins && c.stops == nil:
+		return false
+	case !simple || changed && !joins:
+		c.stops = nil
+		return true
+	}
+	at, known := slices.BinarySearchFunc(c.stops, o.key, keyspace.Key.Compare)
+	if !known {
+		c.stops = slices.Concat(c.stops[:at], []keyspace.Key{o.key}, c.stops[at:]) // the old claim still uses the old list
+	}
+	return !known
 }
 
 func samePiece(a, b piece) bool {
@@ -107,6 +133,9 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 // reserve makes c reserve what it needs inside w.
 func (s *Shard) reserve(c *call, w window) {
 	parts := c.need
+	if c.stops != nil {
+		parts = []piece{keysPiece(c.stops, c.mode)}
+	}
 	if c.window.confined && !s.admit(cost(parts), 0) {
 		parts = nil // with no memory left, it does without
 	}

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"math"
+	"os"
 	"sync"
 
 	"rowlock/internal/keyspace"
@@ -37,6 +38,7 @@ type Shard struct {
 	unordered    roster[*index]
 
 	clock    uint64 // orders calls and claims
+	crowd    int    // see noteStop
 	youngest uint64 // the age of the last call to wait
 
 	used, charged int64 // bytes: in use, and taken from config.Memory
@@ -69,9 +71,16 @@ type Txn struct {
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}
 
+var crowdSwitch = func() int {
+	if os.Getenv("RL_NOCROWD") != "" {
+		return math.MaxInt
+	}
+	return defaultCrowd
+}()
+
 // NewShard returns an empty shard.
 func NewShard(c Config) *Shard {
-	return &Shard{config: c, tables: map[keyspace.Table]*table{}}
+	return &Shard{config: c, crowd: crowdSwitch, tables: map[keyspace.Table]*table{}}
 }
 
 func (s *Shard) tick() uint64 {
