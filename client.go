@@ -80,7 +80,10 @@ func (c *Client) Begin(opts ...TxnOption) *Txn {
 
 const (
 	firstBackoff = 500 * time.Microsecond
-	lastBackoff  = 200 * time.Millisecond
+	// Backing off is all that thins a crowd whose members keep deadlocking, so it can grow long.
+	// After any other failure it stays short, to notice soon that the shard is back.
+	lastBackoff   = 2 * time.Second
+	outageBackoff = 200 * time.Millisecond
 	// A failed attempt waits this long for its release. A shard that is away gets it in the background.
 	releasePatience = 250 * time.Millisecond
 )
@@ -93,11 +96,16 @@ const (
 func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
 	t := c.Begin(opts...)
 	for backoff := firstBackoff; ; backoff = min(2*backoff, lastBackoff) {
-		if err := attempt(ctx, t, f); err == nil {
+		err := attempt(ctx, t, f)
+		switch {
+		case err == nil:
 			return t.Release(ctx)
-		} else if !retryable(err) {
+		case !retryable(err):
 			return err
-		} else if ended := sleep(ctx, rand.N(backoff)); ended != nil {
+		case !errors.Is(err, ErrDeadlock):
+			backoff = min(backoff, outageBackoff)
+		}
+		if ended := sleep(ctx, rand.N(backoff)); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
 		t = c.Begin(append(slices.Clip(opts), WithRetryOf(t))...)

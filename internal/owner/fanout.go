@@ -9,11 +9,11 @@ import (
 	"rowlock/internal/wire"
 )
 
-// A waiter with many blockers multiplies every probe that reaches it, and a knot of such waiters can bury a node's
-// links, renewals and all. So they draw on one allowance of time, which leaves other waiters' probes alone.
-// When it runs low, fresh probes cross only a few edges or none. Periodic ones, which must miss nothing, wait their turn.
+// A waiter with several blockers multiplies every probe that reaches it, and a tangle of such waiters can bury a node's
+// links, renewals and all. So branching draws on one allowance of time; following a chain or a ring is free.
+// When the allowance runs low a fresh probe takes one edge only. A periodic one, which must miss nothing, waits its turn.
 const (
-	narrow = 8 // the most edges that cost nothing
+	manyEdges = 8 // past this, even reading them is charged
 
 	// What is charged: several times the real cost, so that all this takes a small part of a core.
 	messageCost = 20 * time.Microsecond
@@ -29,24 +29,31 @@ type postponed struct {
 	probe  *wire.Probe
 }
 
-func (o *Owner) spend(rec *record, cost time.Duration) {
-	if rec.wide {
-		o.spent = max(o.spent, o.now).Add(cost)
-	}
-}
+func (o *Owner) spend(cost time.Duration) { o.spent = max(o.spent, o.now).Add(cost) }
 
 func (o *Owner) affordable() bool { return o.affordableAt() <= o.now }
 
 func (o *Owner) affordableAt() clock.Time { return o.spent.Add(-allowance) }
 
-// thin leaves a fresh probe only a few edges once half the allowance is gone. In a knot, any will do.
-func (o *Owner) thin(p *wire.Probe, edges []locktable.Edge) []locktable.Edge {
-	if !p.Fresh || len(edges) <= narrow || o.spent.Sub(o.now) < allowance/2 {
+// ration returns the edges of rec that p is to cross now.
+func (o *Owner) ration(rec *record, p *wire.Probe) []locktable.Edge {
+	short := !o.affordable() || p.Fresh && o.spent.Sub(o.now) > allowance/2
+	if origin := o.find(deadlock.IDOf(p.Origin), rec.shard); origin != nil && (short || rec.wide) {
+		// That is a cycle. Once it is broken, another probe looks for the next.
+		if e, found := rec.locks.EdgeTo(origin.locks, 0); found {
+			return append(o.edges[:0], e)
+		}
+	}
+	if rec.wide && !o.affordable() {
+		o.postpone(rec, p)
+		return nil
+	}
+	edges := o.edgesOf(rec)
+	if len(edges) <= 1 || !short {
 		return edges
 	}
-	const few = 2
-	from := int(o.counts.Probes % uint64(len(edges)-few+1))
-	return edges[from : from+few]
+	o.postpone(rec, p)
+	return edges[o.counts.Probes%uint64(len(edges)):][:1]
 }
 
 func (o *Owner) postpone(rec *record, p *wire.Probe) {

@@ -45,7 +45,9 @@ func (o *Owner) nudgeBlockersOf(rec *record) {
 		o.nudge(rec, true) // one message, and its own probe goes as far as can be afforded
 	} else {
 		for _, e := range edges {
-			o.spend(rec, messageCost)
+			if rec.wide {
+				o.spend(messageCost)
+			}
 			o.nudge(recordOf(e.Blocker), true)
 		}
 	}
@@ -97,23 +99,12 @@ func (o *Owner) probe(rec *record, p *wire.Probe) {
 }
 
 func (o *Owner) search(rec *record, p *wire.Probe) {
-	if origin := o.find(deadlock.IDOf(p.Origin), rec.shard); origin != nil && rec.wide {
-		if e, found := rec.locks.EdgeTo(origin.locks, 0); found {
-			o.cross(rec, p, []locktable.Edge{e})
-			return
-		}
-	}
-	if rec.wide && !o.affordable() {
-		o.postpone(rec, p)
-		return
-	}
-	o.cross(rec, p, o.thin(p, o.edgesOf(rec)))
-}
-
-func (o *Owner) cross(rec *record, p *wire.Probe, edges []locktable.Edge) {
-	for _, e := range edges {
+	edges := o.ration(rec, p)
+	for i, e := range edges {
 		if next := o.relay.Cross(p, describe(rec, e), len(edges) > 1); next != nil {
-			o.spend(rec, messageCost)
+			if i > 0 {
+				o.spend(messageCost)
+			}
 			o.forwardProbe(recordOf(e.Blocker), next)
 		}
 	}
@@ -207,8 +198,9 @@ func (rec *record) weight() *wire.Member {
 func (o *Owner) edgesOf(rec *record) []locktable.Edge {
 	o.edges = o.edges[:0]
 	rec.shard.locks.Edges(rec.locks, func(e locktable.Edge) { o.edges = append(o.edges, e) })
-	rec.wide = len(o.edges) > narrow
-	o.spend(rec, edgeCost*time.Duration(len(o.edges)))
+	if rec.wide = len(o.edges) > manyEdges; rec.wide {
+		o.spend(edgeCost * time.Duration(len(o.edges)))
+	}
 	return o.edges
 }
 
