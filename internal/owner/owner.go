@@ -61,7 +61,7 @@ type Owner struct {
 	relay     *deadlock.Relay
 	newWaits  []newWait  // oldest first
 	spent     clock.Time // of the allowance for wide waiters, up to here
-	postponed []postponed
+	postponed postponedProbes
 	killed    []killing
 	deadlocks []Deadlock // the most recent
 	counts    Counts
@@ -136,7 +136,7 @@ func (o *Owner) Due() clock.Time {
 		// Waits that fall due close together share one wake-up.
 		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
 	}
-	if len(o.postponed) > 0 {
+	if o.postponed.shortest() != nil {
 		due = min(due, o.affordableAt())
 	}
 	return due

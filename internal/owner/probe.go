@@ -44,8 +44,8 @@ func (o *Owner) nudgeBlockersOf(rec *record) {
 	if edges := o.edgesOf(rec); rec.wide && !o.affordable() {
 		o.nudge(rec, true) // one message, and its own probe goes as far as can be afforded
 	} else {
-		for _, e := range edges {
-			if rec.wide {
+		for i, e := range edges {
+			if i > 0 {
 				o.spend(messageCost)
 			}
 			o.nudge(recordOf(e.Blocker), true)
@@ -132,15 +132,19 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 		return true
 	case deadlock.Pass:
 		if e.Soft {
-			waiter.shard.locks.Pass(waiter.locks, call)
-			o.counts.Passes++
+			o.pass(waiter, call)
 		}
-		// It may be on another cycle, which this one was hiding.
-		o.newWaits = append(o.newWaits, newWait{waiter, call, o.now})
 	case deadlock.Abort:
 		o.abort(waiter, call, p)
 	}
 	return false
+}
+
+func (o *Owner) pass(rec *record, call uint64) {
+	rec.shard.locks.Pass(rec.locks, call)
+	o.counts.Passes++
+	// If it has to wait all the same, that can be on another cycle.
+	o.newWaits = append(o.newWaits, newWait{rec, call, o.now})
 }
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.
