@@ -3,8 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +14,13 @@ import (
 
 // checkEvery is how often a Recorder calls Err on the transactions that hold locks. Each nil extends the time for
 // which one is known to have counted on them, and a killed process has no other way to say so.
-const checkEvery = 40 * time.Millisecond
+//
+// Bystanders are checked only as they release, and of the others a random few hundred each time: a stall leaves tens
+// of thousands holding locks, and checking them all was a load of its own on the client.
+const (
+	checkEvery  = 40 * time.Millisecond
+	mostChecked = 256
+)
 
 // A Recorder is a client that writes down each of its calls. It is a workload.Client.
 type Recorder struct {
@@ -35,15 +39,23 @@ func NewRecorder(c *rowlock.Client, out *Writer) *Recorder {
 	r := &Recorder{client: c, out: out, holders: map[*Txn]bool{}, stop: func() { cancel(); watching.Wait() }}
 	watching.Go(func() {
 		for ticks := time.Tick(checkEvery); ctx.Err() == nil; <-ticks {
-			r.mu.Lock()
-			holders := slices.Collect(maps.Keys(r.holders))
-			r.mu.Unlock()
-			for _, t := range holders {
+			for _, t := range r.someHolders() {
 				_ = t.Err()
 			}
 		}
 	})
 	return r
+}
+
+func (r *Recorder) someHolders() (some []*Txn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for t := range r.holders {
+		if some = append(some, t); len(some) == mostChecked {
+			break
+		}
+	}
+	return some
 }
 
 // Close closes the client, and leaves the Writer open.
@@ -59,14 +71,15 @@ func (r *Recorder) Begin(o workload.Options) workload.Txn {
 		options = append(options, rowlock.WithLockTimeout(o.LockTimeout))
 	}
 	txn := r.client.Begin(options...)
-	return &Txn{recorder: r, txn: txn, id: TxnID(txn.ID())}
+	return &Txn{recorder: r, txn: txn, id: TxnID(txn.ID()), bystander: o.Class == workload.Bystander}
 }
 
 // A Txn is a rowlock.Txn that is being recorded. Its calls may run concurrently.
 type Txn struct {
-	recorder *Recorder
-	txn      *rowlock.Txn
-	id       TxnID
+	recorder  *Recorder
+	txn       *rowlock.Txn
+	id        TxnID
+	bystander bool
 
 	mu                sync.Mutex
 	calls             int
@@ -111,7 +124,7 @@ func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error)
 	t.recorder.out.Add(&e)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err == nil && !t.holding && !t.released {
+	if err == nil && !t.holding && !t.released && !t.bystander {
 		t.setHolding(true)
 	}
 	return workload.Grant{Fence: g.Fence, Ranges: g.Ranges, Entries: g.Entries, Waited: g.Waited}, err
@@ -152,7 +165,9 @@ func (t *Txn) Release(ctx context.Context) error {
 	_ = t.Err()
 	t.mu.Lock()
 	t.released = true
-	t.setHolding(false)
+	if t.holding {
+		t.setHolding(false)
+	}
 	t.mu.Unlock()
 	t.recorder.out.Add(&Event{Kind: Release, Txn: t.id})
 	err := t.txn.Release(ctx)
