@@ -1,14 +1,11 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +21,8 @@ const dialTimeout = 3 * time.Second
 // maxBatch bounds how long one connection holds the mutex.
 const maxBatch = 32
 
-var busyBatch = func() int { n, _ := strconv.Atoi(os.Getenv("RL_BUSY")); return cmp.Or(n, 4) }()
+// A read that wakes this many callers marks its connection as busy.
+const busyBatch = 3
 
 // A conn is a holder.Conn on a real connection.
 type conn struct {

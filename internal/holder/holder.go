@@ -74,6 +74,7 @@ type Holder struct {
 
 	txns    map[uint64]*Txn // those with stakes
 	watched []*Txn          // those that Tick must look at
+	unused  []*stake
 	lastID  uint64
 
 	// Scratch space, so that a request allocates nothing.

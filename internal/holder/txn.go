@@ -35,11 +35,9 @@ type Txn struct {
 	changed bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker *deadlock.Tracker
 
-	// Most transactions fit here, and so cost one allocation.
-	someStakes [3]stake
-	stakeList  [3]*stake
-	callList   [1]*Call
-	made       int
+	// Most transactions' lists fit here.
+	stakeList [3]*stake
+	callList  [1]*Call
 }
 
 // Locked returns how many keys t has locked, with those of its earlier attempts.
@@ -58,6 +56,7 @@ type stake struct {
 	index    int // in shard.stakes
 	belief   belief
 	asked    bool // something may have reached an owner
+	heldBack bool // a window may still point to it
 	level    uint32
 	tenure   int64
 	locked   int64
@@ -95,12 +94,12 @@ func (h *Holder) stake(t *Txn, s *shard) *stake {
 		}
 	}
 	var st *stake
-	if t.made < len(t.someStakes) {
-		st = &t.someStakes[t.made]
+	if n := len(h.unused); n > 0 {
+		st, h.unused = h.unused[n-1], h.unused[:n-1]
 	} else {
 		st = new(stake)
 	}
-	if t.made++; t.made == 1 {
+	if len(t.stakes) == 0 {
 		t.stakes = t.stakeList[:0]
 		h.txns[t.Seq] = t
 	}
@@ -118,14 +117,22 @@ func (h *Holder) stake(t *Txn, s *shard) *stake {
 	return st
 }
 
+const maxUnusedStakes = 4096
+
 func (h *Holder) removeStake(st *stake) {
 	s, t := st.shard, st.txn
 	last := len(s.stakes) - 1
 	s.stakes[st.index], s.stakes[last].index = s.stakes[last], st.index
 	s.stakes = slices.Delete(s.stakes, last, last+1)
 	t.stakes = slices.DeleteFunc(t.stakes, func(o *stake) bool { return o == st })
-	if st.requests = nil; len(t.stakes) == 0 {
+	if len(t.stakes) == 0 {
 		delete(h.txns, t.Seq)
+	}
+	// The caller's garbage collector sets the tail of its waits, so the usual stake makes no garbage. One that never
+	// asked anything can go in the middle of a walk over its shard's stakes, and is left to the collector.
+	if st.requests = nil; st.asked && !st.heldBack && len(h.unused) < maxUnusedStakes {
+		*st = stake{}
+		h.unused = append(h.unused, st)
 	}
 }
 

@@ -45,7 +45,7 @@ func (h *Holder) holdBack(r *request) bool {
 	if st.asked || len(st.txn.stakes) > 1 || l.window.open() && len(l.window.waiting) == 0 {
 		return false
 	}
-	r.since, l.window.waiting = h.now, append(l.window.waiting, r)
+	r.since, st.heldBack, l.window.waiting = h.now, true, append(l.window.waiting, r)
 	h.askForEcho(l)
 	return true
 }

@@ -68,7 +68,7 @@ func (in *Inspector) Overview(ctx context.Context) (api.Overview, error) {
 		return in.overview, nil
 	}
 	ctx = context.WithoutCancel(ctx) // others will read it, and every step has a time limit
-	asked := time.Now() // which is when the counters are read, however long a silent node keeps the answer back
+	asked := time.Now()              // which is when the counters are read, however long a silent node keeps the answer back
 	status, err := in.config.Status(ctx)
 	if err != nil {
 		return api.Overview{}, err

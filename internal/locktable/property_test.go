@@ -73,6 +73,9 @@ func newWorld(t *rapid.T, keys, budget int) *world {
 	}
 	w.config = Config{Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return w.limits }, Done: w.done, Seed: w.dice}
 	w.shard = NewShard(w.config)
+	if w.oneIn(3) {
+		w.shard.crowd = w.number(3) // so that a handful of calls make one
+	}
 	w.Logf("table %v, %+v", w.table, w.limits)
 	for i := range 2 + w.number(6) {
 		w.txns = append(w.txns, &mtxn{name: i})

@@ -51,6 +51,27 @@ func TestNobodyStarves(t *testing.T) {
 	}
 }
 
+func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
+	r, keys := newRig(t, 10, 1<<30), ascending(make([]keyspace.Key, 4), 0)
+	r.open(Granted, keyspace.Int(-1))
+	for range defaultCrowd {
+		r.open(Waiting, keyspace.Int(-1))
+	}
+	holder := r.open(Granted, keys[0])
+	patient := r.open(Waiting, keys...)
+	for i := range keys {
+		r.open(Waiting, keys[i])
+		previous := holder
+		if i+1 < len(keys) {
+			holder = r.open(Granted, keys[i+1])
+		}
+		r.finish(previous)
+	}
+	if !slices.Equal(r.granted, []*Txn{patient}) {
+		t.Fatalf("%d calls were granted, and it should be just the one that was stopped by each key in turn", len(r.granted))
+	}
+}
+
 func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	const crowd = 5000
 	r := newRig(t, 10_000, 1<<30)

@@ -141,12 +141,17 @@ func (w *world) checkQueue() {
 }
 
 // checkTurn: a grant jumps no earlier call that it does not hold up, unless a range has confined that call (rule 4).
+// One that joined a crowd is safe only on the keys that have stopped it.
 func (w *world) checkTurn(c *mcall, need mlocks) {
 	for _, o := range w.ahead(c) {
 		if c.mayPass() || o.txn.real.call(o.id).stale || w.isConfined(o) {
 			continue
 		}
-		if need.conflict(w.verdict(o).need) {
+		reserved := w.verdict(o).need
+		if stops := o.txn.real.call(o.id).stops; stops != nil {
+			reserved = reserved.where(func(l mlock) bool { return slices.Contains(stops, w.keys[l.lo]) })
+		}
+		if need.conflict(reserved) {
 			w.Fatalf("call %d jumped call %d", c.id, o.id)
 		}
 	}

@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"math"
-	"os"
 	"sync"
 
 	"rowlock/internal/keyspace"
@@ -71,16 +70,9 @@ type Txn struct {
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}
 
-var crowdSwitch = func() int {
-	if os.Getenv("RL_NOCROWD") != "" {
-		return math.MaxInt
-	}
-	return defaultCrowd
-}()
-
 // NewShard returns an empty shard.
 func NewShard(c Config) *Shard {
-	return &Shard{config: c, crowd: crowdSwitch, tables: map[keyspace.Table]*table{}}
+	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}}
 }
 
 func (s *Shard) tick() uint64 {

@@ -6,21 +6,14 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-var (
-	spinFor = func() time.Duration {
-		n, _ := strconv.Atoi(os.Getenv("RL_SPIN"))
-		return time.Duration(n) * time.Microsecond
-	}()
-	noPoll = os.Getenv("RL_NOPOLL") != ""
+	"rowlock/internal/clock"
 )
 
 // A Poller reads many connections on one thread.
@@ -30,6 +23,7 @@ var (
 type Poller struct {
 	epoll, wake int
 	stopped     chan struct{}
+	haste       int // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
@@ -44,9 +38,6 @@ type reader struct {
 
 // NewPoller returns nil, which also works, where the system cannot provide one.
 func NewPoller() *Poller {
-	if noPoll {
-		return nil
-	}
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil
@@ -127,17 +118,31 @@ func (p *Poller) run() {
 	}
 }
 
-func (p *Poller) wait(events []unix.EpollEvent) int {
-	if spinFor > 0 {
-		for began := time.Now(); time.Since(began) < spinFor; {
-			n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-			if errno == 0 && n > 0 {
-				return int(n)
-			}
-			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+// Waking a thread takes longer than serving a request, and the sender pays for part of it. So while two messages
+// in three come within spinFor of the last, the poller looks for the next one that long before it sleeps.
+const (
+	spinFor  = 50 * time.Microsecond
+	maxHaste = 32
+)
+
+func (p *Poller) wait(events []unix.EpollEvent) (n int) {
+	began := clock.Now()
+	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
+		ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno == 0 && ready > 0 {
+			n = int(ready)
+		} else {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // in case the sender needs this core
 		}
 	}
-	n, _ := unix.EpollWait(p.epoll, events, -1) // it fails only when a signal interrupts it
+	if n == 0 {
+		n, _ = unix.EpollWait(p.epoll, events, -1) // it fails only when a signal interrupts it
+	}
+	if clock.Now().Sub(began) <= spinFor {
+		p.haste = min(p.haste+1, maxHaste)
+	} else {
+		p.haste = max(p.haste-2, 0)
+	}
 	return max(n, 0)
 }
 
