@@ -41,7 +41,7 @@ func ErrorOf(p *wire.Probe) *Error {
 	var story wire.Story
 	_ = story.UnmarshalVT(p.GetConfirmation().GetStory()) // a garbled story leaves the verdict as it is
 	var waits []Wait
-	for _, w := range slices.Backward(story.Waits) {
+	for _, w := range slices.Backward(story.Waits[:min(len(story.Waits), maxStoryWaits)]) {
 		waits = append(waits, Wait{
 			Waiter: IDOf(w.Waiter), Holder: IDOf(w.Holder), Label: w.Label,
 			Table: keyspace.Table(w.Table), Mode: keyspace.Mode(w.Mode),

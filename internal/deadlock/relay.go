@@ -142,7 +142,17 @@ func (r *Relay) seal(p *wire.Probe, at TxnID) []byte {
 const (
 	maxStoryBytes = 8 << 10
 	maxStoryKey   = 64
+	maxStoryWaits = maxStoryBytes / 24 // only a forged story has more
 )
+
+// Plausible reports whether p is no larger than honest clients and owners make one. Others must keep it
+// and pass it on, and one that had grown too big for a request would cost them their link.
+func Plausible(p *wire.Probe) bool {
+	if p.GetConfirmation() != nil {
+		return p.SizeVT() <= maxStoryBytes+2<<10
+	}
+	return p != nil && p.SizeVT() <= 256
+}
 
 func appendWait(story []byte, w Wait, always bool) []byte {
 	if len(story) > maxStoryBytes && !always {

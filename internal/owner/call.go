@@ -117,8 +117,8 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.counts.GapWaits++
 	}
 	if r.Weight != nil {
-		r.Weight.Id = rec.id().Wire()
-		rec.waiting[len(rec.waiting)-1].weight = r.Weight
+		// A copy leaves behind any unknown fields, which protobuf keeps and nobody pays for.
+		rec.waiting[len(rec.waiting)-1].weight = &wire.Member{Id: rec.id().Wire(), Priority: r.Weight.Priority, Locked: r.Weight.Locked, Born: r.Weight.Born}
 		o.breakPairs(rec)
 	}
 	if !r.Alone {
@@ -150,6 +150,9 @@ func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limi
 			}
 		}
 		req.Keys, rec.picks = keys, slices.Delete(rec.picks, i, i+1)
+	} else if !o.config.Memory.Admits(pickBytes * int64(len(req.Keys))) {
+		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverMemory}))
+		return
 	}
 	picked, result := rec.shard.locks.LockAvailable(rec.locks, req, limit)
 	reply := o.outcome(rec, req.ID, req.Table, result)
@@ -161,9 +164,22 @@ func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limi
 		reply.Picked = append(reply.Picked, position)
 	}
 	if len(picked) > 0 {
-		rec.picks = append(rec.picks[max(0, len(rec.picks)+1-maxPicks):], &wire.Picks{Id: req.ID, Picked: reply.Picked})
+		rec.picks = append(slices.Delete(rec.picks, 0, max(0, len(rec.picks)+1-maxPicks)), &wire.Picks{Id: req.ID, Picked: reply.Picked})
 	}
+	o.chargePicks(rec)
 	o.send(l, reply)
+}
+
+const pickBytes = 4
+
+// chargePicks makes lock memory pay for rec's picks, which outlive a rollback of their keys.
+func (o *Owner) chargePicks(rec *record) {
+	var bytes int64
+	for _, p := range rec.picks {
+		bytes += 96 + pickBytes*int64(cap(p.Picked))
+	}
+	o.config.Memory.Free(rec.picksCharged - bytes)
+	rec.picksCharged = bytes
 }
 
 // amend handles the requests that take something back, or only ask what is left.

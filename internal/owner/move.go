@@ -79,6 +79,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
 	o.nextReap = min(o.nextReap, c.expires)
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
+	o.chargePicks(rec)
 	rec.began = o.now.Add(-time.Duration(saved.AgeNs))
 	for _, w := range saved.Waiting {
 		rec.waiting = append(rec.waiting, waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})

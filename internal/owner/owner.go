@@ -229,7 +229,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 			rec.fork()
 		}
 	case wire.Op_PROBE:
-		if rec != nil && r.Probe != nil {
+		if rec != nil && deadlock.Plausible(r.Probe) {
 			o.probe(rec, r.Probe)
 		}
 	default:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
 	"rowlock/internal/wire"
@@ -130,6 +131,59 @@ func FuzzReceive(f *testing.F) {
 		}
 		if stats := o.Stats(at(time.Minute)); stats.Txns+stats.Waiters+len(o.shards[0].records) > 0 {
 			t.Fatalf("left behind: %+v", stats)
+		}
+	})
+}
+
+// A stranger that blocks one bystander and waits for another is on no cycle. Whatever probes it forges,
+// nobody is aborted and nothing is passed on that a client could not send back.
+func FuzzProbe(f *testing.F) {
+	id := func(client byte) *wire.TxnID {
+		return &wire.TxnID{Client: wire.ClientID(slices.Repeat([]byte{client}, wire.TokenLen)), Seq: 1}
+	}
+	for i := range byte(27) {
+		p := &wire.Probe{Origin: id(1 + i%3), Target: &wire.Member{Id: id(1 + i/3%3)}, Fresh: true, Hop: &wire.Hop{Waiter: id(1 + i/9), Call: 2, Epoch: 1}}
+		search, _ := p.MarshalVT()
+		p.Confirmation = &wire.Confirmation{Closing: p.Hop, TargetCall: uint64(i % 3), Lapped: i%2 == 0}
+		confirmation, _ := p.MarshalVT()
+		f.Add(search, confirmation, confirmation)
+	}
+	f.Fuzz(func(t *testing.T, a, b, c []byte) {
+		o := serving(t, time.Hour)
+		var links [3]*Link // each waits for the one before, and the stranger is in the middle
+		var inboxes [3]*inbox
+		var trackers [3]deadlock.Tracker
+		for i := range links {
+			links[i], inboxes[i] = connect(o, byte(1+i), at(0))
+			o.Receive(links[i], lockKey(int64(i), 1), at(0))
+			wait := lockKey(int64(max(0, i-1)), 1)
+			wait.Id = 2
+			o.Receive(links[i], wait, at(0))
+		}
+		send := func(from int, p *wire.Probe) {
+			request := &wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: p}
+			if request.SizeVT() <= wire.MaxRequest {
+				o.Receive(links[from], request, at(0))
+			} else if from != 1 {
+				t.Fatalf("a bystander was made to send %d bytes", request.SizeVT())
+			}
+		}
+		for _, message := range [][]byte{a, b, c} {
+			if p := new(wire.Probe); p.UnmarshalVT(message) == nil {
+				send(1, p)
+			}
+			for _, i := range []int{0, 2} {
+				replies := inboxes[i].replies
+				inboxes[i].replies = nil
+				for _, r := range replies {
+					if r.Kind == wire.Kind_PROBED {
+						send(i, trackers[i].Receive(&wire.Member{Id: id(byte(1 + i))}, r.Probe, at(0)))
+					}
+				}
+			}
+		}
+		if stats := o.Stats(at(0)); stats.Deadlocks != 0 || stats.Waiters != 2 || inboxes[0].closed || inboxes[2].closed {
+			t.Fatalf("%+v", stats)
 		}
 	})
 }

@@ -24,8 +24,9 @@ type record struct {
 
 	began, lastCall, nudged clock.Time
 
-	waiting []waitingCall
-	picks   []*wire.Picks
+	waiting      []waitingCall
+	picks        []*wire.Picks
+	picksCharged int64
 }
 
 type recordKey struct {
@@ -74,6 +75,9 @@ func (o *Owner) forget(rec *record) {
 	s.records[rec.index], s.records[last].index = s.records[last], rec.index
 	s.records = slices.Delete(s.records, last, last+1)
 	delete(rec.client.records, recordKey{rec.txn, s.number})
+	if rec.picksCharged > 0 {
+		o.config.Memory.Free(rec.picksCharged)
+	}
 	*rec = record{}
 	if len(o.unused) < maxUnusedRecords {
 		o.unused = append(o.unused, rec)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,8 +34,11 @@ type rig struct {
 	rest   net.Listener
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{T: t, server: New(Config{Shards: 1, LockMemory: 64 << 20, Secret: []byte("secret")})}
+func newRig(t *testing.T) *rig { return newRigOf(t, Config{}) }
+
+func newRigOf(t *testing.T, config Config) *rig {
+	config.Shards, config.LockMemory, config.Secret = max(1, config.Shards), cmp.Or(config.LockMemory, 64<<20), []byte("secret")
+	r := &rig{T: t, server: New(config)}
 	t.Cleanup(r.server.Close)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(err)
