@@ -28,6 +28,7 @@ type Node struct {
 	LeaseLeft     time.Duration
 	Shards, Owned int // in the cluster, and of those this node's
 	Moves         uint64
+	CertExpires   time.Time // zero without TLS
 
 	Quorum, Ready, Draining bool
 	Coordinator, Leader     bool
@@ -61,6 +62,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge("owned_shards", "The shards that this node should serve.", float64(n.Owned))
 	out.gauge("lock_memory_limit_bytes", "The most memory that the node spends on locks.", float64(n.LockMemory))
 	out.counter("moves_total", "Shards that the node has handed over with their locks.", n.Moves)
+	out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires; 0 without TLS.", float64(max(0, n.CertExpires.Unix())))
 	if n.Server != nil {
 		stats := n.Server.Stats()
 		out.state(stats)

@@ -75,6 +75,9 @@ func (n *node) metrics() metrics.Node {
 		Name: n.self.Name, Version: n.cfg.Version, Server: n.server.Load(), LockMemory: n.cfg.LockMemory,
 		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.keeper.Seat().Votes(), Leader: n.keeper.Leads(),
 	}
+	if n.network.certs != nil {
+		out.CertExpires = n.network.certs.Leaf().NotAfter
+	}
 	out.Moves, _ = n.moves.read()
 	if a := n.agent.Load(); a != nil {
 		m, _ := a.in.View.Map()

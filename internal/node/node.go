@@ -101,7 +101,8 @@ func (n *node) run(ctx context.Context) error {
 	defer public.Close()
 	public.Mount(routes)
 	guarded := access.Guard(access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}, routes)
-	web := &http.Server{Handler: guarded, MaxHeaderBytes: 32 << 10, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+	web := &http.Server{Handler: guarded, MaxHeaderBytes: 32 << 10, IdleTimeout: time.Minute,
+		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 30 * time.Second, // to send a request, and not to wait for its answer
 		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)}
 	gateway.EnableGRPC(web)
 	room.Bound(web, n.network.shares.HTTP)
