@@ -50,6 +50,7 @@ type Checker struct {
 	txns   map[history.TxnID]*txn // until they can block nobody
 	tables map[keyspace.Table]*table
 	keys   map[uint64]*claim // the claims on single keys, chained by hash
+	stuck  map[*txn]bool     // those that have lately counted on their locks while a call was open
 	fences fenceCache
 	stalls stalls
 
@@ -78,6 +79,7 @@ func New(config Config) *Checker {
 		report: newReport(),
 		txns:   map[history.TxnID]*txn{},
 		tables: map[keyspace.Table]*table{},
+		stuck:  map[*txn]bool{},
 		keys:   map[uint64]*claim{},
 		agenda: btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true}),
 	}

@@ -50,8 +50,9 @@ type table struct {
 	history.Limits
 	id       keyspace.Table
 	holdings []*holding
-	spans    []*claim // every claim that is not exact
-	past     []*claim // the last few ranges that were held, for their fences
+	bounds   []keyspace.Range // of each holding's claims, side by side so that a range can skip 100,000 of them quickly
+	spans    []*claim         // every claim that is not exact
+	past     []*claim         // the last few ranges that were held, for their fences
 	served   map[uint64]served
 }
 
@@ -67,6 +68,7 @@ func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
 		c.tables[id] = tb
 	}
 	h := &holding{txn: t, table: tb, index: len(tb.holdings)}
+	tb.bounds = append(tb.bounds, keyspace.Range{})
 	tb.holdings, t.holdings = append(tb.holdings, h), append(t.holdings, h)
 	return h
 }
@@ -84,6 +86,8 @@ func (c *Checker) dropHolding(h *holding) {
 	h.claims, h.ranges, h.reach = nil, nil, nil
 	all := h.table.holdings
 	last := all[len(all)-1]
+	h.table.bounds[h.index] = h.table.bounds[last.index]
+	h.table.bounds = h.table.bounds[:last.index]
 	all[h.index], last.index, all[len(all)-1] = last, h.index, nil
 	h.table.holdings = all[:len(all)-1]
 }
@@ -93,11 +97,13 @@ func (cl *claim) hash() uint64 { return keyspace.Mix(cl.span.Lo.Hash() + uint64(
 // stake records what a call asked for, unless the transaction is known to hold it already.
 func (c *Checker) stake(cl *claim) {
 	h := cl.holding
+	widen(&h.table.bounds[h.index], cl.span, h.asked == 0)
 	if h.asked++; cl.kind == explicit {
 		h.asked++
 	}
 	if cl.mode == keyspace.Exclusive {
-		h.widenHull(cl.span)
+		widen(&h.hull, cl.span, !h.hasHull)
+		h.hasHull = true
 	}
 	if cl.kind == exact && h.covers(cl.span) {
 		return
@@ -168,11 +174,11 @@ func (cl *claim) rivals() iter.Seq[*claim] {
 			}
 			return
 		}
-		for _, h := range cl.table.holdings {
-			if h == cl.holding {
+		for i := range cl.table.bounds {
+			if !cl.table.bounds[i].Overlaps(cl.span) || i == cl.index {
 				continue
 			}
-			for _, o := range h.claims {
+			for _, o := range cl.table.holdings[i].claims {
 				if o.kind == exact && cl.conflicts(o) && !yield(o) {
 					return
 				}

@@ -14,14 +14,13 @@ func (h *holding) covers(span keyspace.Range) bool {
 	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return r.span.Covers(span) })
 }
 
-func (h *holding) widenHull(span keyspace.Range) {
-	if !h.hasHull || span.Lo.Less(h.hull.Lo) {
-		h.hull.Lo = span.Lo
+func widen(r *keyspace.Range, span keyspace.Range, empty bool) {
+	if empty || span.Lo.Less(r.Lo) {
+		r.Lo = span.Lo
 	}
-	if !h.hasHull || h.hull.Hi.Less(span.Hi) {
-		h.hull.Hi = span.Hi
+	if empty || r.Hi.Less(span.Hi) {
+		r.Hi = span.Hi
 	}
-	h.hasHull = true
 }
 
 // anticipateCoarsening claims the gaps too, if k could be the call that passes the budget.

@@ -102,8 +102,9 @@ func (c *Checker) findStandingCycles() {
 	s.member = func(t *txn) bool {
 		return t.believedAt() >= alive && t.release == nil && !slices.ContainsFunc(t.open, func(k *call) bool { return k.reported })
 	}
-	for _, t := range c.txns {
-		if len(t.open) == 0 || t.open[0].ask.At.Latest > s.since {
+	for t := range c.stuck {
+		if len(t.open) == 0 || !s.member(t) {
+			delete(c.stuck, t)
 			continue
 		}
 		if cycle := s.from(t); cycle != nil {

@@ -82,7 +82,9 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 	if e.Outcome != history.OK || called <= t.believedAt() {
 		return
 	}
-	t.belief = e
+	if t.belief = e; len(t.open) > 0 {
+		c.stuck[t] = true
+	}
 	if t.lost != nil && t.lost.At.Latest < called {
 		c.violate(LossReported, "an aborted transaction carried on", t.lost, e)
 		t.lost = nil

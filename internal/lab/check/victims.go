@@ -52,7 +52,7 @@ func explore(victim *txn, wait period) (closes bool, ring []*call) {
 	}
 	visit(victim, nil)
 	own := len(ring)
-	for i := 0; i < len(ring); i++ {
+	for i := 0; i < len(ring) && (lone || !closes); i++ {
 		k, before := ring[i], len(ring)
 		for _, b := range k.blockers {
 			if !wait.overlaps(period{b.ask.At.Earliest, b.txn.gone}) {
