@@ -80,7 +80,8 @@ func (h *Holder) tend(s *shard) bool {
 func (h *Holder) noteDown(s *shard) {
 	if s.downSince == 0 && s.wanted {
 		if s.downSince = h.now; s.bound && s.link.owedSince != 0 {
-			s.downSince = s.link.owedSince
+			// An idle link may have been silent for long, but nobody has tried another connection yet.
+			s.downSince = max(s.link.owedSince, h.now.Add(-silentAfter-TickEvery))
 		}
 	}
 }
