@@ -33,6 +33,7 @@ func init() {
 				return errors.New("--seeds and --parallel must be at least 1")
 			}
 			debug.SetGCPercent(2000) // a seed's heap is tiny, and collecting it often keeps the cores from working
+			debug.SetMemoryLimit(2 << 30)
 			began := time.Now()
 			counts, violations := sim.Sweep(cmd.Context(), first, seeds, parallel)
 			for _, v := range violations {

@@ -87,7 +87,9 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 				violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 			}
 		}
-		counts = r.total()
+		if counts = r.total(); violation == nil {
+			r.Close()
+		}
 	}()
 	r.Logf("seed %d: %s", seed, &r.profile)
 	r.play()

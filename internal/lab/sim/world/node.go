@@ -32,7 +32,7 @@ func (w *World) startNode(machine int) {
 		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
 	})
 	n.Owner.SetLimits(w.Limits)
-	w.Nodes[machine] = n
+	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.renew)
 }
 

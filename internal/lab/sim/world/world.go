@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
+	"rowlock/internal/owner"
 	"rowlock/internal/wire"
 )
 
@@ -52,6 +53,7 @@ type World struct {
 	etcd     etcd
 	conns    []*conn
 	dialled  int
+	started  []*Node
 }
 
 // New starts a cluster with no clients.
@@ -62,6 +64,16 @@ func New(config Config, random *rand.Rand, observer Observer) *World {
 		w.startNode(i)
 	}
 	return w
+}
+
+// Close empties every node, the dead ones too. Lock tables share pools, through which one world would keep the next alive.
+func (w *World) Close() {
+	for _, n := range w.started {
+		for shard := range w.Shards {
+			n.drop(shard)
+		}
+		*n.Owner = owner.Owner{}
+	}
 }
 
 // Step lets the next thing happen.
