@@ -1,0 +1,44 @@
+package rowlock_test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestImportsPointOneWay(t *testing.T) {
+	const core = "./internal/keyspace ./internal/locktable ./internal/deadlock ./internal/owner ./internal/holder"
+	for _, rule := range []struct{ what, packages, list, banned string }{
+		{"the core does no I/O", core, "Imports", `^(net|os|syscall|io|log)(/|$)|etcd|internal/(transport|server|driver|node|placement)`},
+		{"the client has no server in it", ".", "Deps", `etcd|grpc|^net/http|internal/(locktable|owner|server|node|placement|api|lab)`},
+		{"a node has no laboratory in it", "./internal/node", "Deps", `internal/lab`},
+		{"the binary has no peers in it", "./cmd/rowlock", "Deps", `pgx|rueidis|chromedp`},
+	} {
+		out, err := exec.Command("go", append([]string{"list", "-f", `{{join .` + rule.list + ` "\n"}}`}, strings.Fields(rule.packages)...)...).Output()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for imported := range strings.FieldsSeq(string(out)) {
+			if regexp.MustCompile(rule.banned).MatchString(imported) {
+				t.Errorf("%s, but it imports %s", rule.what, imported)
+			}
+		}
+	}
+
+	// The core uses package time for durations and package clock for instants, and must not read either.
+	files, err := exec.Command("go", append([]string{"list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`}, strings.Fields(core)...)...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for file := range strings.Lines(string(files)) {
+		if file = strings.TrimSpace(file); file == "" {
+			continue
+		}
+		source, err := os.ReadFile(file)
+		if reads := regexp.MustCompile(`\b(clock|time)\.(Now|Since|Until|After|Sleep|New)\w*\(`).Find(source); err != nil || reads != nil {
+			t.Errorf("%s reads a clock: %s %v", file, reads, err)
+		}
+	}
+}
