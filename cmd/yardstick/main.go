@@ -2,10 +2,11 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -31,7 +32,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root := compareCommand()
-	root.AddCommand(serveEchoCommand())
+	root.AddCommand(serveEchoCommand(), reportCommand())
 	for name, start := range peers {
 		cmd := bench.Command(start)
 		cmd.Use, cmd.Short = name+" WORKLOAD", "Run one workload of rowlock bench on "+name
@@ -83,7 +84,7 @@ func compareCommand() *cobra.Command {
 	f.StringVar(&c.GeneratorCores, "generator-cores", generator, "as for rowlock bench")
 	f.BoolVar(&c.KeepAwake, "keep-awake", servers != "", "as for rowlock bench")
 	f.StringArrayVar(&c.Extra, "with", nil, "one more `flag` for every run, such as --with=--nodes=1")
-	f.StringVar(&c.Dir, "out", "yardstick-results", "`folder` for the raw results and the report")
+	f.StringVar(&c.Dir, "out", "yardstick-results", "`folder` for each run's raw result and each suite's figures")
 	return cmd
 }
 
@@ -110,15 +111,36 @@ func compare(ctx context.Context, c *yardstick.Comparison, chosen []string) (fai
 	}
 	for _, s := range yardstick.Suites {
 		if slices.Contains(chosen, s.Name) && ctx.Err() == nil {
-			var report strings.Builder
-			fmt.Fprintf(&report, "\n== %s: %d rounds of %v, servers on cores %s, generator on %s, kept awake: %v\n",
+			rounds, err := c.Run(ctx, s)
+			fmt.Printf("\n== %s: %d rounds of %v, servers on cores %s, generator on %s, kept awake: %v\n",
 				s.Name, c.Rounds, c.Duration, c.ServerCores, c.GeneratorCores, c.KeepAwake)
-			err := c.Run(ctx, s, &report)
-			_, _ = io.WriteString(os.Stdout, report.String())
-			failures = errors.Join(failures, err, os.WriteFile(filepath.Join(c.Dir, s.Name+".txt"), []byte(report.String()), 0o644))
+			s.Report(os.Stdout, rounds)
+			var saved bytes.Buffer
+			failures = errors.Join(failures, err, s.Save(&saved, rounds), os.WriteFile(filepath.Join(c.Dir, s.Name+".csv"), saved.Bytes(), 0o644))
 		}
 	}
 	return failures
+}
+
+func reportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "report FOLDER", Short: "Compare saved figures, such as docs/figures, with the targets", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			for _, s := range yardstick.Suites {
+				saved, err := os.ReadFile(filepath.Join(args[0], s.Name+".csv"))
+				if errors.Is(err, os.ErrNotExist) {
+					continue
+				}
+				rounds, errLoad := yardstick.Load(bytes.NewReader(saved))
+				if err = cmp.Or(err, errLoad); err != nil {
+					return fmt.Errorf("%s: %w", s.Name, err)
+				}
+				fmt.Printf("\n== %s: %d rounds\n", s.Name, len(rounds))
+				s.Report(os.Stdout, rounds)
+			}
+			return nil
+		},
+	}
 }
 
 // splitCores gives the servers four cores, or half of a small machine, and the generator up to sixteen of the rest.

@@ -5,26 +5,22 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 	"text/tabwriter"
 
 	"rowlock/internal/lab/bench"
 )
 
-// report shows each figure and target as its median over the rounds, and their range.
-func (c *Comparison) report(w io.Writer, s Suite, rounds []figures) {
+// Report shows each figure and target as its median over the rounds, and their range.
+func (s Suite) Report(w io.Writer, rounds Rounds) {
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	defer table.Flush()
 	for _, t := range s.trials {
-		systems := c.systems(t)
+		systems := rounds.systems(t)
 		fmt.Fprintf(table, "\n%s: bench %s\n", t.name, t.args)
 		for _, system := range systems {
 			fmt.Fprintf(table, "\t%s", system)
-			if n := c.callers[t.name+"/"+system]; n > 0 {
-				fmt.Fprintf(table, ", %d callers", n)
-			}
 		}
-		for figure := range strings.FieldsSeq(t.shown + " stolen_cores") {
+		for _, figure := range t.figures() {
 			fmt.Fprintf(table, "\n  %s", figure)
 			for _, system := range systems {
 				_, text := spread(rounds, func(f figures) float64 { return f.get(t.name + "/" + system + "/" + figure) })
@@ -47,7 +43,7 @@ func spread(rounds []figures, value func(figures) float64) (median float64, text
 	for _, round := range rounds {
 		values = append(values, value(round))
 	}
-	if slices.ContainsFunc(values, math.IsNaN) {
+	if len(values) == 0 || slices.ContainsFunc(values, math.IsNaN) {
 		return math.NaN(), "-"
 	}
 	slices.Sort(values)

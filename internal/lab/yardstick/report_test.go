@@ -2,6 +2,7 @@ package yardstick
 
 import (
 	"math"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -25,9 +26,21 @@ func TestTargetsAreJudgedWithinEachRoundAgainstTheBestPeer(t *testing.T) {
 		{target{figure: "ours", over: "one", atMost: 2}, []figures{round(math.Inf(1), 1, 1)}, "inf at most 2 MISSED"},
 	} {
 		var out strings.Builder
-		new(Comparison).report(&out, Suite{targets: []target{c.target}}, c.rounds)
+		Suite{targets: []target{c.target}}.Report(&out, c.rounds)
 		if got := strings.Join(strings.Fields(out.String()), " "); !strings.HasSuffix(got, c.want) {
 			t.Errorf("%+v: got %q, want %q", c.target, got, c.want)
 		}
+	}
+}
+
+func TestSavedFiguresComeBackWithTheirFailuresAndGaps(t *testing.T) {
+	s := Suite{trials: []trial{{name: "a", systems: "ours absent", shown: "p99"}, {name: "b", systems: "ours", shown: "rate"}}}
+	want := Rounds{{"a/ours/p99": bench.Number(math.Inf(1)), "b/ours/rate": 0.25}, {"a/ours/p99": 7}}
+	var saved strings.Builder
+	if err := s.Save(&saved, want); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Load(strings.NewReader(saved.String())); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v and %v from\n%s", got, err, &saved)
 	}
 }

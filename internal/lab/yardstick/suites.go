@@ -43,7 +43,7 @@ const (
 // Suites are all that can be run. The first Standard of them hold the targets for one machine.
 var Suites = []Suite{
 	{"night", []trial{
-		{name: "night", systems: "rowlock baseline echo", args: "night", shown: latency + " day_bystander_p99_us peak_lock_memory_mib"},
+		{name: "night", systems: "rowlock baseline echo", args: "night", shown: latency + " day_bystander_p99_us peak_lock_memory_mib server_peak_rss_mib"},
 	}, []target{
 		{what: "p99 over the day's", figure: "night/rowlock/bystander_p99_us", over: "night/rowlock/day_bystander_p99_us", atMost: 1.25},
 		{what: "p99 over the echo's", figure: "night/rowlock/bystander_p99_us", over: "night/echo/bystander_p99_us", atMost: 2},
@@ -133,10 +133,30 @@ var Suites = []Suite{
 	}, nil},
 	shardedSuite(),
 	shapesSuite(),
+	{"costs", []trial{
+		{name: "plain", systems: "rowlock", args: "night --no-day", shown: latency},
+		{name: "tls", systems: "rowlock", args: "night --no-day --tls", shown: latency},
+		{name: "console", systems: "rowlock", args: "night --no-day --consoles 1", shown: latency},
+	}, nil},
+	{"budget", series("budget", "rowlock", "night --no-day --budget", "bystander_p99_us bystander_p999_us peak_lock_memory_mib blocked_by_gap_percent server_cpu_per_txn_us failed",
+		100, 1000, 10_000, 100_000, 1_000_000), nil},
+	{"load", series("rate", "rowlock echo", "night --no-day --rate", "txn_per_s bystander_p50_us bystander_p99_us lateness_p99_us client_cores failed",
+		10_000, 40_000, 80_000, 120_000, 160_000), nil},
+	{"rows", slices.Concat(
+		series("coarsened", "rowlock", "bulk --nodes 1 --rows", "peak_lock_memory_mib server_rss_growth_mib", 1000, 10_000, 100_000, 1e6, 8e6, 100e6),
+		series("exact", "rowlock", "bulk --nodes 1 --budget 8000000 --rows", "peak_lock_memory_mib server_rss_growth_mib", 1000, 10_000, 100_000, 1e6, 8e6)), nil},
 }
 
 // Standard is how many of Suites run when none is named.
 const Standard = 9
+
+// series returns a trial for each value of the flag that args ends in.
+func series(name, systems, args, shown string, values ...int) (trials []trial) {
+	for _, v := range values {
+		trials = append(trials, trial{name: fmt.Sprint(name, "-", v), systems: systems, args: fmt.Sprint(args, " ", v), shown: shown})
+	}
+	return trials
+}
 
 // shardedSuite raises the rate on one table, whole and sharded, to find where sharding starts to pay.
 func shardedSuite() Suite {

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -40,21 +39,10 @@ type Comparison struct {
 	callers map[string]int // by "trial/system"
 }
 
-// figures are a round's, by "trial/system/figure".
-type figures map[string]bench.Number
-
-func (f figures) get(name string) float64 {
-	if value, ok := f[name]; ok {
-		return float64(value)
-	}
-	return math.NaN()
-}
-
-// Run runs a suite and writes its report to w. It carries on after a run that fails or gives a wrong
+// Run runs a suite. It carries on after a run that fails or gives a wrong
 // answer, and returns those errors. A missed target is no error.
-func (c *Comparison) Run(ctx context.Context, s Suite, w io.Writer) (failures error) {
+func (c *Comparison) Run(ctx context.Context, s Suite) (rounds Rounds, failures error) {
 	c.callers = map[string]int{}
-	var rounds []figures
 	for i := range c.Rounds {
 		round, seed := figures{}, fmt.Sprint("--seed=", 1+uint64(rand.Uint32()))
 		for _, t := range s.trials {
@@ -63,19 +51,21 @@ func (c *Comparison) Run(ctx context.Context, s Suite, w io.Writer) (failures er
 				args := append(c.loadArgs(ctx, t, system, round), seed)
 				got, err := c.bench(ctx, t, system, fmt.Sprint("round", i+1), args...)
 				if ctx.Err() != nil {
-					return ctx.Err()
+					return rounds, ctx.Err()
 				} else if err != nil {
 					failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
 				}
 				for figure, value := range got {
 					round[name+"/"+figure] = value
 				}
+				if len(t.callers) > 0 {
+					round[name+"/callers"] = bench.Number(c.callers[name])
+				}
 			}
 		}
 		rounds = append(rounds, round)
 	}
-	c.report(w, s, rounds)
-	return failures
+	return rounds, failures
 }
 
 func (c *Comparison) systems(t trial) []string {
