@@ -42,9 +42,6 @@ type Conn struct {
 	in     *bufio.Reader
 	limit  int
 
-	grpc     grpcStream // nil for frames
-	stopGRPC func()
-
 	mu      sync.Mutex
 	queued  []byte
 	spare   []byte
@@ -91,12 +88,7 @@ func (c *Conn) write() (more bool) {
 	b := c.queued
 	c.queued, c.spare = c.spare[:0], nil
 	c.mu.Unlock()
-	if c.grpc != nil {
-		if c.sendGRPC(b) != nil {
-			c.Close()
-		}
-		b = nil // gRPC keeps it
-	} else if _, err := c.stream.Write(b); err != nil {
+	if _, err := c.stream.Write(b); err != nil {
 		c.Close()
 	}
 	c.mu.Lock()
@@ -116,11 +108,6 @@ func (c *Conn) AwaitBacklog() { c.socket.awaitBacklog() }
 
 // Read blocks for the next message. Its bytes are valid until the next Read or Next.
 func (c *Conn) Read() ([]byte, error) {
-	if c.grpc != nil {
-		var message []byte
-		err := c.grpc.RecvMsg(&message)
-		return message, err
-	}
 	header, err := c.in.Peek(headerLen)
 	if err != nil {
 		return nil, err
@@ -157,9 +144,6 @@ func (c *Conn) each(handle func([]byte) error) error {
 
 // Next is Read for a message that has already arrived. It never blocks.
 func (c *Conn) Next() ([]byte, bool) {
-	if c.grpc != nil {
-		return nil, false // gRPC does not say
-	}
 	arrived, _ := c.in.Peek(c.in.Buffered())
 	if len(arrived) < headerLen || int64(binary.BigEndian.Uint32(arrived)) > int64(min(c.limit, len(arrived)-headerLen)) {
 		return nil, false
@@ -172,11 +156,7 @@ func (c *Conn) Next() ([]byte, bool) {
 func (c *Conn) Stream() net.Conn { return c.stream }
 
 // Close drops the connection, with whatever is not written yet.
-func (c *Conn) Close() {
-	if _ = c.socket.Close(); c.grpc != nil {
-		go c.stopGRPC()
-	}
-}
+func (c *Conn) Close() { _ = c.socket.Close() }
 
 // Free is the last thing that the reader does with a connection that it has given to a Poller.
 func (c *Conn) Free() {

@@ -53,9 +53,6 @@ func Client(ctx context.Context, c net.Conn, config *tls.Config) (*Conn, error) 
 		_ = c.Close()
 		return nil, err
 	}
-	if overGRPC && config == nil {
-		return dialGRPC(c)
-	}
 	return newConn(stream, s, wire.MaxReply), nil
 }
 
@@ -96,9 +93,6 @@ func Server(c net.Conn, config *tls.Config, timeout time.Duration) (link *Conn, 
 	// Answer even a wrong version, so that the client can say which two met.
 	if _, werr := stream.Write(greeting); err != nil || werr != nil {
 		return nil, nil, errors.Join(err, werr)
-	}
-	if overGRPC && config == nil {
-		return acceptGRPC(c), nil, nil
 	}
 	return newConn(stream, s, wire.MaxRequest), nil, nil
 }
