@@ -1,0 +1,38 @@
+# Backlogs: a stall must not become a collapse
+
+**Problem.** On a busy machine the first `night` runs collapsed: once a stall had let a backlog form, it never drained, and transactions lost their leases by the hundred thousand.
+Any failover makes such a backlog. There were four causes. Two were in deadlock detection ([tangles.md](tangles.md)) and the client's mutex ([running-a-node.md](running-a-node.md)). These are the others.
+
+## A convoy of reservations
+
+A waiting call reserved all its keys, so that it could not starve. In a backlog that puts everyone who wants *any* of them behind the call's longest queue, and those reserve theirs in turn.
+
+1. *Reserve everything* (the baseline).
+2. *Reserve nothing until a call has waited long.* In a backlog all have. Not built.
+3. *Serve the oldest transaction first.* It gained at most 4% on hot keys ([hot-keys.md](hot-keys.md)), and does not shorten the chains.
+4. *Reserve only the keys that have stopped the call.* Each key stops it at most once, so nobody starves. Chosen, for calls of up to 64 keys that join a table
+   where over 32 wait. Below that, strict order costs nothing and surprises nobody.
+
+9c83be4 has 1 and 4 behind a switch. `rowlock bench day` on an 8-core virtual machine, with one node paused for a second; **one run each**.
+
+| | 1 | 4 |
+| --- | --- | --- |
+| 40,000 a second: p50, p99 over the run | 0.35 ms, 0.89 s | 0.33 ms, 0.90 s |
+| 75,000 a second: p50 | 39 ms | **0.94 ms** |
+| 75,000 a second: failed, of 450,000 | 51,108 | **3,113** |
+| `hot`, no pause: transactions a second, p99 | 32,900, 8.0 ms | 36,100, 9.8 ms |
+
+We had calculated that a convoy would drain at barely 50,000 a second, and so expected the difference at 40,000. It is only near the machine's limit. The price is
+fairness within a crowd, which shows in the p99 of `hot`.
+
+## An owner that is sent more than it can read
+
+Its sockets fill, and renewals and releases wait behind new work that will only make things worse.
+
+1. *The owner refuses requests that are old.* It must read them first, and shares no clock with their senders.
+2. *The client bounds its unanswered calls.* But 50,000 calls may rightly wait behind one range, and must not hold up any other.
+3. *The client bounds the requests that the owner has not yet read,* which it knows from the echo in every reply. Chosen: 1,024 a link. Only the first call of a transaction
+   is held back, so whatever holds locks is never delayed. Once the oldest has waited half a second, new ones fail with `ErrUnavailable`, which says "overloaded".
+   An owner that is silent refuses nobody: calls wait for it, or for its successor.
+
+[docs/performance.md](../docs/performance.md) has the figures at twice the load.

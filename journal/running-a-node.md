@@ -1,0 +1,43 @@
+# Running a node: one polling thread, one mutex
+
+**Problem.** At the baseline, 40,000 transactions a second cost four nodes 145 µs of CPU each, of which the lock table was a few. A profile showed a third of the time
+in the kernel's task switches and wake-ups, and much of the rest in cache misses. With a goroutine for each link, a message wakes one thread to read it, which wakes another
+to look for more work, and the lock table follows them from core to core.
+
+## Options
+
+1. *A goroutine for each link, which takes the node's mutex* (the baseline, e2effa3). It remains on systems other than Linux.
+2. *One event loop with a queue, fed by those goroutines.* It adds a hand-off to each message and removes no wake-up. Not built.
+3. *One thread that waits in epoll for all links,* which are taken out of the Go runtime's hands. It reads, locks, answers and writes. Chosen.
+4. *The same, looking for the next message for a while before it sleeps.* Chosen, at 50 µs, and only while messages come that close together.
+
+ad333a7 has 1, 3 and 4 behind switches. `rowlock bench night --no-day --duration 5s --rows 2000000,800000`: four nodes and the generator unpinned on a
+32-core virtual machine, in three alternating rounds. Median (range).
+
+| | bystander p50, µs | p99, µs | server CPU, µs a transaction |
+| --- | --- | --- | --- |
+| baseline | 967 (899 to 1,087) | 3,407 (3,183 to 4,895) | 147 (144 to 148) |
+| 1, at that commit | 959 (931 to 1,151) | 3,631 (3,087 to 5,311) | 143 (140 to 145) |
+| 3 | 743 (699 to 803) | 3,119 (2,495 to 3,535) | 64 (64 to 66) |
+| 4, for 50 µs | 643 (627 to 711) | **2,479** (2,287 to 2,655) | 66 (66 to 67) |
+| 4, for 300 µs | 603 (539 to 603) | 3,039 (2,255 to 3,615) | 84 (84 to 86) |
+| the bare echo, by day, which reads as 1 does | 787 (763 to 791) | 2,591 (2,575 to 2,671) | 118 (118 to 119) |
+
+Under haste the 50 µs cost nothing, since they replace a sleep and a wake-up. On a quiet link they would double the cost of a message, hence the condition.
+The price is 200 lines that only Linux runs, and a socket that must lie below TLS so that a read can stop halfway through a record.
+
+## One mutex for the node, not one for each shard
+
+A transaction's lock and release take 4.3 µs of a node in all, a third of it in system calls: 230,000 transactions a second on one core (`uniform`, one run, an 8-core
+virtual machine). One mutex lets clients, leases and shards be a single state machine, which is what the simulator drives. When 32 or more links are ready at once, the poller
+shares their system calls among more threads. What cannot be short, such as waking 50,000 calls, is cut into slices with requests in between.
+
+## The client
+
+- **Callers write their own requests.** A hand-off to a writer goroutine would be one more wake-up on the path that is measured.
+- **But busy callers share a write.** We expected writes to batch by themselves under load, as callers queued behind one in progress. They barely did: writes were a third
+  of the client's CPU even with 2,048 callers. Now, when the last read woke three or more callers, the first to call again yields before it writes. `uniform` on two
+  server and six generator cores, one run each (9c83be4 has the switch): 271,000 a second without, 304,000 at four callers, 316,000 at two.
+- **Callers do not queue on the mutex.** In a backlog, thousands of them stood ahead of the goroutine that reads replies, and leases ran out with their renewals
+  unread. A call now goes on a lock-free stack, and only the caller that finds it empty takes the mutex.
+- *A caller that polls its own connection for the reply* would save the last wake-up, but only where the round trip is shorter than one, which is loopback. Not built.
