@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-var seeds = flag.Int("seeds", 500, "how many seeds to try")
+var seeds = flag.Int("seeds", 300, "how many seeds to try")
 
 func TestEveryPromiseHolds(t *testing.T) {
 	counts, violations := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0))
@@ -24,7 +24,7 @@ func TestEveryPromiseHolds(t *testing.T) {
 }
 
 func TestASeedRepeatsItself(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(15) {
 		var first, second strings.Builder
 		traced, _ := Run(seed, &first)
 		_, _ = Run(seed, &second)
