@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,9 @@ func TestAFloodLeavesANightRunning(t *testing.T) {
 			defer stop()
 			// The night's own clients arrive when the node is already full.
 			eventually(t, "the flood is up", func() bool { return opened.Load() > 2*files })
+			if open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID)); len(open) > files*9/10 {
+				t.Errorf("the node has %d of its %d files open", len(open), files)
+			}
 			night := exec.Command(localtest.Binary(t), "bench", "night", "--addr", n.Addr, "--certs", c.Certs("admin"), "--json",
 				"--rate", "300", "--rows", "50000", "--duration", "2s", "--warmup", "0s", "--no-day", "--consoles", "1")
 			night.Stderr = t.Output()
