@@ -128,8 +128,7 @@ func newGate(l net.Listener) *gate {
 				return
 			}
 			// A client would wait for an answer that HTTP never gives: let it try again soon.
-			time.AfterFunc(2*time.Second, func() { conn.Close() })
-			g.early.conns <- conn
+			g.early.conns <- unanswered{conn, time.AfterFunc(2*time.Second, func() { conn.Close() })}
 		})
 	}()
 	return g

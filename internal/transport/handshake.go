@@ -67,7 +67,8 @@ func Server(c net.Conn, config *tls.Config, timeout time.Duration) (link *Conn, 
 	_ = c.SetDeadline(time.Now().Add(timeout))
 	defer c.SetDeadline(time.Time{})
 	s := &socket{Conn: c}
-	stream, opening := net.Conn(s), io.Reader(s)
+	stream := net.Conn(s)
+	var opening io.Reader
 	if config != nil {
 		secure := tls.Server(s, config)
 		if err := secure.Handshake(); err != nil {

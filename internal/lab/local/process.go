@@ -62,9 +62,9 @@ func (c *Cluster) command(i int, founder bool) []string {
 	number("--budget", int64(c.cfg.Budget))
 	number("--exact-limit", int64(c.cfg.ExactLimit))
 	number("--lock-memory", c.cfg.LockMemory)
-	if c.cfg.TLS {
-		argv = append(argv, "--certs", c.Certs(p.Name))
-	} else if c.cfg.Host != nil {
+	// Even if empty, or the node would take up an operator's ROWLOCK_CERTS.
+	argv = append(argv, "--certs="+c.Certs(p.Name))
+	if !c.cfg.TLS && c.cfg.Host != nil {
 		argv = append(argv, "--insecure")
 	}
 	if c.cfg.Args != nil {
