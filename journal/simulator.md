@@ -41,7 +41,13 @@ None had been seen by another test. The seeds are those of the commit before eac
 
 The last came after 130,000 clean seeds of the same run. A clean 100,000 shows that such bugs are rare, not that none is left.
 
-One finding stands. While two calls of a transaction are out on a sharded table, keys can be counted twice, so one of them can get `ErrLimit`
+## What still stands
+
+**Bug 6 is only mostly cured.** A second victim is put off for 200 ms, and in seed 388836 a pause held the first verdict up for 223 ms. It takes a member
+with two calls waiting, a weight that changes, and such a stall; it costs one needless abort, of a transaction that was on the cycle. Putting it off for
+1.25 s (53b8f07) cured that seed, but then seed 70117 had a cycle stand over 2 s, which is worse, so that was taken back.
+
+**Keys counted twice.** While two calls of a transaction are out on a sharded table, keys can be counted twice, so one of them can get `ErrLimit`
 although both would just fit. The obvious fix let three concurrent calls pass the limit, on paper, and was dropped: the bound matters more.
 
 ## Where the oracle was wrong
@@ -76,3 +82,4 @@ The first try at "no confirmation" removed only the owners' checks, and 500 seed
 
 At 43689b1, seeds 1 to 100,000 broke no promise: 208 million steps in 139 simulated hours, 337,000 faults, 71,000 planned moves, 3.5 million transactions,
 793,000 coarsenings, 350,000 victims and 56,000 reordered queues. The longest that a cycle stood with no fault near it was 0.4 s; in an earlier run, 0.75 s.
+Seeds 300,001 to 400,000 broke one: seed 388836, above.

@@ -13,8 +13,6 @@ const (
 	freshGap   = 20 * time.Millisecond
 	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
 	roundGap = 400 * time.Millisecond
-	// A verdict can sit out a stall of a second, and still abort its victim.
-	verdictPatience = 1250 * time.Millisecond
 	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.
 	crumbLife = 30 * time.Second
 	maxCrumbs = 4096
@@ -112,7 +110,7 @@ func (t *Tracker) confirm(p *wire.Probe, now clock.Time) *wire.Probe {
 			t.found = map[uint64]finding{}
 		}
 		// The same members can be found through other calls, with other weights. Let the first verdict arrive.
-		if f, known := t.found[p.Path&members]; known && IDOf(f.target.GetId()) != IDOf(p.Target.GetId()) && now.Sub(f.sent) < verdictPatience {
+		if f, known := t.found[p.Path&members]; known && IDOf(f.target.GetId()) != IDOf(p.Target.GetId()) && now.Sub(f.sent) < roundGap/2 {
 			t.owed = true
 			return nil
 		}
