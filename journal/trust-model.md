@@ -65,3 +65,5 @@ single bytes, and messages cut into records of three, come through.
     rowlock bench night
     rowlock bench night --tls
     rowlock bench night --consoles 1
+
+These compare a night as it is, with TLS, and with one console open. The last makes the page's requests, and leaves out the browser.

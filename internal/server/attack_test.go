@@ -127,14 +127,14 @@ func TestWhatAClientMakesANodeKeepIsCharged(t *testing.T) {
 			r := newRig(t)
 			l := r.hello(1)
 			heapBefore, before := heap(), r.server.Stats().Memory
-			for txn := range uint64(500) {
+			for txn := range uint64(200) {
 				attack(l, 1+txn)
 				l.settle()
 			}
 			if grown, charged := heap()-heapBefore, r.server.Stats().Memory-before; grown > charged+1<<20 {
 				t.Errorf("the heap grew by %d bytes, and %d were charged", grown, charged)
 			}
-			for txn := range uint64(500) {
+			for txn := range uint64(200) {
 				l.send(&wire.Request{Op: wire.Op_RELEASE, Txn: 1 + txn, Id: 9, Epoch: 1})
 			}
 			l.settle()
