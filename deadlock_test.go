@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,7 @@ func chain(t *testing.T, n int) (txns []*rowlock.Txn, tables []rowlock.Table) {
 }
 
 // unwind has each transaction wait for the next one's key and then release. It returns the victims.
-func unwind(t *testing.T, txns []*rowlock.Txn, next []rowlock.Table) (victims []int) {
+func unwind(t testing.TB, txns []*rowlock.Txn, next []rowlock.Table) (victims []int) {
 	var mu sync.Mutex
 	var members sync.WaitGroup
 	began, last := time.Now(), time.Duration(0)
@@ -289,6 +290,51 @@ func TestAKnotIsUndone(t *testing.T) {
 			}
 			if victims := unwind(t, txns, next); slices.Contains(victims, 0) || len(victims) < knot.members/2 {
 				t.Fatalf("the victims are %v", victims)
+			}
+		})
+	}
+}
+
+// tangle makes transactions that each read three of so many keys and are to write a fourth.
+// That will close many cycles, and few of them are pairs.
+func tangle(t testing.TB, members, keys int) (txns []*rowlock.Txn, next []rowlock.Table) {
+	clients, dice := []*rowlock.Client{dial(t, shared), dial(t, shared)}, rand.New(rand.NewPCG(1, 2))
+	var tables []rowlock.Table
+	for range keys {
+		tables = append(tables, newTable())
+	}
+	var reading sync.WaitGroup
+	for i := range members {
+		chosen, txn := dice.Perm(keys), clients[i%2].Begin()
+		txns, next = append(txns, txn), append(next, tables[chosen[3]])
+		reading.Go(func() {
+			for _, table := range chosen[:3] {
+				if _, err := txn.Lock(soon(t), tables[table], s, rowlock.Int(0)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	reading.Wait()
+	return txns, next
+}
+
+func TestATangleIsUndone(t *testing.T) {
+	txns, next := tangle(t, 500, 100)
+	if victims := unwind(t, txns, next); slices.Contains(victims, 0) || len(victims) == 0 {
+		t.Fatalf("the victims are %v", victims)
+	}
+}
+
+// BenchmarkTangle times from the first wait until every member has lost, or been granted, and has released.
+func BenchmarkTangle(b *testing.B) {
+	for _, members := range []int{500, 2000, 10_000} {
+		b.Run(fmt.Sprint(members), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				txns, next := tangle(b, members, members/5)
+				b.StartTimer()
+				unwind(b, txns, next)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 
 	"rowlock/internal/placement/record"
+	"rowlock/internal/wire"
 )
 
 // A Hello is what two nodes tell each other, both ways. It needs no quorum. By it a new node joins,
@@ -34,4 +35,26 @@ func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch 
 	}
 	path := fmt.Sprintf("/v1/handover/%s?shard=%d&epoch=%d&to=%s", step, shard, epoch, url.QueryEscape(to.ID))
 	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &struct{}{})
+}
+
+// AskForSweep has the node at addr look for deadlocks on all owners soon.
+func (c Client) AskForSweep(ctx context.Context, addr string) error {
+	return c.do(ctx, http.MethodPost, addr, "/v1/node/sweep", nil, &struct{}{})
+}
+
+// SweepStep has the owner at addr take one step of a sweep.
+func (c Client) SweepStep(ctx context.Context, addr string, r *wire.SweepRequest) (*wire.SweepReply, error) {
+	var encoded []byte
+	var reply wire.SweepReply
+	request, err := r.MarshalVT()
+	if err == nil {
+		err = c.do(ctx, http.MethodPost, addr, "/v1/node/sweep/step", bytes.NewReader(request), &encoded)
+	}
+	if err == nil {
+		err = reply.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &reply, nil
 }

@@ -40,14 +40,16 @@ func (id TxnID) outranks(o TxnID) bool {
 
 func mix(a, b uint64) uint64 { return keyspace.Mix(a ^ keyspace.Mix(b)) }
 
-// weaker reports whether a is a better victim than b: lower priority, then fewer keys, then younger.
-func weaker(a, b *wire.Member) bool {
+// Weaker reports whether a is a better victim than b: lower priority, then fewer keys, then younger.
+func Weaker(a, b *wire.Member) bool { return compareWeights(a, b) < 0 }
+
+func compareWeights(a, b *wire.Member) int {
 	return cmp.Or(
 		cmp.Compare(a.GetPriority(), b.GetPriority()),
 		cmp.Compare(a.GetLocked(), b.GetLocked()),
 		cmp.Compare(b.GetBorn(), a.GetBorn()),
 		IDOf(b.GetId()).Compare(IDOf(a.GetId())),
-	) < 0
+	)
 }
 
 // The upper half of a probe's path is a hash of its members, and the lower half of their calls.

@@ -72,7 +72,7 @@ func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
 
 // Pair returns the proof of a cycle of two that one owner sees whole, as a confirmation would have left it.
 func Pair(a, b *wire.Member, aWaits, bWaits Wait) *wire.Probe {
-	if weaker(b, a) {
+	if Weaker(b, a) {
 		a = b
 	}
 	story := appendWait(appendWait(nil, aWaits, true), bWaits, true)
@@ -158,11 +158,16 @@ func appendWait(story []byte, w Wait, always bool) []byte {
 	if len(story) > maxStoryBytes && !always {
 		return story
 	}
-	short := func(k keyspace.Key) []byte { return k.Append(nil)[:min(k.Len(), maxStoryKey)] }
 	// Encoded messages, one after the other, read as one with their lists joined.
-	more, _ := (&wire.Story{Waits: []*wire.Wait{{
+	more, _ := (&wire.Story{Waits: []*wire.Wait{w.Wire()}}).MarshalVT()
+	return append(story[:len(story):len(story)], more...)
+}
+
+// Wire returns w as a story tells it.
+func (w Wait) Wire() *wire.Wait {
+	short := func(k keyspace.Key) []byte { return k.Append(nil)[:min(k.Len(), maxStoryKey)] }
+	return &wire.Wait{
 		Waiter: w.Waiter.Wire(), Holder: w.Holder.Wire(), Label: w.Label,
 		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: short(w.Keys.Lo), Hi: short(w.Keys.Hi),
-	}}}).MarshalVT()
-	return append(story[:len(story):len(story)], more...)
+	}
 }

@@ -91,7 +91,7 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 // weigh is done when a probe arrives, at its origin too. The grant that made the edge it came by was ahead of it on
 // the same link, and so is counted. Weighed at the start, an origin could lose for the lack of those very keys.
 func weigh(self *wire.Member, p *wire.Probe) {
-	if !p.Soft && (p.Target == nil || weaker(self, p.Target)) {
+	if !p.Soft && (p.Target == nil || Weaker(self, p.Target)) {
 		p.Target = self
 	}
 }

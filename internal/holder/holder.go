@@ -77,9 +77,10 @@ type Holder struct {
 	unused  []*stake
 	lastID  uint64
 
+	probing probing
+
 	// Scratch space, so that a request allocates nothing.
-	out    wire.Request
-	weight wire.Member
+	out wire.Request
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.
@@ -123,6 +124,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.lookup(missing)
 	}
 
+	h.startRounds()
 	watched := h.watched
 	h.watched = nil
 	for _, t := range watched {

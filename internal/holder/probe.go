@@ -2,10 +2,20 @@ package holder
 
 import (
 	"slices"
+	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
 	"rowlock/internal/wire"
 )
+
+// probing caps what a client spends on probes, so that they cannot bury its renewals.
+type probing struct {
+	relaying deadlock.Allowance // for fresh starts, and all that is passed on
+	rounds   deadlock.Allowance // for periodic starts
+	nudged   []*Txn             // those whose periodic start waits its turn
+	crowded  clock.Time         // when an owner was last told that some had to give way
+}
 
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
 func (st *stake) waitingAt() bool { return slices.ContainsFunc(st.requests, (*request).waits) }
@@ -22,24 +32,63 @@ func (h *Holder) member(t *Txn) *wire.Member {
 }
 
 func (h *Holder) startProbe(t *Txn, fresh bool) {
-	if self := h.member(t); self != nil {
-		h.sendProbe(t, t.tracker.Start(self, fresh, h.now))
+	switch self := h.member(t); {
+	case self == nil:
+	case !fresh:
+		if !t.inLine {
+			t.inLine, h.probing.nudged = true, append(h.probing.nudged, t)
+		}
+		h.startRounds()
+	case h.admits(t, &wire.Probe{}):
+		h.sendProbe(t, t.tracker.Start(self, true, h.now), &h.probing.relaying)
+	}
+}
+
+func (h *Holder) startRounds() {
+	for p := &h.probing; len(p.nudged) > 0 && p.rounds.Allows(h.now); {
+		t := p.nudged[0]
+		t.inLine, p.nudged[0], p.nudged = false, nil, p.nudged[1:]
+		if self := h.member(t); self != nil {
+			h.sendProbe(t, t.tracker.Start(self, false, h.now), &p.rounds)
+			if len(p.nudged) > maxBacklog {
+				h.complain(t)
+			}
+		}
+	}
+}
+
+// maxBacklog is a quarter of a second's periodic starts.
+const maxBacklog = int(time.Second / 4 / deadlock.MessageCost)
+
+func (h *Holder) admits(t *Txn, p *wire.Probe) bool {
+	admitted := h.probing.relaying.Admits(p, h.now)
+	if !admitted {
+		h.complain(t)
+	}
+	return admitted
+}
+
+// complain has the owners where t waits ask for a sweep. They cannot see that the client is short of time.
+func (h *Holder) complain(t *Txn) {
+	if h.now.Sub(h.probing.crowded) >= deadlock.SweepGap {
+		h.probing.crowded = h.now
+		h.sendProbe(t, &wire.Probe{Crowded: true}, &h.probing.relaying)
 	}
 }
 
 func (h *Holder) relayProbe(t *Txn, p *wire.Probe) {
 	self := h.member(t)
-	if self == nil || p == nil {
+	if self == nil || p == nil || !h.admits(t, p) {
 		return
 	}
 	// The owner has confirmed this call, but a withdrawal may be on its way there.
 	if r := t.request(p.Hop.GetCall()); p.Confirmation != nil && (r == nil || !r.waits()) {
 		return
 	}
-	h.sendProbe(t, t.tracker.Receive(self, p, h.now))
+	h.sendProbe(t, t.tracker.Receive(self, p, h.now), &h.probing.relaying)
 }
 
-func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
+func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 	if t.tracker.Owed() {
 		h.watch(t)
 	}
@@ -50,6 +99,7 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
+			payer.Spend(deadlock.MessageCost, h.now)
 			h.sendFor(st, out)
 		}
 	}

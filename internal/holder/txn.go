@@ -34,6 +34,7 @@ type Txn struct {
 	watched bool
 	changed bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker *deadlock.Tracker
+	inLine  bool // it is in probing.nudged
 
 	// Most transactions' lists fit here.
 	stakeList [3]*stake

@@ -97,6 +97,7 @@ func (out sink) counts(c owner.Counts) {
 	out.counter("deadlocks_total", "Deadlocks whose victim was waiting here.", c.Deadlocks)
 	out.counter("queue_reorders_total", "Cycles resolved by changing the order of a queue, with no victim.", c.Passes)
 	out.counter("probes_total", "Messages sent to find deadlocks.", c.Probes)
+	out.counter("sweeps_total", "Times that this node was asked for all its waits, because probes were too slow somewhere.", c.Sweeps)
 	out.counter("reaped_transactions_total", "Transactions whose client's lease ran out, counted once in each shard.", c.Reaped)
 }
 

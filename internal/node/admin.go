@@ -26,6 +26,7 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("POST /v1/tables", accept(n.setTable))
 	mux.Handle("POST /v1/drain", accept(n.drain))
 	n.inspectionRoutes(mux)
+	n.sweepRoutes(mux)
 	// These are for other nodes.
 	mux.Handle("POST /v1/hello", accept(n.hello))
 	mux.Handle("POST /v1/handover/{step}", answer(n.handOver))

@@ -43,6 +43,8 @@ type node struct {
 	keeper    *coordinator.Keeper
 	tasks     sync.WaitGroup
 
+	sweepAsked chan struct{}
+
 	server atomic.Pointer[server.Server] // nil until the cluster is known
 	agent  atomic.Pointer[agent]         // the latest incarnation's; nil before the first
 
@@ -63,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer release()
-	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name)}
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), sweepAsked: make(chan struct{}, 1)}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return err
 	}
@@ -128,6 +130,8 @@ func (n *node) run(ctx context.Context) error {
 	go web.Serve(srv.Serve(gate.late))
 	gate.opened.Store(true)
 	n.tasks.Go(func() { n.measureLoads(ctx, srv) })
+	n.tasks.Go(func() { n.askForSweeps(ctx, srv) })
+	n.tasks.Go(func() { n.sweepWhenAsked(ctx) })
 
 	for err == nil {
 		if err = n.incarnate(ctx, srv, cluster); err == nil {

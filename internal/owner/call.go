@@ -95,6 +95,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
 		w.link = l // asked again after a reconnect or a move: it keeps its place
+		w.weigh(r)
 		return
 	}
 	if r.Total > 0 && r.Part == 0 {
@@ -116,9 +117,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	if r.Weight != nil {
-		// A copy leaves behind any unknown fields, which protobuf keeps and nobody pays for.
-		rec.waiting[len(rec.waiting)-1].weight = &wire.Member{Id: rec.id().Wire(), Priority: r.Weight.Priority, Locked: r.Weight.Locked, Born: r.Weight.Born}
+	if rec.waiting[len(rec.waiting)-1].weigh(r); r.Holds {
 		o.breakPairs(rec)
 	}
 	if !r.Alone {

@@ -10,16 +10,18 @@ import (
 	"rowlock/internal/wire"
 )
 
-// A waiter with several blockers multiplies every probe that reaches it, and a tangle of such waiters can bury a node's
-// links, renewals and all. So branching draws on one allowance of time; following a chain or a ring is free.
-// When the allowance runs low a fresh probe takes one edge only. A periodic one, which must miss nothing, waits its turn.
+// allowances cap all that a node spends on probes, or a tangle could bury its links, renewals and all.
+// They are apart so that a tangle, which spends the first, does not hold up a simple cycle beside it.
+// When one of the first two runs out the node asks for a sweep and drops fresh probes. Periodic ones wait their turn.
+type allowances struct {
+	branching deadlock.Allowance // for waiters with several blockers, which multiply every probe that reaches them
+	following deadlock.Allowance // for those with one, and for confirmations
+	rounds    deadlock.Allowance // for periodic nudges
+}
+
 const (
 	manyEdges = 128 // past this, even reading them is charged
-
-	// What is charged: several times the real cost, so that all this takes a small part of a core.
-	messageCost = 20 * time.Microsecond
-	edgeCost    = 200 * time.Nanosecond
-	allowance   = 20 * time.Millisecond
+	edgeCost  = 200 * time.Nanosecond
 
 	maxPostponed = 1024 // of each length
 
@@ -27,40 +29,35 @@ const (
 	queuePatience = 20 * time.Millisecond
 )
 
-type postponed struct {
-	waiter deadlock.TxnID
-	shard  *shard
-	probe  *wire.Probe
+// afford passes on whether some work is allowed, and asks for a sweep if not.
+func (o *Owner) afford(allowed bool) bool {
+	o.wantsSweep = o.wantsSweep || !allowed
+	return allowed
 }
 
-func (o *Owner) spend(cost time.Duration) { o.spent = max(o.spent, o.now).Add(cost) }
-
-func (o *Owner) affordable() bool { return o.affordableAt() <= o.now }
-
-func (o *Owner) affordableAt() clock.Time { return o.spent.Add(-allowance) }
-
-// ration returns the edges of rec that p is to cross now.
-func (o *Owner) ration(rec *record, p *wire.Probe) []locktable.Edge {
-	short := !o.affordable() || p.Fresh && o.spent.Sub(o.now) > allowance/2
-	if origin := o.find(deadlock.IDOf(p.Origin), rec.shard); origin != nil && (short || rec.wide) {
+// ration returns the edges of rec that p is to cross now, and what pays for them.
+func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.Allowance) {
+	branches, follows := o.branching.Allows(o.now), o.following.Admits(p, o.now)
+	if origin := o.find(deadlock.IDOf(p.Origin), rec.shard); origin != nil && follows && (!branches || rec.wide) {
 		// That is a cycle. Once it is broken, another probe looks for the next.
 		if e, found := rec.locks.EdgeTo(origin.locks, 0); found {
-			return append(o.edges[:0], e)
+			return append(o.edges[:0], e), &o.following
 		}
 	}
-	if rec.wide && !o.affordable() {
-		o.postpone(rec, p)
-		return nil
+	if branches || !rec.wide {
+		edges := o.edgesOf(rec)
+		if !branches || !follows {
+			edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool { return e.Soft && o.excuse(rec, e.Call) })
+		}
+		if len(edges) == 0 || len(edges) == 1 && follows {
+			return edges, &o.following
+		} else if branches && (len(edges) > 1 || !p.Fresh) {
+			return edges, &o.branching
+		}
 	}
-	edges := o.edgesOf(rec)
-	if short {
-		edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool { return e.Soft && o.excuse(rec, e.Call) })
-	}
-	if len(edges) <= 1 || !short {
-		return edges
-	}
+	o.wantsSweep = true
 	o.postpone(rec, p)
-	return edges[o.counts.Probes%uint64(len(edges)):][:1]
+	return nil, nil
 }
 
 // excuse lets a call pass those ahead of it without asking whether it is on a cycle. Most of a tangle is made of
@@ -74,8 +71,26 @@ func (o *Owner) excuse(rec *record, call uint64) bool {
 	return true
 }
 
+// A bookmark finds a record again, unless it has gone.
+type bookmark struct {
+	txn   deadlock.TxnID
+	shard *shard
+}
+
+func (o *Owner) reopen(b bookmark) *record {
+	if rec := o.find(b.txn, b.shard); rec != nil && rec.shard == b.shard && o.serves(rec.shard) {
+		return rec
+	}
+	return nil
+}
+
+type postponed struct {
+	waiter bookmark
+	probe  *wire.Probe
+}
+
 // postponedProbes are kept by the length of their path, the last for all longer ones.
-// A tangle's cycles are mostly short, and breaking those thins it for the rest.
+// They break what no sweep can. A tangle's cycles are mostly short, and breaking those thins it for the rest.
 type postponedProbes [6][]postponed
 
 func (q *postponedProbes) shortest() *[]postponed {
@@ -89,17 +104,34 @@ func (q *postponedProbes) shortest() *[]postponed {
 
 func (o *Owner) postpone(rec *record, p *wire.Probe) {
 	if q := &o.postponed[min(int(p.Length), len(o.postponed)-1)]; !p.Fresh && len(*q) < maxPostponed {
-		*q = append(*q, postponed{rec.id(), rec.shard, p})
+		*q = append(*q, postponed{bookmark{rec.id(), rec.shard}, p})
 	}
 }
 
+// resume does as much of what had to wait its turn as is allowed.
 func (o *Owner) resume() {
-	for q := o.postponed.shortest(); q != nil && o.affordable(); q = o.postponed.shortest() {
+	for q := o.postponed.shortest(); q != nil && o.branching.Allows(o.now); q = o.postponed.shortest() {
 		next := (*q)[0]
 		*q = (*q)[1:]
-		if rec := o.find(next.waiter, next.shard); rec != nil && rec.shard == next.shard && o.serves(rec.shard) {
+		if rec := o.reopen(next.waiter); rec != nil {
 			o.search(rec, next.probe)
 			o.work(rec.shard)
 		}
 	}
+	for ; len(o.unnudged) > 0 && o.rounds.Allows(o.now); o.unnudged = o.unnudged[1:] {
+		if rec := o.reopen(o.unnudged[0]); rec != nil {
+			o.nudge(rec, false, &o.rounds)
+		}
+	}
+}
+
+// resumeAt returns the earlier of due and when resume has something to do. It leaves time to earn a batch.
+func (o *Owner) resumeAt(due clock.Time) clock.Time {
+	if o.postponed.shortest() != nil {
+		due = min(due, o.branching.Due().Add(time.Millisecond))
+	}
+	if len(o.unnudged) > 0 {
+		due = min(due, o.rounds.Due().Add(time.Millisecond))
+	}
+	return due
 }

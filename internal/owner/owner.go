@@ -58,13 +58,15 @@ type Owner struct {
 	nextRound clock.Time
 	nextReap  clock.Time
 
-	relay     *deadlock.Relay
-	newWaits  []newWait  // oldest first
-	spent     clock.Time // of the allowance for wide waiters, up to here
-	postponed postponedProbes
-	killed    []killing
-	deadlocks []Deadlock // the most recent
-	counts    Counts
+	allowances
+	relay      *deadlock.Relay
+	newWaits   []newWait  // oldest first
+	unnudged   []bookmark // the rest of this round's blockers
+	postponed  postponedProbes
+	wantsSweep bool
+	killed     []killing
+	deadlocks  []Deadlock // the most recent
+	counts     Counts
 
 	contention contention
 
@@ -136,10 +138,7 @@ func (o *Owner) Due() clock.Time {
 		// Waits that fall due close together share one wake-up.
 		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
 	}
-	if o.postponed.shortest() != nil {
-		due = min(due, o.affordableAt())
-	}
-	return due
+	return o.resumeAt(due)
 }
 
 // Tick does what time alone has made due.

@@ -41,71 +41,87 @@ func (o *Owner) nudgeBlockersOf(rec *record) {
 		return
 	}
 	defer o.work(rec.shard) // reading the edges can let a call pass
-	if edges := o.edgesOf(rec); rec.wide && !o.affordable() {
-		o.nudge(rec, true) // one message, and its own probe goes as far as can be afforded
-	} else {
-		for i, e := range edges {
-			if i > 0 {
-				o.spend(messageCost)
-			}
-			o.nudge(recordOf(e.Blocker), true)
+	branches := o.branching.Allows(o.now)
+	if branches || !rec.wide {
+		edges := o.edgesOf(rec)
+		if len(edges) == 1 {
+			o.nudgeOne(recordOf(edges[0].Blocker))
+			return
 		}
+		if len(edges) == 0 || branches {
+			for _, e := range edges {
+				o.nudge(recordOf(e.Blocker), true, &o.branching)
+			}
+			return
+		}
+	}
+	o.wantsSweep = true
+}
+
+// nudgeOne sets off a fresh probe, if that is allowed.
+func (o *Owner) nudgeOne(rec *record) {
+	if o.afford(o.following.Admits(&wire.Probe{}, o.now)) {
+		o.nudge(rec, true, &o.following)
 	}
 }
 
 // nudgeBlockers is the round that makes up for lost probes, and finds the cycles that no new wait closed.
+// One that has too many blockers to finish in time goes on, in place of the next.
 func (o *Owner) nudgeBlockers() {
-	o.relay.Forget()
+	if o.relay.Forget(); !o.afford(len(o.unnudged) == 0) {
+		return
+	}
 	for _, s := range o.shards {
 		if o.serves(s) && s.waiting > 0 {
-			s.locks.Blockers(func(t *locktable.Txn) { o.nudge(recordOf(t), false) })
+			s.locks.Blockers(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, bookmark{recordOf(t).id(), s}) })
 			o.schedule(s)
 		}
 	}
+	o.resume()
 }
 
-func (o *Owner) nudge(rec *record, fresh bool) {
+func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
 	if rec.nudged != o.now {
 		rec.nudged = o.now
 		reply := o.newReply(wire.Kind_NUDGE)
 		reply.Fresh, reply.IdleLimitNs = fresh, int64(o.config.IdleLimit)
-		o.sendProbe(rec, reply)
+		o.sendProbe(rec, reply, payer)
 	}
 }
 
-func (o *Owner) sendProbe(to *record, reply *wire.Reply) {
-	if l := to.client.link; l != nil && !l.conn.Congested() {
+func (o *Owner) sendProbe(to *record, reply *wire.Reply, payer *deadlock.Allowance) {
+	payer.Spend(deadlock.MessageCost, o.now)
+	if l := to.client.link; l != nil && o.afford(!l.conn.Congested()) {
 		reply.Txn = to.txn
 		o.counts.Probes++
 		o.send(l, reply)
 	}
 }
 
-func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
+func (o *Owner) forwardProbe(to *record, p *wire.Probe, payer *deadlock.Allowance) {
 	reply := o.newReply(wire.Kind_PROBED)
 	reply.Probe = p
-	o.sendProbe(to, reply)
+	o.sendProbe(to, reply, payer)
 }
 
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
+	o.wantsSweep = o.wantsSweep || deadlock.CallsForSweep(p)
 	switch {
+	case p.Crowded:
 	case p.Confirmation == nil:
 		o.search(rec, p)
-	case !o.confirm(rec, p):
+	case o.afford(o.following.Admits(p, o.now)) && !o.confirm(rec, p):
 		// The search took only the first way that it found to rec. Another may be part of a cycle that still stands.
-		o.nudge(rec, true)
+		o.nudgeOne(rec)
 	}
 }
 
 func (o *Owner) search(rec *record, p *wire.Probe) {
-	edges := o.ration(rec, p)
-	for i, e := range edges {
+	edges, payer := o.ration(rec, p)
+	for _, e := range edges {
 		if next := o.relay.Cross(p, describe(rec, e), len(edges) > 1); next != nil {
-			if i > 0 {
-				o.spend(messageCost)
-			}
-			o.forwardProbe(recordOf(e.Blocker), next)
+			o.forwardProbe(recordOf(e.Blocker), next, payer)
 		}
 	}
 }
@@ -128,7 +144,10 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	}
 	switch o.relay.Confirm(p, describe(waiter, e)) {
 	case deadlock.Forward:
-		o.forwardProbe(waiter, p)
+		if w := waiter.waitingCall(call); !p.Soft && deadlock.IDOf(p.Target.GetId()) != waiter.id() && deadlock.Weaker(w.member(waiter.id()), p.Target) {
+			w.outgrown = true // the probe found it stronger than it is known here, so no sweep may choose it as well
+		}
+		o.forwardProbe(waiter, p, &o.following)
 		return true
 	case deadlock.Pass:
 		if e.Soft {
@@ -161,8 +180,7 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 // breakPairs breaks the cycles of two that a new wait of rec closes inside its shard, with no probe.
 // Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
 func (o *Owner) breakPairs(rec *record) {
-	self := rec.weight()
-	if self == nil {
+	if !rec.ranked() {
 		return
 	}
 	type loser struct {
@@ -172,12 +190,12 @@ func (o *Owner) breakPairs(rec *record) {
 	var losers []loser
 	for _, there := range o.edgesOf(rec) {
 		other := recordOf(there.Blocker)
-		weight := other.weight()
-		if weight == nil || there.Soft {
+		if !other.ranked() || there.Soft {
 			continue
 		}
 		if back, found := other.locks.EdgeTo(rec.locks, 0); found {
-			proof := deadlock.Pair(self, weight, describe(rec, there).Wait, describe(other, back).Wait)
+			self := rec.member()
+			proof := deadlock.Pair(self, other.member(), describe(rec, there).Wait, describe(other, back).Wait)
 			if proof.Target == self {
 				o.abort(rec, there.Call, proof) // which breaks the others too
 				return
@@ -190,20 +208,17 @@ func (o *Owner) breakPairs(rec *record) {
 	}
 }
 
-// weight returns nil unless rec waits, can be told, and is known to rank as it did when it asked.
-func (rec *record) weight() *wire.Member {
-	if len(rec.waiting) != 1 || rec.waiting[0].link == nil || rec.waiting[0].link.closed {
-		return nil
-	}
-	return rec.waiting[0].weight
-}
-
-// edgesOf returns scratch space that is valid until the next call.
-func (o *Owner) edgesOf(rec *record) []locktable.Edge {
+// readEdges returns scratch space that is valid until the next call.
+func (o *Owner) readEdges(rec *record) []locktable.Edge {
 	o.edges = o.edges[:0]
 	rec.shard.locks.Edges(rec.locks, func(e locktable.Edge) { o.edges = append(o.edges, e) })
-	if rec.wide = len(o.edges) > manyEdges; rec.wide {
-		o.spend(edgeCost * time.Duration(len(o.edges)))
+	return o.edges
+}
+
+// edgesOf is readEdges at the expense of probes.
+func (o *Owner) edgesOf(rec *record) []locktable.Edge {
+	if rec.wide = len(o.readEdges(rec)) > manyEdges; rec.wide {
+		o.branching.Spend(edgeCost*time.Duration(len(o.edges)), o.now)
 	}
 	return o.edges
 }

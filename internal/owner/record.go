@@ -39,8 +39,31 @@ type waitingCall struct {
 	table keyspace.Table
 	since clock.Time
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
-	link   *Link
-	weight *wire.Member // nil if unknown, or if other calls may have changed it
+	link *Link
+
+	priority, locked, born int64
+	weighed                bool // those three are known
+	outgrown               bool // other calls may have changed them
+}
+
+func (w *waitingCall) weigh(r *wire.Request) {
+	w.weighed, w.priority, w.locked, w.born = r.Weighed, r.Priority, r.Locked, r.Born
+}
+
+// ranked reports whether rec waits, can be told, and as far as is known ranks as it did when it asked.
+func (rec *record) ranked() bool {
+	if len(rec.waiting) != 1 {
+		return false
+	}
+	w := &rec.waiting[0]
+	return w.weighed && !w.outgrown && w.link != nil && !w.link.closed
+}
+
+// member describes a record that is ranked.
+func (rec *record) member() *wire.Member { return rec.waiting[0].member(rec.id()) }
+
+func (w *waitingCall) member(id deadlock.TxnID) *wire.Member {
+	return &wire.Member{Id: id.Wire(), Priority: w.priority, Locked: w.locked, Born: w.born}
 }
 
 func (rec *record) id() deadlock.TxnID { return deadlock.TxnID{Client: rec.client.id, Seq: rec.txn} }
@@ -111,6 +134,6 @@ func (rec *record) withdraw(id uint64) waitingCall {
 func (rec *record) fork() {
 	rec.locks.Fork()
 	for i := range rec.waiting {
-		rec.waiting[i].weight = nil
+		rec.waiting[i].outgrown = true
 	}
 }

@@ -16,6 +16,7 @@ type Counts struct {
 	Coarsenings uint64
 	Refused     uint64 // calls over a limit, or over the lock memory
 	Probes      uint64 // detection messages sent, nudges included
+	Sweeps      uint64 // sweeps that have asked this node for its waits
 	Deadlocks   uint64 // victims chosen here
 	Passes      uint64 // cycles resolved by changing the order of a queue
 	Reaped      uint64 // records whose client's lease ran out

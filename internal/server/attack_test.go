@@ -45,8 +45,8 @@ func TestNoRequestReachesAnotherClientsTransaction(t *testing.T) {
 			for id := range uint64(3) {
 				request := lockRequest(victim.Seq, id, keyspace.Int(1))
 				request.Op, request.Epoch, request.NoWait = op, epoch, true
-				request.Weight = &wire.Member{Id: victim.Wire(), Priority: 1 << 62}
-				request.Probe = &wire.Probe{Origin: victim.Wire(), Target: request.Weight, Confirmation: &wire.Confirmation{Lapped: true}}
+				request.Weighed, request.Holds, request.Priority = true, true, 1<<62
+				request.Probe = &wire.Probe{Origin: victim.Wire(), Target: &wire.Member{Id: victim.Wire(), Priority: 1 << 62}, Confirmation: &wire.Confirmation{Lapped: true}}
 				l.send(request)
 			}
 		}

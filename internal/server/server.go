@@ -56,7 +56,8 @@ type Server struct {
 	closed  chan struct{}
 	running sync.WaitGroup
 
-	surveying chan struct{}
+	surveying, sweeping chan struct{} // one of each at a time
+	sweepWanted         chan struct{}
 
 	footprint         int // of one link
 	strangers, linked *room.Room
@@ -75,13 +76,15 @@ func New(config Config) *Server {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{
-		config:    config,
-		poller:    transport.NewPoller(),
-		kick:      make(chan struct{}, 1),
-		closed:    make(chan struct{}),
-		surveying: make(chan struct{}, 1),
-		memory:    locktable.NewMemory(config.LockMemory),
-		links:     map[*link]struct{}{},
+		config:      config,
+		poller:      transport.NewPoller(),
+		kick:        make(chan struct{}, 1),
+		closed:      make(chan struct{}),
+		surveying:   make(chan struct{}, 1),
+		sweeping:    make(chan struct{}, 1),
+		sweepWanted: make(chan struct{}, 1),
+		memory:      locktable.NewMemory(config.LockMemory),
+		links:       map[*link]struct{}{},
 	}
 	// Links may take half the lock memory, so that there is always some for locks.
 	shares := room.Share(config.MaxConnections)
@@ -112,15 +115,23 @@ func (s *Server) unlock() {
 	if kick {
 		s.wake = 0
 	}
+	sweep := s.owner.WantsSweep()
 	s.mu.Unlock()
 	for _, l := range dirty {
 		l.flush()
 	}
 	if kick {
-		select {
-		case s.kick <- struct{}{}:
-		default:
-		}
+		signal(s.kick)
+	}
+	if sweep {
+		signal(s.sweepWanted)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

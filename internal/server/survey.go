@@ -20,10 +20,19 @@ const (
 
 // Survey runs v to its end. After each slice it calls found, without the mutex, and then empties v's findings.
 func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) error {
+	step := func(o *owner.Owner, now clock.Time) bool { return o.Survey(v, now) }
+	return s.inSlices(ctx, s.surveying, step, func() {
+		found()
+		v.Forget()
+	})
+}
+
+// inSlices calls step until it reports that there is no more, and between after each slice.
+func (s *Server) inSlices(ctx context.Context, turn chan struct{}, step func(*owner.Owner, clock.Time) bool, between func()) error {
 	// One at a time, so that any number of them take less than half of the mutex's time.
 	select {
-	case s.surveying <- struct{}{}:
-		defer func() { <-s.surveying }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -32,11 +41,10 @@ func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) erro
 		s.With(func(o *owner.Owner, start clock.Time) {
 			slice := min(max(start.Sub(last)/20, surveySlice), longestSurveySlice)
 			for last = start; more && last.Sub(start) < slice; last = clock.Now() {
-				more = o.Survey(v, last)
+				more = step(o, last)
 			}
 		})
-		found()
-		if v.Forget(); !more {
+		if between(); !more {
 			return nil
 		} else if ctx.Err() != nil {
 			return ctx.Err()

@@ -283,9 +283,14 @@ type Request struct {
 	Total uint32 `protobuf:"varint,21,opt,name=total,proto3" json:"total,omitempty"`
 	// LOCK_AVAILABLE: the most keys to take.
 	Limit uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
-	// What ranks the transaction as a victim, if it holds locks in this shard and has no other call out.
-	Weight *Member `protobuf:"bytes,22,opt,name=weight,proto3" json:"weight,omitempty"`
-	Hello  *Hello  `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
+	// What ranks the transaction as a victim. It is sent unless the call is alone, or other calls may change it.
+	Weighed  bool  `protobuf:"varint,26,opt,name=weighed,proto3" json:"weighed,omitempty"`
+	Priority int64 `protobuf:"zigzag64,27,opt,name=priority,proto3" json:"priority,omitempty"`
+	Locked   int64 `protobuf:"varint,28,opt,name=locked,proto3" json:"locked,omitempty"`
+	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
+	// The transaction holds locks in this shard.
+	Holds bool   `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
+	Hello *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
 	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -451,11 +456,39 @@ func (x *Request) GetLimit() uint32 {
 	return 0
 }
 
-func (x *Request) GetWeight() *Member {
+func (x *Request) GetWeighed() bool {
 	if x != nil {
-		return x.Weight
+		return x.Weighed
 	}
-	return nil
+	return false
+}
+
+func (x *Request) GetPriority() int64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Request) GetLocked() int64 {
+	if x != nil {
+		return x.Locked
+	}
+	return 0
+}
+
+func (x *Request) GetBorn() int64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Request) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
 }
 
 func (x *Request) GetHello() *Hello {
@@ -999,7 +1032,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xd3\x04\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xa3\x05\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1019,13 +1052,17 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04more\x18\x0f \x01(\bR\x04more\x12\x1c\n" +
 	"\telsewhere\x18\x10 \x01(\rR\telsewhere\x12\x14\n" +
 	"\x05total\x18\x15 \x01(\rR\x05total\x12\x14\n" +
-	"\x05limit\x18\x11 \x01(\rR\x05limit\x12,\n" +
-	"\x06weight\x18\x16 \x01(\v2\x14.rowlock.wire.MemberR\x06weight\x12)\n" +
+	"\x05limit\x18\x11 \x01(\rR\x05limit\x12\x18\n" +
+	"\aweighed\x18\x1a \x01(\bR\aweighed\x12\x1a\n" +
+	"\bpriority\x18\x1b \x01(\x12R\bpriority\x12\x16\n" +
+	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
+	"\x04born\x18\x1d \x01(\x10R\x04born\x12\x14\n" +
+	"\x05holds\x18\x1e \x01(\bR\x05holds\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +
 	"\n" +
-	"unheard_ns\x18\x17 \x01(\x03R\tunheardNs\"y\n" +
+	"unheard_ns\x18\x17 \x01(\x03R\tunheardNsJ\x04\b\x16\x10\x17\"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1140,26 +1177,24 @@ var file_rowlock_wire_link_proto_goTypes = []any{
 	(*Cluster)(nil),  // 7: rowlock.wire.Cluster
 	(*Served)(nil),   // 8: rowlock.wire.Served
 	(*Route)(nil),    // 9: rowlock.wire.Route
-	(*Member)(nil),   // 10: rowlock.wire.Member
-	(*Probe)(nil),    // 11: rowlock.wire.Probe
+	(*Probe)(nil),    // 10: rowlock.wire.Probe
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
 	0,  // 0: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
-	10, // 1: rowlock.wire.Request.weight:type_name -> rowlock.wire.Member
-	4,  // 2: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
-	11, // 3: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
-	1,  // 4: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	2,  // 5: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	6,  // 6: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	7,  // 7: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	8,  // 8: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
-	9,  // 9: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	11, // 10: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 1: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	10, // 2: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
+	1,  // 3: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	2,  // 4: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	6,  // 5: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	7,  // 6: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	8,  // 7: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
+	9,  // 8: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	10, // 9: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }

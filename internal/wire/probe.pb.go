@@ -236,7 +236,9 @@ type Probe struct {
 	// The edge just crossed, or the one to confirm next.
 	Hop *Hop `protobuf:"bytes,8,opt,name=hop,proto3" json:"hop,omitempty"`
 	// Set on the way back.
-	Confirmation  *Confirmation `protobuf:"bytes,9,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	Confirmation *Confirmation `protobuf:"bytes,9,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// No probe at all, but word from a client that it has had to drop or put off some.
+	Crowded       bool `protobuf:"varint,10,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Probe) GetConfirmation() *Confirmation {
 		return x.Confirmation
 	}
 	return nil
+}
+
+func (x *Probe) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 type Confirmation struct {
@@ -569,7 +578,7 @@ const file_rowlock_wire_probe_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05stamp\x18\x05 \x01(\rR\x05stamp\"\xb3\x02\n" +
+	"\x05stamp\x18\x05 \x01(\rR\x05stamp\"\xcd\x02\n" +
 	"\x05Probe\x12+\n" +
 	"\x06origin\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06origin\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
@@ -579,7 +588,9 @@ const file_rowlock_wire_probe_proto_rawDesc = "" +
 	"\x04path\x18\x06 \x01(\x06R\x04path\x12\x16\n" +
 	"\x06length\x18\a \x01(\rR\x06length\x12#\n" +
 	"\x03hop\x18\b \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12>\n" +
-	"\fconfirmation\x18\t \x01(\v2\x1a.rowlock.wire.ConfirmationR\fconfirmation\"\x9e\x01\n" +
+	"\fconfirmation\x18\t \x01(\v2\x1a.rowlock.wire.ConfirmationR\fconfirmation\x12\x18\n" +
+	"\acrowded\x18\n" +
+	" \x01(\bR\acrowded\"\x9e\x01\n" +
 	"\fConfirmation\x12+\n" +
 	"\aclosing\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\aclosing\x12\x1f\n" +
 	"\vtarget_call\x18\x02 \x01(\x04R\n" +

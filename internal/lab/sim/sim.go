@@ -74,11 +74,15 @@ type run struct {
 	grants  [maxTables][]grant
 }
 
+// From firstEagerSeed on, sweeps race the probes for every cycle. The workload is too small to call for many.
+const firstEagerSeed = 1_000_000_000
+
 // Run plays one seed, and writes what happens to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
+	r.cluster.EagerSweeps = seed >= firstEagerSeed
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
 	defer func() {

@@ -23,6 +23,16 @@ func TestEveryPromiseHolds(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenSweepsRaceProbes(t *testing.T) {
+	counts, violations := Sweep(t.Context(), firstEagerSeed, *seeds/4, runtime.GOMAXPROCS(0))
+	for _, v := range violations {
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+	}
+	if t.Log(counts); counts.Swept < 20 {
+		t.Fatal("too little happened")
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
 	for seed := range uint64(15) {
 		var first, second strings.Builder

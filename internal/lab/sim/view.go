@@ -100,6 +100,9 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		r.look(n) // the cycle may have closed in this very step
 		t.victim = t.asks[m.Id]
 		r.checkChoice(t.victim)
+		if n.Sweeping {
+			r.counts.Swept++
+		}
 	case m.Status == wire.Status_STAGED:
 		r.counts.Staged++
 	}

@@ -13,8 +13,9 @@ import (
 // A Node is a process that runs an owner, as packages server and node do.
 type Node struct {
 	Process
-	Owner   *owner.Owner
-	Request wire.Request // the one being handled, if any
+	Owner    *owner.Owner
+	Request  wire.Request // the one being handled, if any
+	Sweeping bool         // it is taking a step of a sweep
 
 	incarnation *incarnation // nil until it has joined
 	leaseEnd    clock.Time
@@ -23,6 +24,7 @@ type Node struct {
 
 	alarm   clock.Time // when it next ticks, or 0
 	working bool
+	sweeper sweeper
 }
 
 func (w *World) startNode(machine int) {
@@ -34,11 +36,17 @@ func (w *World) startNode(machine int) {
 	n.Owner.SetLimits(w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.renew)
+	if w.EagerSweeps {
+		n.sweepEagerly()
+	}
 }
 
 // step follows each event. Deferred work is put off a little, so that requests can come in between.
 func (n *Node) step() {
 	n.world.observer.NodeStepped(n)
+	if n.Owner.WantsSweep() {
+		n.askForSweep()
+	}
 	if n.Owner.Busy() && !n.working {
 		n.working = true
 		n.After(n.world.Between(0, 100*time.Microsecond), func() {

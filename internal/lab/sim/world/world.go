@@ -23,6 +23,7 @@ type Config struct {
 	Latency, Jitter time.Duration // one way
 	Memory          int64
 	Limits          func(keyspace.Table) locktable.Limits
+	EagerSweeps     bool      // every node sweeps all the time, and not just when probes are slow
 	Trace           io.Writer // nil for none
 }
 

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/server"
+	"rowlock/internal/wire"
+)
+
+const (
+	// A node asks this many others to sweep, each for so long, before it does so itself.
+	// Two sweeps at once are wasteful, but agree on their victims.
+	sweepersTried   = 2
+	sweeperPatience = 100 * time.Millisecond
+
+	maxSweepRequest = 64 << 20
+)
+
+// sweepRoutes are for other nodes.
+func (n *node) sweepRoutes(mux *http.ServeMux) {
+	mux.Handle("POST /v1/node/sweep", answer(func(*http.Request) (struct{}, error) {
+		if n.agent.Load() == nil {
+			return struct{}{}, errNotJoined
+		}
+		n.sweepSoon()
+		return struct{}{}, nil
+	}))
+	mux.Handle("POST /v1/node/sweep/step", answer(func(r *http.Request) ([]byte, error) {
+		var request wire.SweepRequest
+		body, err := io.ReadAll(io.LimitReader(r.Body, maxSweepRequest))
+		if err == nil {
+			err = request.UnmarshalVT(body)
+		}
+		if err != nil {
+			return nil, invalid(err)
+		}
+		return n.sweepHere(r.Context(), &request).MarshalVT()
+	}))
+}
+
+func (n *node) sweepSoon() {
+	select {
+	case n.sweepAsked <- struct{}{}:
+	default:
+	}
+}
+
+// sweepHere stops early enough for a part of an answer to arrive.
+func (n *node) sweepHere(ctx context.Context, r *wire.SweepRequest) *wire.SweepReply {
+	srv := n.server.Load()
+	if srv == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, deadlock.SweepPatience*3/4)
+	defer cancel()
+	return srv.Sweep(ctx, r)
+}
+
+// owners lists the addresses of the nodes that have shards, in an order that all agree on.
+func (n *node) owners() (addrs []string) {
+	if a := n.agent.Load(); a != nil {
+		m, _ := a.in.View.Map()
+		for _, s := range m.Shards {
+			if s.Owner.Addr != "" {
+				addrs = append(addrs, s.Owner.Addr)
+			}
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// askForSweeps passes the server's wishes on to the first owner that answers.
+func (n *node) askForSweeps(ctx context.Context, srv *server.Server) {
+	accepts := func(addr string) bool {
+		ctx, cancel := context.WithTimeout(ctx, sweeperPatience)
+		defer cancel()
+		return n.network.peers.AskForSweep(ctx, addr) == nil
+	}
+	for sleep(ctx, deadlock.SweepGap) == nil {
+		select {
+		case <-srv.SweepWanted():
+		case <-ctx.Done():
+			return
+		}
+		owners := n.owners()
+		before, _ := slices.BinarySearch(owners, n.self.Addr)
+		if !slices.ContainsFunc(owners[:min(before, sweepersTried)], accepts) {
+			n.sweepSoon()
+		}
+	}
+}
+
+// sweepWhenAsked goes on sweeping until one finds no cycle.
+func (n *node) sweepWhenAsked(ctx context.Context) {
+	var pace deadlock.Pace
+	for {
+		ready := time.Now()
+		select {
+		case <-n.sweepAsked:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		found := n.sweep(ctx)
+		if found {
+			n.sweepSoon()
+		}
+		_ = sleep(ctx, pace.Rest(began.Sub(ready), time.Since(began), found))
+	}
+}
+
+func (n *node) sweep(ctx context.Context) (found bool) {
+	owners := n.owners()
+	gather := slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners))
+	sweep, checks := deadlock.Plan(n.sweepStep(ctx, owners, gather))
+	if sweep != nil {
+		n.sweepStep(ctx, owners, sweep.Verdicts(n.sweepStep(ctx, owners, checks)))
+	}
+	return sweep != nil
+}
+
+// sweepStep sends each owner its request, if it has one. The reply of one that is silent is nil.
+func (n *node) sweepStep(ctx context.Context, owners []string, requests []*wire.SweepRequest) []*wire.SweepReply {
+	ctx, cancel := context.WithTimeout(ctx, deadlock.SweepPatience)
+	defer cancel()
+	replies := make([]*wire.SweepReply, len(owners))
+	var asking sync.WaitGroup
+	for i, r := range requests {
+		if r != nil && owners[i] == n.self.Addr {
+			asking.Go(func() { replies[i] = n.sweepHere(ctx, r) })
+		} else if r != nil {
+			asking.Go(func() { replies[i], _ = n.network.peers.SweepStep(ctx, owners[i], r) })
+		}
+	}
+	asking.Wait()
+	return replies
+}

@@ -1,0 +1,127 @@
+package owner
+
+import (
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// A reply holds about maxGathered edges, shared out among the waiters. Any part of the graph has only real cycles,
+// and each sweep takes another part.
+const (
+	maxGathered = 1 << 16
+	leastShare  = 4
+)
+
+// WantsSweep reports whether probes have been too slow since it was last called.
+func (o *Owner) WantsSweep() (wanted bool) {
+	wanted, o.wantsSweep = o.wantsSweep, false
+	return wanted
+}
+
+// A SweepJob answers one request of a sweep in small steps, between which the node carries on.
+// Its Reply may be sent at any point: what is missing from it only hides cycles.
+type SweepJob struct {
+	Request *wire.SweepRequest
+	Reply   wire.SweepReply
+
+	turn        uint64 // varies what is left out, if anything must be
+	share       int    // the most edges of one call
+	gathered    int
+	shard, left int // as in a Survey
+	delivered   int
+}
+
+// Sweep takes one step, which deals with at most one call, and reports whether there are more.
+func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
+	o.begin(now)
+	switch r := j.Request; {
+	case r.Gather:
+		return o.gather(j)
+	case len(j.Reply.Checked) < len(r.Checks):
+		wait := new(wire.Wait)
+		if waiter, e := o.sightAgain(r.Checks[len(j.Reply.Checked)]); waiter != nil {
+			wait = describe(waiter, e).Wire()
+		}
+		j.Reply.Checked = append(j.Reply.Checked, wait)
+	case j.delivered < len(r.Verdicts):
+		verdict := r.Verdicts[j.delivered]
+		if victim, e := o.sightAgain(verdict); victim != nil {
+			o.abort(victim, e.Call, verdict.Proof)
+			o.work(victim.shard)
+		}
+		j.delivered++
+	default:
+		return false
+	}
+	return true
+}
+
+func (o *Owner) gather(j *SweepJob) (more bool) {
+	if j.share == 0 {
+		o.counts.Sweeps++
+		waiting := 1
+		for _, s := range o.shards {
+			if s != nil {
+				waiting += s.waiting
+			}
+		}
+		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
+	}
+	for range skippedAtOnce {
+		if j.shard == len(o.shards) || j.gathered >= maxGathered {
+			return false
+		}
+		s := o.shards[(j.turn+uint64(j.shard))%uint64(len(o.shards))]
+		if !o.serves(s) || s.waiting == 0 {
+			j.shard, j.left = j.shard+1, 0
+			continue
+		}
+		if j.left == 0 || j.left > len(s.records) {
+			j.left = len(s.records)
+		}
+		j.left--
+		rec := s.records[j.left]
+		if j.left == 0 {
+			j.shard++
+		}
+		if rec.ranked() {
+			o.report(j, rec)
+			break
+		}
+	}
+	return true
+}
+
+func (o *Owner) report(j *SweepJob, rec *record) {
+	defer o.work(rec.shard) // reading the edges can let a call pass
+	edges := slices.DeleteFunc(o.readEdges(rec), func(e locktable.Edge) bool { return e.Soft })
+	if len(edges) == 0 {
+		return
+	}
+	w := &wire.Waiter{Member: rec.member(), Call: edges[0].Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}
+	first := (j.turn + rec.txn) * uint64(j.share)
+	for i := range uint64(min(len(edges), j.share)) {
+		e := edges[(first+i)%uint64(len(edges))]
+		holder := recordOf(e.Blocker).id()
+		w.HolderClients, w.HolderSeqs, w.Stamps = append(w.HolderClients, holder.Client), append(w.HolderSeqs, holder.Seq), append(w.Stamps, e.Stamp)
+	}
+	j.Reply.Waiters, j.gathered = append(j.Reply.Waiters, w), j.gathered+len(w.Stamps)
+}
+
+// sightAgain returns an edge and its waiter, or nil unless the edge has stood, and the waiter ranked, as when it was gathered.
+func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
+	hop := was.GetHop()
+	if s := o.shard(int(hop.GetShard())); o.serves(s) && s.epoch == hop.GetEpoch() && hop.GetCall() != 0 {
+		waiter, holder := o.find(deadlock.IDOf(hop.Waiter), s), o.find(deadlock.IDOf(was.Holder), s)
+		if waiter != nil && holder != nil && waiter.ranked() {
+			if e, found := waiter.locks.EdgeTo(holder.locks, hop.Call); found && e.Stamp == hop.Stamp {
+				return waiter, e
+			}
+		}
+	}
+	return nil, locktable.Edge{}
+}

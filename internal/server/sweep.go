@@ -1,0 +1,19 @@
+package server
+
+import (
+	"context"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/owner"
+	"rowlock/internal/wire"
+)
+
+// SweepWanted receives when probes have been too slow here.
+func (s *Server) SweepWanted() <-chan struct{} { return s.sweepWanted }
+
+// Sweep answers one step of a sweep, with as much as it has when ctx ends.
+func (s *Server) Sweep(ctx context.Context, r *wire.SweepRequest) *wire.SweepReply {
+	job := &owner.SweepJob{Request: r}
+	_ = s.inSlices(ctx, s.sweeping, func(o *owner.Owner, now clock.Time) bool { return o.Sweep(job, now) }, func() {})
+	return &job.Reply
+}
