@@ -9,8 +9,8 @@ import (
 
 const (
 	// MessageCost is several times the real cost of one, so that an Allowance takes a small part of a core.
-	MessageCost = 20 * time.Microsecond
-	burst       = 20 * time.Millisecond
+	MessageCost = 50 * time.Microsecond
+	burst       = 50 * time.Millisecond
 
 	// Most cycles are no longer than shortPath. A probe that has gone past longPath calls for a sweep.
 	shortPath = 8

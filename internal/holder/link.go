@@ -217,6 +217,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 }
 
 func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
+	h.probing.lagging = h.now.Sub(clock.Time(r.Echo)) > maxLag
 	switch r.Kind {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)

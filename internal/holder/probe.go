@@ -14,7 +14,22 @@ type probing struct {
 	relaying deadlock.Allowance // for fresh starts, and all that is passed on
 	rounds   deadlock.Allowance // for periodic starts
 	nudged   []*Txn             // those whose periodic start waits its turn
+	lagging  bool               // the last reply was long on its way
 	crowded  clock.Time         // when an owner was last told that some had to give way
+}
+
+// No fixed rate is low enough for a client that is starved of CPU. So once the replies that it reads
+// are behind, probes cost more. An idle link's echo is up to renewEvery old by itself.
+const (
+	maxLag    = renewEvery + 50*time.Millisecond
+	lagFactor = 20
+)
+
+func (p *probing) cost() time.Duration {
+	if p.lagging {
+		return lagFactor * deadlock.MessageCost
+	}
+	return deadlock.MessageCost
 }
 
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
@@ -99,7 +114,7 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
-			payer.Spend(deadlock.MessageCost, h.now)
+			payer.Spend(h.probing.cost(), h.now)
 			h.sendFor(st, out)
 		}
 	}

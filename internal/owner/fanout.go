@@ -20,8 +20,9 @@ type allowances struct {
 }
 
 const (
-	manyEdges = 128 // past this, even reading them is charged
-	edgeCost  = 200 * time.Nanosecond
+	// Branching pays for each edge that it reads, on top of its messages: most of them lead nowhere new.
+	edgeCost  = 10 * time.Microsecond
+	manyEdges = 128 // past this they cost a tenth, and are not even read unless that is allowed
 
 	maxPostponed = 1024 // of each length
 

@@ -188,7 +188,7 @@ func (o *Owner) breakPairs(rec *record) {
 		proof *wire.Probe
 	}
 	var losers []loser
-	for _, there := range o.edgesOf(rec) {
+	for _, there := range o.readEdges(rec) {
 		other := recordOf(there.Blocker)
 		if !other.ranked() || there.Soft {
 			continue
@@ -215,10 +215,11 @@ func (o *Owner) readEdges(rec *record) []locktable.Edge {
 	return o.edges
 }
 
-// edgesOf is readEdges at the expense of probes.
+// edgesOf is readEdges at the expense of branching, while that has anything left.
 func (o *Owner) edgesOf(rec *record) []locktable.Edge {
-	if rec.wide = len(o.readEdges(rec)) > manyEdges; rec.wide {
-		o.branching.Spend(edgeCost*time.Duration(len(o.edges)), o.now)
+	n := len(o.readEdges(rec))
+	if rec.wide = n > manyEdges; n > 1 && o.branching.Allows(o.now) {
+		o.branching.Spend(edgeCost*time.Duration(min(n, manyEdges)+max(0, n-manyEdges)/10), o.now)
 	}
 	return o.edges
 }
