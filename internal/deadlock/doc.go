@@ -1,4 +1,5 @@
-// Package deadlock finds cycles of waiting transactions by sending probes along them. It does no I/O.
+// Package deadlock finds cycles of waiting transactions by sending probes along them, and when those are too slow,
+// by a sweep of all owners. It does no I/O.
 //
 // No edge is ever stored. A probe alternates between a transaction's client, which knows where the
 // transaction waits (Tracker), and those owners, which read who blocks it off their lock tables (Relay):
@@ -24,18 +25,38 @@
 // A cycle of two inside one shard, such as a double upgrade, needs neither pass: its owner sees both edges at once,
 // and breaks it in the step that closes it (Pair).
 //
+// # Sweeps
+//
+// Probes need no central node, but a ring costs them a round trip for each member, and a tangle the square of its size.
+// So all their work draws on an Allowance. An owner asks for a Sweep when one runs out, there or at a client,
+// or when it sees a probe that has come a long way. The first owner that answers leads it, in three steps:
+//
+//  1. It gathers the edges and weights of the waiting calls, and chooses a victim for each cycle (graph.cycles).
+//  2. It has the edges of those cycles checked again.
+//  3. For each cycle that stood, it tells the victim's owner, which fails the call if its edge stands even then.
+//
+// A cycle through a soft edge ends with a pass instead. A sweep leaves out owners that are silent, calls that are alone,
+// and transactions that have several calls out, since an owner knows only the weight that came with the call.
+//
 // # Why every victim was on a real cycle
 //
 // Each edge was seen in the search and again in the confirmation. Call ids are never reused, and a stamp
 // changes whenever an edge may have lapsed, so each edge stood all the time between its two sightings. Every
 // first sighting came before the probe's return to its origin, and every second one after it. So at that
-// instant all the edges stood together. Owners never report an edge from a transaction to itself.
+// instant all the edges stood together. In a sweep it is the instant between steps 1 and 2: a late answer
+// to step 1 is not read. Owners never report an edge from a transaction to itself.
 //
 // # Why a cycle has one victim
 //
 // Only the member of top rank finds it, and that one keeps to the victim that it first chose for those calls,
 // even if weights have changed since. A call can fail only once. If the same members are found through other calls,
 // a different victim is put off until the first has had time to hear.
+//
+// Pairs and sweeps, however many run at once, choose by the weights that came with the calls, and so agree. A probe
+// has met each member since its call left, and weights only grow, so it knows the same or greater ones. It can spare
+// a sweep's victim only because that one has grown. But its confirmation passes that one's call before it aborts anyone.
+// Either the sweep has failed the call by then, and the probe is dropped, or the owner sees that a weaker member than
+// the probe's target is being spared, and from then on lets no sweep fail the call.
 //
 // # Why every cycle is broken in time
 //
@@ -44,4 +65,9 @@
 // So it comes home, round this cycle or another through the top member, and that one is broken. The probe and
 // its confirmation use just the links that renew the leases of the cycle's own locks and calls: if they cannot
 // get round, one of those leases runs out, and that ends the cycle.
+//
+// That holds while the allowances last. When one does not, or the ring is long, a sweep follows within half a second,
+// and sweeps go on until one finds nothing. Each leaves no cycle among the edges that it gathered and saw again.
+// What no sweep can see (members with several calls out, or on owners that cannot reach its leader) is left to the probes
+// that can be afforded, shortest first. A large tangle or a long ring of that kind can outlast the 2 s.
 package deadlock

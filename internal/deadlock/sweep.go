@@ -17,6 +17,7 @@ type Sweep struct {
 	waiters []waiter // strongest first
 	checks  []*wire.SweepRequest
 	cycles  [][]check // the victim's edge first
+	passes  []waiter
 }
 
 type waiter struct {
@@ -27,12 +28,16 @@ type waiter struct {
 // A check is a place in Sweep.checks.
 type check struct{ owner, index int }
 
-// Plan chooses victims from what was gathered. It returns the checks that their cycles need, or nil if there is none.
+// Plan chooses victims from what was gathered. It returns the checks that their cycles need, or nil if there is no cycle.
 // They must not be sent before every owner has answered or been given up on.
 func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
 	s := &Sweep{waiters: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
 	asked := map[[2]int32]check{}
 	for _, cycle := range s.graph().cycles() {
+		if w := s.waiters[cycle[0]]; w.Soft {
+			s.passes = append(s.passes, w)
+			continue
+		}
 		var checks []check
 		for i, v := range cycle {
 			edge := [2]int32{v, cycle[(i+1)%len(cycle)]}
@@ -43,13 +48,14 @@ func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
 		}
 		s.cycles = append(s.cycles, checks)
 	}
-	if len(s.cycles) == 0 {
+	if len(s.cycles)+len(s.passes) == 0 {
 		return nil, nil
 	}
 	return s, s.checks
 }
 
-// rank lists each transaction once, by its latest call, strongest first.
+// rank lists each transaction once, by its latest call, strongest first. Those who only stand in a queue come
+// last, so that a cycle through one of them is blamed on it, and has no victim.
 func rank(gathered []*wire.SweepReply) []waiter {
 	latest := map[TxnID]waiter{}
 	for owner, reply := range gathered {
@@ -60,10 +66,22 @@ func rank(gathered []*wire.SweepReply) []waiter {
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(latest), func(a, b waiter) int { return compareWeights(b.Member, a.Member) })
+	return slices.SortedFunc(maps.Values(latest), func(a, b waiter) int {
+		switch {
+		case a.Soft == b.Soft:
+			return compareWeights(b.Member, a.Member)
+		case a.Soft:
+			return 1
+		}
+		return -1
+	})
 }
 
 func (w waiter) holder(i int) TxnID { return TxnID{w.HolderClients[i], w.HolderSeqs[i]} }
+
+func (w waiter) hop() *wire.Hop {
+	return &wire.Hop{Waiter: w.Member.GetId(), Call: w.Call, Shard: w.Shard, Epoch: w.Epoch}
+}
 
 func (s *Sweep) graph() graph {
 	places := make(map[TxnID]int32, len(s.waiters))
@@ -86,7 +104,8 @@ func (s *Sweep) ask(w waiter, holder *wire.Member) check {
 	for w.holder(i) != IDOf(holder.GetId()) {
 		i++
 	}
-	hop := &wire.Hop{Waiter: w.Member.GetId(), Call: w.Call, Shard: w.Shard, Epoch: w.Epoch, Stamp: w.Stamps[i]}
+	hop := w.hop()
+	hop.Stamp = w.Stamps[i]
 	r := requestTo(s.checks, w.owner)
 	r.Checks = append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder.GetId()})
 	return check{w.owner, len(r.Checks) - 1}
@@ -99,7 +118,7 @@ func requestTo(requests []*wire.SweepRequest, owner int) *wire.SweepRequest {
 	return requests[owner]
 }
 
-// Verdicts returns one for each cycle whose every edge was seen again.
+// Verdicts returns one for each cycle whose every edge was seen again. Passing is always safe, and needs no second look.
 func (s *Sweep) Verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 	verdicts := make([]*wire.SweepRequest, len(s.checks))
 	for _, cycle := range s.cycles {
@@ -109,6 +128,10 @@ func (s *Sweep) Verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 			r := requestTo(verdicts, cycle[0].owner)
 			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof})
 		}
+	}
+	for _, w := range s.passes {
+		r := requestTo(verdicts, w.owner)
+		r.Passes = append(r.Passes, w.hop())
 	}
 	return verdicts
 }

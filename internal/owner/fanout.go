@@ -48,7 +48,13 @@ func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.
 	if branches || !rec.wide {
 		edges := o.edgesOf(rec)
 		if !branches || !follows {
-			edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool { return e.Soft && o.excuse(rec, e.Call) })
+			var excused uint64 // a call's edges come together
+			edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool {
+				if e.Soft && e.Call != excused && o.excuse(rec, e.Call) {
+					excused = e.Call
+				}
+				return e.Call == excused
+			})
 		}
 		if len(edges) == 0 || len(edges) == 1 && follows {
 			return edges, &o.following

@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"slices"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
 	"rowlock/internal/locktable"
@@ -28,11 +26,11 @@ type SweepJob struct {
 	Request *wire.SweepRequest
 	Reply   wire.SweepReply
 
-	turn        uint64 // varies what is left out, if anything must be
-	share       int    // the most edges of one call
-	gathered    int
-	shard, left int // as in a Survey
-	delivered   int
+	turn              uint64 // varies what is left out, if anything must be
+	share             int    // the most edges of one call
+	gathered          int
+	shard, left       int // as in a Survey
+	delivered, passed int
 }
 
 // Sweep takes one step, which deals with at most one call, and reports whether there are more.
@@ -54,6 +52,13 @@ func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 			o.work(victim.shard)
 		}
 		j.delivered++
+	case j.passed < len(r.Passes):
+		hop := r.Passes[j.passed]
+		if rec := o.waiterOf(hop); rec != nil {
+			o.pass(rec, hop.Call)
+			o.work(rec.shard)
+		}
+		j.passed++
 	default:
 		return false
 	}
@@ -97,12 +102,12 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 }
 
 func (o *Owner) report(j *SweepJob, rec *record) {
-	defer o.work(rec.shard) // reading the edges can let a call pass
-	edges := slices.DeleteFunc(o.readEdges(rec), func(e locktable.Edge) bool { return e.Soft })
+	defer o.work(rec.shard)   // reading the edges can let a call pass
+	edges := o.readEdges(rec) // of one call, so all hard or all soft
 	if len(edges) == 0 {
 		return
 	}
-	w := &wire.Waiter{Member: rec.member(), Call: edges[0].Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}
+	w := &wire.Waiter{Member: rec.member(), Call: edges[0].Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: edges[0].Soft}
 	first := (j.turn + rec.txn) * uint64(j.share)
 	for i := range uint64(min(len(edges), j.share)) {
 		e := edges[(first+i)%uint64(len(edges))]
@@ -114,14 +119,22 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 
 // sightAgain returns an edge and its waiter, or nil unless the edge has stood, and the waiter ranked, as when it was gathered.
 func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
-	hop := was.GetHop()
-	if s := o.shard(int(hop.GetShard())); o.serves(s) && s.epoch == hop.GetEpoch() && hop.GetCall() != 0 {
-		waiter, holder := o.find(deadlock.IDOf(hop.Waiter), s), o.find(deadlock.IDOf(was.Holder), s)
-		if waiter != nil && holder != nil && waiter.ranked() {
-			if e, found := waiter.locks.EdgeTo(holder.locks, hop.Call); found && e.Stamp == hop.Stamp {
+	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.ranked() {
+		if holder := o.find(deadlock.IDOf(was.Holder), waiter.shard); holder != nil {
+			if e, found := waiter.locks.EdgeTo(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
 				return waiter, e
 			}
 		}
 	}
 	return nil, locktable.Edge{}
+}
+
+// waiterOf returns nil unless the call still waits, in the same epoch.
+func (o *Owner) waiterOf(hop *wire.Hop) *record {
+	if s := o.shard(int(hop.GetShard())); o.serves(s) && s.epoch == hop.GetEpoch() {
+		if rec := o.find(deadlock.IDOf(hop.GetWaiter()), s); rec != nil && rec.waitingCall(hop.GetCall()) != nil {
+			return rec
+		}
+	}
+	return nil
 }

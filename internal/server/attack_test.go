@@ -109,10 +109,10 @@ func TestWhatAClientMakesANodeKeepIsCharged(t *testing.T) {
 		keys = append(keys, keyspace.Int(int64(100+i)))
 	}
 	for name, attack := range map[string]func(l *rawLink, txn uint64){
-		"a padded weight": func(l *rawLink, txn uint64) {
+		"a padded call that waits": func(l *rawLink, txn uint64) {
 			request := lockRequest(txn, 1, keyspace.Int(1))
-			request.Weight = padded(new(wire.Member), 16_000)
-			l.send(request)
+			request.Weighed, request.Holds = true, true
+			l.send(padded(request, 16_000))
 		},
 		"picks that were rolled back": func(l *rawLink, txn uint64) {
 			for id := range uint64(2) {

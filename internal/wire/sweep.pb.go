@@ -31,7 +31,9 @@ type SweepRequest struct {
 	// Asks which of these edges still stand.
 	Checks []*Sighting `protobuf:"bytes,2,rep,name=checks,proto3" json:"checks,omitempty"`
 	// Fails the calls of these edges, if they still stand.
-	Verdicts      []*Sighting `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Verdicts []*Sighting `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// Lets these calls pass those ahead of them.
+	Passes        []*Hop `protobuf:"bytes,4,rep,name=passes,proto3" json:"passes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *SweepRequest) GetChecks() []*Sighting {
 func (x *SweepRequest) GetVerdicts() []*Sighting {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *SweepRequest) GetPasses() []*Hop {
+	if x != nil {
+		return x.Passes
 	}
 	return nil
 }
@@ -140,7 +149,7 @@ func (x *SweepReply) GetChecked() []*Wait {
 	return nil
 }
 
-// A waiting call and its hard edges. The three lists run side by side.
+// A waiting call and its edges. The three lists run side by side.
 type Waiter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -150,6 +159,8 @@ type Waiter struct {
 	HolderClients []uint64               `protobuf:"fixed64,5,rep,packed,name=holder_clients,json=holderClients,proto3" json:"holder_clients,omitempty"`
 	HolderSeqs    []uint64               `protobuf:"varint,6,rep,packed,name=holder_seqs,json=holderSeqs,proto3" json:"holder_seqs,omitempty"`
 	Stamps        []uint32               `protobuf:"varint,7,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	// Only the order of a queue is in its way.
+	Soft          bool `protobuf:"varint,8,opt,name=soft,proto3" json:"soft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +244,13 @@ func (x *Waiter) GetStamps() []uint32 {
 	return nil
 }
 
+func (x *Waiter) GetSoft() bool {
+	if x != nil {
+		return x.Soft
+	}
+	return false
+}
+
 // An edge as it was gathered.
 type Sighting struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -299,15 +317,16 @@ var File_rowlock_wire_sweep_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\n" +
-	"\x18rowlock/wire/sweep.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\x8a\x01\n" +
+	"\x18rowlock/wire/sweep.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xb5\x01\n" +
 	"\fSweepRequest\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12.\n" +
 	"\x06checks\x18\x02 \x03(\v2\x16.rowlock.wire.SightingR\x06checks\x122\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x16.rowlock.wire.SightingR\bverdicts\"j\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x16.rowlock.wire.SightingR\bverdicts\x12)\n" +
+	"\x06passes\x18\x04 \x03(\v2\x11.rowlock.wire.HopR\x06passes\"j\n" +
 	"\n" +
 	"SweepReply\x12.\n" +
 	"\awaiters\x18\x01 \x03(\v2\x14.rowlock.wire.WaiterR\awaiters\x12,\n" +
-	"\achecked\x18\x02 \x03(\v2\x12.rowlock.wire.WaitR\achecked\"\xd6\x01\n" +
+	"\achecked\x18\x02 \x03(\v2\x12.rowlock.wire.WaitR\achecked\"\xea\x01\n" +
 	"\x06Waiter\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rowlock.wire.MemberR\x06member\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12\x14\n" +
@@ -316,7 +335,8 @@ const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\x0eholder_clients\x18\x05 \x03(\x06R\rholderClients\x12\x1f\n" +
 	"\vholder_seqs\x18\x06 \x03(\x04R\n" +
 	"holderSeqs\x12\x16\n" +
-	"\x06stamps\x18\a \x03(\rR\x06stamps\"\x87\x01\n" +
+	"\x06stamps\x18\a \x03(\rR\x06stamps\x12\x12\n" +
+	"\x04soft\x18\b \x01(\bR\x04soft\"\x87\x01\n" +
 	"\bSighting\x12#\n" +
 	"\x03hop\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12)\n" +
@@ -340,26 +360,27 @@ var file_rowlock_wire_sweep_proto_goTypes = []any{
 	(*SweepReply)(nil),   // 1: rowlock.wire.SweepReply
 	(*Waiter)(nil),       // 2: rowlock.wire.Waiter
 	(*Sighting)(nil),     // 3: rowlock.wire.Sighting
-	(*Wait)(nil),         // 4: rowlock.wire.Wait
-	(*Member)(nil),       // 5: rowlock.wire.Member
-	(*Hop)(nil),          // 6: rowlock.wire.Hop
+	(*Hop)(nil),          // 4: rowlock.wire.Hop
+	(*Wait)(nil),         // 5: rowlock.wire.Wait
+	(*Member)(nil),       // 6: rowlock.wire.Member
 	(*TxnID)(nil),        // 7: rowlock.wire.TxnID
 	(*Probe)(nil),        // 8: rowlock.wire.Probe
 }
 var file_rowlock_wire_sweep_proto_depIdxs = []int32{
 	3, // 0: rowlock.wire.SweepRequest.checks:type_name -> rowlock.wire.Sighting
 	3, // 1: rowlock.wire.SweepRequest.verdicts:type_name -> rowlock.wire.Sighting
-	2, // 2: rowlock.wire.SweepReply.waiters:type_name -> rowlock.wire.Waiter
-	4, // 3: rowlock.wire.SweepReply.checked:type_name -> rowlock.wire.Wait
-	5, // 4: rowlock.wire.Waiter.member:type_name -> rowlock.wire.Member
-	6, // 5: rowlock.wire.Sighting.hop:type_name -> rowlock.wire.Hop
-	7, // 6: rowlock.wire.Sighting.holder:type_name -> rowlock.wire.TxnID
-	8, // 7: rowlock.wire.Sighting.proof:type_name -> rowlock.wire.Probe
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 2: rowlock.wire.SweepRequest.passes:type_name -> rowlock.wire.Hop
+	2, // 3: rowlock.wire.SweepReply.waiters:type_name -> rowlock.wire.Waiter
+	5, // 4: rowlock.wire.SweepReply.checked:type_name -> rowlock.wire.Wait
+	6, // 5: rowlock.wire.Waiter.member:type_name -> rowlock.wire.Member
+	4, // 6: rowlock.wire.Sighting.hop:type_name -> rowlock.wire.Hop
+	7, // 7: rowlock.wire.Sighting.holder:type_name -> rowlock.wire.TxnID
+	8, // 8: rowlock.wire.Sighting.proof:type_name -> rowlock.wire.Probe
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_sweep_proto_init() }

@@ -190,9 +190,6 @@ func BenchmarkOneRing(b *testing.B) {
 		for _, n := range []int{2, 8, 32, 100, 1000} {
 			b.Run(fmt.Sprintf("trip=%v/length=%d", roundTrip, n), func(b *testing.B) {
 				var times []time.Duration
-				if roundTrip*time.Duration(n) > time.Second {
-					b.Skip("far beyond 2 s")
-				}
 				messages := 0
 				for seed := range uint64(5) {
 					d := newBed(seed, roundTrip)

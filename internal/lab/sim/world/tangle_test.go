@@ -1,0 +1,138 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+)
+
+// tangle has so many transactions read three keys each, of a fifth as many, and a little later all write a fourth.
+// It runs until all are done, or for 10 s, and returns how long after the writes the last victim was told.
+// A ring of 4 closes beside it, 20 ms in.
+func (d *bed) tangle(members int) (victims, left int, last time.Duration) {
+	const base = 1 << 40 // clear of the rings' tables
+	left = members
+	writes := d.Now + 100*time.Millisecond
+	for range members {
+		t, tables := d.begin(d.anyClient()), d.Rand.Perm(members/5)
+		for _, table := range tables[:3] {
+			t.lock(base+table, keyspace.Shared, 0, func(error) {})
+		}
+		d.After(writes-d.Now, func() {
+			t.lock(base+tables[3], keyspace.Exclusive, 0, func(err error) {
+				if errors.Is(err, deadlock.Err) {
+					victims, last = victims+1, d.Now-writes
+				} else if err != nil {
+					return
+				}
+				left--
+				t.release()
+			})
+		})
+	}
+	d.After(writes-d.Now+20*time.Millisecond, func() { d.ring(4, atOnce) })
+	for (left > 0 || len(d.broken) == 0) && d.Now < writes+10*time.Second {
+		d.Step()
+	}
+	return victims, left, last
+}
+
+func TestATangleAndARingBesideItAreBrokenInTime(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	if _, left, last := d.tangle(500); left > 0 || last > time.Second {
+		t.Errorf("%d are left, and the last victim came after %v", left, last)
+	}
+	if len(d.broken) != 1 || d.broken[0] > 50*time.Millisecond {
+		t.Errorf("the ring's victims came after %v", d.broken)
+	}
+}
+
+func TestALongRingOnASlowNetworkIsBrokenInTime(t *testing.T) {
+	d := newBed(1, 10*time.Millisecond)
+	d.ring(1000, atOnce)
+	for end := d.Now + 2*time.Second; len(d.broken) == 0 && d.Now < end; {
+		d.Step()
+	}
+	if d.run(100 * time.Millisecond); len(d.broken) != 1 || d.broken[0] > time.Second {
+		t.Fatalf("the victims came after %v", d.broken)
+	}
+}
+
+func BenchmarkTangle(b *testing.B) {
+	for _, members := range []int{500, 2000, 10_000} {
+		b.Run(fmt.Sprint(members), func(b *testing.B) {
+			d := newBed(1, time.Millisecond)
+			victims, left, last := d.tangle(members)
+			b.ReportMetric(float64(victims), "victims")
+			b.ReportMetric(float64(left), "left")
+			b.ReportMetric(last.Seconds()*1000, "last-victim-ms")
+			b.ReportMetric(float64(d.messages), "msgs")
+			report(b, d.broken, 1) // of the ring beside it
+		})
+	}
+}
+
+// 2,000 transfers a second read and then write two of 1,000 accounts, as in `rowlock bench bank`.
+// They go on for 6 s, and after the first a quarter of the nodes pause for 1 s.
+func BenchmarkBankAfterAPause(b *testing.B) {
+	for seed := range uint64(3) {
+		b.Run(fmt.Sprint("seed=", seed), func(b *testing.B) {
+			d := newBed(seed, 200*time.Microsecond)
+			began, open, victims, slow := d.Now, 0, 0, time.Duration(0)
+			account := func() int { return int(math.Pow(1+d.Rand.Float64()*(math.Pow(1001, 0.2)-1), 5)) } // Zipf 0.8
+			for range 12_000 {
+				from, to := account(), account()
+				for to == from {
+					to = account()
+				}
+				open++
+				d.After(d.Between(0, 6*time.Second), func() {
+					due := d.Now
+					d.transfer(d.begin(d.anyClient()), [2]int{from, to}, 0, time.Millisecond, &victims, func() {
+						if open--; d.Now-due > time.Second {
+							slow = d.Now - began
+						}
+					})
+				})
+			}
+			d.run(time.Second)
+			for _, n := range d.Nodes[12:] {
+				d.Pause(&n.Process, time.Second)
+			}
+			d.run(7 * time.Second)
+			b.ReportMetric(float64(open), "unfinished")
+			b.ReportMetric(float64(victims), "victims")
+			b.ReportMetric(slow.Seconds(), "last-slow-s")
+			b.ReportMetric(float64(d.messages), "msgs")
+		})
+	}
+}
+
+// transfer takes its four locks from the given step on, and tries again after a while, keeping its age.
+func (d *bed) transfer(t *txn, accounts [2]int, step int, backoff time.Duration, victims *int, done func()) {
+	if step == 4 {
+		t.client.After(time.Millisecond, t.release)
+		done()
+		return
+	}
+	account, mode := accounts[step%2], []keyspace.Mode{keyspace.Shared, keyspace.Exclusive}[step/2]
+	t.lock(account%64, mode, account, func(err error) {
+		if err == nil {
+			d.transfer(t, accounts, step+1, backoff, victims, done)
+			return
+		}
+		if t.release(); errors.Is(err, deadlock.Err) {
+			*victims++
+		}
+		next := d.begin(t.client)
+		next.Born, next.Carried = t.Born, t.Locked()
+		d.After(d.Between(0, backoff), func() { d.transfer(next, accounts, 0, min(2*backoff, 500*time.Millisecond), victims, done) })
+	})
+}
