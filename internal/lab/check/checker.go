@@ -49,8 +49,8 @@ type Checker struct {
 
 	txns   map[history.TxnID]*txn // until they can block nobody
 	tables map[keyspace.Table]*table
-	keys   map[uint64]*claim // the claims on single keys, chained by hash
-	stuck  map[*txn]bool     // those that have lately counted on their locks while a call was open
+	keys   keyIndex
+	stuck  map[*txn]bool // those that have lately counted on their locks while a call was open
 	fences fenceCache
 	stalls stalls
 
@@ -80,7 +80,6 @@ func New(config Config) *Checker {
 		txns:   map[history.TxnID]*txn{},
 		tables: map[keyspace.Table]*table{},
 		stuck:  map[*txn]bool{},
-		keys:   map[uint64]*claim{},
 		agenda: btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true}),
 	}
 }

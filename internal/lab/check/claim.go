@@ -14,7 +14,8 @@ type claim struct {
 	span       keyspace.Range
 	mode       keyspace.Mode
 	kind       claimKind
-	prev, next *claim // of a key: the others with its hash
+	hash       uint64 // of a key and its table
+	prev, next *claim // in the keyIndex
 }
 
 type claimKind uint8
@@ -92,8 +93,6 @@ func (c *Checker) dropHolding(h *holding) {
 	h.table.holdings = all[:len(all)-1]
 }
 
-func (cl *claim) hash() uint64 { return keyspace.Mix(cl.span.Lo.Hash() + uint64(cl.table.id)) }
-
 // stake records what a call asked for, unless the transaction is known to hold it already.
 func (c *Checker) stake(cl *claim) {
 	h := cl.holding
@@ -109,17 +108,14 @@ func (c *Checker) stake(cl *claim) {
 		return
 	}
 	if cl.kind == exact {
-		hash := cl.hash()
-		head := c.keys[hash]
-		for o := head; o != nil; o = o.next {
-			if o.holding == h && o.span == cl.span && o.mode >= cl.mode && o.held() {
+		cl.hash = keyspace.Mix(cl.span.Lo.Hash() + uint64(h.table.id))
+		c.keys.add(cl)
+		for o := cl.next; o != nil; o = o.next {
+			if o.hash == cl.hash && o.holding == h && o.span == cl.span && o.mode >= cl.mode && o.held() {
+				c.keys.remove(cl)
 				return
 			}
 		}
-		if cl.next = head; head != nil {
-			head.prev = cl
-		}
-		c.keys[hash] = cl
 	} else {
 		h.table.spans = append(h.table.spans, cl)
 	}
@@ -128,26 +124,17 @@ func (c *Checker) stake(cl *claim) {
 }
 
 func (c *Checker) drop(cl *claim) {
-	switch tb := cl.table; {
-	case cl.kind != exact:
-		i := slices.Index(tb.spans, cl)
-		tb.spans = slices.Delete(tb.spans, i, i+1)
-		if cl.held() {
-			const kept = 4
-			tb.past = append(slices.Delete(tb.past, 0, max(0, len(tb.past)+1-kept)), cl)
-		}
+	if cl.kind == exact {
+		c.keys.remove(cl)
 		return
-	case cl.prev != nil:
-		cl.prev.next = cl.next
-	case cl.next != nil:
-		c.keys[cl.hash()] = cl.next
-	default:
-		delete(c.keys, cl.hash())
 	}
-	if cl.next != nil {
-		cl.next.prev = cl.prev
+	tb := cl.table
+	i := slices.Index(tb.spans, cl)
+	tb.spans = slices.Delete(tb.spans, i, i+1)
+	if cl.held() {
+		const kept = 4
+		tb.past = append(slices.Delete(tb.past, 0, max(0, len(tb.past)+1-kept)), cl)
 	}
-	cl.prev, cl.next = nil, nil
 }
 
 func (cl *claim) conflicts(o *claim) bool {
