@@ -9,23 +9,39 @@ import (
 	"rowlock/internal/lab/history"
 )
 
-// A slow call proves nothing, since a fault may cost time. A call was blocked if its owner says so, or if it sat
-// unanswered while that same client was granted other calls in that same table during stuckTicks separate ticks.
+// A slow call proves nothing, since a fault may cost time, and so may the backlog that it leaves. A call was blocked
+// if its owner says so, or if it was passed over: it sat unanswered while, in each of stuckTicks separate ticks,
+// that same client began a new transaction and had it granted in that same table.
 const (
 	servedTick = 100 * time.Millisecond
 	stuckTicks = 15
 )
 
-// served counts the ticks in which one table granted one client something.
+// served is when one client asked for the first calls that one table granted it in the last few ticks, one a tick.
 type served struct {
+	asked [stuckTicks]clock.Time
+	since clock.Time // the earliest of them
 	ticks int
 	until clock.Time
 }
 
 func (tb *table) noteServed(k *call) {
-	if s, now := tb.served[k.txn.id.Client], k.answer.At.Earliest; now > s.until && !tb.id.IsSharded() {
-		tb.served[k.txn.id.Client] = served{s.ticks + 1, now.Add(servedTick)}
+	s, now := tb.served[k.txn.id.Client], k.answer.At.Earliest
+	if s == nil {
+		s = &served{}
+		tb.served[k.txn.id.Client] = s
 	}
+	// A call that was queued is old for a reason of its own, and would hide the others.
+	if k.first && k.answer.Waited == 0 && now > s.until && !tb.id.IsSharded() {
+		s.asked[s.ticks%stuckTicks] = k.ask.At.Earliest
+		s.ticks, s.until = s.ticks+1, now.Add(servedTick)
+		s.since = slices.Min(s.asked[:])
+	}
+}
+
+func (k *call) passedOver() bool {
+	s := k.table.served[k.txn.id.Client]
+	return s != nil && s.since > k.ask.At.Earliest
 }
 
 func (k *call) toldOfConflict() bool {
@@ -34,7 +50,7 @@ func (k *call) toldOfConflict() bool {
 
 // judgeWait requires that a call which was blocked had something in its way.
 func (c *Checker) judgeWait(k *call) {
-	end, blocked := c.now, k.toldOfConflict() || k.table.served[k.txn.id.Client].ticks-k.servedAtAsk >= stuckTicks
+	end, blocked := c.now, k.toldOfConflict() || k.passedOver()
 	if k.answer != nil {
 		end = k.answer.At.Latest
 	}

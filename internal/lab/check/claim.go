@@ -54,7 +54,7 @@ type table struct {
 	bounds   []keyspace.Range // of each holding's claims, side by side so that a range can skip 100,000 of them quickly
 	spans    []*claim         // every claim that is not exact
 	past     []*claim         // the last few ranges that were held, for their fences
-	served   map[uint64]served
+	served   map[uint64]*served
 }
 
 func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
@@ -65,7 +65,7 @@ func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
 	}
 	tb := c.tables[id]
 	if tb == nil {
-		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]served{}}
+		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]*served{}}
 		c.tables[id] = tb
 	}
 	h := &holding{txn: t, table: tb, index: len(tb.holdings)}

@@ -39,9 +39,9 @@ type call struct {
 	ask, answer *history.Event
 	overlapped  bool     // another call of its transaction in its table was open, or had an unknown outcome
 	blockers    []*claim // all that was possibly in its way
-	servedAtAsk int
-	ringVictim  *call // of the lone ring that it waited in
-	reported    bool  // as part of a cycle that stood too long
+	first       bool     // of its transaction
+	ringVictim  *call    // of the lone ring that it waited in
+	reported    bool     // as part of a cycle that stood too long
 }
 
 func (k *call) granted() bool { return k.answer != nil && k.answer.Outcome == history.OK }
@@ -55,14 +55,15 @@ func (k *call) possiblyWaiting() period {
 }
 
 func (c *Checker) ask(t *txn, e *history.Event) {
-	if t == nil {
+	first := t == nil
+	if first {
 		t = &txn{id: e.Txn, source: e.Source, gone: never}
 		c.txns[e.Txn] = t
 		c.report.Transactions++
 		c.report.PeakTransactions = max(c.report.PeakTransactions, len(c.txns))
 	}
 	h := c.holding(t, e.Table)
-	k := &call{holding: h, ask: e, overlapped: h.unsure, servedAtAsk: h.table.served[t.id.Client].ticks}
+	k := &call{holding: h, ask: e, overlapped: h.unsure, first: first}
 	for _, other := range t.open {
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
