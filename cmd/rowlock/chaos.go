@@ -23,7 +23,7 @@ func init() {
 		Short: "Run real nodes and clients under seeded faults, and check every promise",
 		Long: "Starts a cluster and client processes that run night, rings and bank, injects faults drawn from a seed, and\n" +
 			"checks the clients' history as it grows. Exits 0 only if every promise held and the cluster recovered with\n" +
-			"nothing left over. A failed run keeps its folder. The history takes about 8 MB for each 40,000 transactions.\n\n" +
+			"nothing left over. A failed run keeps its folder. The history takes about 7 MB for each 40,000 transactions.\n\n" +
 			"Faults: " + strings.Join(chaos.Kinds(), ", ") + ".",
 		Example: "  rowlock chaos\n  rowlock chaos --faults 1000 --rate 40000 --clients 4    # the soak: half an hour",
 		Args:    cobra.NoArgs,

@@ -1,0 +1,85 @@
+# Judging the promises from the clients' side
+
+## The problem
+
+Under faults, nearly everything that looks wrong is allowed. A paused client "holds" a key that another was granted; a
+call takes ten seconds; two machines disagree on which of two events came first. A checker that cries wolf gets its
+limits loosened until it says nothing. So each promise needed evidence that proves a violation whatever pauses, and a
+count of how often it could have been broken, so that "held" and "not tested" look different.
+
+## What proves what
+
+`internal/lab/check` keeps two estimates of each hold. A *certain* one runs from the grant's return to the last time that
+`Err` or `Validate` was **called** and returned nil. A *possible* one runs from the call until `Release` returned nil.
+
+| promise | a violation is |
+| --- | --- |
+| exclusion, gaps included; `Validate` | a nil from `Err` or `Validate`, called after a conflicting grant with a higher fence had been seen |
+| the bound | more entries reported than the limit and two; or more granted keys outside the reported ranges, which needs no trust in the owner's count |
+| the smallest range | an end that was never asked for exclusive; a granted key left out; a range at or under the budget |
+| not blocked outside a range, or after a release | a call that was queued, refused or passed over with no possible hold in its way, or only calls that were themselves behind a range |
+| broken within 2 s | a cycle of certain holds and unanswered calls that stood longer |
+| a real victim | no cycle of possible holds through it during its wait. The cycle that its error names is not read |
+| one victim | a second, on a ring with no other possible edge |
+| a lost lock is reported | nil from `Err`, or a grant, after an abort; nil from the `Release` of one that had lost a lock and was no victim |
+| fences rise | a call made after a conflicting grant was seen gets no higher fence |
+
+Each row has histories in `testdata/` that break it, beside near twins that must pass.
+
+## Choices
+
+**Fences order grants, not clocks.** Looking for overlapping holds needs clocks that agree to well within a 1 ms hold.
+With fences, the clocks need only order the second grant and one later nil, and the second holder need not hold at all.
+Epochs were the first idea for finding lost locks, and say nothing: a planned move raises them and loses nothing. So the
+`relay` workload keeps a rival queued behind a long hold in every shard, which is granted the moment the shard forgets.
+
+**An event has an interval.** Each recorder pings a reference ten times a second, and widens its bounds by 1,000 ppm
+between answers. On one machine the reference is the kernel's clock, and the bounds are under a microsecond.
+
+**Files are written through a mapping.** "Nobody was in its way" needs every call, even a killed client's last. With a
+buffer, each kill would excuse all waits and victims for the next 20 s, which is about half of a run. A system call for
+each record was the other way, and was not tried. A file cut by a power loss is excused, and the report says how much.
+A history takes about 170 bytes a transaction, settlements included.
+
+**A proxy, not a firewall,** so that `go test` needs no root. The kernel says which process dialled (`sock_diag`), so
+etcd's own traffic can be partitioned pair by pair. It holds bytes back, as TCP does; it cannot lose single packets, and
+a dead node's front accepts and then resets where the node itself would refuse. It needs Linux.
+
+## Can it fail?
+
+The simulator's planted bugs, each built into the real binary and run with `rowlock chaos --seed 1 --rate 1000 --nodes 5 --stalls 2s`:
+
+| planted bug | caught as |
+| --- | --- |
+| a per-call budget | the bound, 2,523 times |
+| a table lock | the smallest range, 551; blocked outside, 670 |
+| a stale replacement | the smallest range, 2 |
+| a lost lock not told | exclusion, 66; loss not reported, 5 |
+| fences that restart | fences, 527,566 |
+| edges stored at enqueue | **missed at first**: no workload made a cycle by a lock changing hands. With `handover`, 11 |
+| a Lock after its Release | in one run of three: blocked after release, and a table that could not be locked at the end |
+| a node that overrates its lease by 1 s | **missed** in two runs. It probably needs a longer partition than they drew. The simulator catches it |
+
+Two clusters that do not know of each other, recorded against a remote clock, are caught in `go test`.
+
+## What it found
+
+The first run, with three mild delays at 4,000 txn/s, collapsed and stayed so. Readers had piled up on a hot account and
+all upgraded. Without any fault, 30 upgraders cost 17,323 probes; 100 cost 192,730, found no victim, and lost every lease.
+That led to `f2867dc`.
+
+## Wrong guesses
+
+- *A call is blocked if its table serves others meanwhile.* Not while a backlog drains in order: 438 false alarms in one
+  run, around which one client was granted 3,079 earlier calls. Now only transactions that began later count.
+- *Calling `Err` on every holder is free.* In a backlog it made a million events a second. Now it samples.
+- *The checker would easily keep up.* Its time goes on cache misses. On a virtual machine that was losing a third of its
+  cycles to others, it read a fault-heavy history of 4.5 million events in 60 s, and in 40 s with an index of its own
+  and sampled fences. That is about 10,000 txn/s. At 40,000 it falls behind there, which only delays the verdict.
+
+## Limits
+
+- A cycle may stand 2 s longer for each recorded fault that overlaps it, since a call that was sent may not have arrived.
+  The report gives the longest seen. An overloaded machine stalls processes with no record of it; `--stalls` allows for that.
+- Fences are remembered for single keys and a sixteenth of the rest, in a cache. Sharded tables' are not recorded.
+- Savepoints, `LockAvailable`, starvation and the choice of victim are not checked here.
