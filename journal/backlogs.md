@@ -31,8 +31,11 @@ Its sockets fill, and renewals and releases wait behind new work that will only 
 
 1. *The owner refuses requests that are old.* It must read them first, and shares no clock with their senders.
 2. *The client bounds its unanswered calls.* But 50,000 calls may rightly wait behind one range, and must not hold up any other.
-3. *The client bounds the requests that the owner has not yet read,* which it knows from the echo in every reply. Chosen: 1,024 a link. Only the first call of a transaction
-   is held back, so whatever holds locks is never delayed. Once the oldest has waited half a second, new ones fail with `ErrUnavailable`, which says "overloaded".
+3. *The client bounds the requests that the owner has not yet read,* which it knows from the echo in every reply. Chosen. Only the first call of a transaction
+   is held back, past 512 a link, so whatever holds locks is never delayed. Once the queue has stood for 2 s and its oldest has waited half a second, new ones fail with `ErrUnavailable`, which says "overloaded".
    An owner that is silent refuses nobody: calls wait for it, or for its successor.
+
+At first the window counted every request. On seven one-core machines under faults, probes and second calls kept it shut, and the history checker found first calls
+that had been passed over for 10 s.
 
 [docs/performance.md](../docs/performance.md) has the figures at twice the load.

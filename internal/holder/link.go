@@ -161,7 +161,6 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 			l.owedSince = h.now
 		}
 	}
-	l.window.sent(h.now)
 	l.conn.Send(r)
 	r.Keys = nil // or the scratch request would keep a huge call's keys alive
 }

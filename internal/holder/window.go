@@ -12,16 +12,20 @@ import (
 // and releases in its queue came too late. So new transactions wait here instead, where they hold nothing,
 // and when that wait grows long they are refused. Those that have begun are never held back.
 const (
-	windowSize  = 1024
+	windowSize  = 512
 	refuseAfter = 500 * time.Millisecond
+	// A burst is not an overload, so nobody is refused until the queue has stood this long.
+	burstPatience = 2 * time.Second
 )
 
-// A window bounds the requests that a node has not read yet. Any reply says how far it has read, by its echo.
+// A window bounds the first calls that a node has not read yet. Any reply says how far it has read, by its echo.
+// Other requests are not counted, or enough of them could keep the window shut for good.
 type window struct {
 	before, after int        // sent up to mark, and since
 	mark, latest  clock.Time // when they were
 	asked, heard  clock.Time
 	waiting       []*request
+	queuing       clock.Time // since when that has not been empty
 }
 
 func (w *window) open() bool { return w.before+w.after < windowSize }
@@ -42,8 +46,15 @@ func (w *window) echoed(echo, now clock.Time) {
 // holdBack reports whether r, whose shard is bound, has been put aside to be sent later.
 func (h *Holder) holdBack(r *request) bool {
 	st, l := r.stake, r.stake.shard.link
-	if st.asked || len(st.txn.stakes) > 1 || l.window.open() && len(l.window.waiting) == 0 {
+	switch w := &l.window; {
+	case st.asked || len(st.txn.stakes) > 1:
 		return false
+	case len(w.waiting) > 0:
+	case w.open():
+		w.sent(h.now)
+		return false
+	default:
+		w.queuing = h.now
 	}
 	r.since, st.heldBack, l.window.waiting = h.now, true, append(l.window.waiting, r)
 	h.askForEcho(l)
@@ -66,6 +77,7 @@ func (h *Holder) letThrough(l *Link) {
 		w.waiting[0], w.waiting = nil, w.waiting[1:]
 		// It may have been withdrawn since, or its shard may have moved.
 		if s := r.stake.shard; !r.sent && r.stake.txn.request(r.id) == r && s.bound && s.link == l {
+			w.sent(h.now)
 			h.sendRequest(r)
 		}
 	}
@@ -78,7 +90,8 @@ func (h *Holder) overloaded(t *Txn, s *shard) error {
 		return nil
 	}
 	w := &s.link.window
-	if len(w.waiting) == 0 || w.heard.Sub(w.waiting[0].since) < refuseAfter || h.now.Sub(w.heard) > silentAfter {
+	if len(w.waiting) == 0 || w.heard.Sub(w.waiting[0].since) < refuseAfter ||
+		w.heard.Sub(w.queuing) < burstPatience || h.now.Sub(w.heard) > silentAfter {
 		return nil
 	}
 	return fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
