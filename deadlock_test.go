@@ -295,17 +295,13 @@ func TestAKnotIsUndone(t *testing.T) {
 	}
 }
 
-// tangle makes transactions that each read three of so many keys and are to write a fourth.
+// tangle makes transactions that each read key 0 of three tables and are to write a fourth.
 // That will close many cycles, and few of them are pairs.
-func tangle(t testing.TB, members, keys int) (txns []*rowlock.Txn, next []rowlock.Table) {
-	clients, dice := []*rowlock.Client{dial(t, shared), dial(t, shared)}, rand.New(rand.NewPCG(1, 2))
-	var tables []rowlock.Table
-	for range keys {
-		tables = append(tables, newTable())
-	}
+func tangle(t testing.TB, cluster *local.Cluster, members int, tables []rowlock.Table) (txns []*rowlock.Txn, next []rowlock.Table) {
+	clients, dice := []*rowlock.Client{dial(t, cluster), dial(t, cluster)}, rand.New(rand.NewPCG(1, 2))
 	var reading sync.WaitGroup
 	for i := range members {
-		chosen, txn := dice.Perm(keys), clients[i%2].Begin()
+		chosen, txn := dice.Perm(len(tables)), clients[i%2].Begin()
 		txns, next = append(txns, txn), append(next, tables[chosen[3]])
 		reading.Go(func() {
 			for _, table := range chosen[:3] {
@@ -319,8 +315,15 @@ func tangle(t testing.TB, members, keys int) (txns []*rowlock.Txn, next []rowloc
 	return txns, next
 }
 
+func newTables(n int) (tables []rowlock.Table) {
+	for range n {
+		tables = append(tables, newTable())
+	}
+	return tables
+}
+
 func TestATangleIsUndone(t *testing.T) {
-	txns, next := tangle(t, 500, 100)
+	txns, next := tangle(t, shared, 500, newTables(100))
 	if victims := unwind(t, txns, next); slices.Contains(victims, 0) || len(victims) == 0 {
 		t.Fatalf("the victims are %v", victims)
 	}
@@ -332,7 +335,7 @@ func BenchmarkTangle(b *testing.B) {
 		b.Run(fmt.Sprint(members), func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				txns, next := tangle(b, members, members/5)
+				txns, next := tangle(b, shared, members, newTables(members/5))
 				b.StartTimer()
 				unwind(b, txns, next)
 			}

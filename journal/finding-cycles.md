@@ -1,5 +1,8 @@
 # Finding cycles: probes, not detectors
 
+This is why probes are the mechanism that is always there. Long rings and dense tangles have since been given to a sweep,
+which is a detector that runs only on demand: see [tangles.md](tangles.md). The figures here are of probes alone.
+
 **Problem.** A cycle can span any owners and clients, must end within 2 s under any partition, and should end in milliseconds,
 since all who queue behind it stand still too. Meanwhile 50,000 calls may wait behind one settlement's range for minutes,
 and that must cost next to nothing.
@@ -63,7 +66,8 @@ One ring that forms all at once, each member's lock in a random shard. Median of
 | 1,000 | 243 (281) | 2,404 (2,780) | 25,900 (28,900), in an earlier run | 150,000 |
 
 That is 3 ms and then two to three round trips a member: one lap to find the ring, one to confirm it, and a part of one to reach the victim.
-So **2 s is kept for rings of up to 0.66 s ÷ round trip**: 6,600 members at 0.1 ms, 660 at 1 ms, 66 at 10 ms, if the machines keep up.
+So **probes alone keep 2 s for rings of up to 0.66 s ÷ round trip**: 6,600 members at 0.1 ms, 660 at 1 ms, 66 at 10 ms, if the machines keep up.
+That limit now binds only rings of up to about 32, and those that no sweep can see. A ring of 1,000 takes 35 ms at 1 ms.
 
 ## A wrong guess
 
@@ -71,4 +75,4 @@ A ring of n was to cost n·ln n hops, about 17,000 messages for 1,000 with its c
 each probe that meets a higher rank makes that one start again, up to eight times, and these run round the ring in a train. On a starved machine
 that CPU, and not the round trip, is what limits the length. Two cures were tried. Charging a restart by the length of the probe that caused it
 gave 127,000. Dropping a probe that closely trails another from its origin gave 78,000, but only 236,000 for 339,000 at 1 ms, for a further
-map in each waiting transaction. Neither was kept.
+map in each waiting transaction. Neither was kept. The sweep cuts the train short: 30,000.

@@ -1,0 +1,90 @@
+# Tangles and long rings: a sweep on demand, and a cap on probes
+
+**Problem.** [Probes](finding-cycles.md) broke rule 12 in two ways.
+
+- *Tangles.* 500 transactions each hold 3 of 100 keys shared, and then want a fourth exclusive. Every probe multiplies at every waiter,
+  so the cost is quadratic: after 10 s only 373 victims had been chosen. With 2,000 on 400 keys the probes buried the renewals, and leases were lost.
+- *Long rings.* A ring of 1,000 takes thousands of hops, one after another: 0.8 s on a quiet machine, 7 to 10 s on a busy one, and 2.4 s at a round trip of 1 ms.
+
+## What came before
+
+100 upgraders of one key sent 192,730 probes and chose no victim. Now an owner breaks a cycle of two in the step that closes it
+(`breakPairs`), and 500 upgraders take 20 ms. Then came a gridlock: 2,000 transfers a second on 1,000 accounts, with one node of four paused for 1 s
+(`rowlock bench bank --rate 0 --rings 5`, and SIGSTOP). One run each, on 8 cores:
+
+| | probes | outcome |
+| --- | --- | --- |
+| branching without limit | 11.7 million | 6,664 of 12,013 transfers never finished |
+| branching rationed | 6.9 million | gridlock, with 13 victims a second |
+| and a longer back-off in `Run` | | no change: a wrong guess |
+| and a queued call that holds others up may pass when probes cannot keep up (`excuse`) | 0.2 million | none failed; recovered in 3 s |
+
+Both cures are kept. Neither helps where the cycles are real and longer than two.
+
+## Options
+
+1. *Ration harder.* When the allowance ran low, a probe took one edge in place of all. Those walks were free, and were part of what buried the renewals. Removed in 9d07fbe.
+2. *Detectors alone* (e26e961). They win long rings, but fail in a partition, and pay for every waiter all the time.
+3. **Probes, and a sweep when they are too slow.** Chosen. An owner asks for one when an allowance runs out or a probe has made 32 hops. One node gathers
+   the edges of all owners, chooses victims, has only the edges of their cycles checked again, and delivers the verdicts. `internal/deadlock/doc.go` has the proofs.
+
+Waiters are admitted strongest first, and one that would close a cycle is a victim. So each victim has a cycle of its own among survivors, and none dies for nothing.
+Waiters who only stand in a queue come last, and pass in place of dying. On random graphs with 15 edges a waiter, the choice takes 1.8 ms for 500, 15 ms for 2,000
+and 840 ms for 10,000 (`go test ./internal/deadlock -bench .`). It is quadratic at worst, but in memory and not in messages.
+
+## Measured
+
+Real processes: three nodes and two clients on a VM of 32 cores that other work kept busy. The time is from the first wait to the last victim; every run is shown.
+
+    go test . -v -run 'Ring|Tangle|Knot' -bench Tangle -benchtime 1x
+
+| | before | 991977b, load average 20 | bf986e9, load average 65 |
+| --- | --- | --- | --- |
+| ring of 1,000 | 0.8 to 10 s | 70, 66, 60 ms | 656 ms |
+| tangle of 500 | not done in 10 s | 61, 46, 55, 33, 578, 190 ms | 280, 319 ms |
+| tangle of 2,000 | leases lost | 227, 172, 371 ms | 1,307, 809 ms |
+| tangle of 10,000 | not tried | 1.7, 1.7, **3.7 s** | **4.6 s** |
+| 500 upgraders | 20 ms | 18 to 51 ms | 62 ms |
+| 100 readers of one key who write another | | 17 to 62 ms | 105 ms |
+
+No lease was lost. The gridlock above, in pairs of runs on that VM. The host stole more cores in the runs before, so this flatters the change:
+
+| | transfers failed, of 16,000 | probes | cores stolen |
+| --- | --- | --- | --- |
+| before (43689b1) | 14,916; 11,472; 3,442 | not noted; 5.0; 4.7 million | not noted; 7.1; 3.7 |
+| sweeps of hard edges only (bf986e9) | 13,836 | 1.9 million | 13.8 |
+| sweeps of queue order too (991977b) | **0; 0** | 0.39; 0.15 million | 0.3; 0.2 |
+
+In virtual time, which counts no computing and is the same on every machine; 16 nodes, 16 clients, a round trip of 1 ms:
+
+    go test ./internal/lab/sim/world -bench . -benchtime 1x -cpu 1
+
+| | probes alone | with sweeps |
+| --- | --- | --- |
+| tangle of 500: last victim, victims, probe messages | 149 ms, 411, 210,000 | 33 ms, 306, 31,000 |
+| tangle of 2,000 | 761 ms, 1,659, 2,118,000 | 45 ms, 1,166, 91,000 |
+| a ring of 4 beside that tangle | 15 ms | 15 ms |
+| ring of 1,000, at a round trip of 0.1, 1 and 10 ms | 243, 2,404, 25,900 ms | 6, 35, 385 ms |
+| transfers after a pause (0.2 ms; three seeds): probe messages; none unfinished | 301,000 to 357,000 | 125,000 to 138,000 |
+| rings of 2 to 8 under 40,000 txn/s: median | 16 ms | 16 ms, and no sweep |
+| 50,000 calls behind one range | 42 kB/s | 42 kB/s, and no sweep |
+
+In the simulator, seeds from 1,000,000,000 on have every node sweep all the time, so that sweeps race probes and each other.
+2,000 such seeds had 7,068 victims, 979 of them a sweep's, and broke no promise.
+
+## Wrong guesses
+
+- *That 20 µs a message was several times its cost.* On the busy VM it was about 10 µs at each end, and three owners at their cap were too much for two clients.
+  With that cap and the sweep (9d07fbe), half of the tangle of 2,000 still lost its leases. A message is now charged 50 µs, and each edge read 10 µs.
+  No fixed rate suits a starved client, so one whose replies are 250 ms behind charges itself twenty times as much. These went in together, and were not measured apart.
+- *That a sweep needs only hard edges.* With probes capped lower, nothing else was quick to find cycles of queue order. Taking them in cost a few lines.
+- *That leaving out forked transactions keeps a probe and a sweep from choosing two victims.* Word of a fork can be slower than a probe. So a confirmation
+  also marks each call whose weight it shows to be out of date. Found on paper, not by a test.
+
+## What still stands
+
+- A tangle of 10,000 can take over 2 s.
+- A sweep does not see transactions with several calls out, nor owners that its leader cannot reach. A large tangle or long ring of those is left to capped probes:
+  they may be slower than before, and take over 2 s. Not measured.
+- Each sweep waits 400 ms for a silent owner, until that has lost its shards.
+- A ring just short of 32 is the slowest: 0.9 s at a round trip of 10 ms.
