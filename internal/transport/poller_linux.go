@@ -29,6 +29,8 @@ type Poller struct {
 	readers map[int32]*reader // by file descriptor
 }
 
+var variant = os.Getenv("ROWLOCK_POLLER")
+
 type reader struct {
 	conn   *Conn
 	file   *file
@@ -38,6 +40,9 @@ type reader struct {
 
 // NewPoller returns nil, which also works, where the system cannot provide one.
 func NewPoller() *Poller {
+	if variant == "goroutines" {
+		return nil
+	}
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil
@@ -107,7 +112,7 @@ func (p *Poller) run() {
 			ready = append(ready, p.readers[e.Fd])
 		}
 		p.mu.Unlock()
-		if n < 2*share {
+		if n < 2*share || variant == "alone" {
 			for _, r := range ready {
 				p.read(r)
 			}
@@ -127,11 +132,11 @@ const (
 
 func (p *Poller) wait(events []unix.EpollEvent) (n int) {
 	began := clock.Now()
-	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
+	for variant != "sleep" && n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
 		ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 		if errno == 0 && ready > 0 {
 			n = int(ready)
-		} else {
+		} else if variant == "yield" {
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // in case the sender needs this core
 		}
 	}
