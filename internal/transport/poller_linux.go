@@ -29,8 +29,6 @@ type Poller struct {
 	readers map[int32]*reader // by file descriptor
 }
 
-var variant = os.Getenv("ROWLOCK_POLLER")
-
 type reader struct {
 	conn   *Conn
 	file   *file
@@ -40,9 +38,6 @@ type reader struct {
 
 // NewPoller returns nil, which also works, where the system cannot provide one.
 func NewPoller() *Poller {
-	if variant == "goroutines" {
-		return nil
-	}
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil
@@ -112,7 +107,7 @@ func (p *Poller) run() {
 			ready = append(ready, p.readers[e.Fd])
 		}
 		p.mu.Unlock()
-		if n < 2*share || variant == "alone" {
+		if n < 2*share {
 			for _, r := range ready {
 				p.read(r)
 			}
@@ -125,6 +120,7 @@ func (p *Poller) run() {
 
 // Waking a thread takes longer than serving a request, and the sender pays for part of it. So while two messages
 // in three come within spinFor of the last, the poller looks for the next one that long before it sleeps.
+// It does not yield meanwhile: whoever took the core would keep it for milliseconds.
 const (
 	spinFor  = 50 * time.Microsecond
 	maxHaste = 32
@@ -132,12 +128,10 @@ const (
 
 func (p *Poller) wait(events []unix.EpollEvent) (n int) {
 	began := clock.Now()
-	for variant != "sleep" && n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
+	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
 		ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 		if errno == 0 && ready > 0 {
 			n = int(ready)
-		} else if variant == "yield" {
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // in case the sender needs this core
 		}
 	}
 	if n == 0 {
