@@ -143,7 +143,11 @@ func ended(state *holder.Txn) {
 // Err returns nil while every lock granted so far is still held. It does no I/O but it reads the clock,
 // so it is right at once after a pause. It is ErrAborted for good once a lock may have been lost,
 // and ErrInvalid after Release. See WithLease for when it is ErrUnavailable.
-func (t *Txn) Err() (err error) {
+func (t *Txn) Err() error {
+	if t.state.Safe(clock.Now()) {
+		return nil
+	}
+	var err error
 	t.client.driver.With(func(h *holder.Holder, now clock.Time) { err = h.Err(&t.state, now) })
 	return err
 }

@@ -16,8 +16,9 @@ const withdrawPatience = 150 * time.Millisecond
 type Call struct {
 	holder.Call
 	done chan struct{}
-	txn  *holder.Txn // until it is started
-	next *Call       // in Driver.inbox
+	txn  *holder.Txn                      // until it is started
+	step func(*holder.Holder, clock.Time) // to run instead
+	next *Call                            // in Driver.inbox
 }
 
 var calls = sync.Pool{New: func() any {
@@ -55,6 +56,15 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 	return c.Err
 }
 
+// With calls f with the holder to itself, perhaps on another goroutine.
+func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
+	c := NewCall()
+	defer c.Free()
+	c.step = f
+	d.submit(c)
+	<-c.done
+}
+
 // submit has c started by whoever takes the mutex next. Only the caller that finds the inbox empty goes for it,
 // so that a crowd of callers cannot queue on the mutex ahead of the replies and renewals that they all depend on.
 func (d *Driver) submit(c *Call) {
@@ -65,7 +75,7 @@ func (d *Driver) submit(c *Call) {
 		}
 		if ahead == nil {
 			d.lock()
-			d.unlock()
+			d.unlockAs(true)
 		}
 		return
 	}
@@ -78,9 +88,14 @@ func (d *Driver) startSubmitted(c *Call, now clock.Time) {
 		c.next, oldest, c = oldest, c, c.next
 	}
 	for oldest != nil {
-		c, t := oldest, oldest.txn
-		oldest, c.next, c.txn = c.next, nil, nil
-		d.holder.Start(t, &c.Call, now)
+		c, t, step := oldest, oldest.txn, oldest.step
+		oldest, c.next, c.txn, c.step = c.next, nil, nil, nil
+		if step != nil {
+			step(d.holder, now)
+			d.finished = append(d.finished, c)
+		} else {
+			d.holder.Start(t, &c.Call, now)
+		}
 	}
 }
 

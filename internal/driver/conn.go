@@ -19,7 +19,7 @@ import (
 const dialTimeout = 3 * time.Second
 
 // maxBatch bounds how long one connection holds the mutex.
-const maxBatch = 32
+const maxBatch = 128
 
 // A read that wakes this many callers marks its connection as busy.
 const busyBatch = 3
@@ -44,11 +44,11 @@ func (c *conn) Close() {
 	c.driver.dirty = append(c.driver.dirty, c)
 }
 
-func (c *conn) flush() {
+func (c *conn) flush(caller bool) {
 	if c.closing.Load() {
 		c.stream.Close()
 	} else {
-		if c.busy.Load() {
+		if caller && c.busy.Load() {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
 			runtime.Gosched()
 		}
@@ -62,7 +62,7 @@ func (d *Driver) connect(addr string) {
 	began := time.Now()
 	stream, err := d.open(addr)
 	c := &conn{driver: d, stream: stream}
-	d.With(func(h *holder.Holder, now clock.Time) {
+	d.ahead(func(h *holder.Holder, now clock.Time) {
 		if err != nil {
 			h.DialFailed(addr, err)
 		} else if d.ctx.Err() == nil {
@@ -71,7 +71,7 @@ func (d *Driver) connect(addr string) {
 	})
 	if c.link != nil {
 		err = c.read()
-		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+		d.ahead(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 	} else if err == nil {
 		stream.Close()
 	}

@@ -75,7 +75,7 @@ func (d *Driver) awaitSeed(ctx context.Context) error {
 		}
 		var all bool
 		var why error
-		d.With(func(h *holder.Holder, _ clock.Time) {
+		d.ahead(func(h *holder.Holder, _ clock.Time) {
 			d.shards = h.Shards()
 			all, why = h.Unreachable()
 		})
@@ -111,7 +111,10 @@ func (d *Driver) lock() clock.Time {
 }
 
 // unlock does the system calls and wake-ups that were put off while the mutex was held.
-func (d *Driver) unlock() {
+func (d *Driver) unlock() { d.unlockAs(false) }
+
+// unlockAs lets a caller put off its write a little longer. The driver's own goroutines have replies to read.
+func (d *Driver) unlockAs(caller bool) {
 	var fewConns [8]*conn
 	var fewCalls [32]*Call
 	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
@@ -122,7 +125,7 @@ func (d *Driver) unlock() {
 		c.done <- struct{}{}
 	}
 	for _, c := range dirty {
-		c.flush()
+		c.flush(caller)
 	}
 	if kick {
 		signal(d.kick)
@@ -143,8 +146,8 @@ func signal(c chan struct{}) {
 	}
 }
 
-// With calls f with the holder to itself.
-func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
+// ahead is With for the driver's own few goroutines, which go straight for the mutex.
+func (d *Driver) ahead(f func(*holder.Holder, clock.Time)) {
 	now := d.lock()
 	defer d.unlock()
 	f(d.holder, now)
@@ -161,7 +164,7 @@ func (d *Driver) tick() {
 		case <-d.kick:
 			timer.Reset(holder.TickEvery)
 		case <-timer.C:
-			d.With(func(h *holder.Holder, now clock.Time) {
+			d.ahead(func(h *holder.Holder, now clock.Time) {
 				h.Tick(now)
 				if d.asleep = h.Idle(); !d.asleep {
 					timer.Reset(holder.TickEvery)
@@ -178,15 +181,15 @@ const closePatience = 500 * time.Millisecond
 func (d *Driver) Close() {
 	d.closing.Do(func() {
 		var open int
-		d.With(func(h *holder.Holder, now clock.Time) {
+		d.ahead(func(h *holder.Holder, now clock.Time) {
 			h.Close(now)
 			open = h.Open()
 		})
 		for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
 			time.Sleep(time.Millisecond)
-			d.With(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
+			d.ahead(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
 		}
-		d.With(func(h *holder.Holder, now clock.Time) {
+		d.ahead(func(h *holder.Holder, now clock.Time) {
 			d.cancel()
 			h.Hangup(now)
 		})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
@@ -26,6 +27,7 @@ type Txn struct {
 	locked    int64
 	err       error // why it ended
 	releaseAt clock.Time
+	safeUntil atomic.Int64 // see Safe
 	releasing bool
 	lostLocks bool
 
@@ -86,6 +88,7 @@ func (st *stake) believe(b belief) {
 	if st.belief = b; b == held {
 		st.shard.believers++
 	}
+	st.txn.noteSafety()
 }
 
 func (h *Holder) stake(t *Txn, s *shard) *stake {
@@ -135,6 +138,24 @@ func (h *Holder) removeStake(st *stake) {
 		*st = stake{}
 		h.unused = append(h.unused, st)
 	}
+}
+
+// Safe reports that Err would return nil, without the Holder and from any goroutine. False says nothing.
+func (t *Txn) Safe(now clock.Time) bool { return now < clock.Time(t.safeUntil.Load()) }
+
+// noteSafety must follow whatever could shorten the time for which Err is sure to be nil.
+func (t *Txn) noteSafety() {
+	var until clock.Time
+	for _, st := range t.stakes {
+		switch trusted := st.shard.trustedUntil(); {
+		case t.err != nil || st.belief == doubted:
+			t.safeUntil.Store(0)
+			return
+		case st.belief == held && (until == 0 || trusted < until):
+			until = trusted
+		}
+	}
+	t.safeUntil.Store(int64(until))
 }
 
 // Err returns nil only if every lock that t was granted is still safe to rely on.
@@ -187,6 +208,7 @@ func (h *Holder) abort(t *Txn, cause error) {
 		return
 	}
 	t.err = fmt.Errorf("%w: %w", ErrAborted, cause)
+	t.noteSafety()
 	h.env.Ended(t)
 	err := t.err
 	if errors.Is(cause, deadlock.Err) {
@@ -211,6 +233,7 @@ func (h *Holder) startRelease(c *Call) {
 	t := c.txn
 	if h.ended(t) == nil {
 		t.err = errReleased
+		t.noteSafety()
 		h.env.Ended(t)
 		h.failCalls(t, t.err, func(*Call) bool { return true })
 	}
