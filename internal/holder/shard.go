@@ -19,6 +19,7 @@ type shard struct {
 	trusted   clock.Time // what earlier connections promised
 	downSince clock.Time // 0 while all is well
 
+	backlog   backlog // empty unless bound
 	stakes    []*stake
 	believers int // stakes that hold locks and have no doubt of it
 	lastStake clock.Time
@@ -126,7 +127,9 @@ func (h *Holder) unbind(s *shard) {
 	if s.bound {
 		h.noteDown(s)
 		s.trusted, s.bound = s.trustedUntil(), false
-		s.link.shards = slices.DeleteFunc(s.link.shards, func(o *shard) bool { return o == s })
+		is := func(o *shard) bool { return o == s }
+		s.link.shards, s.link.window.backlogs = slices.DeleteFunc(s.link.shards, is), slices.DeleteFunc(s.link.window.backlogs, is)
+		s.backlog = backlog{} // its requests are still with their stakes
 	}
 }
 

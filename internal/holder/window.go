@@ -12,72 +12,90 @@ import (
 // and releases in its queue came too late. So new transactions wait here instead, where they hold nothing,
 // and when that wait grows long they are refused. Those that have begun are never held back.
 const (
-	windowSize  = 512
+	windowSize = 1024
+	// A backlog gets only part of the window. After a failover one shard has it, and the rest is for the others.
+	backlogShare = windowSize / 2
+
 	refuseAfter = 500 * time.Millisecond
-	// A burst is not an overload, so nobody is refused until the queue has stood this long.
+	// A burst is not an overload, so nobody is refused until a backlog has stood this long.
 	burstPatience = 2 * time.Second
 )
 
 // A window bounds the first calls that a node has not read yet. Any reply says how far it has read, by its echo.
 // Other requests are not counted, or enough of them could keep the window shut for good.
 type window struct {
-	before, after int        // sent up to mark, and since
+	before, after firstCalls // sent up to mark, and since
 	mark, latest  clock.Time // when they were
 	asked, heard  clock.Time
-	waiting       []*request
-	queuing       clock.Time // since when that has not been empty
+	backlogs      []*shard // those that have one, in the order of their turns
 }
 
-func (w *window) open() bool { return w.before+w.after < windowSize }
+type firstCalls struct {
+	all  int
+	late int // those that came from a backlog
+}
 
-func (w *window) sent(now clock.Time) { w.after, w.latest = w.after+1, now }
+// A backlog is the first calls that wait to be sent to one shard.
+type backlog struct {
+	requests []*request
+	since    clock.Time
+}
+
+func (w *window) unread() int { return w.before.all + w.after.all }
+
+func (w *window) sent(now clock.Time) { w.after.all, w.latest = w.after.all+1, now }
 
 func (w *window) echoed(echo, now clock.Time) {
 	if w.heard = now; echo >= w.asked {
 		w.asked = 0
 	}
 	if echo >= w.latest {
-		w.before, w.after = 0, 0
+		w.before, w.after = firstCalls{}, firstCalls{}
 	} else if echo >= w.mark {
-		w.before, w.after, w.mark = w.after, 0, w.latest
+		w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
 	}
 }
 
 // holdBack reports whether r, whose shard is bound, has been put aside to be sent later.
 func (h *Holder) holdBack(r *request) bool {
-	st, l := r.stake, r.stake.shard.link
-	switch w := &l.window; {
+	st, s := r.stake, r.stake.shard
+	switch w := &s.link.window; {
 	case st.asked || len(st.txn.stakes) > 1:
 		return false
-	case len(w.waiting) > 0:
-	case w.open():
+	case len(s.backlog.requests) > 0:
+	case w.unread() < windowSize:
 		w.sent(h.now)
 		return false
 	default:
-		w.queuing = h.now
+		s.backlog.since, w.backlogs = h.now, append(w.backlogs, s)
 	}
-	r.since, st.heldBack, l.window.waiting = h.now, true, append(l.window.waiting, r)
-	h.askForEcho(l)
+	r.since, st.heldBack, s.backlog.requests = h.now, true, append(s.backlog.requests, r)
+	h.askForEcho(s.link)
 	return true
 }
 
 // askForEcho is needed because calls that stand in a queue get no reply. One request for it is out at a time.
 func (h *Holder) askForEcho(l *Link) {
-	if w := &l.window; len(w.waiting) > 0 && w.asked == 0 {
+	if w := &l.window; len(w.backlogs) > 0 && w.asked == 0 {
 		w.asked = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW))
 	}
 }
 
-// letThrough sends what there is room for now.
+// letThrough sends what there is room for now. Shards without a backlog cannot keep it shut: if they fill
+// the window, they come to have one too.
 func (h *Holder) letThrough(l *Link) {
 	w := &l.window
-	for len(w.waiting) > 0 && w.open() {
-		r := w.waiting[0]
-		w.waiting[0], w.waiting = nil, w.waiting[1:]
-		// It may have been withdrawn since, or its shard may have moved.
-		if s := r.stake.shard; !r.sent && r.stake.txn.request(r.id) == r && s.bound && s.link == l {
+	for len(w.backlogs) > 0 && w.before.late+w.after.late < backlogShare && w.unread() < windowSize {
+		s := w.backlogs[0]
+		r := s.backlog.requests[0]
+		s.backlog.requests[0], s.backlog.requests = nil, s.backlog.requests[1:]
+		if w.backlogs = w.backlogs[1:]; len(s.backlog.requests) > 0 {
+			w.backlogs = append(w.backlogs, s)
+		}
+		if !r.sent && r.stake.txn.request(r.id) == r { // else it has been withdrawn
 			w.sent(h.now)
+			w.after.late++
 			h.sendRequest(r)
 		}
 	}
@@ -86,12 +104,11 @@ func (h *Holder) letThrough(l *Link) {
 
 // overloaded refuses a new transaction only for a node that is alive: one that is not, it waits for.
 func (h *Holder) overloaded(t *Txn, s *shard) error {
-	if len(t.stakes) > 0 || !s.bound {
+	if len(t.stakes) > 0 || len(s.backlog.requests) == 0 {
 		return nil
 	}
-	w := &s.link.window
-	if len(w.waiting) == 0 || w.heard.Sub(w.waiting[0].since) < refuseAfter ||
-		w.heard.Sub(w.queuing) < burstPatience || h.now.Sub(w.heard) > silentAfter {
+	heard := s.link.window.heard
+	if heard.Sub(s.backlog.requests[0].since) < refuseAfter || heard.Sub(s.backlog.since) < burstPatience || h.now.Sub(heard) > silentAfter {
 		return nil
 	}
 	return fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
