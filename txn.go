@@ -18,7 +18,7 @@ type Txn struct {
 	client      *Client
 	lockTimeout time.Duration
 
-	// Guarded by the driver's mutex.
+	// Touched only in the driver's steps.
 	state holder.Txn
 	done  chan struct{}
 	ended bool

@@ -39,7 +39,7 @@ func (c *Call) Free() {
 // Do runs c for t, and withdraws it if ctx ends first.
 func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 	c.txn = t
-	d.submit(c)
+	d.submit(c, true)
 	ended := ctx.Done()
 	if ended == nil {
 		<-c.done
@@ -54,49 +54,6 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 		return ctx.Err()
 	}
 	return c.Err
-}
-
-// With calls f with the holder to itself, perhaps on another goroutine.
-func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
-	c := NewCall()
-	defer c.Free()
-	c.step = f
-	d.submit(c)
-	<-c.done
-}
-
-// submit has c started by whoever takes the mutex next. Only the caller that finds the inbox empty goes for it,
-// so that a crowd of callers cannot queue on the mutex ahead of the replies and renewals that they all depend on.
-func (d *Driver) submit(c *Call) {
-	for {
-		ahead := d.inbox.Load()
-		if c.next = ahead; !d.inbox.CompareAndSwap(ahead, c) {
-			continue
-		}
-		if ahead == nil {
-			d.lock()
-			d.unlockAs(true)
-		}
-		return
-	}
-}
-
-// startSubmitted empties the inbox, oldest first. The mutex is held.
-func (d *Driver) startSubmitted(c *Call, now clock.Time) {
-	var oldest *Call
-	for c != nil {
-		c.next, oldest, c = oldest, c, c.next
-	}
-	for oldest != nil {
-		c, t, step := oldest, oldest.txn, oldest.step
-		oldest, c.next, c.txn, c.step = c.next, nil, nil, nil
-		if step != nil {
-			step(d.holder, now)
-			d.finished = append(d.finished, c)
-		} else {
-			d.holder.Start(t, &c.Call, now)
-		}
-	}
 }
 
 func (d *Driver) withdraw(c *Call) {

@@ -18,9 +18,6 @@ import (
 // dialTimeout ends one attempt. The holder starts others meanwhile.
 const dialTimeout = 3 * time.Second
 
-// maxBatch bounds how long one connection holds the mutex.
-const maxBatch = 128
-
 // A read that wakes this many callers marks its connection as busy.
 const busyBatch = 3
 
@@ -44,11 +41,11 @@ func (c *conn) Close() {
 	c.driver.dirty = append(c.driver.dirty, c)
 }
 
-func (c *conn) flush(caller bool) {
+func (c *conn) flush(mayYield bool) {
 	if c.closing.Load() {
 		c.stream.Close()
 	} else {
-		if caller && c.busy.Load() {
+		if mayYield && c.busy.Load() {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
 			runtime.Gosched()
 		}
@@ -62,7 +59,7 @@ func (d *Driver) connect(addr string) {
 	began := time.Now()
 	stream, err := d.open(addr)
 	c := &conn{driver: d, stream: stream}
-	d.ahead(func(h *holder.Holder, now clock.Time) {
+	d.With(func(h *holder.Holder, now clock.Time) {
 		if err != nil {
 			h.DialFailed(addr, err)
 		} else if d.ctx.Err() == nil {
@@ -71,7 +68,7 @@ func (d *Driver) connect(addr string) {
 	})
 	if c.link != nil {
 		err = c.read()
-		d.ahead(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 	} else if err == nil {
 		stream.Close()
 	}
@@ -102,37 +99,32 @@ func (d *Driver) open(addr string) (_ *transport.Conn, err error) {
 }
 
 func (c *conn) read() error {
-	var reply wire.Reply
+	var (
+		reply   wire.Reply
+		message []byte
+		err     error
+	)
+	// It takes one message, and those that arrived with it.
+	receive := func(h *holder.Holder, now clock.Time) {
+		before := len(c.driver.finished)
+		for more := true; more; message, more = c.stream.Next() {
+			reply = wire.Reply{}
+			if err = reply.UnmarshalVT(message); err != nil {
+				return
+			}
+			h.Receive(c.link, c, &reply, now)
+		}
+		c.busy.Store(len(c.driver.finished)-before >= busyBatch)
+	}
 	for first := true; ; first = false {
-		message, err := c.stream.Read()
-		if err != nil {
+		if message, err = c.stream.Read(); err != nil {
 			return fmt.Errorf("the connection broke: %w", err)
 		}
-		if err := c.handle(message, &reply); err != nil {
+		if c.driver.With(receive); err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
 		if first {
 			signal(c.driver.answer)
 		}
 	}
-}
-
-// handle takes one message, and those that arrived with it.
-func (c *conn) handle(message []byte, reply *wire.Reply) error {
-	d := c.driver
-	now := d.lock()
-	defer d.unlock()
-	for n, more := 1, true; more; n++ {
-		*reply = wire.Reply{}
-		if err := reply.UnmarshalVT(message); err != nil {
-			return err
-		}
-		d.holder.Receive(c.link, c, reply, now)
-		if n == maxBatch {
-			break
-		}
-		message, more = c.stream.Next()
-	}
-	c.busy.Store(len(d.finished) >= busyBatch)
-	return nil
 }

@@ -1,7 +1,7 @@
 // Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
 //
-// One mutex guards the holder. A caller takes it to start a call, lets it go, and writes the request itself.
-// Each connection has a goroutine that reads its replies and wakes the callers.
+// One goroutine at a time has the holder, and runs the others' steps along with its own (turn.go).
+// Each connection has a goroutine that reads its replies.
 package driver
 
 import (
@@ -27,7 +27,7 @@ type Config struct {
 	Lease time.Duration
 	TLS   func() *tls.Config                                       // nil for none
 	Dial  func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
-	Ended func(*holder.Txn)                                        // called with the mutex held
+	Ended func(*holder.Txn)                                        // called during a step
 }
 
 // A Driver runs one client. Its methods are safe for concurrent use.
@@ -42,11 +42,11 @@ type Driver struct {
 	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
 
 	inbox atomic.Pointer[Call] // newest first
+	taken atomic.Bool          // someone has the turn, and with it the fields below
 
-	mu       sync.Mutex
 	holder   *holder.Holder
 	asleep   bool    // no ticks until a kick
-	dirty    []*conn // those that need a flush or a close once mu is free
+	dirty    []*conn // those that need a flush or a close after the turn
 	finished []*Call // those whose callers are to be woken then
 }
 
@@ -75,7 +75,7 @@ func (d *Driver) awaitSeed(ctx context.Context) error {
 		}
 		var all bool
 		var why error
-		d.ahead(func(h *holder.Holder, _ clock.Time) {
+		d.With(func(h *holder.Holder, _ clock.Time) {
 			d.shards = h.Shards()
 			all, why = h.Unreachable()
 		})
@@ -97,60 +97,11 @@ func (d *Driver) ID() uint64 { return d.holder.ID() }
 // Shards returns how many shards the cluster has.
 func (d *Driver) Shards() int { return d.shards }
 
-// lock starts the calls that were submitted, and returns the time. That is read under the mutex,
-// so that the holder never sees it go back.
-func (d *Driver) lock() clock.Time {
-	d.mu.Lock()
-	var submitted *Call
-	if d.inbox.Load() != nil {
-		submitted = d.inbox.Swap(nil)
-	}
-	now := clock.Now()
-	d.startSubmitted(submitted, now)
-	return now
-}
-
-// unlock does the system calls and wake-ups that were put off while the mutex was held.
-func (d *Driver) unlock() { d.unlockAs(false) }
-
-// unlockAs lets a caller put off its write a little longer. The driver's own goroutines have replies to read.
-func (d *Driver) unlockAs(caller bool) {
-	var fewConns [8]*conn
-	var fewCalls [32]*Call
-	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
-	kick := d.asleep && !d.holder.Idle()
-	d.asleep = d.asleep && !kick
-	d.mu.Unlock()
-	for _, c := range finished {
-		c.done <- struct{}{}
-	}
-	for _, c := range dirty {
-		c.flush(caller)
-	}
-	if kick {
-		signal(d.kick)
-	}
-}
-
-func take[T any](into []T, from *[]T) []T {
-	into = append(into, *from...)
-	clear(*from)
-	*from = (*from)[:0]
-	return into
-}
-
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
 	}
-}
-
-// ahead is With for the driver's own few goroutines, which go straight for the mutex.
-func (d *Driver) ahead(f func(*holder.Holder, clock.Time)) {
-	now := d.lock()
-	defer d.unlock()
-	f(d.holder, now)
 }
 
 // tick gives the holder the time for as long as it has any use for it.
@@ -164,7 +115,7 @@ func (d *Driver) tick() {
 		case <-d.kick:
 			timer.Reset(holder.TickEvery)
 		case <-timer.C:
-			d.ahead(func(h *holder.Holder, now clock.Time) {
+			d.With(func(h *holder.Holder, now clock.Time) {
 				h.Tick(now)
 				if d.asleep = h.Idle(); !d.asleep {
 					timer.Reset(holder.TickEvery)
@@ -181,15 +132,15 @@ const closePatience = 500 * time.Millisecond
 func (d *Driver) Close() {
 	d.closing.Do(func() {
 		var open int
-		d.ahead(func(h *holder.Holder, now clock.Time) {
+		d.With(func(h *holder.Holder, now clock.Time) {
 			h.Close(now)
 			open = h.Open()
 		})
 		for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
 			time.Sleep(time.Millisecond)
-			d.ahead(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
+			d.With(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
 		}
-		d.ahead(func(h *holder.Holder, now clock.Time) {
+		d.With(func(h *holder.Holder, now clock.Time) {
 			d.cancel()
 			h.Hangup(now)
 		})
@@ -197,7 +148,7 @@ func (d *Driver) Close() {
 	})
 }
 
-// env is the Driver as the holder sees it, with the mutex held.
+// env is the Driver as the holder sees it, during a step.
 type env Driver
 
 func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.(*Call)) }
