@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,9 +13,11 @@ import (
 // and releases in its queue came too late. So new transactions wait here instead, where they hold nothing,
 // and when that wait grows long they are refused. Those that have begun are never held back.
 const (
-	windowSize = 1024
-	// A backlog gets only part of the window. After a failover one shard has it, and the rest is for the others.
-	backlogShare = windowSize / 2
+	// A full window doubles while the node keeps up and halves while it does not. A fixed one is either too big for
+	// a node with 200 clients, or too small for one busy client whose round trip has grown for reasons of its own.
+	firstWindow              = 2048
+	leastWindow, mostWindow  = 128, 32768
+	keepingUp, fallingBehind = 100 * time.Millisecond, 250 * time.Millisecond
 
 	refuseAfter = 500 * time.Millisecond
 	// A burst is not an overload, so nobody is refused until a backlog has stood this long.
@@ -26,6 +29,7 @@ const (
 type window struct {
 	before, after firstCalls // sent up to mark, and since
 	mark, latest  clock.Time // when they were
+	size          int
 	asked, heard  clock.Time
 	backlogs      []*shard // those that have one, in the order of their turns
 }
@@ -45,14 +49,25 @@ func (w *window) unread() int { return w.before.all + w.after.all }
 
 func (w *window) sent(now clock.Time) { w.after.all, w.latest = w.after.all+1, now }
 
+func (w *window) limit() int { return cmp.Or(w.size, firstWindow) }
+
 func (w *window) echoed(echo, now clock.Time) {
 	if w.heard = now; echo >= w.asked {
 		w.asked = 0
 	}
+	if echo < w.mark {
+		return
+	}
+	switch lag := now.Sub(echo); {
+	case len(w.backlogs) == 0 || w.before.all == 0:
+	case lag < keepingUp:
+		w.size = min(2*w.limit(), mostWindow)
+	case lag > fallingBehind:
+		w.size = max(w.limit()/2, leastWindow)
+	}
+	w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
 	if echo >= w.latest {
-		w.before, w.after = firstCalls{}, firstCalls{}
-	} else if echo >= w.mark {
-		w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
+		w.before = firstCalls{}
 	}
 }
 
@@ -63,7 +78,7 @@ func (h *Holder) holdBack(r *request) bool {
 	case st.asked || len(st.txn.stakes) > 1:
 		return false
 	case len(s.backlog.requests) > 0:
-	case w.unread() < windowSize:
+	case w.unread() < w.limit():
 		w.sent(h.now)
 		return false
 	default:
@@ -82,11 +97,11 @@ func (h *Holder) askForEcho(l *Link) {
 	}
 }
 
-// letThrough sends what there is room for now. Shards without a backlog cannot keep it shut: if they fill
-// the window, they come to have one too.
+// letThrough sends what there is room for now. Backlogs get half the window: after a failover one shard has one,
+// and the others should not notice. Nor can those keep it shut, for if they fill the window they come to have one too.
 func (h *Holder) letThrough(l *Link) {
 	w := &l.window
-	for len(w.backlogs) > 0 && w.before.late+w.after.late < backlogShare && w.unread() < windowSize {
+	for len(w.backlogs) > 0 && w.before.late+w.after.late < w.limit()/2 && w.unread() < w.limit() {
 		s := w.backlogs[0]
 		r := s.backlog.requests[0]
 		s.backlog.requests[0], s.backlog.requests = nil, s.backlog.requests[1:]
