@@ -38,6 +38,8 @@ shares their system calls among more threads. What cannot be short, such as waki
 - **But busy callers share a write.** We expected writes to batch by themselves under load, as callers queued behind one in progress. They barely did: writes were a third
   of the client's CPU even with 2,048 callers. Now, when the last read woke three or more callers, the first to call again yields before it writes. `uniform` on two
   server and six generator cores, one run each (9c83be4 has the switch): 271,000 a second without, 304,000 at four callers, 316,000 at two.
-- **Callers do not queue on the mutex.** In a backlog, thousands of them stood ahead of the goroutine that reads replies, and leases ran out with their renewals
-  unread. A call now goes on a lock-free stack, and only the caller that finds it empty takes the mutex.
+- **Nobody queues on a mutex.** In a backlog, thousands of callers stood ahead of the goroutine that reads replies, and leases ran out with their renewals unread.
+  We first let only one caller at a time go for the mutex, and forgot `Err`: one client at 40,000 a second collapsed as soon as each transaction called it. `Err` now reads
+  an atomic, and every other step goes on a lock-free stack that whoever has the turn runs. That last change came from a dump that showed all eight readers waiting for the mutex.
+  **It did not cure the collapse that prompted it**, which was the window's ([backlogs.md](backlogs.md)). It stayed because it is one mechanism where there had been two.
 - *A caller that polls its own connection for the reply* would save the last wake-up, but only where the round trip is shorter than one, which is loopback. Not built.

@@ -1,0 +1,73 @@
+# The journal
+
+One file for each key decision: the problem and how it was known, the options with their numbers, the choice, and the wrong guesses.
+Figures here are those that the decision was made on, often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Why several machines
+
+One core can do the customer's locking: 40,000 transactions a second take a fifth of one when their messages come in batches. The reasons are elsewhere.
+
+- **Messages.** From 200 database nodes, links are too thin to batch, and each of 160,000 requests a second costs a system call or two and a wake-up. That is what fills a machine.
+- **Failure.** Lock state is not replicated, because consensus on every lock would cost more than all the rest (etcd as a lock service does 3,100 transactions a second where Redis
+  does 80,400). So a lost machine aborts whoever held locks on it, and that must be a small part of the ledger.
+- **Memory.** Shared keys cannot be coarsened, and each node has 2 GB.
+
+Splitting the tables is what makes the rest hard: a cycle has no one place where it can be seen, and a lock must be proved gone before it is granted again.
+
+## What production lock managers taught the design
+
+| from | lesson | here |
+| --- | --- | --- |
+| SQL Server escalates at 5,000 locks *a statement*, to a table or partition | a count for each statement misses long transactions, and a table lock stops everyone | the budget is for the whole transaction, and the replacement is a range |
+| PerconaFT and RocksDB merge one owner's adjacent locks, but never wait to | without waiting there is no bound | a replacement waits for the gaps like any call |
+| CockroachDB condenses spans, and has lost locks when a lease moved | widening hurts bystanders; a move must carry the state | rule 10; moves carry holders and waiters |
+| MatrixOne covers keys with a range past a budget | a prepared replacement goes stale; coarsening that is slow is worse than none | a replacement is worked out at the grant; big calls are sorted runs |
+| PostgreSQL reorders queues before it aborts | a place in a queue is an edge, but a soft one | such a call passes, with no victim |
+| TiKV stores edges in one detector; Citus polls every node | stored edges go stale and eat memory; one dead node stops detection | edges are read from holders, by probes that need no third party |
+| Db2 and InnoDB look twice; YugabyteDB has had several victims for one cycle | confirm, and let one party choose | a second lap, and only the top rank finds a cycle |
+| Chubby, and Jepsen's test of etcd | a lease needs a fence, and must be checked again after a wait | both |
+
+## The baseline
+
+`e2effa3` is the first commit that ran `night` from start to finish. Later versions are measured against it. On a 32-core virtual machine, with four nodes,
+`rowlock bench night --no-day --duration 5s --rows 2000000,800000` gave, in three runs at 40,000 transactions a second with none failed:
+
+| bystander p50 | p99 | server CPU a transaction | client CPU a transaction |
+| --- | --- | --- | --- |
+| 0.90, 0.97, 1.09 ms | 3.2, 3.4, 4.9 ms | 144 to 148 µs | 208 to 224 µs |
+
+On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
+
+## Index
+
+| | |
+| --- | --- |
+| **The lock table** | |
+| [exact-keys](exact-keys.md) | a hash table, an ordered tree, and sorted runs |
+| [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
+| [hot-keys](hot-keys.md) | who goes first |
+| [keeping-gaps](keeping-gaps.md) | one covering range, or several |
+| [lock-memory](lock-memory.md) | whom to refuse |
+| **Deadlocks** | |
+| [finding-cycles](finding-cycles.md) | probes, not detectors |
+| [tangles](tangles.md) | a sweep on demand, and a cap on probes |
+| **Failures** | |
+| [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
+| [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |
+| [coordinator-healing](coordinator-healing.md) | never trust a disk while there is a choice |
+| [planned-moves](planned-moves.md) | freeze, stage, swap |
+| [placement](placement.md) | by count, until load says otherwise |
+| **Speed** | |
+| [measuring-the-headline](measuring-the-headline.md) | an open loop that does not measure itself |
+| [the-link](the-link.md) | frames on TCP, or a gRPC stream |
+| [running-a-node](running-a-node.md) | one polling thread, one mutex |
+| [backlogs](backlogs.md) | a stall must not become a collapse |
+| **Users and operators** | |
+| [fencing-in-sql](fencing-in-sql.md) | stamp first, and let one trigger judge |
+| [gateway-lease](gateway-lease.md) | the public API's two times |
+| [looking-at-a-live-node](looking-at-a-live-node.md) | without stalling it |
+| [trust-model](trust-model.md) | who may do what |
+| **Checking** | |
+| [simulator](simulator.md) | an oracle that sees everything |
+| [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
+| [checking-the-promises](checking-the-promises.md) | an independent check |
