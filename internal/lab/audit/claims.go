@@ -1,0 +1,243 @@
+//go:build unix
+
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rowlock"
+)
+
+const never = time.Duration(1 << 62)
+
+func isSharded(t rowlock.Table) bool { return t >= rowlock.Sharded(0) }
+
+// A claim is a call for locks, with what the record proves about it and what it merely allows.
+type claim struct {
+	*event
+	end      time.Duration // of the call
+	held     time.Duration // from To until then, Got and Ranges were certainly held
+	gone     time.Duration // from From until then, it may have been in the way
+	cover    keys          // what it may have been coarsened into
+	ends     keys          // the exclusive keys and endpoints asked for so far in the table
+	distinct int           // at least what the transaction counted against the budget
+}
+
+func (c *claim) exclusive() keys {
+	k := keys(0)
+	for _, r := range c.Ranges {
+		k |= r
+	}
+	if c.X {
+		k |= c.Got
+	}
+	return k
+}
+
+func (c *claim) mayConflict(o *claim) bool {
+	return c.Txn != o.Txn && ((c.X || o.X) && c.Keys&o.Keys != 0 || c.cover&(o.Keys|o.cover) != 0 || o.cover&c.Keys != 0)
+}
+
+// claimsOf works out one transaction's claims.
+func claimsOf(calls []*event) (claims []*claim) {
+	// Without a release that succeeded, its locks last until its lease has ended.
+	gone := max(calls[len(calls)-1].From, calls[len(calls)-1].To) + long + 2*longLease
+	for _, e := range calls {
+		if e.Op == "release" && e.To != 0 && e.Err == "" {
+			gone = min(gone, e.To)
+		}
+	}
+	for _, e := range calls {
+		if e.Keys == 0 {
+			continue
+		}
+		c := &claim{event: e, end: cmp.Or(e.To, gone), gone: gone}
+		c.count(calls)
+		freed := never
+		for _, o := range calls {
+			undoes := o.Op == "rollback" && o.Max < e.N && e.N < o.N
+			if o.To >= e.To {
+				c.held = max(c.held, o.Trusted)
+			}
+			if undoes || o.Op == "release" {
+				freed = min(freed, o.From)
+			}
+			if undoes && o.To != 0 && o.Err == "" && c.cover == 0 {
+				c.gone = min(c.gone, o.To)
+			}
+		}
+		if c.held = min(c.held, freed); e.Err != "" || e.To == 0 {
+			c.held = 0
+		}
+		if e.Err == "limit" || e.Err == "conflict" && !isSharded(e.Table) {
+			c.gone = min(c.gone, e.To)
+		}
+		claims = append(claims, c)
+	}
+	return claims
+}
+
+func (c *claim) count(calls []*event) {
+	var exact keys
+	for _, o := range calls {
+		if o.Keys == 0 || o.Table != c.Table || o.From > c.end {
+			continue
+		}
+		ends := o.Keys
+		if o.Op == "range" {
+			ends, c.distinct = of(o.Keys.first(), o.Keys.last()), c.distinct+2
+		} else if concurrent := o != c.event && (o.To == 0 || o.To > c.From || o.Err == "timeout"); concurrent && isSharded(c.Table) {
+			c.distinct += o.Keys.count() // docs/client.md: calls that are still out count a key twice
+		} else {
+			exact |= o.Keys
+		}
+		if o.X {
+			c.ends |= ends
+		}
+	}
+	if c.distinct += exact.count(); c.distinct > budget && c.ends != 0 && !isSharded(c.Table) {
+		c.cover = span(c.ends.first(), c.ends.last())
+	}
+}
+
+// judgeCalls checks what each answer says by itself (rules 6, 7 and 9).
+func (j *court) judgeCalls(claims []*claim) {
+	for _, c := range claims {
+		if c.Err == "limit" {
+			j.check("limit for a reason", c.distinct > budget, c.event)
+		}
+		if c.Op == "try" || c.Op == "available" {
+			j.excusable("never waits", !c.Waited && c.Err != "deadlock" && c.Err != "timeout",
+				c.Err == "timeout" && during(j.faults, c.From, c.To, nil), c.event)
+		}
+		if c.Got == 0 {
+			continue
+		}
+		j.check("bound", c.Entries <= budget+2 && c.Got&^c.Keys == 0 && (c.Op != "available" || c.Got.count() <= limit), c.event)
+		for _, r := range c.Ranges {
+			asked := slices.ContainsFunc(j.txns[c.Txn], func(o *event) bool { return o.Op == "range" && o.X && o.Table == c.Table })
+			ends := of(r.first(), r.last())
+			j.check("range is the smallest cover", ends&^c.ends == 0 && (c.cover != 0 || asked), c.event)
+		}
+	}
+}
+
+// judgeBlocking requires that a call which was refused, queued or skipped a key had an unreleased claim in its way.
+func (j *court) judgeBlocking(claims []*claim) {
+	var live []*claim
+	for i, c := range claims {
+		live = slices.DeleteFunc(live, func(o *claim) bool { return o.gone < c.From })
+		skipped := c.Op == "available" && c.To != 0 && c.Err == "" && c.distinct <= budget && c.Got.count() < min(limit, c.Keys.count())
+		stuck := c.Err == "timeout" && c.To-c.From >= long && !during(j.faults, c.From, c.To, nil)
+		if c.Err == "conflict" || c.Waited || skipped || stuck {
+			later := claims[i:]
+			n, _ := slices.BinarySearchFunc(later, c.To, func(o *claim, t time.Duration) int { return cmp.Compare(o.From, t) })
+			j.check("blocked for a reason", slices.ContainsFunc(live, c.mayConflict) || slices.ContainsFunc(later[:n], c.mayConflict), c.event)
+		}
+		live = append(live, c)
+	}
+}
+
+// judgeHolds checks rules 1 and 20, in the order that the holds began.
+func (j *court) judgeHolds(claims []*claim) {
+	holds := slices.DeleteFunc(slices.Clone(claims), func(c *claim) bool { return c.held <= c.To })
+	slices.SortFunc(holds, func(a, b *claim) int { return cmp.Compare(a.To, b.To) })
+	var live []*claim
+	type stamp struct {
+		fence int64
+		*event
+	}
+	var highest [64]struct{ any, exclusive stamp }
+	for _, c := range holds {
+		live = slices.DeleteFunc(live, func(o *claim) bool { return o.held <= c.To })
+		other := c
+		for _, o := range live {
+			if o.Txn != c.Txn && (c.exclusive()&(o.Got|o.exclusive()) != 0 || o.exclusive()&c.Got != 0) {
+				other = o
+			}
+		}
+		j.check("exclusion", other == c, other.event, c.event)
+		live = append(live, c)
+		for i, k := 0, c.Got; k != 0; i, k = i+1, k&(k-1) {
+			h, mine := &highest[k.first()], stamp{c.Fences[i], c.event}
+			before := h.exclusive
+			if c.X {
+				before, h.exclusive = h.any, mine
+			}
+			if before.event != nil && before.Txn != c.Txn {
+				j.check("fences rise", mine.fence > before.fence, before.event, c.event)
+			}
+			if mine.fence > h.any.fence {
+				h.any = mine
+			}
+		}
+	}
+}
+
+// judgeDeadlocks checks rules 12 and 13.
+func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Table][]*claim) {
+	const bound = 2 * time.Second
+	// stands reports whether w's wait leads back to origin, over edges that all certainly stood for longer than the bound.
+	var stands func(origin string, w *claim, from, to time.Duration, path []*event) []*event
+	stands = func(origin string, w *claim, from, to time.Duration, path []*event) []*event {
+		if from, to = max(from, w.From), min(to, w.To); to-from <= bound || w.Op != "lock" && w.Op != "range" || slices.Contains(path, w.event) {
+			return nil
+		}
+		for _, h := range byTable[w.Table] {
+			from, to := max(from, h.To), min(to, h.held)
+			if to-from <= bound || h.Txn == w.Txn || h.exclusive()&w.Keys == 0 && (!w.X || h.Got&w.Keys == 0) {
+				continue
+			}
+			if h.Txn == origin {
+				return append(path, w.event, &event{Op: "stood", From: from, To: to})
+			}
+			for _, next := range byTxn[h.Txn] {
+				if cycle := stands(origin, next, from, to, append(path, w.event)); cycle != nil {
+					return cycle
+				}
+			}
+		}
+		return nil
+	}
+	for id, claims := range byTxn {
+		for _, c := range claims {
+			if c.Waited || c.Err == "deadlock" || c.To-c.From > bound {
+				cycle := stands(id, c, 0, never, nil)
+				// Rule 17 lets a long lease delay it, and several faults may add their stalls.
+				excuse := cycle != nil && (j.stalled(c.From, c.To, 300*ms) || during(j.faults, c.From, c.To, func(f *event) bool {
+					return f.Note == "several" || f.Note == "pause-long-lease"
+				}))
+				j.excusable("cycle broken in 2 s", cycle == nil, excuse, cycle...)
+			}
+			if c.Err == "deadlock" {
+				j.check("victim on a real cycle", possible(c, byTxn), c.event)
+			}
+		}
+	}
+}
+
+// possible reports whether the cycle that a victim was told of can have stood, all at one instant.
+func possible(victim *claim, byTxn map[string][]*claim) bool {
+	from, to := time.Duration(0), victim.To
+	for i, edge := range victim.Cycle {
+		earliest, latest := never, time.Duration(0)
+		for _, w := range byTxn[edge[0]] {
+			for _, h := range byTxn[edge[1]] {
+				if w.Table == h.Table && w.mayConflict(h) {
+					// A call whose client gave up waits on at its owner until that is told.
+					waits := w.end
+					if w.Err != "" {
+						waits = w.gone
+					}
+					earliest, latest = min(earliest, max(w.From, h.From)), max(latest, min(waits, h.gone))
+				}
+			}
+		}
+		if from, to = max(from, earliest), min(to, latest); edge[1] != victim.Cycle[(i+1)%len(victim.Cycle)][0] {
+			return false
+		}
+	}
+	return len(victim.Cycle) >= 2 && victim.Cycle[0][0] == victim.Txn && from <= to
+}

@@ -1,0 +1,312 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+
+	"rowlock"
+)
+
+const (
+	clients    = 4 // the first has a long lease
+	longLease  = 5 * time.Second
+	lockMemory = 64 << 20
+	hogsTable  = 1000
+)
+
+type node struct {
+	Name, Addr string
+	PID        int
+	Shards     []int
+	Stats      struct {
+		Txns, Waiters int
+		Peak          int `json:"peak_memory"`
+	}
+}
+
+type status struct {
+	Ready  bool
+	Moving int
+	Nodes  []node
+}
+
+func (s settings) processes() []node {
+	var c status
+	text, _ := os.ReadFile(filepath.Join(s.dir, "cluster", "cluster.json"))
+	_ = json.Unmarshal(text, &c)
+	return c.Nodes
+}
+
+func (s settings) seeds() (all []string) {
+	for _, n := range s.processes() {
+		all = append(all, n.Addr)
+	}
+	return all
+}
+
+// command runs an admin command against any node, and decodes its answer.
+func (s settings) command(answer any, args ...string) error {
+	seeds := s.seeds()
+	out, err := exec.Command(s.binary, append(args, "--json", "--addr", seeds[rand.IntN(len(seeds))])...).Output()
+	if exit := new(exec.ExitError); errors.As(err, &exit) {
+		return fmt.Errorf("%v: %s", args, exit.Stderr)
+	} else if err != nil || answer == nil {
+		return err
+	}
+	return json.Unmarshal(out, answer)
+}
+
+type clientProcess struct {
+	*exec.Cmd
+	input io.WriteCloser
+	id    string
+}
+
+// A conductor runs the cluster and the clients, and harms them.
+type conductor struct {
+	settings
+	*recorder
+	dice    *rand.Rand
+	clients [clients]clientProcess
+	started int
+}
+
+func conduct(s settings) error {
+	c := &conductor{settings: s, recorder: newRecorder(s), dice: rand.New(rand.NewPCG(s.seed, 0))}
+	up := exec.Command(s.binary, "up", "--nodes", fmt.Sprint(s.nodes), "--dir", filepath.Join(s.dir, "cluster"),
+		"--shards", fmt.Sprint(shards), "--budget", fmt.Sprint(budget), "--lock-memory", "64MiB")
+	if err := up.Start(); err != nil {
+		return err
+	}
+	defer func() { _, _ = up.Process.Signal(syscall.SIGTERM), up.Wait() }()
+	if _, err := c.settle(); err != nil {
+		return err
+	}
+	err := s.command(nil, "table", fmt.Sprint(hogsTable), "--exact-limit", "10000000")
+	for t := firstKeepingGaps; t < tables; t++ {
+		err = errors.Join(err, s.command(nil, "table", fmt.Sprint(t), "--policy", "keep-gaps"))
+	}
+	for i := range clients {
+		err = errors.Join(err, c.startClient(i))
+	}
+	if err == nil {
+		err = c.inject()
+	}
+	for _, p := range c.clients {
+		p.input.Close()
+	}
+	for _, p := range c.clients {
+		err = errors.Join(err, p.Wait())
+	}
+	return errors.Join(err, c.leftovers())
+}
+
+func (c *conductor) startClient(i int) error {
+	self, _ := os.Executable()
+	c.started++
+	p := clientProcess{Cmd: exec.Command(self, "--dir", c.dir, "--binary", c.binary, "--lie", c.settings.lie,
+		"--seed", fmt.Sprint(c.seed), "--rate", fmt.Sprint(c.rate), "--client", fmt.Sprint(c.started*clients+i))}
+	p.Stderr, p.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
+	p.input, _ = p.StdinPipe()
+	out, _ := p.StdoutPipe()
+	err := p.Start()
+	if err == nil {
+		_, err = fmt.Fscan(out, &p.id)
+	}
+	c.clients[i] = p
+	return err
+}
+
+// settle waits until every node is back and every shard serves.
+func (c *conductor) settle() (s status, err error) {
+	for start := now(); now()-start < time.Minute; time.Sleep(200 * ms) {
+		if s = (status{}); len(c.seeds()) > 0 {
+			err = c.command(&s, "status")
+		}
+		if err == nil && s.Ready && s.Moving == 0 && len(s.Nodes) == c.nodes {
+			return s, nil
+		}
+	}
+	return s, fmt.Errorf("the cluster did not recover in a minute: %+v, %v", s, err)
+}
+
+func (c *conductor) leftovers() (err error) {
+	for start := now(); now()-start < 2*longLease; time.Sleep(500 * ms) {
+		var s status
+		if s, err = c.settle(); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(s.Nodes, func(n node) bool { return n.Stats.Txns+n.Stats.Waiters > 0 }) {
+			return nil
+		}
+		err = fmt.Errorf("locks are left over: %+v", s.Nodes)
+	}
+	return err
+}
+
+// faults are dealt like cards, so that a run has as many of each. Those up to "hog" may abort nobody.
+var faults = []string{"drain", "term-node", "short-cut", "short-deaf", "short-mute", "pause-long-lease", "hog",
+	"kill-node", "pause-node", "empty-disk", "old-disk", "kill-all", "pause-client", "kill-client", "long-cut", "long-deaf", "long-mute", "several"}
+
+func (c *conductor) inject() error {
+	chosen := regexp.MustCompile(c.faults)
+	deck := slices.DeleteFunc(slices.Clone(faults), func(f string) bool { return !chosen.MatchString(f) })
+	for i, end := 0, now()+c.duration; now() < end; i++ {
+		time.Sleep(aftermath + time.Duration(1000+c.dice.IntN(1000))*ms)
+		if len(deck) == 0 {
+			continue
+		}
+		if i%len(deck) == 0 {
+			c.dice.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		s, err := c.settle()
+		if err != nil {
+			return err
+		}
+		e := &event{Op: "fault", Note: deck[i%len(deck)], From: now()}
+		err = c.strike(e, e.Note, s)
+		if _, unsettled := c.settle(); err != nil || unsettled != nil {
+			e.Err = errors.Join(err, unsettled).Error()
+		}
+		e.To = now()
+		c.write(e)
+		log.Printf("%-16s from %v, for %v %s", e.Note, e.From.Round(ms), (e.To - e.From).Round(ms), e.Err)
+	}
+	return nil
+}
+
+func pause(pid int, d time.Duration) error {
+	err := syscall.Kill(pid, syscall.SIGSTOP)
+	time.Sleep(d)
+	return errors.Join(err, syscall.Kill(pid, syscall.SIGCONT))
+}
+
+// strike injects a fault, and notes in e whom it may abort.
+func (c *conductor) strike(e *event, kind string, s status) error {
+	which := c.dice.IntN(clients)
+	p, d := c.clients[which], time.Duration(1000+c.dice.IntN(3000))*ms
+	switch kind {
+	case "short-cut", "short-deaf", "short-mute":
+		return p.disturb(kind[len("short-"):], 900*ms)
+	case "long-cut", "long-deaf", "long-mute":
+		e.Client = p.id
+		return p.disturb(kind[len("long-"):], d)
+	case "pause-long-lease":
+		return pause(c.clients[0].Process.Pid, longLease-2*time.Second)
+	case "pause-client":
+		e.Client = p.id
+		return pause(p.Process.Pid, d)
+	case "kill-client":
+		_, _ = p.Process.Kill(), p.Wait()
+		time.Sleep(longLease)
+		return c.startClient(which)
+	case "hog":
+		return c.hog()
+	case "several":
+		go func() { _ = c.clients[(which+1)%clients].disturb("deaf", d) }()
+		go func() { _ = pause(p.Process.Pid, d) }()
+		defer func() { e.Shards = ^keys(0) }()
+		return errors.Join(c.strikeNode(e, "term-node", s, 0), c.strikeNode(e, "kill-node", s, 0), c.strikeNode(e, "pause-node", s, d))
+	}
+	return c.strikeNode(e, kind, s, d+time.Second)
+}
+
+func (p clientProcess) disturb(kind string, d time.Duration) error {
+	_, err := fmt.Fprintln(p.input, kind, int64(d))
+	time.Sleep(d)
+	return err
+}
+
+func (c *conductor) strikeNode(e *event, kind string, s status, d time.Duration) error {
+	all := c.processes()
+	n := all[c.dice.IntN(len(all))]
+	if n.PID <= 0 {
+		return nil // still down
+	}
+	switch kind {
+	case "drain":
+		return errors.Join(c.command(nil, "drain", n.Name), c.command(nil, "drain", n.Name, "--undo"))
+	case "term-node":
+		err := syscall.Kill(n.PID, syscall.SIGTERM)
+		for start := now(); e.Note == kind && syscall.Kill(n.PID, 0) == nil && now()-start < time.Minute; {
+			time.Sleep(50 * ms)
+		}
+		return err
+	}
+	for _, other := range s.Nodes {
+		if other.Name == n.Name || kind == "kill-all" {
+			e.Shards |= of(other.Shards...)
+		}
+	}
+	folder := filepath.Join(c.dir, "cluster", n.Name)
+	switch kind {
+	case "pause-node":
+		return pause(n.PID, d)
+	case "kill-all":
+		all = slices.DeleteFunc(all, func(n node) bool { return n.PID <= 0 })
+	case "old-disk", "empty-disk":
+		_ = syscall.Kill(n.PID, syscall.SIGSTOP)
+		_ = os.CopyFS(folder+".new", os.DirFS(folder))
+		if kind == "old-disk" {
+			_ = syscall.Kill(n.PID, syscall.SIGCONT)
+			time.Sleep(time.Second)
+			_ = syscall.Kill(n.PID, syscall.SIGSTOP)
+		}
+		if _ = os.RemoveAll(folder); kind == "old-disk" {
+			_ = os.Rename(folder+".new", folder)
+		}
+		_ = os.RemoveAll(folder + ".new")
+		fallthrough
+	default:
+		all = []node{n}
+	}
+	for _, n := range all {
+		_ = syscall.Kill(n.PID, syscall.SIGKILL)
+	}
+	time.Sleep(500 * ms)
+	return nil
+}
+
+// hog fills a node's lock memory, and keeps it full for a second. Short transactions must not notice (rule 11).
+func (c *conductor) hog() error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	conn, err := rowlock.Dial(ctx, c.seeds())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	t, key, batch := conn.Begin(), make([]byte, 1024), make([]rowlock.Key, 200)
+	for n := uint64(0); err == nil && n*1024 < 2*lockMemory; {
+		for i := range batch {
+			n++
+			binary.BigEndian.PutUint64(key, n)
+			batch[i] = rowlock.Bytes(key)
+		}
+		_, err = t.Lock(ctx, hogsTable, rowlock.Shared, batch...)
+	}
+	if !errors.Is(err, rowlock.ErrLimit) {
+		return fmt.Errorf("asking for twice the lock memory: %v", err)
+	}
+	time.Sleep(time.Second)
+	s, err := c.settle()
+	if slices.ContainsFunc(s.Nodes, func(n node) bool { return n.Stats.Peak > lockMemory }) {
+		return fmt.Errorf("over the lock memory: %+v", s.Nodes)
+	}
+	return errors.Join(err, t.Validate(ctx), t.Release(ctx))
+}

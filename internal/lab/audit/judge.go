@@ -1,0 +1,185 @@
+//go:build unix
+
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock"
+)
+
+// aftermath is how long after a fault's end things may still be slow, or be aborted: a lease.
+const aftermath = 1500 * ms
+
+type tally struct {
+	checked, excused, broken int
+	proofs                   []string
+}
+
+type court struct {
+	txns           map[string][]*event // the calls of each, in the order that they began
+	faults, stalls []*event
+	tallies        map[string]*tally
+	outcomes       map[string]int
+}
+
+func (j *court) tally(check string) *tally {
+	if j.tallies[check] == nil {
+		j.tallies[check] = &tally{}
+	}
+	return j.tallies[check]
+}
+
+func (j *court) check(name string, ok bool, proof ...*event) {
+	t := j.tally(name)
+	if t.checked++; ok {
+		return
+	}
+	if t.broken++; t.broken <= 5 {
+		for _, e := range proof {
+			text, _ := json.Marshal(e)
+			t.proofs = append(t.proofs, fmt.Sprintf("    %d: %s", t.broken, text))
+		}
+	}
+}
+
+// excusable is check, for a promise about time.
+func (j *court) excusable(name string, ok, excuse bool, proof ...*event) {
+	if !ok && excuse {
+		j.tally(name).excused++
+	}
+	j.check(name, ok || excuse, proof...)
+}
+
+func during(all []*event, from, to time.Duration, match func(*event) bool) bool {
+	return slices.ContainsFunc(all, func(f *event) bool { return f.From < to && from < f.To+aftermath && (match == nil || match(f)) })
+}
+
+// stalled reports whether a process of ours did not run for that long, though nobody had paused it.
+func (j *court) stalled(from, to, atLeast time.Duration) bool {
+	return during(j.stalls, from, to, func(s *event) bool { return s.To-s.From >= atLeast })
+}
+
+func clientOf(txn string) string { return txn[:strings.LastIndex(txn, "-")] }
+
+func judge(dir string) *court {
+	j := &court{txns: map[string][]*event{}, tallies: map[string]*tally{}, outcomes: map[string]int{}}
+	played := j.read(dir)
+	j.stalls = slices.DeleteFunc(j.stalls, func(s *event) bool {
+		return s.To-s.From > 900*ms && during(j.faults, s.From, s.From+100*ms, func(f *event) bool {
+			return strings.HasPrefix(f.Note, "pause-") && f.Note != "pause-node" || f.Note == "several"
+		})
+	})
+	for _, f := range j.faults {
+		j.check("the cluster recovers", f.Err == "", f)
+	}
+	for _, e := range played {
+		j.excusable(e.Op, e.Err == "", e.Err == "timely" && (during(j.faults, e.From, e.To, nil) || j.stalled(e.From, e.To, 0)), e)
+	}
+	byTable, byTxn := map[rowlock.Table][]*claim{}, map[string][]*claim{}
+	for id, calls := range j.txns {
+		slices.SortFunc(calls, func(a, b *event) int { return a.N - b.N })
+		j.judgeErrors(calls)
+		byTxn[id] = claimsOf(calls)
+		for _, c := range byTxn[id] {
+			byTable[c.Table] = append(byTable[c.Table], c)
+		}
+	}
+	for _, claims := range byTable {
+		slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.From, b.From) })
+		j.judgeCalls(claims)
+		j.judgeBlocking(claims)
+		j.judgeHolds(claims)
+	}
+	j.judgeDeadlocks(byTxn, byTable)
+	return j
+}
+
+func (j *court) read(dir string) (played []*event) {
+	files, _ := filepath.Glob(filepath.Join(dir, "record*.jsonl"))
+	for _, name := range files {
+		f, _ := os.Open(name)
+		for lines := json.NewDecoder(f); ; {
+			e := new(event)
+			if lines.Decode(e) != nil {
+				break
+			}
+			switch calls := j.txns[e.Txn]; {
+			case e.Op == "fault":
+				j.faults = append(j.faults, e)
+			case e.Op == "stall":
+				j.stalls = append(j.stalls, e)
+			case e.Txn == "":
+				played = append(played, e)
+			default:
+				j.txns[e.Txn] = append(slices.DeleteFunc(calls, func(o *event) bool { return o.N == e.N }), e)
+			}
+		}
+		f.Close()
+	}
+	return played
+}
+
+// judgeErrors checks rule 18: an abort needs a fault of the transaction's own client or shards, and is never taken back.
+func (j *court) judgeErrors(calls []*event) {
+	var abort *event
+	var touched keys
+	released := never
+	for _, e := range calls {
+		j.outcomes[cmp.Or(e.Err, "ok")]++
+		if e.Keys != 0 {
+			if touched |= of(int(e.Table % shards)); isSharded(e.Table) {
+				touched = ^keys(0)
+			}
+		}
+		if e.Op == "release" {
+			released = min(released, e.From)
+		}
+		if e.Err == "aborted" && (abort == nil || e.To < abort.To) {
+			abort = e
+		}
+	}
+	for _, e := range calls {
+		j.check("errors are of a known kind", e.Err != "other" || e.To > released, e)
+		if abort != nil && e.From > abort.To && e.To != 0 && !strings.Contains(abort.Note, killReason) {
+			j.check("abort is final", (e.Err != "" || e.Op == "idle") && e.Trusted == 0, abort, e)
+		}
+	}
+	if from := calls[0].From; abort == nil || strings.Contains(abort.Note, killReason) {
+		j.check("no abort without a cause", true)
+	} else {
+		caused := during(j.faults, from, abort.To, func(f *event) bool { return f.Shards&touched != 0 || f.Client == clientOf(abort.Txn) })
+		j.excusable("no abort without a cause", caused, j.stalled(from, abort.To, 300*ms), calls[0], abort)
+	}
+}
+
+func (j *court) print() error {
+	var longest time.Duration
+	for _, s := range j.stalls {
+		longest = max(longest, s.To-s.From)
+	}
+	fmt.Printf("%d transactions, %d faults, %d stalls of our own (longest %v)\ncalls: %v\n", len(j.txns), len(j.faults), len(j.stalls), longest.Round(ms), j.outcomes)
+	fmt.Printf("%-30s %9s %8s %7s\n", "check", "checked", "excused", "broken")
+	var err error
+	for _, name := range slices.Sorted(maps.Keys(j.tallies)) {
+		t := j.tallies[name]
+		fmt.Printf("%-30s %9d %8d %7d\n", name, t.checked, t.excused, t.broken)
+		if t.broken > 0 {
+			fmt.Println(strings.Join(t.proofs, "\n"))
+			err = errors.Join(err, fmt.Errorf("broken: %s", name))
+		}
+	}
+	if len(j.txns) == 0 {
+		return errors.New("the record is empty")
+	}
+	return err
+}
