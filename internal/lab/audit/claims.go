@@ -109,7 +109,11 @@ func (j *court) judgeCalls(claims []*claim) {
 			j.check("limit for a reason", c.distinct > budget, c.event)
 		}
 		if c.Op == "try" || c.Op == "available" {
-			j.excusable("never waits", !c.Waited && c.Err != "deadlock" && c.Err != "timeout",
+			// Every call of a victim says so, but it must be a victim through another call.
+			victim := c.Err == "deadlock" && !slices.ContainsFunc(j.txns[c.Txn], func(o *event) bool {
+				return (o.Op == "lock" || o.Op == "range") && (o.Err == "deadlock" || o.Err == "timeout") && o.From < c.To
+			})
+			j.excusable("never waits", !c.Waited && !victim && c.Err != "timeout",
 				c.Err == "timeout" && during(j.faults, c.From, c.To, nil), c.event)
 		}
 		if c.Got == 0 {

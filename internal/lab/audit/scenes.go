@@ -236,7 +236,7 @@ func victim(s *stage) {
 		if weight := 100*priority + count; weight <= least {
 			weakest, least = i, weight
 		}
-		if s.lie == "no-priority" {
+		if s.recorder.lie == "no-priority" {
 			priority = 0
 		}
 		t := s.enter(rowlock.WithPriority(priority))
