@@ -81,5 +81,5 @@ That led to `f2867dc`.
 
 - A cycle may stand 2 s longer for each recorded fault that overlaps it, since a call that was sent may not have arrived.
   The report gives the longest seen. An overloaded machine stalls processes with no record of it; `--stalls` allows for that.
-- Fences are remembered for single keys and a sixteenth of the rest, in a cache. Sharded tables' are not recorded.
+- Fences are remembered in a cache, which forgets cold keys. Sharded tables' are not recorded.
 - Savepoints, `LockAvailable`, starvation and the choice of victim are not checked here.

@@ -11,37 +11,54 @@ import (
 
 // A slow call proves nothing, since a fault may cost time, and so may the backlog that it leaves. A call was blocked
 // if its owner says so, or if it was passed over: it sat unanswered while, in each of stuckTicks separate ticks,
-// that same client began a new transaction and had it granted in that same table.
+// that same client made a later call and had it granted in that same table. A client holds first calls back from
+// an owner that is behind, so only other first calls can pass one of those over.
 const (
 	servedTick = 100 * time.Millisecond
 	stuckTicks = 15
 )
 
-// served is when one client asked for the first calls that one table granted it in the last few ticks, one a tick.
-type served struct {
+// served is what one table granted one client.
+type served struct{ all, first grants }
+
+// grants has, for the ticks in which it was latest, when the last call was asked that was granted in the tick.
+type grants struct {
 	asked [stuckTicks]clock.Time
-	since clock.Time // the earliest of them
-	ticks int
+	tick  int // of asked, the present one
 	until clock.Time
 }
 
+func (g *grants) note(k *call) {
+	if now := k.answer.At.Earliest; now > g.until {
+		g.tick, g.until = slices.Index(g.asked[:], slices.Min(g.asked[:])), now.Add(servedTick)
+	}
+	g.asked[g.tick] = max(g.asked[g.tick], k.ask.At.Earliest)
+}
+
 func (tb *table) noteServed(k *call) {
-	s, now := tb.served[k.txn.id.Client], k.answer.At.Earliest
+	if tb.id.IsSharded() {
+		return
+	}
+	s := tb.served[k.txn.id.Client]
 	if s == nil {
 		s = &served{}
 		tb.served[k.txn.id.Client] = s
 	}
-	// A call that was queued is old for a reason of its own, and would hide the others.
-	if k.first && k.answer.Waited == 0 && now > s.until && !tb.id.IsSharded() {
-		s.asked[s.ticks%stuckTicks] = k.ask.At.Earliest
-		s.ticks, s.until = s.ticks+1, now.Add(servedTick)
-		s.since = slices.Min(s.asked[:])
+	if s.all.note(k); k.first {
+		s.first.note(k)
 	}
 }
 
 func (k *call) passedOver() bool {
 	s := k.table.served[k.txn.id.Client]
-	return s != nil && s.since > k.ask.At.Earliest
+	if s == nil {
+		return false
+	}
+	g := &s.all
+	if k.first {
+		g = &s.first
+	}
+	return !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= k.ask.At.Earliest })
 }
 
 func (k *call) toldOfConflict() bool {

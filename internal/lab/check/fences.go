@@ -28,10 +28,6 @@ type pastGrant struct {
 
 // swap remembers cl's grant, and passes the remembered grants that conflict with it to compare.
 func (f *fenceCache) swap(cl *claim, compare func(*call)) {
-	// Of calls for many keys, the same sixteenth of the keys is followed: far cheaper, and remembered far longer.
-	if len(cl.ask.Keys) > 2 && cl.hash>>60 != 0 {
-		return
-	}
 	if f.swaps++; f.swaps > len(f.slots)/4 && len(f.slots) < maxFenceSlots {
 		f.grow()
 	}
