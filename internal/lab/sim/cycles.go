@@ -240,19 +240,20 @@ func (r *run) auditCycles() {
 }
 
 // lapTime is the contract's other limit: a given round trip allows only so long a ring. Breaking one takes up to
-// two rounds of nudges, and then three round trips a member. It passes the bound only when messages are delayed.
+// two rounds of nudges, and then three round trips a member. It passes the bound only when messages are delayed,
+// and once the last of those has arrived the bound holds again.
 func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time.Duration {
-	oneWay := r.Latency + r.Jitter
+	oneWay, calm := r.Latency+r.Jitter, since
 	for _, f := range r.Faults {
-		if f.Among(among) && f.To+f.Extra > since {
-			oneWay += f.Extra
+		if f.Among(among) && f.Extra > 0 && f.To+f.Extra > since {
+			oneWay, calm = oneWay+f.Extra, max(calm, f.To+f.Extra)
 		}
 	}
 	members := map[*txn]bool{}
 	for _, e := range cycle {
 		members[e.holder] = true
 	}
-	return 500*time.Millisecond + time.Duration(3*len(members))*2*oneWay
+	return min(500*time.Millisecond+time.Duration(3*len(members))*2*oneWay, calm-since+cycleBound)
 }
 
 // auditQueues looks for a missed wake-up: calls that wait in a table where none of them waits for a holder.
