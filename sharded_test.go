@@ -105,8 +105,9 @@ func TestConcurrentCallsShareTheLimitAndRefusedOnesChangeNothing(t *testing.T) {
 		if held := heldOf(t, c, table, sequence(0, candidates)); len(held) > limit || !slices.Equal(held, granted) {
 			t.Fatalf("round %d: holds %v after being granted %v", round, held, granted)
 		}
-		if len(granted) == 0 {
-			t.Fatalf("round %d: every call was refused", round)
+		// Any three fit, even if every key is counted for each call that names it.
+		if refused := slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(refused) > len(asked)-3 {
+			t.Fatalf("round %d: %d calls were refused", round, len(refused))
 		}
 		release(t, txn)
 	}

@@ -89,6 +89,7 @@ type mcall struct {
 	folded mlocks // set if it had more new keys than the budget when it came
 	level  uint32
 	passes bool
+	stops  []keyspace.Key // the keys last seen to have stopped it in a crowd
 }
 
 // A verdict is what granting a call would do.

@@ -17,6 +17,7 @@ import (
 
 // A world drives a shard and the model side by side.
 type world struct {
+	mostWaiting int
 	*rapid.T
 	shard   *Shard
 	config  Config
