@@ -3,6 +3,7 @@ package rowlock_test
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -181,4 +182,23 @@ func TestSingleCallsOnAShardedTableNeverDeadlock(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+// The owner may have granted keys that the client still keeps room for. They must count once.
+func TestLockAvailableBesideAnotherCallGetsAllThatFits(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newShardedTable()
+	for k := int64(0); k < 3000; k += 3 {
+		txn, locked := c.Begin(), make(chan error)
+		go func() {
+			_, err := txn.Lock(soon(t), table, rowlock.Exclusive, ints(k, k+1)...)
+			locked <- err
+		}()
+		runtime.Gosched()
+		got, _, err := txn.LockAvailable(soon(t), table, rowlock.Exclusive, 1, rowlock.Int(k+2))
+		if err = errors.Join(err, <-locked); err != nil || len(got) != 1 {
+			t.Fatalf("got %v: %v", got, err)
+		}
+		release(t, txn)
+	}
 }

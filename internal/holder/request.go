@@ -149,7 +149,10 @@ func (h *Holder) sendRequest(r *request) {
 		out.Limit = uint32(c.limit - len(c.Picked))
 		if out.Total = uint32(r.total); c.table.IsSharded() && r.op == wire.Op_LOCK_AVAILABLE {
 			c.reserve(r)
-			out.Elsewhere = uint32(r.elsewhere())
+			// Sent again, it may itself have added to what the owner counts.
+			if out.Elsewhere = uint32(r.elsewhere()); !r.sent {
+				out.Total = out.Elsewhere + uint32(st.entries[c.table])
+			}
 		}
 	}
 	r.sent, r.since, st.asked = true, h.now, true

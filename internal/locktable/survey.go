@@ -24,6 +24,14 @@ func (t *Txn) HoldingAt(i int) (Holding, bool) {
 
 const spreadKeys = 32
 
+// Entries returns what t retains in table.
+func (t *Txn) Entries(table keyspace.Table) int {
+	if h := t.find(table); h != nil {
+		return h.tally.entries()
+	}
+	return 0
+}
+
 // SampleAt appends to buf at most 32 exact keys from all over that holding, in no order and perhaps twice.
 func (t *Txn) SampleAt(buf []keyspace.Key, i int) []keyspace.Key {
 	h := t.holdings[i]

@@ -44,6 +44,10 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		reply.Entries = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys))
 		o.send(l, reply)
 	case wire.Op_LOCK_AVAILABLE:
+		if r.Total > 0 {
+			// What was granted here since the client last heard is in Elsewhere too, as room for its other calls.
+			req.Elsewhere = min(req.Elsewhere, max(0, int(r.Total)-rec.locks.Entries(req.Table)))
+		}
 		o.lockAvailable(l, rec, req, int(r.Limit))
 	default:
 		o.lock(l, rec, req, r)

@@ -280,6 +280,7 @@ type Request struct {
 	// LOCK_AVAILABLE on a sharded table: the entries that the transaction may retain in it apart from this shard's.
 	Elsewhere uint32 `protobuf:"varint,16,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// LOCK on a sharded table, at the call's first shard: the most that it may retain in all shards after the call.
+	// LOCK_AVAILABLE there, when first sent: the most that it may retain in all shards without the call.
 	Total uint32 `protobuf:"varint,21,opt,name=total,proto3" json:"total,omitempty"`
 	// LOCK_AVAILABLE: the most keys to take.
 	Limit uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
