@@ -30,6 +30,8 @@ type court struct {
 	faults, stalls []*event
 	tallies        map[string]*tally
 	outcomes       map[string]int
+
+	slowestFailover time.Duration
 }
 
 func (j *court) tally(check string) *tally {
@@ -101,7 +103,29 @@ func judge(dir string) *court {
 		j.judgeHolds(claims)
 	}
 	j.judgeDeadlocks(byTxn, byTable)
+	j.judgeFailovers(byTable)
 	return j
+}
+
+// judgeFailovers requires that each shard of a killed or paused node grants again in 6 s, the bound if it led etcd too.
+func (j *court) judgeFailovers(byTable map[rowlock.Table][]*claim) {
+	for _, f := range j.faults {
+		for k := f.Shards; k != 0 && (f.Note == "kill-node" || f.Note == "pause-node"); k &= k - 1 {
+			first := &event{Op: "nothing", To: never}
+			for table, claims := range byTable {
+				for _, c := range claims {
+					if isSharded(table) || int(table%shards) != k.first() {
+						break
+					}
+					if c.Got != 0 && c.From > f.From+100*ms && c.To > f.From+time.Second && c.To < first.To {
+						first = c.event
+					}
+				}
+			}
+			j.slowestFailover = max(j.slowestFailover, first.To-f.From)
+			j.excusable("failover in 6 s", first.To-f.From <= 6*time.Second, j.stalled(f.From, first.To, 300*ms), f, first)
+		}
+	}
 }
 
 func (j *court) read(dir string) (played []*event) {
@@ -150,11 +174,18 @@ func (j *court) judgeErrors(calls []*event) {
 	}
 	for _, e := range calls {
 		j.check("errors are of a known kind", e.Err != "other" || e.To > released, e)
-		if abort != nil && e.From > abort.To && e.To != 0 && !strings.Contains(abort.Note, killReason) {
+		if e.Err == "unavailable" {
+			caused := during(j.faults, e.From, e.To, func(f *event) bool {
+				return f.Shards != 0 || f.Client == clientOf(e.Txn) || f.Note == "pause-long-lease"
+			})
+			j.excusable("unavailable for a reason", caused, j.stalled(e.From, e.To, 300*ms), e)
+		}
+		if abort != nil && e.From > abort.To && e.To != 0 {
 			j.check("abort is final", (e.Err != "" || e.Op == "idle") && e.Trusted == 0, abort, e)
 		}
 	}
-	if from := calls[0].From; abort == nil || strings.Contains(abort.Note, killReason) {
+	killed := func(e *event) bool { return e.Op == "kill" && e.From < abort.To }
+	if from := calls[0].From; abort == nil || slices.ContainsFunc(calls, killed) {
 		j.check("no abort without a cause", true)
 	} else {
 		caused := during(j.faults, from, abort.To, func(f *event) bool { return f.Shards&touched != 0 || f.Client == clientOf(abort.Txn) })
@@ -168,6 +199,7 @@ func (j *court) print() error {
 		longest = max(longest, s.To-s.From)
 	}
 	fmt.Printf("%d transactions, %d faults, %d stalls of our own (longest %v)\ncalls: %v\n", len(j.txns), len(j.faults), len(j.stalls), longest.Round(ms), j.outcomes)
+	fmt.Println("slowest failover:", j.slowestFailover.Round(ms))
 	fmt.Printf("%-30s %9s %8s %7s\n", "check", "checked", "excused", "broken")
 	var err error
 	for _, name := range slices.Sorted(maps.Keys(j.tallies)) {

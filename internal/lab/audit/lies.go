@@ -19,7 +19,8 @@ var lies = map[string][]string{
 	"many-entries":         {"bound"},
 	"false-victim":         {"victim on a real cycle"},
 	"slow-victim":          {"cycle broken in 2 s"},
-	"false-errors":         {"no abort without a cause", "abort is final", "limit for a reason"},
+	"false-errors":         {"no abort without a cause", "abort is final", "limit for a reason", "unavailable for a reason", "errors are of a known kind"},
+	"no-grants":            {"failover in 6 s"},
 }
 
 // distort changes what is asked.
@@ -57,7 +58,9 @@ func (t *txn) embellish(e *event) {
 	case t.lie == "slow-victim" && e.Op == "release":
 		e.From += 2500 * time.Millisecond
 	case t.lie == "false-errors" && rare && e.Got != 0:
-		e.Err = []string{"aborted", "limit"}[e.N%2]
+		e.Err = []string{"aborted", "limit", "unavailable", "other"}[e.N%4]
+	case t.lie == "no-grants":
+		e.Got = 0
 	case t.lie == "no-grace" && (e.Err == "deadlock" || e.Op == "validate" && e.Err == "aborted"):
 		t.release(long)
 	}

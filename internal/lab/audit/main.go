@@ -95,6 +95,9 @@ func tellLies(s settings) error {
 			defer func() { <-slots }()
 			s := s
 			s.lie, s.dir = lie, filepath.Join(s.dir, lie)
+			if lie == "no-grants" {
+				s.faults = "pause-node"
+			}
 			errs[i] = errors.Join(os.Mkdir(s.dir, 0o755), conduct(s))
 			j := judge(s.dir)
 			for _, check := range lies[lie] {

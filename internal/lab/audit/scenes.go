@@ -284,7 +284,8 @@ func kill(s *stage) {
 	a, b := s.enter(), s.enter()
 	s.lock(a, true, of(1))
 	next, killed := s.later(b, "lock", s.table, true, of(1), long), make(chan error, 1)
-	go func() { killed <- s.command(nil, "kill", a.real.ID().String(), "--reason", killReason) }()
+	s.write(a.start("kill"))
+	go func() { killed <- s.command(nil, "kill", a.real.ID().String()) }()
 	for start := now(); a.validate().Err == "" && now()-start < long; {
 		time.Sleep(20 * ms)
 	}
@@ -294,8 +295,6 @@ func kill(s *stage) {
 	s.expect("timely", kept > 400*ms && kept <= time.Second, "it kept its locks for %v", kept)
 	time.Sleep(2 * time.Second)
 }
-
-const killReason = "audited"
 
 // Rule 17: an idle holder keeps its locks. It is also what most faults find to abort.
 func lease(s *stage) {
