@@ -71,11 +71,11 @@ That led to `f2867dc`.
 ## Wrong guesses
 
 - *A call is blocked if its table serves others meanwhile.* Not while a backlog drains in order: 438 false alarms in one
-  run, around which one client was granted 3,079 earlier calls. Now only transactions that began later count.
+  run, around which one client was granted 3,079 earlier calls. Now only calls that were made later count.
 - *Calling `Err` on every holder is free.* In a backlog it made a million events a second. Now it samples.
 - *The checker would easily keep up.* Its time goes on cache misses. On a virtual machine that was losing a third of its
   cycles to others, it read a fault-heavy history of 4.5 million events in 60 s, and in 40 s with an index of its own
-  and sampled fences. That is about 10,000 txn/s. At 40,000 it falls behind there, which only delays the verdict.
+  and sampled fences (the sampling [hid violations](checking-the-promises.md), and is gone). That is about 10,000 txn/s. At 40,000 it falls behind there, which only delays the verdict.
 
 ## Limits
 

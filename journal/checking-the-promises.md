@@ -1,0 +1,79 @@
+# An independent check of the promises
+
+**Problem.** The other checkers were written beside the code, and can share its blind spots. `internal/lab/audit` was written from the brief, the contract and
+the documents, before reading the lock manager. It uses only the public client and the command line. Run it again after any fix:
+
+    go run ./internal/lab/audit --seed 3 --duration 5m                                            # every fault
+    go run ./internal/lab/audit --seed 2 --duration 150s --faults 'drain|term|short|long-lease|hog'   # those that may abort nobody
+    go run ./internal/lab/audit --lies                                                            # the checks can fail
+    go test -tags audit ./internal/lab/audit                                                      # the contract's names and commands, from another module
+
+Five nodes under `rowlock up` have 16 shards and a budget of 8. Four client processes, one with a 5 s lease, record every call and answer. They run about
+2,000 random transactions a second on 104 tables of 64 keys (whole, gap-keeping and sharded), with every kind of call, concurrent calls, savepoints and
+timeouts. Among those they keep playing twelve *scenes*: scripts with one right outcome. The seed fixes the choices, not the timing.
+
+## What is promised, and what checks it
+
+| promise | [rules](../docs/contract.md) | check |
+| --- | --- | --- |
+| no conflicting holds, gaps included, for as long as `Err`, `HeldUntil` or `Validate` says | 1, 15, 17 to 19 | exclusion |
+| upgrades; a call is granted whole; calls may be concurrent | 1 to 3 | scene upgrade; all random transactions |
+| nobody starves | 4 | scene starvation |
+| a withdrawn call returns promptly, and leaves nothing | 5, 8 | scene withdrawal |
+| the budget, the smallest cover, the exact limit | 6, 7, 9 | bound; range is the smallest cover; limit for a reason; scene coarsening |
+| a range blocks nothing outside it, held, awaited or through a third call | 8, 10 | blocked for a reason; scene outside |
+| a node keeps to its lock memory, and serves short transactions | 11 | the fault "hog"; limit for a reason |
+| a cycle is broken in 2 s, with one victim, who was on it and is its weakest | 12 to 14 | cycle broken in 2 s; victim on a real cycle; scene victim |
+| a victim, or a killed transaction, has up to a second to undo | 15 | scenes grace and kill |
+| nothing blocks after `Release`, even one that timed out or raced a call | 16 | blocked for a reason; scene release; nothing is left at the end |
+| idling, a break under a second, a pause within a long lease, a drain or SIGTERM abort nobody; nor does another shard's loss | 17, 18 | no abort without a cause; unavailable for a reason; scene lease |
+| a lost shard aborts its holders for good, and comes back | 18 | abort is final; failover in 6 s; the cluster recovers |
+| fences rise, for each key of a sharded table too | 20 | fences rise |
+| `TryLock`, `LockAvailable`, `RollbackTo` | | never waits; scenes skip locked and savepoint |
+| the signatures, the command lines, `cluster.json`, a client without server code, a million unordered keys in a call | | `TestAnOutsideProgram` |
+
+The 18 faults: a node is drained, terminated, killed, paused, or killed with its disk emptied or rolled back a second; all are killed; a client is paused or killed; its
+connections are cut, deaf or mute, for 0.9 s or for 1 to 4 s; the long lease is paused for 3 s; a transaction fills a node's lock memory; and several at once.
+
+A fault excuses only a scene that was slow or lost a member, a cycle under a long lease or several faults, and errors on its own client or shards.
+Each process also records its own stalls, which excuse likewise. Excuses are counted. Nothing excuses exclusion, fences, the bound or a needless block.
+
+`--lies` puts 14 lies, one at a time, between the client and the record: shared for exclusive, an extra key, a late release, and so on.
+Each check in the table caught its lie, except that there is no lie for "the cluster recovers", the hog's own figures or what is left at the end.
+
+## Runs
+
+| code | seed, time, faults | transactions | faults | broken |
+| --- | --- | --- | --- | --- |
+| 3023f9b | 1, 130 s, all | 262,590 | 19 | **15** answers of `LockAvailable` |
+| 3023f9b | 2, 150 s, harmless | 411,147 | 32 | **37** of the same, and one false alarm |
+| 904ae7a | 1, 130 s, all | 305,691 | 22 | none |
+| 1f466f7 | 2, 150 s, harmless | 294,856 | 26 | none |
+| 1f466f7 | 3, 5 min, all | 500,326 | 42 | none |
+
+The last checked 1.4 million holds, 3.3 million fences, 199,000 blocked calls and 9,759 victims, and excused 229 of 32,840 scenes and nothing else.
+Its own longest stall was 164 ms. The slowest failover of any run took 3.7 s.
+
+**The bug.** On a sharded table, `LockAvailable` beside another call of its transaction counted that call's keys twice: the owner had granted them, and the
+client still kept room for them. So it skipped free keys, or failed with `ErrLimit`, although all fitted. Fixed in 904ae7a. A request that is sent again still counts cautiously.
+
+**Where this check was wrong.** It took `ErrDeadlock` from a `TryLock` for a wait, when a concurrent call had made the transaction a victim; now it requires such a call.
+And it knew a killed transaction by the reason in its error, which a client that is paused through the kill never gets. Now it records the kill.
+
+**Not checked here:** partitions between nodes, clocks (rule 21), TLS, the public API, restores, retries through `Run`, full rate and full scale.
+Rule 13 is checked only as far as clients can see: the cycle that was reported *can* have stood at one instant. Two calls that name the same new key of a
+sharded table may count it twice, as [documented](../docs/guarantees.md#limits); rule 9 itself does not allow that.
+
+## A second reading of changed tests
+
+| change | verdict |
+| --- | --- |
+| a75dd06, a call passed over | Right to drop the old rule, which a backlog tripped. **Not as strict**: it missed a leak at a table where no transaction begins. Now any later call counts, unless the stuck one is a first call (a497f90). |
+| 0b95bf3, the checker's speed | The index is sound. **The sampling was not as strict**: it missed a fence that did not rise on one key of three. Removed (a497f90). A history of 4.5 million events gets the same verdicts as before, in 55 s and not 52. |
+| 355d538, rings over slow links | Rule 12 allows it, but **it was too wide**: a delay of 0.9 s excused a cycle of two for 11 s, even once the delay was over. Now for at most 2 s after that (5e9efad). Seeds 1 to 100,000, and 10,000 with eager sweeps, pass. |
+| 540a947, cycles within a step | Sound and stricter: the extra look runs every check too. |
+| the nudge that answers a failed confirmation | Sound: it excepts only the answer to that transaction's own request, which is checked when it is sent. |
+| 3efed12, folded calls in the model | Sound and as strict: two special cases became one rule, and waiting calls now go through it. |
+| 0e94d5e, crowds in the model | **Not as strict**: it took a call's stops from the lock table on trust. Stops without a crowd, and forgotten stops, both passed the model, though an example test caught each. The model now catches both (952cc2d). |
+| 2555659, sharded tables | The file is new there, so there is no earlier version to compare. Sound, but it let five of six concurrent calls be refused where three must fit. Tightened (952cc2d). |
+| 9d07fbe, the attack test | As strict: the same forged weight in new fields, with the same operations and assertions. It does not attack the sweep's own messages. |
