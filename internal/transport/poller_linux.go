@@ -16,14 +16,15 @@ import (
 	"rowlock/internal/clock"
 )
 
-// A Poller reads many connections on one thread.
+// A Poller reads many connections on one thread, and on more only while that one is behind.
 //
 // With a goroutine for each, every message on a thin link wakes one thread to read it and another to look for
 // more work, and the lock table moves to a new core's cache. Here one wake-up serves all that has arrived.
 type Poller struct {
 	epoll, wake int
-	stopped     chan struct{}
-	haste       int // rises while messages follow each other closely
+	running     sync.WaitGroup
+	extra       atomic.Int32 // threads in catchUp
+	haste       int          // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
@@ -34,6 +35,7 @@ type reader struct {
 	file   *file
 	handle func([]byte) error
 	ended  chan error
+	taken  atomic.Bool // by the thread that reads it, and for good once it has ended
 }
 
 // NewPoller returns nil, which also works, where the system cannot provide one.
@@ -42,12 +44,12 @@ func NewPoller() *Poller {
 	if err != nil {
 		return nil
 	}
-	p := &Poller{epoll: epoll, stopped: make(chan struct{}), readers: map[int32]*reader{}}
+	p := &Poller{epoll: epoll, readers: map[int32]*reader{}}
 	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake) != nil {
 		unix.Close(epoll)
 		return nil
 	}
-	go p.run()
+	p.running.Go(p.run)
 	return p
 }
 
@@ -59,7 +61,7 @@ func (p *Poller) watch(fd int) error {
 func (p *Poller) Close() {
 	if p != nil {
 		_, _ = unix.Write(p.wake, []byte{1, 1, 1, 1, 1, 1, 1, 1})
-		<-p.stopped
+		p.running.Wait()
 		unix.Close(p.wake)
 		unix.Close(p.epoll)
 	}
@@ -72,7 +74,7 @@ func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
 	if p == nil || !c.socket.detach() {
 		return c.each(handle)
 	}
-	r := &reader{c, c.socket.file, handle, make(chan error, 1)}
+	r := &reader{conn: c, file: c.socket.file, handle: handle, ended: make(chan error, 1)}
 	if err := c.each(handle); err != errDrained {
 		return err
 	}
@@ -88,33 +90,26 @@ func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
 	return <-r.ended
 }
 
-// A batch of this many ready connections is worth waking another thread for.
-const share = 16
+// A thread takes this many ready connections at a time. If there are as many, it has fallen behind.
+const batch = 8
 
 func (p *Poller) run() {
-	defer close(p.stopped)
-	events := make([]unix.EpollEvent, 256)
-	var ready []*reader
-	for {
-		ready = ready[:0]
-		n := p.wait(events)
-		p.mu.Lock()
-		for _, e := range events[:n] {
-			if int(e.Fd) == p.wake {
-				p.mu.Unlock()
-				return
-			}
-			ready = append(ready, p.readers[e.Fd])
+	var events [batch]unix.EpollEvent
+	for open := true; open; {
+		n := p.wait(&events)
+		if n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
+			p.extra.Add(1)
+			p.running.Go(p.catchUp)
 		}
-		p.mu.Unlock()
-		if n < 2*share {
-			for _, r := range ready {
-				p.read(r)
-			}
-		} else {
-			p.readTogether(ready)
-		}
-		clear(ready)
+		open = p.readAll(events[:n])
+	}
+}
+
+// catchUp shares the system calls with run until nothing is ready. Neither ever waits for the other.
+func (p *Poller) catchUp() {
+	defer p.extra.Add(-1)
+	var events [batch]unix.EpollEvent
+	for n := p.poll(&events); n > 0 && p.readAll(events[:n]); n = p.poll(&events) {
 	}
 }
 
@@ -126,16 +121,13 @@ const (
 	maxHaste = 32
 )
 
-func (p *Poller) wait(events []unix.EpollEvent) (n int) {
+func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	began := clock.Now()
 	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
-		ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-		if errno == 0 && ready > 0 {
-			n = int(ready)
-		}
+		n = p.poll(events)
 	}
 	if n == 0 {
-		n, _ = unix.EpollWait(p.epoll, events, -1) // it fails only when a signal interrupts it
+		n, _ = unix.EpollWait(p.epoll, events[:], -1) // it fails only when a signal interrupts it
 	}
 	if clock.Now().Sub(began) <= spinFor {
 		p.haste = min(p.haste+1, maxHaste)
@@ -145,31 +137,43 @@ func (p *Poller) wait(events []unix.EpollEvent) (n int) {
 	return max(n, 0)
 }
 
-// readTogether spreads the system calls over the cores when one thread has fallen behind.
-func (p *Poller) readTogether(ready []*reader) {
-	var next atomic.Int64
-	work := func() {
-		for i := next.Add(1); i <= int64(len(ready)); i = next.Add(1) {
-			p.read(ready[i-1])
+// poll is wait that never blocks.
+func (p *Poller) poll(events *[batch]unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(events)), batch, 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// readAll skips a connection that another thread has taken: it stays ready until it is read. It reports whether p is open.
+func (p *Poller) readAll(events []unix.EpollEvent) bool {
+	for _, e := range events {
+		if int(e.Fd) == p.wake {
+			return false
+		}
+		p.mu.Lock()
+		r := p.readers[e.Fd]
+		p.mu.Unlock()
+		if r != nil && !r.taken.Swap(true) {
+			p.read(r)
 		}
 	}
-	var others sync.WaitGroup
-	for range min(len(ready)/share, runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
+	return true
 }
 
 func (p *Poller) read(r *reader) {
 	r.file.readable = true
-	if err := r.conn.each(r.handle); err != errDrained {
-		p.mu.Lock()
-		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, r.file.fd, nil)
-		delete(p.readers, int32(r.file.fd))
-		p.mu.Unlock()
-		r.ended <- err
+	err := r.conn.each(r.handle)
+	if err == errDrained {
+		r.taken.Store(false)
+		return
 	}
+	p.mu.Lock()
+	_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, r.file.fd, nil)
+	delete(p.readers, int32(r.file.fd))
+	p.mu.Unlock()
+	r.ended <- err
 }
 
 // errDrained says that nothing more can be read until the next turn. TLS resumes after a temporary error.
