@@ -130,6 +130,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&c.Rate, "rate", c.Rate, "short transactions a second: Poisson, open loop")
 	f.IntVar(&c.Callers, "callers", c.Callers, "with no --rate, a closed loop of this many callers in each generator")
 	f.IntVar(&c.Tables, "tables", c.Tables, "tables of the short transactions")
+	f.IntVar(&c.Keys, "keys", 0, "the most keys in one short transaction (default 30)")
 	f.BoolVar(&c.Sharded, "sharded", false, "make those tables sharded")
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", 0, "fail a short transaction's call after this long")

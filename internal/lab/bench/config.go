@@ -37,6 +37,7 @@ type Config struct {
 	Rate        float64       `json:"rate"`
 	Callers     int           `json:"callers"`
 	Tables      int           `json:"tables"`
+	Keys        int           `json:"keys,omitempty"`
 	Sharded     bool          `json:"sharded"`
 	Hold        time.Duration `json:"hold_ns"`
 	LockTimeout time.Duration `json:"lock_timeout_ns"`
@@ -106,7 +107,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("no workload %q", c.Workload)
 	case c.Duration <= 0 || c.Clients < 1 || c.Tables < 1 || c.CallSize < 1 || c.Nodes < 1:
 		return errors.New("--duration, --clients, --tables, --call-size and --nodes must be positive")
-	case min(c.Rate, c.Rings, c.Transfers, c.Inside) < 0 || min(c.Callers, c.Herd, c.Open) < 0 || c.Stagger < 0:
+	case min(c.Rate, c.Rings, c.Transfers, c.Inside) < 0 || min(c.Callers, c.Herd, c.Open, c.Keys) < 0 || c.Stagger < 0:
 		return errors.New("rates, counts and times cannot be negative")
 	case c.RingMin < 2 || c.RingMax < c.RingMin || c.RingMax > workload.MaxRing:
 		return fmt.Errorf("--ring-size must be from 2 to %d", workload.MaxRing)
@@ -131,6 +132,7 @@ func (c Config) Validate() error {
 func (c Config) short() workload.Short {
 	s := presetNamed(c.Workload).short
 	s.Rate, s.Callers, s.Tables, s.Sharded, s.Hold, s.LockTimeout = c.Rate, c.Callers, c.Tables, c.Sharded, c.Hold, c.LockTimeout
+	s.MaxKeys = c.Keys
 	if c.Rate > 0 { // in a closed loop every caller would soon be stuck behind a settlement
 		s.Inside = c.Inside
 	}
@@ -149,7 +151,7 @@ func (c Config) settlements() []workload.Settlement {
 func (c Config) Traffic() workload.Workload {
 	return workload.Together{
 		c.short().With(c.settlements()...),
-		workload.Rings{Rate: c.Rings, MinSize: c.RingMin, MaxSize: c.RingMax, Stagger: c.Stagger},
+		workload.Rings{Rate: c.Rings, MinSize: c.RingMin, MaxSize: c.RingMax, Stagger: c.Stagger, Insist: true},
 		workload.Bank{Rate: c.Transfers, Accounts: c.Accounts},
 		workload.Herd{Waiters: c.Herd},
 	}

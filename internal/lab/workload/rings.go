@@ -23,6 +23,8 @@ type Rings struct {
 	// The last member asks up to this long after the others, so that the ring closes on waits
 	// that have been looked at already. Zero forms it all at once.
 	Stagger time.Duration
+	// Insist has a member whose own key is refused ask again, so that rings form on an overloaded service too.
+	Insist bool
 }
 
 // MaxRing is the size of the largest ring.
@@ -39,7 +41,7 @@ func (w Rings) Run(ctx context.Context, env *Env) {
 // Plant plants ring number n now, and returns once its members have ended.
 func (w Rings) Plant(ctx context.Context, env *Env, n uint64) Outcome {
 	r := dice(env.stream(Ring), n)
-	ring := ring{id: 1 + n*uint64(env.parts()) + uint64(env.Part), firstTable: r.IntN(64),
+	ring := ring{id: 1 + n*uint64(env.parts()) + uint64(env.Part), firstTable: r.IntN(64), insist: w.Insist,
 		size: w.MinSize + r.IntN(w.MaxSize-w.MinSize+1), stagger: time.Duration(r.Int64N(int64(w.Stagger) + 1))}
 	return ring.plant(ctx, env)
 }
@@ -48,6 +50,7 @@ type ring struct {
 	id               uint64
 	size, firstTable int
 	stagger          time.Duration
+	insist           bool
 
 	holding sync.WaitGroup // of members that are yet to take their own key
 	mu      sync.Mutex
@@ -74,6 +77,9 @@ func (g *ring) plant(ctx context.Context, env *Env) Outcome {
 
 func (g *ring) member(ctx context.Context, txn Txn, i int) {
 	err := g.lock(ctx, txn, i)
+	for g.insist && errors.Is(err, rowlock.ErrUnavailable) && txn.Err() == nil && sleep(ctx, 10*time.Millisecond) {
+		err = g.lock(ctx, txn, i)
+	}
 	g.holding.Done()
 	g.holding.Wait()
 	if i == g.size-1 {

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,7 @@ type Short struct {
 
 	Tables               int // numbered from 0, the busiest first
 	MinTables, MaxTables int // of one transaction
+	MaxKeys              int // likewise; 0 for 30
 	TableSkew, KeySkew   float64
 	Sharded              bool
 	SharedCalls          float64 // the share of calls that are shared
@@ -120,7 +122,7 @@ func (g *shortGenerator) run(ctx context.Context, n uint64, due clock.Time) {
 
 // draw appends one transaction's calls.
 func (g *shortGenerator) draw(r *rand.Rand, calls []call) []call {
-	keys := make([]keyspace.Key, 1+r.IntN(30))
+	keys := make([]keyspace.Key, 1+r.IntN(cmp.Or(g.MaxKeys, 30)))
 	count := min(g.MinTables+r.IntN(g.MaxTables-g.MinTables+1), g.Tables, len(keys))
 	tables := make([]int64, 0, 4)
 	for len(tables) < count {

@@ -20,6 +20,7 @@ type trial struct {
 	shown               string // the figures to report
 	callers             []int  // a closed loop: each system gets the number that suits it best
 	oneCore             bool   // the servers get only the first of their cores
+	coreEach            bool   // each server gets one of them
 	// If load is set, the trial runs in an open loop at that multiple of the highest of these rates.
 	load   float64
 	loadOf string
@@ -65,10 +66,13 @@ var Suites = []Suite{
 			over: "hot-same-load/redis/bystander_p99_us hot-same-load/postgres/bystander_p99_us", atMost: 1},
 	}},
 	{"one-table", []trial{
-		{name: "one-table", systems: "rowlock echo", args: "night --no-day --nodes 1 --tables 1 --clients 200", shown: throughput, callers: []int{200, 800, 3200}},
+		{name: "one-table", systems: "rowlock echo", args: "night --no-day --nodes 1 --tables 1 --clients 200", shown: throughput, callers: []int{100, 200, 800, 3200}},
+		// The hottest key is in one transaction of 100, which bounds the rate of anything that locks it. Here none is hot.
+		{name: "even-keys", systems: "rowlock echo", args: "uniform --rows 8000000 --no-day --hold 1ms --nodes 1 --tables 1 --clients 200", shown: throughput, callers: []int{800, 3200}},
 	}, []target{
 		{what: "txn/s over the echo's", figure: "one-table/rowlock/txn_per_s", over: "one-table/echo/txn_per_s", atLeast: 0.8},
 		{what: "txn/s", figure: "one-table/rowlock/txn_per_s", atLeast: 40_000},
+		{what: "with even keys, txn/s over the echo's", figure: "even-keys/rowlock/txn_per_s", over: "even-keys/echo/txn_per_s", atLeast: 0.8},
 	}},
 	{"thin", []trial{
 		{name: "thin", systems: "rowlock baseline echo", args: "day --nodes 1 --clients 200 --rate 7000", shown: latency},
@@ -141,7 +145,7 @@ var Suites = []Suite{
 	{"budget", series("budget", "rowlock", "night --no-day --budget", "bystander_p99_us bystander_p999_us peak_lock_memory_mib blocked_by_gap_percent server_cpu_per_txn_us failed",
 		100, 1000, 10_000, 100_000, 1_000_000), nil},
 	{"load", series("rate", "rowlock echo", "night --no-day --rate", "txn_per_s bystander_p50_us bystander_p99_us lateness_p99_us client_cores failed",
-		10_000, 40_000, 80_000, 120_000, 160_000), nil},
+		10_000, 20_000, 40_000, 80_000, 120_000), nil},
 	{"rows", slices.Concat(
 		series("coarsened", "rowlock", "bulk --nodes 1 --rows", "peak_lock_memory_mib server_rss_growth_mib", 1000, 10_000, 100_000, 1e6, 8e6, 100e6),
 		series("exact", "rowlock", "bulk --nodes 1 --budget 8000000 --rows", "peak_lock_memory_mib server_rss_growth_mib", 1000, 10_000, 100_000, 1e6, 8e6)), nil},
@@ -158,14 +162,15 @@ func series(name, systems, args, shown string, values ...int) (trials []trial) {
 	return trials
 }
 
-// shardedSuite raises the rate on one table, whole and sharded, to find where sharding starts to pay.
+// shardedSuite finds where sharding a table starts to pay. Its keys are drawn evenly, since no sharding helps a hot key.
 func shardedSuite() Suite {
 	s := Suite{Name: "sharded"}
-	for _, rate := range []int{10_000, 20_000, 40_000, 80_000, 160_000} {
-		args := fmt.Sprint("day --tables 1 --warmup 1s --rate ", rate)
+	for _, load := range [][2]string{{"10000", "--keys 1 --rate 10000"}, {"30000", "--keys 1 --rate 30000"}, {"50000", "--keys 1 --rate 50000"},
+		{"peak", "--keys 1 --callers 400"}, {"peak-30-keys", "--callers 400"}} {
+		args := "uniform --tables 1 --clients 200 " + load[1]
 		s.trials = append(s.trials,
-			trial{name: fmt.Sprint("whole-", rate), systems: "rowlock", args: args, shown: throughput},
-			trial{name: fmt.Sprint("sharded-", rate), systems: "rowlock", args: args + " --sharded", shown: throughput})
+			trial{name: "whole-" + load[0], systems: "rowlock", args: args, shown: throughput, coreEach: true},
+			trial{name: "sharded-" + load[0], systems: "rowlock", args: args + " --sharded", shown: throughput, coreEach: true})
 	}
 	return s
 }

@@ -111,6 +111,8 @@ func (c *Comparison) bench(ctx context.Context, t trial, system, label string, m
 	servers, path := c.ServerCores, filepath.Join(c.Dir, fmt.Sprintf("%s.%s.%s.json", t.name, system, label))
 	if sets, _ := cores.Parse(servers); t.oneCore && len(sets) > 0 {
 		servers = fmt.Sprint(sets[0][0])
+	} else if t.coreEach {
+		servers = strings.ReplaceAll(cores.Union(sets).String(), ",", "/")
 	}
 	argv := slices.Concat(c.Commands[system], strings.Fields(t.args), []string{"--json", "--server-cores=" + servers,
 		"--generator-cores=" + c.GeneratorCores, fmt.Sprint("--keep-awake=", c.KeepAwake), fmt.Sprint("--duration=", c.Duration)}, c.Extra, more)
