@@ -205,8 +205,9 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.send(l, reply)
 	default:
 		if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
-			o.step(l, s, r)
-			o.work(s)
+			if o.step(l, s, r); o.serves(s) && s.locks.AfterStep() {
+				o.schedule(s)
+			}
 		}
 	}
 }
