@@ -10,18 +10,13 @@ import (
 const sliceEffort = 384
 
 // Work does one bounded slice of what other steps have put off, and reports whether there is more.
-// The owner calls it between steps for as long as it returns true.
-func (s *Shard) Work() (more bool) { return s.work(s.nextDue) }
-
-// AfterStep is Work that looks at only one call of a mass wake-up, so that each request does not pay for a whole slice of it.
-func (s *Shard) AfterStep() (more bool) { return s.work(s.due.first) }
-
-func (s *Shard) work(nextCall func() *call) (more bool) {
+// The owner calls it after every step, and between steps for as long as it returns true.
+func (s *Shard) Work() (more bool) {
 	effort := sliceEffort
 	if c := s.backlog.first(); c != nil {
 		s.wake(c) // so that the backlog moves however many others fall due
 	}
-	for c := nextCall(); c != nil && effort > 0; c = nextCall() {
+	for c := s.nextDue(); c != nil && effort > 0; c = s.nextDue() {
 		keys := len(c.keys)
 		s.look(c)
 		effort -= 32 + 6*keys

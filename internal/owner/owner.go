@@ -205,9 +205,8 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.send(l, reply)
 	default:
 		if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
-			if o.step(l, s, r); o.serves(s) && s.locks.AfterStep() {
-				o.schedule(s)
-			}
+			o.step(l, s, r)
+			o.work(s)
 		}
 	}
 }
