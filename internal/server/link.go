@@ -148,7 +148,7 @@ func (l *link) read() error {
 // handle takes one message, and those that arrived with it.
 func (l *link) handle(message []byte) error {
 	s, request := l.server, &l.request
-	now := s.lock()
+	now := s.lockSoon()
 	defer s.unlock()
 	l.heard.Store(int64(now))
 	for n, more := 1, true; more; n++ {

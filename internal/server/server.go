@@ -105,6 +105,19 @@ func (s *Server) lock() clock.Time {
 	return clock.Now()
 }
 
+// A thread that sleeps for the mutex takes longer to wake than a batch takes to serve, and the mutex stands idle meanwhile.
+const spinFor = 200 * time.Microsecond
+
+// lockSoon is lock for the poller's threads.
+func (s *Server) lockSoon() clock.Time {
+	for began := clock.Now(); !s.mu.TryLock(); {
+		if runtime.NumCPU() == 1 || clock.Now().Sub(began) > spinFor {
+			return s.lock()
+		}
+	}
+	return clock.Now()
+}
+
 // unlock does the system calls that were put off while the mutex was held.
 func (s *Server) unlock() {
 	var few [8]*link
