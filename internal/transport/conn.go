@@ -144,6 +144,12 @@ func (c *Conn) each(handle func([]byte) error) error {
 
 // Next is Read for a message that has already arrived. It never blocks.
 func (c *Conn) Next() ([]byte, bool) {
+	if c.socket.file != nil {
+		// TLS gives up one record at a time, and without the others each would get a write of its own.
+		// A file never blocks, and a failure shows again at the next Read.
+		message, err := c.Read()
+		return message, err == nil
+	}
 	arrived, _ := c.in.Peek(c.in.Buffered())
 	if len(arrived) < headerLen || int64(binary.BigEndian.Uint32(arrived)) > int64(min(c.limit, len(arrived)-headerLen)) {
 		return nil, false
