@@ -32,7 +32,7 @@ Single runs on a heavily loaded VM:
 | a settlement's step while 50,000 calls wait in its range | p50 7 µs, p99 61 µs |
 | listing the blockers of those 50,000 | p50 0.13 ms, p99 1.3 ms |
 | granting them all (16 keys each) after the release | 0.63 s, in slices of p50 47 µs, p99 0.39 ms |
-| listing blockers at its worst: 5,000 waiting among 20,000 holders | 7 to 9 ms |
+| listing blockers at its worst: 5,000 waiting among 20,000 holders | 7 to 9 ms; 2.0 to 5.2 ms in three runs on a quieter one |
 
 ## What went wrong
 
