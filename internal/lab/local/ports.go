@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -17,13 +18,25 @@ type Ports struct {
 	Peer string // raft; likewise
 }
 
-// Ports come in blocks of four from below the ephemeral range, so that no outgoing
+// Ports come in blocks of four from outside the ephemeral range, so that no outgoing
 // connection takes one while its node is down.
-const (
-	firstPort = 16384
-	lastPort  = 32767
-	blockSize = 4
-)
+const blockSize = 4
+
+var firstPort, lastPort = quietPorts()
+
+// quietPorts returns the usual stretch below the ephemeral range, unless this machine has moved that range down.
+func quietPorts() (first, last int) {
+	var low, high int
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	switch _, err := fmt.Sscan(string(text), &low, &high); {
+	case err != nil || low >= 32768:
+	case high < 49152:
+		return 49152, 65535
+	case low >= 8192:
+		return 4096, low - 1
+	}
+	return 16384, 32767
+}
 
 func portsAt(host string, base int) Ports {
 	at := func(i int) string { return net.JoinHostPort(host, strconv.Itoa(base+i)) }
