@@ -2,8 +2,10 @@ package access_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -247,7 +249,7 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 		must(t, err)
 	}
 	// trust hands out the bundle, and waits until each etcd member has taken it up.
-	trust := func(round int) {
+	trust := func() {
 		bundle, err := os.ReadFile(filepath.Join(ca.Dir, certs.BundleFile))
 		for _, name := range []string{"n0", "n1", "n2", "admin", "client"} {
 			must(t, errors.Join(err, os.WriteFile(filepath.Join(c.Certs(name), certs.BundleFile), bundle, 0o644)))
@@ -255,16 +257,16 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 		for _, n := range before {
 			eventually(t, n.Name+" has the bundle", func() bool {
 				log, _ := os.ReadFile(n.Log)
-				return strings.Count(string(log), "the CA bundle has changed") == round
+				return strings.Contains(string(log), fmt.Sprintf("sha256=%x", sha256.Sum256(bundle)))
 			})
 		}
 		must(t, c.WaitReady(t.Context()))
 	}
 	must(t, ca.Create())
-	trust(1)
+	trust()
 	must(t, c.Issue())
 	must(t, ca.Retire())
-	trust(2) // a member could not have joined again if anyone still presented, or only trusted, the old CA
+	trust() // a member could not have joined again if anyone still presented, or only trusted, the old CA
 	for _, n := range before {
 		if got := served(t, n, old); got != "" {
 			t.Errorf("the old CA still gets in by %q", got)

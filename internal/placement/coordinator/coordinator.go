@@ -9,7 +9,9 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -128,6 +130,9 @@ func (k *Keeper) start(members []store.Member, token string) error {
 	e, err := startEtcd(k.cfg, members, token)
 	if err != nil {
 		return err
+	}
+	if k.cfg.Certs != nil {
+		k.cfg.Log.Info("this node's etcd member has started with a CA bundle", "sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(k.bundle))))
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
