@@ -24,13 +24,16 @@ ad333a7 has 1, 3 and 4 behind switches. `rowlock bench night --no-day --duration
 | the bare echo, by day, which reads as 1 does | 787 (763 to 791) | 2,591 (2,575 to 2,671) | 118 (118 to 119) |
 
 Under haste the 50 µs cost nothing, since they replace a sleep and a wake-up. On a quiet link they would double the cost of a message, hence the condition.
+**A wrong guess:** the spin called `sched_yield`, to be polite. That gave the core to any other runnable thread for a whole slice. With servers pinned beside other threads (ce9d233 has the switch; one to three cores
+were stolen), `day` had a p50 and p99 of 2.1 and 9.7 ms with it, 0.58 and 4.0 without, 0.82 and 4.7 with no spin, and 0.91 and 5.3 with a goroutine a link.
+
 The price is 200 lines that only Linux runs, and a socket that must lie below TLS so that a read can stop halfway through a record.
 
 ## One mutex for the node, not one for each shard
 
 A transaction's lock and release take 4.3 µs of a node in all, a third of it in system calls: 230,000 transactions a second on one core (`uniform`, one run, an 8-core
-virtual machine). One mutex lets clients, leases and shards be a single state machine, which is what the simulator drives. When 32 or more links are ready at once, the poller
-shares their system calls among more threads. What cannot be short, such as waking 50,000 calls, is cut into slices with requests in between.
+virtual machine). One mutex lets clients, leases and shards be a single state machine, which is what the simulator drives. When many links are ready at once, more threads
+share their system calls, which gains little ([performance.md](../docs/performance.md#misses)). What cannot be short, such as waking 50,000 calls, is cut into slices with requests in between.
 
 ## The client
 
