@@ -14,7 +14,7 @@ import (
 // A Promise indexes a Report's verdicts.
 type Promise int
 
-// The promises of the brief, split wherever the evidence differs.
+// The promises, split wherever the evidence differs.
 const (
 	Exclusion Promise = iota
 	Bound
