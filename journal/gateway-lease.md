@@ -68,7 +68,7 @@ Three keys locked and released, 256 callers, everything on 4 cores of a VM at a 
 | gRPC, one connection | 879 to 932 |
 
 That is 35 to 50 times more, for three unbatched HTTP requests and the client's work; a profile is spread over `net/http`,
-connect and the allocator. We had expected gRPC to beat JSON. The API is for reach: a caller with the brief's 40,000 a
+connect and the allocator. We had expected gRPC to beat JSON. The API is for reach: a caller with the customer's 40,000 a
 second needs many nodes as gateways, or the Go client. A streaming method that batches would be the next step.
 
 An open transaction with one lock took 2.4 KB of heap, the owner's share included, and is charged 2.5 KiB.

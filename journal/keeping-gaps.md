@@ -4,7 +4,7 @@
 
 ## Options
 
-The default is the brief's single range. A table may instead keep gaps: a replacement is then up to 512 ranges, and takes at most half the
+The default is a single range. A table may instead keep gaps: a replacement is then up to 512 ranges, and takes at most half the
 budget, so that the other half fills with exact keys before the next one. The widest gaps stay open. Gaps that others hold may displace only
 the narrower half of those, since others soon leave and a closed gap stays closed.
 
