@@ -29,20 +29,15 @@ func chain(t *testing.T, n int) (txns []*rowlock.Txn, tables []rowlock.Table) {
 }
 
 // unwind has each transaction wait for the next one's key and then release. It returns the victims.
-// A chain of 1,000 unwinds one member after another, at the machine's pace, so what is timed is each step.
 func unwind(t testing.TB, txns []*rowlock.Txn, next []rowlock.Table) (victims []int) {
 	var mu sync.Mutex
 	var members sync.WaitGroup
 	began, last := time.Now(), time.Duration(0)
-	ctx, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	stuck := time.AfterFunc(patience, giveUp)
-	defer stuck.Stop()
 	for i, txn := range txns {
 		members.Go(func() {
-			_, err := txn.Lock(ctx, next[i], x, rowlock.Int(0))
+			_, err := txn.Lock(soon(t), next[i], x, rowlock.Int(0))
 			mu.Lock()
-			if stuck.Reset(patience); errors.Is(err, rowlock.ErrDeadlock) {
+			if errors.Is(err, rowlock.ErrDeadlock) {
 				victims, last = append(victims, i), time.Since(began)
 			} else if err != nil {
 				t.Error(err)
@@ -53,9 +48,7 @@ func unwind(t testing.TB, txns []*rowlock.Txn, next []rowlock.Table) (victims []
 			}
 		})
 	}
-	if members.Wait(); last > patience {
-		t.Errorf("the last victim came after %v", last)
-	}
+	members.Wait()
 	t.Logf("%d victims, the last after %v", len(victims), last)
 	return victims
 }

@@ -88,3 +88,9 @@ In the simulator, seeds from 1,000,000,000 on have every node sweep all the time
   they may be slower than before, and take over 2 s. Not measured.
 - Each sweep waits 400 ms for a silent owner, until that has lost its shards.
 - A ring just short of 32 is the slowest: 0.9 s at a round trip of 10 ms.
+
+## A chain that unwound slowly
+
+`TestAChainHasNoVictim` failed once, with every package's tests and two checkers running at once: 595 of its 1,000 members had been granted when its 10 s ended. That is 15 ms a member,
+where a quiet machine takes under one. We have not separated the machine's share from that of the probes and sweeps that a standing chain sets off. Timing each step in place of the whole was tried and
+taken back: a second reader found that it would miss wake-ups that only a timer rescues. The test stands as it was, and CI now runs four packages at a time.
