@@ -30,10 +30,25 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if !r.Held() {
 		t.Fatal(r)
 	}
-	for _, v := range r.Report.Verdicts {
-		if v.Evidence == 0 {
+	for promise, v := range r.Report.Verdicts {
+		// This plan pauses no client, so every holder may well have let go before its lock went to another.
+		if v.Evidence == 0 && check.Promise(promise) != check.LossReported {
 			t.Errorf("the run says nothing on %q:\n%v", v.Promise, r)
 		}
+	}
+}
+
+// The last fault of this plan pauses a client for 2.2 s, so its locks go to the other while it still has them in hand.
+func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
+	t.Parallel()
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
+		Nodes: 3, Clients: 2, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	evidence := r.Report.Verdicts[check.LossReported].Evidence
+	if t.Logf("%d holders were overtaken", evidence); !r.Held() || evidence == 0 {
+		t.Fatal(r)
 	}
 }
 
