@@ -172,6 +172,7 @@ func TestALostOwnerAbortsOnlyThoseThatHeldLocksThere(t *testing.T) {
 			if wantErr(t, there.Err(), rowlock.ErrAborted); after.Fence <= before.Fence {
 				t.Fatalf("fence %d came after %d", after.Fence, before.Fence)
 			}
+			wantErr(t, there.Release(soon(t)), rowlock.ErrAborted)
 			wantOutcome(t, unavailable, rowlock.ErrUnavailable)
 			wantErr(t, elsewhere.Validate(soon(t)), nil)
 			release(t, elsewhere, newcomer)

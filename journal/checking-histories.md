@@ -83,3 +83,9 @@ That led to `f2867dc`.
   The report gives the longest seen. An overloaded machine stalls processes with no record of it; `--stalls` allows for that.
 - Fences are remembered in a cache, which forgets cold keys. Sharded tables' are not recorded.
 - Savepoints, `LockAvailable`, starvation and the choice of victim are not checked here.
+
+## Evidence by luck
+
+`TestPromisesHoldUnderFaults` demands evidence for each promise, and once failed with none for "a lost lock is always reported". Its plan pauses no client, and a running client lets go before its lock
+goes to another, so there had only ever been evidence by a race. That demand moved to two tests that force the case: one pauses a client, and one takes an owner down. A second reader found
+the first alone less strict than the old test, since it did not cross a change of owner, and specified the second.

@@ -3,20 +3,27 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/check"
 	"rowlock/internal/lab/history"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/lab/workload"
 )
 
 // Other packages' tests run beside this one, on as few as two cores, and stall it more than its history shows.
@@ -107,5 +114,52 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 	}
 	if report, err := check.Run(t.Context(), merge, 0); err != nil || report.Verdicts[check.Exclusion].Violations == 0 {
 		t.Fatal(report, err)
+	}
+}
+
+// The holder looks at nothing until a rival has its key, so the history has to show the loss across a change of owner.
+func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			must := func(err error) {
+				if t.Helper(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			cluster, dir := localtest.Start(t, local.Config{Nodes: 3, Shards: 3}), t.TempDir()
+			owner, err := api.Client{}.Owner(ctx, cluster.Seeds()[0], "2")
+			must(err)
+			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), settings(10_000), nil)
+			must(err)
+			client, err := dial(ctx, cluster.Seeds(), 0)
+			must(err)
+			recorder := history.NewRecorder(client, out)
+			lock := func() workload.Txn {
+				txn := recorder.Begin(workload.Options{})
+				_, err := txn.Lock(ctx, 2, keyspace.Exclusive, []keyspace.Key{keyspace.Int(1)})
+				must(err)
+				return txn
+			}
+
+			holder := lock()
+			must(cluster.Signal(slices.IndexFunc(cluster.Nodes(), func(n local.Node) bool { return n.Name == owner.Node }), signal))
+			rival := lock()
+			for _, err := range []error{holder.Err(), holder.Validate(ctx), holder.Release(ctx)} {
+				if !errors.Is(err, rowlock.ErrAborted) {
+					t.Errorf("the holder was told %v", err)
+				}
+			}
+			must(errors.Join(rival.Release(ctx), recorder.Close(), out.Close()))
+
+			merge, err := history.Open(dir)
+			must(err)
+			if report, err := check.Run(ctx, merge, 0); err != nil || !report.Held() || report.Verdicts[check.LossReported].Evidence == 0 {
+				t.Fatal(report, err)
+			}
+		})
 	}
 }
