@@ -133,7 +133,7 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 			cluster, dir := localtest.Start(t, local.Config{Nodes: 3, Shards: 3}), t.TempDir()
 			owner, err := api.Client{}.Owner(ctx, cluster.Seeds()[0], "2")
 			must(err)
-			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), settings(10_000), nil)
+			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), settings(10_000), history.ThisMachine())
 			must(err)
 			client, err := dial(ctx, cluster.Seeds(), 0)
 			must(err)
