@@ -229,7 +229,7 @@ func possible(victim *claim, byTxn map[string][]*claim) bool {
 		earliest, latest := never, time.Duration(0)
 		for _, w := range byTxn[edge[0]] {
 			for _, h := range byTxn[edge[1]] {
-				if w.Table == h.Table && w.mayConflict(h) {
+				if (w.Op == "lock" || w.Op == "range") && w.Table == h.Table && w.mayConflict(h) {
 					// A call whose client gave up waits on at its owner until that is told.
 					waits := w.end
 					if w.Err != "" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock"
@@ -285,11 +286,13 @@ func kill(s *stage) {
 	s.lock(a, true, of(1))
 	next, killed := s.later(b, "lock", s.table, true, of(1), long), make(chan error, 1)
 	s.write(a.start("kill"))
-	go func() { killed <- s.command(nil, "kill", a.real.ID().String()) }()
-	for start := now(); a.validate().Err == "" && now()-start < long; {
+	go func() { killed <- s.command(nil, "kill", a.real.ID().String(), "--reason", "audited") }()
+	last := a.validate()
+	for start := now(); last.Err == "" && now()-start < long; last = a.validate() {
 		time.Sleep(20 * ms)
 	}
 	told := now()
+	s.expect("timely", strings.Contains(last.Note, "audited"), "it was not told the reason: %s", last.Note)
 	s.expect("timely", <-killed == nil, "the command failed")
 	kept := s.want("timely", <-next, "").To - told
 	s.expect("timely", kept > 400*ms && kept <= time.Second, "it kept its locks for %v", kept)
