@@ -249,7 +249,7 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 		must(t, err)
 	}
 	// trust hands out the bundle, and waits until each etcd member has taken it up.
-	trust := func() {
+	trust := func(changes int) {
 		bundle, err := os.ReadFile(filepath.Join(ca.Dir, certs.BundleFile))
 		for _, name := range []string{"n0", "n1", "n2", "admin", "client"} {
 			must(t, errors.Join(err, os.WriteFile(filepath.Join(c.Certs(name), certs.BundleFile), bundle, 0o644)))
@@ -257,16 +257,19 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 		for _, n := range before {
 			eventually(t, n.Name+" has the bundle", func() bool {
 				log, _ := os.ReadFile(n.Log)
+				if renewed := strings.Count(string(log), "the CA bundle has changed"); renewed > changes {
+					t.Fatalf("%s renewed its member %d times for %d changes", n.Name, renewed, changes)
+				}
 				return strings.Contains(string(log), fmt.Sprintf("sha256=%x", sha256.Sum256(bundle)))
 			})
 		}
 		must(t, c.WaitReady(t.Context()))
 	}
 	must(t, ca.Create())
-	trust()
+	trust(1)
 	must(t, c.Issue())
 	must(t, ca.Retire())
-	trust() // a member could not have joined again if anyone still presented, or only trusted, the old CA
+	trust(2) // a member could not have joined again if anyone still presented, or only trusted, the old CA
 	for _, n := range before {
 		if got := served(t, n, old); got != "" {
 			t.Errorf("the old CA still gets in by %q", got)
