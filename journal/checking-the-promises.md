@@ -77,3 +77,33 @@ sharded table may count it twice, as [documented](../docs/guarantees.md#limits);
 | 0e94d5e, crowds in the model | **Not as strict**: it took a call's stops from the lock table on trust. Stops without a crowd, and forgotten stops, both passed the model, though an example test caught each. The model now catches both (952cc2d). |
 | 2555659, sharded tables | The file is new there, so there is no earlier version to compare. Sound, but it let five of six concurrent calls be refused where three must fit. Tightened (952cc2d). |
 | 9d07fbe, the attack test | As strict: the same forged weight in new fields, with the same operations and assertions. It does not attack the sweep's own messages. |
+
+## A second independent reading
+
+By another reader, who wrote neither the lock manager nor this check. Each command was run once; the first run shared its machine with CI.
+
+| code | seed, time, faults | transactions | faults | broken | excused |
+| --- | --- | --- | --- | --- | --- |
+| 9f66ff5 | 3, 5 min, all | 539,491 | 45 | none | 251 of 33,983 scenes; one cycle, of 2.9 s, while the long lease was paused |
+| 9f66ff5 | 2, 150 s, harmless | 396,942 | 30 | none | 27 of 21,451 scenes |
+| the same, with the two tighter checks below | 1, 100 s, all | 187,062 | 13 | none | 65 scenes; three waits on cycles |
+
+The slowest failover took 3.5 s. `--lies` caught all 14, before the tightening and after. The first run's record also passes the tighter check of victims.
+
+| change | verdict |
+| --- | --- |
+| 9319b53, a victim's `TryLock` | The alarm was false. **Not quite as strict**: any earlier timeout in the transaction would excuse a `TryLock` that had itself waited on the cycle. Now only a `Lock` or `LockRange` can be a cycle's waiter. |
+| 4eafe77, a killed transaction | Sound, and stricter in that its abort must be final too. **Not as strict in one point**: nothing here noticed any more if the reason never arrived. The scene requires it again, unless a fault excuses it. |
+| a497f90, fences and calls passed over | Sound and stricter. Both of its new scripts fail on the checker as it was. |
+| 5e9efad, slow links | Sound and stricter: the allowance is the smaller of the old one and a new one. |
+| 952cc2d, stops and refusals | Sound and stricter. Stops without a crowd, and forgotten stops, were planted again, and the model caught each. |
+| 554512f, the CA bundle | Sound: the keeper notes the bundle before etcd reads it, so a change during a start is not missed. Stricter, since it waits for the member's start and not its stop; a keeper that never renews fails it. One that renews once too often passed both versions, and now fails. A bundle that changes *while* a member rejoins is no longer tried by chance; the documents say to wait. |
+
+**What the README and [the guarantees](../docs/guarantees.md) promise, and this check does not cover,** besides what is listed above:
+
+- *Times.* A failover is held to 6 s, not 3 to 4, and only after a kill or a pause. A dead client's locks may block for 18 s, not 1.55. Nothing times the 1.25 s until `ErrUnavailable`, or a move's standstill.
+- *Faults.* A quorum that is cut off or whose disks stall, a new node joining, a shard too heavy to move, an overloaded owner, a hostile client.
+- *Size.* Rings of over seven, tangles and so sweeps are not planted. Nor is a settlement: `rowlock demo` and `rowlock chaos` check those.
+- *Features.* That `keep-gaps` leaves the widest gaps open; `waits`, the console and the metrics; fences in storage, which is the ledger's test.
+
+The README's node, program and demo, the API's `curl` example, and the documents' links, test names, flags and metrics were tried from a fresh clone, and all work.
