@@ -8,8 +8,8 @@ Figures here are those that the decision was made on, often from a busy machine.
 One core can do the customer's locking: 40,000 transactions a second take a fifth of one when their messages come in batches. The reasons are elsewhere.
 
 - **Messages.** From 200 database nodes, links are too thin to batch, and each of 160,000 requests a second costs a system call or two and a wake-up. That is what fills a machine.
-- **Failure.** Lock state is not replicated, because consensus on every lock would cost more than all the rest (etcd as a lock service does 3,100 transactions a second where Redis
-  does 80,400). So a lost machine aborts whoever held locks on it, and that must be a small part of the ledger.
+- **Failure.** Lock state is not replicated, because consensus on every lock would cost more than all the rest (in a trial before this design, not kept here, etcd as a lock service did 3,100 transactions a second where Redis
+  did 80,400). So a lost machine aborts whoever held locks on it, and that must be a small part of the ledger.
 - **Memory.** Shared keys cannot be coarsened, and each node has 2 GB.
 
 Splitting the tables is what makes the rest hard: a cycle has no one place where it can be seen, and a lock must be proved gone before it is granted again.

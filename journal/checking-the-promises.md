@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Problem.** The other checkers were written beside the code, and can share its blind spots. `internal/lab/audit` was written from the brief, the contract and
+**Problem.** The other checkers were written beside the code, and can share its blind spots. `internal/lab/audit` was written from the customer's requirements, the contract and
 the documents, before reading the lock manager. It uses only the public client and the command line. Run it again after any fix:
 
     go run ./internal/lab/audit --seed 3 --duration 5m                                            # every fault

@@ -25,7 +25,7 @@ func init() {
 			"checks the clients' history as it grows. Exits 0 only if every promise held and the cluster recovered with\n" +
 			"nothing left over. A failed run keeps its folder. The history takes about 7 MB for each 40,000 transactions.\n\n" +
 			"Faults: " + strings.Join(chaos.Kinds(), ", ") + ".",
-		Example: "  rowlock chaos\n  rowlock chaos --faults 1000 --rate 40000 --clients 4    # the soak: half an hour",
+		Example: "  rowlock chaos\n  rowlock chaos --faults 1000 --gap 1500ms    # a soak of half an hour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Seed, cfg.Live = cmp.Or(cfg.Seed, uint64(rand.Uint32())), cmd.ErrOrStderr()
