@@ -83,3 +83,5 @@ The first try at "no confirmation" removed only the owners' checks, and 500 seed
 At 43689b1, seeds 1 to 100,000 broke no promise: 208 million steps in 139 simulated hours, 337,000 faults, 71,000 planned moves, 3.5 million transactions,
 793,000 coarsenings, 350,000 victims and 56,000 reordered queues. The longest that a cycle stood with no fault near it was 0.4 s; in an earlier run, 0.75 s.
 Seeds 300,001 to 400,000 broke one: seed 388836, above.
+
+At 5e696f6, with sweeps and the stricter oracle, seeds 1 to 100,000 again broke none. Nor did 10,000 from `--first 1000000000`, in which sweeps chose 5,015 victims.
