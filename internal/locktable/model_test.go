@@ -90,6 +90,7 @@ type mcall struct {
 	level  uint32
 	passes bool
 	stops  []keyspace.Key // the keys last seen to have stopped it in a crowd
+	among  int            // how many calls were waiting once it had joined them
 }
 
 // A verdict is what granting a call would do.

@@ -17,7 +17,6 @@ import (
 
 // A world drives a shard and the model side by side.
 type world struct {
-	mostWaiting int
 	*rapid.T
 	shard   *Shard
 	config  Config
@@ -179,6 +178,7 @@ func (w *world) lock(t *mtxn) {
 	}
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
+		c.among = len(w.waiting)
 		return
 	}
 	w.answered(c, res)

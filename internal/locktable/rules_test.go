@@ -126,7 +126,6 @@ func (w *world) justified(c *mcall, need mlocks) bool {
 
 // checkQueue: no wake-up is missed, and rule 10 holds.
 func (w *world) checkQueue() {
-	w.mostWaiting = max(w.mostWaiting, len(w.waiting))
 	for _, c := range w.waiting {
 		if v := w.verdict(c); v.overLimit || !w.justified(c, v.need) {
 			w.Fatalf("call %d waits for no reason: %+v", c.id, v)
@@ -134,8 +133,8 @@ func (w *world) checkQueue() {
 		real := c.txn.real.call(c.id)
 		// checkTurn takes the stops from the lock table, so they must be ones that it may have.
 		forgotten := func(k keyspace.Key) bool { return !slices.Contains(real.stops, k) }
-		if real.stops != nil && (w.mostWaiting <= w.shard.crowd || slices.ContainsFunc(c.stops, forgotten)) {
-			w.Fatalf("call %d reserves only %v, after %v, with at most %d waiting", c.id, real.stops, c.stops, w.mostWaiting)
+		if real.stops != nil && (c.among <= w.shard.crowd || slices.ContainsFunc(c.stops, forgotten)) {
+			w.Fatalf("call %d reserves only %v, after %v, and was one of %d waiting", c.id, real.stops, c.stops, c.among)
 		}
 		c.stops = real.stops
 		if ahead := real.behind; ahead != nil && ahead.window.confined && !real.window.confined {
