@@ -29,7 +29,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
   rowlock node --dir c --listen 127.0.0.1:7420 --join 127.0.0.1:7400`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := positive(cmd, "shards", "budget", "exact-limit", "expect", "capacity", "max-connections", "max-txns"); err != nil {
+			if err := positive(cmd, "shards", "budget", "exact-limit", "expect", "max-connections", "max-txns"); err != nil {
 				return err
 			}
 			for i, endpoint := range cfg.Etcd {
@@ -52,7 +52,8 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringVar(&cfg.Name, "name", "", "its name (default: its advertised address)")
 	f.StringSliceVar(&cfg.Join, "join", nil, "addresses of other nodes, to join their cluster")
 	f.StringSliceVar(&cfg.Etcd, "etcd", nil, "addresses of an external etcd, to use instead of embedding one")
-	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores")
+	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")
+	f.BoolVar(&cfg.Coordinator, "coordinator", false, "make it a coordinator; give this to three or five nodes (default: the cluster chooses)")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
 	f.DurationVar(&cfg.IdleLimit, "idle-limit", 0, "end a transaction that makes no call for this long while others wait for it here (default: never)")
 	f.BoolVar(&logJSON, "log-json", false, "log JSON, not key=value")

@@ -46,9 +46,10 @@ type Config struct {
 	Join []string // the Addr of some other nodes. With none, the node may found a cluster.
 	Etcd []string // an external etcd, used instead of coordinators
 
-	Capacity   float64 // its weight in placement
-	LockMemory int64
-	IdleLimit  time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
+	Coordinator bool    // it is chosen as one before any node without this
+	Capacity    float64 // its weight in placement; with 0 it owns no shard
+	LockMemory  int64
+	IdleLimit   time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
 
 	// These matter only when the node founds a cluster.
 	New      bool // found it without first listening for an old one
@@ -62,19 +63,21 @@ type Config struct {
 
 // complete fills in the defaults, and says what is wrong.
 func (c *Config) complete() error {
-	c.Capacity, c.LockMemory = cmp.Or(c.Capacity, 1), cmp.Or(c.LockMemory, DefaultLockMemory)
+	c.LockMemory = cmp.Or(c.LockMemory, DefaultLockMemory)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	switch {
 	case c.Dir == "":
 		return errors.New("a node needs a data folder (--dir)")
 	case c.Shards < 0 || c.Shards > keyspace.MaxShards:
 		return fmt.Errorf("a cluster has 1 to %d shards, not %d", keyspace.MaxShards, c.Shards)
-	case !(c.Capacity > 0 && c.Capacity <= 1e6):
-		return fmt.Errorf("a capacity is above 0 and at most a million, not %v", c.Capacity)
+	case !(c.Capacity >= 0 && c.Capacity <= 1e6):
+		return fmt.Errorf("a capacity is from 0 to a million, not %v", c.Capacity)
 	case c.IdleLimit != 0 && c.IdleLimit < time.Second:
 		return fmt.Errorf("an idle limit is a second or more, or 0 for none, not %v", c.IdleLimit)
 	case c.Insecure && c.Certs != "":
 		return errors.New("a node has certificates (--certs) or does without (--insecure), not both")
+	case c.Coordinator && len(c.Etcd) > 0:
+		return errors.New("with an external etcd (--etcd) no node is a coordinator (--coordinator)")
 	case c.New && len(c.Join) > 0:
 		return errors.New("a node founds a cluster (--new) or joins one (--join), not both")
 	}

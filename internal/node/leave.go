@@ -76,7 +76,7 @@ func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error 
 		cancel()
 		late := in.OlderThan(placement.Lease)
 		if err != nil || slices.ContainsFunc(census.Members, func(m record.Member) bool {
-			return m.Addr != n.self.Addr && !m.Draining && m.Revision > late
+			return m.Addr != n.self.Addr && !m.Draining && m.Revision > late && (m.Capacity > 0 || n.cfg.Capacity == 0)
 		}) {
 			return err
 		}

@@ -146,3 +146,22 @@ func TestATablesBudgetChangesOnALiveCluster(t *testing.T) {
 		t.Error("another table has it too")
 	}
 }
+
+func TestChosenCoordinatorsWithoutCapacityOwnNothing(t *testing.T) {
+	t.Parallel()
+	// The founder is not among them, and has to give up its seat.
+	c := start(t, local.Config{Nodes: 5, Shards: 4, Args: func(i int) []string {
+		if i < 2 {
+			return nil
+		}
+		return []string{"--coordinator", "--capacity", "0"}
+	}})
+	fences := c.fences(4)
+	c.must(c.Kill(1))
+	c.fencesRose(fences)
+	for _, n := range c.status().Nodes {
+		if chosen := index(n.Name) >= 2; n.Coordinator != chosen || (len(n.Shards) == 0) != chosen {
+			t.Errorf("%s has the shards %v, and is a coordinator: %v", n.Name, n.Shards, n.Coordinator)
+		}
+	}
+}

@@ -21,9 +21,9 @@ const (
 
 // A Node may own shards.
 type Node struct {
-	Capacity float64
-	Leaving  bool // it is to own none
-	Closed   bool // it keeps what it has, and gets no more
+	Capacity float64 // with 0 it is never given any
+	Leaving  bool    // it is to own none
+	Closed   bool    // it keeps what it has, and gets no more
 }
 
 // A Shard has an index among the nodes as its Owner, or Nobody.
@@ -88,7 +88,7 @@ func (p *plan) pressure(node int, more float64) float64 {
 func (p *plan) best(load float64) int {
 	best := Nobody
 	for i, n := range p.nodes {
-		if n.Leaving || n.Closed {
+		if n.Leaving || n.Closed || n.Capacity == 0 {
 			continue
 		}
 		if best == Nobody {

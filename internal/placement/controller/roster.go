@@ -51,29 +51,36 @@ func (c *controller) gone(addr string) bool {
 }
 
 // choose replaces the coordinators that are gone or draining, where it can, and grows the roster
-// to three or five once there are that many nodes. Larger nodes are chosen first.
+// to three or five once there are that many nodes. Larger nodes are chosen first. Volunteers
+// come before all others, who then serve only to make up three.
 func choose(old record.Roster, live []record.Member, gone func(addr string) bool) record.Roster {
 	byAddr := map[string]record.Member{}
 	var spares []record.Member
-	staying := 0
+	staying, volunteers := 0, 0
 	for _, m := range live {
 		if byAddr[m.Addr] = m; m.Draining {
 			continue
+		}
+		if m.Volunteer {
+			volunteers++
 		}
 		if staying++; !old.Has(m.Addr) {
 			spares = append(spares, m)
 		}
 	}
-	slices.SortFunc(spares, func(a, b record.Member) int {
-		return cmp.Or(cmp.Compare(b.Capacity, a.Capacity), record.CompareNames(a.Name, b.Name))
-	})
+	slices.SortFunc(spares, byClaim)
+	want := min(5, (staying-1)|1)
+	if volunteers > 0 {
+		want = min(want, max(3, (volunteers-1)|1))
+	}
 	roster, size := record.Roster{Revision: old.Revision}, len(old.Nodes)
 	for _, n := range old.Nodes {
 		m, alive := byAddr[n.Addr]
+		leaves, yields := m.Draining || gone(n.Addr), alive && !m.Volunteer && volunteers > 0
 		switch {
-		case (m.Draining || gone(n.Addr)) && len(spares) > 0:
+		case len(spares) > 0 && (spares[0].Volunteer && (leaves || yields && size >= want) || leaves && (volunteers == 0 || size <= 3)):
 			roster.Nodes, spares = append(roster.Nodes, spares[0].Node), spares[1:]
-		case gone(n.Addr) && size > 3:
+		case (gone(n.Addr) || yields) && size > 3:
 			size-- // three of five survive no further loss; three of three do
 		case alive:
 			roster.Nodes = append(roster.Nodes, m.Node)
@@ -81,11 +88,22 @@ func choose(old record.Roster, live []record.Member, gone func(addr string) bool
 			roster.Nodes = append(roster.Nodes, n)
 		}
 	}
-	for want := min(5, (staying-1)|1); len(roster.Nodes) < want && len(spares) > 0; spares = spares[1:] {
+	for ; len(roster.Nodes) < want && len(spares) > 0; spares = spares[1:] {
 		roster.Nodes = append(roster.Nodes, spares[0].Node)
 	}
 	roster.Retiring = slices.DeleteFunc(old.All(), func(n record.Node) bool { return roster.Has(n.Addr) })
 	return roster
+}
+
+// byClaim puts first the node with the best claim to be a coordinator.
+func byClaim(a, b record.Member) int {
+	switch {
+	case a.Volunteer == b.Volunteer:
+		return cmp.Or(cmp.Compare(b.Capacity, a.Capacity), record.CompareNames(a.Name, b.Name))
+	case a.Volunteer:
+		return -1
+	}
+	return 1
 }
 
 // prune takes out of etcd the members whose nodes cannot do it themselves, and out of the roster

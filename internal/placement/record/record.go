@@ -36,11 +36,12 @@ func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a,
 // A Member is one incarnation of a node. Writing it again renews its lease.
 type Member struct {
 	Node
-	ID       string          `json:"id"`
-	Capacity float64         `json:"capacity"`
-	Draining bool            `json:"draining,omitempty"`
-	Floor    uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
-	Loads    map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
+	ID        string          `json:"id"`
+	Capacity  float64         `json:"capacity"`
+	Volunteer bool            `json:"volunteer,omitempty"` // its operator wants it to be a coordinator
+	Draining  bool            `json:"draining,omitempty"`
+	Floor     uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
+	Loads     map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
 
 	Revision int64 `json:"-"` // of its last renewal
 	Joined   int64 `json:"-"` // the revision of its first
