@@ -24,7 +24,7 @@ Splitting the tables is what makes the rest hard: a cycle has no one place where
 | MatrixOne covers keys with a range past a budget | a prepared replacement goes stale; coarsening that is slow is worse than none | a replacement is worked out at the grant; big calls are sorted runs |
 | PostgreSQL reorders queues before it aborts | a place in a queue is an edge, but a soft one | such a call passes, with no victim |
 | TiKV stores edges in one detector; Citus polls every node | stored edges go stale and eat memory; one dead node stops detection | edges are read from holders, by probes that need no third party |
-| Db2 and InnoDB look twice; YugabyteDB has had several victims for one cycle | confirm, and let one party choose | a second lap, and only the top rank finds a cycle |
+| Db2 and InnoDB look twice; YugabyteDB has had several victims for one cycle | confirm, and let one party choose | a second lap, and the victim's client has the last word |
 | Chubby, and Jepsen's test of etcd | a lease needs a fence, and must be checked again after a wait | both |
 
 ## The baseline
@@ -51,6 +51,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Deadlocks** | |
 | [finding-cycles](finding-cycles.md) | probes, not detectors |
 | [tangles](tangles.md) | a sweep on demand, and a cap on probes |
+| [one-victim](one-victim.md) | a victim refuses a verdict that it has outgrown |
 | **Failures** | |
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
 | [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |

@@ -34,7 +34,7 @@ None had been seen by another test. The seeds are those of the commit before eac
 | 3 | After a failover a transaction's new keys did not add to its weight. | 1 in 3,000 | 91fc2ae |
 | 4 | **A cycle stood as long as a one-way partition.** The deaf client kept renewing, held a lock that it had never heard of, and so had no trust to run out. The proof had assumed that a link fails both ways. | 2 in 10,000 | 627e5ae |
 | 5 | **A lock vanished.** A rollback was sent again after a stale answer, and freed what later calls had been granted. | 3 in 20,000 | ca8b628 |
-| 6 | Two victims for one cycle: it was found through two calls of one member, and a weight changed in between. | 1 in 20,000 | 160d26c |
+| 6 | Two victims for one cycle: it was found through two calls of one member, and a weight changed in between. | 1 in 20,000 | 160d26c, mostly; then [by construction](one-victim.md) |
 | 7 | After a partition of 0.98 s an old reply called off the redial, while TCP still backed off the other way. The first fix left idle links under suspicion, which the next 10,000 seeds showed. | 1 in 50,000 | 3746a82 |
 | 8 | `RollbackTo` returned nil and freed nothing, after the second answer to an earlier one. | 1 in 100,000 | 22a37ae |
 | 9 | A call failed at once with `ErrUnavailable` on a link that had gone silent while idle. | 1 in 164,000 | d13ed0a |
@@ -42,10 +42,6 @@ None had been seen by another test. The seeds are those of the commit before eac
 The last came after 130,000 clean seeds of the same run. A clean 100,000 shows that such bugs are rare, not that none is left.
 
 ## What still stands
-
-**Bug 6 is only mostly cured.** A second victim is put off for 200 ms, and in seed 388836 a pause held the first verdict up for 223 ms. It takes a member
-with two calls waiting, a weight that changes, and such a stall; it costs one needless abort, of a transaction that was on the cycle. Putting it off for
-1.25 s (53b8f07) cured that seed, but then seed 70117 had a cycle stand over 2 s, which is worse, so that was taken back.
 
 **Keys counted twice.** While two calls of a transaction are out on a sharded table, keys can be counted twice, so one of them can get `ErrLimit`
 although both would just fit. The obvious fix let three concurrent calls pass the limit, on paper, and was dropped: the bound matters more.
@@ -82,6 +78,6 @@ The first try at "no confirmation" removed only the owners' checks, and 500 seed
 
 At 43689b1, seeds 1 to 100,000 broke no promise: 208 million steps in 139 simulated hours, 337,000 faults, 71,000 planned moves, 3.5 million transactions,
 793,000 coarsenings, 350,000 victims and 56,000 reordered queues. The longest that a cycle stood with no fault near it was 0.4 s; in an earlier run, 0.75 s.
-Seeds 300,001 to 400,000 broke one: seed 388836, above.
+Seeds 300,001 to 400,000 broke one: seed 388836, which was bug 6 again.
 
 At 5e696f6, with sweeps and the stricter oracle, seeds 1 to 100,000 again broke none. Nor did 10,000 from `--first 1000000000`, in which sweeps chose 5,015 victims.

@@ -79,12 +79,12 @@ In the simulator, seeds from 1,000,000,000 on have every node sweep all the time
   No fixed rate suits a starved client, so one whose replies are 250 ms behind charges itself twenty times as much. These went in together, and were not measured apart.
 - *That a sweep needs only hard edges.* With probes capped lower, nothing else was quick to find cycles of queue order. Taking them in cost a few lines.
 - *That leaving out forked transactions keeps a probe and a sweep from choosing two victims.* Word of a fork can be slower than a probe. So a confirmation
-  also marks each call whose weight it shows to be out of date. Found on paper, not by a test.
+  also marks each call whose weight it shows to be out of date. Found on paper, not by a test. [A simpler rule](one-victim.md) has since replaced both.
 
 ## What still stands
 
 - A tangle of 10,000 can take over 2 s.
-- A sweep does not see transactions with several calls out, nor owners that its leader cannot reach. A large tangle or long ring of those is left to capped probes:
+- A sweep does not see owners that its leader cannot reach. A large tangle or long ring through those is left to capped probes:
   they may be slower than before, and take over 2 s. Not measured.
 - Each sweep waits 400 ms for a silent owner, until that has lost its shards.
 - A ring just short of 32 is the slowest: 0.9 s at a round trip of 10 ms.

@@ -35,8 +35,7 @@
 //  2. It has the edges of those cycles checked again.
 //  3. For each cycle that stood, it tells the victim's owner, which fails the call if its edge stands even then.
 //
-// A cycle through a soft edge ends with a pass instead. A sweep leaves out owners that are silent, calls that are alone,
-// and transactions that have several calls out, since an owner knows only the weight that came with the call.
+// A cycle through a soft edge ends with a pass instead. A sweep leaves out owners that are silent, and calls that are alone.
 //
 // # Why every victim was on a real cycle
 //
@@ -48,15 +47,16 @@
 //
 // # Why a cycle has one victim
 //
-// Only the member of top rank finds it, and that one keeps to the victim that it first chose for those calls,
-// even if weights have changed since. A call can fail only once. If the same members are found through other calls,
-// a different victim is put off until the first has had time to hear.
+// Any number of probes, pairs and sweeps may find the same members, through the same calls or others, and their verdicts
+// may be held up for any time. Each chooses the weakest by weights that the members' clients have shown, and a shown
+// weight never falls. A client accepts a verdict only if it names the weight that the transaction shows at that moment,
+// which is then the last and greatest that it ever shows.
 //
-// Pairs and sweeps, however many run at once, choose by the weights that came with the calls, and so agree. A probe
-// has met each member since its call left, and weights only grow, so it knows the same or greater ones. It can spare
-// a sweep's victim only because that one has grown. But its confirmation passes that one's call before it aborts anyone.
-// Either the sweep has failed the call by then, and the probe is dropped, or the owner sees that a weaker member than
-// the probe's target is being spared, and from then on lets no sweep fail the call.
+// Suppose that A and B both accept one, at last weights a and b. Whoever chose A saw B as stronger, and at no more than b,
+// so a < b. Likewise b < a. No two transactions weigh the same, so that cannot be.
+//
+// A transaction that has outgrown a verdict asks again, from the back of the queue. It then shows one weight for 2 s,
+// so it cannot outgrow the next, unless that is for a call that it began when it was already heavier.
 //
 // # Why every cycle is broken in time
 //
@@ -68,6 +68,6 @@
 //
 // That holds while the allowances last. When one does not, or the ring is long, a sweep follows within half a second,
 // and sweeps go on until one finds nothing. Each leaves no cycle among the edges that it gathered and saw again.
-// What no sweep can see (members with several calls out, or on owners that cannot reach its leader) is left to the probes
+// What no sweep can see (members on owners that cannot reach its leader) is left to the probes
 // that can be afforded, shortest first. A large tangle or a long ring of that kind can outlast the 2 s.
 package deadlock

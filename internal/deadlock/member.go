@@ -52,9 +52,6 @@ func compareWeights(a, b *wire.Member) int {
 	)
 }
 
-// The upper half of a probe's path is a hash of its members, and the lower half of their calls.
-const members uint64 = 1<<64 - 1<<32
-
 // A search is one probe's spread. Paths with a soft edge are kept apart, so that they cannot hide a real cycle.
 type search struct {
 	origin TxnID

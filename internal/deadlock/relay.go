@@ -61,7 +61,7 @@ func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
 	}
 	next := &wire.Probe{
 		Origin: p.Origin, Round: p.Round, Fresh: p.Fresh, Target: p.Target, Soft: s.soft,
-		Path: p.Path ^ mix(e.Waiter.Client, e.Waiter.Seq)&members ^ mix(e.Waiter.Client, e.Call)&^members, Length: p.Length + 1,
+		Path: p.Path ^ mix(e.Waiter.Client, e.Call), Length: p.Length + 1,
 		Hop: &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp},
 	}
 	if e.Soft && !p.Soft {

@@ -1,7 +1,6 @@
 package deadlock
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -14,15 +13,27 @@ const SweepPatience = 400 * time.Millisecond
 // A Sweep is one look at the waits of all owners. It takes three steps: gather, check, and deliver verdicts.
 // Requests and replies are listed by owner; nil is nothing to ask, or no answer.
 type Sweep struct {
-	waiters []waiter // strongest first
-	checks  []*wire.SweepRequest
-	cycles  [][]check // the victim's edge first
-	passes  []waiter
+	nodes  []node // strongest first
+	checks []*wire.SweepRequest
+	cycles []cycle
+	passes []waiter
+}
+
+// A node of the graph is a transaction, or one of its calls that only stands in a queue.
+type node struct {
+	*wire.Member          // the heaviest that it was seen
+	calls        []waiter // whose edges lead from here
+	soft         bool
 }
 
 type waiter struct {
 	*wire.Waiter
 	owner int
+}
+
+type cycle struct {
+	victim *wire.Member
+	checks []check // the victim's edge first
 }
 
 // A check is a place in Sweep.checks.
@@ -31,22 +42,23 @@ type check struct{ owner, index int }
 // Plan chooses victims from what was gathered. It returns the checks that their cycles need, or nil if there is no cycle.
 // They must not be sent before every owner has answered or been given up on.
 func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
-	s := &Sweep{waiters: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
+	s := &Sweep{nodes: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
 	asked := map[[2]int32]check{}
-	for _, cycle := range s.graph().cycles() {
-		if w := s.waiters[cycle[0]]; w.Soft {
-			s.passes = append(s.passes, w)
+	for _, members := range s.graph().cycles() {
+		victim := s.nodes[members[0]]
+		if victim.soft {
+			s.passes = append(s.passes, victim.calls[0])
 			continue
 		}
 		var checks []check
-		for i, v := range cycle {
-			edge := [2]int32{v, cycle[(i+1)%len(cycle)]}
+		for i, v := range members {
+			edge := [2]int32{v, members[(i+1)%len(members)]}
 			if _, known := asked[edge]; !known {
-				asked[edge] = s.ask(s.waiters[v], s.waiters[edge[1]].Member)
+				asked[edge] = s.ask(s.nodes[v], s.nodes[edge[1]].Id)
 			}
 			checks = append(checks, asked[edge])
 		}
-		s.cycles = append(s.cycles, checks)
+		s.cycles = append(s.cycles, cycle{victim.Member, checks})
 	}
 	if len(s.cycles)+len(s.passes) == 0 {
 		return nil, nil
@@ -54,27 +66,33 @@ func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
 	return s, s.checks
 }
 
-// rank lists each transaction once, by its latest call, strongest first. Those who only stand in a queue come
-// last, so that a cycle through one of them is blamed on it, and has no victim.
-func rank(gathered []*wire.SweepReply) []waiter {
-	latest := map[TxnID]waiter{}
+// rank lists each transaction once, strongest first. Calls that only stand in a queue come last,
+// so that a cycle through one of them is blamed on it, and has no victim.
+func rank(gathered []*wire.SweepReply) []node {
+	var txns, queued []node
+	places := map[TxnID]int{}
 	for owner, reply := range gathered {
 		for _, w := range reply.GetWaiters() {
-			id, whole := IDOf(w.Member.GetId()), len(w.HolderClients) == len(w.Stamps) && len(w.HolderSeqs) == len(w.Stamps)
-			if whole && w.Call > latest[id].GetCall() {
-				latest[id] = waiter{w, owner}
+			if w.Member.GetId() == nil || len(w.HolderClients) != len(w.Stamps) || len(w.HolderSeqs) != len(w.Stamps) {
+				continue
+			}
+			i, known := places[IDOf(w.Member.Id)]
+			if !known {
+				i, places[IDOf(w.Member.Id)], txns = len(txns), len(txns), append(txns, node{Member: w.Member})
+			} else if Weaker(txns[i].Member, w.Member) {
+				txns[i].Member = w.Member
+			}
+			if w.Soft {
+				queued = append(queued, node{w.Member, []waiter{{w, owner}}, true})
+			} else {
+				txns[i].calls = append(txns[i].calls, waiter{w, owner})
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(latest), func(a, b waiter) int {
-		switch {
-		case a.Soft == b.Soft:
-			return compareWeights(b.Member, a.Member)
-		case a.Soft:
-			return 1
-		}
-		return -1
-	})
+	strongerFirst := func(a, b node) int { return compareWeights(b.Member, a.Member) }
+	slices.SortFunc(txns, strongerFirst)
+	slices.SortFunc(queued, strongerFirst)
+	return append(txns, queued...)
 }
 
 func (w waiter) holder(i int) TxnID { return TxnID{w.HolderClients[i], w.HolderSeqs[i]} }
@@ -84,31 +102,38 @@ func (w waiter) hop() *wire.Hop {
 }
 
 func (s *Sweep) graph() graph {
-	places := make(map[TxnID]int32, len(s.waiters))
-	for v, w := range s.waiters {
-		places[IDOf(w.Member.GetId())] = int32(v)
+	g, places := make(graph, len(s.nodes)), make(map[TxnID]int32, len(s.nodes))
+	for v, n := range s.nodes {
+		if id := IDOf(n.Id); n.soft {
+			g[places[id]] = append(g[places[id]], int32(v))
+		} else {
+			places[id] = int32(v)
+		}
 	}
-	g := make(graph, len(s.waiters))
-	for v, w := range s.waiters {
-		for i := range w.Stamps {
-			if h, waits := places[w.holder(i)]; waits {
-				g[v] = append(g[v], h)
+	for v, n := range s.nodes {
+		for _, w := range n.calls {
+			for i := range w.Stamps {
+				if h, waits := places[w.holder(i)]; waits {
+					g[v] = append(g[v], h)
+				}
 			}
 		}
 	}
 	return g
 }
 
-func (s *Sweep) ask(w waiter, holder *wire.Member) check {
-	i := 0
-	for w.holder(i) != IDOf(holder.GetId()) {
-		i++
+// ask adds a check of an edge that the graph has.
+func (s *Sweep) ask(n node, holder *wire.TxnID) check {
+	for _, w := range n.calls {
+		for i, stamp := range w.Stamps {
+			if w.holder(i) == IDOf(holder) {
+				hop, r := w.hop(), requestTo(s.checks, w.owner)
+				hop.Stamp, r.Checks = stamp, append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder})
+				return check{w.owner, len(r.Checks) - 1}
+			}
+		}
 	}
-	hop := w.hop()
-	hop.Stamp = w.Stamps[i]
-	r := requestTo(s.checks, w.owner)
-	r.Checks = append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder.GetId()})
-	return check{w.owner, len(r.Checks) - 1}
+	panic("no such edge")
 }
 
 func requestTo(requests []*wire.SweepRequest, owner int) *wire.SweepRequest {
@@ -121,11 +146,12 @@ func requestTo(requests []*wire.SweepRequest, owner int) *wire.SweepRequest {
 // Verdicts returns one for each cycle whose every edge was seen again. Passing is always safe, and needs no second look.
 func (s *Sweep) Verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 	verdicts := make([]*wire.SweepRequest, len(s.checks))
-	for _, cycle := range s.cycles {
-		if story, stands := retell(cycle, checked); stands {
-			edge := s.checks[cycle[0].owner].Checks[cycle[0].index]
-			proof := &wire.Probe{Target: &wire.Member{Id: edge.Hop.Waiter}, Length: uint32(len(cycle)), Confirmation: &wire.Confirmation{Story: story}}
-			r := requestTo(verdicts, cycle[0].owner)
+	for _, c := range s.cycles {
+		if story, stands := retell(c.checks, checked); stands {
+			first := c.checks[0]
+			edge := s.checks[first.owner].Checks[first.index]
+			proof := &wire.Probe{Target: c.victim, Length: uint32(len(c.checks)), Confirmation: &wire.Confirmation{Story: story}}
+			r := requestTo(verdicts, first.owner)
 			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof})
 		}
 	}

@@ -30,12 +30,7 @@ type Tracker struct {
 
 	crumbs, oldCrumbs map[search]*wire.Hop
 	rotated           clock.Time
-	found             map[uint64]finding // by a cycle's path, and by just its members
-}
-
-type finding struct {
-	target *wire.Member
-	sent   clock.Time
+	confirmed         map[uint64]clock.Time // by a cycle's path
 }
 
 // Rest forgets what only mattered while the transaction waited.
@@ -99,23 +94,14 @@ func weigh(self *wire.Member, p *wire.Probe) {
 // confirm turns round a probe that has come home.
 func (t *Tracker) confirm(p *wire.Probe, now clock.Time) *wire.Probe {
 	if !p.Soft {
-		f, known := t.found[p.Path]
 		// Several rounds can be on their way round a long ring, and one confirmation will do.
-		if known && now.Sub(f.sent) < min(time.Duration(p.Length)*time.Millisecond, roundGap/2) {
+		if sent, known := t.confirmed[p.Path]; known && now.Sub(sent) < min(time.Duration(p.Length)*time.Millisecond, roundGap/2) {
 			return nil
 		}
-		if known {
-			p.Target = f.target
-		} else if t.found == nil || len(t.found) >= maxCrumbs {
-			t.found = map[uint64]finding{}
+		if t.confirmed == nil || len(t.confirmed) >= maxCrumbs {
+			t.confirmed = map[uint64]clock.Time{}
 		}
-		// The same members can be found through other calls, with other weights. Let the first verdict arrive.
-		if f, known := t.found[p.Path&members]; known && IDOf(f.target.GetId()) != IDOf(p.Target.GetId()) && now.Sub(f.sent) < roundGap/2 {
-			t.owed = true
-			return nil
-		}
-		f = finding{p.Target, now}
-		t.found[p.Path], t.found[p.Path&members] = f, f
+		t.confirmed[p.Path] = now
 	}
 	p.Confirmation = &wire.Confirmation{Closing: p.Hop}
 	return p

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"rowlock/internal/deadlock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/wire"
 )
@@ -106,7 +105,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 			h.transmit(r)
 		}
 	case wire.Status_DEADLOCK:
-		h.abort(c.txn, deadlock.ErrorOf(reply.Probe))
+		h.judged(r, reply.Probe)
 	default:
 		r.remove()
 		switch {

@@ -29,6 +29,7 @@ type Call struct {
 	noWait bool
 	limit  int
 	level  uint32
+	weight int64 // the keys that its transaction had locked when it began
 
 	packed []byte
 	parts  []part

@@ -43,7 +43,7 @@ func (h *Holder) member(t *Txn) *wire.Member {
 	if t.tracker == nil {
 		t.tracker = new(deadlock.Tracker)
 	}
-	return &wire.Member{Id: &wire.TxnID{Client: h.id, Seq: t.Seq}, Priority: t.Priority, Locked: t.Locked(), Born: t.Born}
+	return &wire.Member{Id: &wire.TxnID{Client: h.id, Seq: t.Seq}, Priority: t.Priority, Locked: h.weight(t), Born: t.Born}
 }
 
 func (h *Holder) startProbe(t *Txn, fresh bool) {
@@ -135,7 +135,7 @@ func (h *Holder) tendWaits(t *Txn) {
 			}
 		}
 	}
-	if old > 1 || old > 0 && t.changed {
+	if old > 1 || old > 0 && (t.changed || t.forked != 0) {
 		h.fork(t)
 	}
 	if old > 0 && t.changed || t.tracker != nil && t.tracker.Owed() {
@@ -146,15 +146,25 @@ func (h *Holder) tendWaits(t *Txn) {
 	}
 }
 
-// fork tells owners that the transaction has other calls: those who queue behind it may be waiting for what it
-// awaits elsewhere, and it may no longer rank as it did when it asked.
+// fork tells owners that the transaction has other calls, since those who queue behind it may be waiting for what it
+// awaits elsewhere, and what it weighs now. A weight that keeps changing is sent once a tick.
 func (h *Holder) fork(t *Txn) {
+	weight, soon := h.weight(t), h.now.Sub(t.forked) < TickEvery/2
 	for _, st := range t.stakes {
-		for _, r := range st.requests {
-			if r.waits() && !r.forked {
-				r.forked = true
-				h.sendFor(st, h.newRequest(wire.Op_FORK))
-			}
+		switch {
+		case slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && !r.forked }):
+		case !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.locked != weight }):
+			continue
+		case soon:
+			h.watch(t)
+			continue
 		}
+		for _, r := range st.requests {
+			r.forked, r.locked = r.waits(), weight
+		}
+		out := h.newRequest(wire.Op_FORK)
+		h.weigh(t, out)
+		h.sendFor(st, out)
+		t.forked = h.now
 	}
 }

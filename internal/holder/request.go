@@ -17,7 +17,7 @@ type request struct {
 	since   clock.Time // when it last left
 	sent    bool
 	forked  bool  // the owner knows that the transaction has other calls out
-	locked  int64 // the keys that the transaction had locked when this first left
+	locked  int64 // the weight that the owner knows
 	reserve tally // keys of a sharded table that it may yet be granted
 	total   int   // the sum for the owner to check; the same each time that it is sent
 }
@@ -46,7 +46,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	t.addCall(c)
 	if c.locks() {
-		c.level = t.level
+		c.level, c.weight = t.level, t.Locked()
 		h.nextPart(c)
 		return
 	}
@@ -139,12 +139,9 @@ func (h *Holder) sendRequest(r *request) {
 		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
 		out.Keys, out.Part, out.More = c.packed[p.start:p.end], uint32(c.next-c.firstPart()), c.continues(c.next+1)
 		out.Alone = !st.asked && len(t.stakes) == 1 && len(t.calls) == 1
-		if !r.sent {
-			r.locked = t.Locked()
-		}
-		// An owner must never know a greater weight than a probe that passed this call did.
-		if !out.Alone && len(t.calls) == 1 && r.locked == t.Locked() {
-			out.Weighed, out.Priority, out.Locked, out.Born, out.Holds = true, t.Priority, r.locked, t.Born, st.belief == held
+		if !out.Alone {
+			h.weigh(t, out)
+			r.locked, out.Holds = out.Locked, st.belief == held
 		}
 		out.Limit = uint32(c.limit - len(c.Picked))
 		if out.Total = uint32(r.total); c.table.IsSharded() && r.op == wire.Op_LOCK_AVAILABLE {
@@ -237,8 +234,10 @@ func (h *Holder) finishIfAnswered(c *Call) {
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.calls = slices.DeleteFunc(t.calls, func(o *Call) bool { return o == c })
-	if len(t.calls) == 0 && t.tracker != nil {
-		t.tracker.Rest()
+	if len(t.calls) == 0 {
+		if t.pin = nil; t.tracker != nil {
+			t.tracker.Rest()
+		}
 	}
 	c.Err, c.txn, t.idleSince = err, nil, 0
 	h.env.Finished(c)

@@ -37,6 +37,8 @@ type Txn struct {
 	changed bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker *deadlock.Tracker
 	inLine  bool // it is in probing.nudged
+	pin     *pin
+	forked  clock.Time // when owners were last sent a FORK
 
 	// Most transactions' lists fit here.
 	stakeList [3]*stake

@@ -225,7 +225,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))
 	case wire.Op_FORK:
 		if rec != nil {
-			rec.fork()
+			rec.fork(r)
 		}
 	case wire.Op_PROBE:
 		if rec != nil && deadlock.Plausible(r.Probe) {

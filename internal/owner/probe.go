@@ -144,9 +144,6 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	}
 	switch o.relay.Confirm(p, describe(waiter, e)) {
 	case deadlock.Forward:
-		if w := waiter.waitingCall(call); !p.Soft && deadlock.IDOf(p.Target.GetId()) != waiter.id() && deadlock.Weaker(w.member(waiter.id()), p.Target) {
-			w.outgrown = true // the probe found it stronger than it is known here, so no sweep may choose it as well
-		}
 		o.forwardProbe(waiter, p, &o.following)
 		return true
 	case deadlock.Pass:

@@ -43,21 +43,17 @@ type waitingCall struct {
 
 	priority, locked, born int64
 	weighed                bool // those three are known
-	outgrown               bool // other calls may have changed them
 }
 
 func (w *waitingCall) weigh(r *wire.Request) {
 	w.weighed, w.priority, w.locked, w.born = r.Weighed, r.Priority, r.Locked, r.Born
 }
 
-// ranked reports whether rec waits, can be told, and as far as is known ranks as it did when it asked.
-func (rec *record) ranked() bool {
-	if len(rec.waiting) != 1 {
-		return false
-	}
-	w := &rec.waiting[0]
-	return w.weighed && !w.outgrown && w.link != nil && !w.link.closed
-}
+// ranked reports whether the call can be chosen from here: its weight is known, and its client can be told.
+func (w *waitingCall) ranked() bool { return w != nil && w.weighed && w.link != nil && !w.link.closed }
+
+// ranked reports whether rec has just one call waiting, which is ranked.
+func (rec *record) ranked() bool { return len(rec.waiting) == 1 && rec.waiting[0].ranked() }
 
 // member describes a record that is ranked.
 func (rec *record) member() *wire.Member { return rec.waiting[0].member(rec.id()) }
@@ -131,9 +127,9 @@ func (rec *record) withdraw(id uint64) waitingCall {
 	return rec.stopWaiting(id)
 }
 
-func (rec *record) fork() {
+func (rec *record) fork(r *wire.Request) {
 	rec.locks.Fork()
 	for i := range rec.waiting {
-		rec.waiting[i].outgrown = true
+		rec.waiting[i].weigh(r)
 	}
 }

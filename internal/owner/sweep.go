@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
 	"rowlock/internal/locktable"
@@ -33,7 +35,7 @@ type SweepJob struct {
 	delivered, passed int
 }
 
-// Sweep takes one step, which deals with at most one call, and reports whether there are more.
+// Sweep takes one step, which deals with at most one transaction, and reports whether there are more.
 func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 	o.begin(now)
 	switch r := j.Request; {
@@ -93,7 +95,7 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 		if j.left == 0 {
 			j.shard++
 		}
-		if rec.ranked() {
+		if len(rec.waiting) > 0 {
 			o.report(j, rec)
 			break
 		}
@@ -102,12 +104,25 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 }
 
 func (o *Owner) report(j *SweepJob, rec *record) {
-	defer o.work(rec.shard)   // reading the edges can let a call pass
-	edges := o.readEdges(rec) // of one call, so all hard or all soft
-	if len(edges) == 0 {
+	if !slices.ContainsFunc(rec.waiting, func(w waitingCall) bool { return w.ranked() }) {
 		return
 	}
-	w := &wire.Waiter{Member: rec.member(), Call: edges[0].Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: edges[0].Soft}
+	defer o.work(rec.shard) // reading the edges can let a call pass
+	for edges := o.readEdges(rec); len(edges) > 0; {
+		n := 1
+		for n < len(edges) && edges[n].Call == edges[0].Call {
+			n++
+		}
+		if call := rec.waitingCall(edges[0].Call); call.ranked() {
+			j.add(rec, call, edges[:n])
+		}
+		edges = edges[n:]
+	}
+}
+
+// add reports one call, whose edges are all hard or all soft.
+func (j *SweepJob) add(rec *record, call *waitingCall, edges []locktable.Edge) {
+	w := &wire.Waiter{Member: call.member(rec.id()), Call: call.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: edges[0].Soft}
 	first := (j.turn + rec.txn) * uint64(j.share)
 	for i := range uint64(min(len(edges), j.share)) {
 		e := edges[(first+i)%uint64(len(edges))]
@@ -117,9 +132,9 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 	j.Reply.Waiters, j.gathered = append(j.Reply.Waiters, w), j.gathered+len(w.Stamps)
 }
 
-// sightAgain returns an edge and its waiter, or nil unless the edge has stood, and the waiter ranked, as when it was gathered.
+// sightAgain returns an edge and its waiter, or nil unless the edge has stood since it was gathered, and the waiter can be told.
 func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
-	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.ranked() {
+	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.waitingCall(was.Hop.Call).ranked() {
 		if holder := o.find(deadlock.IDOf(was.Holder), waiter.shard); holder != nil {
 			if e, found := waiter.locks.EdgeTo(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
 				return waiter, e

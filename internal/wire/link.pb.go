@@ -47,7 +47,7 @@ const (
 	// Asks for the transaction's tenure.
 	Op_CHECK   Op = 10
 	Op_RELEASE Op = 11
-	// Says that the transaction waits in other places too. Not answered.
+	// Says that the transaction waits in other places too, and what it weighs now. Not answered.
 	Op_FORK Op = 12
 	// Not answered.
 	Op_PROBE Op = 13
@@ -284,7 +284,7 @@ type Request struct {
 	Total uint32 `protobuf:"varint,21,opt,name=total,proto3" json:"total,omitempty"`
 	// LOCK_AVAILABLE: the most keys to take.
 	Limit uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
-	// What ranks the transaction as a victim. It is sent unless the call is alone, or other calls may change it.
+	// What ranks the transaction as a victim. It comes with each call that is not alone, and with FORK.
 	Weighed  bool  `protobuf:"varint,26,opt,name=weighed,proto3" json:"weighed,omitempty"`
 	Priority int64 `protobuf:"zigzag64,27,opt,name=priority,proto3" json:"priority,omitempty"`
 	Locked   int64 `protobuf:"varint,28,opt,name=locked,proto3" json:"locked,omitempty"`

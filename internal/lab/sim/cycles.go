@@ -47,6 +47,10 @@ func (r *run) findEdges() {
 				h.txn.involved = r.version + 1
 				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
 					edges = append(edges, old[i])
+				} else if i := slices.IndexFunc(w.ask.earlier, func(e edge) bool { return e.holder == h.txn }); i >= 0 {
+					// To the application it is one wait, so asking again buys no time.
+					edges, fresh = append(edges, edge{w.ask, h.txn, shard, w.ask.earlier[i].since}), true
+					w.ask.earlier = slices.Delete(w.ask.earlier, i, i+1)
 				} else {
 					edges, fresh = append(edges, edge{w.ask, h.txn, shard, r.Now}), true
 				}
@@ -137,12 +141,18 @@ func (r *run) checkChoice(a *ask) {
 			}
 		}
 	}
-	r.fail(RightVictim, "%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges)
+	// One that has outgrown a verdict shows an old weight for a while. It must refuse what that leads to wrongly.
+	if a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges); !v.outgrew {
+		r.fail(RightVictim, "%s", a.wrong)
+	}
 }
 
 // judgeVictim follows a client's learning that t is one.
 func (r *run) judgeVictim(t *txn) {
 	r.counts.Victims++
+	if t.victim = t.asks[t.client.Reply.Id]; t.victim.wrong != "" {
+		r.fail(RightVictim, "%s", t.victim.wrong)
+	}
 	var story *deadlock.Error
 	if !errors.As(t.cause, &story) || story.Length < 2 || len(story.Cycle) != story.Length || r.txns[story.Cycle[0].Waiter] != t {
 		r.fail(RealCycle, "%s is told: %v", t, t.cause)

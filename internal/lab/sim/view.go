@@ -47,6 +47,10 @@ type ask struct {
 	table  int
 	calls  []*call // it belongs to one of these
 	cycles []*knot // those that it has been in
+
+	edges   []edge // as they stood when an owner failed it
+	earlier []edge // the same of the ask that it repeats, whose verdict was outgrown
+	wrong   string // why it should not have been failed
 }
 
 // wanted reports whether the application is surely still waiting for a.
@@ -60,6 +64,7 @@ type standing struct {
 	present  bool // it holds or awaits something
 	involved int  // the last version in which it waited or blocked someone, plus one
 	victim   *ask // the call that an owner has failed
+	outgrew  bool // it has asked again after a verdict
 	place    int  // in the graph being built
 }
 
@@ -77,6 +82,10 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
 				return c.table != table || c.mode != mode || set&^c.keys != 0
 			})}
+			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
+				t.asks[m.Id].earlier, t.outgrew = t.asks[c.Reply.Id].edges, true
+				r.counts.Outgrown++
+			}
 		}
 		t.asks[m.Id].add(claimOf(set, mode))
 	case wire.Op_PROBE, wire.Op_FORK:
@@ -99,6 +108,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	case m.Status == wire.Status_DEADLOCK:
 		r.look(n) // the cycle may have closed in this very step
 		t.victim = t.asks[m.Id]
+		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
 		r.checkChoice(t.victim)
 		if n.Sweeping {
 			r.counts.Swept++

@@ -28,6 +28,7 @@ type bed struct {
 	waits           int
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
+	onVerdict       func(*Node, *Client)
 }
 
 func newBed(seed uint64, roundTrip time.Duration) *bed {
@@ -63,7 +64,10 @@ func (d *bed) Requested(_ *Client, r *wire.Request) {
 	}
 }
 
-func (d *bed) Replied(_ *Node, _ *Client, r *wire.Reply) {
+func (d *bed) Replied(n *Node, c *Client, r *wire.Reply) {
+	if r.Status == wire.Status_DEADLOCK && d.onVerdict != nil {
+		d.onVerdict(n, c)
+	}
 	if r.Kind == wire.Kind_NUDGE || r.Kind == wire.Kind_PROBED {
 		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
 	}

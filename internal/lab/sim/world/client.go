@@ -15,9 +15,9 @@ type Client struct {
 	Process
 	Holder *holder.Holder
 	Lease  time.Duration
+	Reply  wire.Reply // the one being handled
 
 	asleep bool
-	reply  wire.Reply
 }
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.

@@ -153,13 +153,13 @@ func (k *conn) request(b []byte) {
 
 func (k *conn) reply(b []byte) {
 	c := k.client
-	r := &c.reply
-	*r = wire.Reply{}
+	r := &c.Reply
 	must(0, r.UnmarshalVT(b))
 	if w := c.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", c.Name, k.node.Name, k.number, w.showReply(c, r))
 	}
 	c.Holder.Receive(k.near, (*clientEnd)(k), r, c.Clock())
+	*r = wire.Reply{}
 }
 
 // As in TCP, and in package driver.

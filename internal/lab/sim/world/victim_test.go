@@ -1,0 +1,96 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
+)
+
+// apart returns a table on each of n owners.
+func (d *bed) apart(n int) (tables []int) {
+	for table := 0; len(tables) < n; table++ {
+		owner := d.etcd.shards[table].owner.node
+		if !slices.ContainsFunc(tables, func(o int) bool { return d.etcd.shards[o].owner.node == owner }) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// take locks keys that are free.
+func (d *bed) take(t *txn, table int, keys ...int) {
+	for _, key := range keys {
+		granted := false
+		for t.lock(table, keyspace.Exclusive, key, func(err error) { granted = must(true, err) }); !granted; {
+			d.Step()
+		}
+	}
+}
+
+func (t *txn) lost() bool {
+	return errors.Is(t.client.Holder.Err(&t.Txn, t.client.Clock()), deadlock.Err)
+}
+
+// A is chosen, but before it hears it gains keys and closes the cycle again through another call. Now B is the weaker.
+func TestAVerdictThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
+	for _, stall := range []time.Duration{20, 100, 300, 450} {
+		d := newBed(1, time.Millisecond)
+		a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(3)
+		d.take(a, tables[0], 1)
+		d.take(b, tables[1], 1)
+		d.take(b, tables[2], 1)
+		d.onVerdict = func(n *Node, c *Client) {
+			d.Deafen(n.Host, c.Host, stall*time.Millisecond)
+			d.onVerdict = nil
+		}
+		b.lock(tables[0], keyspace.Exclusive, 1, func(error) {})
+		for a.lock(tables[1], keyspace.Exclusive, 1, func(error) {}); d.onVerdict != nil; {
+			d.Step()
+		}
+		d.take(a, tables[0], 2, 3, 4)
+		granted := 0
+		a.lock(tables[2], keyspace.Exclusive, 1, func(err error) {
+			if err == nil {
+				granted++
+			}
+		})
+		if d.run(2 * time.Second); a.lost() || !b.lost() || granted != 1 {
+			t.Errorf("with a stall of %d ms: A lost: %t, B lost: %t, A has its key: %t", stall, a.lost(), b.lost(), granted == 1)
+		}
+	}
+}
+
+func TestMembersThatKeepGainingKeysCannotOutgrowEveryVerdict(t *testing.T) {
+	for _, n := range []int{2, 3, 8, 50} {
+		d := newBed(1, 10*time.Millisecond)
+		var members []*txn
+		var closed time.Duration
+		d.ring(n, func(all []*txn, tables []int) {
+			members, closed = all, d.Now
+			for i, m := range all {
+				var gain func(key int)
+				gain = func(key int) {
+					m.lock(tables[i], keyspace.Exclusive, key, func(err error) {
+						if err == nil {
+							gain(key + 1)
+						}
+					})
+				}
+				gain(1)
+			}
+		})
+		for members == nil || len(d.broken) == 0 && d.Now < closed+2*time.Second {
+			d.Step()
+		}
+		if d.run(time.Second); len(d.broken) != 1 {
+			t.Errorf("the victims of a ring of %d came after %v", n, d.broken)
+		}
+		t.Log(n, d.broken)
+	}
+}
