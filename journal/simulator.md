@@ -51,6 +51,8 @@ although both would just fit. The obvious fix let three concurrent calls pass th
 - It allowed no excuse for slow links, which rule 12 does. Four seeds in 100,000 had a cycle stand 2 s while messages were held up by as much as
   0.4 to 0.9 s each. The bound is now 2 s, or 0.5 s and three round trips a member if that is more (355d538).
 - It took the nudge that answers a client's own failed confirmation for a message to a bystander.
+- It excuses a detection message from a client whose call is held up on its way, but took every stall of a connection to be over in 0.6 s, by when a client has redialled.
+  One on an idle connection goes unnoticed, and held up a later call in 2 seeds of 150,000. That check now goes by the stall's true end.
 - It looked only between steps, and so missed cycles of two that an owner closes and breaks in one (540a947).
 
 ## Planted bugs

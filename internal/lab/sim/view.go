@@ -90,7 +90,8 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		t.asks[m.Id].add(claimOf(set, mode))
 	case wire.Op_PROBE, wire.Op_FORK:
 		// A client cannot tell a call that waits from one that is held up on its way.
-		if t.involved == 0 && 2*(r.Latency+r.Jitter) < 9*time.Millisecond && !r.disturbed(t.began, world.Everyone) {
+		stalled := func(f *world.Fault) bool { return f.Held > t.began && f.A == c.Host && f.Among(t.hosts) }
+		if t.involved == 0 && 2*(r.Latency+r.Jitter) < 9*time.Millisecond && !r.disturbed(t.began, world.Everyone) && !slices.ContainsFunc(r.Faults, stalled) {
 			r.fail(Quiet, "%s sends %s", t, m.Op)
 		}
 	}

@@ -39,6 +39,7 @@ type Fault struct {
 	A, B     Hosts
 	From, To time.Duration
 	Extra    time.Duration // what a Delay adds to each message
+	Held     time.Duration // until when a Stall holds up its connection: past To, if that is idle and nobody notices
 }
 
 // Among reports whether f comes between any of the given hosts.
@@ -138,7 +139,7 @@ func (w *World) Cut(late time.Duration) {
 func (w *World) Stall(d time.Duration) {
 	if k := w.pick(); k != nil {
 		// However long it lasts, a client need lose only the time that it takes to notice.
-		w.note(Stall, k.client.Host, k.node.Host, min(d, 600*time.Millisecond))
+		w.note(Stall, k.client.Host, k.node.Host, min(d, 600*time.Millisecond)).Held = w.Now + d
 		for _, p := range [][]*pipe{{&k.up}, {&k.down}, {&k.up, &k.down}}[w.Rand.IntN(3)] {
 			p.held = max(p.held, w.Now+d)
 		}
