@@ -2,6 +2,7 @@ package rowlock_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -106,9 +107,10 @@ func TestConcurrentCallsShareTheLimitAndRefusedOnesChangeNothing(t *testing.T) {
 		if held := heldOf(t, c, table, sequence(0, candidates)); len(held) > limit || !slices.Equal(held, granted) {
 			t.Fatalf("round %d: holds %v after being granted %v", round, held, granted)
 		}
-		// Any three fit, even if every key is counted for each call that names it.
-		if refused := slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(refused) > len(asked)-3 {
-			t.Fatalf("round %d: %d calls were refused", round, len(refused))
+		for i, err := range errs {
+			if with := slices.Sorted(slices.Values(slices.Concat(granted, asked[i]))); err != nil && len(slices.Compact(with)) <= limit {
+				t.Fatalf("round %d: %v was refused, and fits with %v", round, asked[i], granted)
+			}
 		}
 		release(t, txn)
 	}
@@ -145,6 +147,57 @@ func TestAWaitingCallKeepsItsRoom(t *testing.T) {
 	release(t, b)
 	wantOutcome(t, waiting, nil)
 	wantFree(t, c, table, 4)
+}
+
+func TestAKeyThatSeveralCallsNameCountsOnce(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newShardedTable()
+	a, b := c.Begin(), c.Begin()
+	lock(t, a, table, rowlock.Shared, 1)
+	lock(t, b, table, rowlock.Shared, 1, 2)
+	// One key is an upgrade, and the other is new twice.
+	first, second := start(t, a, table, rowlock.Exclusive, 1, 2), start(t, a, table, rowlock.Exclusive, 1, 2)
+	wantWaiting(t, first, second)
+	got, _, err := a.LockAvailable(soon(t), table, rowlock.Shared, 3, ints(1, 2, 3)...)
+	if err != nil || len(got) != 3 {
+		t.Fatalf("got %v: %v", got, err)
+	}
+	lock(t, a, table, rowlock.Shared, 2, 3)
+	tryLock(t, a, table, rowlock.Shared, rowlock.ErrLimit, 2, 4)
+	release(t, b)
+	wantOutcome(t, first, nil)
+	wantOutcome(t, second, nil)
+	wantFree(t, c, table, 4)
+}
+
+// With keys enough for several requests to each shard, and beside a call that is refused.
+func TestBigOverlappingCallsThatFitAreAllGranted(t *testing.T) {
+	t.Parallel()
+	const limit = 1500
+	c, table := dial(t, shared), newShardedTable()
+	setTable(t, table, "--exact-limit", "1500")
+	awaitLimit(t, c, table, limit)
+	keys := make([]rowlock.Key, 2*limit)
+	for i := range keys {
+		keys[i] = rowlock.Bytes(fmt.Appendf(nil, "%01000d", i))
+	}
+	for range 3 {
+		txn := c.Begin()
+		var calls sync.WaitGroup
+		ask := func(keys []rowlock.Key, want error) {
+			calls.Go(func() {
+				if _, err := txn.Lock(t.Context(), table, rowlock.Exclusive, keys...); !errors.Is(err, want) {
+					t.Errorf("%d keys: got %v, want %v", len(keys), err, want)
+				}
+			})
+		}
+		ask(keys[:limit], nil)
+		ask(keys[limit/2:limit], nil)
+		ask(keys[:limit], nil)
+		ask(keys, rowlock.ErrLimit)
+		calls.Wait()
+		release(t, txn)
+	}
 }
 
 func TestEachKeyOfAShardedTableHasARisingFence(t *testing.T) {

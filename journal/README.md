@@ -48,6 +48,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [hot-keys](hot-keys.md) | who goes first |
 | [keeping-gaps](keeping-gaps.md) | one covering range, or several |
 | [lock-memory](lock-memory.md) | whom to refuse |
+| [sharded-limit](sharded-limit.md) | guess high, and count only when refused |
 | **Deadlocks** | |
 | [finding-cycles](finding-cycles.md) | probes, not detectors |
 | [tangles](tangles.md) | a sweep on demand, and a cap on probes |

@@ -55,14 +55,13 @@ The last checked 1.4 million holds, 3.3 million fences, 199,000 blocked calls an
 Its own longest stall was 164 ms. The slowest failover of any run took 3.7 s.
 
 **The bug.** On a sharded table, `LockAvailable` beside another call of its transaction counted that call's keys twice: the owner had granted them, and the
-client still kept room for them. So it skipped free keys, or failed with `ErrLimit`, although all fitted. Fixed in 904ae7a. A request that is sent again still counts cautiously.
+client still kept room for them. So it skipped free keys, or failed with `ErrLimit`, although all fitted. Fixed in 904ae7a. [The rest of that family](sharded-limit.md) was fixed later, and this check no longer excuses it.
 
 **Where this check was wrong.** It took `ErrDeadlock` from a `TryLock` for a wait, when a concurrent call had made the transaction a victim; now it requires such a call.
 And it knew a killed transaction by the reason in its error, which a client that is paused through the kill never gets. Now it records the kill.
 
 **Not checked here:** partitions between nodes, clocks (rule 21), TLS, the public API, restores, retries through `Run`, full rate and full scale.
-Rule 13 is checked only as far as clients can see: the cycle that was reported *can* have stood at one instant. Two calls that name the same new key of a
-sharded table may count it twice, as [documented](../docs/guarantees.md#limits); rule 9 itself does not allow that.
+Rule 13 is checked only as far as clients can see: the cycle that was reported *can* have stood at one instant.
 
 ## A second reading of changed tests
 

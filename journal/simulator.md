@@ -41,13 +41,9 @@ None had been seen by another test. The seeds are those of the commit before eac
 
 The last came after 130,000 clean seeds of the same run. A clean 100,000 shows that such bugs are rare, not that none is left.
 
-## What still stands
-
-**Keys counted twice.** While two calls of a transaction are out on a sharded table, keys can be counted twice, so one of them can get `ErrLimit`
-although both would just fit. The obvious fix let three concurrent calls pass the limit, on paper, and was dropped: the bound matters more.
-
 ## Where the oracle was wrong
 
+- It excused keys of a sharded table that were [counted twice](sharded-limit.md).
 - It allowed no excuse for slow links, which rule 12 does. Four seeds in 100,000 had a cycle stand 2 s while messages were held up by as much as
   0.4 to 0.9 s each. The bound is now 2 s, or 0.5 s and three round trips a member if that is more (355d538).
 - It took the nudge that answers a client's own failed confirmation for a message to a bystander.

@@ -38,12 +38,10 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 	case wire.Op_COUNT:
 		r.remove()
 		if reply.Status != wire.Status_OK {
-			h.finish(c, failure(c, reply))
+			h.cutShort(c, failure(c, reply))
 			return
 		}
-		c.parts[c.next].missing = int(reply.Entries)
-		c.next++
-		h.nextPart(c)
+		h.counted(r, reply)
 	default:
 		h.lockAnswered(r, reply)
 	}
@@ -108,13 +106,8 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		h.judged(r, reply.Probe)
 	default:
 		r.remove()
-		switch {
-		case reply.Status == wire.Status_OVER_LIMIT && c.startCounting():
-			h.nextPart(c)
-		case len(c.Picked) > 0:
-			h.finish(c, nil) // what it has taken so far is its answer
-		default:
-			h.finish(c, failure(c, reply))
+		if reply.Status != wire.Status_OVER_LIMIT || !h.overLimit(r, int(reply.Entries)) {
+			h.cutShort(c, failure(c, reply))
 		}
 	}
 }
@@ -126,17 +119,15 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 	case reply.Status == wire.Status_WITHDRAWN:
 		r.remove()
 		r.stake.setEntries(reply.Retained)
-		if c != nil && len(c.Picked) > 0 {
-			h.finish(c, nil)
-		} else if c != nil {
-			h.finish(c, ErrWithdrawn)
+		if c != nil {
+			h.cutShort(c, ErrWithdrawn)
 		}
-	case reply.Status == wire.Status_OK && c != nil && c.count != counting && h.now < r.stake.shard.trustedUntil() && h.vouched(r, reply):
+	case reply.Status == wire.Status_OK && c != nil && c.census == nil && h.now < r.stake.shard.trustedUntil() && h.vouched(r, reply):
 		h.granted(r, reply)
-		if c.next == len(c.parts) || len(c.Picked) > 0 {
+		if c.next == len(c.parts) {
 			h.finish(c, nil)
 		} else {
-			h.finish(c, ErrWithdrawn)
+			h.cutShort(c, ErrWithdrawn)
 		}
 	}
 }

@@ -38,7 +38,7 @@ type Call struct {
 
 	txn      *Txn // nil once finished
 	requests []*request
-	count    countState
+	census   *census // set while its keys are being counted
 }
 
 // A part is as many of a call's keys in one shard as fit a request.
@@ -46,7 +46,6 @@ type part struct {
 	shard      int
 	start, end int // in Call.packed
 	keys       int
-	missing    int // how many the transaction may not hold yet
 }
 
 // maxKeptKeys bounds the buffers that a reused Call keeps.
@@ -162,7 +161,7 @@ func (c *Call) pack(shards int, keys []keyspace.Key) {
 		}
 		start := len(c.packed)
 		c.packed = keyspace.Pack(c.packed, keys[:n])
-		c.parts = append(c.parts, part{shard: shard, start: start, end: len(c.packed), keys: n, missing: n})
+		c.parts = append(c.parts, part{shard: shard, start: start, end: len(c.packed), keys: n})
 		keys = keys[n:]
 	}
 }
@@ -171,9 +170,12 @@ func (c *Call) locks() bool {
 	return c.op == wire.Op_LOCK || c.op == wire.Op_LOCK_RANGE || c.op == wire.Op_LOCK_AVAILABLE
 }
 
+// partOut returns the packed keys of the part that is out.
+func (c *Call) partOut() []byte { return c.packed[c.parts[c.next].start:c.parts[c.next].end] }
+
 // continues reports whether part i belongs with the one before it, to be granted together.
 func (c *Call) continues(i int) bool {
-	return c.op == wire.Op_LOCK && c.count != counting && i > 0 && i < len(c.parts) && c.parts[i].shard == c.parts[i-1].shard
+	return c.op == wire.Op_LOCK && i > 0 && i < len(c.parts) && c.parts[i].shard == c.parts[i-1].shard
 }
 
 // firstPart returns where the parts begin that are granted together with the one that is out.

@@ -20,6 +20,7 @@ type request struct {
 	locked  int64 // the weight that the owner knows
 	reserve tally // keys of a sharded table that it may yet be granted
 	total   int   // the sum for the owner to check; the same each time that it is sent
+	counted bool  // total is from a census, and no guess
 }
 
 // waits reports whether r may be standing in a queue.
@@ -40,9 +41,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	if c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
-		for _, o := range t.calls {
-			o.forgetCount()
-		}
+		t.spoilCensuses()
 	}
 	t.addCall(c)
 	if c.locks() {
@@ -67,15 +66,15 @@ func (t *Txn) addCall(c *Call) {
 
 // nextPart asks for the parts from c.next that are granted together, or finishes c if there are none.
 func (h *Holder) nextPart(c *Call) {
-	t := c.txn
-	if c.count == counting && c.next == len(c.parts) {
-		c.count, c.next = counted, 0
-	}
 	if c.next == len(c.parts) || c.op == wire.Op_LOCK_AVAILABLE && len(c.Picked) >= c.limit {
 		h.finish(c, nil)
 		return
 	}
-	s := &h.shards[c.parts[c.next].shard]
+	h.askShard(c, c.parts[c.next].shard, c.op)
+}
+
+func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
+	t, s := c.txn, &h.shards[shard]
 	if err := h.overloaded(t, s); err != nil {
 		h.finish(c, err)
 		return
@@ -86,11 +85,9 @@ func (h *Holder) nextPart(c *Call) {
 	if r.stake != nil {
 		r = new(request)
 	}
-	*r = request{stake: st, call: c, op: c.op, level: c.level}
-	if c.count == counting {
-		r.op = wire.Op_COUNT
-	} else if c.table.IsSharded() && c.op == wire.Op_LOCK {
-		c.admit(r)
+	*r = request{stake: st, call: c, op: op, level: c.level}
+	if c.table.IsSharded() && op != wire.Op_COUNT {
+		r.admit()
 	}
 	h.ask(r)
 	if len(t.calls) > 1 {
@@ -135,21 +132,20 @@ func (h *Holder) sendRequest(r *request) {
 	out := h.newRequest(r.op)
 	out.Id, out.Level = r.id, r.level
 	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
-		p := c.parts[c.next]
 		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
-		out.Keys, out.Part, out.More = c.packed[p.start:p.end], uint32(c.next-c.firstPart()), c.continues(c.next+1)
+		if r.op == wire.Op_COUNT {
+			out.Keys = c.census.questions.partOut()
+		} else {
+			out.Keys, out.Part, out.More = c.partOut(), uint32(c.next-c.firstPart()), c.continues(c.next+1)
+		}
 		out.Alone = !st.asked && len(t.stakes) == 1 && len(t.calls) == 1
 		if !out.Alone {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, st.belief == held
 		}
 		out.Limit = uint32(c.limit - len(c.Picked))
-		if out.Total = uint32(r.total); c.table.IsSharded() && r.op == wire.Op_LOCK_AVAILABLE {
-			c.reserve(r)
-			// Sent again, it may itself have added to what the owner counts.
-			if out.Elsewhere = uint32(r.elsewhere()); !r.sent {
-				out.Total = out.Elsewhere + uint32(st.entries[c.table])
-			}
+		if c.table.IsSharded() {
+			r.fillInSums(out)
 		}
 	}
 	r.sent, r.since, st.asked = true, h.now, true
@@ -175,11 +171,14 @@ func (r *request) remove() {
 // Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
 // finishes when it has; until then the caller may still Abandon it.
 func (h *Holder) Withdraw(c *Call, now clock.Time) {
-	h.now = now
-	if c.txn != nil && c.locks() && c.requests[0].sent && c.requests[0].stake.shard.bound {
+	switch h.now = now; {
+	case c.txn == nil:
+	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
 		h.withdraw(c.requests[0])
-	} else {
-		h.Abandon(c, now)
+	case len(c.requests) == 0:
+		h.cutShort(c, ErrWithdrawn)
+	default:
+		h.abandon(c, ErrWithdrawn)
 	}
 }
 
@@ -213,7 +212,8 @@ func (h *Holder) abandon(c *Call, err error) {
 }
 
 func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
-	for i := len(t.calls) - 1; i >= 0; i-- {
+	// The end of one call can start a census, and so end another.
+	for i := len(t.calls) - 1; i >= 0; i = min(i, len(t.calls)) - 1 {
 		if c := t.calls[i]; which(c) {
 			h.abandon(c, err)
 		}
@@ -231,6 +231,14 @@ func (h *Holder) finishIfAnswered(c *Call) {
 	}
 }
 
+// cutShort fails c, unless it is a LockAvailable that has taken some keys: those are its answer.
+func (h *Holder) cutShort(c *Call, err error) {
+	if len(c.Picked) > 0 {
+		err = nil
+	}
+	h.finish(c, err)
+}
+
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.calls = slices.DeleteFunc(t.calls, func(o *Call) bool { return o == c })
@@ -241,4 +249,5 @@ func (h *Holder) finish(c *Call, err error) {
 	}
 	c.Err, c.txn, t.idleSince = err, nil, 0
 	h.env.Finished(c)
+	h.startCensus(t)
 }

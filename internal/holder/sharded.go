@@ -5,49 +5,61 @@ import (
 	"rowlock/internal/wire"
 )
 
-// A sharded table's exact limit holds for the sum over its shards, which only the client knows. So a call tells its
-// first shard the most that the transaction can come to retain, taking every key of every call that is out for a new
-// one. If that is over the limit, the call is refused before anything has changed. Only then is it worth asking each
-// shard how many of its keys really are new, and trying once more. A call that has passed its first shard is not
-// refused later, since all that came after it have left it room.
+// A sharded table's exact limit holds for the sum over its shards, which only the client knows. A call is admitted
+// if its keys fit together with what the transaction holds and what its earlier calls may yet be granted. Then the
+// last call admitted has vouched for all of them, and a call that has passed its first shard is not refused later.
 //
-// LockAvailable cannot know how many keys it will get, so each of its shards decides for itself.
-
-type countState uint8
-
-const (
-	guessing countState = iota
-	counting
-	counted
-)
+// So a call tells its first shard a guess at that sum, which takes every key of every call that is out for a new
+// one. Only if the guess is refused is the true sum worth finding (see census), and the call tries once more.
+//
+// LockAvailable cannot know how many keys it will get, so each of its parts is admitted by itself.
 
 type tally struct {
 	table keyspace.Table
 	keys  int
 }
 
-// reserve notes what c may yet be granted through r and its later parts.
-func (c *Call) reserve(r *request) {
-	r.reserve = tally{table: c.table}
+// mostToCome returns how many keys c may yet be granted.
+func (c *Call) mostToCome() (keys int) {
 	for _, p := range c.parts[c.firstPart():] {
-		r.reserve.keys += p.missing
+		keys += p.keys
 	}
 	if c.op == wire.Op_LOCK_AVAILABLE {
-		r.reserve.keys = min(r.reserve.keys, c.limit-len(c.Picked))
+		return min(keys, c.limit-len(c.Picked))
 	}
+	return keys
 }
 
-// admit reserves room for a lock request. If it is the call's first, and may add a key, the owner is to check the sum.
-func (c *Call) admit(r *request) {
-	if c.reserve(r); c.firstPart() == 0 && r.reserve.keys > 0 {
+// admit reserves room for r and its call's later parts, and notes the sum for the owner to check.
+func (r *request) admit() {
+	c := r.call
+	r.reserve = tally{c.table, c.mostToCome()}
+	switch {
+	case c.census != nil:
+		r.total, r.counted, c.census = c.census.total, true, nil
+	case c.op == wire.Op_LOCK && c.next == 0:
 		r.total = r.reserve.keys + r.elsewhere() + r.stake.entries[c.table]
 	}
 }
 
-// elsewhere returns what the transaction retains in other shards, and what its other calls may add in any.
+// fillInSums is for a request about to leave. LockAvailable's owner adds the keys that it picks.
+func (r *request) fillInSums(out *wire.Request) {
+	if r.op != wire.Op_LOCK_AVAILABLE {
+		out.Total = uint32(r.total)
+		return
+	}
+	// Sent again, it may itself have added to what the owner counts, so no total can be trusted.
+	if r.counted = r.counted && !r.sent; r.counted {
+		out.Elsewhere, out.Total = uint32(r.total), uint32(r.total)
+	} else if out.Elsewhere = uint32(r.elsewhere()); !r.sent {
+		out.Total = out.Elsewhere + uint32(r.stake.entries[r.call.table])
+	}
+}
+
+// elsewhere returns what the transaction retains in other shards, and the most that its other calls may add in any.
 func (r *request) elsewhere() (entries int) {
-	table := r.call.table
-	for _, st := range r.stake.txn.stakes {
+	t, table := r.stake.txn, r.call.table
+	for _, st := range t.stakes {
 		if st != r.stake {
 			entries += st.entries[table]
 		}
@@ -57,29 +69,12 @@ func (r *request) elsewhere() (entries int) {
 			}
 		}
 	}
+	for _, o := range t.calls {
+		if o.census != nil && o.table == table {
+			entries += o.mostToCome()
+		}
+	}
 	return entries
-}
-
-// startCounting reports whether a call that was over the limit may fit after all.
-func (c *Call) startCounting() bool {
-	if c.op != wire.Op_LOCK || !c.table.IsSharded() || c.count != guessing || c.Fences != nil {
-		return false
-	}
-	c.count, c.next = counting, 0
-	return true
-}
-
-// forgetCount is for a call that outlives a rollback, which may free keys that it found already held.
-func (c *Call) forgetCount() {
-	if c.count == guessing {
-		return
-	}
-	for i := range c.parts {
-		c.parts[i].missing = c.parts[i].keys
-	}
-	if r := c.requests[0]; r.op == wire.Op_LOCK {
-		c.reserve(r)
-	}
 }
 
 // noteEntries returns the transaction's entries in table over all shards.

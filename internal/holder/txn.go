@@ -289,6 +289,7 @@ func (h *Holder) watch(t *Txn) {
 func (h *Holder) tendTxn(t *Txn) {
 	switch {
 	case t.err == nil:
+		h.startCensus(t)
 		h.tendWaits(t)
 	case t.releasing:
 	case h.now >= t.releaseAt:

@@ -41,7 +41,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	switch r.Op {
 	case wire.Op_COUNT:
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
-		reply.Entries = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys))
+		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys)), retained(rec)
 		o.send(l, reply)
 	case wire.Op_LOCK_AVAILABLE:
 		if r.Total > 0 {
@@ -66,7 +66,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	switch {
 	case err != nil:
 		return nil, err.Error()
-	case len(keys) == 0:
+	case len(keys) == 0 && (r.Op != wire.Op_COUNT || !req.Table.IsSharded()):
 		return nil, "no keys"
 	case r.Mode != uint32(keyspace.Shared) && r.Mode != uint32(keyspace.Exclusive):
 		return nil, "unknown mode"

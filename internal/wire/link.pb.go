@@ -39,7 +39,7 @@ const (
 	Op_LOCK           Op = 4
 	Op_LOCK_RANGE     Op = 5
 	Op_LOCK_AVAILABLE Op = 6
-	// Counts how many of the keys the transaction does not hold yet.
+	// Counts how many of the keys the transaction does not hold yet. On a sharded table there may be no keys.
 	Op_COUNT Op = 7
 	// Takes back the call with the same id.
 	Op_WITHDRAW Op = 8
@@ -611,7 +611,7 @@ type Reply struct {
 	WaitedNs int64  `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// LOCK_AVAILABLE: the positions of the keys taken.
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
-	// WITHDRAW and ROLLBACK: what is left in each table.
+	// COUNT, WITHDRAW and ROLLBACK: what the transaction has in each table.
 	Retained []*Retained `protobuf:"bytes,14,rep,name=retained,proto3" json:"retained,omitempty"`
 	// NUDGE: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`

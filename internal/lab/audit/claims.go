@@ -88,8 +88,6 @@ func (c *claim) count(calls []*event) {
 		ends := o.Keys
 		if o.Op == "range" {
 			ends, c.distinct = of(o.Keys.first(), o.Keys.last()), c.distinct+2
-		} else if concurrent := o != c.event && (o.To == 0 || o.To > c.From || o.Err == "timeout"); concurrent && isSharded(c.Table) {
-			c.distinct += o.Keys.count() // docs/client.md: calls that are still out count a key twice
 		} else {
 			exact |= o.Keys
 		}

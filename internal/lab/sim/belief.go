@@ -20,6 +20,7 @@ type belief struct {
 	certain      [maxTables]claim // what it had when HeldUntil last answered
 	certainUntil clock.Time
 
+	made    []*call           // all that lock
 	allowed []*call           // those whose keys it may be holding
 	asked   [maxTables]keySet // all that it ever asked for exclusive
 	entries [maxTables]int    // all that it ever asked for, counted as the budget does and with repeats
@@ -35,7 +36,7 @@ type grant struct {
 }
 
 func (b *belief) allow(c *call) {
-	b.allowed = append(b.allowed, c)
+	b.made, b.allowed = append(b.made, c), append(b.allowed, c)
 	b.asked[c.table] |= claimOf(c.keys, c.mode).exclusive
 	if b.entries[c.table] += c.keys.len(); c.op == lockRange {
 		b.entries[c.table]++
@@ -138,19 +139,26 @@ func (r *run) judgeFailure(c *call) {
 			r.fail(Justified, "%s: %v", c, err)
 		}
 	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):
-	case errors.Is(err, holder.ErrLimit) && r.mayBeOver(t, c.table):
+	case errors.Is(err, holder.ErrLimit) && r.mayBeOver(c):
 	case errors.Is(err, holder.ErrInvalid) && c.locks() && c.rollbacks < t.rollbacks:
 	default:
 		r.fail(Justified, "%s: %v", c, err)
 	}
 }
 
-// mayBeOver allows for one thing: while two calls are out on a sharded table, the client must leave room for
-// keys that their shard may already be counting.
-func (r *run) mayBeOver(t *txn, table int) bool {
+// mayBeOver reports whether c could have been refused for a reason. In a sharded table a key counts once,
+// however many calls name it, and those of other calls that were refused do not count at all.
+func (r *run) mayBeOver(c *call) bool {
+	t, table := c.txn, c.table
 	entries := t.entries[table]
-	if r.tables[table].id.IsSharded() && (r.overlap || r.timeouts) {
-		entries *= 2
+	if r.tables[table].id.IsSharded() {
+		named := c.keys
+		for _, o := range t.made {
+			if o.table == table && !errors.Is(o.Err, holder.ErrLimit) {
+				named |= o.keys
+			}
+		}
+		entries = named.len()
 	}
 	return entries > r.tables[table].limits.ExactLimit || r.Memory < ampleMemory
 }

@@ -264,7 +264,7 @@ func (r *run) checkStanding(t *txn) {
 		if missing := t.certain[i].beyond(t.has[i]); missing != 0 && t.client.Clock() < t.certainUntil && !t.releasing && !r.closing[t.client] {
 			r.fail(ToldFirst, "%s has lost %v in table %d sooner than HeldUntil said", t, missing, i)
 		}
-		if n := t.has[i].all.len(); tb.id.IsSharded() && n > tb.limits.ExactLimit+2 {
+		if n := t.has[i].all.len(); tb.id.IsSharded() && n > tb.limits.ExactLimit {
 			r.fail(Bound, "%s has %d keys in table %s, under %+v", t, n, tb.id, tb.limits)
 		}
 	}

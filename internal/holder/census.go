@@ -1,0 +1,158 @@
+package holder
+
+import (
+	"slices"
+
+	"rowlock/internal/keyspace"
+	"rowlock/internal/wire"
+)
+
+// A census counts the distinct keys of a sharded table that a transaction would retain if a call and all earlier
+// ones were granted. It asks each shard concerned for its entries, and how many of those calls' keys are not among
+// them. A grant in the meantime moves a key from one figure to the other, and leaves their sum as it was.
+//
+// Later calls need no room in it: each was admitted by a guess that counted this call, or awaits its own census.
+// A call that will be refused must take no room either, so a census starts only when the earlier ones are over.
+type census struct {
+	limit   int  // as the refusal gave it
+	running bool // else it awaits its turn, and its call has no request out
+	spoilt  bool // what it has counted so far may no longer be true
+
+	promised  []keyspace.Key // the earlier calls' keys
+	questions Call           // only packs the keys; next is the part that is out
+	entries   int            // of the shard last asked
+	missing   int
+	total     int
+}
+
+// overLimit follows a refusal of r for the exact limit, and reports whether its call may fit after all.
+func (h *Holder) overLimit(r *request, limit int) bool {
+	c, t := r.call, r.stake.txn
+	if !c.table.IsSharded() {
+		return false
+	}
+	t.spoilCensuses()
+	if r.counted || c.op == wire.Op_LOCK && c.firstPart() > 0 {
+		return false
+	}
+	c.census, c.next = &census{limit: limit}, c.firstPart()
+	h.startCensus(t)
+	return true
+}
+
+func (t *Txn) spoilCensuses() {
+	for _, c := range t.calls {
+		if c.census != nil {
+			c.census.spoilt = true
+		}
+	}
+}
+
+// startCensus starts those whose turn has come.
+func (h *Holder) startCensus(t *Txn) {
+	// Starting one can finish calls.
+	for i := 0; i < len(t.calls) && t.err == nil; i++ {
+		switch c := t.calls[i]; {
+		case c.census == nil || c.census.running:
+		case slices.ContainsFunc(c.earlier(), (*Call).undecided):
+			h.watch(t)
+		default:
+			*c.census = census{limit: c.census.limit, running: true}
+			h.planCensus(c)
+			h.nextQuestion(c)
+		}
+	}
+}
+
+// earlier returns the calls on c's table that began before it and are still out.
+func (c *Call) earlier() []*Call {
+	calls := slices.Clone(c.txn.calls[:slices.Index(c.txn.calls, c)])
+	return slices.DeleteFunc(calls, func(o *Call) bool { return o.table != c.table })
+}
+
+// undecided reports whether it is too soon to say what room c needs. That never takes a wait for a lock.
+// If a request that has left is refused, a census hears so before the answer to its own question to that shard.
+func (c *Call) undecided() bool {
+	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || !c.requests[0].sent
+}
+
+// keysToCome appends the keys that c has yet to be granted.
+func (c *Call) keysToCome(keys []keyspace.Key) []keyspace.Key {
+	for _, p := range c.parts[c.firstPart():] {
+		keys, _ = keyspace.Unpack(keys, c.packed[p.start:p.end])
+	}
+	return keys
+}
+
+func (h *Holder) planCensus(c *Call) {
+	var keys []keyspace.Key
+	for _, o := range c.earlier() {
+		keys = o.keysToCome(keys)
+	}
+	if c.census.promised = keys; c.op == wire.Op_LOCK {
+		keys = c.keysToCome(keys)
+	}
+	q := &c.census.questions
+	_ = q.SetLock(len(h.shards), c.table, c.mode, false, keys) // they have been checked
+	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == c.table }
+	for _, st := range c.txn.stakes {
+		switch shard := int(st.shard.number); {
+		case slices.ContainsFunc(q.parts, func(p part) bool { return p.shard == shard }):
+		case slices.ContainsFunc(st.requests, unsure):
+			start := len(q.packed)
+			q.packed = keyspace.Pack(q.packed, nil)
+			q.parts = append(q.parts, part{shard: shard, start: start, end: len(q.packed)})
+		default:
+			c.census.total += st.entries[c.table]
+		}
+	}
+}
+
+// nextQuestion asks the next shard, or else lets c try again with the true sum.
+func (h *Holder) nextQuestion(c *Call) {
+	t, n := c.txn, c.census
+	if q := &n.questions; q.next < len(q.parts) {
+		h.askShard(c, q.parts[q.next].shard, wire.Op_COUNT)
+		return
+	}
+	n.total += n.missing
+	if c.op == wire.Op_LOCK && n.missing == 0 || c.op == wire.Op_LOCK_AVAILABLE && c.cutAtPromise(len(h.shards)) && n.total <= n.limit {
+		n.total = 0 // the call needs no room of its own
+	}
+	h.nextPart(c)
+	h.startCensus(t)
+}
+
+func (h *Holder) counted(r *request, reply *wire.Reply) {
+	c, n := r.call, r.call.census
+	q := &n.questions
+	r.stake.setEntries(reply.Retained)
+	if entries := r.stake.entries[c.table]; !q.continues(q.next) {
+		n.entries, n.total = entries, n.total+entries
+	} else if entries != n.entries {
+		n.spoilt = true // a grant came between two questions to one shard
+	}
+	n.missing += int(reply.Entries)
+	if q.next++; n.spoilt {
+		n.running = false
+		h.startCensus(c.txn)
+	} else {
+		h.nextQuestion(c)
+	}
+}
+
+// cutAtPromise is for LockAvailable, whose owner would take a candidate for new although an earlier call has room
+// for it. It makes the next part hold only such promised candidates or none, and reports which.
+func (c *Call) cutAtPromise(shards int) (promised bool) {
+	named := map[keyspace.Key]bool{}
+	for _, k := range c.census.promised {
+		named[k] = true
+	}
+	promised = named[c.keys[0]]
+	if n := slices.IndexFunc(c.keys, func(k keyspace.Key) bool { return named[k] != promised }); n >= 0 {
+		c.packed, c.parts, c.next = c.packed[:0], c.parts[:0], 0
+		c.pack(shards, c.keys[:n])
+		c.pack(shards, c.keys[n:])
+	}
+	return promised
+}
