@@ -3,8 +3,7 @@ package rowlock_test
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
+	"log"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,32 +29,10 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if err := runWithCluster(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+	localtest.Share(m, &shared, local.Config{Nodes: 3, Budget: sharedBudget})
+	if err := goleak.Find(goleak.IgnoreAnyFunction("net/http.(*persistConn).readLoop"), goleak.IgnoreAnyFunction("net/http.(*persistConn).writeLoop")); err != nil {
+		log.Fatal(err)
 	}
-}
-
-func runWithCluster(m *testing.M) error {
-	binary, err := localtest.Build()
-	if err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp("", "rowlock-test")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	if shared, err = local.Start(ctx, local.Config{Binary: binary, Dir: dir, Nodes: 3, Budget: sharedBudget}); err != nil {
-		return err
-	}
-	code := m.Run()
-	if shared.Stop(); code != 0 {
-		return errors.New("tests failed")
-	}
-	return goleak.Find(goleak.IgnoreAnyFunction("net/http.(*persistConn).readLoop"), goleak.IgnoreAnyFunction("net/http.(*persistConn).writeLoop"))
 }
 
 var lastTable atomic.Uint64

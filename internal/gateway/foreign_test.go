@@ -23,9 +23,7 @@ import (
 // The guide's shell session is run as it is printed, and must print what its comments say.
 func TestTheGuidesCurlSession(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil {
-		localtest.Missing(t, "curl is not installed: apt-get install curl")
-	}
+	localtest.Tool(t, "curl", "curl")
 	guide := string(must(os.ReadFile("../../docs/api.md"))(t))
 	script := regexp.MustCompile("(?s)```sh\n(call\\(\\).*?)```").FindStringSubmatch(guide)[1]
 	var want strings.Builder
@@ -46,9 +44,8 @@ func TestTheGuidesCurlSession(t *testing.T) {
 const nodeExample = "../../examples/node"
 
 func nodeCommand(t *testing.T, args ...string) *exec.Cmd {
-	if _, err := exec.LookPath("node"); err != nil {
-		localtest.Missing(t, "Node is not installed: apt-get install nodejs npm")
-	} else if _, err := os.Stat(nodeExample + "/node_modules/@grpc/grpc-js"); err != nil {
+	localtest.Tool(t, "node", "nodejs npm")
+	if _, err := os.Stat(nodeExample + "/node_modules/@grpc/grpc-js"); err != nil {
 		localtest.Missing(t, "Node's gRPC library is not installed: npm ci --prefix examples/node")
 	}
 	cmd := exec.CommandContext(t.Context(), "node", args...)

@@ -3,10 +3,8 @@ package gateway_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,31 +27,7 @@ const (
 	minute   = 60_000 // a lease for tests that send no KeepAlive
 )
 
-func TestMain(m *testing.M) {
-	if err := runWithCluster(m); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
-
-func runWithCluster(m *testing.M) error {
-	binary, err := localtest.Build()
-	dir, noDir := os.MkdirTemp("", "rowlock-test")
-	if err = errors.Join(err, noDir); err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	if shared, err = local.Start(ctx, local.Config{Binary: binary, Dir: dir, Nodes: 2, Budget: 3}); err != nil {
-		return err
-	}
-	defer shared.Stop()
-	if m.Run() != 0 {
-		return errors.New("tests failed")
-	}
-	return nil
-}
+func TestMain(m *testing.M) { localtest.Share(m, &shared, local.Config{Nodes: 2, Budget: 3}) }
 
 var lastTable atomic.Uint64
 

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -76,7 +78,7 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	cfg.Nodes = max(cfg.Nodes, 1)
 	t.Cleanup(func() {
 		if t.Failed() {
-			showLogs(t, cfg.Dir)
+			showLogs(t.Logf, cfg.Dir)
 		}
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -89,11 +91,40 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	return c
 }
 
-func showLogs(t testing.TB, dir string) {
+// Share is Start for a TestMain: it sets *shared for as long as the tests run. It exits unless they pass.
+func Share(m *testing.M, shared **local.Cluster, cfg local.Config) {
+	if err := share(m, shared, cfg); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func share(m *testing.M, shared **local.Cluster, cfg local.Config) (err error) {
+	if cfg.Binary, err = Build(); err != nil {
+		return err
+	}
+	if cfg.Dir, err = os.MkdirTemp("", "rowlock-test"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(cfg.Dir)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if *shared, err = local.Start(ctx, cfg); err == nil {
+		defer (*shared).Stop()
+		if m.Run() != 0 {
+			err = errors.New("tests failed")
+		}
+	}
+	if err != nil {
+		showLogs(log.Printf, cfg.Dir)
+	}
+	return err
+}
+
+func showLogs(logf func(string, ...any), dir string) {
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	for _, path := range logs[:min(len(logs), 10)] {
 		data, _ := os.ReadFile(path)
 		lines := bytes.SplitAfter(data, []byte("\n"))
-		t.Logf("%s:\n%s", filepath.Base(path), bytes.Join(lines[max(0, len(lines)-40):], nil))
+		logf("%s:\n%s", filepath.Base(path), bytes.Join(lines[max(0, len(lines)-40):], nil))
 	}
 }

@@ -2,6 +2,7 @@ package localtest
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 )
 
@@ -12,4 +13,14 @@ func Missing(t testing.TB, what any) {
 		t.Fatal(what)
 	}
 	t.Skip(what)
+}
+
+// Tool returns the path of a program that Go does not bring, unless it is Missing.
+func Tool(t testing.TB, program, debianPackages string) string {
+	t.Helper()
+	path, err := exec.LookPath(program)
+	if err != nil {
+		Missing(t, "this test needs "+program+": apt-get install "+debianPackages)
+	}
+	return path
 }
