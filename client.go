@@ -30,8 +30,8 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 	for _, opt := range opts {
 		opt(&o)
 	}
-	if o.lease < wire.MinLease || o.lease > wire.MaxLease {
-		return nil, fmt.Errorf("%w: a lease of %v is not between %v and %v", ErrInvalid, o.lease, wire.MinLease, wire.MaxLease)
+	if err := wire.CheckLease(o.lease); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if len(seeds) == 0 {
 		return nil, fmt.Errorf("%w: no seeds", ErrInvalid)

@@ -15,7 +15,7 @@ import (
 )
 
 // inspectCommand adds a command that asks about the whole cluster, and returns the query that its flags fill in.
-func inspectCommand[T interface{ Gaps() api.Coverage }](cmd *cobra.Command,
+func inspectCommand[T interface{ LeftOut() api.Coverage }](cmd *cobra.Command,
 	ask func(api.Client, context.Context, string, api.Query) (T, error), show func(io.Writer, T)) *api.Query {
 	var q api.Query
 	f := cmd.Flags()
@@ -36,13 +36,13 @@ func inspectCommand[T interface{ Gaps() api.Coverage }](cmd *cobra.Command,
 		}
 		w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 		show(w, answer)
-		printGaps(w, answer.Gaps())
+		printLeftOut(w, answer.LeftOut())
 		return w.Flush()
 	})
 	return &q
 }
 
-func printGaps(w io.Writer, c api.Coverage) {
+func printLeftOut(w io.Writer, c api.Coverage) {
 	if len(c.Unanswered) > 0 {
 		fmt.Fprintf(w, "INCOMPLETE: no answer from %s\n", strings.Join(c.Unanswered, ", "))
 	}

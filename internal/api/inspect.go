@@ -78,8 +78,8 @@ type Coverage struct {
 	Unfinished []string `json:"unfinished"` // those that were too busy to look at everything, and told what they saw
 }
 
-// Gaps returns c, from any answer that has one.
-func (c Coverage) Gaps() Coverage { return c }
+// LeftOut returns c, from any answer that has one.
+func (c Coverage) LeftOut() Coverage { return c }
 
 // Locks is who holds what, and who waits for it.
 type Locks struct {

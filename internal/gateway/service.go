@@ -20,8 +20,8 @@ type service struct{ *Gateway }
 
 func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginResponse, error) {
 	lease := cmp.Or(millis(r.LeaseMs), holder.DefaultLease)
-	if lease < wire.MinLease || lease > wire.MaxLease {
-		return nil, status(fmt.Errorf("%w: a lease of %v is not between %v and %v", rowlock.ErrInvalid, lease, wire.MinLease, wire.MaxLease))
+	if err := wire.CheckLease(lease); err != nil {
+		return nil, status(fmt.Errorf("%w: %w", rowlock.ErrInvalid, err))
 	}
 	client, err := g.dial(ctx)
 	if err != nil {

@@ -58,7 +58,7 @@ func (o *Owner) client(id uint64) *client {
 
 func (o *Owner) hello(l *Link, r *wire.Request) {
 	lease := time.Duration(r.Hello.GetLeaseNs())
-	if len(r.Hello.GetToken()) != wire.TokenLen || lease < wire.MinLease || lease > wire.MaxLease {
+	if len(r.Hello.GetToken()) != wire.TokenLen || wire.CheckLease(lease) != nil {
 		o.refuse(l, "HELLO has a bad token or lease")
 		return
 	}

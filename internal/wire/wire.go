@@ -5,6 +5,7 @@ package wire
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	fmt "fmt"
 	"time"
 )
 
@@ -26,6 +27,14 @@ const (
 	MaxLease = time.Hour
 	MaxTrust = 2 * time.Second
 )
+
+// CheckLease says why a client may not ask for lease, if it may not.
+func CheckLease(lease time.Duration) error {
+	if lease < MinLease || lease > MaxLease {
+		return fmt.Errorf("a lease of %v is not between %v and %v", lease, MinLease, MaxLease)
+	}
+	return nil
+}
 
 // ClientID returns the public id of the client that knows token.
 func ClientID(token []byte) uint64 {

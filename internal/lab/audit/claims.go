@@ -12,8 +12,6 @@ import (
 
 const never = time.Duration(1 << 62)
 
-func isSharded(t rowlock.Table) bool { return t >= rowlock.Sharded(0) }
-
 // A claim is a call for locks, with what the record proves about it and what it merely allows.
 type claim struct {
 	*event
@@ -71,7 +69,7 @@ func claimsOf(calls []*event) (claims []*claim) {
 		if c.held = min(c.held, freed); e.Err != "" || e.To == 0 {
 			c.held = 0
 		}
-		if e.Err == "limit" || e.Err == "conflict" && !isSharded(e.Table) {
+		if e.Err == "limit" || e.Err == "conflict" && !e.Table.IsSharded() {
 			c.gone = min(c.gone, e.To)
 		}
 		claims = append(claims, c)
@@ -95,7 +93,7 @@ func (c *claim) count(calls []*event) {
 			c.ends |= ends
 		}
 	}
-	if c.distinct += exact.count(); c.distinct > budget && c.ends != 0 && !isSharded(c.Table) {
+	if c.distinct += exact.count(); c.distinct > budget && c.ends != 0 && !c.Table.IsSharded() {
 		c.cover = span(c.ends.first(), c.ends.last())
 	}
 }

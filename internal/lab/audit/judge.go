@@ -114,7 +114,7 @@ func (j *court) judgeFailovers(byTable map[rowlock.Table][]*claim) {
 			first := &event{Op: "nothing", To: never}
 			for table, claims := range byTable {
 				for _, c := range claims {
-					if isSharded(table) || int(table%shards) != k.first() {
+					if table.IsSharded() || int(table%shards) != k.first() {
 						break
 					}
 					if c.Got != 0 && c.From > f.From+100*ms && c.To > f.From+time.Second && c.To < first.To {
@@ -161,7 +161,7 @@ func (j *court) judgeErrors(calls []*event) {
 	for _, e := range calls {
 		j.outcomes[cmp.Or(e.Err, "ok")]++
 		if e.Keys != 0 {
-			if touched |= of(int(e.Table % shards)); isSharded(e.Table) {
+			if touched |= of(int(e.Table % shards)); e.Table.IsSharded() {
 				touched = ^keys(0)
 			}
 		}

@@ -57,7 +57,7 @@ type event struct {
 	Table    rowlock.Table `json:",omitempty"`
 	X        bool          `json:",omitempty"`
 	Keys     keys          `json:",omitempty"`
-	Max      int           `json:",omitempty"` // LockAvailable's limit, or the last call that a rollback keeps
+	Max      int           `json:",omitempty"` // the last call that a rollback keeps
 	Err      string        `json:",omitempty"`
 	Got      keys          `json:",omitempty"`
 	Fences   []int64       `json:",omitempty"` // of Got, in order

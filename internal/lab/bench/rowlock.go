@@ -21,7 +21,7 @@ func Rowlock(binary string) Starter {
 		defer cancel()
 		sys, seeds := &System{Name: "rowlock", Stop: func() {}}, c.Addr
 		if len(seeds) == 0 {
-			cluster, stop, err := StartCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
+			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
 				LockMemory: c.LockMemory, TLS: c.TLS})
 			if err != nil {
 				return nil, err
@@ -40,8 +40,8 @@ func Rowlock(binary string) Starter {
 	}
 }
 
-// StartCluster starts a cluster in a temporary folder, which stop removes.
-func StartCluster(ctx context.Context, config local.Config) (cluster *local.Cluster, stop func(), err error) {
+// startCluster starts a cluster in a temporary folder, which stop removes.
+func startCluster(ctx context.Context, config local.Config) (cluster *local.Cluster, stop func(), err error) {
 	if config.Dir, err = os.MkdirTemp("", "rowlock-"); err != nil {
 		return nil, nil, err
 	}
