@@ -17,19 +17,26 @@ import (
 // The first page of docs/troubleshooting.md, by a blocker whose label would clear the operator's screen.
 func TestFindTheBlockerAndEndIt(t *testing.T) {
 	t.Parallel()
+	t.Run("plain", func(t *testing.T) { findTheBlocker(t, false) })
+	t.Run("TLS", func(t *testing.T) { findTheBlocker(t, true) })
+}
+
+// The commands go to n0, which has to ask n1, the owner of table 7.
+func findTheBlocker(t *testing.T, secure bool) {
+	t.Parallel()
 	ctx := t.Context()
-	cluster := localtest.Start(t, local.Config{Shards: 2, Budget: 2})
+	cluster := localtest.Start(t, local.Config{Nodes: 2, Shards: 2, Budget: 2, TLS: secure})
 	run := func(want string, args ...string) (match []string, err error) {
 		t.Helper()
 		cmd := exec.Command(localtest.Binary(t), args...)
-		cmd.Env = append(os.Environ(), "ROWLOCK_ADDR="+cluster.Seeds()[0])
+		cmd.Env = append(os.Environ(), "ROWLOCK_ADDR="+cluster.Seeds()[0], "ROWLOCK_CERTS="+cluster.Certs("admin"))
 		out, err := cmd.CombinedOutput()
 		if match = regexp.MustCompile(want).FindStringSubmatch(string(out)); match == nil || strings.Contains(string(out), "\x1b") {
 			t.Fatalf("rowlock %s: want %q in:\n%s", args, want, out)
 		}
 		return match, err
 	}
-	client, err := rowlock.Dial(ctx, cluster.Seeds(), rowlock.WithLease(time.Minute))
+	client, err := rowlock.Dial(ctx, cluster.Seeds(), rowlock.WithLease(time.Minute), rowlock.WithCerts(cluster.Certs("client")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,14 +57,30 @@ func TestFindTheBlockerAndEndIt(t *testing.T) {
 
 	chain, _ := run(`\n(\S+) +"job\\x1b\[2J" +1 .* ROOT: .*\n  \S+ +payment .* shared 15 in table 7 \(coarsened range\)`, "waits")
 	run(`coarsened \[10, 30\]\n1 of 1 holdings`, "locks", "--table", "7", "--key", "15")
-	run(`(?s)7 +\[10, 30\] +1 +\d +n0.*job\S+ +3 +2 `, "top")
+	run(`(?s)7 +\[10, 30\] +1 +\d +n1.*job\S+ +3 +2 `, "top")
 	run("no deadlocks", "deadlocks")
-	if _, err := run("its locks on n0 were gone", "kill", chain[1]); err != nil || <-granted != nil || !errors.Is(blocker.Err(), rowlock.ErrAborted) {
+	if secure {
+		for _, args := range [][]string{{"locks"}, {"waits"}, {"top"}, {"deadlocks"}, {"kill", chain[1]}} {
+			if _, err := run("^rowlock: this needs a certificate with the role admin.*\n$", append(args, "--certs", cluster.Certs("client"))...); err == nil {
+				t.Errorf("a client's %s counts as a success", args[0])
+			}
+		}
+	}
+	if _, err := run("its locks on n1 were gone", "kill", chain[1]); err != nil || <-granted != nil || !errors.Is(blocker.Err(), rowlock.ErrAborted) {
 		t.Errorf("kill: %v; the blocker: %v", err, blocker.Err())
 	}
 	if _, err := run("no node knows", "kill", chain[1]); err == nil {
 		t.Error("killing nothing counts as a success")
 	}
+
+	winner, victim := client.Begin(rowlock.WithLabel("rent"), rowlock.WithPriority(1)), client.Begin(rowlock.WithLabel("refund"))
+	_, first := winner.Lock(ctx, 8, rowlock.Exclusive, rowlock.Int(1))
+	_, second := victim.Lock(ctx, 9, rowlock.Exclusive, rowlock.Int(2))
+	go winner.Lock(ctx, 9, rowlock.Exclusive, rowlock.Int(2))
+	if _, err := victim.Lock(ctx, 8, rowlock.Exclusive, rowlock.Int(1)); first != nil || second != nil || !errors.Is(err, rowlock.ErrDeadlock) {
+		t.Fatal(first, second, err)
+	}
+	run(`a cycle of 2, .*\n +victim +\S+ +refund +waited for exclusive 1 in table 8 .*\n +\S+ +rent `, "deadlocks")
 	run("rowlock version ", "--version")
 	run("complete .* rowlock", "completion", "bash")
 }
