@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"rowlock/internal/lab/local"
 
 	"rowlock"
 )
@@ -112,10 +113,10 @@ func TestBadCallsCostNoLock(t *testing.T) {
 
 func TestDialSaysWhySeedsFailAndSkipsDeadOnes(t *testing.T) {
 	t.Parallel()
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	ports, claim, err := local.Reserve() // a port that is merely closed could go to another test's listener
 	wantErr(t, err, nil)
-	dead := l.Addr().String()
-	l.Close()
+	defer claim.Close()
+	dead := ports.Addr
 	_, err = rowlock.Dial(context.Background(), []string{dead})
 	if wantErr(t, err, rowlock.ErrUnavailable); !strings.Contains(err.Error(), dead) {
 		t.Fatalf("%q does not name the seed", err)
