@@ -43,7 +43,7 @@ func (s *Shard) cover(h *holding, a *ask, limits Limits) []keyspace.Range {
 
 // fold replaces the keys of a with their cover.
 func (s *Shard) fold(h *holding, a *ask, limits Limits) {
-	_, fresh := s.survey(h, a, a.keys)
+	_, fresh := s.alreadyHeld(h, a, a.keys)
 	o := newOutline(limits.coverSize(0))
 	o.addAsk(a)
 	a.folded, a.keys, a.locked = o.close(h), nil, a.locked+int64(fresh.keys)

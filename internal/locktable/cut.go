@@ -68,8 +68,8 @@ func (x *cut) touches(c *claim) bool {
 	return false
 }
 
-// victims appends the claims of h that the cut takes anything of.
-func (x *cut) victims(found []*claim, h *holding) []*claim {
+// lost appends the claims of h that the cut takes anything of.
+func (x *cut) lost(found []*claim, h *holding) []*claim {
 	if len(x.cover) > 0 || x.everywhere {
 		for _, c := range h.claims {
 			found = append(found, c.value)
@@ -86,9 +86,9 @@ func (x *cut) victims(found []*claim, h *holding) []*claim {
 }
 
 // tally returns what h would retain after the cut.
-func (x *cut) tally(h *holding, victims []*claim) tally {
+func (x *cut) tally(h *holding, lost []*claim) tally {
 	t, recount := h.tally, false
-	for _, c := range victims {
+	for _, c := range lost {
 		switch {
 		case c.kind != exactKeys:
 			t.addRanges(c.mode, c.kind, -1)
@@ -125,12 +125,12 @@ func sorted(keys []keyspace.Key) []keyspace.Key {
 	return keys
 }
 
-// apply takes the victims from h, and gives it back what the cut spares of them.
-func (s *Shard) apply(x *cut, h *holding, victims []*claim) {
-	for _, c := range victims {
+// apply takes the lost claims from h, and gives it back what the cut spares of them.
+func (s *Shard) apply(x *cut, h *holding, lost []*claim) {
+	for _, c := range lost {
 		s.letGo(h, c)
 	}
-	for _, c := range victims {
+	for _, c := range lost {
 		s.holdKeys(h, sorted(x.spared(nil, c)), c.mode, c.level)
 	}
 }

@@ -19,7 +19,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	if p.addRange {
 		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, a.level)
 	}
-	s.apply(&p.cut, h, p.victims)
+	s.apply(&p.cut, h, p.lost)
 	s.holdKeys(h, p.keys, a.mode, a.level)
 	h.tally = p.tally
 	for i := range p.need {
@@ -36,7 +36,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 // holdRanges gives h the ascending ranges. Calls parked on an exclusive range that one of them replaces move over unwoken.
 func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like piece, level uint32) {
 	made := make([]*claim, len(ranges))
-	p.victims = slices.DeleteFunc(p.victims, func(c *claim) bool {
+	p.lost = slices.DeleteFunc(p.lost, func(c *claim) bool {
 		if c.kind != coarseRange || like.kind != coarseRange {
 			return false
 		}
@@ -51,7 +51,7 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 			made[i] = s.hold(h, &like, level)
 		}
 	}
-	for _, c := range p.victims {
+	for _, c := range p.lost {
 		if c.kind != exactKeys && c.mode == keyspace.Exclusive && like.mode == keyspace.Exclusive {
 			made[covering(ranges, c.span)].parked.take(&c.parked)
 		}

@@ -47,12 +47,12 @@ func (p *place) less(o *place) bool {
 	return p.id < o.id
 }
 
-// A keyNode is a leaf, or has kids. Everything in kids[i] is less than fences[i], and nothing in kids[i+1] is.
+// A keyNode is a leaf, or has kids. Everything in kids[i] is less than pivots[i], and nothing in kids[i+1] is.
 type keyNode struct {
 	entries []entry
 	next    *keyNode // the following leaf
 	kids    []*keyNode
-	fences  []place
+	pivots  []place
 }
 
 const fanout = 64
@@ -66,7 +66,7 @@ type (
 	innerNode struct {
 		keyNode
 		kids   [fanout]*keyNode
-		fences [fanout]place
+		pivots [fanout]place
 	}
 )
 
@@ -83,7 +83,7 @@ var (
 	}}
 	inners = sync.Pool{New: func() any {
 		n := new(innerNode)
-		n.keyNode.kids, n.keyNode.fences = n.kids[:0], n.fences[:0]
+		n.keyNode.kids, n.keyNode.pivots = n.kids[:0], n.pivots[:0]
 		return &n.keyNode
 	}}
 )
@@ -107,7 +107,7 @@ func (t *keyTree) freeNode(n *keyNode) {
 		return
 	}
 	t.bytes -= innerBytes
-	n.kids, n.fences = slices.Delete(n.kids, 0, len(n.kids)), slices.Delete(n.fences, 0, len(n.fences))
+	n.kids, n.pivots = slices.Delete(n.kids, 0, len(n.kids)), slices.Delete(n.pivots, 0, len(n.pivots))
 	inners.Put(n)
 }
 
@@ -124,20 +124,20 @@ func isBelow(a, b uint64) int {
 
 // kidFor returns which kid p belongs in.
 //
-// It counts every eighth fence below p, and then those in between. A binary search
+// It counts every eighth pivot below p, and then those in between. A binary search
 // makes fewer comparisons, but waits for each one's cache miss and mispredicts half of them.
 func (n *keyNode) kidFor(p *place) int {
-	w, fences, i := head(p.key), n.fences, 0
-	for j := 7; j < len(fences); j += 8 {
-		i += 8 * isBelow(head(fences[j].key), w)
+	w, pivots, i := head(p.key), n.pivots, 0
+	for j := 7; j < len(pivots); j += 8 {
+		i += 8 * isBelow(head(pivots[j].key), w)
 	}
-	for j, end := i, min(i+7, len(fences)); j < end; j++ {
-		i += isBelow(head(fences[j].key), w)
+	for j, end := i, min(i+7, len(pivots)); j < end; j++ {
+		i += isBelow(head(pivots[j].key), w)
 	}
-	if i == len(fences) || head(fences[i].key) != w {
+	if i == len(pivots) || head(pivots[i].key) != w {
 		return i
 	}
-	return i + sort.Search(len(fences)-i, func(j int) bool { return p.less(&fences[i+j]) })
+	return i + sort.Search(len(pivots)-i, func(j int) bool { return p.less(&pivots[i+j]) })
 }
 
 // search returns how many entries of a leaf are less than p.
@@ -201,17 +201,17 @@ func (t *keyTree) split(n *keyNode, i int) {
 	const half = fanout / 2
 	left := n.kids[i]
 	right := t.newNode(left.kids == nil)
-	var fence place
+	var pivot place
 	if left.kids == nil {
 		right.entries, left.entries = append(right.entries, left.entries[half:]...), left.entries[:half]
 		right.next, left.next = left.next, right
-		fence = t.placeOf(right.entries[0])
+		pivot = t.placeOf(right.entries[0])
 	} else {
-		fence = left.fences[half-1]
-		right.kids, right.fences = append(right.kids, left.kids[half:]...), append(right.fences, left.fences[half:]...)
-		left.kids, left.fences = slices.Delete(left.kids, half, fanout), slices.Delete(left.fences, half-1, fanout-1)
+		pivot = left.pivots[half-1]
+		right.kids, right.pivots = append(right.kids, left.kids[half:]...), append(right.pivots, left.pivots[half:]...)
+		left.kids, left.pivots = slices.Delete(left.kids, half, fanout), slices.Delete(left.pivots, half-1, fanout-1)
 	}
-	n.kids, n.fences = slices.Insert(n.kids, i+1, right), slices.Insert(n.fences, i, fence)
+	n.kids, n.pivots = slices.Insert(n.kids, i+1, right), slices.Insert(n.pivots, i, pivot)
 }
 
 // remove takes out key number at of c.
@@ -243,29 +243,29 @@ func (t *keyTree) removeFrom(n *keyNode, p *place) {
 
 // rebalance joins kids i and i+1 of n, or, if they are too large for that, moves one entry or kid to the smaller.
 func (t *keyTree) rebalance(n *keyNode, i int) {
-	left, right, fence := n.kids[i], n.kids[i+1], &n.fences[i]
+	left, right, pivot := n.kids[i], n.kids[i+1], &n.pivots[i]
 	switch last := left.size() - 1; {
 	case left.size()+right.size() < fanout:
 		if left.kids != nil {
-			left.kids, left.fences = append(left.kids, right.kids...), append(append(left.fences, *fence), right.fences...)
+			left.kids, left.pivots = append(left.kids, right.kids...), append(append(left.pivots, *pivot), right.pivots...)
 		}
 		left.entries, left.next = append(left.entries, right.entries...), right.next
-		n.kids, n.fences = slices.Delete(n.kids, i+1, i+2), slices.Delete(n.fences, i, i+1)
+		n.kids, n.pivots = slices.Delete(n.kids, i+1, i+2), slices.Delete(n.pivots, i, i+1)
 		t.freeNode(right)
 	case left.kids == nil && left.size() < right.size():
 		left.entries, right.entries = append(left.entries, right.entries[0]), slices.Delete(right.entries, 0, 1)
-		*fence = t.placeOf(right.entries[0])
+		*pivot = t.placeOf(right.entries[0])
 	case left.kids == nil:
 		left.entries, right.entries = left.entries[:last], slices.Insert(right.entries, 0, left.entries[last])
-		*fence = t.placeOf(right.entries[0])
+		*pivot = t.placeOf(right.entries[0])
 	case left.size() < right.size():
-		left.kids, left.fences = append(left.kids, right.kids[0]), append(left.fences, *fence)
-		*fence = right.fences[0]
-		right.kids, right.fences = slices.Delete(right.kids, 0, 1), slices.Delete(right.fences, 0, 1)
+		left.kids, left.pivots = append(left.kids, right.kids[0]), append(left.pivots, *pivot)
+		*pivot = right.pivots[0]
+		right.kids, right.pivots = slices.Delete(right.kids, 0, 1), slices.Delete(right.pivots, 0, 1)
 	default:
-		right.kids, right.fences = slices.Insert(right.kids, 0, left.kids[last]), slices.Insert(right.fences, 0, *fence)
-		*fence = left.fences[last-1]
-		left.kids, left.fences = slices.Delete(left.kids, last, last+1), slices.Delete(left.fences, last-1, last)
+		right.kids, right.pivots = slices.Insert(right.kids, 0, left.kids[last]), slices.Insert(right.pivots, 0, *pivot)
+		*pivot = left.pivots[last-1]
+		left.kids, left.pivots = slices.Delete(left.kids, last, last+1), slices.Delete(left.pivots, last-1, last)
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Request) ask() ask {
 
 // Lock grants a call, queues it, or refuses it. For a call that is already waiting it changes nothing.
 func (s *Shard) Lock(t *Txn, r *Request) Result {
-	defer s.settle()
+	defer s.reconcile()
 	c := t.call(r.ID)
 	if c != nil && c.age != 0 {
 		return c.waitingResult()
@@ -204,7 +204,7 @@ func (c *call) waitingResult() Result {
 // Here the keys are in the caller's order. If they would make a replacement that has to wait, it takes only those
 // that fit without one.
 func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res Result) {
-	defer s.settle()
+	defer s.reconcile()
 	req := *r
 	req.Keys, req.NoWait = sorted(slices.Clone(r.Keys)), true
 	if !req.valid() || r.IsRange || r.More || r.Part != 0 {

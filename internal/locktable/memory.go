@@ -113,8 +113,8 @@ func (s *Shard) admit(bytes int64, entries int) bool {
 	return true
 }
 
-// settle ends every step: it corrects what was admitted to what was used.
-func (s *Shard) settle() {
+// reconcile ends every step: it corrects what was admitted to what was used.
+func (s *Shard) reconcile() {
 	if m, n := s.config.Memory, s.used-s.charged; n != 0 {
 		m.notePeak(m.used.Add(n))
 		s.charged = s.used

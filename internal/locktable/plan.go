@@ -24,7 +24,7 @@ type plan struct {
 	keys     []keyspace.Key // to be held exact
 	addRange bool           // the call's own range is to be held
 	cut      cut            // with the replacement, if the call coarsens
-	victims  []*claim
+	lost     []*claim
 	tally    tally // afterwards
 	locked   int64
 	limit    int // not zero if the call does not fit, and this limit is why
@@ -40,8 +40,8 @@ const (
 // novelty counts the keys of a call that are not yet held exact, and not yet exact and exclusive.
 type novelty struct{ keys, exclusive int }
 
-// survey returns what h has of each of keys, or nil if it has nothing of any, and how many are new to it.
-func (s *Shard) survey(h *holding, a *ask, keys []keyspace.Key) (has []uint8, fresh novelty) {
+// alreadyHeld returns what h has of each of keys, or nil if it has nothing of any, and how many are new to it.
+func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []uint8, fresh novelty) {
 	fresh = novelty{len(keys), len(keys)}
 	if len(keys) == 0 {
 		return nil, fresh
@@ -74,7 +74,7 @@ func (s *Shard) survey(h *holding, a *ask, keys []keyspace.Key) (has []uint8, fr
 // sift returns those of keys that h must still record for a, perhaps in scratch space. The rest
 // can be forgotten for good: a rollback that took them away would withdraw the call first.
 func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, novelty) {
-	has, fresh := s.survey(h, a, keys)
+	has, fresh := s.alreadyHeld(h, a, keys)
 	if has == nil {
 		return keys, fresh
 	}
@@ -125,7 +125,7 @@ func (a *ask) mustFold(id keyspace.Table, l Limits) bool {
 // plan works out what a needs, from what h holds now. The keys of a may point into scratch space afterwards.
 func (s *Shard) plan(h *holding, a *ask) *plan {
 	p := &s.scratch.plan
-	*p = plan{need: emptied(p.need), victims: emptied(p.victims), tally: h.tally}
+	*p = plan{need: emptied(p.need), lost: emptied(p.lost), tally: h.tally}
 	var fresh novelty
 	a.keys, fresh = s.sift(h, a, a.keys)
 	if len(a.folded) > 0 && !slices.ContainsFunc(a.folded, func(r keyspace.Range) bool { return !h.owns(a, r) }) {
@@ -157,11 +157,11 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 	return p
 }
 
-// count works out the victims and the tally.
+// count works out the claims lost, and the tally.
 func (p *plan) count(h *holding, a *ask, fresh novelty) {
 	if p.addRange || len(p.cut.cover) > 0 {
-		p.victims = p.cut.victims(p.victims[:0], h)
-		p.tally = p.cut.tally(h, p.victims)
+		p.lost = p.cut.lost(p.lost[:0], h)
+		p.tally = p.cut.tally(h, p.lost)
 		p.tally.coarse += len(p.cut.cover)
 	}
 	if p.addRange {
@@ -181,7 +181,7 @@ func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
 	} else {
 		p.keys = slices.DeleteFunc(slices.Clone(p.keys), func(k keyspace.Key) bool { return covering(p.cut.cover, only(k)) >= 0 })
 		p.addRange = p.addRange && covering(p.cut.cover, a.span) < 0
-		_, fresh = s.survey(h, a, p.keys)
+		_, fresh = s.alreadyHeld(h, a, p.keys)
 	}
 	p.count(h, a, fresh)
 }
@@ -195,7 +195,7 @@ func (p *plan) listNeed(a *ask) {
 		return
 	}
 	var had []keyspace.Range
-	for _, c := range p.victims {
+	for _, c := range p.lost {
 		if c.kind != exactKeys && c.mode == keyspace.Exclusive {
 			had = append(had, c.span)
 		}

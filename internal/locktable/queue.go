@@ -127,7 +127,7 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 		c.need[0].keys = c.keys
 	}
 	s.resize(c, c.size(), c.cost()+pieceBytes*int64(cap(c.need)+len(c.cover)))
-	c.wanted = s.stake(c, &c.holding.table.wanted, c.wanted, c.need)
+	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need)
 }
 
 // reserve makes c reserve what it needs inside w.
@@ -144,7 +144,7 @@ func (s *Shard) reserve(c *call, w window) {
 	if w.confined {
 		parts = clipAll(parts, w.span)
 	}
-	c.reserved = s.stake(c, &c.holding.table.reserved, c.reserved, parts)
+	c.reserved = s.replaceClaims(c, &c.holding.table.reserved, c.reserved, parts)
 	if w.sealed || c.age == s.youngest {
 		return
 	}
@@ -155,17 +155,17 @@ func (s *Shard) reserve(c *call, w window) {
 	}
 }
 
-// stake replaces the old claims of c in a layer with claims on pieces. They share the keys of c.
-func (s *Shard) stake(c *call, l *layer, old []*claim, pieces []piece) []*claim {
+// replaceClaims replaces the old claims of c in a layer with claims on pieces. They share the keys of c.
+func (s *Shard) replaceClaims(c *call, l *layer, old []*claim, pieces []piece) []*claim {
 	for _, r := range old {
 		s.drop(r)
 	}
-	var staked []*claim
+	var made []*claim
 	add := func(p piece) {
 		r := s.newClaim(l, c.holding, &p, c.age)
 		r.call, r.keys = c, p.keys
 		s.indexKeys(r, 0)
-		staked = append(staked, r)
+		made = append(made, r)
 	}
 	for _, p := range pieces {
 		if p.kind != exactKeys {
@@ -175,7 +175,7 @@ func (s *Shard) stake(c *call, l *layer, old []*claim, pieces []piece) []*claim 
 			add(keysPiece(part, p.mode))
 		}
 	}
-	return staked
+	return made
 }
 
 // confine wakes the calls younger than age that want something in p, which a range has just come to block.
@@ -246,7 +246,7 @@ func (s *Shard) withdraw(c *call) {
 		}
 		c.link.leave()
 		s.wakeAll(&c.followers)
-		c.wanted, c.reserved = s.stake(c, nil, c.wanted, nil), s.stake(c, nil, c.reserved, nil)
+		c.wanted, c.reserved = s.replaceClaims(c, nil, c.wanted, nil), s.replaceClaims(c, nil, c.reserved, nil)
 		c.setWindow(window{})
 		h.txn.waiting--
 		if h.table.waiters--; h.table.waiters == 0 {

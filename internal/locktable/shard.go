@@ -106,7 +106,7 @@ func (s *Shard) Withdraw(t *Txn, call uint64) bool {
 	c := t.call(call)
 	if c != nil {
 		s.withdraw(c)
-		s.settle()
+		s.reconcile()
 	}
 	return c != nil
 }
@@ -119,14 +119,14 @@ func (s *Shard) Rollback(t *Txn, level uint32) {
 	}
 	later := cut{mode: keyspace.Exclusive, level: level + 1, everywhere: true}
 	for _, h := range t.holdings {
-		if victims := later.victims(nil, h); len(victims) > 0 {
-			h.tally = later.tally(h, victims)
-			s.apply(&later, h, victims)
+		if lost := later.lost(nil, h); len(lost) > 0 {
+			h.tally = later.tally(h, lost)
+			s.apply(&later, h, lost)
 			s.replan(h)
 			t.shed++
 		}
 	}
-	s.settle()
+	s.reconcile()
 }
 
 // Release ends t and withdraws its calls. From then on nothing of it blocks anyone; Work frees its memory.
@@ -142,7 +142,7 @@ func (s *Shard) Release(t *Txn) {
 	*t = Txn{holdings: emptied(t.holdings), calls: emptied(t.calls)}
 	txns.Put(t)
 	s.used -= txnBytes
-	s.settle()
+	s.reconcile()
 }
 
 // Memory returns the bytes that the shard uses.

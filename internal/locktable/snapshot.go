@@ -135,7 +135,7 @@ func Import(c Config, state []byte) (*Shard, []*Txn, error) {
 		s.Close()
 		return nil, nil, err
 	}
-	s.settle()
+	s.reconcile()
 	return s, txns, nil
 }
 
@@ -180,7 +180,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		if !ok || !h.table.held.conflicts(&p, others(h), func(*claim, keyspace.Range) step { return stop }) {
 			return errSnapshot
 		}
-		if s.settle(); !s.admit(cost([]piece{p}), 0) {
+		if s.reconcile(); !s.admit(cost([]piece{p}), 0) {
 			return errNoRoom
 		}
 		if p.kind != exactKeys {
@@ -188,7 +188,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 			h.tally.addRanges(p.mode, p.kind, 1)
 			continue
 		}
-		_, fresh := s.survey(h, &ask{mode: keyspace.Exclusive + 1}, p.keys) // in a mode that no range satisfies, so that all count
+		_, fresh := s.alreadyHeld(h, &ask{mode: keyspace.Exclusive + 1}, p.keys) // in a mode that no range satisfies, so that all count
 		if slices.ContainsFunc(p.keys, func(k keyspace.Key) bool { return fresh.keys < len(p.keys) && h.hasTwin(k, c) }) {
 			return errSnapshot
 		}
@@ -239,7 +239,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errSnapshot
 	}
 	p := s.plan(h, &a)
-	if s.settle(); !s.admit(a.cost()+2*cost(p.need), 0) {
+	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes}

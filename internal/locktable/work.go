@@ -22,12 +22,12 @@ func (s *Shard) Work() (more bool) {
 		effort -= 32 + 6*keys
 		// While many calls wait to be granted, tidying up after them can wait, unless memory is short.
 		if m := s.config.Memory; s.backlog.first() == nil || m.Used() > m.ceiling(1<<30) {
-			effort -= s.sweep(min(16+16*keys, sliceEffort))
+			effort -= s.tidy(min(16+16*keys, sliceEffort))
 		}
 	}
-	effort -= s.sweep(effort)
+	effort -= s.tidy(effort)
 	s.order(effort)
-	s.settle()
+	s.reconcile()
 	return s.due.first() != nil || s.backlog.first() != nil || len(s.dropped) > 0 || len(s.unordered) > 0
 }
 
@@ -53,9 +53,9 @@ func (s *Shard) drop(c *claim) {
 	s.dropped = append(s.dropped, c)
 }
 
-// sweep takes dropped claims out of their indexes, and returns the effort that it spent.
+// tidy takes dropped claims out of their indexes, and returns the effort that it spent.
 // The latest go first, so that a huge release delays no small one.
-func (s *Shard) sweep(effort int) (spent int) {
+func (s *Shard) tidy(effort int) (spent int) {
 	for spent < effort && len(s.dropped) > 0 {
 		c := s.dropped[len(s.dropped)-1]
 		if c.kind == exactKeys && !c.run {
