@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/api"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/node"
-	"rowlock/internal/placement/record"
 )
 
 const defaultAddr = "127.0.0.1:7400"
@@ -19,7 +19,7 @@ const defaultAddr = "127.0.0.1:7400"
 func clusterFlags(cmd *cobra.Command, shards, budget, exactLimit *int) {
 	f := cmd.Flags()
 	f.IntVar(shards, "shards", 0, fmt.Sprintf("a new cluster's number of shards (default %d)", node.DefaultShards))
-	f.IntVar(budget, "budget", 0, fmt.Sprintf("a new cluster's budget: the keys that a transaction keeps exact in one table (default %d)", record.DefaultBudget))
+	f.IntVar(budget, "budget", 0, fmt.Sprintf("a new cluster's budget: the keys that a transaction keeps exact in one table (default %d)", keyspace.DefaultBudget))
 	f.IntVar(exactLimit, "exact-limit", 0, "a new cluster's cap on keys that cannot be coarsened (default: the budget)")
 }
 

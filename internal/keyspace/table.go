@@ -5,6 +5,9 @@ import "strconv"
 // MaxShards is the most shards that a cluster can have.
 const MaxShards = 4096
 
+// DefaultBudget applies where neither the table nor the cluster sets one.
+const DefaultBudget = 10_000
+
 // A Table is a number. The top bit marks a sharded table.
 type Table uint64
 

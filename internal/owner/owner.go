@@ -80,9 +80,6 @@ type Owner struct {
 	unused  []*record
 }
 
-// DefaultBudget applies until SetLimits is called.
-const DefaultBudget = 10_000
-
 // DefaultMaxTxns lets a client's 100,000 transactions each use ten of a node's shards.
 const DefaultMaxTxns = 1_000_000
 
@@ -92,7 +89,7 @@ func New(config Config) *Owner {
 	return &Owner{
 		config: config,
 		limits: func(keyspace.Table) locktable.Limits {
-			return locktable.Limits{Budget: DefaultBudget, ExactLimit: DefaultBudget}
+			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
 		},
 		lapsed:  true,
 		shards:  make([]*shard, config.Shards),

@@ -10,13 +10,6 @@ import (
 	"rowlock/internal/wire"
 )
 
-// A fence is the shard's epoch above a count of its grants, so it rises across owners with no disk or clock.
-const (
-	fenceCountBits = 43
-	// MaxEpoch is the last epoch whose fences fit an int64.
-	MaxEpoch = 1<<(63-fenceCountBits) - 1
-)
-
 type shard struct {
 	number  int
 	epoch   uint64
@@ -33,7 +26,7 @@ type shard struct {
 
 func (s *shard) nextFence() int64 {
 	s.fence++
-	if uint64(s.fence>>fenceCountBits) != s.epoch {
+	if uint64(s.fence>>wire.FenceCountBits) != s.epoch {
 		// Years away at any rate, and a restart brings a new epoch.
 		panic("owner: the epoch has run out of fences")
 	}
@@ -69,7 +62,7 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 	o.begin(now)
 	s := o.shard(number)
 	switch {
-	case number < 0 || number >= len(o.shards) || epoch == 0 || epoch > MaxEpoch:
+	case number < 0 || number >= len(o.shards) || epoch == 0 || epoch > wire.MaxEpoch:
 		return fmt.Errorf("there is no shard %d of epoch %d", number, epoch)
 	case s != nil && s.epoch >= epoch:
 		return fmt.Errorf("shard %d is already at epoch %d", number, s.epoch)
@@ -80,7 +73,7 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 		s = &shard{number: number, origin: epoch, locks: locktable.NewShard(o.tableConfig())}
 		o.shards[number] = s
 	}
-	s.epoch, s.fence, s.serving = epoch, int64(epoch)<<fenceCountBits, true
+	s.epoch, s.fence, s.serving = epoch, int64(epoch)<<wire.FenceCountBits, true
 	o.schedule(s)
 	o.announce()
 	return nil

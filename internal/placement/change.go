@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/placement/record"
+	"rowlock/internal/wire"
 )
 
 // A Change is one conditional write. Its outcome is learnt by reading, never from an error.
@@ -18,7 +19,7 @@ type Change struct {
 }
 
 func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
-	if s.Epoch > record.MaxEpoch {
+	if s.Epoch > wire.MaxEpoch {
 		panic(fmt.Sprintf("shard %d has used every epoch that fits in a fence", shard))
 	}
 	return Change{append(when, unchanged(shardKey(shard), old.Revision)), put(shardKey(shard), s)}

@@ -28,6 +28,12 @@ const (
 	MaxTrust = 2 * time.Second
 )
 
+// A fence is the shard's epoch above a count of its grants, so it rises across owners with no disk or clock.
+const (
+	FenceCountBits = 43
+	MaxEpoch       = 1<<(63-FenceCountBits) - 1 // the last whose fences fit an int64
+)
+
 // CheckLease says why a client may not ask for lease, if it may not.
 func CheckLease(lease time.Duration) error {
 	if lease < MinLease || lease > MaxLease {

@@ -17,12 +17,12 @@ import (
 
 	"rowlock"
 	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/bench"
 	"rowlock/internal/lab/check"
 	"rowlock/internal/lab/history"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/workload"
-	"rowlock/internal/placement/record"
 )
 
 // FullNight is long enough to settle 8M and 3M rows on two cores.
@@ -117,7 +117,7 @@ func (d Demo) run(ctx context.Context, n *night) error {
 	fmt.Fprintf(n.out, "The console is at http://%s/\n\n", n.cluster.Nodes()[(n.doomed+1)%nodes].HTTP)
 	fmt.Fprintf(n.out, "For %v, %s short transactions a second run beside settlements of %s and %s rows.\n",
 		d.Duration, humanize.Commaf(d.Rate), humanize.Comma(big), humanize.Comma(small))
-	fmt.Fprintf(n.out, "A transaction may retain %s entries in a table, plus two.\n\n", humanize.Comma(record.DefaultBudget))
+	fmt.Fprintf(n.out, "A transaction may retain %s entries in a table, plus two.\n\n", humanize.Comma(keyspace.DefaultBudget))
 
 	ctx, cancel := context.WithTimeout(ctx, d.Duration+grace)
 	defer cancel()

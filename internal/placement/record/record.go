@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-)
 
-// MaxEpoch is the highest epoch that fits in a fence.
-const MaxEpoch = 1<<20 - 1
+	"rowlock/internal/wire"
+)
 
 // A Cluster is fixed when it is founded.
 type Cluster struct {
@@ -117,9 +116,9 @@ func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
 	if b.Shards < 1 {
 		return b, errors.New("not a rowlock backup")
 	}
-	b.Epoch = max(b.Epoch+min(epochs, MaxEpoch), uint64(max(fence, 0))>>43)
-	if b.Epoch >= MaxEpoch {
-		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, MaxEpoch)
+	b.Epoch = max(b.Epoch+min(epochs, wire.MaxEpoch), uint64(max(fence, 0))>>wire.FenceCountBits)
+	if b.Epoch >= wire.MaxEpoch {
+		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, wire.MaxEpoch)
 	}
 	return b, nil
 }

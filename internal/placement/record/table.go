@@ -10,9 +10,6 @@ import (
 	"rowlock/internal/keyspace"
 )
 
-// DefaultBudget applies where neither the table nor the cluster sets one.
-const DefaultBudget = 10_000
-
 // The coarsening policies.
 const (
 	SingleRange = "single-range"
@@ -51,7 +48,7 @@ type Tables map[string]Settings
 // Of returns the settings in force for a table, with every gap filled.
 func (ts Tables) Of(table string) Settings {
 	s, d := ts[table], ts[Default]
-	s.Budget = cmp.Or(s.Budget, d.Budget, DefaultBudget)
+	s.Budget = cmp.Or(s.Budget, d.Budget, keyspace.DefaultBudget)
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
 	return s
