@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/chaos"
 	"rowlock/internal/lab/history"
 )
@@ -48,7 +49,7 @@ func init() {
 	f.IntVar(&cfg.Nodes, "nodes", 7, "node processes")
 	f.IntVar(&cfg.Clients, "clients", 3, "client processes")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
-	f.IntVar(&cfg.Budget, "budget", 10_000, "the cluster's budget")
+	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
 	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.AddCommand(recordCommand(), clockCommand(), failoverCommand(), rollingCommand())
@@ -118,7 +119,7 @@ func recordCommand() *cobra.Command {
 	f.IntVar(&t.Parts, "parts", 1, "how many clients there are")
 	f.Float64Var(&t.Rate, "rate", 4000, "short transactions a second, of all clients together")
 	f.DurationVar(&t.Duration, "duration", time.Minute, "how long to begin transactions")
-	f.IntVar(&t.Budget, "budget", 10_000, "the cluster's budget")
+	f.IntVar(&t.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
 	return cmd

@@ -16,9 +16,6 @@ type Memory struct {
 // NewMemory returns a Memory of limit bytes.
 func NewMemory(limit int64) *Memory { return &Memory{limit: limit} }
 
-// Limit returns the size of m in bytes.
-func (m *Memory) Limit() int64 { return m.limit }
-
 // Used returns the bytes in use.
 func (m *Memory) Used() int64 { return m.used.Load() }
 

@@ -157,16 +157,20 @@ func describe(r Result) string {
 
 func (s *script) show() {
 	for _, a := range s.actors {
-		a.Holdings(func(h Holding) {
+		for i := range a.Tables() {
+			h, holds := a.HoldingAt(i)
+			if !holds {
+				continue
+			}
 			line := a.name + " holds"
 			for _, r := range h.Ranges {
 				line += fmt.Sprintf(" %v %v,", r.Mode, r.Range)
 			}
-			if len(h.Sample) > 0 {
-				line += fmt.Sprintf(" keys %s (%d exclusive, %d shared),", strings.Trim(fmt.Sprint(h.Sample), "[]"), h.Exclusive, h.Shared)
+			if sample := slices.Compact(sorted(a.SampleAt(nil, i))); len(sample) > 0 {
+				line += fmt.Sprintf(" keys %s (%d exclusive, %d shared),", strings.Trim(fmt.Sprint(sample), "[]"), h.Exclusive, h.Shared)
 			}
 			s.printf("%s has locked %d", line, h.Locked)
-		})
+		}
 		a.Waits(func(w Wait) {
 			what := "keys in"
 			if w.Replacement {

@@ -14,23 +14,15 @@ func (t *Txn) Tables() int { return len(t.holdings) }
 // TableAt returns one of those tables. Each keeps its position until t is released.
 func (t *Txn) TableAt(i int) keyspace.Table { return t.holdings[i].table.id }
 
-// HoldingAt describes what t holds in that table, if anything, and leaves out the Sample, which costs the most.
+// HoldingAt describes what t holds in that table, if anything.
 func (t *Txn) HoldingAt(i int) (Holding, bool) {
 	if h := t.holdings[i]; len(h.claims) > 0 {
-		return h.describe(0), true
+		return h.describe(), true
 	}
 	return Holding{}, false
 }
 
 const spreadKeys = 32
-
-// Entries returns what t retains in table.
-func (t *Txn) Entries(table keyspace.Table) int {
-	if h := t.find(table); h != nil {
-		return h.tally.entries()
-	}
-	return 0
-}
 
 // SampleAt appends to buf at most 32 exact keys from all over that holding, in no order and perhaps twice.
 func (t *Txn) SampleAt(buf []keyspace.Key, i int) []keyspace.Key {

@@ -209,11 +209,12 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 }
 
 func retained(rec *record) (tables []*wire.Retained) {
-	rec.locks.Holdings(func(h locktable.Holding) {
-		if h.Entries > 0 {
-			tables = append(tables, &wire.Retained{Table: uint64(h.Table), Entries: uint64(h.Entries)})
+	for i := range rec.locks.Tables() {
+		table := rec.locks.TableAt(i)
+		if entries := rec.locks.Entries(table); entries > 0 {
+			tables = append(tables, &wire.Retained{Table: uint64(table), Entries: uint64(entries)})
 		}
-	})
+	}
 	return tables
 }
 

@@ -55,6 +55,7 @@ type Sighting struct {
 type Held struct {
 	Txn Sighting
 	locktable.Holding
+	Sample []keyspace.Key // a few of the exact keys
 }
 
 // Waiting is a waiting call and one of its blockers.
@@ -134,11 +135,12 @@ func (o *Owner) surveyHolding(v *Survey, rec *record, i int) {
 		return
 	}
 	if h, ok := rec.locks.HoldingAt(i); ok {
+		held := Held{Txn: o.sight(rec), Holding: h}
 		if start := len(v.keys); v.Samples {
 			v.keys = rec.locks.SampleAt(v.keys, i)
-			h.Sample = v.keys[start:]
+			held.Sample = v.keys[start:]
 		}
-		v.Held = append(v.Held, Held{o.sight(rec), h})
+		v.Held = append(v.Held, held)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/workload"
 )
 
@@ -91,7 +92,7 @@ func presetNamed(name string) preset {
 // Defaults returns the configuration of a named workload.
 func Defaults(name string) Config {
 	p := presetNamed(name)
-	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: 10_000, LockMemory: 2 << 30,
+	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: keyspace.DefaultBudget, LockMemory: 2 << 30,
 		Duration: 30 * time.Second, Warmup: 2 * time.Second, Clients: 4, Of: 1,
 		Rate: p.short.Rate, Callers: p.short.Callers, Tables: p.short.Tables, Hold: p.short.Hold,
 		CallSize: 1000, Shape: string(workload.Spaced), Inside: 0.001,
