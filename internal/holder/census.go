@@ -73,7 +73,7 @@ func (c *Call) earlier() []*Call {
 // undecided reports whether it is too soon to say what room c needs. That never takes a wait for a lock.
 // If a request that has left is refused, a census hears so before the answer to its own question to that shard.
 func (c *Call) undecided() bool {
-	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || !c.requests[0].sent
+	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || len(c.requests) == 0 || !c.requests[0].sent
 }
 
 // keysToCome appends the keys that c has yet to be granted.
