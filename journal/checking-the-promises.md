@@ -98,6 +98,17 @@ The slowest failover took 3.5 s. `--lies` caught all 14, before the tightening a
 | 952cc2d, stops and refusals | Sound and stricter. Stops without a crowd, and forgotten stops, were planted again, and the model caught each. |
 | 554512f, the CA bundle | Sound: the keeper notes the bundle before etcd reads it, so a change during a start is not missed. Stricter, since it waits for the member's start and not its stop; a keeper that never renews fails it. One that renews once too often passed both versions, and now fails. A bundle that changes *while* a member rejoins is no longer tried by chance; the documents say to wait. |
 
+## A third reading
+
+By a reader who wrote none of these changes. Each was tried on a planted bug.
+
+| change | verdict |
+| --- | --- |
+| 9528e6d, a crowd in the model | The old test was wrong: it counted waiters only at four steps in five, and on `-rapid.seed=1889187538559003427` it blames correct code. Stricter now, since each call has its own count. A crowd that begins one call early, and a call that takes to stops when a crowd forms behind it, are both caught within 100 cases. |
+| 2ebd132, cycles and a kill's reason | Stricter: it only removes edges that could explain a victim, and adds an expectation. A node that drops the reason breaks the scene kill. |
+| 19db48b, renewals for a CA bundle | Stricter: it only adds a bound. A keeper that renews twice for each bundle fails it. |
+| 3a9d887, 9df6d59 and 8b1ca1c, a lost lock is reported | The old test was wrong to need evidence that its plan gives only by luck. Its verdict on that promise still counts, and two tests now get the evidence by construction. A `Release` that hides the loss fails both changed tests, and so does an `Err` that hides it in the recorded one, where the checker also reports broken exclusion. |
+
 **What the README and [the guarantees](../docs/guarantees.md) promise, and this check does not cover,** besides what is listed above:
 
 - *Times.* A failover is held to 6 s, not 3 to 4, and only after a kill or a pause. A dead client's locks may block for 18 s, not 1.55. Nothing times the 1.25 s until `ErrUnavailable`, or a move's standstill.
