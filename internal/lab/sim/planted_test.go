@@ -4,6 +4,7 @@ package sim
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,6 +38,24 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			t.Logf("caught by %d of %s seeds, first by %s", len(caught), seeds, caught[0])
 		})
+	}
+}
+
+var (
+	bug    = flag.String("bug", "", "the file in testdata/planted for TestBuildWithABug")
+	binary = flag.String("binary", "", "the absolute path that it builds")
+)
+
+// TestBuildWithABug builds the real binary with one planted bug, for the checker to catch on real processes:
+//
+//	go test -tags planted -run BuildWithABug ./internal/lab/sim -bug conflicts-ignored -binary $PWD/rowlock-planted
+func TestBuildWithABug(t *testing.T) {
+	if *bug == "" || *binary == "" {
+		t.Skip("it needs -bug and -binary")
+	}
+	_, _, overlay := plant(t, filepath.Join("testdata/planted", *bug))
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", *binary, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
 	}
 }
 
