@@ -32,7 +32,7 @@ func (g *grants) note(k *call) {
 	if now := k.answer.At.Earliest; now > g.until {
 		g.tick, g.until = slices.Index(g.asked[:], slices.Min(g.asked[:])), now.Add(servedTick)
 	}
-	g.asked[g.tick] = max(g.asked[g.tick], k.ask.At.Earliest)
+	g.asked[g.tick] = max(g.asked[g.tick], k.asked)
 }
 
 func (tb *table) noteServed(k *call) {
@@ -58,7 +58,7 @@ func (k *call) passedOver() bool {
 	if k.first {
 		g = &s.first
 	}
-	return !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= k.ask.At.Earliest })
+	return !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= k.asked })
 }
 
 func (k *call) toldOfConflict() bool {
@@ -83,13 +83,13 @@ func (c *Checker) judgeWait(k *call) {
 		return
 	}
 	c.report.Waits++
-	c.after(end, func() {
-		if c.isBlind(period{k.ask.At.Earliest, end}) {
+	c.agenda.add(end, func() {
+		if c.isBlind(period{k.asked, end}) {
 			c.report.Unjudged++
 			return
 		}
-		if len(k.blockers) > 0 {
-			c.suspectThirdParty(k, end)
+		if first := k.firstBlocker(); first != nil {
+			c.suspectThirdParty(k, first, end)
 			return
 		}
 		proof := []*history.Event{k.ask, k.answer}
@@ -113,17 +113,22 @@ type suspect struct {
 }
 
 // suspectThirdParty applies the second half of rule 10. It needs to know that the range was still held when k ended.
-func (c *Checker) suspectThirdParty(k *call, end clock.Time) {
-	for _, r := range k.blockers[0].blockers {
-		behind := func(b *claim) bool { return r.answer.At.Before(b.ask.At) && b.call.certainlyWants(r) }
-		if r.kind == exact || !r.held() || r.txn == k.txn {
-			continue
-		}
-		if !slices.ContainsFunc(k.blockers, func(b *claim) bool { return b.kind != exact || b.span.Overlaps(r.span) || !behind(b) }) {
-			r.txn.suspects = append(r.txn.suspects, suspect{end, []*history.Event{r.answer, k.blockers[0].ask, k.ask, k.answer}})
+func (c *Checker) suspectThirdParty(k *call, first *claim, end clock.Time) {
+	for _, r := range first.listed {
+		if r.kind != exact && r.held() && r.txn != k.txn && k.blockedOnlyBehind(r) {
+			r.txn.suspects = append(r.txn.suspects, suspect{end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
 			return
 		}
 	}
+}
+
+func (k *call) blockedOnlyBehind(r *claim) bool {
+	for b := range k.blockers {
+		if b.kind != exact || b.span.Overlaps(r.span) || !r.answer.At.Before(b.ask.At) || !b.call.certainlyWants(r) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Checker) judgeSuspects(t *txn) {

@@ -19,8 +19,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/history"
@@ -47,24 +45,24 @@ type Checker struct {
 	report Report
 	now    clock.Time
 
-	txns   map[history.TxnID]*txn // until they can block nobody
+	txns   running
 	tables map[keyspace.Table]*table
 	keys   keyIndex
-	stuck  map[*txn]bool // those that have lately counted on their locks while a call was open
+	stuck  []*txn // those that have lately counted on their locks while a call was open
 	fences fenceCache
 	stalls stalls
 
-	agenda   *btree.BTreeG[task]
-	tasks    uint64
+	agenda   agenda
+	retired  []*txn // those whose waits are still remembered, oldest first
+	searches int
 	nextScan clock.Time
 	blind    []period // when a source whose last calls were lost may have been in anyone's way
-}
 
-// A task is a judgement that must wait until every event that could have come before some instant has been seen.
-type task struct {
-	at    clock.Time
-	order uint64
-	run   func()
+	warmer  warmer
+	scratch struct {
+		hashes []uint64
+		near   []*claim
+	}
 }
 
 type period struct{ from, to clock.Time }
@@ -73,14 +71,11 @@ func (p period) overlaps(o period) bool { return p.from <= o.to && o.from <= p.t
 
 // New returns a Checker that has seen nothing.
 func New(config Config) *Checker {
-	sooner := func(a, b task) bool { return a.at < b.at || a.at == b.at && a.order < b.order }
 	return &Checker{
 		config: config,
 		report: newReport(),
-		txns:   map[history.TxnID]*txn{},
+		txns:   running{pages: map[history.TxnID]*page{}},
 		tables: map[keyspace.Table]*table{},
-		stuck:  map[*txn]bool{},
-		agenda: btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true}),
 	}
 }
 
@@ -88,7 +83,7 @@ func New(config Config) *Checker {
 func (c *Checker) Add(e *history.Event) {
 	c.advance(e.At.Earliest)
 	c.report.count(e)
-	switch t := c.txns[e.Txn]; {
+	switch t := *c.txns.cell(e.Txn); {
 	case e.Kind == history.Ask:
 		c.ask(t, e)
 	case e.Kind == history.Stall || e.Kind == history.Unstall:
@@ -107,9 +102,17 @@ func (c *Checker) Add(e *history.Event) {
 	}
 }
 
+// AddAll takes the next events. Given about a hundred at a time, it is much faster than Add.
+func (c *Checker) AddAll(events []*history.Event) {
+	c.warm(events)
+	for _, e := range events {
+		c.Add(e)
+	}
+}
+
 // Finish makes the judgements that were still open, and returns the verdicts. Nothing may be added after it.
 func (c *Checker) Finish() *Report {
-	for _, t := range c.txns {
+	for t := range c.txns.all {
 		for _, call := range t.open {
 			c.judgeWait(call)
 		}
@@ -119,23 +122,12 @@ func (c *Checker) Finish() *Report {
 }
 
 func (c *Checker) advance(now clock.Time) {
-	for {
-		next, ok := c.agenda.Min()
-		if !ok || next.at >= now {
-			break
-		}
-		c.agenda.PopMin()
-		next.run()
-	}
+	c.agenda.runUntil(now)
 	if c.now = now; now >= c.nextScan && now != never {
 		c.nextScan = now.Add(scanEvery)
 		c.findStandingCycles()
+		c.forgetWaits()
 	}
-}
-
-func (c *Checker) after(at clock.Time, run func()) {
-	c.tasks++
-	c.agenda.Set(task{at, c.tasks, run})
 }
 
 func (c *Checker) endSource(e *history.Event) {
@@ -144,7 +136,7 @@ func (c *Checker) endSource(e *history.Event) {
 		// It may have run on for as long as a kernel keeps pages unwritten.
 		c.blind = append(c.blind, period{e.At.Earliest, until.Add(35 * time.Second)})
 	}
-	for _, t := range c.txns {
+	for t := range c.txns.all {
 		if t.source == e.Source {
 			for _, call := range t.open {
 				c.judgeWait(call)

@@ -1,21 +1,20 @@
 package check
 
 import (
-	"iter"
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/history"
 )
 
 // A claim is a key or range that a transaction possibly holds or awaits.
 type claim struct {
-	*call      // that brought it about
-	span       keyspace.Range
-	mode       keyspace.Mode
-	kind       claimKind
-	hash       uint64 // of a key and its table
-	prev, next *claim // in the keyIndex
+	*call // that brought it about
+	txn   *txn
+	span  keyspace.Range
+	mode  keyspace.Mode
+	kind  claimKind
 }
 
 type claimKind uint8
@@ -32,30 +31,44 @@ func (cl *claim) held() bool { return cl.kind != reach && cl.granted() }
 
 // A holding is what one transaction has asked of one table.
 type holding struct {
-	txn    *txn
-	table  *table
-	claims []*claim // exact and explicit, less the keys that its ranges cover
-	ranges []*claim // coarsened, as of its newest grant
-	reach  *claim
+	table    *table
+	calls    []*call  // those that have keys staked
+	explicit []*claim // asked for with LockRange
+	count    int      // of both kinds of claim
+	ranges   []*claim // coarsened, as of its newest grant
+	reach    *claim
 
-	hull     keyspace.Range // of all that it asked exclusive
-	hasHull  bool
-	asked    int   // entries, duplicates too
-	fence    int64 // of its newest grant
-	explicit bool  // it has used LockRange
-	unsure   bool  // it may hold more than it was told
-	index    int   // in table.holdings
+	hull    keyspace.Range // of all that it asked exclusive
+	hasHull bool
+	unsure  bool  // it may hold more than it was told
+	entries int   // asked for, duplicates too
+	fence   int64 // of its newest grant
+	index   int   // in table.holdings
+
+	firstCall  call
+	firstCalls [1]*call
 }
 
 type table struct {
 	history.Limits
 	id       keyspace.Table
 	holdings []*holding
-	bounds   []keyspace.Range // of each holding's claims, side by side so that a range can skip 100,000 of them quickly
-	spans    []*claim         // every claim that is not exact
-	past     []*claim         // the last few ranges that were held, for their fences
+	extents  []extent // of each holding's claims, side by side so that a range can skip 100,000 of them quickly
+	spans    []*claim // every claim that is not exact
+	past     []*claim // the last few ranges that were held, for their fences
 	served   map[uint64]*served
 }
+
+// An extent is the first 8 bytes of a range's ends. Ranges can overlap only if their extents do.
+type extent struct{ lo, hi uint64 }
+
+func extentOf(r keyspace.Range) (e extent) {
+	e.lo, _ = r.Lo.Word()
+	e.hi, _ = r.Hi.Word()
+	return e
+}
+
+func (e extent) overlaps(o extent) bool { return e.lo <= o.hi && o.lo <= e.hi }
 
 func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
 	for _, h := range t.holdings {
@@ -68,105 +81,103 @@ func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
 		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]*served{}}
 		c.tables[id] = tb
 	}
-	h := &holding{txn: t, table: tb, index: len(tb.holdings)}
-	tb.bounds = append(tb.bounds, keyspace.Range{})
+	h := &holding{table: tb, index: len(tb.holdings)}
+	h.calls = h.firstCalls[:0]
+	tb.extents = append(tb.extents, extent{lo: 1<<64 - 1})
 	tb.holdings, t.holdings = append(tb.holdings, h), append(t.holdings, h)
 	return h
 }
 
 func (c *Checker) dropHolding(h *holding) {
-	for _, cl := range h.claims {
-		c.drop(cl)
+	for _, k := range h.calls {
+		c.dropKeys(k)
 	}
-	for _, cl := range h.ranges {
-		c.drop(cl)
+	for _, r := range h.explicit {
+		r.drop()
+	}
+	for _, r := range h.ranges {
+		r.drop()
 	}
 	if h.reach != nil {
-		c.drop(h.reach)
+		h.reach.drop()
 	}
-	h.claims, h.ranges, h.reach = nil, nil, nil
-	all := h.table.holdings
-	last := all[len(all)-1]
-	h.table.bounds[h.index] = h.table.bounds[last.index]
-	h.table.bounds = h.table.bounds[:last.index]
-	all[h.index], last.index, all[len(all)-1] = last, h.index, nil
-	h.table.holdings = all[:len(all)-1]
+	h.calls, h.explicit, h.ranges, h.reach = nil, nil, nil, nil
+	tb, end := h.table, len(h.table.holdings)-1
+	last := tb.holdings[end]
+	tb.extents[h.index] = tb.extents[end]
+	tb.holdings[h.index], last.index = last, h.index
+	tb.holdings[end] = nil
+	tb.holdings, tb.extents = tb.holdings[:end], tb.extents[:end]
 }
 
-// stake records what a call asked for, unless the transaction is known to hold it already.
-func (c *Checker) stake(cl *claim) {
-	h := cl.holding
-	widen(&h.table.bounds[h.index], cl.span, h.asked == 0)
-	if h.asked++; cl.kind == explicit {
-		h.asked++
-	}
-	if cl.mode == keyspace.Exclusive {
-		widen(&h.hull, cl.span, !h.hasHull)
+func (h *holding) noteAsked(span keyspace.Range, mode keyspace.Mode, entries int) {
+	all, e := &h.table.extents[h.index], extentOf(span)
+	all.lo, all.hi = min(all.lo, e.lo), max(all.hi, e.hi)
+	if h.entries += entries; mode == keyspace.Exclusive {
+		widen(&h.hull, span, !h.hasHull)
 		h.hasHull = true
 	}
-	if cl.kind == exact && h.covers(cl.span) {
-		return
-	}
-	if cl.kind == exact {
-		cl.hash = keyspace.Mix(cl.span.Lo.Hash() + uint64(h.table.id))
-		c.keys.add(cl)
-		for o := cl.next; o != nil; o = o.next {
-			if o.hash == cl.hash && o.holding == h && o.span == cl.span && o.mode >= cl.mode && o.held() {
-				c.keys.remove(cl)
+}
+
+// claims yields what h has asked for, less the keys that its ranges cover.
+func (h *holding) claims(yield func(claim) bool) {
+	for _, k := range h.calls {
+		for nth := range k.ask.Keys {
+			if k.isStaked(nth) && !yield(k.claim(nth)) {
 				return
 			}
 		}
-	} else {
-		h.table.spans = append(h.table.spans, cl)
 	}
-	h.claims = append(h.claims, cl)
-	c.meet(cl, nil)
+	for _, r := range h.explicit {
+		if !yield(*r) {
+			return
+		}
+	}
 }
 
-func (c *Checker) drop(cl *claim) {
-	if cl.kind == exact {
-		c.keys.remove(cl)
-		return
+// stakeRange adds a claim that is not exact. Rivals that touch known, which its transaction claimed before, have met it.
+func (c *Checker) stakeRange(k *call, span keyspace.Range, mode keyspace.Mode, kind claimKind, known *claim) *claim {
+	r := &claim{call: k, txn: k.txn, span: span, mode: mode, kind: kind}
+	k.table.spans = append(k.table.spans, r)
+	for o := range r.rivals {
+		c.introduce(r, o, known)
 	}
-	tb := cl.table
-	i := slices.Index(tb.spans, cl)
+	return r
+}
+
+// drop takes a range out of its table.
+func (r *claim) drop() {
+	tb := r.table
+	i := slices.Index(tb.spans, r)
 	tb.spans = slices.Delete(tb.spans, i, i+1)
-	if cl.held() {
+	if r.held() {
 		const kept = 4
-		tb.past = append(slices.Delete(tb.past, 0, max(0, len(tb.past)+1-kept)), cl)
+		tb.past = append(slices.Delete(tb.past, 0, max(0, len(tb.past)+1-kept)), r)
 	}
 }
 
 func (cl *claim) conflicts(o *claim) bool {
-	return o.span.Overlaps(cl.span) && cl.mode.Conflicts(o.mode) && o.txn != cl.txn && o.table == cl.table
+	return o.txn != cl.txn && cl.mode.Conflicts(o.mode) && o.span.Overlaps(cl.span)
 }
 
-// rivals yields the claims of other transactions that conflict with cl.
-func (cl *claim) rivals() iter.Seq[*claim] {
-	return func(yield func(*claim) bool) {
-		for _, o := range cl.table.spans {
-			if cl.conflicts(o) && !yield(o) {
-				return
-			}
-		}
-		if cl.kind == exact {
-			first := cl
-			for first.prev != nil {
-				first = first.prev
-			}
-			for o := first; o != nil; o = o.next {
-				if o != cl && cl.conflicts(o) && !yield(o) {
-					return
-				}
-			}
+// rivals yields the claims of other transactions that conflict with a range.
+func (r *claim) rivals(yield func(*claim) bool) {
+	for _, o := range r.table.spans {
+		if r.conflicts(o) && !yield(o) {
 			return
 		}
-		for i := range cl.table.bounds {
-			if !cl.table.bounds[i].Overlaps(cl.span) || i == cl.index {
+	}
+	within := extentOf(r.span)
+	for i, e := range r.table.extents {
+		if !e.overlaps(within) || i == r.index {
+			continue
+		}
+		for _, k := range r.table.holdings[i].calls {
+			if !k.extent.overlaps(within) || !r.mode.Conflicts(k.mode) {
 				continue
 			}
-			for _, o := range cl.table.holdings[i].claims {
-				if o.kind == exact && cl.conflicts(o) && !yield(o) {
+			for nth, key := range k.ask.Keys {
+				if r.span.Contains(key) && k.isStaked(nth) && !yield(new(k.claim(nth))) {
 					return
 				}
 			}
@@ -174,36 +185,75 @@ func (cl *claim) rivals() iter.Seq[*claim] {
 	}
 }
 
-// meet notes, for a new claim and each of its rivals, that either may be in the other's way.
-// Rivals that touch known, a span that the transaction claimed before, have been noted already.
-func (c *Checker) meet(cl, known *claim) {
-	for o := range cl.rivals() {
-		if cl.kind != coarsened {
-			cl.blockedBy(o, c)
-		}
-		if o.kind != coarsened && (known == nil || !known.span.Overlaps(o.span)) {
-			o.blockedBy(cl, c)
-		}
+// introduce notes that a new claim and a rival, of which at least one is a range, may be in each other's way.
+func (c *Checker) introduce(cl, o, known *claim) {
+	if cl.kind != coarsened {
+		cl.blockedBy(o, c.now)
+	}
+	if o.kind != coarsened && (known == nil || !known.span.Overlaps(o.span)) {
+		o.blockedBy(cl, c.now)
 	}
 }
 
-func (cl *claim) blockedBy(o *claim, c *Checker) {
-	note := func(k *call) {
-		if k.possiblyWaiting().to < c.now {
-			return
-		}
-		if k.blockers == nil {
-			k.txn.waits = append(k.txn.waits, k)
-		}
-		k.blockers = append(k.blockers, o)
+func (cl *claim) blockedBy(o *claim, now clock.Time) {
+	if cl.mayWait(now) {
+		cl.listed = append(cl.listed, o)
 	}
-	note(cl.call)
 	if cl.kind != reach {
 		return
 	}
 	for _, k := range cl.txn.open { // any of them may be the one that coarsens
-		if k != cl.call && k.holding == cl.holding {
-			note(k)
+		if k != cl.call && k.holding == cl.holding && k.mayWait(now) {
+			k.listed = append(k.listed, o)
+		}
+	}
+}
+
+// blockers yields all that was possibly in k's way, some of it more than once.
+func (k *call) blockers(yield func(*claim) bool) { k.eachBlocker((*member).blockers, yield) }
+
+// likelyBlockers yields some of them: in a crowd, only those that were granted.
+func (k *call) likelyBlockers(yield func(*claim) bool) {
+	k.eachBlocker((*member).grantedBlockers, yield)
+}
+
+func (k *call) eachBlocker(inCrowd func(*member, clock.Time, func(*claim) bool) bool, yield func(*claim) bool) {
+	for _, b := range k.listed {
+		if !yield(b) {
+			return
+		}
+	}
+	until := k.possiblyWaiting().to
+	for _, m := range k.members {
+		if m != nil && !inCrowd(m, until, yield) {
+			return
+		}
+	}
+}
+
+// firstBlocker returns nil if nothing was in k's way.
+func (k *call) firstBlocker() *claim {
+	for b := range k.blockers {
+		return b
+	}
+	return nil
+}
+
+// holders yields those blockers of an open call that were granted, but for keys whose transactions are gone.
+func (k *call) holders(yield func(*claim) bool) {
+	for _, b := range k.listed {
+		if b.held() && !yield(b) {
+			return
+		}
+	}
+	for _, m := range k.members {
+		if m == nil {
+			continue
+		}
+		for b := range m.rivalHolders {
+			if !yield(b) {
+				return
+			}
 		}
 	}
 }

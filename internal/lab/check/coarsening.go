@@ -14,6 +14,21 @@ func (h *holding) covers(span keyspace.Range) bool {
 	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return r.span.Covers(span) })
 }
 
+func (h *holding) hasExclusive(key keyspace.Key) bool {
+	within := extentOf(keyspace.Range{Lo: key, Hi: key})
+	for _, k := range h.calls {
+		if k.mode != keyspace.Exclusive || !k.extent.overlaps(within) {
+			continue
+		}
+		for nth, asked := range k.ask.Keys {
+			if asked == key && k.isStaked(nth) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func widen(r *keyspace.Range, span keyspace.Range, empty bool) {
 	if empty || span.Lo.Less(r.Lo) {
 		r.Lo = span.Lo
@@ -26,20 +41,18 @@ func widen(r *keyspace.Range, span keyspace.Range, empty bool) {
 // anticipateCoarsening claims the gaps too, if k could be the call that passes the budget.
 func (c *Checker) anticipateCoarsening(k *call) {
 	h := k.holding
-	entries := len(h.claims) + 2*len(h.ranges)
-	if h.explicit {
-		entries += len(h.claims)
+	entries := h.count + 2*len(h.ranges)
+	if h.explicit != nil {
+		entries += h.count
 	}
 	if !h.hasHull || h.table.id.IsSharded() || entries <= h.table.Budget && h.reach == nil {
 		return
 	}
 	known := h.reach
 	if known != nil {
-		c.drop(known)
+		known.drop()
 	}
-	h.reach = &claim{call: k, span: h.hull, mode: keyspace.Exclusive, kind: reach}
-	h.table.spans = append(h.table.spans, h.reach)
-	c.meet(h.reach, known)
+	h.reach = c.stakeRange(k, h.hull, keyspace.Exclusive, reach, known)
 }
 
 // checkRanges takes in the ranges that k's grant reports.
@@ -52,18 +65,12 @@ func (c *Checker) checkRanges(k *call) {
 		}
 	}
 	if len(h.ranges) > 0 {
-		h.claims = slices.DeleteFunc(h.claims, func(cl *claim) bool {
-			covered := cl.kind == exact && cl.answer != nil && h.covers(cl.span)
-			if covered {
-				c.drop(cl)
-			}
-			return covered
-		})
+		c.foldKeys(h)
 	}
 	// Once every call has been answered, the grants have said all that the transaction holds.
 	if h.reach != nil && !h.unsure && len(reported) < reportedRanges &&
-		!slices.ContainsFunc(h.txn.open, func(o *call) bool { return o.holding == h }) {
-		c.drop(h.reach)
+		!slices.ContainsFunc(k.txn.open, func(o *call) bool { return o.holding == h }) {
+		h.reach.drop()
 		h.reach = nil
 	}
 }
@@ -77,21 +84,20 @@ func (c *Checker) replaceRanges(k *call) {
 			old = slices.Delete(old, i, i+1)
 			continue
 		}
-		cl := &claim{call: k, span: r, mode: keyspace.Exclusive, kind: coarsened}
-		h.ranges, h.table.spans = append(h.ranges, cl), append(h.table.spans, cl)
-		c.checkSmallest(cl, old)
 		var known *claim
 		if len(old) > 0 && r.Covers(old[0].span) {
 			known = old[0]
 		}
-		c.meet(cl, known)
-		c.hold(cl)
+		cl := c.stakeRange(k, r, keyspace.Exclusive, coarsened, known)
+		h.ranges = append(h.ranges, cl)
+		c.checkSmallest(cl, old)
+		c.holdRange(cl)
 	}
 	for _, cl := range old {
 		if !h.covers(cl.span) && len(h.ranges) < reportedRanges {
 			c.violate(Smallest, fmt.Sprintf("the range %v is no longer covered", cl.span), cl.answer, k.answer)
 		}
-		c.drop(cl)
+		cl.drop()
 	}
 }
 
@@ -101,18 +107,18 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	c.report.Verdicts[Smallest].Evidence++
 	for _, end := range []keyspace.Key{r.span.Lo, r.span.Hi} {
 		endsAt := func(cl *claim) bool { return cl.mode == keyspace.Exclusive && (cl.span.Lo == end || cl.span.Hi == end) }
-		if !slices.ContainsFunc(h.claims, endsAt) && !slices.ContainsFunc(old, endsAt) {
+		if !slices.ContainsFunc(old, endsAt) && !slices.ContainsFunc(h.explicit, endsAt) && !h.hasExclusive(end) {
 			c.violate(Smallest, fmt.Sprintf("the range ends at %v, which was never asked for exclusive", end), k.ask, k.answer)
 			return
 		}
 	}
-	if h.explicit {
+	if h.explicit != nil {
 		return // then a new range need not be a replacement
 	}
-	if h.asked <= h.table.Budget {
-		c.violate(Smallest, fmt.Sprintf("%d keys were coarsened under a budget of %d", h.asked, h.table.Budget), k.ask, k.answer)
+	if h.entries <= h.table.Budget {
+		c.violate(Smallest, fmt.Sprintf("%d keys were coarsened under a budget of %d", h.entries, h.table.Budget), k.ask, k.answer)
 	}
-	for _, cl := range h.claims {
+	for cl := range h.claims {
 		// Beside other calls, k may have been granted after the one that coarsened.
 		if cl.mode == keyspace.Exclusive && cl.held() && !r.span.Covers(cl.span) && (cl.call != k || !k.overlapped) {
 			c.violate(Smallest, fmt.Sprintf("the replacement leaves out key %v", cl.span), cl.ask, cl.answer, k.answer)
@@ -130,13 +136,13 @@ func (c *Checker) checkBound(k *call) {
 		c.violate(Bound, fmt.Sprintf("%d entries are retained under a limit of %d", k.answer.Entries, limit), k.answer)
 		return
 	}
-	if len(h.claims) <= h.table.Budget || len(h.ranges) >= reportedRanges {
+	if h.count <= h.table.Budget || len(h.ranges) >= reportedRanges {
 		return
 	}
 	all, exclusive := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
-	for _, cl := range h.claims {
+	for cl := range h.claims {
 		// A key inside an explicit range may cost nothing.
-		if cl.kind == exact && cl.held() && (cl.mode == keyspace.Exclusive || !h.explicit) {
+		if cl.kind == exact && cl.held() && (cl.mode == keyspace.Exclusive || h.explicit == nil) {
 			all[cl.span.Lo] = true
 			if cl.mode == keyspace.Exclusive && !h.table.id.IsSharded() {
 				exclusive[cl.span.Lo] = true

@@ -57,60 +57,74 @@ func (k *call) certainlyWants(b *claim) bool {
 		(slices.ContainsFunc(k.ask.Keys, b.span.Contains) || slices.ContainsFunc(k.ask.Ranges, b.span.Overlaps))
 }
 
-func (t *txn) certainLinks(since clock.Time) (links []link) {
-	for _, k := range t.open {
-		for _, b := range k.blockers {
-			if l := (link{k, b}); b.held() && l.since() <= since && k.certainlyWants(b) {
-				links = append(links, l)
-			}
-		}
-	}
-	return links
-}
-
 // A cycleSearch looks for a cycle of links that all existed at one time, among some of the transactions.
 type cycleSearch struct {
+	id     int
 	since  clock.Time
 	member func(*txn) bool
-	depth  map[*txn]int // where its link is on the path; -1 once it is known to lead to no cycle
+	home   *txn // if not nil, the cycle must pass through it
 	path   []link
 }
 
+// offPath is the depth of a transaction that is known to lead to no cycle.
+const offPath = -1
+
+func (c *Checker) newSearch() int {
+	c.searches++
+	return c.searches
+}
+
 func (s *cycleSearch) from(t *txn) []link {
-	if depth, seen := s.depth[t]; seen || !s.member(t) {
-		if seen && depth >= 0 {
-			return s.path[depth:]
+	if seen := t.search == s.id; seen || len(t.open) == 0 || !s.member(t) {
+		if seen && t.depth != offPath && (s.home == nil || s.home == t) {
+			return s.path[t.depth:]
 		}
 		return nil
 	}
-	s.depth[t] = len(s.path)
-	for _, l := range t.certainLinks(s.since) {
+	t.search, t.depth = s.id, len(s.path)
+	for _, k := range t.open {
+		if cycle := s.through(k); cycle != nil {
+			return cycle
+		}
+	}
+	t.depth = offPath
+	return nil
+}
+
+func (s *cycleSearch) through(k *call) []link {
+	if k.ask.At.Latest > s.since {
+		return nil
+	}
+	for b := range k.holders {
+		l := link{k, b}
+		if o := b.txn; o.search == s.id && o.depth == offPath || len(o.open) == 0 || l.since() > s.since || !k.certainlyWants(b) {
+			continue
+		}
 		s.path = append(s.path, l)
-		if cycle := s.from(l.holder.txn); cycle != nil {
+		if cycle := s.from(b.txn); cycle != nil {
 			return cycle
 		}
 		s.path = s.path[:len(s.path)-1]
 	}
-	s.depth[t] = -1
 	return nil
 }
 
 // findStandingCycles looks for cycles whose members all counted on their locks, and all waited, for too long.
 func (c *Checker) findStandingCycles() {
 	alive := c.now.Add(-2 * scanEvery) // a recorder calls Err more often than that
-	s := cycleSearch{since: alive.Add(-cycleLimit - c.config.Stalls), depth: map[*txn]int{}}
+	s := cycleSearch{id: c.newSearch(), since: alive.Add(-cycleLimit - c.config.Stalls)}
 	s.member = func(t *txn) bool {
 		return t.believedAt() >= alive && t.release == nil && !slices.ContainsFunc(t.open, func(k *call) bool { return k.reported })
 	}
-	for t := range c.stuck {
-		if len(t.open) == 0 || !s.member(t) {
-			delete(c.stuck, t)
-			continue
-		}
+	c.stuck = slices.DeleteFunc(c.stuck, func(t *txn) bool {
+		t.stuck = len(t.open) > 0 && s.member(t)
+		return !t.stuck
+	})
+	for _, t := range c.stuck {
 		if cycle := s.from(t); cycle != nil {
 			c.judgeCycle(cycle)
 			for _, l := range s.path {
-				s.depth[l.waiter.txn] = -1
+				l.waiter.txn.depth = offPath
 			}
 			s.path = nil
 		}
@@ -136,16 +150,21 @@ func (c *Checker) judgeCycle(cycle []link) {
 	c.violate(Broken, fmt.Sprintf("a cycle of %d had stood for %v", len(cycle), stood), proof...)
 }
 
-// timeCycle counts the cycle that a victim's error has just broken, if the clients could be sure of it.
-func (c *Checker) timeCycle(victim *call) {
+// timeCycle counts the cycle that a victim's error has just broken, and reports whether the clients could be sure of one.
+func (c *Checker) timeCycle(victim *call) (certain bool) {
 	t := victim.txn
 	t.open = append(t.open, victim)
-	s := cycleSearch{since: c.now, member: func(o *txn) bool { return o == t || o.release == nil && !o.victim }, depth: map[*txn]int{}}
-	if cycle := s.from(t); cycle != nil && cycle[0].waiter.txn == t {
-		c.report.Verdicts[Broken].Evidence++
-		if !victim.reported {
-			c.judgeCycle(cycle)
+	defer func() { t.open = t.open[:len(t.open)-1] }()
+	member := func(o *txn) bool { return o == t || o.release == nil && !o.victim }
+	// An old cycle first, lest a young one hide it.
+	for _, since := range []clock.Time{c.now.Add(-cycleLimit - c.config.Stalls), c.now} {
+		s := cycleSearch{id: c.newSearch(), since: since, member: member, home: t}
+		if cycle := s.from(t); cycle != nil {
+			if c.report.Verdicts[Broken].Evidence++; !victim.reported {
+				c.judgeCycle(cycle)
+			}
+			return true
 		}
 	}
-	t.open = t.open[:len(t.open)-1]
+	return false
 }

@@ -19,21 +19,53 @@ type overtake struct {
 	proof [4]*history.Event
 }
 
-// hold compares a granted claim with every other grant of its keys that is remembered.
-func (c *Checker) hold(cl *claim) {
+// holdRange compares a granted range with every other grant of its keys that is remembered.
+func (c *Checker) holdRange(r *claim) {
 	c.report.Verdicts[Exclusion].Evidence++
-	for o := range cl.rivals() {
+	for o := range r.rivals {
 		if o.held() {
-			c.order(cl, o.call)
+			c.order(r, o.call)
 		}
 	}
-	for _, o := range cl.table.past {
-		if cl.conflicts(o) {
-			c.order(cl, o.call)
+	for _, o := range r.table.past {
+		if r.conflicts(o) {
+			c.order(r, o.call)
 		}
 	}
-	if cl.kind == exact && cl.answer.Fence != 0 {
-		c.fences.swap(cl, func(earlier *call) { c.order(cl, earlier) })
+}
+
+// holdKeys does the same for each key of a granted call.
+func (c *Checker) holdKeys(k *call) {
+	c.report.Verdicts[Exclusion].Evidence += k.staked
+	hashes, near := c.hashes(k), c.near(k, k.table.spans, k.table.past)
+	grant := pastGrant{k.answer.Fence, k.answer.At, k.txn.id}
+	c.fences.warm(hashes)
+	for nth := len(hashes) - 1; nth >= 0; nth-- {
+		if !k.isStaked(nth) {
+			continue
+		}
+		compare := func(o *call) { c.order(new(k.claim(nth)), o) }
+		for _, r := range near {
+			if r.held() && r.span.Contains(k.ask.Keys[nth]) {
+				compare(r.call)
+			}
+		}
+		if m := k.member(nth); m != nil {
+			for o := range m.rivalHolders {
+				compare(o.call)
+			}
+			m.crowd.grant(m)
+		}
+		if grant.fence == 0 {
+			continue
+		}
+		c.fences.swap(hashes[nth], k.mode, &grant, func(past *pastGrant) {
+			if past.fence < grant.fence && past.at.Before(k.ask.At) {
+				c.report.Verdicts[Fences].Evidence++ // as order would find, but with no event to build
+				return
+			}
+			compare(&call{answer: &history.Event{Kind: history.Answer, At: past.at, Txn: past.txn, Fence: past.fence}})
+		})
 	}
 }
 
@@ -82,8 +114,8 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 	if e.Outcome != history.OK || called <= t.believedAt() {
 		return
 	}
-	if t.belief = e; len(t.open) > 0 {
-		c.stuck[t] = true
+	if t.belief = e; len(t.open) > 0 && !t.stuck {
+		t.stuck, c.stuck = true, append(c.stuck, t)
 	}
 	if t.lost != nil && t.lost.At.Latest < called {
 		c.violate(LossReported, "an aborted transaction carried on", t.lost, e)

@@ -8,16 +8,21 @@ import (
 // A fenceCache remembers each key's highest fences after their transactions have finished. A key takes the slot that
 // its hash picks, so the cache forgets cold keys; forgetting can hide a violation but never invents one.
 type fenceCache struct {
-	slots []fenceSlot
-	swaps int
+	slots  []fenceSlot
+	shared []pastGrant // beside each slot, since few keys have one
+	swaps  int
+	warmth uint64
 }
 
-// maxFenceSlots takes 23 MB. The cache starts small because a simulator makes one for every seed.
+// maxFenceSlots takes 27 MB. The cache starts small, for short histories.
 const maxFenceSlots = 1 << 18
 
+// A fenceSlot fills one cache line.
 type fenceSlot struct {
-	hash uint64
-	last [2]pastGrant // shared, exclusive
+	hash      uint64
+	exclusive pastGrant
+	hasShared bool
+	_         [8]byte
 }
 
 type pastGrant struct {
@@ -26,32 +31,44 @@ type pastGrant struct {
 	txn   history.TxnID
 }
 
-// swap remembers cl's grant, and passes the remembered grants that conflict with it to compare.
-func (f *fenceCache) swap(cl *claim, compare func(*call)) {
+// warm is as in keyIndex.
+func (f *fenceCache) warm(hashes []uint64) {
+	if len(f.slots) > 0 {
+		for _, hash := range hashes {
+			f.warmth += f.slots[hash&uint64(len(f.slots)-1)].hash
+		}
+	}
+}
+
+// swap remembers the grant of a key, and passes the remembered grants that conflict with it to compare.
+func (f *fenceCache) swap(hash uint64, mode keyspace.Mode, grant *pastGrant, compare func(*pastGrant)) {
 	if f.swaps++; f.swaps > len(f.slots)/4 && len(f.slots) < maxFenceSlots {
 		f.grow()
 	}
-	hash := cl.hash
-	slot := &f.slots[hash%uint64(len(f.slots))]
+	i := hash & uint64(len(f.slots)-1)
+	slot, shared := &f.slots[i], &f.shared[i]
 	if slot.hash != hash {
-		*slot = fenceSlot{hash: hash}
+		slot.hash, slot.exclusive.fence, slot.hasShared = hash, 0, false
 	}
-	for i, past := range slot.last {
-		if mode := keyspace.Shared + keyspace.Mode(i); past.fence != 0 && past.txn != cl.txn.id && mode.Conflicts(cl.mode) {
-			compare(&call{answer: &history.Event{Kind: history.Answer, At: past.at, Txn: past.txn, Fence: past.fence}})
-		}
+	if slot.hasShared && mode == keyspace.Exclusive && shared.txn != grant.txn {
+		compare(shared)
 	}
-	if last := &slot.last[cl.mode-keyspace.Shared]; cl.answer.Fence > last.fence {
-		*last = pastGrant{cl.answer.Fence, cl.answer.At, cl.txn.id}
+	if slot.exclusive.fence != 0 && slot.exclusive.txn != grant.txn {
+		compare(&slot.exclusive)
+	}
+	if mode == keyspace.Exclusive && grant.fence > slot.exclusive.fence {
+		slot.exclusive = *grant
+	} else if mode == keyspace.Shared && (!slot.hasShared || grant.fence > shared.fence) {
+		*shared, slot.hasShared = *grant, true
 	}
 }
 
 func (f *fenceCache) grow() {
-	old := f.slots
-	f.slots = make([]fenceSlot, min(max(64, 4*len(old)), maxFenceSlots))
-	for _, slot := range old {
-		if slot.hash != 0 {
-			f.slots[slot.hash%uint64(len(f.slots))] = slot
+	slots, shared, size := f.slots, f.shared, min(max(64, 4*len(f.slots)), maxFenceSlots)
+	f.slots, f.shared = make([]fenceSlot, size), make([]pastGrant, size)
+	for old, slot := range slots {
+		if i := slot.hash & uint64(size-1); slot.hash != 0 {
+			f.slots[i], f.shared[i] = slot, shared[old]
 		}
 	}
 }

@@ -11,15 +11,18 @@ import (
 func Run(ctx context.Context, m *history.Merge, stalls time.Duration) (*Report, error) {
 	defer m.Close()
 	c := New(Config{Settings: m.Header.Settings, Stalls: stalls})
-	for {
-		e, err := m.Next()
-		if e == nil {
-			return c.Finish(), err
+	for events := make([]*history.Event, 0, 128); ctx.Err() == nil; events = events[:0] {
+		for len(events) < cap(events) {
+			e, err := m.Next()
+			if e == nil {
+				c.AddAll(events)
+				return c.Finish(), err
+			}
+			events = append(events, e)
 		}
-		if c.Add(e); e.Kind == history.Tick && ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
+		c.AddAll(events)
 	}
+	return nil, ctx.Err()
 }
 
 // Follow checks the histories in dir, of which there must be one already, while this machine writes them.

@@ -9,13 +9,15 @@ import (
 )
 
 type txn struct {
-	id       history.TxnID
-	source   int
-	holdings []*holding
-	open     []*call // asked and not answered
-	waits    []*call // those that had a possible hold in their way
-	victim   bool
-	judged   bool // as a victim, though several of its calls may fail
+	id            history.TxnID
+	source        int
+	holdings      []*holding
+	open          []*call // asked and not answered
+	waits         []*call // those that met another claim while they may have waited
+	victim        bool
+	judged        bool // as a victim, though several of its calls may fail
+	stuck         bool
+	search, depth int // the last cycleSearch that came by, and where its link is on that one's path
 
 	belief   *history.Event // its last nil from Err or Validate
 	lost     *history.Event // when it was first told of its abort
@@ -24,6 +26,9 @@ type txn struct {
 
 	release *history.Event
 	gone    clock.Time // from when it can block nobody
+
+	firstHoldings [3]*holding
+	firstOpen     [1]*call
 }
 
 // believedAt is the time until which t certainly counted on its locks.
@@ -36,50 +41,75 @@ func (t *txn) believedAt() clock.Time {
 
 type call struct {
 	*holding
+	txn         *txn
 	ask, answer *history.Event
-	overlapped  bool     // another call of its transaction in its table was open, or had an unknown outcome
-	blockers    []*claim // all that was possibly in its way
-	first       bool     // of its transaction
-	ringVictim  *call    // of the lone ring that it waited in
-	reported    bool     // as part of a cycle that stood too long
+	asked       clock.Time // at the earliest
+	dequeued    clock.Time // at the latest, if its owner's answer shows it
+	search      int        // the last search for a victim's cycle that came by
+	mode        keyspace.Mode
+	isGranted   bool
+	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
+	first       bool   // of its transaction
+	waits       bool   // it is in txn.waits
+	reported    bool   // as part of a cycle that stood too long
+	id          uint32 // in the keyIndex
+	ringVictim  *call  // of the lone ring that it waited in
+
+	extent   extent    // of its keys
+	staked   int       // how many of them are claims
+	unstaked []bool    // which are not, if any
+	members  []*member // those that are in crowds, if any
+	listed   []*claim  // its blockers that no crowd tells of
 }
 
-func (k *call) granted() bool { return k.answer != nil && k.answer.Outcome == history.OK }
+func (k *call) granted() bool { return k.isGranted }
 
 // possiblyWaiting is when k may have been queued. Unless its owner answered, it may be until the transaction is gone.
 func (k *call) possiblyWaiting() period {
-	if k.granted() || k.answer != nil && k.answer.Outcome == history.Conflict {
-		return period{k.ask.At.Earliest, k.answer.At.Latest}
+	if k.dequeued != never {
+		return period{k.asked, k.dequeued}
 	}
-	return period{k.ask.At.Earliest, k.txn.gone}
+	return period{k.asked, k.txn.gone}
+}
+
+// mayWait is called when k meets another claim. It reports whether that one can be in its way.
+func (k *call) mayWait(now clock.Time) bool {
+	if k.possiblyWaiting().to < now {
+		return false
+	}
+	if !k.waits {
+		k.waits, k.txn.waits = true, append(k.txn.waits, k)
+	}
+	return true
 }
 
 func (c *Checker) ask(t *txn, e *history.Event) {
 	first := t == nil
 	if first {
 		t = &txn{id: e.Txn, source: e.Source, gone: never}
-		c.txns[e.Txn] = t
+		t.holdings, t.open = t.firstHoldings[:0], t.firstOpen[:0]
+		c.txns.add(t)
 		c.report.Transactions++
-		c.report.PeakTransactions = max(c.report.PeakTransactions, len(c.txns))
+		c.report.PeakTransactions = max(c.report.PeakTransactions, c.txns.count)
 	}
 	h := c.holding(t, e.Table)
-	k := &call{holding: h, ask: e, overlapped: h.unsure, first: first}
+	k := &h.firstCall
+	if k.ask != nil {
+		k = new(call)
+	}
+	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, mode: e.Mode, overlapped: h.unsure, first: first}
 	for _, other := range t.open {
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
 		}
 	}
 	t.open = append(t.open, k)
-	claims := make([]claim, len(e.Keys)+len(e.Ranges))
-	for i, key := range e.Keys {
-		claims[i] = claim{call: k, span: keyspace.Range{Lo: key, Hi: key}, mode: e.Mode}
+	if len(e.Keys) > 0 {
+		c.stakeKeys(k)
 	}
-	for i, r := range e.Ranges {
-		claims[len(e.Keys)+i] = claim{call: k, span: r, mode: e.Mode, kind: explicit}
-		h.explicit = true
-	}
-	for i := range claims {
-		c.stake(&claims[i])
+	for _, span := range e.Ranges {
+		h.noteAsked(span, k.mode, 2)
+		h.explicit, h.count = append(h.explicit, c.stakeRange(k, span, k.mode, explicit, nil)), h.count+1
 	}
 	c.anticipateCoarsening(k)
 }
@@ -91,6 +121,9 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 	}
 	k := t.open[i]
 	t.open, k.answer = slices.Delete(t.open, i, i+1), e
+	if e.Outcome == history.OK || e.Outcome == history.Conflict {
+		k.dequeued = e.At.Latest
+	}
 	if e.Outcome == history.OK {
 		c.grant(k)
 	} else if e.Outcome != history.Conflict && e.Outcome != history.Limit {
@@ -106,13 +139,13 @@ func (c *Checker) grant(k *call) {
 	if lost := k.txn.lost; lost != nil && lost.At.Before(k.ask.At) {
 		c.violate(LossReported, "an aborted transaction was granted more", lost, k.ask, k.answer)
 	}
-	// A call's claims are together, and nearly always last.
-	for i, seen := len(k.claims)-1, false; i >= 0 && (!seen || k.claims[i].call == k); i-- {
-		if cl := k.claims[i]; cl.call == k {
-			seen = true
-			c.hold(cl)
+	k.isGranted = true
+	for _, r := range k.explicit {
+		if r.call == k {
+			c.holdRange(r)
 		}
 	}
+	c.holdKeys(k)
 	c.checkRanges(k)
 	c.checkBound(k)
 	k.table.noteServed(k)
@@ -132,25 +165,33 @@ func (c *Checker) retireAfter(t *txn, gone clock.Time) {
 		return
 	}
 	t.gone = gone
-	c.after(gone, func() {
-		if c.txns[t.id] != t {
+	c.agenda.add(gone, func() {
+		if *c.txns.cell(t.id) != t {
 			return
 		}
-		delete(c.txns, t.id)
+		c.txns.remove(t)
 		for _, h := range t.holdings {
 			c.dropHolding(h)
 		}
-		// A victim that was paused learns of its cycle after the other members have finished.
 		if len(t.waits) > 0 {
-			c.after(gone.Add(linger), t.forgetWaits)
+			c.retired = append(c.retired, t)
 		}
 	})
 }
 
 // forgetWaits keeps a busy key's transactions from holding each other in memory, back to the first.
-func (t *txn) forgetWaits() {
-	for _, k := range t.waits {
-		k.blockers, k.ringVictim = nil, nil
+// It lingers, since a victim that was paused learns of its cycle after the other members have finished.
+func (c *Checker) forgetWaits() {
+	for ; len(c.retired) > 0 && c.retired[0].gone.Add(linger) < c.now; c.retired = c.retired[1:] {
+		t := c.retired[0]
+		for _, k := range t.waits {
+			for _, m := range k.members {
+				if m != nil {
+					m.met = nil
+				}
+			}
+			k.listed, k.members, k.ringVictim = nil, nil, nil
+		}
+		t.waits, c.retired[0] = nil, nil
 	}
-	t.waits = nil
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,24 +15,30 @@ func (c *Checker) judgeVictim(k *call) {
 	if t.judged {
 		return
 	}
-	c.timeCycle(k)
+	certain := c.timeCycle(k)
 	t.victim, t.judged = true, true
 	waiting := append(slices.Clone(t.open), k)
 	wait := period{waiting[0].ask.At.Earliest, k.answer.At.Latest}
 	wait.from = min(wait.from, k.ask.At.Earliest)
 	// By then it is known which of the other members' calls were granted. A victim that was paused for long
 	// may have been on a cycle that is forgotten.
-	c.after(wait.to.Add(time.Second), func() {
+	c.agenda.add(wait.to.Add(time.Second), func() {
 		if c.isBlind(wait) || wait.to.Sub(max(wait.from, t.believedAt())) > linger-2*time.Second {
 			c.report.Unjudged++
 			return
 		}
 		c.report.Verdicts[RealVictim].Evidence++
-		closes, ring := explore(t, wait)
+		// A crowd can make millions of possible edges, and those to holders are usually enough to close the cycle.
+		if !certain {
+			certain, _ = c.explore(t, wait, false, (*call).likelyBlockers)
+		}
+		closes, ring := c.explore(t, wait, certain, (*call).blockers)
 		if !closes {
 			proof := []*history.Event{k.ask, k.answer}
-			for _, b := range k.blockers[:min(len(k.blockers), 3)] {
-				proof = append(proof, b.ask, b.answer)
+			for b := range k.blockers {
+				if proof = append(proof, b.ask, b.answer); len(proof) >= 8 {
+					break
+				}
 			}
 			c.violate(RealVictim, fmt.Sprintf("%v was aborted, but was on no possible cycle of two or more", t.id), proof...)
 		}
@@ -39,14 +46,15 @@ func (c *Checker) judgeVictim(k *call) {
 	})
 }
 
-// explore follows every possible edge from a victim during its wait. It reports whether one leads back,
+// explore follows every possible edge from a victim during its wait. It reports whether one leads back, if that is not known,
 // and if there was never more than one way to go, the calls of that lone ring.
-func explore(victim *txn, wait period) (closes bool, ring []*call) {
-	seen, lone := map[*call]bool{}, true
+func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
+	closes = known
+	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if !seen[k] && k.possiblyWaiting().overlaps(wait) && holding.possiblyHeldDuring(k) {
-				seen[k], ring = true, append(ring, k)
+			if k.search != search && k.possiblyWaiting().overlaps(wait) && holding.possiblyHeldDuring(k) && k.firstBlocker() != nil {
+				k.search, ring = search, append(ring, k)
 			}
 		}
 	}
@@ -54,8 +62,9 @@ func explore(victim *txn, wait period) (closes bool, ring []*call) {
 	own := len(ring)
 	for i := 0; i < len(ring) && (lone || !closes); i++ {
 		k, before := ring[i], len(ring)
-		for _, b := range k.blockers {
-			if !wait.overlaps(period{b.ask.At.Earliest, b.txn.gone}) {
+		var first *txn
+		for b := range func(yield func(*claim) bool) { edges(k, yield) } {
+			if !wait.overlaps(period{b.asked, b.txn.gone}) {
 				continue
 			}
 			if b.txn != victim {
@@ -63,7 +72,10 @@ func explore(victim *txn, wait period) (closes bool, ring []*call) {
 			} else if slices.ContainsFunc(ring[:own], b.possiblyHeldDuring) {
 				closes = true
 			}
-			lone = lone && b.txn == k.blockers[0].txn
+			first = cmp.Or(first, b.txn)
+			if lone = lone && b.txn == first; closes && !lone {
+				break
+			}
 		}
 		lone = lone && len(ring) <= before+1
 	}
@@ -82,7 +94,7 @@ func (cl *claim) possiblyHeldDuring(k *call) bool {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
 	}
-	return cl.call != k && cl.ask.At.Earliest <= k.possiblyWaiting().to
+	return cl.call != k && cl.asked <= k.possiblyWaiting().to
 }
 
 func (c *Checker) countVictim(k *call, ring []*call) {

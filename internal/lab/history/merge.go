@@ -1,6 +1,7 @@
 package history
 
 import (
+	"container/heap"
 	"context"
 	"fmt"
 	"io/fs"
@@ -9,12 +10,13 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"rowlock/internal/clock"
 )
 
-// A Merge reads the files of one run as one history, in order of At.Earliest.
+// A Merge reads the files of one run as one history, in order of At.Earliest. Each file is decoded by a goroutine of its own.
 type Merge struct {
 	Header Header
 	Paths  []string // indexed by Event.Source
@@ -22,12 +24,36 @@ type Merge struct {
 	roots   []string
 	running context.Context
 	listed  clock.Time // every file that has an event before this time is open
-	heads   []head
+	heads   heads
+	spent   []*head // those whose next events are yet to be fetched, as that may mean waiting
+
+	open    context.Context
+	close   func()
+	readers sync.WaitGroup
 }
 
 type head struct {
-	*reader
-	event *Event // nil until it is needed, as reading it may mean waiting
+	at      clock.Time // of the first event
+	source  int
+	events  batch
+	batches chan batch
+}
+
+// heads is a heap.
+type heads []*head
+
+func (h heads) Len() int      { return len(h) }
+func (h heads) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *heads) Push(x any)   { *h = append(*h, x.(*head)) }
+
+func (h heads) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].source < h[j].source
+}
+
+func (h *heads) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }
 
 // Open reads the finished histories at the given paths, and in the folders among them.
@@ -40,7 +66,10 @@ func Open(paths ...string) (*Merge, error) {
 // Follow is Open for histories that this machine is still writing, against ThisMachine. There must be one already.
 // It expects more files, and more of the unsealed ones, until running ends.
 func Follow(running context.Context, paths ...string) (*Merge, error) {
-	m := &Merge{roots: paths, running: running}
+	m := &Merge{roots: paths}
+	open, closeAll := context.WithCancel(context.Background())
+	running, stop := context.WithCancel(running)
+	m.running, m.open, m.close = running, open, func() { stop(); closeAll() }
 	err := m.list()
 	if err == nil && len(m.Paths) == 0 {
 		err = fmt.Errorf("no file ending in %s in %s", Suffix, strings.Join(paths, ", "))
@@ -65,7 +94,7 @@ func (m *Merge) list() (err error) {
 			if err != nil || !strings.HasSuffix(path, Suffix) || slices.Contains(m.Paths, path) {
 				return err
 			}
-			return m.open(path)
+			return m.add(path)
 		})
 		if err != nil {
 			return err
@@ -74,7 +103,7 @@ func (m *Merge) list() (err error) {
 	return nil
 }
 
-func (m *Merge) open(path string) error {
+func (m *Merge) add(path string) error {
 	r, err := openReader(m.running, path, len(m.Paths))
 	if err != nil {
 		return err
@@ -82,7 +111,9 @@ func (m *Merge) open(path string) error {
 	if len(m.Paths) == 0 {
 		m.Header = r.header
 	}
-	m.Paths, m.heads = append(m.Paths, path), append(m.heads, head{reader: r})
+	h := &head{source: r.source, batches: make(chan batch, 1)}
+	m.Paths, m.spent = append(m.Paths, path), append(m.spent, h)
+	m.readers.Go(func() { r.stream(m.open, h.batches) })
 	if !reflect.DeepEqual(r.header, m.Header) {
 		return fmt.Errorf("%s (%+v) and %s (%+v) are not of one run", m.Paths[0], m.Header, path, r.header)
 	}
@@ -92,9 +123,13 @@ func (m *Merge) open(path string) error {
 // Next returns the next event, which the caller may keep, or nil after the last.
 func (m *Merge) Next() (*Event, error) {
 	for {
-		i := m.earliest()
-		if i >= 0 && m.heads[i].event.At.Earliest <= m.listed {
-			return m.take(i), nil
+		for _, h := range m.spent {
+			h.events = <-h.batches
+			h.at = h.events[0].at
+			heap.Push(&m.heads, h)
+		}
+		if m.spent = m.spent[:0]; len(m.heads) > 0 && m.heads[0].at <= m.listed {
+			return m.take(), nil
 		}
 		if m.listed == math.MaxInt64 {
 			return nil, nil
@@ -106,34 +141,21 @@ func (m *Merge) Next() (*Event, error) {
 	}
 }
 
-func (m *Merge) earliest() int {
-	best := -1
-	for i := range m.heads {
-		h := &m.heads[i]
-		if h.event == nil {
-			h.event = h.next()
-		}
-		if best < 0 || h.event.At.Earliest < m.heads[best].event.At.Earliest {
-			best = i
-		}
+func (m *Merge) take() *Event {
+	h := m.heads[0]
+	e := h.events[0]
+	if h.events = h.events[1:]; len(h.events) > 0 {
+		h.at = h.events[0].at
+		heap.Fix(&m.heads, 0)
+	} else if heap.Pop(&m.heads); !e.last {
+		m.spent = append(m.spent, h)
 	}
-	return best
-}
-
-func (m *Merge) take(i int) *Event {
-	e := m.heads[i].event
-	m.heads[i].event = nil
-	if e.Kind == End {
-		_ = m.heads[i].file.Close()
-		m.heads = slices.Delete(m.heads, i, i+1)
-	}
-	return e
+	return e.event
 }
 
 // Close closes the files that have not been read to their end.
 func (m *Merge) Close() {
-	for _, h := range m.heads {
-		_ = h.file.Close()
-	}
-	m.heads = nil
+	m.close()
+	m.readers.Wait()
+	m.heads, m.spent = nil, nil
 }

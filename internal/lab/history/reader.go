@@ -10,10 +10,15 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"rowlock/internal/clock"
 )
 
 // pollEvery is how often a reader that follows a run looks for more.
 const pollEvery = 20 * time.Millisecond
+
+// A Merge holds at most three batches of each file. They are large because waking a goroutine is slow.
+const batchSize = 2048
 
 // A reader yields one file's events, and then an End.
 type reader struct {
@@ -28,6 +33,35 @@ type reader struct {
 	buf    []byte
 	codec  codec
 	last   Instant
+}
+
+// A batch is some of one file's events, in order.
+type batch []entry
+
+// An entry repeats what a Merge needs of an event, so that it need not fetch the event from another core's cache.
+type entry struct {
+	at    clock.Time
+	event *Event
+	last  bool
+}
+
+// stream decodes the file, a little ahead of whoever takes the batches, until its End or until ctx ends.
+func (r *reader) stream(ctx context.Context, out chan<- batch) {
+	defer r.file.Close()
+	for over := false; !over; {
+		b := make(batch, 0, min(batchSize, r.in.Buffered()/8+1))
+		// With nothing buffered, the next event may have to be waited for.
+		for len(b) == 0 || !over && len(b) < batchSize && r.in.Buffered() > 0 {
+			e := r.next()
+			over = e.Kind == End
+			b = append(b, entry{e.At.Earliest, e, over})
+		}
+		select {
+		case out <- b:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func openReader(running context.Context, path string, source int) (*reader, error) {
