@@ -208,7 +208,11 @@ func (r *run) owner(name string) *sync.Mutex {
 // begin counts a fault, and puts it in the timeline and the history.
 func (r *run) begin(s step, what string) (end func()) {
 	note := fmt.Sprintf("#%d %s %s %v", s.number, s.name, what, s.length.Round(ms))
-	r.faults.Add(&history.Event{Kind: history.Stall, Note: note})
+	stall := history.Event{Kind: history.Stall, Note: note}
+	if s.aim == anyClient || s.aim == mortalClient {
+		stall.Host = int32(s.client) + 1
+	}
+	r.faults.Add(&stall)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.result.Faults[s.name]++

@@ -82,6 +82,7 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
+	out.Add(&history.Event{Kind: history.Tick, Host: int32(t.Part) + 1})
 	tally := &tally{out: json.NewEncoder(progress)}
 	env := workload.Env{Seed: t.Seed, Part: t.Part, Parts: t.Parts, Report: tally.add}
 	var shards int

@@ -1,8 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/clock"
@@ -12,36 +14,7 @@ import (
 const (
 	cycleLimit = 2 * time.Second
 	scanEvery  = 100 * time.Millisecond
-	// stallLimit is the most that one fault can add to a cycle: after a longer silence a lease has ended it.
-	stallLimit = 2 * time.Second
 )
-
-// stalls are the recent faults that delay messages. A call that was sent may not have arrived during one, so its
-// cycle may have closed later than the clients can tell; rule 12 also lets stalls add up.
-type stalls []stall
-
-type stall struct {
-	note string
-	period
-}
-
-func (s *stalls) note(e *history.Event) {
-	*s = slices.DeleteFunc(*s, func(old stall) bool { return old.to < e.At.Earliest.Add(-linger) })
-	if e.Kind == history.Stall {
-		*s = append(*s, stall{e.Note, period{e.At.Earliest, never}})
-	} else if i := slices.IndexFunc(*s, func(o stall) bool { return o.note == e.Note && o.to == never }); i >= 0 {
-		(*s)[i].to = e.At.Latest
-	}
-}
-
-func (s stalls) during(p period) (total time.Duration) {
-	for _, o := range s {
-		if p.from < p.to && o.overlaps(p) {
-			total += min(min(o.to, p.to).Sub(max(o.from, p.from)), stallLimit)
-		}
-	}
-	return total
-}
 
 // A link is an unanswered call, and a granted claim that it certainly conflicts with.
 type link struct {
@@ -112,7 +85,7 @@ func (s *cycleSearch) through(k *call) []link {
 // findStandingCycles looks for cycles whose members all counted on their locks, and all waited, for too long.
 func (c *Checker) findStandingCycles() {
 	alive := c.now.Add(-2 * scanEvery) // a recorder calls Err more often than that
-	s := cycleSearch{id: c.newSearch(), since: alive.Add(-cycleLimit - c.config.Stalls)}
+	s := cycleSearch{id: c.newSearch(), since: c.now.Add(-cycleLimit - c.config.Stalls)}
 	s.member = func(t *txn) bool {
 		return t.believedAt() >= alive && t.release == nil && !slices.ContainsFunc(t.open, func(k *call) bool { return k.reported })
 	}
@@ -138,7 +111,15 @@ func (c *Checker) judgeCycle(cycle []link) {
 	}
 	stood := standing.to.Sub(standing.from)
 	c.report.LongestCycle = max(c.report.LongestCycle, stood)
-	if stood <= cycleLimit+c.config.Stalls+c.stalls.during(standing) {
+	if stood <= cycleLimit {
+		return
+	}
+	extra, why := c.stalls.excuse(cycle, standing)
+	if stood <= cycleLimit+extra+c.config.Stalls {
+		if stood > cycleLimit+extra {
+			why = strings.TrimSuffix(fmt.Sprintf("%v for stalls that were not recorded, and %s", c.config.Stalls, why), ", and ")
+		}
+		c.noteExcused(cycle, stood, why)
 		return
 	}
 	var proof []*history.Event
@@ -147,7 +128,19 @@ func (c *Checker) judgeCycle(cycle []link) {
 			proof = append(proof, l.holder.ask, l.holder.answer, l.waiter.ask, l.waiter.txn.belief)
 		}
 	}
-	c.violate(Broken, fmt.Sprintf("a cycle of %d had stood for %v", len(cycle), stood), proof...)
+	c.violate(Broken, fmt.Sprintf("a cycle of %d had stood for %v; faults excuse %s", len(cycle), stood, cmp.Or(why, "none of it")), proof...)
+}
+
+func (c *Checker) noteExcused(cycle []link, stood time.Duration, why string) {
+	if slices.ContainsFunc(cycle, func(l link) bool { return !l.waiter.excused }) {
+		c.report.Excused++
+	}
+	for _, l := range cycle {
+		l.waiter.excused = true
+	}
+	if stood > c.report.LongestExcused {
+		c.report.LongestExcused, c.report.Excuse = stood, fmt.Sprintf("It had %d members, and was allowed %s", len(cycle), why)
+	}
 }
 
 // timeCycle counts the cycle that a victim's error has just broken, and reports whether the clients could be sure of one.

@@ -124,6 +124,10 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 	if o := t.overtake; o != nil && o.at < called {
 		why := fmt.Sprintf("%v still counted on %v in table %v at least %v after another was granted it",
 			t.id, o.span, o.proof[0].Table, called.Sub(o.at))
+		if rival := o.proof[2]; rival != nil && rival.Source != t.source {
+			c.report.ExclusionAcross++
+			why += fmt.Sprintf("; their files are numbers %d and %d", t.source, rival.Source)
+		}
 		c.violate(Exclusion, why, append(o.proof[:], e)...)
 		t.overtake = nil
 	}

@@ -54,6 +54,13 @@ type Report struct {
 	ClockSlack                  time.Duration // the widest bounds on an event's time
 	CutShort                    int           // sources whose last calls may be missing
 	Unjudged                    int           // waits and victims that missing calls could explain
+
+	Excused        int // cycles that were seen standing over 2 s, within what faults allowed
+	LongestExcused time.Duration
+	Excuse         string // of that one
+
+	// Of the violations of exclusion, those whose two holders were recorded by different processes.
+	ExclusionAcross int
 }
 
 func newReport() Report {
@@ -113,9 +120,15 @@ func (r *Report) String() string {
 	}
 	_ = table.Flush() // to a Builder
 	fmt.Fprintf(&b, "\n%d events, %d transactions, %d waits; at most %d entries; longest cycle seen standing %v; times known within %v\n",
-		r.Events, r.Transactions, r.Waits, r.MostEntries, r.LongestCycle.Round(time.Millisecond), r.ClockSlack.Round(time.Microsecond))
+		r.Events, r.Transactions, r.Waits, r.MostEntries, round(r.LongestCycle), r.ClockSlack.Round(time.Microsecond))
 	if r.CutShort+r.Unjudged > 0 {
 		fmt.Fprintf(&b, "%d files were cut short; %d waits and victims could not be judged\n", r.CutShort, r.Unjudged)
+	}
+	if r.Excused > 0 {
+		fmt.Fprintf(&b, "%d cycles were excused for standing over 2 s, the longest for %v. %s\n", r.Excused, round(r.LongestExcused), r.Excuse)
+	}
+	if r.ExclusionAcross > 0 {
+		fmt.Fprintf(&b, "%d of the double grants were to clients that wrote different files\n", r.ExclusionAcross)
 	}
 	for _, v := range r.Verdicts {
 		for _, example := range v.Examples {

@@ -68,6 +68,9 @@ func parse(t *testing.T, script string) (events []*history.Event) {
 			continue
 		}
 		e := &history.Event{Kind: kinds[words[2]], At: instant(at), Source: int(name), Txn: history.TxnID{Seq: name}}
+		if e.Kind == history.Stall || e.Kind == history.Unstall {
+			e.Note = words[1]
+		}
 		for _, word := range words[3:] {
 			parseWord(t, e, word)
 		}
@@ -95,6 +98,8 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Entries = int(number(t, value))
 	case name == "call":
 		e.Call = int(number(t, value))
+	case name == "host":
+		e.Host = int32(number(t, value))
 	case name == "ago":
 		e.Ago = milliseconds(t, value)
 	case name == "slack":

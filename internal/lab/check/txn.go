@@ -52,6 +52,7 @@ type call struct {
 	first       bool   // of its transaction
 	waits       bool   // it is in txn.waits
 	reported    bool   // as part of a cycle that stood too long
+	excused     bool   // as part of one that stood over 2 s
 	id          uint32 // in the keyIndex
 	ringVictim  *call  // of the lone ring that it waited in
 

@@ -18,6 +18,7 @@ var errMalformed = errors.New("malformed record")
 type codec struct {
 	now     clock.Time
 	offset  offset
+	host    int32
 	clients []TxnID // the last transaction named, for each client
 }
 
@@ -41,6 +42,9 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 		b = append(appendInts(b, int64(len(e.Note))), e.Note...)
 	case Tick:
 		b = appendInts(b, int64(c.offset.at), int64(c.offset.least), int64(c.offset.most), c.offset.driftPPM)
+	}
+	if e.Kind >= Stall && e.Host != 0 {
+		b = appendInts(b, int64(e.Host))
 	}
 	return b
 }
@@ -179,6 +183,11 @@ func (c *codec) decode(b []byte, e *Event) error {
 		e.Note = string(r.bytes(r.int()))
 	case Tick:
 		c.offset = offset{clock.Time(r.int()), time.Duration(r.int()), time.Duration(r.int()), r.int()}
+	}
+	if e.Host = c.host; e.Kind >= Stall && len(r.b) > 0 {
+		if e.Host = int32(r.int()); e.Kind == Tick {
+			c.host = e.Host
+		}
 	}
 	if r.bad || len(r.b) > 0 {
 		return errMalformed

@@ -74,7 +74,8 @@ type Event struct {
 	Kind    Kind
 	Outcome Outcome
 	Mode    keyspace.Mode
-	Source  int // the process; one source's events are in their true order
+	Host    int32 // a client's place, from 1, or 0 if unknown. A Tick sets its file's; a Stall names the only one that it touches
+	Source  int   // the process; one source's events are in their true order
 	At      Instant
 	Txn     TxnID
 	Call    int // tells one transaction's calls apart

@@ -23,6 +23,7 @@ var samples = []Event{
 		Ranges: []keyspace.Range{{Lo: keyspace.Bytes(nil), Hi: keyspace.Int(9)}}},
 	{Kind: Verified, Txn: TxnID{2, 9}, Outcome: Unknown, Ago: 5},
 	{Kind: Stall, Note: "pause n1"},
+	{Kind: Stall, Note: "pause c1", Host: 2},
 }
 
 func must[T any](t *testing.T) func(T, error) T {
