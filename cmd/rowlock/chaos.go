@@ -30,6 +30,7 @@ func init() {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Seed, cfg.Live = cmp.Or(cfg.Seed, uint64(rand.Uint32())), cmd.ErrOrStderr()
+			cfg.Clients = cmp.Or(cfg.Clients, max(3, int(cfg.Rate/10_000)))
 			fmt.Fprintln(cfg.Live, "seed", cfg.Seed)
 			return inScratch(cmd, &cfg.Dir, asJSON, func() (_ verdict, err error) {
 				if cfg.Binary, err = os.Executable(); err != nil {
@@ -47,7 +48,7 @@ func init() {
 	f.Float64Var(&cfg.Rate, "rate", 4000, "short transactions a second")
 	f.DurationVar(&cfg.Stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because this machine is overloaded")
 	f.IntVar(&cfg.Nodes, "nodes", 7, "node processes")
-	f.IntVar(&cfg.Clients, "clients", 3, "client processes")
+	f.IntVar(&cfg.Clients, "clients", 0, "client processes (default: one for each 10,000 transactions a second, and at least 3)")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
 	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")

@@ -2,9 +2,11 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +18,7 @@ import (
 var errBroken = errors.New("a promise was broken")
 
 func init() {
-	var asJSON, list bool
+	var asJSON, list, follow bool
 	var stalls time.Duration
 	cmd := &cobra.Command{
 		Use:   "check PATH...",
@@ -26,7 +28,10 @@ func init() {
 			"looks like a wait for nobody. Exits 0 only if no promise was broken.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			merge, err := history.Open(paths...)
+			// The heap of a calm history is small and turns over fast. These pages are never touched, and make collections rare.
+			ballast := make([]byte, 128<<20)
+			defer runtime.KeepAlive(ballast)
+			merge, err := openHistory(cmd, follow, paths)
 			if err != nil {
 				return err
 			}
@@ -43,7 +48,20 @@ func init() {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because of faults that the history does not record")
 	cmd.Flags().BoolVar(&list, "events", false, "print every event instead, to look into a violation")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep reading as this machine writes the files, until standard input ends")
 	root.AddCommand(cmd)
+}
+
+func openHistory(cmd *cobra.Command, follow bool, paths []string) (*history.Merge, error) {
+	if !follow {
+		return history.Open(paths...)
+	}
+	running, stop := context.WithCancel(cmd.Context())
+	go func() {
+		defer stop()
+		_, _ = io.Copy(io.Discard, cmd.InOrStdin())
+	}()
+	return history.Follow(running, paths...)
 }
 
 func printEvents(to io.Writer, merge *history.Merge) error {

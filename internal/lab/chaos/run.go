@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"rowlock/internal/api"
-	"rowlock/internal/lab/check"
 	"rowlock/internal/lab/history"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/proxy"
@@ -91,7 +90,10 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), settings(r.Budget), history.ThisMachine()); err != nil {
 		return nil, err
 	}
-	verdict := check.Follow(ctx, r.historyDir(), r.Stalls)
+	verdict, err := r.startChecker()
+	if err != nil {
+		return nil, errors.Join(err, r.faults.Close())
+	}
 	err = errors.Join(r.drive(steps), r.faults.Close())
 	r.cluster.Stop()
 	report, checkErr := verdict()

@@ -177,7 +177,7 @@ func (r *claim) rivals(yield func(*claim) bool) {
 				continue
 			}
 			for nth, key := range k.ask.Keys {
-				if r.span.Contains(key) && k.isStaked(nth) && !yield(new(k.claim(nth))) {
+				if r.span.Contains(key) && k.isStaked(nth) && !yield(k.keptClaim(nth)) {
 					return
 				}
 			}

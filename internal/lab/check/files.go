@@ -24,23 +24,3 @@ func Run(ctx context.Context, m *history.Merge, stalls time.Duration) (*Report, 
 	}
 	return nil, ctx.Err()
 }
-
-// Follow checks the histories in dir, of which there must be one already, while this machine writes them.
-// Call verdict once their writers have all ended.
-func Follow(ctx context.Context, dir string, stalls time.Duration) (verdict func() (*Report, error)) {
-	running, stop := context.WithCancel(ctx)
-	done := make(chan struct{})
-	var report *Report
-	m, err := history.Follow(running, dir)
-	go func() {
-		defer close(done)
-		if err == nil {
-			report, err = Run(ctx, m, stalls)
-		}
-	}()
-	return func() (*Report, error) {
-		stop()
-		<-done
-		return report, err
-	}
-}

@@ -14,6 +14,17 @@ func (k *call) claim(nth int) claim {
 	return claim{call: k, txn: k.txn, span: keyspace.Range{Lo: key, Hi: key}, mode: k.mode}
 }
 
+// keptClaim is for a range to keep. There is one for each key, however many ranges meet it.
+func (k *call) keptClaim(nth int) *claim {
+	if k.kept == nil {
+		k.kept = make([]*claim, len(k.ask.Keys))
+	}
+	if k.kept[nth] == nil {
+		k.kept[nth] = new(k.claim(nth))
+	}
+	return k.kept[nth]
+}
+
 func (k *call) isStaked(nth int) bool { return k.unstaked == nil || !k.unstaked[nth] }
 
 func (k *call) markUnstaked(nth int) {
@@ -85,8 +96,7 @@ func (c *Checker) stakeKeys(k *call) {
 		}
 		for _, r := range near {
 			if r.span.Contains(key) {
-				cl := k.claim(nth)
-				c.introduce(&cl, r, nil)
+				c.introduce(k.keptClaim(nth), r, nil)
 			}
 		}
 	}

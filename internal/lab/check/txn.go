@@ -60,6 +60,7 @@ type call struct {
 	staked   int       // how many of them are claims
 	unstaked []bool    // which are not, if any
 	members  []*member // those that are in crowds, if any
+	kept     []*claim  // those that ranges have met, if any
 	listed   []*claim  // its blockers that no crowd tells of
 }
 
