@@ -287,6 +287,10 @@ func (w *world) release(t *mtxn) {
 
 func (w *world) move() {
 	w.Logf("the shard moves")
+	hadStops := map[*mcall]bool{}
+	for _, c := range w.waiting {
+		hadStops[c] = c.txn.real.call(c.id).stops != nil
+	}
 	old, state := w.shard.Export()
 	shard, txns, err := Import(w.config, state)
 	if err != nil {
@@ -296,8 +300,14 @@ func (w *world) move() {
 		t.Data = old[i].Data
 		t.Data.(*mtxn).real = t
 	}
+	shard.crowd = w.shard.crowd
 	w.shard.Close()
 	w.shard = shard
+	for _, c := range w.waiting {
+		if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {
+			w.Fatalf("call %d reserved all that it needs, and after the move only %v", c.id, stops)
+		}
+	}
 }
 
 func (w *world) mlock(r keyspace.Range, mode keyspace.Mode, level uint32, k kind) mlock {

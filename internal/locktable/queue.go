@@ -87,7 +87,7 @@ const (
 // and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
 func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
 	simple := o.claim != nil && !o.window.confined && len(p.need) == 1 && p.need[0].kind == exactKeys && len(p.keys) <= maxStops
-	switch joins := c.need == nil && c.holding.table.waiters > s.crowd; {
+	switch joins := c.need == nil && (c.stops != nil || c.holding.table.waiters > s.crowd); {
 	case !joins && c.stops == nil:
 		return false
 	case !simple || changed && !joins:

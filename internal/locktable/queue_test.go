@@ -72,6 +72,27 @@ func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
 	}
 }
 
+func TestAMoveChangesNobodysReservations(t *testing.T) {
+	r := newRig(t, 10, 1<<30)
+	r.open(Granted, keyspace.Int(-1))
+	first := r.open(Granted, keyspace.Int(1))
+	for range defaultCrowd {
+		r.open(Waiting, keyspace.Int(-1))
+	}
+	r.open(Waiting, keyspace.Int(1), keyspace.Int(2), keyspace.Int(3))
+	r.open(Granted, keyspace.Int(2))
+	r.finish(first)
+
+	_, state := r.Export()
+	var err error
+	if r.Shard, _, err = Import(r.config, state); err != nil {
+		t.Fatal(err)
+	}
+	r.drain()
+	r.open(Waiting, keyspace.Int(1)) // free, but it has stopped the call once already
+	r.open(Granted, keyspace.Int(3))
+}
+
 func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	const crowd = 5000
 	r := newRig(t, 10_000, 1<<30)

@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"rowlock/internal/keyspace"
@@ -45,6 +46,7 @@ type savedCall struct {
 	Level, Shrunk   uint32
 	IsRange, Passes bool
 	Keys, Ranges    []byte // the ends of its range, and then of the folded ones
+	Stops           []byte
 	Locked          int64
 	Elsewhere       int
 }
@@ -112,7 +114,8 @@ func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
 		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Elsewhere: c.elsewhere,
-		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
+		Stops: keyspace.Pack(nil, c.stops),
+		Keys:  keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
 	if c.isRange {
 		saved.Ranges = packRanges(c.span)
@@ -130,7 +133,9 @@ func Import(c Config, state []byte) (*Shard, []*Txn, error) {
 		return nil, nil, fmt.Errorf("%w: %v", errSnapshot, err)
 	}
 	s := NewShard(c)
+	s.crowd = math.MaxInt // no call is joining: each reserves as it did
 	txns, err := s.restore(&snap)
+	s.crowd = defaultCrowd
 	if err != nil {
 		s.Close()
 		return nil, nil, err
@@ -243,6 +248,11 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errNoRoom
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes}
+	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
+	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
+	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
+		c.stops = stops
+	}
 	s.enqueue(c)
 	s.park(c, &a, p, c.obstacle(p.need))
 	return nil
