@@ -83,10 +83,7 @@ func BenchmarkFailover(b *testing.B) {
 				took, left := c.failOver(victims[:fault.count], fault.signal)
 				seconds, least = append(seconds, took.Seconds()), min(least, left)
 			}
-			slices.Sort(seconds)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(seconds[len(seconds)/2], "median-s")
-			b.ReportMetric(seconds[len(seconds)-1], "worst-s")
+			reportTimes(b, seconds)
 			b.ReportMetric(least.Seconds(), "least-lease-left-s")
 		})
 	}
@@ -145,6 +142,32 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 	}
 	c.awaitEven()
 	return took, leastLeft
+}
+
+// BenchmarkRejoin reports how long a coordinator that is killed and started again goes without a vote.
+func BenchmarkRejoin(b *testing.B) {
+	c := start(b, local.Config{Nodes: 3, Shards: 3})
+	var seconds []float64
+	for b.Loop() {
+		i := len(seconds) % 3
+		c.must(c.Kill(i))
+		began := time.Now()
+		c.must(c.StartNode(i))
+		c.eventually("it votes", func() bool {
+			s, err := c.admin.Stats(b.Context(), c.addr(i))
+			return err == nil && s.Coordinator
+		})
+		seconds = append(seconds, time.Since(began).Seconds())
+		time.Sleep(100 * time.Millisecond)
+	}
+	reportTimes(b, seconds)
+}
+
+func reportTimes(b *testing.B, seconds []float64) {
+	slices.Sort(seconds)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(seconds[len(seconds)/2], "median-s")
+	b.ReportMetric(seconds[len(seconds)-1], "worst-s")
 }
 
 // BenchmarkMove reports how long a planned move keeps a shard frozen, by the exact keys held in it.

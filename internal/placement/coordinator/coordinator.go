@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"rowlock/internal/certs"
@@ -44,12 +45,13 @@ type Config struct {
 
 // A Keeper keeps a node's etcd member in step with the roster.
 type Keeper struct {
-	cfg      Config
-	lonely   clock.Time // since when it has found no quorum
-	suspect  []uint64   // voters to remove as soon as there is one
-	deferred int        // how often it has put off joining
-	bundle   string     // the CAs that the running member started with
-	outdated clock.Time // since when there have been others
+	cfg       Config
+	lonely    clock.Time // since when it has found no quorum
+	suspect   []uint64   // voters to remove as soon as there is one
+	deferred  int        // how often it has put off joining
+	restarted types.ID   // the last member that had to announce itself again
+	bundle    string     // the CAs that the running member started with
+	outdated  clock.Time // since when there have been others
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
@@ -203,8 +205,10 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 func (k *Keeper) promote(ctx context.Context, id uint64) error {
 	select {
 	case <-k.running().Server.ReadyNotify():
+	case <-time.After(unheard):
+		return k.announceAgain()
 	case <-ctx.Done():
-		return errors.New("still catching up")
+		return ctx.Err()
 	}
 	if err := k.cfg.Store.Promote(ctx, id); err != nil {
 		return err
@@ -216,6 +220,32 @@ func (k *Keeper) promote(ctx context.Context, id uint64) error {
 	}
 	k.joining = false
 	return nil
+}
+
+// unheard is how long a new member that has the log may wait for its own announcement.
+const unheard = 150 * time.Millisecond
+
+// announceAgain restarts a new member, once, if it has caught up and is still not ready. It waits to apply
+// its own announcement, which may have been part of the snapshot that it was sent, and etcd would repeat
+// that only after 6 s. Its disk is safe: it has never voted, and this process has only just written it.
+func (k *Keeper) announceAgain() error {
+	e := k.running()
+	if !k.joining || e.Server.AppliedIndex() == 0 || k.restarted == e.Server.MemberID() {
+		return errors.New("still catching up")
+	}
+	select {
+	case <-e.Server.ReadyNotify():
+		return nil
+	case <-time.After(unheard):
+	}
+	k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
+	k.restarted = e.Server.MemberID()
+	stopEtcd(e)
+	err := k.start([]store.Member{}, "")
+	if err != nil {
+		k.readDisk()
+	}
+	return err
 }
 
 // rejoin is the step of a node whose member is not running.
