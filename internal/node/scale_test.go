@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"rowlock"
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
@@ -27,27 +29,61 @@ func BenchmarkIdle(b *testing.B) {
 	c := start(b, local.Config{Nodes: *nodes, Shards: *shards})
 	formed := time.Since(began)
 	time.Sleep(2 * time.Second)
-	before := c.status()
+	roles := c.status().Nodes
+	before, entries := c.usage(), c.logEntries()
 	for b.Loop() {
 		time.Sleep(10 * time.Second)
 	}
-	var plain, plainRSS, coordinators, coordinatorRSS float64
+	after, seconds := c.usage(), b.Elapsed().Seconds()
+	entries = c.logEntries() - entries
+	var plain, coordinators usage
+	plainNodes := 0.0
+	for i, n := range roles {
+		sum := &coordinators
+		if !n.Coordinator && !n.Controller {
+			sum, plainNodes = &plain, plainNodes+1
+		}
+		sum.cpu, sum.bytes = sum.cpu+after[i].cpu-before[i].cpu, sum.bytes+after[i].bytes-before[i].bytes
+		sum.memory = max(sum.memory, after[i].memory)
+	}
 	for i, n := range c.status().Nodes {
-		cpu, rss := (n.Stats.CPUSeconds-before.Nodes[i].Stats.CPUSeconds)/b.Elapsed().Seconds(), float64(n.Stats.RSS)/(1<<20)
-		switch {
-		case n.Controller && !n.Coordinator:
-			b.ReportMetric(100*cpu, "controller-%cpu")
-		case n.Coordinator:
-			coordinators, coordinatorRSS = coordinators+cpu, max(coordinatorRSS, rss)
-		default:
-			plain, plainRSS = plain+cpu/float64(*nodes-5), max(plainRSS, rss)
+		if n.Stats.Incarnation != roles[i].Stats.Incarnation {
+			b.Errorf("%s lost its lease", n.Name)
 		}
 	}
+	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(formed.Seconds(), "form-s")
-	b.ReportMetric(100*coordinators, "all-coordinators-%cpu")
-	b.ReportMetric(coordinatorRSS, "coordinator-MiB")
-	b.ReportMetric(100*plain, "node-%cpu")
-	b.ReportMetric(plainRSS, "node-MiB")
+	b.ReportMetric(float64(entries)/seconds, "raft-entries/s")
+	b.ReportMetric(100*coordinators.cpu/seconds, "all-coordinators-%cpu")
+	b.ReportMetric(coordinators.bytes/seconds/1000, "all-coordinators-kB/s")
+	b.ReportMetric(coordinators.memory/(1<<20), "coordinator-MiB")
+	b.ReportMetric(100*plain.cpu/seconds/max(plainNodes, 1), "node-%cpu")
+	b.ReportMetric(plain.bytes/seconds/max(plainNodes, 1), "node-B/s")
+	b.ReportMetric(plain.memory/(1<<20), "node-MiB")
+}
+
+// usage is a process's CPU seconds, the bytes that it has read and written (sockets and disk), and its RSS.
+type usage struct{ cpu, bytes, memory float64 }
+
+// usage asks the kernel, since asking the nodes would cost them more than they otherwise spend.
+func (c cluster) usage() (all []usage) {
+	for _, n := range c.Nodes() {
+		p, err := procfs.NewProc(n.PID)
+		c.must(err)
+		stat, err := p.Stat()
+		c.must(err)
+		io, err := p.IO()
+		c.must(err)
+		all = append(all, usage{stat.CPUTime(), float64(io.RChar + io.WChar), float64(stat.ResidentMemory())})
+	}
+	return all
+}
+
+// logEntries returns how many entries raft has committed.
+func (c cluster) logEntries() uint64 {
+	h, err := c.admin.Hello(c.Context(), c.addr(0), api.Hello{})
+	c.must(err)
+	return h.Seat.Index
 }
 
 // BenchmarkFailover reports how long the shards of silenced nodes are without an owner,
