@@ -54,6 +54,7 @@ type Incarnation struct {
 	end      context.CancelCauseFunc
 	done     sync.WaitGroup
 
+	bids     bool // its next renewal asks for the controller's job; only the renewer touches this
 	controls atomic.Bool
 	mu       sync.Mutex
 	last     renewal

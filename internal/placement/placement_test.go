@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/placement/etcdtest"
@@ -223,6 +225,34 @@ func TestASilentMemberStopsNeitherRenewalsNorTheView(t *testing.T) {
 		select {
 		case <-changed:
 		case <-ctx.Done():
+			t.Fatal("the view did not catch up")
+		}
+	}
+}
+
+func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
+	etcd := newCluster(t)
+	b, own := join(t, etcd), etcdtest.Store(t, etcd)
+	view := NewView(own, 2)
+	_, err := view.Refresh(t.Context())
+	must(t, err)
+	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
+	must(t, b.Renew(t.Context()))
+	now := b.census().Revision
+	_, err = store.Race(t.Context(), b.store, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.CompactResponse, error) {
+		resp, err := store.KV(conn).Compact(ctx, now)
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			err = nil // by a copy of this call
+		}
+		return resp, err
+	})
+	must(t, err)
+
+	go view.follow(t.Context())
+	for m, changed := view.Map(); m.Shards[0] != s; m, changed = view.Map() {
+		select {
+		case <-changed:
+		case <-time.After(time.Minute):
 			t.Fatal("the view did not catch up")
 		}
 	}

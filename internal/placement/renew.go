@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
 )
 
@@ -59,15 +61,14 @@ func (in *Incarnation) renew() error {
 		}
 		return ErrExpired
 	}
-	for _, version := range found(resp, 3) {
+	for _, version := range found(resp, len(resp.Responses)-1) {
 		if version.ModRevision < seen.Version {
 			return ErrRolledBack
 		}
-		in.View.expect(version.ModRevision)
+		in.View.expect(version.ModRevision, resp.Header.Revision)
 	}
 	in.timeline.saw(resp.Header.Revision, clock.Now())
-	controller := found(resp, 2)
-	in.controls.Store(len(controller) > 0 && string(controller[0].Value) == in.ID)
+	in.noteController(found(resp, len(resp.Responses)-2), seen.Roster)
 
 	r := renewal{sent, resp.Header.Revision}
 	in.cfg.Renewed(r.until())
@@ -79,17 +80,35 @@ func (in *Incarnation) renew() error {
 	return nil
 }
 
+// noteController learns who has the controller's job, and bids for it at once if that one is late.
+// Coordinators bid a renewal earlier than the rest, who are many.
+func (in *Incarnation) noteController(job []*mvccpb.KeyValue, roster record.Roster) {
+	in.controls.Store(len(job) > 0 && string(job[0].Value) == in.ID)
+	patience := Late + renewEvery
+	if roster.Has(in.cfg.Self().Addr) {
+		patience = Late
+	}
+	in.bids = len(job) == 0 || !in.Controls() && job[0].ModRevision <= in.OlderThan(patience)
+	if in.bids {
+		in.Hurry()
+	}
+}
+
 // write sends a renewal, and says when the copy that was answered was sent. The same step keeps
-// the controller's job, or takes it if its holder is late.
+// the controller's job, or bids for it. One that does neither can be merged with other nodes'.
 func (in *Incarnation) write(last renewal) (clock.Time, *clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(in.ctx, Lease)
 	defer cancel()
-	mayControl := clientv3.Compare(clientv3.ModRevision(controllerKey), "<", in.OlderThan(Late)+1)
-	if in.controls.Load() {
-		mayControl = clientv3.Compare(clientv3.Value(controllerKey), "=", in.ID)
+	alive, ops := in.alive(), []clientv3.Op{in.record()}
+	control := func(when clientv3.Cmp) clientv3.Op {
+		return clientv3.OpTxn([]clientv3.Cmp{when}, []clientv3.Op{clientv3.OpPut(controllerKey, in.ID)}, nil)
 	}
-	control := clientv3.OpTxn([]clientv3.Cmp{mayControl}, []clientv3.Op{clientv3.OpPut(controllerKey, in.ID)}, nil)
-	alive, ops := in.alive(), []clientv3.Op{in.record(), control, clientv3.OpGet(controllerKey), clientv3.OpGet(versionKey)}
+	if in.Controls() {
+		ops = append(ops, control(clientv3.Compare(clientv3.Value(controllerKey), "=", in.ID)))
+	} else if in.bids {
+		ops = append(ops, control(clientv3.Compare(clientv3.ModRevision(controllerKey), "<", in.OlderThan(Late)+1)))
+	}
+	ops = append(ops, clientv3.OpGet(controllerKey), clientv3.OpGet(versionKey))
 
 	type answer struct {
 		sent clock.Time

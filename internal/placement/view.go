@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -50,6 +51,7 @@ type View struct {
 
 	mu      sync.Mutex
 	current *Map
+	through int64 // a revision up to which current misses nothing
 	changed chan struct{}
 	rewatch context.CancelFunc
 }
@@ -68,58 +70,63 @@ func (v *View) Map() (*Map, <-chan struct{}) {
 
 // Refresh returns a map with every change that was made before the call.
 func (v *View) Refresh(ctx context.Context) (*Map, error) {
-	_, err := v.refresh(ctx)
-	m, _ := v.Map()
-	return m, err
-}
-
-func (v *View) refresh(ctx context.Context) (revision int64, err error) {
 	m, _ := v.Map()
 	// Keys of the map are never deleted, so those written since are all that is missing.
 	resp, err := v.store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)}, nil,
 		clientv3.OpGet(mapPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(m.Version+1)))
 	if err != nil {
-		return 0, err
+		return m, err
 	}
 	if !resp.Succeeded {
 		v.apply(found(resp, 0))
 	}
-	return resp.Header.Revision, nil
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.through = max(v.through, resp.Header.Revision)
+	return v.current, nil
 }
 
-// follow keeps the view current until ctx ends.
+// follow keeps a view that has been refreshed current, until ctx ends. A new watch takes up where the last
+// left off: to refresh, etcd reads every shard, and all nodes would ask for that just when it is slow.
 func (v *View) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		watch, cancel := context.WithCancel(ctx)
-		try, done := context.WithTimeout(ctx, Lease)
-		revision, err := v.refresh(try)
-		done()
-		if err == nil {
-			v.mu.Lock()
-			v.rewatch = cancel
-			v.mu.Unlock()
-			v.store.Watch(watch, mapPrefix, revision, func(events []*clientv3.Event) {
-				kvs := make([]*mvccpb.KeyValue, len(events))
-				for i, e := range events {
-					kvs[i] = e.Kv
-				}
-				v.apply(kvs)
-			})
-		}
+		v.mu.Lock()
+		v.rewatch = cancel
+		after := max(v.through, v.current.Version)
+		v.mu.Unlock()
+		err := v.store.Watch(watch, mapPrefix, after, func(events []*clientv3.Event) {
+			kvs := make([]*mvccpb.KeyValue, len(events))
+			for i, e := range events {
+				kvs[i] = e.Kv
+			}
+			v.apply(kvs)
+		})
 		cancel()
+		try, done := context.WithTimeout(ctx, Lease)
+		if errors.Is(err, store.ErrForgotten) {
+			v.Refresh(try)
+		} else {
+			v.store.Do(try, clientv3.OpGet(versionKey)) // finds a member that answers
+		}
+		done()
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
-// expect says that the map has reached version. A watch that does not bring it soon is stuck.
-func (v *View) expect(version int64) {
-	if m, _ := v.Map(); m.Version >= version {
+// expect says which version the map had at a revision. A watch that brings nothing of it soon is stuck.
+func (v *View) expect(version, revision int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	had := v.current.Version
+	if had >= version {
+		v.through = max(v.through, revision)
 		return
 	}
-	time.AfterFunc(250*time.Millisecond, func() {
+	time.AfterFunc(v.store.Patience()+50*time.Millisecond, func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		if v.current.Version < version {
+		if v.current.Version == had {
 			v.rewatch()
 		}
 	})
@@ -129,8 +136,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old, m := v.current, *v.current
-	m.Shards = slices.Clone(m.Shards)
-	tables := record.Tables{}
+	shared, tables := true, record.Tables{}
 	for _, kv := range kvs {
 		if kv.ModRevision <= old.Version {
 			continue // the watch and a refresh can both bring a change
@@ -138,6 +144,9 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 		key := string(kv.Key)
 		if number, ok := strings.CutPrefix(key, shardPrefix); ok {
 			if i, err := strconv.Atoi(number); err == nil && i >= 0 && i < len(m.Shards) {
+				if shared {
+					m.Shards, shared = slices.Clone(m.Shards), false
+				}
 				m.Shards[i] = decode(kv, record.Shard{Revision: kv.ModRevision})
 			}
 		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {

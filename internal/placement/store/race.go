@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 )
 
-// patience is how long a member has to answer before the next is asked too. It grows when answers
+// Patience is how long a member has to answer before the next is asked too. It grows when answers
 // are slow, or an etcd that is short of CPU would be sent several copies of everything.
-func (s *Store) patience() time.Duration {
+func (s *Store) Patience() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return min(max(200*time.Millisecond, 4*s.latency), time.Second)
@@ -62,7 +62,7 @@ func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.
 	next := time.NewTimer(0)
 	defer next.Stop()
 	var last *member
-	cause, refusals, members, patience := "timed out", 0, 0, s.patience()
+	cause, refusals, members, patience := "timed out", 0, 0, s.Patience()
 	for {
 		select {
 		case <-next.C:
@@ -84,7 +84,10 @@ func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.
 				s.answered(a.from, time.Since(a.sent))
 				return a.value, nil
 			}
-			cause = status.Convert(a.err).Message()
+			// A learner always refuses, and that says nothing about why the voters do not answer.
+			if why := rpctypes.ErrorDesc(a.err); why != rpctypes.ErrorDesc(rpctypes.ErrGRPCNotSupportedForLearner) {
+				cause = why
+			}
 			delete(asked, a.from)
 			// Move on at once from a member that refuses, but rest when all have.
 			if refusals++; a.from == last && members > 0 && refusals%members != 0 {

@@ -25,6 +25,9 @@ import (
 // ErrNoQuorum is the error of a call that no member answered.
 var ErrNoQuorum = errors.New("no quorum of coordinators answers")
 
+// ErrForgotten ends a watch whose next changes etcd no longer keeps.
+var ErrForgotten = errors.New("etcd has compacted the changes to watch")
+
 // A Store is a set of etcd members, one of which is preferred for as long as it answers.
 type Store struct {
 	creds credentials.TransportCredentials
@@ -145,7 +148,7 @@ func (s *Store) Watch(ctx context.Context, prefix string, after int64, changed f
 		if err != nil {
 			return err
 		} else if resp.Canceled {
-			return errors.New("etcd ended the watch")
+			return ErrForgotten
 		}
 		if len(resp.Events) > 0 {
 			changed(resp.Events)
