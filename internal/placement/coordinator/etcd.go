@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
 
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
@@ -59,6 +60,12 @@ func startEtcd(c Config, members []store.Member, token string) (*embed.Etcd, err
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 5000, 2500
 	cfg.EnableGRPCGateway = false
+	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(new(merger).intercept),
+		grpc.StaticStreamWindowSize(1 << 20), grpc.StaticConnWindowSize(1 << 20), // or every request costs a ping
+	}
+	// etcd would describe each slow request, for a log that nobody keeps, just when it is short of CPU.
+	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Minute, time.Minute
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log))
 	return embed.StartEtcd(cfg)
 }
