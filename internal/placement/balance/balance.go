@@ -15,8 +15,10 @@ const (
 	Busy = 2000
 	// idle is the load of a shard that weighs nothing.
 	idle = 100
-	// A move for load must cut the pressure on the busier of its two nodes to this share.
+	// A move for load must cut the pressure on the busier of its two nodes to this share,
 	gain = 0.75
+	// or leave the node that it goes to with less than this share of the other's.
+	slack = 0.6
 )
 
 // A Node may own shards.
@@ -175,7 +177,11 @@ func Cool(nodes []Node, shards []Shard) []Move {
 			continue
 		}
 		to := p.best(s.Load)
-		if to != Nobody && max(p.pressure(to, s.Load), p.pressure(s.Owner, -s.Load)) < gain*p.pressure(s.Owner, 0) {
+		if to == Nobody {
+			continue
+		}
+		here, there := p.pressure(s.Owner, 0), p.pressure(to, s.Load)
+		if max(there, p.pressure(s.Owner, -s.Load)) < gain*here || there < slack*here {
 			p.move(i, to)
 		}
 	}

@@ -96,6 +96,19 @@ func TestBusyShardsPartOnlyWhenTheLoadIsHigh(t *testing.T) {
 	}
 }
 
+// No one move of these takes a quarter off their node.
+func TestManyBusyShardsLeaveANodeWhileOthersIdle(t *testing.T) {
+	nodes := nodesOf(1, 1, 1, 1, 1, 1, 1, 1)
+	shards := placed(nodes, 64)
+	for i := 0; i < 64; i += 8 {
+		shards[i].Load = 3000
+	}
+	settle(t, nodes, shards)
+	if load := newPlan(nodes, shards).load; slices.Max(load) != 3000 {
+		t.Errorf("the nodes' loads are %v", load)
+	}
+}
+
 // Tallyhall: 200 machines, of which 8 have four cores, and 80,000 calls a second over 64 tables.
 func TestTheBusiestShardsEndOnTheLargestNodes(t *testing.T) {
 	nodes := nodesOf(slices.Concat(slices.Repeat([]float64{1}, 192), slices.Repeat([]float64{4}, 8))...)
