@@ -64,7 +64,7 @@ type Holder struct {
 
 	cluster string
 	shards  []shard  // empty until a node has answered
-	wanted  []*shard // those with stakes, or that had some lately
+	wanted  []*shard // those in use, or that were lately
 
 	links      map[string]*Link
 	roster     []*Link // the same, in an order that a replay repeats
@@ -152,6 +152,9 @@ func (h *Holder) excusePause(pause time.Duration) {
 func (h *Holder) Close(now clock.Time) {
 	h.now, h.closed = now, true
 	for _, s := range h.wanted {
+		for s.backlog.line.Len() > 0 {
+			h.abort(s.backlog.oldest().txn, ErrClosed)
+		}
 		for _, st := range slices.Clone(s.stakes) {
 			h.abort(st.txn, ErrClosed)
 			h.releaseAll(st.txn)

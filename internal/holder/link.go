@@ -126,7 +126,7 @@ func (h *Holder) Disconnected(l *Link, conn Conn, err error, now clock.Time) {
 
 func (h *Holder) drop(l *Link, why error) {
 	l.trouble = why
-	needed := slices.ContainsFunc(l.shards, func(s *shard) bool { return len(s.stakes) > 0 })
+	needed := slices.ContainsFunc(l.shards, (*shard).inUse)
 	if h.hangup(l); needed {
 		h.dial(l)
 	}

@@ -45,8 +45,9 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	t.addCall(c)
 	if c.locks() {
-		c.level, c.weight = t.level, t.Locked()
-		h.nextPart(c)
+		if c.level, c.weight = t.level, t.Locked(); !h.holdBack(c) {
+			h.nextPart(c)
+		}
 		return
 	}
 	for _, st := range t.stakes {
@@ -75,10 +76,6 @@ func (h *Holder) nextPart(c *Call) {
 
 func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	t, s := c.txn, &h.shards[shard]
-	if err := h.overloaded(t, s); err != nil {
-		h.finish(c, err)
-		return
-	}
 	st := h.stake(t, s)
 	st.level = max(st.level, c.level)
 	r := &st.firstRequest
@@ -122,7 +119,7 @@ func (h *Holder) resend(r *request) {
 }
 
 func (h *Holder) transmit(r *request) {
-	if r.stake.shard.bound && !h.holdBack(r) {
+	if r.stake.shard.bound {
 		h.sendRequest(r)
 	}
 }
@@ -242,6 +239,9 @@ func (h *Holder) cutShort(c *Call, err error) {
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.calls = slices.DeleteFunc(t.calls, func(o *Call) bool { return o == c })
+	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
+		t.leaveBacklog()
+	}
 	if len(t.calls) == 0 {
 		if t.pin = nil; t.tracker != nil {
 			t.tracker.Rest()

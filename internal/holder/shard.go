@@ -19,10 +19,10 @@ type shard struct {
 	trusted   clock.Time // what earlier connections promised
 	downSince clock.Time // 0 while all is well
 
-	backlog   backlog // empty unless bound
+	backlog   backlog
 	stakes    []*stake
 	believers int // stakes that hold locks and have no doubt of it
-	lastStake clock.Time
+	lastUse   clock.Time
 	wanted    bool
 }
 
@@ -37,9 +37,25 @@ func (s *shard) hopeless(now clock.Time) bool {
 	return s.downSince != 0 && now.Sub(s.downSince) >= giveUpAfter
 }
 
+func (s *shard) inUse() bool { return len(s.stakes) > 0 || s.backlog.line.Len() > 0 }
+
+// want has Tick tend s from now on.
+func (h *Holder) want(s *shard) {
+	if s.lastUse = h.now; s.wanted {
+		return
+	}
+	if h.Idle() {
+		h.ticked = h.now // the time without ticks was no pause
+	}
+	s.wanted, h.wanted = true, append(h.wanted, s)
+	if !s.bound {
+		h.tend(s)
+	}
+}
+
 // stillWanted keeps up the search for a missing shard for a while after its last call has given up.
 func (s *shard) stillWanted(now clock.Time) bool {
-	if len(s.stakes) == 0 && (s.downSince == 0 || now.Sub(s.lastStake) > giveUpAfter) {
+	if !s.inUse() && (s.downSince == 0 || now.Sub(s.lastUse) > giveUpAfter) {
 		s.wanted, s.downSince = false, 0
 	}
 	return s.wanted
@@ -58,8 +74,9 @@ func (s *shard) unavailable() error {
 // tend keeps up a wanted shard's lease and connection, and reports whether all is well with it.
 func (h *Holder) tend(s *shard) bool {
 	h.checkTrust(s)
-	if s.bound && len(s.stakes) > 0 {
+	if s.bound && s.inUse() {
 		h.renew(s.link)
+		h.letThrough(s.link)
 	}
 	if s.bound && !s.link.silent(h.now) {
 		s.downSince = 0
@@ -127,9 +144,8 @@ func (h *Holder) unbind(s *shard) {
 	if s.bound {
 		h.noteDown(s)
 		s.trusted, s.bound = s.trustedUntil(), false
-		is := func(o *shard) bool { return o == s }
-		s.link.shards, s.link.window.backlogs = slices.DeleteFunc(s.link.shards, is), slices.DeleteFunc(s.link.window.backlogs, is)
-		s.backlog = backlog{} // its requests are still with their stakes
+		s.link.shards = slices.DeleteFunc(s.link.shards, func(o *shard) bool { return o == s })
+		s.link.window.forget(s)
 	}
 }
 
@@ -167,6 +183,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 				h.lose(st, cause)
 			}
 		}
+		h.takeBack(s)
 		s.trusted = 0
 	}
 	s.epoch, s.origin, s.link, s.bound, s.downSince = a.Epoch, a.Origin, l, true, 0
@@ -176,7 +193,10 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 			h.resend(r)
 		}
 	}
-	if len(s.stakes) > 0 {
+	if s.backlog.line.Len() > 0 {
+		h.serveBacklog(s)
+	}
+	if s.inUse() {
 		h.renew(l)
 	}
 }

@@ -21,8 +21,9 @@ type Txn struct {
 	Carried  int64 // keys locked by earlier attempts
 	Data     any   // the caller's
 
-	stakes    []*stake // not yet confirmed as released
-	calls     []*Call  // not yet handed back
+	stakes    []*stake  // not yet confirmed as released
+	calls     []*Call   // not yet handed back
+	heldBack  *heldBack // its place in a backlog, if it has one
 	level     uint32
 	locked    int64
 	err       error // why it ended
@@ -61,7 +62,6 @@ type stake struct {
 	index    int // in shard.stakes
 	belief   belief
 	asked    bool // something may have reached an owner
-	heldBack bool // a window may still point to it
 	level    uint32
 	tenure   int64
 	locked   int64
@@ -110,16 +110,8 @@ func (h *Holder) stake(t *Txn, s *shard) *stake {
 		h.txns[t.Seq] = t
 	}
 	st.txn, st.shard, st.index, st.requests = t, s, len(s.stakes), st.requestList[:0]
-	t.stakes, s.stakes, s.lastStake = append(t.stakes, st), append(s.stakes, st), h.now
-	if !s.wanted {
-		if h.Idle() {
-			h.ticked = h.now // the time without ticks was no pause
-		}
-		s.wanted, h.wanted = true, append(h.wanted, s)
-		if !s.bound {
-			h.tend(s)
-		}
-	}
+	t.stakes, s.stakes = append(t.stakes, st), append(s.stakes, st)
+	h.want(s)
 	return st
 }
 
@@ -136,7 +128,7 @@ func (h *Holder) removeStake(st *stake) {
 	}
 	// The caller's garbage collector sets the tail of its waits, so the usual stake makes no garbage. One that never
 	// asked anything can go in the middle of a walk over its shard's stakes, and is left to the collector.
-	if st.requests = nil; st.asked && !st.heldBack && len(h.unused) < maxUnusedStakes {
+	if st.requests = nil; st.asked && len(h.unused) < maxUnusedStakes {
 		*st = stake{}
 		h.unused = append(h.unused, st)
 	}

@@ -2,7 +2,7 @@ package holder
 
 import (
 	"cmp"
-	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -18,10 +18,6 @@ const (
 	firstWindow              = 2048
 	leastWindow, mostWindow  = 128, 32768
 	keepingUp, fallingBehind = 100 * time.Millisecond, 250 * time.Millisecond
-
-	refuseAfter = 500 * time.Millisecond
-	// A burst is not an overload, so nobody is refused until a backlog has stood this long.
-	burstPatience = 2 * time.Second
 )
 
 // A window bounds the first calls that a node has not read yet. Any reply says how far it has read, by its echo.
@@ -39,15 +35,23 @@ type firstCalls struct {
 	late int // those that came from a backlog
 }
 
-// A backlog is the first calls that wait to be sent to one shard.
-type backlog struct {
-	requests []*request
-	since    clock.Time
-}
-
 func (w *window) unread() int { return w.before.all + w.after.all }
 
 func (w *window) sent(now clock.Time) { w.after.all, w.latest = w.after.all+1, now }
+
+func (w *window) sentLate(now clock.Time) {
+	w.sent(now)
+	w.after.late++
+}
+
+func (w *window) full() bool { return w.unread() >= w.limit() }
+
+// roomForBacklog cannot be kept false by the other shards: if they fill the window, they come to have backlogs too.
+func (w *window) roomForBacklog() bool { return w.before.late+w.after.late < w.limit()/2 && !w.full() }
+
+func (w *window) forget(s *shard) {
+	w.backlogs = slices.DeleteFunc(w.backlogs, func(o *shard) bool { return o == s })
+}
 
 func (w *window) limit() int { return cmp.Or(w.size, firstWindow) }
 
@@ -59,7 +63,7 @@ func (w *window) echoed(echo, now clock.Time) {
 		return
 	}
 	switch lag := now.Sub(echo); {
-	case len(w.backlogs) == 0 || w.before.all == 0:
+	case w.before.all == 0 || w.roomForBacklog():
 	case lag < keepingUp:
 		w.size = min(2*w.limit(), mostWindow)
 	case lag > fallingBehind:
@@ -71,60 +75,10 @@ func (w *window) echoed(echo, now clock.Time) {
 	}
 }
 
-// holdBack reports whether r, whose shard is bound, has been put aside to be sent later.
-func (h *Holder) holdBack(r *request) bool {
-	st, s := r.stake, r.stake.shard
-	switch w := &s.link.window; {
-	case st.asked || len(st.txn.stakes) > 1:
-		return false
-	case len(s.backlog.requests) > 0:
-	case w.unread() < w.limit():
-		w.sent(h.now)
-		return false
-	default:
-		s.backlog.since, w.backlogs = h.now, append(w.backlogs, s)
-	}
-	r.since, st.heldBack, s.backlog.requests = h.now, true, append(s.backlog.requests, r)
-	h.askForEcho(s.link)
-	return true
-}
-
 // askForEcho is needed because calls that stand in a queue get no reply. One request for it is out at a time.
 func (h *Holder) askForEcho(l *Link) {
-	if w := &l.window; len(w.backlogs) > 0 && w.asked == 0 {
+	if w := &l.window; len(w.backlogs) > 0 && w.asked == 0 && !w.roomForBacklog() {
 		w.asked = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW))
 	}
-}
-
-// letThrough sends what there is room for now. Backlogs get half the window: after a failover one shard has one,
-// and the others should not notice. Nor can those keep it shut, for if they fill the window they come to have one too.
-func (h *Holder) letThrough(l *Link) {
-	w := &l.window
-	for len(w.backlogs) > 0 && w.before.late+w.after.late < w.limit()/2 && w.unread() < w.limit() {
-		s := w.backlogs[0]
-		r := s.backlog.requests[0]
-		s.backlog.requests[0], s.backlog.requests = nil, s.backlog.requests[1:]
-		if w.backlogs = w.backlogs[1:]; len(s.backlog.requests) > 0 {
-			w.backlogs = append(w.backlogs, s)
-		}
-		if !r.sent && r.stake.txn.request(r.id) == r { // else it has been withdrawn
-			w.sent(h.now)
-			w.after.late++
-			h.sendRequest(r)
-		}
-	}
-	h.askForEcho(l)
-}
-
-// overloaded refuses a new transaction only for a node that is alive: one that is not, it waits for.
-func (h *Holder) overloaded(t *Txn, s *shard) error {
-	if len(t.stakes) > 0 || len(s.backlog.requests) == 0 {
-		return nil
-	}
-	heard := s.link.window.heard
-	if heard.Sub(s.backlog.requests[0].since) < refuseAfter || heard.Sub(s.backlog.since) < burstPatience || h.now.Sub(heard) > silentAfter {
-		return nil
-	}
-	return fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
 }

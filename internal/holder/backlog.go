@@ -1,0 +1,176 @@
+package holder
+
+import (
+	"container/list"
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/wire"
+)
+
+// A backlog is the transactions that wait to begin at a shard that is away, or whose owner is behind.
+// They hold nothing and have no stake, so however many there are, they cost the others nothing.
+//
+// Let go all at once, three seconds' worth would swamp every shard that they go on to, and queue up on its
+// hot keys. So they go as they came, only faster, and newcomers line up behind them until none is left.
+type backlog struct {
+	line   list.List  // of *heldBack, oldest first
+	served clock.Time // since when it has stood at an owner that serves the shard
+	next   clock.Time // when the oldest may go
+}
+
+type heldBack struct {
+	txn   *Txn
+	shard *shard
+	since clock.Time
+	place *list.Element
+}
+
+var (
+	speedup    = knob("SPEEDUP", 2)
+	longestGap = knob("GAP", 5000) * time.Microsecond
+	// A backlog older than this goes faster still, so that a long outage leaves no long tail.
+	longestReplay = 4 * time.Second
+
+	refuseAfter = knob("REFUSE", 500) * time.Millisecond
+	// A burst is not an overload, so nobody is refused until a backlog has stood this long.
+	burstPatience = 2 * time.Second
+)
+
+func (b *backlog) oldest() *heldBack {
+	if e := b.line.Front(); e != nil {
+		return e.Value.(*heldBack)
+	}
+	return nil
+}
+
+// holdBack reports whether a call that locks has been put aside to begin later, or refused.
+// Only a transaction that has asked nothing yet is, and only while all its calls are for one shard.
+func (h *Holder) holdBack(c *Call) bool {
+	t := c.txn
+	if len(t.stakes) > 0 || len(c.parts) == 0 {
+		return false
+	}
+	s := &h.shards[c.parts[0].shard]
+	if t.heldBack != nil {
+		if t.heldBack.shard != s {
+			h.begin(t)
+		}
+		return true
+	}
+	if s.backlog.line.Len() == 0 && s.open(h.now) {
+		s.link.window.sent(h.now)
+		return false
+	}
+	if err := h.overloaded(s); err != nil {
+		h.finish(c, err)
+		return true
+	}
+	h.enqueue(t, s, h.now, s.backlog.line.PushBack)
+	if h.want(s); s.bound {
+		h.askForEcho(s.link)
+	}
+	return true
+}
+
+func (s *shard) open(now clock.Time) bool {
+	return s.bound && !s.link.silent(now) && !s.link.window.full()
+}
+
+func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(any) *list.Element) {
+	t.heldBack = &heldBack{txn: t, shard: s, since: since}
+	if t.heldBack.place = push(t.heldBack); s.bound && s.backlog.line.Len() == 1 {
+		h.serveBacklog(s)
+	}
+}
+
+func (h *Holder) serveBacklog(s *shard) {
+	s.backlog.served, s.backlog.next = h.now, h.now
+	s.link.window.backlogs = append(s.link.window.backlogs, s)
+}
+
+func (t *Txn) leaveBacklog() {
+	s := t.heldBack.shard
+	s.backlog.line.Remove(t.heldBack.place)
+	if t.heldBack = nil; s.bound && s.backlog.line.Len() == 0 {
+		s.link.window.forget(s)
+	}
+}
+
+// begin starts the calls of a transaction that was held back.
+func (h *Holder) begin(t *Txn) {
+	t.leaveBacklog()
+	for _, c := range slices.Clone(t.calls) {
+		if slices.Contains(t.calls, c) {
+			h.nextPart(c)
+		}
+	}
+}
+
+// letThrough begins those whose time has come, as far as the window has room. Backlogs take turns, and share
+// half of it: after a failover one shard has one, and the others should not notice.
+func (h *Holder) letThrough(l *Link) {
+	w := &l.window
+	for early := 0; early < len(w.backlogs) && w.roomForBacklog() && !l.silent(h.now); {
+		s := w.backlogs[0]
+		w.backlogs = append(w.backlogs[1:], s)
+		b := &s.backlog
+		if early++; h.now < b.next {
+			continue
+		}
+		early = 0
+		first := b.oldest()
+		w.sentLate(h.now)
+		if h.begin(first.txn); b.line.Len() > 0 {
+			b.pace(first.since, h.now)
+		}
+	}
+	h.askForEcho(l)
+}
+
+// pace sets the time of the oldest, given when the one came that has just gone.
+func (b *backlog) pace(previous, now clock.Time) {
+	since := b.oldest().since
+	gap := min(max(since.Sub(previous), 0)/speedup, longestGap) / (1 + b.served.Sub(since).Abs()/longestReplay)
+	// Turns are not saved up for longer than can pass between two chances to take them.
+	b.next = max(b.next, now.Add(-TickEvery)).Add(gap)
+}
+
+// overloaded refuses a new transaction only for a node that is alive and behind. For any other it waits.
+func (h *Holder) overloaded(s *shard) error {
+	b := &s.backlog
+	if !s.bound || b.line.Len() == 0 || s.link.window.roomForBacklog() && h.now < b.next {
+		return nil
+	}
+	heard := s.link.window.heard
+	if heard.Sub(b.oldest().since) < refuseAfter || heard.Sub(b.served) < burstPatience || h.now.Sub(heard) > silentAfter {
+		return nil
+	}
+	return fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
+}
+
+// takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
+func (h *Holder) takeBack(s *shard) {
+	stakes := slices.DeleteFunc(slices.Clone(s.stakes), func(st *stake) bool { return !st.onlyBegun() })
+	slices.SortStableFunc(stakes, func(a, b *stake) int { return int(b.requests[0].since - a.requests[0].since) })
+	for _, st := range stakes {
+		t, r := st.txn, st.requests[0]
+		since := r.since
+		r.call.next = r.call.firstPart()
+		r.remove()
+		h.removeStake(st)
+		h.enqueue(t, s, since, s.backlog.line.PushFront)
+	}
+}
+
+// onlyBegun reports whether all that the transaction has done is to ask this shard for a whole table's keys.
+func (st *stake) onlyBegun() bool {
+	t := st.txn
+	if len(t.stakes) != 1 || len(t.calls) != 1 || len(st.requests) != 1 || st.belief != none || st.tenure != 0 {
+		return false
+	}
+	r := st.requests[0]
+	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.table.IsSharded()
+}
