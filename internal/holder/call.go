@@ -192,5 +192,9 @@ func (c *Call) givesUpOn(st *stake) bool {
 	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st }) {
 		return false
 	}
-	return !c.locks() || slices.ContainsFunc(st.txn.stakes, func(o *stake) bool { return o != st && o.belief != none })
+	return !c.locks() || st.txn.holdsBeside(st.shard)
+}
+
+func (t *Txn) holdsBeside(s *shard) bool {
+	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard != s && st.belief != none })
 }

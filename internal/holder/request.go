@@ -76,6 +76,11 @@ func (h *Holder) nextPart(c *Call) {
 
 func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	t, s := c.txn, &h.shards[shard]
+	if s.hopeless(h.now) && t.holdsBeside(s) {
+		h.want(s)
+		h.abandon(c, s.unavailable())
+		return
+	}
 	st := h.stake(t, s)
 	st.level = max(st.level, c.level)
 	r := &st.firstRequest
@@ -90,9 +95,6 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	if len(t.calls) > 1 {
 		t.changed = true
 		h.watch(t)
-	}
-	if st.shard.hopeless(h.now) && c.givesUpOn(st) {
-		h.abandon(c, st.shard.unavailable())
 	}
 }
 

@@ -88,11 +88,21 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	if s.hopeless(h.now) {
 		err := s.unavailable()
-		for _, st := range slices.Clone(s.stakes) {
+		for _, st := range s.awaited() {
 			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st) })
 		}
 	}
 	return false
+}
+
+// awaited leaves out the releases that go on in the background, which pile up while a shard is away.
+func (s *shard) awaited() (stakes []*stake) {
+	for _, st := range s.stakes {
+		if len(st.txn.calls) > 0 {
+			stakes = append(stakes, st)
+		}
+	}
+	return stakes
 }
 
 func (h *Holder) noteDown(s *shard) {
@@ -173,18 +183,29 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 	}
 }
 
+// startAfresh is for a shard that has lost its state. That settles every release, and undoes every request.
+func (h *Holder) startAfresh(s *shard) {
+	cause := fmt.Errorf("shard %d lost its state", s.number)
+	for _, st := range slices.Clone(s.stakes) {
+		if st.belief == held || st.belief == doubted {
+			h.lose(st, cause)
+		}
+	}
+	for _, st := range slices.Clone(s.stakes) {
+		if t := st.txn; st.belief >= releasing {
+			h.removeStake(st)
+			h.finishReleases(t)
+		}
+	}
+	h.takeBack(s)
+	s.trusted = 0
+}
+
 func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	h.unbind(s)
 	h.checkTrust(s)
 	if a.Origin != s.origin {
-		cause := fmt.Errorf("shard %d lost its state", s.number)
-		for _, st := range slices.Clone(s.stakes) {
-			if st.belief == held || st.belief == doubted {
-				h.lose(st, cause)
-			}
-		}
-		h.takeBack(s)
-		s.trusted = 0
+		h.startAfresh(s)
 	}
 	s.epoch, s.origin, s.link, s.bound, s.downSince = a.Epoch, a.Origin, l, true, 0
 	l.shards = append(l.shards, s)
