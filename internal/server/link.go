@@ -63,10 +63,12 @@ func (l *link) Close() {
 	}
 }
 
-func (l *link) flush() {
-	l.conn.Flush()
+func (l *link) flush(answered *transport.Conn) {
 	if l.closing.Load() {
+		l.conn.Flush()
 		l.conn.Close()
+	} else {
+		l.server.poller.Flush(l.conn, answered)
 	}
 }
 
@@ -149,7 +151,7 @@ func (l *link) read() error {
 func (l *link) handle(message []byte) error {
 	s, request := l.server, &l.request
 	now := s.lockSoon()
-	defer s.unlock()
+	defer s.unlockAfter(l.conn)
 	l.heard.Store(int64(now))
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}

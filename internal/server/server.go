@@ -119,7 +119,9 @@ func (s *Server) lockSoon() clock.Time {
 }
 
 // unlock does the system calls that were put off while the mutex was held.
-func (s *Server) unlock() {
+func (s *Server) unlock() { s.unlockAfter(nil) }
+
+func (s *Server) unlockAfter(answered *transport.Conn) {
 	var few [8]*link
 	dirty := append(few[:0], s.dirty...)
 	clear(s.dirty)
@@ -131,7 +133,7 @@ func (s *Server) unlock() {
 	sweep := s.owner.WantsSweep()
 	s.mu.Unlock()
 	for _, l := range dirty {
-		l.flush()
+		l.flush(answered)
 	}
 	if kick {
 		signal(s.kick)

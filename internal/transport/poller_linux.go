@@ -24,7 +24,10 @@ type Poller struct {
 	epoll, wake int
 	running     sync.WaitGroup
 	extra       atomic.Int32 // threads in catchUp
-	haste       int          // rises while messages follow each other closely
+	behind      atomic.Bool
+	writes      chan *Conn
+	loop        chan func()
+	haste       int // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
@@ -44,12 +47,19 @@ func NewPoller() *Poller {
 	if err != nil {
 		return nil
 	}
-	p := &Poller{epoll: epoll, readers: map[int32]*reader{}}
+	p := &Poller{epoll: epoll, readers: map[int32]*reader{}, writes: make(chan *Conn, 1024), loop: make(chan func(), 1024)}
 	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake) != nil {
 		unix.Close(epoll)
 		return nil
 	}
 	p.running.Go(p.run)
+	if variant == "loop" {
+		go func() {
+			for step := range p.loop {
+				step()
+			}
+		}()
+	}
 	return p
 }
 
@@ -71,6 +81,17 @@ func (p *Poller) Close() {
 // until that or the connection fails. handle must not block; it may take further messages with Next.
 // Afterwards c is read only by Each, and must be freed.
 func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
+	if variant == "links" {
+		return c.each(handle)
+	}
+	if variant == "loop" {
+		done := make(chan error, 1)
+		return c.each(func(message []byte) error {
+			p.loop <- func() { done <- handle(message) }
+			defer c.Flush()
+			return <-done
+		})
+	}
 	if p == nil || !c.socket.detach() {
 		return c.each(handle)
 	}
@@ -97,11 +118,55 @@ func (p *Poller) run() {
 	var events [batch]unix.EpollEvent
 	for open := true; open; {
 		n := p.wait(&events)
-		if n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
+		if variant == "writers" {
+			p.behind.Store(n == batch && runtime.GOMAXPROCS(0) > 1)
+		} else if variant == "" && n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
 			p.extra.Add(1)
 			p.running.Go(p.catchUp)
 		}
 		open = p.readAll(events[:n])
+	}
+}
+
+var variant = os.Getenv("ROWLOCK_POLLER")
+
+// Flush is c.Flush, on another thread if the poller is behind. A write is the larger part of serving a message.
+func (p *Poller) Flush(c, answered *Conn) {
+	if variant == "loop" && c == answered {
+		return
+	}
+	if p == nil || !p.behind.Load() {
+		c.Flush()
+		return
+	}
+	select {
+	case p.writes <- c:
+		if writers := int(p.extra.Load()); writers < runtime.GOMAXPROCS(0)-1 && len(p.writes) > 4*writers || writers == 0 {
+			p.extra.Add(1)
+			go p.write()
+		}
+	default:
+		c.Flush()
+	}
+}
+
+func (p *Poller) write() {
+	for idle := clock.Now(); clock.Now().Sub(idle) < spinFor; {
+		select {
+		case c := <-p.writes:
+			c.Flush()
+			idle = clock.Now()
+		default:
+		}
+	}
+	// Whoever queued one just now may have counted on this writer.
+	for p.extra.Add(-1); ; {
+		select {
+		case c := <-p.writes:
+			c.Flush()
+		default:
+			return
+		}
 	}
 }
 

@@ -11,6 +11,9 @@ func NewPoller() *Poller { return nil }
 // Close does nothing.
 func (*Poller) Close() {}
 
+// Flush is c.Flush.
+func (*Poller) Flush(c, _ *Conn) { c.Flush() }
+
 // Each calls handle with each message that arrives on c, until that or the connection fails.
 func (*Poller) Each(c *Conn, handle func([]byte) error) error { return c.each(handle) }
 
