@@ -16,9 +16,10 @@ import (
 // Let go all at once, three seconds' worth would swamp every shard that they go on to, and queue up on its
 // hot keys. So they go as they came, only faster, and newcomers line up behind them until none is left.
 type backlog struct {
-	line   list.List  // of *heldBack, oldest first
-	served clock.Time // since when it has stood at an owner that serves the shard
-	next   clock.Time // when the oldest may go
+	line    list.List  // of *heldBack, oldest first
+	served  clock.Time // since when it has stood at an owner that serves the shard
+	next    clock.Time // when the oldest may go
+	overdue int        // how many in a row have gone late
 }
 
 type heldBack struct {
@@ -31,6 +32,8 @@ type heldBack struct {
 var (
 	speedup    = knob("SPEEDUP", 2)
 	longestGap = knob("GAP", 5000) * time.Microsecond
+	// Making up for more lost turns than this would follow each stall with a burst, and so with another stall.
+	mostOverdue = knob("OVERDUE", 16)
 	// A backlog older than this goes faster still, so that a long outage leaves no long tail.
 	longestReplay = 4 * time.Second
 
@@ -134,8 +137,11 @@ func (h *Holder) letThrough(l *Link) {
 func (b *backlog) pace(previous, now clock.Time) {
 	since := b.oldest().since
 	gap := min(max(since.Sub(previous), 0)/speedup, longestGap) / (1 + b.served.Sub(since).Abs()/longestReplay)
-	// Turns are not saved up for longer than can pass between two chances to take them.
-	b.next = max(b.next, now.Add(-TickEvery)).Add(gap)
+	if b.next = b.next.Add(gap); b.next > now {
+		b.overdue = 0
+	} else if b.overdue++; b.overdue >= int(mostOverdue) {
+		b.next, b.overdue = now.Add(gap), 0
+	}
 }
 
 // overloaded refuses a new transaction only for a node that is alive and behind. For any other it waits.

@@ -211,7 +211,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			h.receiveFor(t, l, r)
 		}
 	}
-	l.window.echoed(clock.Time(r.Echo), now)
+	l.window.echoed(clock.Time(r.Echo), r.Behind, now)
 	h.letThrough(l)
 }
 

@@ -26,6 +26,7 @@ type window struct {
 	before, after firstCalls // sent up to mark, and since
 	mark, latest  clock.Time // when they were
 	size          int
+	pressed       bool // it has lacked room since mark
 	asked, heard  clock.Time
 	backlogs      []*shard // those that have one, in the order of their turns
 }
@@ -37,11 +38,17 @@ type firstCalls struct {
 
 func (w *window) unread() int { return w.before.all + w.after.all }
 
-func (w *window) sent(now clock.Time) { w.after.all, w.latest = w.after.all+1, now }
+func (w *window) sent(now clock.Time) {
+	w.after.all, w.latest = w.after.all+1, now
+	w.pressed = w.pressed || w.full()
+}
+
+var bySign = knob("SIGN", 0)
 
 func (w *window) sentLate(now clock.Time) {
 	w.sent(now)
 	w.after.late++
+	w.pressed = w.pressed || !w.roomForBacklog()
 }
 
 func (w *window) full() bool { return w.unread() >= w.limit() }
@@ -55,7 +62,7 @@ func (w *window) forget(s *shard) {
 
 func (w *window) limit() int { return cmp.Or(w.size, firstWindow) }
 
-func (w *window) echoed(echo, now clock.Time) {
+func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	if w.heard = now; echo >= w.asked {
 		w.asked = 0
 	}
@@ -63,13 +70,19 @@ func (w *window) echoed(echo, now clock.Time) {
 		return
 	}
 	switch lag := now.Sub(echo); {
-	case w.before.all == 0 || w.roomForBacklog():
+	case bySign != 0 && behind:
+		if w.before.all > 0 {
+			w.size = max(min(w.limit(), 2*w.unread())*3/4, int(bySign))
+		}
+	case w.before.all == 0 || !w.pressed:
+	case bySign != 0:
+		w.size = min(w.limit()+w.limit()/4+1, mostWindow)
 	case lag < keepingUp:
 		w.size = min(2*w.limit(), mostWindow)
 	case lag > fallingBehind:
 		w.size = max(w.limit()/2, leastWindow)
 	}
-	w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
+	w.before, w.after, w.mark, w.pressed = w.after, firstCalls{}, w.latest, !w.roomForBacklog()
 	if echo >= w.latest {
 		w.before = firstCalls{}
 	}

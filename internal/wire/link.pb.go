@@ -616,11 +616,13 @@ type Reply struct {
 	// NUDGE: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// NUDGE: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
-	IdleLimitNs int64     `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
-	Text        string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
-	Cluster     *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Serving     []*Served `protobuf:"bytes,18,rep,name=serving,proto3" json:"serving,omitempty"`
-	Routes      []*Route  `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
+	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
+	// The request that is echoed stood long in the node's queue.
+	Behind  bool      `protobuf:"varint,22,opt,name=behind,proto3" json:"behind,omitempty"`
+	Text    string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
+	Cluster *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Serving []*Served `protobuf:"bytes,18,rep,name=serving,proto3" json:"serving,omitempty"`
+	Routes  []*Route  `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
 	// PROBED, and the one that proved a DEADLOCK.
 	Probe         *Probe `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -767,6 +769,13 @@ func (x *Reply) GetIdleLimitNs() int64 {
 		return x.IdleLimitNs
 	}
 	return 0
+}
+
+func (x *Reply) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 func (x *Reply) GetText() string {
@@ -1071,7 +1080,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x96\x05\n" +
+	"wantRoutes\"\xae\x05\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1089,7 +1098,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +
 	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\"\n" +
-	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x12\n" +
+	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
+	"\x06behind\x18\x16 \x01(\bR\x06behind\x12\x12\n" +
 	"\x04text\x18\x10 \x01(\tR\x04text\x12/\n" +
 	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12.\n" +
 	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12+\n" +
