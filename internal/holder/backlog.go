@@ -20,6 +20,8 @@ type backlog struct {
 	served  clock.Time // since when it has stood at an owner that serves the shard
 	next    clock.Time // when the oldest may go
 	overdue int        // how many in a row have gone late
+	trend
+	refusal error
 }
 
 type heldBack struct {
@@ -36,10 +38,6 @@ var (
 	mostOverdue = knob("OVERDUE", 16)
 	// A backlog older than this goes faster still, so that a long outage leaves no long tail.
 	longestReplay = 4 * time.Second
-
-	refuseAfter = knob("REFUSE", 500) * time.Millisecond
-	// A burst is not an overload, so nobody is refused until a backlog has stood this long.
-	burstPatience = 2 * time.Second
 )
 
 func (b *backlog) oldest() *heldBack {
@@ -64,10 +62,10 @@ func (h *Holder) holdBack(c *Call) bool {
 		return true
 	}
 	if s.backlog.line.Len() == 0 && s.open(h.now) {
-		s.link.window.sent(h.now)
+		s.link.window.sent(false, h.now)
 		return false
 	}
-	if err := h.overloaded(s); err != nil {
+	if err := s.overloaded(h.now); err != nil {
 		h.finish(c, err)
 		return true
 	}
@@ -90,7 +88,8 @@ func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(any) *lis
 }
 
 func (h *Holder) serveBacklog(s *shard) {
-	s.backlog.served, s.backlog.next = h.now, h.now
+	b := &s.backlog
+	b.served, b.next, b.trend, b.refusal = h.now, h.now, trend{since: h.now, length: b.line.Len()}, nil
 	s.link.window.backlogs = append(s.link.window.backlogs, s)
 }
 
@@ -125,7 +124,8 @@ func (h *Holder) letThrough(l *Link) {
 		}
 		early = 0
 		first := b.oldest()
-		w.sentLate(h.now)
+		w.sent(true, h.now)
+		b.gone++
 		if h.begin(first.txn); b.line.Len() > 0 {
 			b.pace(first.since, h.now)
 		}
@@ -144,17 +144,44 @@ func (b *backlog) pace(previous, now clock.Time) {
 	}
 }
 
-// overloaded refuses a new transaction only for a node that is alive and behind. For any other it waits.
-func (h *Holder) overloaded(s *shard) error {
+// A trend tells an overload from a burst or an outage, whose backlogs shrink by themselves.
+type trend struct {
+	since    clock.Time // the start of this period
+	length   int        // of the backlog then
+	gone     int        // how many have left it since
+	drained  int        // how many did in the period before
+	growing  int        // periods in a row
+	refusing bool
+}
+
+// Once a backlog has grown for a second and would take a second to drain, it is kept to a period's worth.
+const (
+	period  = 250 * time.Millisecond
+	periods = int(time.Second / period)
+)
+
+func (t *trend) review(length int, now clock.Time) {
+	if now.Sub(t.since) < period {
+		return
+	}
+	// An owner that takes nothing is not overloaded but away, and calls wait for it or for its successor.
+	if t.growing++; t.gone == 0 || length <= t.length+t.gone/16 {
+		t.growing = 0
+	}
+	t.refusing = t.gone > 0 && (t.refusing && length > t.gone/2 || t.growing >= periods && length >= periods*t.gone)
+	t.since, t.length, t.gone, t.drained = now, length, 0, t.gone
+}
+
+// overloaded returns the error for a new transaction that is not to join the backlog.
+func (s *shard) overloaded(now clock.Time) error {
 	b := &s.backlog
-	if !s.bound || b.line.Len() == 0 || s.link.window.roomForBacklog() && h.now < b.next {
+	if !s.bound || !b.refusing || b.line.Len() < b.drained || now.Sub(s.link.window.heard) > silentAfter {
 		return nil
 	}
-	heard := s.link.window.heard
-	if heard.Sub(b.oldest().since) < refuseAfter || heard.Sub(b.served) < burstPatience || h.now.Sub(heard) > silentAfter {
-		return nil
+	if b.refusal == nil {
+		b.refusal = fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
 	}
-	return fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
+	return b.refusal
 }
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.

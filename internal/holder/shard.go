@@ -77,6 +77,7 @@ func (h *Holder) tend(s *shard) bool {
 	if s.bound && s.inUse() {
 		h.renew(s.link)
 		h.letThrough(s.link)
+		s.backlog.review(s.backlog.line.Len(), h.now)
 	}
 	if s.bound && !s.link.silent(h.now) {
 		s.downSince = 0

@@ -9,24 +9,32 @@ import (
 	"rowlock/internal/wire"
 )
 
-// An owner that is sent more than it can read would fall further and further behind, until the renewals
-// and releases in its queue came too late. So new transactions wait here instead, where they hold nothing,
-// and when that wait grows long they are refused. Those that have begun are never held back.
+// An owner that is sent more than it can read would fall further and further behind, until the renewals, releases
+// and probes in its queue came too late. So new transactions wait in a backlog instead, where they hold nothing.
+// Those that have begun are never held back.
 const (
-	// A full window doubles while the node keeps up and halves while it does not. A fixed one is either too big for
-	// a node with 200 clients, or too small for one busy client whose round trip has grown for reasons of its own.
-	firstWindow              = 2048
-	leastWindow, mostWindow  = 128, 32768
-	keepingUp, fallingBehind = 100 * time.Millisecond, 250 * time.Millisecond
+	usualWindow             = 2048
+	leastWindow, mostWindow = 16, 32768
+
+	// An owner that says for this long that it is behind has more than a hiccup. It is then believed at once,
+	// until it has not said so for strainLasts.
+	strainAfter = 50 * time.Millisecond
+	strainLasts = time.Second
+	// A reply this old shrinks the window whatever the owner says: the client may be the one that is behind.
+	tooOld = 250 * time.Millisecond
 )
 
 // A window bounds the first calls that a node has not read yet. Any reply says how far it has read, by its echo.
 // Other requests are not counted, or enough of them could keep the window shut for good.
+//
+// Its size is judged once a round trip. No fixed one suits both a node with 200 clients and a single busy client.
 type window struct {
 	before, after firstCalls // sent up to mark, and since
 	mark, latest  clock.Time // when they were
 	size          int
-	pressed       bool // it has lacked room since mark
+	pressed       bool       // it has lacked room since mark
+	keptUp        clock.Time // when the owner last did not say that it was behind
+	strained      clock.Time // until when it is
 	asked, heard  clock.Time
 	backlogs      []*shard // those that have one, in the order of their turns
 }
@@ -38,54 +46,59 @@ type firstCalls struct {
 
 func (w *window) unread() int { return w.before.all + w.after.all }
 
-func (w *window) sent(now clock.Time) {
-	w.after.all, w.latest = w.after.all+1, now
-	w.pressed = w.pressed || w.full()
-}
-
-var bySign = knob("SIGN", 0)
-
-func (w *window) sentLate(now clock.Time) {
-	w.sent(now)
-	w.after.late++
-	w.pressed = w.pressed || !w.roomForBacklog()
-}
+func (w *window) limit() int { return cmp.Or(w.size, usualWindow) }
 
 func (w *window) full() bool { return w.unread() >= w.limit() }
 
-// roomForBacklog cannot be kept false by the other shards: if they fill the window, they come to have backlogs too.
+// roomForBacklog leaves half the window to the shards that have none: after a failover, those should not notice.
+// Nor can they keep it false, for if they fill the window they come to have backlogs too.
 func (w *window) roomForBacklog() bool { return w.before.late+w.after.late < w.limit()/2 && !w.full() }
 
-func (w *window) forget(s *shard) {
-	w.backlogs = slices.DeleteFunc(w.backlogs, func(o *shard) bool { return o == s })
+func (w *window) sent(late bool, now clock.Time) {
+	if w.after.all, w.latest = w.after.all+1, now; late {
+		w.after.late++
+	}
+	w.pressed = w.pressed || !w.roomForBacklog()
 }
-
-func (w *window) limit() int { return cmp.Or(w.size, firstWindow) }
 
 func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	if w.heard = now; echo >= w.asked {
 		w.asked = 0
 	}
+	if !behind {
+		w.keptUp = now
+	} else if now < w.strained || now.Sub(w.keptUp) >= strainAfter {
+		w.strained = now.Add(strainLasts)
+	}
 	if echo < w.mark {
 		return
 	}
-	switch lag := now.Sub(echo); {
-	case bySign != 0 && behind:
-		if w.before.all > 0 {
-			w.size = max(min(w.limit(), 2*w.unread())*3/4, int(bySign))
-		}
-	case w.before.all == 0 || !w.pressed:
-	case bySign != 0:
-		w.size = min(w.limit()+w.limit()/4+1, mostWindow)
-	case lag < keepingUp:
-		w.size = min(2*w.limit(), mostWindow)
-	case lag > fallingBehind:
-		w.size = max(w.limit()/2, leastWindow)
+	if w.before.all > 0 {
+		w.resize(behind, now.Sub(echo) > tooOld, now < w.strained)
 	}
-	w.before, w.after, w.mark, w.pressed = w.after, firstCalls{}, w.latest, !w.roomForBacklog()
+	w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
 	if echo >= w.latest {
 		w.before = firstCalls{}
 	}
+	w.pressed = !w.roomForBacklog()
+}
+
+func (w *window) resize(behind, old, strained bool) {
+	switch size := w.limit(); {
+	case behind && strained:
+		w.size = max(min(size, 2*w.unread())*3/4, leastWindow)
+	case old && w.pressed:
+		w.size = max(size/2, min(size, 8*leastWindow))
+	case behind || old:
+	case strained && w.pressed:
+		w.size = min(size+size/8, mostWindow)
+	case !strained && (w.pressed || size < usualWindow):
+		w.size = min(2*size, mostWindow)
+	}
+}
+
+func (w *window) forget(s *shard) {
+	w.backlogs = slices.DeleteFunc(w.backlogs, func(o *shard) bool { return o == s })
 }
 
 // askForEcho is needed because calls that stand in a queue get no reply. One request for it is out at a time.

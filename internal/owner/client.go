@@ -3,9 +3,7 @@ package owner
 import (
 	"cmp"
 	"maps"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"rowlock/internal/clock"
@@ -32,10 +30,6 @@ type Link struct {
 	echo   int64         // the client's clock in its latest request
 	heard  clock.Time    // when that request arrived
 	lease  time.Duration // what it earned
-
-	// The least that its clock has been behind the node's on arrival. Any more is time spent in a queue.
-	offset time.Duration
-	behind bool
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -97,24 +91,9 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 // renew lets a client that cannot hear run out of lease like one that cannot speak. It may hold locks that it
 // was never told of, and no probe gets through it, so nothing else would end a cycle that it is on.
 func (o *Owner) renew(l *Link, r *wire.Request) {
-	l.noteDelay(clock.Time(r.Sent), o.now)
 	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
 }
-
-// noteDelay lets the offset creep up, as clocks drift and routes change.
-func (l *Link) noteDelay(sent, now clock.Time) {
-	offset := now.Sub(sent)
-	if l.offset = min(offset, l.offset+now.Sub(l.heard)/256); l.heard == 0 {
-		l.offset = offset
-	}
-	l.behind = offset-l.offset > standingQueue
-}
-
-var standingQueue = func() time.Duration {
-	n, _ := strconv.Atoi(os.Getenv("ROWLOCK_QUEUE"))
-	return time.Duration(cmp.Or(n, 5)) * time.Millisecond
-}()
 
 // Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
 func (o *Owner) Disconnect(l *Link) {
@@ -147,7 +126,7 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	if l == nil || l.closed {
 		return
 	}
-	r.Echo, r.Behind = l.echo, l.behind
+	r.Echo = l.echo
 	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
 	l.conn.Send(r)
 }

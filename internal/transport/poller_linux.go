@@ -27,7 +27,8 @@ type Poller struct {
 	behind      atomic.Bool
 	writes      chan *Conn
 	loop        chan func()
-	haste       int // rises while messages follow each other closely
+	rested      atomic.Int64 // the clock.Time when it last had to wait
+	haste       int          // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
@@ -86,6 +87,7 @@ func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
 	}
 	if variant == "loop" {
 		done := make(chan error, 1)
+		c.Flush()
 		return c.each(func(message []byte) error {
 			p.loop <- func() { done <- handle(message) }
 			defer c.Flush()
@@ -194,12 +196,24 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	if n == 0 {
 		n, _ = unix.EpollWait(p.epoll, events[:], -1) // it fails only when a signal interrupts it
 	}
-	if clock.Now().Sub(began) <= spinFor {
+	now := clock.Now()
+	if now.Sub(began) > spinFor/4 {
+		p.rested.Store(int64(now))
+	}
+	if now.Sub(began) <= spinFor {
 		p.haste = min(p.haste+1, maxHaste)
 	} else {
 		p.haste = max(p.haste-2, 0)
 	}
 	return max(n, 0)
+}
+
+// Busy returns for how long the poller has always found something to read.
+func (p *Poller) Busy(now clock.Time) time.Duration {
+	if p == nil {
+		return 0
+	}
+	return now.Sub(clock.Time(p.rested.Load()))
 }
 
 // poll is wait that never blocks.

@@ -2,6 +2,12 @@
 
 package transport
 
+import (
+	"time"
+
+	"rowlock/internal/clock"
+)
+
 // A Poller does nothing on this system: each connection is read by its own goroutine, and written by another.
 type Poller struct{}
 
@@ -13,6 +19,9 @@ func (*Poller) Close() {}
 
 // Flush is c.Flush.
 func (*Poller) Flush(c, _ *Conn) { c.Flush() }
+
+// Busy is not known here.
+func (*Poller) Busy(clock.Time) time.Duration { return 0 }
 
 // Each calls handle with each message that arrives on c, until that or the connection fails.
 func (*Poller) Each(c *Conn, handle func([]byte) error) error { return c.each(handle) }
