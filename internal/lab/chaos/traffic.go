@@ -106,6 +106,7 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 			tally.print(false)
 		case <-done:
 			runtime.GC()
+			runtime.GC() // the first only sets aside what is in the pools
 			tally.print(true)
 			return nil
 		}
