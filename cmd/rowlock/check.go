@@ -20,7 +20,6 @@ var errBroken = errors.New("a promise was broken")
 func init() {
 	var asJSON, list, follow bool
 	var stalls time.Duration
-	var jobs int
 	cmd := &cobra.Command{
 		Use:   "check PATH...",
 		Short: "Judge a recorded history against each promise",
@@ -39,10 +38,7 @@ func init() {
 			if list {
 				return printEvents(cmd.OutOrStdout(), merge)
 			}
-			if follow {
-				jobs = 1
-			}
-			report, err := check.RunFinished(cmd.Context(), merge, stalls, jobs)
+			report, err := check.Run(cmd.Context(), merge, stalls)
 			if err != nil {
 				return err
 			}
@@ -53,7 +49,6 @@ func init() {
 	cmd.Flags().DurationVar(&stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because of faults that the history does not record")
 	cmd.Flags().BoolVar(&list, "events", false, "print every event instead, to look into a violation")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep reading as this machine writes the files, until standard input ends")
-	cmd.Flags().IntVar(&jobs, "jobs", runtime.GOMAXPROCS(0)/2, "how many parts of a long history to check at once; each needs about 5 KB for every open transaction")
 	root.AddCommand(cmd)
 }
 

@@ -124,7 +124,7 @@ func (c *Checker) Finish() *Report {
 func (c *Checker) advance(now clock.Time) {
 	c.agenda.runUntil(now)
 	if c.now = now; now >= c.nextScan && now != never {
-		c.nextScan = (now - now%clock.Time(scanEvery)).Add(scanEvery) // whenever the Checker began
+		c.nextScan = now.Add(scanEvery)
 		c.findStandingCycles()
 		c.forgetWaits()
 	}

@@ -48,7 +48,6 @@ type Report struct {
 	Verdicts []Verdict
 
 	Events, Transactions, Waits int
-	Parts                       int // that were checked side by side, if any
 	PeakTransactions            int // that the checker had to remember at once
 	MostEntries                 int
 	LongestCycle                time.Duration // that is known to have stood
@@ -87,27 +86,8 @@ func (r *Report) count(e *history.Event) {
 	}
 }
 
-// add takes in the report on the next part of the history.
-func (r *Report) add(o *Report) {
-	for i, more := range o.Verdicts {
-		v := &r.Verdicts[i]
-		v.Evidence, v.Violations = v.Evidence+more.Evidence, v.Violations+more.Violations
-		v.Examples = append(v.Examples, more.Examples...)[:min(v.Violations, examples)]
-	}
-	r.Events, r.Transactions, r.Waits = r.Events+o.Events, r.Transactions+o.Transactions, r.Waits+o.Waits
-	r.CutShort, r.Unjudged, r.ExclusionAcross = r.CutShort+o.CutShort, r.Unjudged+o.Unjudged, r.ExclusionAcross+o.ExclusionAcross
-	r.PeakTransactions, r.MostEntries = max(r.PeakTransactions, o.PeakTransactions), max(r.MostEntries, o.MostEntries)
-	r.LongestCycle, r.ClockSlack = max(r.LongestCycle, o.LongestCycle), max(r.ClockSlack, o.ClockSlack)
-	if r.Excused += o.Excused; o.LongestExcused > r.LongestExcused {
-		r.LongestExcused, r.Excuse = o.LongestExcused, o.Excuse
-	}
-	r.Parts++
-}
-
-// examples is how many violations of a promise are explained.
-const examples = 3
-
 func (c *Checker) violate(p Promise, why string, proof ...*history.Event) {
+	const examples = 3
 	v := &c.report.Verdicts[p]
 	if v.Violations++; v.Violations > examples {
 		return

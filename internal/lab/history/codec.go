@@ -125,22 +125,17 @@ func (r *cursor) bytes(size int64) []byte {
 	return b
 }
 
-// keys uses room, which is empty, if it is large enough.
-func (r *cursor) keys(room []keyspace.Key) []keyspace.Key {
+func (r *cursor) keys() []keyspace.Key {
 	n := r.int()
 	if n == 0 {
 		return nil
 	}
 	if n < 0 {
-		keys, err := keyspace.Unpack(room, r.bytes(-n))
+		keys, err := keyspace.Unpack(nil, r.bytes(-n))
 		r.bad = r.bad || err != nil
 		return keys
 	}
-	count := r.count(n)
-	if cap(room) < count {
-		room = make([]keyspace.Key, count)
-	}
-	keys, last := room[:count], int64(0)
+	keys, last := make([]keyspace.Key, r.count(n)), int64(0)
 	for i := range keys {
 		last += r.int()
 		keys[i] = keyspace.Int(last)
@@ -150,7 +145,7 @@ func (r *cursor) keys(room []keyspace.Key) []keyspace.Key {
 
 func (r *cursor) ranges() (ranges []keyspace.Range) {
 	for range r.count(r.int()) {
-		ends := r.keys(nil)
+		ends := r.keys()
 		if len(ends) != 2 {
 			r.bad = true
 			return nil
@@ -178,7 +173,7 @@ func (c *codec) decode(b []byte, e *Event) error {
 	switch e.Kind {
 	case Ask:
 		e.Call, e.Table, e.Mode = int(r.int()), keyspace.Table(r.int()), keyspace.Mode(r.int())
-		e.Keys, e.Ranges = r.keys(e.Keys), r.ranges()
+		e.Keys, e.Ranges = r.keys(), r.ranges()
 	case Answer:
 		e.Call, e.Fence, e.Entries, e.Waited = int(r.int()), r.int(), int(r.int()), time.Duration(r.int())
 		e.Ranges = r.ranges()

@@ -24,7 +24,6 @@ type Merge struct {
 	roots   []string
 	running context.Context
 	listed  clock.Time // every file that has an event before this time is open
-	now     clock.Time
 	heads   heads
 	spent   []*head // those whose next events are yet to be fetched, as that may mean waiting
 
@@ -58,24 +57,19 @@ func (h *heads) Pop() any {
 }
 
 // Open reads the finished histories at the given paths, and in the folders among them.
-func Open(paths ...string) (*Merge, error) { return Follow(finished(), paths...) }
-
-func finished() context.Context {
+func Open(paths ...string) (*Merge, error) {
 	over, cancel := context.WithCancel(context.Background())
 	cancel()
-	return over
-}
-
-func newMerge(running context.Context, roots []string) *Merge {
-	open, closeAll := context.WithCancel(context.Background())
-	running, stop := context.WithCancel(running)
-	return &Merge{roots: roots, running: running, open: open, close: func() { stop(); closeAll() }}
+	return Follow(over, paths...)
 }
 
 // Follow is Open for histories that this machine is still writing, against ThisMachine. There must be one already.
 // It expects more files, and more of the unsealed ones, until running ends.
 func Follow(running context.Context, paths ...string) (*Merge, error) {
-	m := newMerge(running, paths)
+	m := &Merge{roots: paths}
+	open, closeAll := context.WithCancel(context.Background())
+	running, stop := context.WithCancel(running)
+	m.running, m.open, m.close = running, open, func() { stop(); closeAll() }
 	err := m.list()
 	if err == nil && len(m.Paths) == 0 {
 		err = fmt.Errorf("no file ending in %s in %s", Suffix, strings.Join(paths, ", "))
@@ -114,20 +108,16 @@ func (m *Merge) add(path string) error {
 	if err != nil {
 		return err
 	}
-	m.start(path, r)
-	if !reflect.DeepEqual(r.header, m.Header) {
-		return fmt.Errorf("%s (%+v) and %s (%+v) are not of one run", m.Paths[0], m.Header, path, r.header)
-	}
-	return nil
-}
-
-func (m *Merge) start(path string, r *reader) {
 	if len(m.Paths) == 0 {
 		m.Header = r.header
 	}
 	h := &head{source: r.source, batches: make(chan batch, 1)}
 	m.Paths, m.spent = append(m.Paths, path), append(m.spent, h)
 	m.readers.Go(func() { r.stream(m.open, h.batches) })
+	if !reflect.DeepEqual(r.header, m.Header) {
+		return fmt.Errorf("%s (%+v) and %s (%+v) are not of one run", m.Paths[0], m.Header, path, r.header)
+	}
+	return nil
 }
 
 // Next returns the next event, which the caller may keep, or nil after the last.
@@ -151,13 +141,9 @@ func (m *Merge) Next() (*Event, error) {
 	}
 }
 
-// Now returns At.Earliest of the last event from Next, which spares a wait for that event's memory.
-func (m *Merge) Now() clock.Time { return m.now }
-
 func (m *Merge) take() *Event {
 	h := m.heads[0]
 	e := h.events[0]
-	m.now = e.at
 	if h.events = h.events[1:]; len(h.events) > 0 {
 		h.at = h.events[0].at
 		heap.Fix(&m.heads, 0)

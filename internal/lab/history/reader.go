@@ -52,8 +52,7 @@ func (r *reader) stream(ctx context.Context, out chan<- batch) {
 		b := make(batch, 0, min(batchSize, r.in.Buffered()/8+1))
 		// With nothing buffered, the next event may have to be waited for.
 		for len(b) == 0 || !over && len(b) < batchSize && r.in.Buffered() > 0 {
-			e := new(Event)
-			r.decode(e)
+			e := r.next()
 			over = e.Kind == End
 			b = append(b, entry{e.At.Earliest, e, over})
 		}
@@ -122,21 +121,22 @@ func (r *reader) record() ([]byte, error) {
 	return r.buf[:size], nil
 }
 
-// decode fills in the next event. It takes a file that is cut short or damaged to end there, and says so in its End.
-func (r *reader) decode(e *Event) {
-	e.Source = r.source
+// next takes a file that is cut short or damaged to end there, and says so in its End.
+func (r *reader) next() *Event {
+	e := &Event{Source: r.source}
 	b, err := r.record()
 	if err == nil {
 		err = r.codec.decode(b, e)
 	}
 	if err != nil {
-		*e = Event{Kind: End, Source: r.source, At: r.last, Outcome: Unknown}
+		e = &Event{Kind: End, Source: r.source, At: r.last, Outcome: Unknown}
 		if errors.Is(err, io.EOF) && r.sealed {
 			e.Outcome = OK
 		}
-		return
+		return e
 	}
 	o := r.codec.offset.advance(r.codec.now)
 	r.last = Instant{max(r.last.Earliest, o.at.Add(o.least)), o.at.Add(o.most)}
 	e.At = r.last
+	return e
 }

@@ -34,7 +34,6 @@ func (o offset) drift(d time.Duration) time.Duration {
 // A Reference is the clock that the histories of one run are compared by.
 type Reference struct {
 	name     string
-	given    bool // it is the local clock too, so it need not be measured again
 	driftPPM int64
 	read     func() (clock.Time, error)
 }

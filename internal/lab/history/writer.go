@@ -33,11 +33,6 @@ func Create(path string, s Settings, reference *Reference) (*Writer, error) {
 	return create(path, s, reference, clock.Now)
 }
 
-// CreateTimed starts a history whose only clock is now, for a test that makes its own time. Nothing ticks in it.
-func CreateTimed(path string, s Settings, now func() clock.Time) (*Writer, error) {
-	return create(path, s, &Reference{name: "given", read: func() (clock.Time, error) { return now(), nil }, given: true}, now)
-}
-
 func create(path string, s Settings, reference *Reference, now func() clock.Time) (*Writer, error) {
 	w := &Writer{reference: reference, now: now, stop: make(chan struct{})}
 	w.codec.offset = offset{at: now(), least: -1 << 62, most: 1 << 62}
@@ -58,9 +53,7 @@ func create(path string, s Settings, reference *Reference, now func() clock.Time
 		return nil, errors.Join(err, w.out.close(false))
 	}
 	w.Add(&Event{Kind: Tick})
-	if !reference.given {
-		w.ticking.Go(w.tick)
-	}
+	w.ticking.Go(w.tick)
 	return w, nil
 }
 
