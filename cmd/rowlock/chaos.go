@@ -121,6 +121,8 @@ func recordCommand() *cobra.Command {
 	f.Float64Var(&t.Rate, "rate", 4000, "short transactions a second, of all clients together")
 	f.DurationVar(&t.Duration, "duration", time.Minute, "how long to begin transactions")
 	f.IntVar(&t.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
+	f.BoolVar(&t.NoTraps, "no-traps", false, "leave out the workloads that crowd a few keys; give it to all but about eight clients")
+	f.BoolVar(&t.OneSettler, "one-settler", false, "client 0 runs both settlements; give it to every client")
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
 	return cmd

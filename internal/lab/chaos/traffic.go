@@ -33,8 +33,11 @@ type Traffic struct {
 	Rate        float64 // of short transactions, for all parts together; the other workloads scale with it
 	Duration    time.Duration
 	Budget      int // the cluster's
-	Path        string
-	Reference   *history.Reference
+	// With hundreds of parts, a set of traps for each would be a far heavier load than Rate says.
+	NoTraps    bool // this part runs no relay, handover or tangle
+	OneSettler bool // part 0 runs both settlements, and not one each with part 1
+	Path       string
+	Reference  *history.Reference
 }
 
 // Progress is what a client process has done since it last said.
@@ -132,16 +135,7 @@ func (t Traffic) nights(ctx context.Context, env workload.Env, end clock.Time, s
 	for start := clock.Now(); start < end && ctx.Err() == nil; start = start.Add(nightLength) {
 		env.Start, env.End, env.Seed = start, min(start.Add(nightLength), end), keyspace.Mix(env.Seed)
 		night := env
-		// At 40,000 a second, a whole night settles 4 and 3 million rows.
-		shorts := t.Rate * night.End.Sub(start).Seconds()
-		load := workload.Together{
-			workload.Night(t.Rate, 8, workload.Settlements(1+int64(shorts/0.3), 1+int64(shorts/0.4))...),
-			workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
-			workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
-			relay{shards},
-			handover{lanes: 2},
-			tangle{callers: 4 + int(t.Rate/1000)/max(t.Parts, 1)},
-		}
+		load := t.load(night.End.Sub(start), shards)
 		all.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, night.End.Sub(clock.Now())+patience)
 			defer cancel()
@@ -150,6 +144,24 @@ func (t Traffic) nights(ctx context.Context, env workload.Env, end clock.Time, s
 		sleep(ctx, night.End.Sub(clock.Now()))
 	}
 	all.Wait()
+}
+
+func (t Traffic) load(length time.Duration, shards int) workload.Workload {
+	// At 40,000 a second, a whole night settles 4 and 3 million rows.
+	shorts := t.Rate * length.Seconds()
+	settlements := workload.Settlements(1+int64(shorts/0.3), 1+int64(shorts/0.4))
+	for i := range settlements {
+		settlements[i].OnFirstPart = t.OneSettler
+	}
+	load := workload.Together{
+		workload.Night(t.Rate, 8, settlements...),
+		workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
+		workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
+	}
+	if t.NoTraps {
+		return load
+	}
+	return append(load, relay{shards}, handover{lanes: 2}, tangle{callers: 4 + int(t.Rate/1000)/max(t.Parts, 1)})
 }
 
 type tally struct {

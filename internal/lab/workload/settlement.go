@@ -18,6 +18,8 @@ type Settlement struct {
 	Rows     int64
 	CallSize int
 	Shape    Shape
+
+	OnFirstPart bool // and not on the generator that its table picks
 }
 
 // Settlements returns a settlement of each size in the busiest tables, in calls of 1,000 keys.
@@ -86,7 +88,11 @@ func (s Settlement) inside(r *rand.Rand, env *Env, t clock.Time) (call, Class) {
 
 // Run implements Workload.
 func (s Settlement) Run(ctx context.Context, env *Env) {
-	if uint64(s.Table)%uint64(env.parts()) != uint64(env.Part) {
+	part := int(uint64(s.Table) % uint64(env.parts()))
+	if s.OnFirstPart {
+		part = 0
+	}
+	if part != env.Part {
 		return
 	}
 	for wait := env.Start.Sub(clock.Now()); sleep(ctx, wait) && clock.Now() < env.End; wait = 100 * time.Millisecond {
