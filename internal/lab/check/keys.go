@@ -131,10 +131,12 @@ func (c *Checker) foldKeys(h *holding) {
 		if k.answer == nil || !slices.ContainsFunc(h.ranges, func(r *claim) bool { return k.extent.overlaps(extentOf(r.span)) }) {
 			return false
 		}
+		hashes := c.hashes(k)
+		c.keys.warm(hashes)
 		for nth, key := range k.ask.Keys {
 			if k.isStaked(nth) && h.covers(keyspace.Range{Lo: key, Hi: key}) {
 				c.remindWaiters(k.member(nth))
-				c.dropKey(k, nth, hashOf(h.table.id, key))
+				c.dropKey(k, nth, hashes[nth])
 				k.markUnstaked(nth)
 			}
 		}

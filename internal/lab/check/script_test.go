@@ -40,8 +40,8 @@ func TestScripts(t *testing.T) {
 			caught[want] = true
 			t.Run(title, func(t *testing.T) {
 				c := New(Config{Settings: history.Settings{Default: history.Limits{Budget: 3}}})
-				for _, e := range parse(t, body) {
-					c.Add(e)
+				for events := range slices.Chunk(parse(t, body), 3) {
+					c.AddAll(events)
 				}
 				report := c.Finish()
 				for name, p := range promises {

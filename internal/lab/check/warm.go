@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"unsafe"
 
 	"rowlock/internal/lab/history"
@@ -13,7 +14,7 @@ type warmer struct {
 	sum    byte // of all that was read, so that the compiler keeps the reads
 	cells  []**txn
 	owners []*txn
-	calls  []*call
+	calls  []*call // those that will be granted, then those that will be dropped
 	asks   []*history.Event
 	hashes []uint64
 	slots  []*slot
@@ -44,14 +45,12 @@ func (w *warmer) read(p unsafe.Pointer, size uintptr) {
 
 func (c *Checker) warm(events []*history.Event) {
 	w := &c.warmer
-	w.cells, w.owners, w.calls, w.asks = w.cells[:0], w.owners[:0], w.calls[:0], w.asks[:0]
+	w.cells, w.owners, w.calls = w.cells[:0], w.owners[:0], w.calls[:0]
 	for _, e := range events {
 		touch(w, e)
 	}
 	for _, e := range events {
-		if w.cells = append(w.cells, c.txns.cell(e.Txn)); e.Kind == history.Ask {
-			w.asks = append(w.asks, e)
-		}
+		w.cells = append(w.cells, c.txns.cell(e.Txn))
 	}
 	for _, cell := range w.cells {
 		w.owners = append(w.owners, *cell)
@@ -60,49 +59,66 @@ func (c *Checker) warm(events []*history.Event) {
 		touch(w, t)
 	}
 	for i, t := range w.owners {
-		switch {
-		case t == nil:
-		case events[i].Kind == history.Answer:
+		if t != nil && events[i].Kind == history.Answer && events[i].Outcome == history.OK {
 			w.calls = append(w.calls, t.open...)
-		case events[i].Kind == history.Released || events[i].Kind == history.Ask:
-			for _, h := range t.holdings {
-				w.calls = append(w.calls, &h.firstCall)
-			}
 		}
 	}
+	granted := len(w.calls)
+	for i, t := range w.owners {
+		if t != nil && events[i].Kind == history.Released && events[i].Outcome == history.OK {
+			w.noteCalls(t)
+		}
+	}
+	w.warmCalls()
+	c.fences.warm(w.hash(w.asks[:granted]))
+	w.asks = slices.Delete(w.asks, 0, granted)
+	for _, e := range events {
+		if e.Kind == history.Ask {
+			w.asks = append(w.asks, e)
+		}
+	}
+	c.keys.reserve(0)
+	c.keys.warm(w.hash(w.asks))
+	c.warmCrowds()
+}
+
+func (w *warmer) noteCalls(t *txn) {
+	for _, h := range t.holdings {
+		w.calls = append(w.calls, &h.firstCall)
+	}
+}
+
+func (w *warmer) warmCalls() {
 	for _, k := range w.calls {
 		touch(w, k)
 	}
+	w.asks = w.asks[:0]
 	for _, k := range w.calls {
 		touch(w, k.holding)
 		touch(w, k.ask)
 		touchAll(w, k.members)
 		w.asks = append(w.asks, k.ask)
 	}
-	c.warmKeys()
-	c.warmCrowds()
 }
 
-func (c *Checker) warmKeys() {
-	w, x := &c.warmer, &c.keys
+// hash returns the hashes of the keys that were asked for, valid until it is called again.
+func (w *warmer) hash(asks []*history.Event) []uint64 {
 	const most = 64 // a larger call warms its own, and would push the rest out of the cache
-	for _, e := range w.asks {
+	for _, e := range asks {
 		touchAll(w, e.Keys[:min(len(e.Keys), most)])
 	}
-	w.hashes, w.slots = w.hashes[:0], w.slots[:0]
-	for _, e := range w.asks {
+	w.hashes = w.hashes[:0]
+	for _, e := range asks {
 		for _, key := range e.Keys[:min(len(e.Keys), most)] {
 			w.hashes = append(w.hashes, hashOf(e.Table, key))
 		}
 	}
-	x.reserve(0)
-	x.warm(w.hashes)
-	c.fences.warm(w.hashes)
+	return w.hashes
 }
 
 func (c *Checker) warmCrowds() {
 	w, x := &c.warmer, &c.keys
-	w.crowds = w.crowds[:0]
+	w.slots, w.crowds = w.slots[:0], w.crowds[:0]
 	for _, k := range w.calls {
 		for _, m := range k.members {
 			touch(w, m)
