@@ -72,4 +72,5 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Checking** | |
 | [simulator](simulator.md) | an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
+| [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [checking-the-promises](checking-the-promises.md) | an independent check |

@@ -60,6 +60,8 @@ The simulator's planted bugs, each built into the real binary and run with `rowl
 | a Lock after its Release | in one run of three: blocked after release, and a table that could not be locked at the end |
 | a node that overrates its lease by 1 s | **missed** in two runs. It probably needs a longer partition than they drew. The simulator catches it |
 
+To build one: `go test -tags planted -run BuildWithABug ./internal/lab/sim -bug conflicts-ignored -binary $PWD/planted`.
+
 Two clusters that do not know of each other, recorded against a remote clock, are caught in `go test`.
 
 ## What it found
@@ -75,12 +77,12 @@ That led to `f2867dc`.
 - *Calling `Err` on every holder is free.* In a backlog it made a million events a second. Now it samples.
 - *The checker would easily keep up.* Its time goes on cache misses. On a virtual machine that was losing a third of its
   cycles to others, it read a fault-heavy history of 4.5 million events in 60 s, and in 40 s with an index of its own
-  and sampled fences (the sampling [hid violations](checking-the-promises.md), and is gone). That is about 10,000 txn/s. At 40,000 it falls behind there, which only delays the verdict.
+  and sampled fences (the sampling [hid violations](checking-the-promises.md), and is gone). That is about 10,000 txn/s; it has since been made [faster](a-faster-checker.md).
 
 ## Limits
 
-- A cycle may stand 2 s longer for each recorded fault that overlaps it, since a call that was sent may not have arrived.
-  The report gives the longest seen. An overloaded machine stalls processes with no record of it; `--stalls` allows for that.
+- Recorded faults can [excuse](a-faster-checker.md#when-a-cycle-may-stand-over-2-s) a cycle of over 2 s, since a call that was sent may not have arrived.
+  The report says which did. An overloaded machine stalls processes with no record of it; `--stalls` allows for that.
 - Fences are remembered in a cache, which forgets cold keys. Sharded tables' are not recorded.
 - Savepoints, `LockAvailable`, starvation and the choice of victim are not checked here.
 
