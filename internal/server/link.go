@@ -67,12 +67,10 @@ func (l *link) Close() {
 	}
 }
 
-func (l *link) flush(answered *transport.Conn) {
+func (l *link) flush() {
+	l.conn.Flush()
 	if l.closing.Load() {
-		l.conn.Flush()
 		l.conn.Close()
-	} else {
-		l.server.poller.Flush(l.conn, answered)
 	}
 }
 
@@ -168,7 +166,7 @@ func (l *link) noteDelay(r *wire.Request, quiet time.Duration, now clock.Time) {
 func (l *link) handle(message []byte) error {
 	s, request := l.server, &l.request
 	now := s.lockSoon()
-	defer s.unlockAfter(l.conn)
+	defer s.unlock()
 	quiet := now.Sub(clock.Time(l.heard.Swap(int64(now))))
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}

@@ -119,9 +119,7 @@ func (s *Server) lockSoon() clock.Time {
 }
 
 // unlock does the system calls that were put off while the mutex was held.
-func (s *Server) unlock() { s.unlockAfter(nil) }
-
-func (s *Server) unlockAfter(answered *transport.Conn) {
+func (s *Server) unlock() {
 	var few [8]*link
 	dirty := append(few[:0], s.dirty...)
 	clear(s.dirty)
@@ -133,7 +131,7 @@ func (s *Server) unlockAfter(answered *transport.Conn) {
 	sweep := s.owner.WantsSweep()
 	s.mu.Unlock()
 	for _, l := range dirty {
-		l.flush(answered)
+		l.flush()
 	}
 	if kick {
 		signal(s.kick)

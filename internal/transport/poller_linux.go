@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +25,6 @@ type Poller struct {
 	epoll, wake int
 	running     sync.WaitGroup
 	extra       atomic.Int32 // threads in catchUp
-	behind      atomic.Bool
-	writes      chan *Conn
-	loop        chan func()
 	rested      atomic.Int64 // the clock.Time when it last had to wait
 	haste       int          // rises while messages follow each other closely
 
@@ -48,19 +46,12 @@ func NewPoller() *Poller {
 	if err != nil {
 		return nil
 	}
-	p := &Poller{epoll: epoll, readers: map[int32]*reader{}, writes: make(chan *Conn, 1024), loop: make(chan func(), 1024)}
+	p := &Poller{epoll: epoll, readers: map[int32]*reader{}}
 	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake) != nil {
 		unix.Close(epoll)
 		return nil
 	}
 	p.running.Go(p.run)
-	if variant == "loop" {
-		go func() {
-			for step := range p.loop {
-				step()
-			}
-		}()
-	}
 	return p
 }
 
@@ -82,18 +73,6 @@ func (p *Poller) Close() {
 // until that or the connection fails. handle must not block; it may take further messages with Next.
 // Afterwards c is read only by Each, and must be freed.
 func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
-	if variant == "links" {
-		return c.each(handle)
-	}
-	if variant == "loop" {
-		done := make(chan error, 1)
-		c.Flush()
-		return c.each(func(message []byte) error {
-			p.loop <- func() { done <- handle(message) }
-			defer c.Flush()
-			return <-done
-		})
-	}
 	if p == nil || !c.socket.detach() {
 		return c.each(handle)
 	}
@@ -118,65 +97,24 @@ const batch = 8
 
 func (p *Poller) run() {
 	var events [batch]unix.EpollEvent
-	for open := true; open; {
+	for {
 		n := p.wait(&events)
-		if variant == "writers" {
-			p.behind.Store(n == batch && runtime.GOMAXPROCS(0) > 1)
-		} else if variant == "" && n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
+		if n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
 			p.extra.Add(1)
 			p.running.Go(p.catchUp)
 		}
-		open = p.readAll(events[:n])
-	}
-}
-
-var variant = os.Getenv("ROWLOCK_POLLER")
-
-// Flush is c.Flush, on another thread if the poller is behind. A write is the larger part of serving a message.
-func (p *Poller) Flush(c, answered *Conn) {
-	if variant == "loop" && c == answered {
-		return
-	}
-	if p == nil || !p.behind.Load() {
-		c.Flush()
-		return
-	}
-	select {
-	case p.writes <- c:
-		if writers := int(p.extra.Load()); writers < runtime.GOMAXPROCS(0)-1 && len(p.writes) > 4*writers || writers == 0 {
-			p.extra.Add(1)
-			go p.write()
-		}
-	default:
-		c.Flush()
-	}
-}
-
-func (p *Poller) write() {
-	for idle := clock.Now(); clock.Now().Sub(idle) < spinFor; {
-		select {
-		case c := <-p.writes:
-			c.Flush()
-			idle = clock.Now()
-		default:
-		}
-	}
-	// Whoever queued one just now may have counted on this writer.
-	for p.extra.Add(-1); ; {
-		select {
-		case c := <-p.writes:
-			c.Flush()
-		default:
+		if slices.ContainsFunc(events[:n], func(e unix.EpollEvent) bool { return int(e.Fd) == p.wake }) {
 			return
 		}
+		p.readAll(events[:n])
 	}
 }
 
-// catchUp shares the system calls with run until nothing is ready. Neither ever waits for the other.
+// catchUp shares the system calls with run until it finds nothing to read. Neither ever waits for the other.
 func (p *Poller) catchUp() {
 	defer p.extra.Add(-1)
 	var events [batch]unix.EpollEvent
-	for n := p.poll(&events); n > 0 && p.readAll(events[:n]); n = p.poll(&events) {
+	for p.readAll(events[:p.poll(&events)]) {
 	}
 }
 
@@ -225,20 +163,19 @@ func (p *Poller) poll(events *[batch]unix.EpollEvent) int {
 	return int(n)
 }
 
-// readAll skips a connection that another thread has taken: it stays ready until it is read. It reports whether p is open.
-func (p *Poller) readAll(events []unix.EpollEvent) bool {
+// readAll skips a connection that another thread has taken: it stays ready until it is read.
+// It reports whether it read any.
+func (p *Poller) readAll(events []unix.EpollEvent) (read bool) {
 	for _, e := range events {
-		if int(e.Fd) == p.wake {
-			return false
-		}
 		p.mu.Lock()
 		r := p.readers[e.Fd]
 		p.mu.Unlock()
 		if r != nil && !r.taken.Swap(true) {
 			p.read(r)
+			read = true
 		}
 	}
-	return true
+	return read
 }
 
 func (p *Poller) read(r *reader) {

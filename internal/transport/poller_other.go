@@ -17,9 +17,6 @@ func NewPoller() *Poller { return nil }
 // Close does nothing.
 func (*Poller) Close() {}
 
-// Flush is c.Flush.
-func (*Poller) Flush(c, _ *Conn) { c.Flush() }
-
 // Busy is not known here.
 func (*Poller) Busy(clock.Time) time.Duration { return 0 }
 
