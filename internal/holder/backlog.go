@@ -31,13 +31,13 @@ type heldBack struct {
 	place *list.Element
 }
 
-var (
-	speedup    = knob("SPEEDUP", 2)
-	longestGap = knob("GAP", 5000) * time.Microsecond
+const (
+	speedup    = 3
+	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 	// Making up for more lost turns than this would follow each stall with a burst, and so with another stall.
-	mostOverdue = knob("OVERDUE", 16)
-	// A backlog older than this goes faster still, so that a long outage leaves no long tail.
-	longestReplay = 4 * time.Second
+	mostOverdue = 32
+	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
+	longOutage = 4 * time.Second
 )
 
 func (b *backlog) oldest() *heldBack {
@@ -136,10 +136,10 @@ func (h *Holder) letThrough(l *Link) {
 // pace sets the time of the oldest, given when the one came that has just gone.
 func (b *backlog) pace(previous, now clock.Time) {
 	since := b.oldest().since
-	gap := min(max(since.Sub(previous), 0)/speedup, longestGap) / (1 + b.served.Sub(since).Abs()/longestReplay)
+	gap := min(max(since.Sub(previous), 0)/speedup, longestGap) / (1 + max(b.served.Sub(since), 0)/longOutage)
 	if b.next = b.next.Add(gap); b.next > now {
 		b.overdue = 0
-	} else if b.overdue++; b.overdue >= int(mostOverdue) {
+	} else if b.overdue++; b.overdue >= mostOverdue {
 		b.next, b.overdue = now.Add(gap), 0
 	}
 }
