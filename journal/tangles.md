@@ -94,3 +94,14 @@ In the simulator, seeds from 1,000,000,000 on have every node sweep all the time
 `TestAChainHasNoVictim` failed once, with every package's tests and two checkers running at once: 595 of its 1,000 members had been granted when its 10 s ended. That is 15 ms a member,
 where a quiet machine takes under one. We have not separated the machine's share from that of the probes and sweeps that a standing chain sets off. Timing each step in place of the whole was tried and
 taken back: a second reader found that it would miss wake-ups that only a timer rescues. The test stands as it was, and CI now runs four packages at a time.
+
+It was the probes. Under the race detector on two busy cores the failure repeats, and a profile shows the client relaying periodic probes, with each grant queued behind them
+but never by the 250 ms that made it back off. Now it times one request on each link, and charges itself in proportion to that lag, from 4 ms on. Three alternating runs:
+
+| `-race`, two cores of a busy machine | before | after |
+| --- | --- | --- |
+| a chain of 1,000 | 9.9 s, and two failures at 10 s | 2.3 to 3.3 s |
+| a ring of 1,000 | 9.7 s, and two failures | 2.1 to 3.2 s |
+| a tangle of 500 | 0.8 to 3.0 s | 0.5 to 1.2 s |
+
+Small rings at 5,000 transactions a second had a p99 of 12 and 36 ms before, and 16 and 28 ms after.

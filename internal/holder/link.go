@@ -33,6 +33,7 @@ type Link struct {
 
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
 	echo      clock.Time    // when the latest left that it has heard
+	timed     clock.Time    // when one of those after that left
 	heard     clock.Time    // when its latest reply came
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
@@ -62,6 +63,17 @@ func (l *Link) echoed(echo, now clock.Time) {
 		l.owedSince = 0
 	}
 	l.echo, l.heard = echo, now
+}
+
+// lag returns how long a reply has at least been queued on its way. An old echo alone says little:
+// there may have been nothing newer to echo.
+func (l *Link) lag(echo, now clock.Time) time.Duration {
+	if now.Sub(echo) > maxLag {
+		return now.Sub(echo)
+	} else if l.timed > echo {
+		return now.Sub(l.timed) - l.slowness
+	}
+	return 0
 }
 
 // needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
@@ -151,7 +163,9 @@ func (h *Holder) newRequest(op wire.Op) *wire.Request {
 }
 
 func (h *Holder) send(l *Link, r *wire.Request) {
-	r.Sent = int64(h.now)
+	if r.Sent = int64(h.now); l.timed <= l.echo {
+		l.timed = h.now
+	}
 	if unheard := h.now.Sub(max(l.owedSince, l.heard)); l.owedSince != 0 && unheard > TickEvery {
 		r.UnheardNs = int64(unheard)
 	}
@@ -216,7 +230,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 }
 
 func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
-	h.probing.lagging = h.now.Sub(clock.Time(r.Echo)) > maxLag
+	h.probing.lag = l.lag(clock.Time(r.Echo), h.now)
 	switch r.Kind {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)

@@ -14,22 +14,20 @@ type probing struct {
 	relaying deadlock.Allowance // for fresh starts, and all that is passed on
 	rounds   deadlock.Allowance // for periodic starts
 	nudged   []*Txn             // those whose periodic start waits its turn
-	lagging  bool               // the last reply was long on its way
+	lag      time.Duration      // of the last reply
 	crowded  clock.Time         // when an owner was last told that some had to give way
 }
 
-// No fixed rate is low enough for a client that is starved of CPU. So once the replies that it reads
-// are behind, probes cost more. An idle link's echo is up to renewEvery old by itself.
+// No fixed rate is low enough for a client that is starved of CPU, and its grants queue behind its probes.
+// So the further behind the replies that it reads, the more probes cost.
 const (
-	maxLag    = renewEvery + 50*time.Millisecond
-	lagFactor = 20
+	maxLag    = renewEvery + 50*time.Millisecond // an idle link's echo is up to renewEvery old by itself
+	lagStep   = 2 * time.Millisecond
+	lagFactor = 20 // at most
 )
 
 func (p *probing) cost() time.Duration {
-	if p.lagging {
-		return lagFactor * deadlock.MessageCost
-	}
-	return deadlock.MessageCost
+	return deadlock.MessageCost * min(max(p.lag/lagStep, 1), lagFactor)
 }
 
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
