@@ -86,6 +86,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 		reply.Routes = o.lookup(nil)
 	}
 	o.send(l, reply)
+	o.repeatKills(c)
 }
 
 // renew lets a client that cannot hear run out of lease like one that cannot speak. It may hold locks that it

@@ -42,9 +42,7 @@ func (o *Owner) enforceKills() {
 		}
 		switch c := records[0].client; {
 		case o.now.Sub(k.since) < killPatience:
-			reply := o.newReply(wire.Kind_KILL)
-			reply.Txn, reply.Text = k.id.Seq, k.reason
-			o.send(c.link, reply)
+			o.tellKill(c, k)
 		case !k.forced:
 			// The extra round keeps the client away until the case below has run.
 			k.forced, c.shunned = true, o.now.Add(wire.MaxTrust+reapGrace+2*round)
@@ -59,6 +57,21 @@ func (o *Owner) enforceKills() {
 		}
 	}
 	o.killed = slices.DeleteFunc(o.killed, func(k killing) bool { return len(o.recordsOf(k.id)) == 0 })
+}
+
+func (o *Owner) tellKill(c *client, k *killing) {
+	reply := o.newReply(wire.Kind_KILL)
+	reply.Txn, reply.Text = k.id.Seq, k.reason
+	o.send(c.link, reply)
+}
+
+// repeatKills is for a client that has just connected. It may have been away all the time that it was being told.
+func (o *Owner) repeatKills(c *client) {
+	for i := range o.killed {
+		if k := &o.killed[i]; k.id.Client == c.id {
+			o.tellKill(c, k)
+		}
+	}
 }
 
 func (o *Owner) recordsOf(id deadlock.TxnID) (records []*record) {
