@@ -16,21 +16,15 @@ const (
 // Waiters are admitted strongest first, and one that would close a cycle is a victim instead. So the others on
 // its cycle are all stronger and none is a victim, and those admitted have no cycle among them.
 func (g graph) cycles() (found [][]int32) {
-	w := walk{graph: g, admitted: make([]bool, len(g)), seenBy: make([]int32, len(g)), from: make([]int32, len(g))}
-	awaited, edges := make([]bool, len(g)), 0 // by one who is admitted
+	w, edges := newWalk(g), 0
 	for _, v := range g.core() {
 		if w.steps > maxSteps || edges > maxCycleEdges {
 			break
 		}
-		if awaited[v] {
-			if cycle := w.home(v); cycle != nil {
-				found, edges = append(found, cycle), edges+len(cycle)
-				continue
-			}
-		}
-		w.admitted[v] = true
-		for _, holder := range g[v] {
-			awaited[holder] = true
+		if cycle := w.home(v); cycle != nil {
+			found, edges = append(found, cycle), edges+len(cycle)
+		} else {
+			w.admit(v)
 		}
 	}
 	return found
@@ -66,33 +60,87 @@ func (g graph) core() (left []int32) {
 	return left
 }
 
+// A walk looks for cycles among the waiters admitted so far.
 type walk struct {
-	graph
-	admitted     []bool
-	seenBy, from []int32 // seenBy is 1 + the start of the last search to get there
-	queue        []int32
-	steps        int
+	ahead, behind    side
+	holders, waiters graph // of each, admitted or not
+	steps            int
 }
 
-// home returns a shortest cycle from start through admitted waiters, or nil.
+// A side is a breadth-first search along the edges, or against them.
+type side struct {
+	graph                // only the edges that lead to those admitted
+	seenBy, from []int32 // seenBy is 1 + the start of the last search to get there
+	queue        []int32
+	next, steps  int
+}
+
+func newWalk(g graph) *walk {
+	reversed := make(graph, len(g))
+	for v, holders := range g {
+		for _, h := range holders {
+			reversed[h] = append(reversed[h], int32(v))
+		}
+	}
+	newSide := func(all graph) side {
+		s := side{graph: make(graph, len(g)), seenBy: make([]int32, len(g)), from: make([]int32, len(g))}
+		for v := range all {
+			s.graph[v] = make([]int32, 0, len(all[v]))
+		}
+		return s
+	}
+	return &walk{ahead: newSide(g), behind: newSide(reversed), holders: g, waiters: reversed}
+}
+
+func (w *walk) admit(v int32) {
+	for _, u := range w.waiters[v] {
+		w.ahead.graph[u] = append(w.ahead.graph[u], v)
+	}
+	for _, u := range w.holders[v] {
+		w.behind.graph[u] = append(w.behind.graph[u], v)
+	}
+}
+
+// home returns a short cycle from start through admitted waiters, or nil. It searches from both ends in turn:
+// in a tangle they soon meet, and otherwise it is over as soon as either runs out.
 func (w *walk) home(start int32) (cycle []int32) {
-	w.queue = append(w.queue[:0], start)
-	for i := 0; i < len(w.queue); i++ {
-		v := w.queue[i]
-		w.steps += len(w.graph[v])
-		for _, h := range w.graph[v] {
-			if h == start {
-				for ; v != start; v = w.from[v] {
-					cycle = append(cycle, v)
-				}
-				cycle = append(cycle, start)
-				slices.Reverse(cycle)
-				return cycle
+	for _, s := range []*side{&w.ahead, &w.behind} {
+		s.queue, s.next, s.steps = append(s.queue[:0], start), 0, 0
+	}
+	defer func() { w.steps += w.ahead.steps + w.behind.steps }()
+	for {
+		near, far := &w.ahead, &w.behind
+		if far.steps < near.steps {
+			near, far = far, near
+		}
+		if near.next == len(near.queue) {
+			return nil // each side looked at start in its first turn, so they would have met by now
+		}
+		if met := near.advance(far, start); met != start {
+			for v := met; v != start; v = w.ahead.from[v] {
+				cycle = append(cycle, v)
 			}
-			if w.admitted[h] && w.seenBy[h] != start+1 {
-				w.seenBy[h], w.from[h], w.queue = start+1, v, append(w.queue, h)
+			cycle = append(cycle, start)
+			slices.Reverse(cycle)
+			for v := w.behind.from[met]; v != start; v = w.behind.from[v] {
+				cycle = append(cycle, v)
+			}
+			return cycle
+		}
+	}
+}
+
+// advance follows the edges of one more waiter. It returns one that both sides have reached, or else start.
+func (s *side) advance(other *side, start int32) int32 {
+	v := s.queue[s.next]
+	s.next, s.steps = s.next+1, s.steps+1+len(s.graph[v])
+	for _, u := range s.graph[v] {
+		if s.seenBy[u] != start+1 {
+			s.seenBy[u], s.from[u], s.queue = start+1, v, append(s.queue, u)
+			if other.seenBy[u] == start+1 {
+				return u
 			}
 		}
 	}
-	return nil
+	return start
 }

@@ -43,7 +43,8 @@ type node struct {
 	keeper    *coordinator.Keeper
 	tasks     sync.WaitGroup
 
-	sweepAsked chan struct{}
+	sweepAsked   chan struct{}
+	silentOwners sync.Map // the addresses of those that missed their last step of a sweep
 
 	server atomic.Pointer[server.Server] // nil until the cluster is known
 	agent  atomic.Pointer[agent]         // the latest incarnation's; nil before the first

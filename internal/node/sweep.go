@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/deadlock"
@@ -127,18 +128,40 @@ func (n *node) sweep(ctx context.Context) (found bool) {
 }
 
 // sweepStep sends each owner its request, if it has one. The reply of one that is silent is nil.
+// One that was silent last time is asked all the same, but not waited for until it has answered again.
 func (n *node) sweepStep(ctx context.Context, owners []string, requests []*wire.SweepRequest) []*wire.SweepReply {
-	ctx, cancel := context.WithTimeout(ctx, deadlock.SweepPatience)
-	defer cancel()
-	replies := make([]*wire.SweepReply, len(owners))
-	var asking sync.WaitGroup
+	arrived := make([]atomic.Pointer[wire.SweepReply], len(owners))
+	var awaited sync.WaitGroup
 	for i, r := range requests {
-		if r != nil && owners[i] == n.self.Addr {
-			asking.Go(func() { replies[i] = n.sweepHere(ctx, r) })
-		} else if r != nil {
-			asking.Go(func() { replies[i], _ = n.network.peers.SweepStep(ctx, owners[i], r) })
+		if r == nil {
+			continue
+		}
+		ask := func() { arrived[i].Store(n.askToSweep(ctx, owners[i], r)) }
+		if _, silent := n.silentOwners.Load(owners[i]); silent && r.Gather {
+			go ask()
+		} else {
+			awaited.Go(ask)
 		}
 	}
-	asking.Wait()
+	awaited.Wait()
+	replies := make([]*wire.SweepReply, len(owners))
+	for i := range replies {
+		replies[i] = arrived[i].Load()
+	}
 	return replies
+}
+
+func (n *node) askToSweep(ctx context.Context, owner string, r *wire.SweepRequest) *wire.SweepReply {
+	ctx, cancel := context.WithTimeout(ctx, deadlock.SweepPatience)
+	defer cancel()
+	if owner == n.self.Addr {
+		return n.sweepHere(ctx, r)
+	}
+	reply, err := n.network.peers.SweepStep(ctx, owner, r)
+	if err != nil {
+		n.silentOwners.Store(owner, true)
+	} else {
+		n.silentOwners.Delete(owner)
+	}
+	return reply
 }

@@ -136,3 +136,35 @@ func (d *bed) transfer(t *txn, accounts [2]int, step int, backoff time.Duration,
 		d.After(d.Between(0, backoff), func() { d.transfer(next, accounts, 0, min(2*backoff, 500*time.Millisecond), victims, done) })
 	})
 }
+
+// chain has n transactions take a key each, and all but the last ask for the next one's. Each releases once it has that.
+func (d *bed) chain(n int) (last *txn, left *int) {
+	members, tables := make([]*txn, n), make([]int, n)
+	for i := range members {
+		members[i], tables[i] = d.begin(d.anyClient()), 64*(i+1)+d.Rand.IntN(64)
+		members[i].lock(tables[i], keyspace.Exclusive, 0, func(error) {})
+	}
+	d.run(100 * time.Millisecond)
+	left = new(n - 1)
+	for i, t := range members[:n-1] {
+		t.lock(tables[i+1], keyspace.Exclusive, 0, func(err error) {
+			*left = must(*left-1, err)
+			t.release()
+		})
+	}
+	return members[n-1], left
+}
+
+// What a chain of 1,000 costs in detection messages as it forms, while it stands, and as it unwinds.
+func BenchmarkChain(b *testing.B) {
+	d := newBed(1, 200*time.Microsecond)
+	last, left := d.chain(1000)
+	d.run(time.Second)
+	b.ReportMetric(float64(d.messages), "msgs-first-s")
+	d.measure(b, 4*time.Second)
+	d.messages = 0
+	for last.release(); *left > 0; {
+		d.Step()
+	}
+	b.ReportMetric(float64(d.messages), "msgs-unwinding")
+}
