@@ -29,6 +29,32 @@ func (s *Shard) Pass(t *Txn, call uint64) {
 	}
 }
 
+// maxYields is how many excuses one call makes way for while it is the oldest in their way. A jam on a hot key needs hundreds.
+const maxYields = 1024
+
+// Excuse reports whether a call may Pass although it may be on no cycle. Each excuse is charged to the oldest call
+// that it would pass. So one that has k older calls ahead of it is passed at most (k+1)·maxYields times.
+func (s *Shard) Excuse(t *Txn, id uint64) bool {
+	c := t.call(id)
+	if c == nil || c.age == 0 {
+		return false
+	}
+	oldest := c
+	for i := range c.need {
+		c.holding.table.reserved.conflicts(&c.need[i], c.earlier(), func(r *claim, _ keyspace.Range) step {
+			if r.age < oldest.age {
+				oldest = r.call
+			}
+			return next
+		})
+	}
+	if oldest.yields == maxYields {
+		return false
+	}
+	oldest.yields++
+	return true
+}
+
 func (s *Shard) pass(c *call) {
 	c.passes, c.behind = true, nil
 	s.wake(c)

@@ -28,8 +28,9 @@ type call struct {
 	behind    *call // the call that it is parked on, if it is not parked on a held claim
 	followers line  // the calls that are parked on it
 	shrunk    uint32
-	passes    bool // it ignores reservations
-	stale     bool // need is out of date until the next look
+	yields    uint16 // see Excuse
+	passes    bool   // it ignores reservations
+	stale     bool   // need is out of date until the next look
 	gap       bool
 }
 

@@ -45,6 +45,7 @@ type savedCall struct {
 	Mode            keyspace.Mode
 	Level, Shrunk   uint32
 	IsRange, Passes bool
+	Yields          uint16
 	Keys, Ranges    []byte // the ends of its range, and then of the folded ones
 	Stops           []byte
 	Locked          int64
@@ -113,7 +114,7 @@ func (h *holding) save() savedHolding {
 func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
-		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Elsewhere: c.elsewhere,
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Yields: c.yields, Locked: c.locked, Elsewhere: c.elsewhere,
 		Stops: keyspace.Pack(nil, c.stops),
 		Keys:  keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
@@ -247,7 +248,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
-	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes}
+	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, yields: saved.Yields}
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
 	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {

@@ -48,10 +48,12 @@ func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.
 	if branches || !rec.wide {
 		edges := o.edgesOf(rec)
 		if !branches || !follows {
-			var excused uint64 // a call's edges come together
+			var asked, excused uint64 // a call's edges come together
 			edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool {
-				if e.Soft && e.Call != excused && o.excuse(rec, e.Call) {
-					excused = e.Call
+				if e.Soft && e.Call != asked {
+					if asked = e.Call; o.excuse(rec, e.Call) {
+						excused = e.Call
+					}
 				}
 				return e.Call == excused
 			})
@@ -70,8 +72,9 @@ func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.
 // excuse lets a call pass those ahead of it without asking whether it is on a cycle. Most of a tangle is made of
 // such calls, and passing is always safe. It is only unfair, so it is kept for when probes cannot keep up,
 // and for calls that have waited a while and whose transaction, since a probe came, is holding someone up.
+// The lock table bounds how often any one call is passed.
 func (o *Owner) excuse(rec *record, call uint64) bool {
-	if o.now.Sub(rec.waitingCall(call).since) < queuePatience {
+	if o.now.Sub(rec.waitingCall(call).since) < queuePatience || !rec.shard.locks.Excuse(rec.locks, call) {
 		return false
 	}
 	o.pass(rec, call)
