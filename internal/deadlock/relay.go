@@ -56,6 +56,9 @@ func (r *Relay) Forget() { r.visits = nil }
 func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
 	s := searchOf(p)
 	s.soft = s.soft || e.Soft
+	if p.Fresh && p.Length > longPath {
+		return nil // it has called for a sweep, and a periodic one will go all the way
+	}
 	if !p.Fresh && e.Holder.outranks(s.origin) || fans && e.Holder != s.origin && !r.firstVisit(visit{s, e.Holder}) {
 		return nil
 	}

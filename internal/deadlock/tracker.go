@@ -27,6 +27,8 @@ type Tracker struct {
 	started clock.Time // the last periodic probe
 	credit  clock.Time // fresh probes are paid for up to here
 	owed    bool
+	// A long periodic probe has passed, and called for a sweep. Until this time, its own are half as frequent.
+	overtaken clock.Time
 
 	crumbs, oldCrumbs map[search]*wire.Hop
 	rotated           clock.Time
@@ -46,7 +48,7 @@ func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Pro
 			return nil
 		}
 		t.credit = max(t.credit, now).Add(freshGap)
-	} else if now.Sub(t.started) < roundGap {
+	} else if since := now.Sub(t.started); since < roundGap || since < 2*roundGap && now < t.overtaken {
 		return nil
 	} else {
 		t.started = now
@@ -77,6 +79,9 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		return t.Start(self, true, now)
 	case t.crumb(s) != nil || t.crumb(search{s.origin, s.round, false}) != nil:
 		return nil
+	}
+	if !p.Fresh && p.Length > longPath {
+		t.overtaken = now.Add(2 * roundGap)
 	}
 	t.leaveCrumb(s, p.Hop, now)
 	weigh(self, p)

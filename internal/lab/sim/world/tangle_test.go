@@ -168,3 +168,31 @@ func BenchmarkChain(b *testing.B) {
 	}
 	b.ReportMetric(float64(d.messages), "msgs-unwinding")
 }
+
+func TestAStandingChainIsCheap(t *testing.T) {
+	d := newBed(1, 200*time.Microsecond)
+	d.chain(1000)
+	d.run(time.Second)
+	forming := d.messages
+	if d.run(2 * time.Second); forming > 75_000 || (d.messages-forming)/2 > 22_000 {
+		t.Fatalf("%d messages in the first second, and then %d in each", forming, (d.messages-forming)/2)
+	}
+}
+
+// With the nodes cut off from each other no sweep sees a whole ring, and probes must do.
+func TestALongRingBehindALongChainIsBrokenWithoutSweeps(t *testing.T) {
+	for seed := range uint64(5) {
+		d := newBed(seed, time.Millisecond)
+		nodes := Etcd<<17 - 2
+		for _, n := range d.Nodes {
+			d.Partition(n.Host, nodes&^n.Host, Forever)
+		}
+		last, _ := d.chain(400)
+		d.run(time.Second + d.Between(0, time.Second))
+		d.ring(100, func(_ []*txn, tables []int) { last.lock(tables[0], keyspace.Exclusive, 0, func(error) {}) })
+		if d.run(2 * time.Second); len(d.broken) != 1 {
+			t.Errorf("the victims came after %v", d.broken)
+		}
+		t.Log(d.broken)
+	}
+}
