@@ -196,5 +196,8 @@ func (p *Pace) Rest(idle, took time.Duration, found bool) time.Duration {
 		p.backoff = 0
 	}
 	p.backoff = min(max(2*p.backoff, SweepGap), longestRest)
+	if found {
+		return p.backoff
+	}
 	return max(p.backoff, min(took, longestRest/4))
 }

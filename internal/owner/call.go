@@ -116,6 +116,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	}
 	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
 	rec.shard.waiting++
+	rec.branched = false
 	o.counts.Waits++
 	o.noteWait(rec, req.ID, req.Table)
 	if result.Gap {

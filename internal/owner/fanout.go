@@ -36,6 +36,16 @@ func (o *Owner) afford(allowed bool) bool {
 	return allowed
 }
 
+// giveWay charges a step of a sweep to the probes that it competes with. In a large tangle the sweep does far more
+// with the time. They are never set back by more than a round.
+func (o *Owner) giveWay() {
+	for _, a := range []*deadlock.Allowance{&o.branching, &o.rounds} {
+		if a.Allows(o.now.Add(round)) {
+			a.Spend(2*deadlock.MessageCost, o.now)
+		}
+	}
+}
+
 // ration returns the edges of rec that p is to cross now, and what pays for them.
 func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.Allowance) {
 	branches, follows := o.branching.Allows(o.now), o.following.Admits(p, o.now)
@@ -45,7 +55,7 @@ func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.
 			return append(o.edges[:0], e), &o.following
 		}
 	}
-	if branches || !rec.wide {
+	if branches || !rec.wide && !rec.branched {
 		edges := o.edgesOf(rec)
 		if !branches || !follows {
 			var asked, excused uint64 // a call's edges come together

@@ -42,7 +42,7 @@ func (o *Owner) nudgeBlockersOf(rec *record) {
 	}
 	defer o.work(rec.shard) // reading the edges can let a call pass
 	branches := o.branching.Allows(o.now)
-	if branches || !rec.wide {
+	if branches || !rec.wide && !rec.branched {
 		edges := o.edgesOf(rec)
 		if len(edges) == 1 {
 			o.nudgeOne(recordOf(edges[0].Blocker))
@@ -215,6 +215,7 @@ func (o *Owner) readEdges(rec *record) []locktable.Edge {
 // edgesOf is readEdges at the expense of branching, while that has anything left.
 func (o *Owner) edgesOf(rec *record) []locktable.Edge {
 	n := len(o.readEdges(rec))
+	rec.branched = n > 1 && !slices.ContainsFunc(o.edges, func(e locktable.Edge) bool { return e.Soft })
 	if rec.wide = n > manyEdges; n > 1 && o.branching.Allows(o.now) {
 		o.branching.Spend(edgeCost*time.Duration(min(n, manyEdges)+max(0, n-manyEdges)/10), o.now)
 	}

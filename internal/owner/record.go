@@ -20,7 +20,8 @@ type record struct {
 	tenure int64
 	lastID uint64 // of the latest call; a client's ids rise
 	label  string
-	wide   bool // it had many blockers when last looked at
+	// When last looked at, it had many blockers; and several, with no place in a queue that could be excused.
+	wide, branched bool
 
 	began, lastCall, nudged clock.Time
 

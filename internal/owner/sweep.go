@@ -12,7 +12,7 @@ import (
 // A reply holds about maxGathered edges, shared out among the waiters. Any part of the graph has only real cycles,
 // and each sweep takes another part.
 const (
-	maxGathered = 1 << 16
+	maxGathered = 1 << 17
 	leastShare  = 4
 )
 
@@ -31,7 +31,8 @@ type SweepJob struct {
 	turn              uint64 // varies what is left out, if anything must be
 	share             int    // the most edges of one call
 	gathered          int
-	shard, left       int // as in a Survey
+	crowded           bool // branching had run out when it began
+	shard, left       int  // as in a Survey
 	delivered, passed int
 }
 
@@ -42,6 +43,7 @@ func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 	case r.Gather:
 		return o.gather(j)
 	case len(j.Reply.Checked) < len(r.Checks):
+		o.giveWay()
 		wait := new(wire.Wait)
 		if waiter, e := o.sightAgain(r.Checks[len(j.Reply.Checked)]); waiter != nil {
 			wait = describe(waiter, e).Wire()
@@ -76,6 +78,7 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 				waiting += s.waiting
 			}
 		}
+		j.crowded = !o.branching.Allows(o.now)
 		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
 	}
 	for range skippedAtOnce {
@@ -114,7 +117,9 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 			n++
 		}
 		if call := rec.waitingCall(edges[0].Call); call.ranked() {
-			j.add(rec, call, edges[:n])
+			if j.add(rec, call, edges[:n]); j.crowded && n > 1 && !edges[0].Soft {
+				o.giveWay()
+			}
 		}
 		edges = edges[n:]
 	}
