@@ -12,6 +12,7 @@
 // A nudged transaction that waits too starts a probe. Each transaction has a random rank, and a probe only
 // passes through lower ranks, so a ring of n costs about n·ln n hops and only its top member finds it.
 // A fresh probe that meets a higher rank makes that one start its own, so that nobody waits for a round.
+// Fresh probes only save time, so they end where they call for a sweep. Periodic ones go all the way.
 // A probe has a fixed size: it carries the weakest member so far, and leaves a crumb at each client that
 // says by which edge it came.
 //
@@ -60,8 +61,9 @@
 //
 // # Why every cycle is broken in time
 //
-// The top member of a standing cycle blocks someone, so it is nudged every round, and its probe passes all the
-// other members. Crumbs cut off only paths to where the probe has already been by a way at least as hard.
+// The top member of a standing cycle blocks someone, so it is nudged every round. It starts a probe every half second,
+// or every second behind a long chain, and that passes all the other members.
+// Crumbs cut off only paths to where the probe has already been by a way at least as hard.
 // So it comes home, round this cycle or another through the top member, and that one is broken. The probe and
 // its confirmation use just the links that renew the leases of the cycle's own locks and calls: if they cannot
 // get round, one of those leases runs out, and that ends the cycle.
