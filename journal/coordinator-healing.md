@@ -43,3 +43,19 @@ A restore founds a new cluster 10,000 epochs past the backup, or past a given fe
   A promotion is now followed by a write before it is reported. The test has not failed in the eleven runs since.
 - Reading the source: a starting member asks every other for its version and waits 6 s for a silent one. So learners join one at a time, after the member that they replace is removed.
   A restart beside a *paused* coordinator still waits like that before it votes again; it serves shards meanwhile.
+
+## The six-second rejoin
+
+A restarted coordinator sometimes went 6 s without a vote. We guessed that its first message to the leader was dropped. It was not. A new member announces itself through raft, and is ready when it *applies* that entry.
+The leader also sends it a snapshot, and if the announcement commits first it arrives inside the snapshot and is never applied as an entry. etcd repeats it after 6 s, a time that cannot be set.
+In each stuck member that we looked at, its own name was already in its list of members.
+
+Giving up that member and joining again could lose the same race. So a learner that has caught up and is still not ready is restarted, once, from its disk: it has never voted, and this process wrote all of it.
+
+| 90 kills and restarts on a busy machine, until it votes (`-bench Rejoin` does the same) | over 6 s | worst |
+| --- | --- | --- |
+| before | 21 | 7.2 s |
+| after | 0 | 1.7 s |
+
+Two other reports were not what they seemed. *"rpc not supported for learner"* was only the last refusal that a node had heard while the voters were too slow to answer; it is no longer given as the cause.
+And a CA bundle that changes while a member starts is not missed: the keeper notes the bundle before etcd reads it, so at worst the member is renewed once too often. The test that suggested otherwise had counted restarts.

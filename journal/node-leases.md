@@ -51,7 +51,7 @@ badly overloaded by other work (load average 50 to 180, up to half its time stol
 | pause etcd's leader | 3.09 s, 4.08 s | 1.70 s | 3.28 s (one run) |
 | kill 20, the controller among them | | | **4.37 s, 4.48 s** |
 
-The bold figures miss the target of 4 s, and we have not separated the machine's share from ours. An earlier single run at 200 nodes gave 3.01 s
+The bold figures miss the target of 4 s; on a quiet machine the same code met it ([many-nodes.md](many-nodes.md)). An earlier single run at 200 nodes gave 3.01 s
 for one kill, and 6.57 s for twenty, when the benchmark still asked after each of 100 shards in turn. By the nodes' own logs, 20 kills that included
 etcd's leader were reassigned after 3.1 and 4.1 s, in two batches: no revision is seen during an election, so the last renewals before it count as younger than they are.
 

@@ -11,7 +11,7 @@ cost the square of the nodes.
 | nodes race to claim orphans | N writes for each shard | N² to form | no |
 | one controller, on any node | as fast, if a new one knows the leases' ages (see node-leases.md) | one reader hears of it | yes |
 
-Only the controller was built. Its job is a key that rides on the renewals, and goes to whoever renews first once it is 1.2 s old. It reads all members four times a second,
+Only the controller was built. Its job is a key that rides on the renewals, and goes to the first coordinator to renew once it is 1.2 s old (to any node after 1.6 s). It reads all members four times a second,
 more often while one is late. Other nodes follow only the map. Forming still sends every shard's record to every node: shards × nodes events, once.
 
 ## The rules (`internal/placement/balance`)
@@ -21,7 +21,10 @@ more often while one is late. Other nodes follow only the map. Forming still sen
 - Nothing is placed until the expected nodes have joined, so a new cluster makes no moves.
 - Nothing is evened out while a node is late or has just restarted. Its orphans will fill the emptiest node anyway, so a crash and restart moves no other shard.
 - Load is each shard's calls a second, smoothed over 5 s. A shard moves for it only off a node with 2,000 calls a second or more, only if the busier of the two nodes gains
-  a quarter, and only 10 s after the last move. A move for count may not make load less even. So no move raises the peak, and they end; a property test checks both.
+  a quarter or the receiver ends with under 60% of the giver's load, and only 10 s after the last move. A move for count may not make load less even. So no move raises the peak, and they end; a property test checks both.
+- The rule of a quarter at first stood alone, and every test had at most two busy shards on a node. With four or more equal ones no single move gains more than a quarter: in the model, eight shards
+  of 3,000 calls a second stayed on one node for ever while seven idled. Dropping the margin altogether would move shards on noise, so the 60% rule was added; the eight now end on eight nodes.
+- An operator can name the coordinators (`--coordinator`) and keep shards off any node (`--capacity 0`). On one-core machines a founder that was also an owner had fallen behind and lost its lease.
 
 ## Figures
 
