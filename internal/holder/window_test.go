@@ -1,0 +1,67 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// roundTrips sends as many first calls as fit, up to most, and has them read, once a millisecond.
+func roundTrips(w *window, now *clock.Time, length time.Duration, most int, behind bool) {
+	for end := now.Add(length); *now < end; {
+		for n := 0; n < most && !w.full(); n++ {
+			w.sent(false, *now)
+		}
+		sent := *now
+		*now = now.Add(time.Millisecond)
+		w.echoed(sent, behind, *now)
+		w.sent(false, *now) // so that the next round trip has a mark
+		w.echoed(sent, behind, *now)
+	}
+}
+
+func TestTheWindowIgnoresAHiccupAndFollowsAStrain(t *testing.T) {
+	w, now := new(window), clock.Time(time.Hour)
+	roundTrips(w, &now, time.Second, 10, false)
+	if roundTrips(w, &now, strainAfter/2, 10, true); w.limit() != usualWindow {
+		t.Fatalf("after a hiccup the window is %d", w.limit())
+	}
+	if roundTrips(w, &now, 2*strainAfter, usualWindow, true); w.limit() != leastWindow {
+		t.Fatalf("under strain the window is %d", w.limit())
+	}
+	if roundTrips(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastWindow || w.limit() > 4*leastWindow {
+		t.Fatalf("just after the strain the window is %d, and it should grow with care", w.limit())
+	}
+	if roundTrips(w, &now, 2*strainLasts, 10, false); w.limit() < usualWindow {
+		t.Fatalf("long after the strain the window is %d", w.limit())
+	}
+}
+
+func TestOnlyAnOverloadIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		start, come, gone int // come and gone are for each period
+		refused           bool
+	}{
+		"twice the load":       {0, 2000, 1000, true},
+		"a fifth too much":     {0, 1200, 1000, true},
+		"a burst":              {50_000, 0, 1000, false},
+		"an outage":            {0, 1000, 0, false},
+		"the replay after it":  {100_000, 1000, 3000, false},
+		"a steady, long queue": {10_000, 1000, 1000, false},
+	} {
+		now, length := clock.Time(time.Hour), c.start
+		trend := trend{since: now, length: length}
+		for range 10 * periods {
+			now, length, trend.gone = now.Add(period), length+c.come-c.gone, c.gone
+			trend.review(length, now)
+		}
+		if trend.refusing != c.refused {
+			t.Errorf("%s: refusing is %v", name, trend.refusing)
+		}
+		trend.gone = 1000
+		if trend.review(0, now.Add(period)); trend.refusing {
+			t.Errorf("%s: still refusing with no backlog", name)
+		}
+	}
+}
