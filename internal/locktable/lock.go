@@ -17,7 +17,6 @@ type Request struct {
 	Range   keyspace.Range
 	NoWait  bool   // Conflict instead of Waiting
 	Level   uint32 // the savepoint level
-	Begun   bool   // the transaction may hold locks, here or elsewhere
 
 	// A big call comes in parts, with keys that ascend across them. Part 0 starts it, or starts it again.
 	Part uint32
@@ -158,12 +157,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 		return h.result(OverMemory)
 	}
 	c := &call{id: r.ID, holding: h}
-	if start := h.table.headStart(s.crowd); start > 0 && r.Begun && !o.window.confined && p.onlyKeys() {
-		s.enqueue(c, start)
-		o = c.obstacle(p.need)
-	} else {
-		s.enqueue(c, 0)
-	}
+	s.enqueue(c)
 	s.park(c, a, p, o)
 	return c.waitingResult()
 }

@@ -83,15 +83,14 @@ type mtxn struct {
 }
 
 type mcall struct {
-	txn     *mtxn
-	id      uint64
-	asked   mlocks
-	folded  mlocks // set if it had more new keys than the budget when it came
-	level   uint32
-	passes  bool
-	stops   []keyspace.Key // the keys last seen to have stopped it in a crowd
-	among   int            // how many calls were waiting once it had joined them
-	arrival int
+	txn    *mtxn
+	id     uint64
+	asked  mlocks
+	folded mlocks // set if it had more new keys than the budget when it came
+	level  uint32
+	passes bool
+	stops  []keyspace.Key // the keys last seen to have stopped it in a crowd
+	among  int            // how many calls were waiting once it had joined them
 }
 
 // A verdict is what granting a call would do.

@@ -18,19 +18,18 @@ import (
 // A world drives a shard and the model side by side.
 type world struct {
 	*rapid.T
-	shard    *Shard
-	config   Config
-	limits   Limits
-	table    keyspace.Table
-	keys     []keyspace.Key // ascending: the model's key i is keys[i]
-	txns     []*mtxn
-	waiting  []*mcall // oldest first
-	calls    uint64
-	arrivals int // of calls that had to wait
-	dice     uint64
-	quiet    bool // Work has nothing to do
-	stamps   map[sighting]uint32
-	lapsed   map[sighting]bool
+	shard   *Shard
+	config  Config
+	limits  Limits
+	table   keyspace.Table
+	keys    []keyspace.Key // ascending: the model's key i is keys[i]
+	txns    []*mtxn
+	waiting []*mcall // oldest first
+	calls   uint64
+	dice    uint64
+	quiet   bool // Work has nothing to do
+	stamps  map[sighting]uint32
+	lapsed  map[sighting]bool
 }
 
 // universe returns n keys or so, among them the smallest, the largest, and long ones that share a prefix.
@@ -164,8 +163,8 @@ func (w *world) newCall(t *mtxn) (*mcall, Request) {
 
 func (w *world) lock(t *mtxn) {
 	c, r := w.newCall(t)
-	r.NoWait, r.Begun = w.oneIn(10), w.oneIn(2)
-	w.Logf("txn %d call %d asks %v, nowait %v, begun %v", t.name, c.id, c.asked, r.NoWait, r.Begun)
+	r.NoWait = w.oneIn(10)
+	w.Logf("txn %d call %d asks %v, nowait %v", t.name, c.id, c.asked, r.NoWait)
 	w.noteFolded(c)
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
@@ -178,29 +177,11 @@ func (w *world) lock(t *mtxn) {
 		clear(r.Keys) // they were only borrowed
 	}
 	if res.Status == Waiting && !r.NoWait {
-		t.calls = append(t.calls, c)
-		w.join(c, r)
+		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
+		c.among = len(w.waiting)
 		return
 	}
 	w.answered(c, res)
-}
-
-// join takes the place of c in the queue from the lock table, and checks that it may have it.
-func (w *world) join(c *mcall, r Request) {
-	age := func(c *mcall) uint64 { return c.txn.real.call(c.id).age }
-	w.arrivals++
-	c.among, c.arrival = len(w.waiting)+1, w.arrivals
-	place := len(w.waiting)
-	for ; place > 0 && age(w.waiting[place-1]) > age(c); place-- {
-		o := w.waiting[place-1]
-		if !r.Begun || r.IsRange || c.among <= w.shard.crowd || c.arrival-o.arrival > headStartFactor*len(w.waiting) {
-			w.Fatalf("call %d is put ahead of call %d", c.id, o.id)
-		}
-		if need := w.verdict(o).need.ranges(); !w.isConfined(o) && !o.txn.real.call(o.id).stale && !c.mayPass() && need.conflict(w.verdict(c).need) {
-			w.Fatalf("call %d is put ahead of the range of call %d", c.id, o.id)
-		}
-	}
-	w.waiting = slices.Insert(w.waiting, place, c)
 }
 
 func (w *world) noteFolded(c *mcall) {
@@ -323,8 +304,6 @@ func (w *world) move() {
 	w.shard.Close()
 	w.shard = shard
 	for _, c := range w.waiting {
-		w.arrivals++
-		c.arrival = w.arrivals
 		if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {
 			w.Fatalf("call %d reserved all that it needs, and after the move only %v", c.id, stops)
 		}

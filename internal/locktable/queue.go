@@ -87,7 +87,7 @@ const (
 // whether that has changed. Reserving them all would put everyone who wants any of them behind its longest queue,
 // and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
 func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
-	simple := o.claim != nil && !o.window.confined && p.onlyKeys()
+	simple := o.claim != nil && !o.window.confined && len(p.need) == 1 && p.need[0].kind == exactKeys && len(p.keys) <= maxStops
 	switch joins := c.need == nil && (c.stops != nil || c.holding.table.waiters > s.crowd); {
 	case !joins && c.stops == nil:
 		return false
@@ -100,11 +100,6 @@ func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
 		c.stops = slices.Concat(c.stops[:at], []keyspace.Key{o.key}, c.stops[at:]) // the old claim still uses the old list
 	}
 	return !known
-}
-
-// onlyKeys reports whether p needs a few keys and no range.
-func (p *plan) onlyKeys() bool {
-	return len(p.need) == 1 && p.need[0].kind == exactKeys && len(p.keys) <= maxStops
 }
 
 func samePiece(a, b piece) bool {
@@ -264,27 +259,11 @@ func (s *Shard) withdraw(c *call) {
 	c.holding, c.behind = nil, nil
 }
 
-const (
-	headStartFactor = 8
-	headStartBits   = 18
-)
-
-// headStart says by how many arrivals a call is moved up in a crowd if its transaction holds locks. Were it to go last,
-// it would keep those locks for the length of this queue, and so lengthen others, and the jam would feed itself.
-// Whoever it passes is passed by no more than that many, and so does not starve.
-func (tb *table) headStart(crowd int) uint64 {
-	if waiters := tb.waiters - tb.sealed; waiters >= crowd {
-		return min(headStartFactor*uint64(waiters), 1<<headStartBits-1)
-	}
-	return 0
-}
-
-// enqueue gives c an age that no other call has had. It is to be parked in the same step.
-func (s *Shard) enqueue(c *call, headStart uint64) {
+// enqueue gives c the next age. It is to be parked in the same step.
+func (s *Shard) enqueue(c *call) {
 	h := c.holding
-	s.arrivals++
-	s.youngest = (1<<headStartBits + s.arrivals) << headStartBits
-	c.age = s.youngest - headStart<<headStartBits + headStart
+	c.age = s.tick()
+	s.youngest = c.age
 	h.txn.calls = append(h.txn.calls, c)
 	if h.txn.waiting++; h.txn.waiting > 1 {
 		s.forks.add(h.txn, &h.txn.forkSlot)

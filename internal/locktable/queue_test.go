@@ -159,27 +159,3 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 		t.Error("memory never ran out")
 	}
 }
-
-func TestInACrowdHoldersOfLocksGoFirstButNotForever(t *testing.T) {
-	r, hot := newRig(t, 10, 1<<30), keyspace.Int(1)
-	begun := func() *Txn {
-		txn := r.Begin()
-		r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: []keyspace.Key{hot}, Begun: true}))
-		return txn
-	}
-	holder := r.open(Granted, hot)
-	first, early := r.open(Waiting, hot), begun()
-	for range defaultCrowd {
-		r.open(Waiting, hot)
-	}
-	last, late := r.open(Waiting, hot), begun()
-	for r.finish(holder); !slices.Contains(r.granted, last); r.finish(holder) {
-		if holder = r.granted[len(r.granted)-1]; len(r.granted) > 2*headStartFactor*defaultCrowd {
-			t.Fatal("a first call starves")
-		}
-		begun()
-	}
-	if r.granted[0] != late || slices.Index(r.granted, early) < slices.Index(r.granted, first) {
-		t.Error("the one that joined a crowd should go first, and the one that joined a short queue keep its place")
-	}
-}

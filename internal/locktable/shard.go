@@ -38,8 +38,7 @@ type Shard struct {
 
 	clock    uint64 // orders calls and claims
 	crowd    int    // see noteStop
-	arrivals uint64 // of calls that had to wait
-	youngest uint64 // the age of the last, had it no head start
+	youngest uint64 // the age of the last call to wait
 
 	used, charged int64 // bytes: in use, and taken from config.Memory
 

@@ -254,7 +254,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
 		c.stops = stops
 	}
-	s.enqueue(c, 0)
+	s.enqueue(c)
 	s.park(c, &a, p, c.obstacle(p.need))
 	return nil
 }

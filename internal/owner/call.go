@@ -61,7 +61,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	req := &o.request
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
-		NoWait: r.NoWait, Begun: !r.Alone, Level: r.Level, Part: r.Part, More: r.More,
+		NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More,
 	}
 	switch {
 	case err != nil:
