@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ const (
 	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 	// Making up for more lost turns than this would follow each stall with a burst, and so with another stall.
 	mostOverdue = 32
+	// But no more than this is given up in a period. Calls that wait get no reply, and then only ticks bring turns.
+	mostLost = period / 4
 	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
 	longOutage = 4 * time.Second
 )
@@ -139,18 +142,20 @@ func (b *backlog) pace(previous, now clock.Time) {
 	gap := min(max(since.Sub(previous), 0)/speedup, longestGap) / (1 + max(b.served.Sub(since), 0)/longOutage)
 	if b.next = b.next.Add(gap); b.next > now {
 		b.overdue = 0
-	} else if b.overdue++; b.overdue >= mostOverdue {
+	} else if b.overdue++; b.overdue >= mostOverdue && b.lost < mostLost {
+		b.lost += now.Sub(b.next)
 		b.next, b.overdue = now.Add(gap), 0
 	}
 }
 
 // A trend tells an overload from a burst or an outage, whose backlogs shrink by themselves.
 type trend struct {
-	since    clock.Time // the start of this period
-	length   int        // of the backlog then
-	gone     int        // how many have left it since
-	drained  int        // how many did in the period before
-	growing  int        // periods in a row
+	since    clock.Time    // the start of this period
+	length   int           // of the backlog then
+	gone     int           // how many have left it since
+	drained  int           // how many did in the period before
+	growing  int           // periods in a row
+	lost     time.Duration // the turns given up in this period
 	refusing bool
 }
 
@@ -169,7 +174,7 @@ func (t *trend) review(length int, now clock.Time) {
 		t.growing = 0
 	}
 	t.refusing = t.gone > 0 && (t.refusing && length > t.gone/2 || t.growing >= periods && length >= periods*t.gone)
-	t.since, t.length, t.gone, t.drained = now, length, 0, t.gone
+	t.since, t.length, t.gone, t.drained, t.lost = now, length, 0, t.gone, 0
 }
 
 // overloaded returns the error for a new transaction that is not to join the backlog.
@@ -187,7 +192,7 @@ func (s *shard) overloaded(now clock.Time) error {
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
 func (h *Holder) takeBack(s *shard) {
 	stakes := slices.DeleteFunc(slices.Clone(s.stakes), func(st *stake) bool { return !st.onlyBegun() })
-	slices.SortStableFunc(stakes, func(a, b *stake) int { return int(b.requests[0].since - a.requests[0].since) })
+	slices.SortStableFunc(stakes, func(a, b *stake) int { return cmp.Compare(b.requests[0].since, a.requests[0].since) })
 	for _, st := range stakes {
 		t, r := st.txn, st.requests[0]
 		since := r.since

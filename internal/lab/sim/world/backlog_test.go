@@ -47,3 +47,33 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// Calls that stand in a queue get no reply, so only ticks move a backlog of them. Its owner is idle all the while.
+func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
+	for name, gap := range map[string]time.Duration{"a burst": time.Microsecond, "a stream": 200 * time.Microsecond} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			client := d.Clients[0]
+			d.begin(d.Clients[1]).lock(0, keyspace.Exclusive, 0, func(error) {})
+			d.run(10 * time.Millisecond)
+			ended := 0
+			for i := range 15_000 {
+				// The first 3,000 are enough to fill the window.
+				client.After(time.Duration(i)*time.Nanosecond+time.Duration(max(i-3000, 0))*gap, func() {
+					d.begin(client).lock(0, keyspace.Shared, 0, func(error) { ended++ })
+				})
+			}
+			d.run(12_000 * gap)
+
+			began, took := d.Now, time.Duration(0)
+			d.begin(client).lock(0, keyspace.Exclusive, 1, func(err error) {
+				if took = d.Now - began; err != nil {
+					t.Error(err)
+				}
+			})
+			if d.run(10 * time.Second); ended > 0 || took == 0 || took > 250*time.Millisecond {
+				t.Fatalf("%d waiters were refused, and a call for a free key took %v", ended, took)
+			}
+		})
+	}
+}
