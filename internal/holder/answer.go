@@ -135,7 +135,9 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 // granted notes a grant, and moves the call on to its next part.
 func (h *Holder) granted(r *request, reply *wire.Reply) {
 	st, c, t := r.stake, r.call, r.stake.txn
-	r.remove()
+	if r.remove(); reply.WaitedNs == 0 {
+		h.ease.note(h.now.Sub(r.since))
+	}
 	if c.op != wire.Op_LOCK_AVAILABLE || len(reply.Picked) > 0 {
 		if st.tenure != reply.Tenure {
 			st.tenure, st.locked = reply.Tenure, 0 // a new record counts from nothing

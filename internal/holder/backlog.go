@@ -33,8 +33,8 @@ type heldBack struct {
 }
 
 const (
-	speedup    = 3
-	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
+	leastSpeedup, mostSpeedup = 1.5, 4.0
+	longestGap                = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 	// Making up for more lost turns than this would follow each stall with a burst, and so with another stall.
 	mostOverdue = 32
 	// But no more than this is given up in a period. Calls that wait get no reply, and then only ticks bring turns.
@@ -130,22 +130,36 @@ func (h *Holder) letThrough(l *Link) {
 		w.sent(true, h.now)
 		b.gone++
 		if h.begin(first.txn); b.line.Len() > 0 {
-			b.pace(first.since, h.now)
+			b.pace(first.since, h.ease.speedup(), h.now)
 		}
 	}
 	h.askForEcho(l)
 }
 
 // pace sets the time of the oldest, given when the one came that has just gone.
-func (b *backlog) pace(previous, now clock.Time) {
+func (b *backlog) pace(previous clock.Time, speedup float64, now clock.Time) {
 	since := b.oldest().since
-	gap := min(max(since.Sub(previous), 0)/speedup, longestGap) / (1 + max(b.served.Sub(since), 0)/longOutage)
+	gap := min(time.Duration(float64(max(since.Sub(previous), 0))/speedup), longestGap) / (1 + max(b.served.Sub(since), 0)/longOutage)
 	if b.next = b.next.Add(gap); b.next > now {
 		b.overdue = 0
 	} else if b.overdue++; b.overdue >= mostOverdue && b.lost < mostLost {
 		b.lost += now.Sub(b.next)
 		b.next, b.overdue = now.Add(gap), 0
 	}
+}
+
+// An ease compares how long calls take now with how long they usually do, to tell how much room there is for a replay.
+type ease struct{ usual, recent, samples float64 }
+
+func (e *ease) note(took time.Duration) {
+	e.samples = min(e.samples+1, 1<<18)
+	e.recent += (float64(took) - e.recent) / min(e.samples, 64)
+	e.usual += (float64(took) - e.usual) / e.samples
+}
+
+func (e *ease) speedup() float64 {
+	room := min(1, max(0, 2-(e.recent+1)/(e.usual+1)))
+	return leastSpeedup + (mostSpeedup-leastSpeedup)*room
 }
 
 // A trend tells an overload from a burst or an outage, whose backlogs shrink by themselves.

@@ -78,6 +78,7 @@ type Holder struct {
 	lastID  uint64
 
 	probing probing
+	ease    ease
 
 	// Scratch space, so that a request allocates nothing.
 	out wire.Request
