@@ -33,12 +33,11 @@ type heldBack struct {
 }
 
 const (
-	leastSpeedup, mostSpeedup = 1.5, 4.0
-	longestGap                = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
+	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 	// Making up for more lost turns than this would follow each stall with a burst, and so with another stall.
 	mostOverdue = 32
 	// But no more than this is given up in a period. Calls that wait get no reply, and then only ticks bring turns.
-	mostLost = period / 4
+	mostLost = trendPeriod / 4
 	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
 	longOutage = 4 * time.Second
 )
@@ -146,49 +145,6 @@ func (b *backlog) pace(previous clock.Time, speedup float64, now clock.Time) {
 		b.lost += now.Sub(b.next)
 		b.next, b.overdue = now.Add(gap), 0
 	}
-}
-
-// An ease compares how long calls take now with how long they usually do, to tell how much room there is for a replay.
-type ease struct{ usual, recent, samples float64 }
-
-func (e *ease) note(took time.Duration) {
-	e.samples = min(e.samples+1, 1<<18)
-	e.recent += (float64(took) - e.recent) / min(e.samples, 64)
-	e.usual += (float64(took) - e.usual) / e.samples
-}
-
-func (e *ease) speedup() float64 {
-	room := min(1, max(0, 2-(e.recent+1)/(e.usual+1)))
-	return leastSpeedup + (mostSpeedup-leastSpeedup)*room
-}
-
-// A trend tells an overload from a burst or an outage, whose backlogs shrink by themselves.
-type trend struct {
-	since    clock.Time    // the start of this period
-	length   int           // of the backlog then
-	gone     int           // how many have left it since
-	drained  int           // how many did in the period before
-	growing  int           // periods in a row
-	lost     time.Duration // the turns given up in this period
-	refusing bool
-}
-
-// Once a backlog has grown for a second and would take a second to drain, it is kept to a period's worth.
-const (
-	period  = 250 * time.Millisecond
-	periods = int(time.Second / period)
-)
-
-func (t *trend) review(length int, now clock.Time) {
-	if now.Sub(t.since) < period {
-		return
-	}
-	// An owner that takes nothing is not overloaded but away, and calls wait for it or for its successor.
-	if t.growing++; t.gone == 0 || length <= t.length+t.gone/16 {
-		t.growing = 0
-	}
-	t.refusing = t.gone > 0 && (t.refusing && length > t.gone/2 || t.growing >= periods && length >= periods*t.gone)
-	t.since, t.length, t.gone, t.drained, t.lost = now, length, 0, t.gone, 0
 }
 
 // overloaded returns the error for a new transaction that is not to join the backlog.

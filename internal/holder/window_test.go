@@ -52,15 +52,15 @@ func TestOnlyAnOverloadIsRefused(t *testing.T) {
 	} {
 		now, length := clock.Time(time.Hour), c.start
 		trend := trend{since: now, length: length}
-		for range 10 * periods {
-			now, length, trend.gone = now.Add(period), length+c.come-c.gone, c.gone
+		for range 10 * trendPeriods {
+			now, length, trend.gone = now.Add(trendPeriod), length+c.come-c.gone, c.gone
 			trend.review(length, now)
 		}
 		if trend.refusing != c.refused {
 			t.Errorf("%s: refusing is %v", name, trend.refusing)
 		}
 		trend.gone = 1000
-		if trend.review(0, now.Add(period)); trend.refusing {
+		if trend.review(0, now.Add(trendPeriod)); trend.refusing {
 			t.Errorf("%s: still refusing with no backlog", name)
 		}
 	}
