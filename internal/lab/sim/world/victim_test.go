@@ -94,3 +94,32 @@ func TestMembersThatKeepGainingKeysCannotOutgrowEveryVerdict(t *testing.T) {
 		t.Log(n, d.broken)
 	}
 }
+
+// A shows an old weight once it has outgrown a verdict. That must not make it the victim of a call that it begins later.
+func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	a, b, c, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.apart(3)
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1, 2)
+	d.take(c, tables[2], 1, 2, 3, 4, 5, 6)
+	d.onVerdict = func(n *Node, c *Client) {
+		d.Deafen(n.Host, c.Host, 20*time.Millisecond)
+		d.onVerdict = nil
+	}
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) {})
+	for a.lock(tables[1], keyspace.Exclusive, 1, func(error) {}); d.onVerdict != nil; {
+		d.Step()
+	}
+	d.take(a, tables[0], 2, 3, 4)
+	if d.run(450 * time.Millisecond); !b.lost() {
+		t.Fatal("A has not outgrown its verdict")
+	}
+
+	// B has yet to let go, so A's first call is still out.
+	d.take(a, tables[0], 5, 6, 7, 8)
+	c.lock(tables[0], keyspace.Exclusive, 8, func(error) {})
+	a.lock(tables[2], keyspace.Exclusive, 1, func(error) {})
+	if d.run(2 * time.Second); a.lost() || !c.lost() {
+		t.Errorf("A, with 8 keys, lost: %t; C, with 6, lost: %t", a.lost(), c.lost())
+	}
+}
