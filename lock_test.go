@@ -10,9 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/lab/local"
-
 	"rowlock"
+	"rowlock/internal/lab/local"
 )
 
 const s, x = rowlock.Shared, rowlock.Exclusive

@@ -54,7 +54,7 @@ func roles(n api.NodeStatus) string {
 			roles = append(roles, role)
 		}
 	}
-	add(n.Stats.LeaseMillis == 0, "NO LEASE")
+	add(n.Stats.LeaseMs == 0, "NO LEASE")
 	add(n.Draining, "draining")
 	add(len(n.Shards) == 0 && !n.Draining, "standby")
 	add(n.Coordinator, "coordinator")

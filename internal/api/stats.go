@@ -6,7 +6,7 @@ import "context"
 type Stats struct {
 	Node        string `json:"node"`
 	Incarnation string `json:"incarnation"` // changes when the node restarts or loses its lease
-	LeaseMillis int64  `json:"lease_ms"`    // what is left of its lease; at 0 it grants nothing
+	LeaseMs     int64  `json:"lease_ms"`    // what is left of its lease; at 0 it grants nothing
 	Coordinator bool   `json:"coordinator"` // it votes in etcd
 	Leader      bool   `json:"leader"`      // it leads etcd
 

@@ -9,9 +9,6 @@ import (
 	"rowlock/internal/holder"
 )
 
-// withdrawPatience is how long a caller whose context has ended waits to hear whether the grant won the race.
-const withdrawPatience = 150 * time.Millisecond
-
 // A Call is a holder.Call that a goroutine can wait for.
 type Call struct {
 	holder.Call
@@ -58,7 +55,7 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 
 func (d *Driver) withdraw(c *Call) {
 	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })
-	patience := time.NewTimer(withdrawPatience)
+	patience := time.NewTimer(holder.WithdrawPatience)
 	defer patience.Stop()
 	select {
 	case <-c.done:

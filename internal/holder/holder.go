@@ -24,6 +24,8 @@ const (
 	DefaultLease = 1500 * time.Millisecond
 	// TickEvery is how often Tick must be called while the Holder is not Idle.
 	TickEvery = 20 * time.Millisecond
+	// WithdrawPatience is how long a caller waits after Withdraw, to hear whether the grant won the race, before Abandon.
+	WithdrawPatience = 150 * time.Millisecond
 
 	// An idle lease is renewed this often, so that one second without a connection always fits in what is left.
 	renewEvery = 200 * time.Millisecond

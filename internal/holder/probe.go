@@ -63,15 +63,15 @@ func (h *Holder) startRounds() {
 		t.inLine, p.nudged[0], p.nudged = false, nil, p.nudged[1:]
 		if self := h.member(t); self != nil {
 			h.sendProbe(t, t.tracker.Start(self, false, h.now), &p.rounds)
-			if len(p.nudged) > maxBacklog {
+			if len(p.nudged) > mostNudged {
 				h.complain(t)
 			}
 		}
 	}
 }
 
-// maxBacklog is a quarter of a second's periodic starts.
-const maxBacklog = int(time.Second / 4 / deadlock.MessageCost)
+// mostNudged is a quarter of a second's periodic starts.
+const mostNudged = int(time.Second / 4 / deadlock.MessageCost)
 
 func (h *Holder) admits(t *Txn, p *wire.Probe) bool {
 	admitted := h.probing.relaying.Admits(p, h.now)

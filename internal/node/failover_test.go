@@ -70,7 +70,7 @@ func TestWithoutAQuorumNothingIsGrantedUntilItIsBack(t *testing.T) {
 	var s api.Status
 	c.eventually("the lease has run out", func() bool {
 		s, _ = c.admin.Status(t.Context(), c.addr(2))
-		return len(s.Nodes) == 3 && s.Nodes[2].Stats != nil && s.Nodes[2].Stats.LeaseMillis == 0
+		return len(s.Nodes) == 3 && s.Nodes[2].Stats != nil && s.Nodes[2].Stats.LeaseMs == 0
 	})
 	if s.Quorum || s.Ready || !strings.Contains(s.Problem, "no quorum") || strings.Join(s.Unanswered, " ") != "n0 n1" {
 		t.Errorf("the status is %+v", s)

@@ -143,7 +143,7 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 	sampler.Go(func() {
 		for i := 0; ; i++ {
 			if s, err := c.admin.Stats(c.Context(), survivors[i%len(survivors)].Addr); err == nil {
-				leastLeft = min(leastLeft, time.Duration(s.LeaseMillis)*time.Millisecond)
+				leastLeft = min(leastLeft, time.Duration(s.LeaseMs)*time.Millisecond)
 			}
 			select {
 			case <-done:

@@ -30,7 +30,7 @@ func (n *node) stats() api.Stats {
 	moves, longest := n.moves.read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
 	if a := n.agent.Load(); a != nil {
-		s.Incarnation, s.LeaseMillis = a.in.ID, a.in.Left().Milliseconds()
+		s.Incarnation, s.LeaseMs = a.in.ID, a.in.Left().Milliseconds()
 		from := a.server.Stats()
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks

@@ -131,7 +131,7 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 			unjoined = append(unjoined, n.Name)
 		}
 		for _, served := range n.Stats.Shards {
-			if served.Shard < len(m.Shards) && m.Shards[served.Shard].Epoch == served.Epoch && n.Stats.LeaseMillis > 0 {
+			if served.Shard < len(m.Shards) && m.Shards[served.Shard].Epoch == served.Epoch && n.Stats.LeaseMs > 0 {
 				s.Serving++
 			}
 		}

@@ -119,6 +119,11 @@ func (n *node) sweepWhenAsked(ctx context.Context) {
 
 func (n *node) sweep(ctx context.Context) (found bool) {
 	owners := n.owners()
+	for addr := range n.silentOwners.Range {
+		if !slices.Contains(owners, addr.(string)) {
+			n.silentOwners.Delete(addr)
+		}
+	}
 	gather := slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners))
 	sweep, checks := deadlock.Plan(n.sweepStep(ctx, owners, gather))
 	if sweep != nil {

@@ -31,7 +31,7 @@ func (r *run) survey(ask func(context.Context, string) (api.Stats, error)) []api
 // voters returns the nodes that vote in etcd and are in touch with it.
 func (r *run) voters() (nodes []int) {
 	for i, stats := range r.survey(r.admin.Stats) {
-		if stats.Coordinator && stats.LeaseMillis > 0 {
+		if stats.Coordinator && stats.LeaseMs > 0 {
 			nodes = append(nodes, i)
 		}
 	}

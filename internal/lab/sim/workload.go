@@ -215,9 +215,6 @@ func (r *run) prepare(c *call) {
 	}
 }
 
-// withdrawPatience is as in package driver.
-const withdrawPatience = 150 * time.Millisecond
-
 func (r *run) start(c *call) {
 	t, p := c.txn, c.txn.client
 	r.Logf("%s", c)
@@ -237,7 +234,7 @@ func (r *run) start(c *call) {
 			if !c.done {
 				r.Logf("%s: its context ends", c)
 				p.Holder.Withdraw(&c.Call, p.Clock())
-				p.After(withdrawPatience, func() { p.Holder.Abandon(&c.Call, p.Clock()) })
+				p.After(holder.WithdrawPatience, func() { p.Holder.Abandon(&c.Call, p.Clock()) })
 			}
 		})
 	}
