@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/api"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/placement/record"
 )
 
@@ -59,7 +60,7 @@ func given[T any](cmd *cobra.Command, flag string, value *T) *T {
 // readOrChange returns the settings in force for the table in args, or for all that have any.
 func readOrChange(ctx context.Context, t target, args []string, change api.TableChange) (made record.Tables, err error) {
 	if len(args) == 1 && args[0] != record.Default {
-		table, err := record.ParseTable(args[0])
+		table, err := keyspace.ParseTable(args[0])
 		if err != nil {
 			return nil, err
 		}

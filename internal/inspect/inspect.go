@@ -17,7 +17,6 @@ import (
 	"rowlock/internal/deadlock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/owner"
-	"rowlock/internal/placement/record"
 	"rowlock/internal/server"
 )
 
@@ -104,7 +103,7 @@ func (in *Inspector) owners(ctx context.Context, q api.Query) ([]api.NodeStatus,
 func filterOf(q api.Query) (owner.Filter, error) {
 	f := owner.Filter{Label: q.Label, Older: q.Older}
 	if q.Table != "" {
-		table, err := record.ParseTable(q.Table)
+		table, err := keyspace.ParseTable(q.Table)
 		if err != nil {
 			return f, invalid(err)
 		}

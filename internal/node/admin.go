@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"rowlock/internal/api"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
 )
@@ -84,7 +85,7 @@ func (n *node) freshMap(ctx context.Context) (*placement.Map, error) {
 }
 
 func (n *node) getOwner(r *http.Request) (api.Owner, error) {
-	table, err := record.ParseTable(r.FormValue("table"))
+	table, err := keyspace.ParseTable(r.FormValue("table"))
 	if err == nil && table.IsSharded() {
 		err = errors.New("a sharded table has keys in every shard")
 	}
@@ -118,7 +119,7 @@ func (n *node) getBackup(r *http.Request) (record.Backup, error) {
 
 func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, error) {
 	if c.Table != record.Default {
-		table, err := record.ParseTable(c.Table)
+		table, err := keyspace.ParseTable(c.Table)
 		if err != nil {
 			return nil, invalid(err)
 		}

@@ -111,7 +111,7 @@ func limits(tables record.Tables) func(keyspace.Table) locktable.Limits {
 	}
 	fallback, special := of(record.Default), map[keyspace.Table]locktable.Limits{}
 	for name := range tables {
-		if table, err := record.ParseTable(name); err == nil {
+		if table, err := keyspace.ParseTable(name); err == nil {
 			special[table] = of(name)
 		}
 	}

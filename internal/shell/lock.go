@@ -10,7 +10,6 @@ import (
 
 	"rowlock"
 	"rowlock/internal/keyspace"
-	"rowlock/internal/placement/record"
 )
 
 // maxKeys keeps a slip of the finger from taking all memory.
@@ -57,7 +56,7 @@ func parseCall(verb string, args []string) (call, error) {
 	if len(args) < 2 {
 		return nil, fmt.Errorf("%s takes a table and keys: try help", verb)
 	}
-	table, err := record.ParseTable(args[0])
+	table, err := keyspace.ParseTable(args[0])
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"rowlock/internal/keyspace"
 )
@@ -52,17 +50,4 @@ func (ts Tables) Of(table string) Settings {
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
 	return s
-}
-
-// ParseTable is the inverse of keyspace.Table's String.
-func ParseTable(text string) (keyspace.Table, error) {
-	digits, sharded := strings.CutPrefix(text, "s")
-	n, err := strconv.ParseUint(digits, 10, 63)
-	if err != nil {
-		return 0, fmt.Errorf("%q is not a table: want a number such as 7, or s7 for a sharded table", text)
-	}
-	if sharded {
-		return keyspace.Sharded(n), nil
-	}
-	return keyspace.Table(n), nil
 }
