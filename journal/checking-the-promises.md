@@ -109,6 +109,28 @@ By a reader who wrote none of these changes. Each was tried on a planted bug.
 | 19db48b, renewals for a CA bundle | Stricter: it only adds a bound. A keeper that renews twice for each bundle fails it. |
 | 3a9d887, 9df6d59 and 8b1ca1c, a lost lock is reported | The old test was wrong to need evidence that its plan gives only by luck. Its verdict on that promise still counts, and two tests now get the evidence by construction. A `Release` that hides the loss fails both changed tests, and so does an `Err` that hides it in the recorded one, where the checker also reports broken exclusion. |
 
+## A fourth reading
+
+By a reader who wrote none of these changes.
+
+| change | verdict |
+| --- | --- |
+| e3797b0, the checker rewritten | As strict. Old and new, as of 9ca37ea, were given 15,000 random histories, in which each promise was broken at least 287 times. For nine promises the count of violations was the same in every history. Late cycles were counted more often in 481 and less often in 23, and no history lost its verdict. |
+| 06eb1cc, excuses for cycles | Stricter: whatever it excuses was excused before. **It is still laxer than rule 12.** A node's fault as a cycle closes allows up to 1.5 s more although no member uses that node, so read the report's count of excused cycles. The simulator knows the owners, and has no such gap. |
+| 5cce593, two collections | Sound: a second collection frees only what sits in pools. A client that keeps 16 KiB for each call still fails. |
+| 889d12c, a verdict that is refused | The old oracle could not time a cycle across a refusal. A client that refuses every verdict fails seed 1, and one that refuses none fails seed 23. **One rule had no test of its own**: an old weight must not count against a later call. Without it 1,500 seeds passed. Now a script catches it (a98d996). |
+| 947a557, a stall's true end | The alarm was false, and is gone on the same code and seed. The excuse needs a stall of that client's own connection. A client that reports its concurrent calls at once still fails 477 of 1,500 seeds. |
+| 41d1698, a key counts once | Stricter in the simulator, the audit and the example. Without the census 326 of 1,500 seeds fail. |
+| a458c8b, stops through a move | Stricter. The model catches a move that makes a call reserve less. One that forgets the stops, and so reserves more, is caught only by the new example. |
+| 3c9bb2e, the checker's own process | As strict: a planted double grant fails the run, and so does a checker that is killed. **It also changed a default**: at 40,000 a second there are four clients, not three. To repeat an earlier run, give `--clients 3`. |
+| 51111ae, shared traps | The load is unchanged unless `--no-traps` or `--one-settler` is given. |
+| 89d27c8, 5e2c4e8, 7149a9c, 4266742, 089c3d1 | Only read. The assertions, sizes and limits are the same, and the check for leaked goroutines still runs. |
+| a70955b, the inspection commands | Only read. It keeps every assertion, and adds a second node, TLS and a real deadlock. |
+
+**A bug that reading found.** A backlog made up for at most 32 lost turns at a time, and calls that wait get no reply to bring the next turn. So only ticks moved it, at 1,600 calls a second.
+A call for a free key took 6.8 s behind 15,000 waiters, and at 5,000 waiters a second an idle owner was called overloaded. Now a backlog gives up at most about a quarter of its time (9ca37ea).
+No seed of the simulator has enough transactions to fill a window. With the window cut to two calls, 20,000 seeds passed.
+
 **What the README and [the guarantees](../docs/guarantees.md) promise, and this check does not cover,** besides what is listed above:
 
 - *Times.* A failover is held to 6 s, not 3 to 4, and only after a kill or a pause. A dead client's locks may block for 18 s, not 1.55. Nothing times the 1.25 s until `ErrUnavailable`, or a move's standstill.
