@@ -78,34 +78,33 @@ func (c *Client) Begin(opts ...TxnOption) *Txn {
 	return t
 }
 
-const (
-	firstBackoff = 500 * time.Microsecond
-	// Backing off is all that thins a crowd whose members keep deadlocking, so it can grow long.
-	// After any other failure it stays short, to notice soon that the shard is back.
-	lastBackoff   = 2 * time.Second
-	outageBackoff = 200 * time.Millisecond
-	// A failed attempt waits this long for its release. A shard that is away gets it in the background.
-	releasePatience = 250 * time.Millisecond
-)
+// A failed attempt waits this long for its release. A shard that is away gets it in the background.
+const releasePatience = 250 * time.Millisecond
 
 // Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted
 // or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
-// the keys locked so far, so it does not lose every deadlock.
+// the keys locked so far, so it does not lose every deadlock. From its second deadlock on, the pause grows with
+// the time that the attempt took, up to 2 s.
 //
 // Once f has returned nil it may have committed, so it is never called again. Run then returns what Release does.
 func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
 	t := c.Begin(opts...)
-	for backoff := firstBackoff; ; backoff = min(2*backoff, lastBackoff) {
+	var backoff holder.Backoff
+	for {
+		began := clock.Now()
 		err := attempt(ctx, t, f)
+		var pause time.Duration
 		switch {
 		case err == nil:
 			return t.Release(ctx)
 		case !retryable(err):
 			return err
-		case !errors.Is(err, ErrDeadlock):
-			backoff = min(backoff, outageBackoff)
+		case errors.Is(err, ErrDeadlock):
+			pause = backoff.AfterDeadlock(clock.Now().Sub(began))
+		default:
+			pause = backoff.AfterOutage()
 		}
-		if ended := sleep(ctx, rand.N(backoff)); ended != nil {
+		if ended := sleep(ctx, rand.N(pause)); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
 		t = c.Begin(append(slices.Clip(opts), WithRetryOf(t))...)
