@@ -83,15 +83,14 @@ const releasePatience = 250 * time.Millisecond
 
 // Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted
 // or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
-// the keys locked so far, so it does not lose every deadlock. From its second deadlock on, the pause grows with
-// the time that the attempt took, up to 2 s.
+// the keys locked so far, so it does not lose every deadlock. A victim that had to queue for the locks it got
+// is likely one of a crowd, and pauses longer: up to 2 s.
 //
 // Once f has returned nil it may have committed, so it is never called again. Run then returns what Release does.
 func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
 	t := c.Begin(opts...)
 	var backoff holder.Backoff
 	for {
-		began := clock.Now()
 		err := attempt(ctx, t, f)
 		var pause time.Duration
 		switch {
@@ -100,7 +99,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 		case !retryable(err):
 			return err
 		case errors.Is(err, ErrDeadlock):
-			pause = backoff.AfterDeadlock(clock.Now().Sub(began))
+			pause = backoff.AfterDeadlock(time.Duration(t.waited.Load()))
 		default:
 			pause = backoff.AfterOutage()
 		}

@@ -3,6 +3,7 @@ package rowlock
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -17,6 +18,7 @@ import (
 type Txn struct {
 	client      *Client
 	lockTimeout time.Duration
+	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 
 	// Touched only in the driver's steps.
 	state holder.Txn
@@ -80,6 +82,9 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 			err = ErrTimeout
 		}
 		return Grant{}, err
+	}
+	if call.Waited > 0 {
+		t.waited.Add(int64(call.Waited))
 	}
 	return Grant{
 		Fence: call.Fence, Ranges: call.Ranges, Entries: call.Entries, Waited: call.Waited,

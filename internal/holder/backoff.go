@@ -9,23 +9,19 @@ const (
 	lastBackoff   = 2 * time.Second
 	outageBackoff = 200 * time.Millisecond
 	// In a crowd each attempt is slow, so doubling alone would take many seconds to thin it.
-	crowdBackoff = 32
+	// A victim stays away many times as long as it stood in queues, not counting what is usual without a crowd.
+	crowdFactor = 32
+	usualWait   = 5 * time.Millisecond
 )
 
 // A Backoff spaces the attempts of one transaction. Each method returns the longest that it should now pause.
-type Backoff struct {
-	limit     time.Duration
-	wasVictim bool
-}
+type Backoff struct{ limit time.Duration }
 
-// AfterDeadlock is told how long the attempt took. One deadlock may be chance, and costs next to no pause.
-// A second means a crowd, which is to spend far longer outside the lock tables than in them.
-func (b *Backoff) AfterDeadlock(took time.Duration) time.Duration {
-	least := firstBackoff
-	if b.wasVictim {
-		least = max(least, crowdBackoff*min(took, lastBackoff))
-	}
-	b.limit, b.wasVictim = min(max(2*b.limit, least), lastBackoff), true
+// AfterDeadlock is told how long the attempt's granted calls had waited. The call that failed does not count:
+// its wait is that for the cycle to close and be found, which says nothing of a crowd.
+func (b *Backoff) AfterDeadlock(waited time.Duration) time.Duration {
+	crowd := crowdFactor * min(waited-usualWait, lastBackoff)
+	b.limit = min(max(2*b.limit, firstBackoff, crowd), lastBackoff)
 	return b.limit
 }
 
