@@ -26,7 +26,8 @@ type Link struct {
 	welcomed   bool
 	trouble    error // why it last failed, or why the node serves nothing
 
-	window window
+	window     window
+	roundTrips roundTrips
 
 	shards  []*shard   // those announced on this connection
 	trusted clock.Time // until when locks in them are safe

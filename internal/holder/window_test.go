@@ -7,8 +7,8 @@ import (
 	"rowlock/internal/clock"
 )
 
-// roundTrips sends as many first calls as fit, up to most, and has them read, once a millisecond.
-func roundTrips(w *window, now *clock.Time, length time.Duration, most int, behind bool) {
+// exchange sends as many first calls as fit, up to most, and has them read, once a millisecond.
+func exchange(w *window, now *clock.Time, length time.Duration, most int, behind bool) {
 	for end := now.Add(length); *now < end; {
 		for n := 0; n < most && !w.full(); n++ {
 			w.sent(false, *now)
@@ -23,17 +23,17 @@ func roundTrips(w *window, now *clock.Time, length time.Duration, most int, behi
 
 func TestTheWindowIgnoresAHiccupAndFollowsAStrain(t *testing.T) {
 	w, now := new(window), clock.Time(time.Hour)
-	roundTrips(w, &now, time.Second, 10, false)
-	if roundTrips(w, &now, strainAfter/2, 10, true); w.limit() != usualWindow {
+	exchange(w, &now, time.Second, 10, false)
+	if exchange(w, &now, strainAfter/2, 10, true); w.limit() != usualWindow {
 		t.Fatalf("after a hiccup the window is %d", w.limit())
 	}
-	if roundTrips(w, &now, 2*strainAfter, usualWindow, true); w.limit() != leastWindow {
+	if exchange(w, &now, 2*strainAfter, usualWindow, true); w.limit() != leastWindow {
 		t.Fatalf("under strain the window is %d", w.limit())
 	}
-	if roundTrips(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastWindow || w.limit() > 4*leastWindow {
+	if exchange(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastWindow || w.limit() > 4*leastWindow {
 		t.Fatalf("just after the strain the window is %d, and it should grow with care", w.limit())
 	}
-	if roundTrips(w, &now, 2*strainLasts, 10, false); w.limit() < usualWindow {
+	if exchange(w, &now, 2*strainLasts, 10, false); w.limit() < usualWindow {
 		t.Fatalf("long after the strain the window is %d", w.limit())
 	}
 }
