@@ -53,6 +53,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [finding-cycles](finding-cycles.md) | probes, not detectors |
 | [tangles](tangles.md) | a sweep on demand, and a cap on probes |
 | [one-victim](one-victim.md) | a victim refuses a verdict that it has outgrown |
+| [upgrade-storms](upgrade-storms.md) | a victim stays away for longer than it queued |
 | **Failures** | |
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
 | [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |

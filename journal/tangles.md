@@ -120,7 +120,7 @@ So each excuse is now charged to the oldest call that it passes, which takes onl
 
 The real runs had 8 cores of the same busy VM, so they are rough. On such a machine this workload can still collapse after a pause, with or without the bound.
 Even on a quieter one it recovers slowly, and **more slowly than before** these changes: the median transfer took 7.8 to 11 s in four runs, against 5.5 to 7.6 s in three.
-Virtual time shows 3 to 7% more left unfinished, about as much as like variants differ; that went when owners read all edges again.
+Virtual time shows 3 to 7% more left unfinished, about as much as like variants differ; that went when owners read all edges again. The slow recovery has since been [cured in `Run`](upgrade-storms.md).
 
 ## What still stands
 
