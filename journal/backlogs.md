@@ -32,7 +32,7 @@ Its sockets fill, and renewals and releases wait behind new work that will only 
 1. *The owner refuses requests that are old.* It must read them first, and shares no clock with their senders.
 2. *The client bounds its unanswered calls.* But 50,000 calls may rightly wait behind one range, and must not hold up any other.
 3. *The client bounds the requests that the owner has not yet read,* which it knows from the echo in every reply. Chosen. Only the first call of a transaction
-   is held back, so whatever holds locks is never delayed. Once the queue has stood for 2 s and its oldest has waited half a second, new ones fail with `ErrUnavailable`, which says "overloaded".
+   is held back, so whatever holds locks is never delayed. Once that queue is long, new ones fail with `ErrUnavailable`, which says "overloaded".
    An owner that is silent refuses nobody: calls wait for it, or for its successor.
 
 The window was wrong three times, and each time it caused the kind of failure that it was meant to prevent.
@@ -40,10 +40,21 @@ The window was wrong three times, and each time it caused the kind of failure th
 - *It counted every request.* On seven one-core machines under faults, probes and second calls kept it shut, and the history checker found first calls passed over for 10 s.
 - *It had one queue for a link.* After a failover, one shard's backlog stood ahead of every other shard of its new owner. Each shard has its own now, and backlogs get half the window.
 - *Its size was fixed,* at 512 or 1,024. When a busy client's round trips grew to 10 or 20 ms for reasons of its own, that allowed about as many calls as arrived, so a backlog never
-  drained and an owner at 37% of a core was called overloaded. It now doubles while replies lag under 100 ms and halves above 250 ms.
+  drained and an owner at 37% of a core was called overloaded. It then doubled while replies lagged under 100 ms, and halved above 250 ms.
 
 `rowlock chaos failover --nodes 5` (one client, 40,000 a second, an owner killed), all on one 8-core virtual machine, one run each: with the first window 94,634 of the 142,597 bystanders
-that began 2 s or more after the fault failed, and with the last, none. **Their p99 is still 1.1 s**, against 3.6 ms before the fault: what waited for the lost shard arrives all at once,
-saturates the machine for a second, and leaves queues on the hot keys for two more. Pacing that flood would spare the bystanders and prolong the outage for the rest; it is not built.
+that began 2 s or more after the fault failed, and with the last, none. That window had two faults left, and each has its own entry: [the flood after a failover](replaying-a-backlog.md), and [overload](overload.md).
 
-[docs/performance.md](../docs/performance.md) has the figures at twice the load.
+## A head start for those who hold locks: no gain
+
+In a jam under faults at 40,000 a second, `rowlock waits` showed a transaction that held a hot key of one table standing for 5 s in the queue of another, behind hundreds that held nothing.
+So in a crowd, ef7d56b moved such a call up by eight times the number waiting, which bounds how often anyone is passed. On 8-core virtual machines, with one node paused for a second:
+
+| | first come | head start |
+| --- | --- | --- |
+| `day --hold 5ms`: p99.9, s | 1.69, 1.35, 1.33 | 1.46, 1.35 |
+| `day --hold 3ms` | 1.04, 1.06, 1.04 | 1.04, 1.06 |
+| `hot` with 512 callers and no pause: thousand txn/s | 16, 17, 19 | 19, 20, 22 |
+
+The last row is no gain either: the machine sped up during those runs, and with 128 callers the two orders gave 18, 20, 26 and 17, 20, 25. The jam under faults stayed too.
+**A wrong guess:** the long queues were its symptom. Its cause was [a storm of upgrades](upgrade-storms.md) that used up the CPU. Removed in 8bab52f.

@@ -7,7 +7,7 @@ to look for more work, and the lock table follows them from core to core.
 ## Options
 
 1. *A goroutine for each link, which takes the node's mutex* (the baseline, e2effa3). It remains on systems other than Linux.
-2. *One event loop with a queue, fed by those goroutines.* It adds a hand-off to each message and removes no wake-up. Not built.
+2. *One event loop with a queue, fed by those goroutines.* It adds a hand-off to each message and removes no wake-up. Measured [below](#the-event-loop-and-writing-threads).
 3. *One thread that waits in epoll for all links,* which are taken out of the Go runtime's hands. It reads, locks, answers and writes. Chosen.
 4. *The same, looking for the next message for a while before it sleeps.* Chosen, at 50 µs, and only while messages come that close together.
 
@@ -28,6 +28,24 @@ Under haste the 50 µs cost nothing, since they replace a sleep and a wake-up. O
 were stolen), `day` had a p50 and p99 of 2.1 and 9.7 ms with it, 0.58 and 4.0 without, 0.82 and 4.7 with no spin, and 0.91 and 5.3 with a goroutine a link.
 
 The price is 200 lines that only Linux runs, and a socket that must lie below TLS so that a read can stop halfway through a record.
+
+## The event loop, and writing threads
+
+4f66a31 has four ways behind a switch; 9b9504b removes two. In the event loop, each link's goroutine reads and writes, and passes its batch to the one goroutine that runs the owner.
+With writing threads, one thread reads and locks, and while it is behind others do its writes, so that the lock table stays in one core's cache.
+On 8-core virtual machines, in three alternating rounds of 4 s; median (range):
+
+| | a goroutine a link | event loop | polling, more readers when behind (**kept**) | polling, with writing threads |
+| --- | --- | --- | --- | --- |
+| `night`: bystander p99, ms | 2.2 (1.9 to 4.8) | 2.6 (2.2 to 3.6) | 1.6 (1.5 to 2.0) | 1.5 (1.2 to 1.9) |
+| thin links: server µs a txn | 161 (143 to 164) | 176 (166 to 182) | 68 (66 to 70) | 70 (70 to 76) |
+| `uniform`, two cores: thousand txn/s | 137 (135 to 138) | 170 (163 to 241) | 322 (264 to 322) | 265 (265 to 288) |
+| `hot` | 17 | 15 (15 to 18) | 23 (23 to 24) | 22 (22 to 24) |
+| one table, 200 clients, even keys | 161 (157 to 173) | 172 (169 to 184) | 191 (185 to 198) | 145 (141 to 149) |
+| the same with `night`'s keys | 63 (58 to 64) | 69 (68 to 71) | 64 (61 to 66) | 69 (67 to 72) |
+
+The event loop beats a mutex only when a node is saturated, and costs more whenever it is not. **A wrong guess:** we expected writing threads to double the even-keys figure. A quarter of the
+remaining thread's time was its reads, and another quarter cache misses on keys, which come as often on one core as on four. They were no better, and are more code.
 
 ## One mutex for the node, not one for each shard
 
