@@ -35,7 +35,6 @@ type cycleSearch struct {
 	id     int
 	since  clock.Time
 	member func(*txn) bool
-	home   *txn // if not nil, the cycle must pass through it
 	path   []link
 }
 
@@ -49,7 +48,7 @@ func (c *Checker) newSearch() int {
 
 func (s *cycleSearch) from(t *txn) []link {
 	if seen := t.search == s.id; seen || len(t.open) == 0 || !s.member(t) {
-		if seen && t.depth != offPath && (s.home == nil || s.home == t) {
+		if seen && t.depth != offPath {
 			return s.path[t.depth:]
 		}
 		return nil
@@ -70,7 +69,7 @@ func (s *cycleSearch) through(k *call) []link {
 	}
 	for b := range k.holders {
 		l := link{k, b}
-		if o := b.txn; o.search == s.id && o.depth == offPath || len(o.open) == 0 || l.since() > s.since || !k.certainlyWants(b) {
+		if o := b.txn; o.search == s.id && o.depth == offPath || !s.follows(l) {
 			continue
 		}
 		s.path = append(s.path, l)
@@ -80,6 +79,50 @@ func (s *cycleSearch) through(k *call) []link {
 		s.path = s.path[:len(s.path)-1]
 	}
 	return nil
+}
+
+func (s *cycleSearch) follows(l link) bool {
+	return len(l.holder.txn.open) > 0 && l.since() <= s.since && l.waiter.certainlyWants(l.holder)
+}
+
+// around returns a shortest cycle through home. Most victims are on a short one, in a tangle that takes long to walk.
+// Here path has the link by which each transaction was reached, at its depth.
+func (s *cycleSearch) around(home *txn) (cycle []link) {
+	home.search, home.depth, s.path = s.id, 0, []link{{}}
+	for i, t := 0, home; i < len(s.path); i++ {
+		if i > 0 {
+			t = s.path[i].holder.txn
+		}
+		last, found := s.spread(t, home)
+		if !found {
+			continue
+		}
+		for cycle = []link{last}; t != home; t = s.path[t.depth].waiter.txn {
+			cycle = append(cycle, s.path[t.depth])
+		}
+		slices.Reverse(cycle)
+		return cycle
+	}
+	return nil
+}
+
+// spread adds to the path those whom t waits for, unless one of them is home.
+func (s *cycleSearch) spread(t, home *txn) (toHome link, found bool) {
+	for _, k := range t.open {
+		if k.ask.At.Latest > s.since {
+			continue
+		}
+		for b := range k.holders {
+			switch o, l := b.txn, (link{k, b}); {
+			case o != home && o.search == s.id || !s.follows(l) || !s.member(o):
+			case o == home:
+				return l, true
+			default:
+				o.search, o.depth, s.path = s.id, len(s.path), append(s.path, l)
+			}
+		}
+	}
+	return link{}, false
 }
 
 // findStandingCycles looks for cycles whose members all counted on their locks, and all waited, for too long.
@@ -151,8 +194,8 @@ func (c *Checker) timeCycle(victim *call) (certain bool) {
 	member := func(o *txn) bool { return o == t || o.release == nil && !o.victim }
 	// An old cycle first, lest a young one hide it.
 	for _, since := range []clock.Time{c.now.Add(-cycleLimit - c.config.Stalls), c.now} {
-		s := cycleSearch{id: c.newSearch(), since: since, member: member, home: t}
-		if cycle := s.from(t); cycle != nil {
+		s := cycleSearch{id: c.newSearch(), since: since, member: member}
+		if cycle := s.around(t); cycle != nil {
 			if c.report.Verdicts[Broken].Evidence++; !victim.reported {
 				c.judgeCycle(cycle)
 			}
