@@ -153,7 +153,8 @@ func (h *Holder) hangup(l *Link) {
 		h.unbind(l.shards[len(l.shards)-1])
 	}
 	l.conn.Close()
-	l.window = window{}
+	// An owner that seemed silent may only be behind, and a wide window would bury it again.
+	l.window = window{size: l.window.size, strained: l.window.strained}
 	l.conn, l.welcomed, l.trusted, l.owedSince = nil, false, 0, 0
 }
 

@@ -98,8 +98,11 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link = l // asked again after a reconnect or a move: it keeps its place
-		w.weigh(r)
+		w.link = l                      // asked again after a reconnect or a move: it keeps its place
+		alone := !w.weighed && !r.Holds // so it was at first, which a second request can no longer say
+		if w.weigh(r); !alone {
+			o.seekCycles(rec, r)
+		}
 		return
 	}
 	if r.Total > 0 && r.Part == 0 {
@@ -122,11 +125,18 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	if rec.waiting[len(rec.waiting)-1].weigh(r); r.Holds {
+	rec.waiting[len(rec.waiting)-1].weigh(r)
+	o.seekCycles(rec, r)
+}
+
+// seekCycles follows a call that waits, also when it is asked again: while its link was down it could not be chosen,
+// so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
+func (o *Owner) seekCycles(rec *record, r *wire.Request) {
+	if r.Holds {
 		o.breakPairs(rec)
 	}
 	if !r.Alone {
-		o.newWaits = append(o.newWaits, newWait{rec, req.ID, o.now})
+		o.newWaits = append(o.newWaits, newWait{rec, r.Id, o.now})
 	}
 }
 

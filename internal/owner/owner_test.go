@@ -114,6 +114,26 @@ func TestAClientThatMissedAKillIsToldWhenItConnects(t *testing.T) {
 	}
 }
 
+// No time passes, so no probe can be what breaks it.
+func TestAPairThatClosedWhileALinkWasDownIsBrokenWhenItIsBack(t *testing.T) {
+	o := serving(t, time.Hour)
+	read, upgrade := lockKey(1, 1), lockKey(1, 1)
+	read.Mode = uint32(keyspace.Shared)
+	upgrade.Id, upgrade.Holds, upgrade.Weighed = 2, true, true
+	first, _ := connect(o, 1, at(0))
+	second, other := connect(o, 2, at(0))
+	o.Receive(first, read, at(0))
+	o.Receive(second, read, at(0))
+	o.Receive(first, upgrade, at(0))
+	o.Disconnect(first)
+	o.Receive(second, upgrade, at(0))
+	first, in := connect(o, 1, at(1))
+	o.Receive(first, upgrade, at(1))
+	if (in.last().Status == wire.Status_DEADLOCK) == (other.last().Status == wire.Status_DEADLOCK) {
+		t.Fatalf("one was sent %v, and the other %v", in.replies, other.replies)
+	}
+}
+
 // Whatever one client sends, it cannot crash the node, free another's lock, or leave anything behind.
 func FuzzReceive(f *testing.F) {
 	for op := range wire.Op_name {
