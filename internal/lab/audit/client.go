@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,10 @@ func runClient(s settings, r *recorder) error {
 	ctx, stop := context.WithCancel(context.Background())
 	var all sync.WaitGroup
 	const workers = 12
+	scenes := scenes
+	if s.crowds {
+		scenes = slices.Concat(scenes, crowdScenes)
+	}
 	for i := range workers + len(scenes) {
 		dice := rand.New(rand.NewPCG(s.seed, uint64(s.client<<8+i)))
 		all.Go(func() {

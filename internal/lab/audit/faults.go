@@ -119,7 +119,7 @@ func conduct(s settings) error {
 func (c *conductor) startClient(i int) error {
 	self, _ := os.Executable()
 	c.started++
-	p := clientProcess{Cmd: exec.Command(self, "--dir", c.dir, "--binary", c.binary, "--lie", c.settings.lie,
+	p := clientProcess{Cmd: exec.Command(self, "--dir", c.dir, "--binary", c.binary, "--lie", c.settings.lie, fmt.Sprint("--crowds=", c.crowds),
 		"--seed", fmt.Sprint(c.seed), "--rate", fmt.Sprint(c.rate), "--client", fmt.Sprint(c.started*clients+i))}
 	p.Stderr, p.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
 	p.input, _ = p.StdinPipe()

@@ -26,6 +26,7 @@ type settings struct {
 	seed                     uint64
 	duration                 time.Duration
 	rate, client, nodes      int
+	crowds                   bool
 }
 
 func main() {
@@ -38,6 +39,7 @@ func main() {
 	flag.StringVar(&s.binary, "binary", "", "the rowlock to check (default: build ./cmd/rowlock)")
 	flag.StringVar(&s.dir, "dir", "", "only judge the record in this folder")
 	flag.StringVar(&s.lie, "lie", "", "tell this lie, which must be caught")
+	flag.BoolVar(&s.crowds, "crowds", false, "also play the scenes with backlogs and retries")
 	flag.IntVar(&s.client, "client", -1, "be this client of a run")
 	allLies := flag.Bool("lies", false, "show that each check can fail")
 	flag.Parse()
