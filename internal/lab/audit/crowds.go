@@ -68,9 +68,11 @@ func (s *stage) run(f func(*txn) *event) error {
 			t.release(long)
 		}
 		t = &txn{recorder: s.recorder, real: real}
+		defer func() { // Run releases next, also if a mishap ends the scene
+			ending = t.start("release")
+			t.write(ending)
+		}()
 		e := f(t)
-		ending = t.start("release")
-		t.write(ending)
 		switch e.Err {
 		case "":
 			return nil
