@@ -32,6 +32,13 @@ type client struct {
 
 // runClient obeys lines such as "cut 700000000" until its input ends.
 func runClient(s settings, r *recorder) error {
+	if s.clock != "" {
+		clock, err := net.Dial("udp", s.clock)
+		if err != nil {
+			return err
+		}
+		go r.watchClock(clock)
+	}
 	network := &network{}
 	options := []rowlock.Option{rowlock.WithDialer(network.dial)}
 	if s.client%clients == 0 {

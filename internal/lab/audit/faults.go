@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -53,6 +54,9 @@ func (s settings) processes() []node {
 }
 
 func (s settings) seeds() (all []string) {
+	if s.addr != "" {
+		return strings.Split(s.addr, ",")
+	}
 	for _, n := range s.processes() {
 		all = append(all, n.Addr)
 	}

@@ -32,6 +32,7 @@ type court struct {
 	outcomes       map[string]int
 
 	slowestFailover time.Duration
+	doubts          []time.Duration // how far each reading of the common clock may be off
 }
 
 func (j *court) tally(check string) *tally {
@@ -131,12 +132,7 @@ func (j *court) judgeFailovers(byTable map[rowlock.Table][]*claim) {
 func (j *court) read(dir string) (played []*event) {
 	files, _ := filepath.Glob(filepath.Join(dir, "record*.jsonl"))
 	for _, name := range files {
-		f, _ := os.Open(name)
-		for lines := json.NewDecoder(f); ; {
-			e := new(event)
-			if lines.Decode(e) != nil {
-				break
-			}
+		for _, e := range j.align(eventsIn(name)) {
 			switch calls := j.txns[e.Txn]; {
 			case e.Op == "fault":
 				j.faults = append(j.faults, e)
@@ -148,9 +144,20 @@ func (j *court) read(dir string) (played []*event) {
 				j.txns[e.Txn] = append(slices.DeleteFunc(calls, func(o *event) bool { return o.N == e.N }), e)
 			}
 		}
-		f.Close()
 	}
 	return played
+}
+
+func eventsIn(name string) (all []*event) {
+	f, _ := os.Open(name)
+	defer f.Close()
+	for lines := json.NewDecoder(f); ; {
+		e := new(event)
+		if lines.Decode(e) != nil {
+			return all
+		}
+		all = append(all, e)
+	}
 }
 
 // judgeErrors checks rule 18: an abort needs a fault of the transaction's own client or shards, and is never taken back.
@@ -200,6 +207,9 @@ func (j *court) print() error {
 	}
 	fmt.Printf("%d transactions, %d faults, %d stalls of our own (longest %v)\ncalls: %v\n", len(j.txns), len(j.faults), len(j.stalls), longest.Round(ms), j.outcomes)
 	fmt.Println("slowest failover:", j.slowestFailover.Round(ms))
+	if slices.Sort(j.doubts); j.doubts != nil {
+		fmt.Println("clocks known within:", j.doubts[len(j.doubts)/2], "at the median, and at worst", slices.Max(j.doubts))
+	}
 	fmt.Printf("%-30s %9s %8s %7s\n", "check", "checked", "excused", "broken")
 	var err error
 	for _, name := range slices.Sorted(maps.Keys(j.tallies)) {

@@ -23,6 +23,7 @@ import (
 
 type settings struct {
 	dir, binary, lie, faults string
+	addr, clock              string
 	seed                     uint64
 	duration                 time.Duration
 	rate, client, nodes      int
@@ -41,6 +42,8 @@ func main() {
 	flag.StringVar(&s.lie, "lie", "", "tell this lie, which must be caught")
 	flag.BoolVar(&s.crowds, "crowds", false, "also play the scenes with backlogs and retries")
 	flag.IntVar(&s.client, "client", -1, "be this client of a run")
+	flag.StringVar(&s.addr, "addr", "", "with --client: the nodes of a cluster that is already running, with commas between")
+	flag.StringVar(&s.clock, "clock", "", "with --client: the address of the common clock; alone: serve it there")
 	allLies := flag.Bool("lies", false, "show that each check can fail")
 	flag.Parse()
 	if err := run(s, *allLies); err != nil {
@@ -52,6 +55,8 @@ func run(s settings, allLies bool) error {
 	switch {
 	case s.client >= 0:
 		return runClient(s, newRecorder(s))
+	case s.clock != "":
+		return serveClock(s.clock)
 	case s.dir != "":
 		return judge(s.dir).print()
 	}

@@ -47,7 +47,7 @@ func of(ns ...int) (k keys) {
 
 func number(k rowlock.Key) int { n, _ := k.Int(); return int(n) }
 
-// An event is one line of the record: a call, a scene's outcome, a fault or a stall.
+// An event is one line of the record: a call, a scene's outcome, a fault, a stall or a reading of the clock.
 // A call for locks is written twice, first without To, so that a killed client leaves its open calls behind.
 type event struct {
 	Op       string
@@ -65,6 +65,7 @@ type event struct {
 	Entries  int           `json:",omitempty"`
 	Waited   bool          `json:",omitempty"`
 	Trusted  time.Duration `json:",omitempty"` // by Err, HeldUntil or Validate, what was granted by To is held until then
+	Said     time.Duration `json:",omitempty"` // by the common clock
 	Cycle    [][2]string   `json:",omitempty"` // waiter and holder
 	Note     string        `json:",omitempty"`
 	Shards   keys          `json:",omitempty"` // where a fault may abort
