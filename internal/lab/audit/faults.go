@@ -11,6 +11,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,10 +64,22 @@ func (s settings) seeds() (all []string) {
 	return all
 }
 
+// anyNode returns the address of a random node, passing over machines that are gone.
+func (s settings) anyNode() (addr string) {
+	seeds := s.seeds()
+	for _, i := range rand.Perm(len(seeds)) {
+		addr = seeds[i]
+		if conn, err := net.DialTimeout("tcp", addr, 200*ms); err == nil {
+			conn.Close()
+			break
+		}
+	}
+	return addr
+}
+
 // command runs an admin command against any node, and decodes its answer.
 func (s settings) command(answer any, args ...string) error {
-	seeds := s.seeds()
-	out, err := exec.Command(s.binary, append(args, "--json", "--addr", seeds[rand.IntN(len(seeds))])...).Output()
+	out, err := exec.Command(s.binary, append(args, "--json", "--addr", s.anyNode())...).Output()
 	if exit := new(exec.ExitError); errors.As(err, &exit) {
 		return fmt.Errorf("%v: %s", args, exit.Stderr)
 	} else if err != nil || answer == nil {

@@ -292,8 +292,9 @@ func kill(s *stage) {
 		time.Sleep(20 * ms)
 	}
 	told := now()
+	err := <-killed
+	s.expect("timely", err == nil, "the command failed: %v", err)
 	s.expect("timely", strings.Contains(last.Note, "audited"), "it was not told the reason: %s", last.Note)
-	s.expect("timely", <-killed == nil, "the command failed")
 	kept := s.want("timely", <-next, "").To - told
 	s.expect("timely", kept > 400*ms && kept <= time.Second, "it kept its locks for %v", kept)
 	time.Sleep(2 * time.Second)
