@@ -60,14 +60,19 @@ func startEtcd(c Config, members []store.Member, token string) (*embed.Etcd, err
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 5000, 2500
 	cfg.EnableGRPCGateway = false
+	guard := new(stopGuard)
 	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(new(merger).intercept),
+		grpc.ChainUnaryInterceptor(guard.intercept, new(merger).intercept),
 		grpc.StaticStreamWindowSize(1 << 20), grpc.StaticConnWindowSize(1 << 20), // or every request costs a ping
 	}
 	// etcd would describe each slow request, for a log that nobody keeps, just when it is short of CPU.
 	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Minute, time.Minute
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log))
-	return embed.StartEtcd(cfg)
+	e, err := embed.StartEtcd(cfg)
+	if err == nil {
+		guard.server.Store(e.Server)
+	}
+	return e, err
 }
 
 // quietLogger passes on only what etcd says before it ends the process, unless log is at debug level.

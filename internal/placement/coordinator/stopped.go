@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
+)
+
+// A stopGuard refuses requests to a member that has stopped, as one does by itself when it is removed. Its connections
+// outlive its database, and etcd panics on a read of that, which would take the node and its shards with it.
+type stopGuard struct {
+	server atomic.Pointer[etcdserver.EtcdServer]
+}
+
+func (g *stopGuard) stopping() bool {
+	s := g.server.Load()
+	if s == nil {
+		return false
+	}
+	select {
+	case <-s.StoppingNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *stopGuard) intercept(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
+	if g.stopping() {
+		return nil, rpctypes.ErrGRPCStopped
+	}
+	defer func() {
+		// The member can also stop under a request that was let in.
+		if g.stopping() && recover() != nil {
+			err = rpctypes.ErrGRPCStopped
+		}
+	}()
+	return handle(ctx, req)
+}
