@@ -139,3 +139,59 @@ No seed of the simulator has enough transactions to fill a window. With the wind
 - *Features.* That `keep-gaps` leaves the widest gaps open; `waits`, the console and the metrics; fences in storage, which is the ledger's test.
 
 The README's node, program and demo, the API's `curl` example, and the documents' links, test names, flags and metrics were tried from a fresh clone, and all work.
+
+## The last check
+
+By a reader who wrote neither the lock manager nor the check above. A new list of the promises had these that nothing here checked. `--crowds` adds a scene for each of the first five.
+
+| promise | rules | check |
+| --- | --- | --- |
+| a call that its client holds back is granted, or withdrawn promptly, and leaves nothing, through an outage too | 5, 16 | scene backlog: 600 transactions at once, then 200 a second |
+| `Run` releases and retries, and gets a crowd through | | scene upgraders: 24 on one key |
+| a retry keeps its age, and adds the keys of its earlier attempts | 14 | scene retry |
+| a ring has one victim while its members gain keys | 12 | scene outgrow |
+| on a sharded table a key counts once, and a refused call changes nothing | 6, 9 | scene census |
+| all of it holds through partitions, power loss and stepped wall clocks | 18, 21 | the same record, made on separate machines |
+
+These scenes have no lies of their own. For separate machines, start nodes with `--shards 16 --budget 8`, and then:
+
+    audit --clock 0.0.0.0:7124                                   # on a machine that stays up
+    sleep 230 | audit --client 1 --addr A:7400,B:7400 --clock C:7124 --binary ./rowlock --dir DIR --seed 5 --crowds   # 1 to 4, a machine each
+    audit --dir DIR                                              # with all the records, and the faults in record-faults.jsonl
+
+Each client reads the common clock every 20 ms, which placed its events within 1 ms at the median and 2 ms at worst. Calls are widened by that and holds narrowed, so the shortest holds prove nothing.
+With the lie `shared-for-exclusive`, exclusion and fences failed there too. A node's fault was taken to last until 4 s after it was undone, and to abort only on that node's shards.
+A stepped clock excused nothing. [scale.md](../docs/scale.md#faults-on-separate-machines) has the faults.
+
+| lock manager | seed, time, faults | transactions | faults | broken | scenes excused |
+| --- | --- | --- | --- | --- | --- |
+| 680500f | 3, 5 min, all | 680,397 | 55 | none | 304 |
+| 680500f | 2, 150 s, harmless | 414,035 | 34 | none | 29 |
+| 680500f | 41, 4 min, all, crowds | 1,306,679 | 44 | **7** of exclusion: the recorder's mistake | 272 |
+| 680500f | the same, with the recorder fixed | 1,306,427 | 44 | none | 321 |
+| 559c5ec | 3, 5 min, all | 688,055 | 56 | none | 288 |
+| 559c5ec | 2, 150 s, harmless | 423,295 | 35 | none | 21 |
+| 559c5ec | 41, 4 min, all, crowds | 1,272,461 | 44 | **6** of "unavailable for a reason", in 3 scenes: open | 297 |
+| 559c5ec | 5, 230 s, separate machines, crowds | 1,185,121 | 10 | **6** scenes kill: the check's mistake | 173 |
+| 559c5ec | the same, with that fixed | 1,162,766 | 10 | none, but **a node crashed** in the cluster beside it | 159 |
+| 3329e91 | 1, 100 s, all | 227,893 | 18 | none | 99 |
+
+Nothing but scenes was excused. `--lies` caught all 14 at 680500f and at 559c5ec. The slowest failover in these runs took 3.4 s.
+
+**The bug.** As a partition healed, a node's etcd member stopped, and a read then reached it on a connection that was still open. etcd panics on that, which ended the whole node.
+No record showed it, because the shards failed over; `rowlock status` listed six nodes. Now a stopped member refuses requests (3329e91). Without the fix, its test panics in the same place.
+Only the last run above is later than that fix.
+
+**Open: a kill that meets a fault.** A client was mute for 1.8 s, just when it had to release a transaction that an operator had killed. So the owner cut it off 2 s after the kill, as
+[troubleshooting.md](../docs/troubleshooting.md) says, and refused it for 2.55 s. That ended 2.2 s after the fault, and the check allows 1.5 s. No answer was wrong, but six calls failed with `ErrUnavailable`.
+Neither side has been changed, so the check can fail like this again. The cure is to let a client back in once it shows that it knows of the kill.
+
+**Where this check was wrong.**
+
+- When a scene ended inside `Run`, the recorder missed that `Run` released, and took the locks for still held. A run of 150 s with only node faults gave two more such alarms, and in both
+  the holder's last call had failed before the other's grant. Fixed in 9b90eda.
+- It sent commands to a random node, even a destroyed one. Six kills did not happen; the five that were printed fell while a machine was gone. The command's error was not kept, so that cause is inferred. Fixed in df62736.
+
+90c669c, the other checker's search by breadth, was only read: it follows the same links, and finds a cycle through the victim whenever the old search did.
+
+**Still not checked here:** TLS, the public API, restores, stalled disks, an overloaded owner, large tangles, full rate and full scale. Nor does either record notice a node that dies unasked.
