@@ -31,9 +31,9 @@ It now refuses once the line has grown for a second and would take a second to d
 
 On [200 machines](../docs/scale.md#a-recorded-history-one-promise-broken), 400 clients overloaded one owner, and cycles stood for over 2 s. Watching that owner showed:
 
-- **The window cannot hold back so many.** Its least size is 16 first calls for each link, and each of those clients begins only 55 transactions a second there. Waiters grew to 24,000.
+- **The window cannot hold back so many.** Its least size is 16 first calls for each link, and each of those clients begins only 50 transactions a second there. Waiters grew to 24,000.
 - **Its clients connected again 850 times a second.** A link with no reply for 300 ms is replaced, and all that is unanswered on it is sent again, which adds to the load.
 - A call whose link is down cannot be chosen as a victim, and a verdict that is under way is lost with its link.
 
-559c5ec looks for cycles again when a waiting call is asked on a new link, and keeps the window's size across connections. The longest cycle fell from 24 s to 4. What is likely needed:
+559c5ec looks for cycles again when a waiting call is asked on a new link, and keeps the window's size across connections. The longest that the checker saw a cycle stand fell from 16.5 s to 4.1, in one run each. What is likely needed:
 a window that can fall below one call a round trip, and a client that stops replacing a link when the last replacement did not help. The second must still save a lease after a break of a second.
