@@ -198,6 +198,6 @@ These two changes, and one to the other checker, were then read by someone who w
 | --- | --- |
 | 9b90eda, `Run` releases | Only read. The old recorder was wrong: `Run` releases when its function panics, which is how a mishap ends a scene. As strict, since a hold still counts until just before that release, and nothing else changes. |
 | df62736, commands to a live node | Only read. It was wrong to blame a kill that was sent to a destroyed machine, and the scene expects all that it did. **Not as strict in one point**: it passes over any node that takes no connection in 200 ms, so one that died unasked no longer fails a kill by chance. On separate machines nothing else notices that. |
-| 90c669c, a victim's cycle by breadth | The old search was not wrong, and both give the same counts on a history from 200 machines: 40 late cycles of 26,140, in 38 s before and 40 s after. **Not quite as strict**: both judge only one cycle through a victim, so a short one that a fault excuses now always hides a longer one that is late, where before that depended on the order of the grants. In a script whose clients call `Err` every 50 ms, only the old search reported such a cycle at 2.005 and 2.045 s; at 2.135 and 2.285 s both versions did, since the scan for standing cycles is unchanged. |
+| 90c669c, a victim's cycle by breadth | The old search was not wrong, and both give the same counts on a history from 200 machines: 40 late cycles of 26,140, in 38 s before and 40 s after. **Not quite as strict**: both judge only one cycle through a victim, so a short one that a fault excuses now always hides a longer one that is late, where before that depended on the order of the grants. In a script whose clients call `Err` every 50 ms, only the old search reported such a cycle at 2.005 and 2.045 s; at 2.135 and 2.285 s both versions did, since the scan for standing cycles is unchanged. Since then, cycles old enough to be late are sought in the old way again, and only younger ones by breadth. |
 
 **Still not checked here:** TLS, the public API, restores, stalled disks, an overloaded owner, large tangles, full rate and full scale. Nor does either record notice a node that dies unasked.

@@ -35,6 +35,7 @@ type cycleSearch struct {
 	id     int
 	since  clock.Time
 	member func(*txn) bool
+	home   *txn // if not nil, the cycle must pass through it
 	path   []link
 }
 
@@ -48,7 +49,7 @@ func (c *Checker) newSearch() int {
 
 func (s *cycleSearch) from(t *txn) []link {
 	if seen := t.search == s.id; seen || len(t.open) == 0 || !s.member(t) {
-		if seen && t.depth != offPath {
+		if seen && t.depth != offPath && (s.home == nil || s.home == t) {
 			return s.path[t.depth:]
 		}
 		return nil
@@ -192,15 +193,19 @@ func (c *Checker) timeCycle(victim *call) (certain bool) {
 	t.open = append(t.open, victim)
 	defer func() { t.open = t.open[:len(t.open)-1] }()
 	member := func(o *txn) bool { return o == t || o.release == nil && !o.victim }
-	// An old cycle first, lest a young one hide it.
-	for _, since := range []clock.Time{c.now.Add(-cycleLimit - c.config.Stalls), c.now} {
-		s := cycleSearch{id: c.newSearch(), since: since, member: member}
-		if cycle := s.around(t); cycle != nil {
-			if c.report.Verdicts[Broken].Evidence++; !victim.reported {
-				c.judgeCycle(cycle)
-			}
-			return true
-		}
+	// An old cycle first, lest a young one hide it. The quick search is only for the young, which break no promise:
+	// among the old, the shortest may be excused while a longer one is not.
+	old := cycleSearch{id: c.newSearch(), since: c.now.Add(-cycleLimit - c.config.Stalls), member: member, home: t}
+	cycle := old.from(t)
+	if cycle == nil {
+		young := cycleSearch{id: c.newSearch(), since: c.now, member: member}
+		cycle = young.around(t)
 	}
-	return false
+	if cycle == nil {
+		return false
+	}
+	if c.report.Verdicts[Broken].Evidence++; !victim.reported {
+		c.judgeCycle(cycle)
+	}
+	return true
 }
