@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/lab/check"
 	"rowlock/internal/lab/history"
 )
@@ -18,8 +19,8 @@ import (
 var errBroken = errors.New("a promise was broken")
 
 func init() {
-	var asJSON, list, follow bool
-	var stalls time.Duration
+	var asJSON, events, list, follow bool
+	var stalls, from, to time.Duration
 	cmd := &cobra.Command{
 		Use:   "check PATH...",
 		Short: "Judge a recorded history against each promise",
@@ -31,14 +32,21 @@ func init() {
 			// The heap of a calm history is small and turns over fast. These pages are never touched, and make collections rare.
 			ballast := make([]byte, 128<<20)
 			defer runtime.KeepAlive(ballast)
-			merge, err := openHistory(cmd, follow, paths)
+			config, window := check.Config{Stalls: stalls, From: clock.Time(from)}, history.Window{From: clock.Time(from), To: clock.Time(to)}
+			if !events && from != 0 {
+				window.From = window.From.Add(-check.RunUp)
+			}
+			if list {
+				config.List = func(line string) { fmt.Fprintln(cmd.ErrOrStderr(), line) }
+			}
+			merge, err := openHistory(cmd, follow, window, paths)
 			if err != nil {
 				return err
 			}
-			if list {
+			if events {
 				return printEvents(cmd.OutOrStdout(), merge)
 			}
-			report, err := check.Run(cmd.Context(), merge, stalls)
+			report, err := check.Run(cmd.Context(), merge, config)
 			if err != nil {
 				return err
 			}
@@ -47,14 +55,19 @@ func init() {
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because of faults that the history does not record")
-	cmd.Flags().BoolVar(&list, "events", false, "print every event instead, to look into a violation")
+	cmd.Flags().BoolVar(&events, "events", false, "print every event instead, to look into a violation")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep reading as this machine writes the files, until standard input ends")
+	cmd.Flags().BoolVar(&list, "list", false, "also print to standard error a line on every violation, and on how each cycle of over 2 s ended")
+	cmd.Flags().DurationVar(&from, "from", 0, "look only from this time on, as events show it. No verdict: a wait for a transaction begun 20 s earlier looks wrong")
+	cmd.Flags().DurationVar(&to, "to", 0, "look only until this time")
+	cmd.MarkFlagsMutuallyExclusive("follow", "from")
+	cmd.MarkFlagsMutuallyExclusive("follow", "to")
 	root.AddCommand(cmd)
 }
 
-func openHistory(cmd *cobra.Command, follow bool, paths []string) (*history.Merge, error) {
+func openHistory(cmd *cobra.Command, follow bool, window history.Window, paths []string) (*history.Merge, error) {
 	if !follow {
-		return history.Open(paths...)
+		return history.OpenWindow(window, paths...)
 	}
 	running, stop := context.WithCancel(cmd.Context())
 	go func() {

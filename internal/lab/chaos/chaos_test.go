@@ -112,7 +112,7 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report, err := check.Run(t.Context(), merge, 0); err != nil || report.Verdicts[check.Exclusion].Violations == 0 {
+	if report, err := check.Run(t.Context(), merge, check.Config{}); err != nil || report.Verdicts[check.Exclusion].Violations == 0 {
 		t.Fatal(report, err)
 	}
 }
@@ -157,7 +157,7 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 
 			merge, err := history.Open(dir)
 			must(err)
-			if report, err := check.Run(ctx, merge, 0); err != nil || !report.Held() || report.Verdicts[check.LossReported].Evidence == 0 {
+			if report, err := check.Run(ctx, merge, check.Config{}); err != nil || !report.Held() || report.Verdicts[check.LossReported].Evidence == 0 {
 				t.Fatal(report, err)
 			}
 		})

@@ -32,18 +32,28 @@ const (
 	linger = 20 * time.Second
 )
 
-// Config is what the cluster was set to.
+// Config is what the cluster was set to, and what is wanted of the checker.
 type Config struct {
 	history.Settings
 	// Stalls is added to the 2 s that a cycle may stand, for faults that the history does not record.
 	Stalls time.Duration
+	// From is set if the events begin only RunUp before it. Earlier violations are then not counted.
+	From clock.Time
+	// List, if set, is given a line on each violation and each excused cycle, as it is found.
+	List func(line string)
 }
+
+// RunUp is how much of a history is needed to judge what follows. An older transaction is not seen,
+// so a wait for it looks like a wait for nobody.
+const RunUp = linger
 
 // A Checker is given the events of a history in order of At.Earliest. It keeps them, and never changes them.
 type Checker struct {
 	config Config
 	report Report
 	now    clock.Time
+
+	finished bool
 
 	txns   running
 	tables map[keyspace.Table]*table
@@ -117,6 +127,7 @@ func (c *Checker) Finish() *Report {
 			c.judgeWait(call)
 		}
 	}
+	c.finished = true
 	c.advance(never)
 	return &c.report
 }

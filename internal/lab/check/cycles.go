@@ -163,21 +163,59 @@ func (c *Checker) judgeCycle(cycle []link) {
 		if stood > cycleLimit+extra {
 			why = strings.TrimSuffix(fmt.Sprintf("%v for stalls that were not recorded, and %s", c.config.Stalls, why), ", and ")
 		}
-		c.noteExcused(cycle, stood, why)
+		c.noteExcused(cycle, standing, why)
 		return
 	}
+	c.listWhenBroken("ENDED", cycle, standing.from)
 	var proof []*history.Event
 	for i, l := range cycle {
 		if l.waiter.reported = true; i < 8 {
 			proof = append(proof, l.holder.ask, l.holder.answer, l.waiter.ask, l.waiter.txn.belief)
 		}
 	}
-	c.violate(Broken, fmt.Sprintf("a cycle of %d had stood for %v; faults excuse %s", len(cycle), stood, cmp.Or(why, "none of it")), proof...)
+	c.violate(Broken, fmt.Sprintf("%s had stood for %v; faults excuse %s", describe(cycle, standing.from), stood, cmp.Or(why, "none of it")), proof...)
 }
 
-func (c *Checker) noteExcused(cycle []link, stood time.Duration, why string) {
+func describe(cycle []link, closed clock.Time) string {
+	var tables []string
+	for _, l := range cycle {
+		tables = append(tables, l.waiter.table.id.String())
+	}
+	return fmt.Sprintf("a cycle of %d in tables %s that closed at %s", len(cycle), strings.Join(tables, ","), seconds(closed))
+}
+
+// listWhenBroken tells how long a cycle stood in the end: until a member was answered, or was gone.
+func (c *Checker) listWhenBroken(verdict string, cycle []link, closed clock.Time) {
+	if c.config.List == nil {
+		return
+	}
+	cycle = slices.Clone(cycle)
+	at := c.now
+	var look func()
+	look = func() {
+		end, how := never, "the history ended"
+		for _, l := range cycle {
+			if k := l.waiter; k.answer != nil && k.answer.At.Earliest < end {
+				end, how = k.answer.At.Earliest, k.answer.String()
+			} else if k.txn.gone < end {
+				end, how = k.txn.gone, k.txn.id.String()+" was gone"
+			}
+		}
+		if end > at && !c.finished {
+			at = at.Add(scanEvery)
+			c.agenda.add(at, look)
+			return
+		}
+		c.list(verdict, describe(cycle, closed), fmt.Sprint("stood for ", round(min(end, c.now).Sub(closed))), how)
+	}
+	c.agenda.add(at, look)
+}
+
+func (c *Checker) noteExcused(cycle []link, standing period, why string) {
+	stood := standing.to.Sub(standing.from)
 	if slices.ContainsFunc(cycle, func(l link) bool { return !l.waiter.excused }) {
 		c.report.Excused++
+		c.listWhenBroken("EXCUSED", cycle, standing.from)
 	}
 	for _, l := range cycle {
 		l.waiter.excused = true

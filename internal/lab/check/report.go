@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/lab/history"
 )
 
@@ -88,11 +89,17 @@ func (r *Report) count(e *history.Event) {
 
 func (c *Checker) violate(p Promise, why string, proof ...*history.Event) {
 	const examples = 3
+	if c.now < c.config.From {
+		return
+	}
 	v := &c.report.Verdicts[p]
+	proof = slices.DeleteFunc(slices.Clone(proof), func(e *history.Event) bool { return e == nil })
+	if c.config.List != nil {
+		c.list("BROKEN", v.Promise, why, summary(proof))
+	}
 	if v.Violations++; v.Violations > examples {
 		return
 	}
-	proof = slices.DeleteFunc(slices.Clone(proof), func(e *history.Event) bool { return e == nil })
 	slices.SortStableFunc(proof, func(a, b *history.Event) int { return cmp.Compare(a.At.Earliest, b.At.Earliest) })
 	example := Violation{Why: why}
 	for _, e := range slices.Compact(proof) {
@@ -100,6 +107,23 @@ func (c *Checker) violate(p Promise, why string, proof ...*history.Event) {
 	}
 	v.Examples = append(v.Examples, example)
 }
+
+func (c *Checker) list(fields ...string) {
+	if c.config.List != nil && c.now >= c.config.From {
+		c.config.List(seconds(c.now) + "\t" + strings.Join(fields, "\t"))
+	}
+}
+
+// summary is the first call of a proof, and its answer if that comes next.
+func summary(proof []*history.Event) string {
+	i := max(0, slices.IndexFunc(proof, func(e *history.Event) bool { return e.Kind == history.Ask }))
+	if i+1 < len(proof) && proof[i+1].Kind == history.Answer {
+		return fmt.Sprintf("%v\t%v", proof[i], proof[i+1])
+	}
+	return proof[i].String()
+}
+
+func seconds(t clock.Time) string { return fmt.Sprintf("%.3fs", time.Duration(t).Seconds()) }
 
 // Held reports whether no promise was broken.
 func (r *Report) Held() bool {

@@ -87,6 +87,9 @@ func (k *call) mayWait(now clock.Time) bool {
 
 func (c *Checker) ask(t *txn, e *history.Event) {
 	first := t == nil
+	if first && c.config.From != 0 && e.Call > 1 {
+		return // it began before the run-up
+	}
 	if first {
 		t = &txn{id: e.Txn, source: e.Source, gone: never}
 		t.holdings, t.open = t.firstHoldings[:0], t.firstOpen[:0]

@@ -67,7 +67,7 @@ func (d Demo) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	report, err := check.Run(ctx, events, 0)
+	report, err := check.Run(ctx, events, check.Config{})
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (c Config) onStage(ctx context.Context, act func(stage) error) (*check.Repo
 	if err != nil {
 		return nil, err
 	}
-	return check.Run(ctx, merge, 0)
+	return check.Run(ctx, merge, check.Config{})
 }
 
 // probe locks and releases a key of a shard that no other transaction wants, and returns how long the lock took.

@@ -22,6 +22,7 @@ type Merge struct {
 	Paths  []string // indexed by Event.Source
 
 	roots   []string
+	window  Window
 	running context.Context
 	listed  clock.Time // every file that has an event before this time is open
 	heads   heads
@@ -57,16 +58,26 @@ func (h *heads) Pop() any {
 }
 
 // Open reads the finished histories at the given paths, and in the folders among them.
-func Open(paths ...string) (*Merge, error) {
+func Open(paths ...string) (*Merge, error) { return OpenWindow(Window{}, paths...) }
+
+// A Window is a part of a history, by the reference clock. A To of zero is its end.
+type Window struct{ From, To clock.Time }
+
+// OpenWindow is Open for the events in w, and for the faults and ends of files before it.
+func OpenWindow(w Window, paths ...string) (*Merge, error) {
 	over, cancel := context.WithCancel(context.Background())
 	cancel()
-	return Follow(over, paths...)
+	return follow(over, w, paths)
 }
 
 // Follow is Open for histories that this machine is still writing, against ThisMachine. There must be one already.
 // It expects more files, and more of the unsealed ones, until running ends.
 func Follow(running context.Context, paths ...string) (*Merge, error) {
-	m := &Merge{roots: paths}
+	return follow(running, Window{}, paths)
+}
+
+func follow(running context.Context, w Window, paths []string) (*Merge, error) {
+	m := &Merge{roots: paths, window: w}
 	open, closeAll := context.WithCancel(context.Background())
 	running, stop := context.WithCancel(running)
 	m.running, m.open, m.close = running, open, func() { stop(); closeAll() }
@@ -108,7 +119,7 @@ func (m *Merge) add(path string) error {
 	if err != nil {
 		return err
 	}
-	if len(m.Paths) == 0 {
+	if r.window = m.window; len(m.Paths) == 0 {
 		m.Header = r.header
 	}
 	h := &head{source: r.source, batches: make(chan batch, 1)}

@@ -28,6 +28,7 @@ type reader struct {
 	sealed  bool
 
 	header Header
+	window Window
 	source int
 	in     *bufio.Reader
 	buf    []byte
@@ -121,22 +122,33 @@ func (r *reader) record() ([]byte, error) {
 	return r.buf[:size], nil
 }
 
-// next takes a file that is cut short or damaged to end there, and says so in its End.
+// next returns the next event that the window lets through.
 func (r *reader) next() *Event {
-	e := &Event{Source: r.source}
+	e := new(Event)
+	for r.read(e); e.At.Earliest < r.window.From && (e.Kind < Stall || e.Kind == Tick); {
+		r.read(e)
+	}
+	if r.window.To != 0 && e.At.Earliest > r.window.To {
+		*e = Event{Kind: End, Source: r.source, At: Exactly(r.window.To)}
+	}
+	return e
+}
+
+// read takes a file that is cut short or damaged to end there, and says so in its End.
+func (r *reader) read(e *Event) {
+	*e = Event{Source: r.source}
 	b, err := r.record()
 	if err == nil {
 		err = r.codec.decode(b, e)
 	}
 	if err != nil {
-		e = &Event{Kind: End, Source: r.source, At: r.last, Outcome: Unknown}
+		*e = Event{Kind: End, Source: r.source, At: r.last, Outcome: Unknown}
 		if errors.Is(err, io.EOF) && r.sealed {
 			e.Outcome = OK
 		}
-		return e
+		return
 	}
 	o := r.codec.offset.advance(r.codec.now)
 	r.last = Instant{max(r.last.Earliest, o.at.Add(o.least)), o.at.Add(o.most)}
 	e.At = r.last
-	return e
 }
