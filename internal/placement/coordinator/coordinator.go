@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -48,7 +47,6 @@ type Keeper struct {
 	cfg       Config
 	lonely    clock.Time // since when it has found no quorum
 	suspect   []uint64   // voters to remove as soon as there is one
-	deferred  int        // how often it has put off joining
 	restarted types.ID   // the last member that had to announce itself again
 	bundle    string     // the CAs that the running member started with
 	outdated  clock.Time // since when there have been others
@@ -115,21 +113,21 @@ func (k *Keeper) Found(clusterID string) error {
 	if err := k.wipe(); err != nil {
 		return err
 	}
-	return k.start(nil, clusterID)
+	return k.start(clusterID, false)
 }
 
 func (k *Keeper) wipe() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.disk = record.Seat{}
-	return os.RemoveAll(k.cfg.Dir)
+	return wipeDisk(k.cfg.Dir)
 }
 
-func (k *Keeper) start(members []store.Member, token string) error {
+func (k *Keeper) start(token string, joining bool) error {
 	if k.cfg.Certs != nil {
 		k.bundle = k.cfg.Certs.Bundle()
 	}
-	e, err := startEtcd(k.cfg, members, token)
+	e, err := startEtcd(k.cfg, token)
 	if err != nil {
 		return err
 	}
@@ -138,7 +136,7 @@ func (k *Keeper) start(members []store.Member, token string) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.etcd, k.joining = e, members != nil
+	k.etcd, k.joining = e, joining
 	return nil
 }
 
@@ -241,7 +239,7 @@ func (k *Keeper) announceAgain() error {
 	k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
 	k.restarted = e.Server.MemberID()
 	stopEtcd(e)
-	err := k.start([]store.Member{}, "")
+	err := k.start("", true)
 	if err != nil {
 		k.readDisk()
 	}
@@ -269,36 +267,25 @@ func (k *Keeper) rejoin(ctx context.Context, roster record.Roster) (settled bool
 	if err := k.wipe(); err != nil || !roster.Has(k.cfg.Self.Addr) {
 		return err == nil, err
 	}
-	return false, k.join(ctx, roster, members)
+	return false, k.join(ctx, members)
 }
 
 // join starts a new member, as a learner.
-func (k *Keeper) join(ctx context.Context, roster record.Roster, members []store.Member) error {
-	// A new member asks each of the others for its version, and waits many seconds for one that is
-	// silent. So learners come one at a time, and after the controller has removed whom they replace.
+func (k *Keeper) join(ctx context.Context, members []store.Member) error {
 	if slices.ContainsFunc(members, func(m store.Member) bool { return m.Learner }) {
-		return nil
+		return nil // etcd takes one at a time
 	}
-	if len(roster.Retiring) > 0 {
-		running := slices.DeleteFunc(k.cfg.Survey(ctx), func(s record.Seat) bool { return !s.Running })
-		if k.deferred++; len(running) < len(members) && k.deferred <= 3 {
-			return nil
-		}
-	}
-	k.deferred = 0
 	peerURL := k.cfg.url(k.cfg.Self.Peer)
-	members, err := k.cfg.Store.AddLearner(ctx, peerURL.String())
+	member, cluster, err := k.cfg.Store.AddLearner(ctx, peerURL.String())
 	if err != nil {
 		return err
 	}
-	// The member that is asked first may not have heard of the learner yet.
-	for range 5 {
-		if err = k.start(members, ""); err == nil {
-			return nil
-		}
-		time.Sleep(20 * time.Millisecond)
+	if err = newDisk(k.cfg.Dir, member, cluster); err == nil {
+		err = k.start("", true)
 	}
-	k.cfg.Log.Warn("cannot start etcd", "err", err)
+	if err != nil {
+		k.cfg.Log.Warn("cannot start etcd", "err", err)
+	}
 	return err
 }
 
@@ -307,7 +294,8 @@ func (k *Keeper) resume(ctx context.Context) error {
 	if seat.ID == 0 {
 		return errors.New("no quorum, and nothing on this disk")
 	}
-	v := mayResume(seat, k.cfg.Survey(ctx), clock.Now().Sub(k.lonely))
+	others := k.cfg.Survey(ctx)
+	v := mayResume(seat, others, clock.Now().Sub(k.lonely))
 	if !v.start {
 		return nil
 	}
@@ -315,7 +303,11 @@ func (k *Keeper) resume(ctx context.Context) error {
 	k.mu.Lock()
 	k.resumed = true
 	k.mu.Unlock()
-	if err := k.start(nil, ""); err != nil {
+	err := skipTerms(k.cfg.Dir, others)
+	if err == nil {
+		err = k.start("", false)
+	}
+	if err != nil {
 		k.cfg.Log.Error("cannot start etcd", "err", err)
 		return err
 	}

@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"errors"
+	"io"
+	"os"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
@@ -20,11 +23,10 @@ func readDisk(dir string) (record.Seat, error) {
 	if !wal.Exist(dir) {
 		return record.Seat{}, nil
 	}
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
-	if err != nil || len(snapshots) == 0 {
-		return record.Seat{}, errors.Join(errors.New("its log is damaged"), err)
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return record.Seat{}, err
 	}
-	snapshot := snapshots[len(snapshots)-1]
 	w, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
 	if err != nil {
 		return record.Seat{}, err
@@ -41,6 +43,14 @@ func readDisk(dir string) (record.Seat, error) {
 		seat.Term, seat.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
 	}
 	return seat, nil
+}
+
+func lastSnapshot(walDir string) (*walpb.Snapshot, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
+	if err != nil || len(snapshots) == 0 {
+		return nil, errors.Join(errors.New("its log is damaged"), err)
+	}
+	return snapshots[len(snapshots)-1], nil
 }
 
 func votersAfter(voters []uint64, entries []*raftpb.Entry) []uint64 {
@@ -60,4 +70,61 @@ func votersAfter(voters []uint64, entries []*raftpb.Entry) []uint64 {
 		}
 	}
 	return slices.DeleteFunc(voters, func(id uint64) bool { return slices.Contains(removed, id) })
+}
+
+// newDisk writes the empty log of a new member, which fixes its ID. Left to itself, etcd would ask any one
+// member for the ID at this address, and one that has fallen behind names a member that once voted.
+func newDisk(dir string, member, cluster uint64) error {
+	metadata, err := proto.Marshal(&pb.Metadata{NodeID: &member, ClusterID: &cluster})
+	if err := errors.Join(err, os.MkdirAll(datadir.ToMemberDir(dir), 0o700)); err != nil {
+		return err
+	}
+	w, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), metadata)
+	if err != nil {
+		return err
+	}
+	return w.Close()
+}
+
+// wipeDisk takes the member away in one step: etcd panics on what a kill would leave of it halfway.
+func wipeDisk(dir string) error {
+	gone := dir + ".gone"
+	if err := os.RemoveAll(gone); err != nil {
+		return err
+	}
+	if err := os.Rename(dir, gone); err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	return os.RemoveAll(gone)
+}
+
+// termMargin is how many elections may have been held that no log in reach knows of.
+const termMargin = 100
+
+// skipTerms moves the member in dir past every term that it may have forgotten. So it cannot vote twice in one,
+// and it ignores a leader that remembers more of its log than it does, whose heartbeat would make etcd panic.
+func skipTerms(dir string, others []record.Seat) error {
+	dir = datadir.ToWALDir(dir)
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return err
+	}
+	w, err := wal.Open(zap.NewNop(), dir, snapshot)
+	if err != nil {
+		return err
+	}
+	_, state, _, err := w.ReadAll()
+	if err != nil {
+		w.Close()
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			wal.Repair(zap.NewNop(), dir) // a write was torn: the next try goes further
+		}
+		return err
+	}
+	term := state.GetTerm()
+	for _, s := range others {
+		term = max(term, s.Term)
+	}
+	err = w.Save(&raftpb.HardState{Term: new(term + termMargin), Commit: new(state.GetCommit())}, nil)
+	return errors.Join(err, w.Close())
 }

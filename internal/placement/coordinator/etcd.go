@@ -2,11 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/url"
 	"os"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -16,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 
 	"rowlock/internal/placement/record"
-	"rowlock/internal/placement/store"
 )
 
 func init() {
@@ -30,8 +27,8 @@ func (c Config) url(addr string) url.URL {
 	return url.URL{Scheme: "https", Host: addr}
 }
 
-// startEtcd starts a member: from the disk if that holds one, else as one of members, else alone.
-func startEtcd(c Config, members []store.Member, token string) (*embed.Etcd, error) {
+// startEtcd starts a member: from the disk if that holds one, else as the founder of the cluster that token names.
+func startEtcd(c Config, token string) (*embed.Etcd, error) {
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = "self", c.Dir
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = []url.URL{c.url(c.ListenEtcd)}, []url.URL{c.url(c.Self.Etcd)}
@@ -42,13 +39,7 @@ func startEtcd(c Config, members []store.Member, token string) (*embed.Etcd, err
 		}
 	}
 
-	initial := []string{"self=" + cfg.AdvertisePeerUrls[0].String()}
-	for _, m := range members {
-		if u := c.url(m.Peer); m.Peer != c.Self.Peer {
-			initial = append(initial, fmt.Sprintf("%x=%s", m.ID, &u))
-		}
-	}
-	cfg.InitialCluster, cfg.InitialClusterToken = strings.Join(initial, ","), token
+	cfg.InitialCluster, cfg.InitialClusterToken = "self="+cfg.AdvertisePeerUrls[0].String(), token
 	if token == "" {
 		cfg.ClusterState = embed.ClusterStateFlagExisting
 	}

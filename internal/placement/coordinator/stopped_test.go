@@ -18,7 +18,7 @@ func TestAReadOfAStoppedMemberDoesNotEndTheProcess(t *testing.T) {
 	e, err := startEtcd(Config{
 		Dir: t.TempDir(), Self: record.Node{Etcd: anyPort, Peer: anyPort},
 		ListenEtcd: anyPort, ListenPeer: anyPort, Log: slog.New(slog.DiscardHandler),
-	}, nil, "test")
+	}, "test")
 	if err != nil {
 		t.Fatal(err)
 	}

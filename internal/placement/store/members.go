@@ -52,12 +52,12 @@ func reconfigure[T any](ctx context.Context, s *Store, try func(context.Context,
 	return a.value, errors.Join(err, a.refusal)
 }
 
-// AddLearner adds a member that does not vote, and returns all the members.
-func (s *Store) AddLearner(ctx context.Context, peerURL string) ([]Member, error) {
+// AddLearner adds a member that does not vote, and returns its ID and the cluster's. No other call returns that ID.
+func (s *Store) AddLearner(ctx context.Context, peerURL string) (member, cluster uint64, err error) {
 	resp, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberAddResponse, error) {
 		return c.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL}, IsLearner: true})
 	})
-	return members(resp.GetMembers()), err
+	return resp.GetMember().GetID(), resp.GetHeader().GetClusterId(), err
 }
 
 // Promote lets a learner vote, and returns nil once that would survive a power cut.
