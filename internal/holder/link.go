@@ -222,6 +222,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.route(r.Routes)
 	case wire.Kind_ROUTES:
 		h.route(r.Routes)
+	case wire.Kind_KILL:
+		h.killed(l, r)
 	default:
 		if t := h.txns[r.Txn]; t != nil {
 			h.receiveFor(t, l, r)
@@ -241,9 +243,17 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.startProbe(t, r.Fresh)
 	case wire.Kind_PROBED:
 		h.relayProbe(t, r.Probe)
-	case wire.Kind_KILL:
+	}
+}
+
+// killed ends a transaction and says so, since the owner stops the lease of a client that may not know.
+func (h *Holder) killed(l *Link, r *wire.Reply) {
+	if t := h.txns[r.Txn]; t != nil {
 		h.abort(t, errors.New(r.Text))
 	}
+	known := h.newRequest(wire.Op_RENEW)
+	known.Txn = r.Txn
+	h.send(l, known)
 }
 
 func (h *Holder) welcome(r *wire.Reply) error {

@@ -42,7 +42,6 @@ type client struct {
 	generation uint64
 	lease      time.Duration
 	expires    clock.Time
-	shunned    clock.Time // no link is accepted before then
 	records    map[recordKey]*record
 }
 
@@ -63,12 +62,8 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 		return
 	}
 	c := o.client(wire.ClientID(r.Hello.Token))
-	switch {
-	case r.Hello.Generation <= c.generation:
+	if r.Hello.Generation <= c.generation {
 		o.refuse(l, "the client has opened a newer connection")
-		return
-	case o.now < c.shunned:
-		o.refuse(l, "the client did not end a transaction that was killed")
 		return
 	}
 	// Whatever is still under way on the old connection must not land after what comes on the new one.
@@ -129,6 +124,9 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	}
 	r.Echo = l.echo
 	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
+	if o.ignoresKill(l.client) {
+		r.LeaseNs = 0
+	}
 	l.conn.Send(r)
 }
 
@@ -149,7 +147,7 @@ func (o *Owner) reap() {
 				o.counts.Reaped++
 			}
 		}
-		gone := c.link == nil && len(c.records) == 0 && o.now >= c.shunned
+		gone := c.link == nil && len(c.records) == 0
 		if gone {
 			delete(o.clients, c.id)
 		}

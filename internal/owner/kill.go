@@ -9,47 +9,47 @@ import (
 	"rowlock/internal/wire"
 )
 
-// killPatience is how long a client has to release a killed transaction by itself.
+// killPatience is how long a client has to say that it knows of a kill, and then how long to release by itself.
 const killPatience = 2 * time.Second
 
 type killing struct {
 	id     deadlock.TxnID
 	reason string
 	since  clock.Time
-	forced bool
+	known  bool       // its client has said so
+	due    clock.Time // when the locks go if the client has not released them
 }
 
 // Kill ends a transaction, and reports whether it has anything on this node. Its client is told, and releases it.
-// A client that does not is cut off until it can no longer trust the locks, and only then do they go.
+// A client that does not say that it knows gets no more lease until it does, and the locks go when it can no longer
+// trust them. Cutting it off instead would fail its other transactions, and keep probes from the cycles that they are on.
 func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) bool {
 	o.begin(now)
 	if len(o.recordsOf(id)) == 0 {
 		return false
 	}
-	if !slices.ContainsFunc(o.killed, func(k killing) bool { return k.id == id }) {
-		o.killed = append(o.killed, killing{id: id, reason: reason, since: now})
+	if o.killing(id) == nil {
+		o.killed = append(o.killed, killing{id: id, reason: reason, since: now, due: now.Add(killPatience + wire.MaxTrust + reapGrace)})
 	}
 	o.enforceKills()
 	return true
+}
+
+func (o *Owner) killing(id deadlock.TxnID) *killing {
+	if i := slices.IndexFunc(o.killed, func(k killing) bool { return k.id == id }); i >= 0 {
+		return &o.killed[i]
+	}
+	return nil
 }
 
 func (o *Owner) enforceKills() {
 	for i := range o.killed {
 		k := &o.killed[i]
 		records := o.recordsOf(k.id)
-		if len(records) == 0 {
-			continue
+		if len(records) > 0 && !k.known {
+			o.tellKill(records[0].client, k)
 		}
-		switch c := records[0].client; {
-		case o.now.Sub(k.since) < killPatience:
-			o.tellKill(c, k)
-		case !k.forced:
-			// The extra round keeps the client away until the case below has run.
-			k.forced, c.shunned = true, o.now.Add(wire.MaxTrust+reapGrace+2*round)
-			o.refuse(c.link, "the client did not end a transaction that was killed")
-		case c.link != nil:
-			k.forced = false // this node was paused, and the client is back with a new lease
-		case o.now >= c.shunned.Add(-2*round):
+		if o.now >= k.due {
 			for _, rec := range records {
 				o.schedule(rec.shard)
 				o.release(rec)
@@ -71,6 +71,27 @@ func (o *Owner) repeatKills(c *client) {
 		if k := &o.killed[i]; k.id.Client == c.id {
 			o.tellKill(c, k)
 		}
+	}
+}
+
+// killKnown notes that a client has ended the transaction, so that no lease makes it trust those locks again.
+func (o *Owner) killKnown(c *client, txn uint64) {
+	if k := o.killing(deadlock.TxnID{Client: c.id, Seq: txn}); k != nil && !k.known && txn != 0 {
+		k.known, k.due = true, o.now.Add(killPatience)
+	}
+}
+
+// ignoresKill reports whether c must be given no lease.
+func (o *Owner) ignoresKill(c *client) bool {
+	return slices.ContainsFunc(o.killed, func(k killing) bool {
+		return k.id.Client == c.id && !k.known && o.now.Sub(k.since) >= killPatience
+	})
+}
+
+// deferKill is for locks that arrive with a shard, which their client may trust on the last owner's word.
+func (o *Owner) deferKill(id deadlock.TxnID) {
+	if k := o.killing(id); k != nil && !k.known {
+		k.due = max(k.due, o.now.Add(stretch(int64(wire.MaxTrust))+reapGrace))
 	}
 }
 

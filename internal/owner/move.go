@@ -77,6 +77,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
 	c := o.client(id.Client)
 	c.expires = max(c.expires, o.now.Add(stretch(saved.LeaseLeftNs)))
 	o.nextReap = min(o.nextReap, c.expires)
+	o.deferKill(id)
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
 	o.chargePicks(rec)

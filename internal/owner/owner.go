@@ -195,6 +195,7 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 	o.renew(l, r)
 	switch r.Op {
 	case wire.Op_RENEW:
+		o.killKnown(l.client, r.Txn)
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	case wire.Op_LOOKUP:
 		reply := o.newReply(wire.Kind_ROUTES)

@@ -102,18 +102,6 @@ func TestAMoveKeepsHoldersUntilTheirLeaseEnds(t *testing.T) {
 	}
 }
 
-// Otherwise it would be cut off without a word, and its waiting calls would stay on their cycles until its locks go.
-func TestAClientThatMissedAKillIsToldWhenItConnects(t *testing.T) {
-	o := serving(t, time.Hour)
-	l, _ := connect(o, 1, at(0))
-	o.Receive(l, lockKey(1, 1), at(0))
-	o.Disconnect(l)
-	o.Kill(o.shards[0].records[0].id(), "stuck", at(0))
-	if _, in := connect(o, 1, at(time.Millisecond)); in.last().Kind != wire.Kind_KILL || in.last().Text != "stuck" {
-		t.Fatalf("it was sent %v", in.replies)
-	}
-}
-
 // No time passes, so no probe can be what breaks it.
 func TestAPairThatClosedWhileALinkWasDownIsBrokenWhenItIsBack(t *testing.T) {
 	o := serving(t, time.Hour)

@@ -31,6 +31,7 @@ const (
 	// Opens the link and fences the client's earlier connections. Answered by WELCOME.
 	Op_HELLO Op = 1
 	// Renews the lease when there is nothing else to send. Answered by RENEWED.
+	// With a txn it follows KILL, and says that the client has ended that transaction.
 	Op_RENEW Op = 2
 	// Asks where shards are. Answered by ROUTES.
 	Op_LOOKUP Op = 3
@@ -132,7 +133,7 @@ const (
 	// The transaction blocks someone. If it waits too, it should start a probe.
 	Kind_NUDGE  Kind = 7
 	Kind_PROBED Kind = 8
-	// The transaction must end; text says why.
+	// The transaction must end; text says why. A client that does not say that it knows soon gets no more lease.
 	Kind_KILL Kind = 9
 )
 
