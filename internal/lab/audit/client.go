@@ -39,6 +39,9 @@ func runClient(s settings, r *recorder) error {
 		}
 		go r.watchClock(clock)
 	}
+	if s.addr != "" {
+		defer r.watchNodes(s.seeds())()
+	}
 	network := &network{}
 	options := []rowlock.Option{rowlock.WithDialer(network.dial)}
 	if s.client%clients == 0 {

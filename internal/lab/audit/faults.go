@@ -64,7 +64,7 @@ func (s settings) seeds() (all []string) {
 	return all
 }
 
-// anyNode returns the address of a random node, passing over machines that are gone.
+// anyNode returns the address of a random node, passing over those that are down. Those are for watchNodes to judge.
 func (s settings) anyNode() (addr string) {
 	seeds := s.seeds()
 	for _, i := range rand.Perm(len(seeds)) {
@@ -114,6 +114,7 @@ func conduct(s settings) error {
 	if _, err := c.settle(); err != nil {
 		return err
 	}
+	defer c.watchNodes(s.seeds())()
 	err := s.command(nil, "table", fmt.Sprint(hogsTable), "--exact-limit", "10000000")
 	for t := firstKeepingGaps; t < tables; t++ {
 		err = errors.Join(err, s.command(nil, "table", fmt.Sprint(t), "--policy", "keep-gaps"))
@@ -200,8 +201,9 @@ func (c *conductor) inject() error {
 		if _, unsettled := c.settle(); err != nil || unsettled != nil {
 			e.Err = errors.Join(err, unsettled).Error()
 		}
-		e.To = now()
-		c.write(e)
+		if e.To = now(); c.recorder.lie != "no-fault" {
+			c.write(e)
+		}
 		log.Printf("%-16s from %v, for %v %s", e.Note, e.From.Round(ms), (e.To - e.From).Round(ms), e.Err)
 	}
 	return nil
@@ -259,6 +261,7 @@ func (c *conductor) strikeNode(e *event, kind string, s status, d time.Duration)
 	case "drain":
 		return errors.Join(c.command(nil, "drain", n.Name), c.command(nil, "drain", n.Name, "--undo"))
 	case "term-node":
+		e.Down = append(e.Down, n.Addr)
 		err := syscall.Kill(n.PID, syscall.SIGTERM)
 		for start := now(); e.Note == kind && syscall.Kill(n.PID, 0) == nil && now()-start < time.Minute; {
 			time.Sleep(50 * ms)
@@ -293,6 +296,7 @@ func (c *conductor) strikeNode(e *event, kind string, s status, d time.Duration)
 		all = []node{n}
 	}
 	for _, n := range all {
+		e.Down = append(e.Down, n.Addr)
 		_ = syscall.Kill(n.PID, syscall.SIGKILL)
 	}
 	time.Sleep(500 * ms)

@@ -86,6 +86,10 @@ func judge(dir string) *court {
 		j.check("the cluster recovers", f.Err == "", f)
 	}
 	for _, e := range played {
+		if e.Op == "node" {
+			j.judgeNode(e)
+			continue
+		}
 		j.excusable(e.Op, e.Err == "", e.Err == "timely" && (during(j.faults, e.From, e.To, nil) || j.stalled(e.From, e.To, 0)), e)
 	}
 	byTable, byTxn := map[rowlock.Table][]*claim{}, map[string][]*claim{}

@@ -21,6 +21,7 @@ var lies = map[string][]string{
 	"slow-victim":          {"cycle broken in 2 s"},
 	"false-errors":         {"no abort without a cause", "abort is final", "limit for a reason", "unavailable for a reason", "errors are of a known kind"},
 	"no-grants":            {"failover in 6 s"},
+	"no-fault":             {"no node dies unasked"},
 }
 
 // distort changes what is asked.

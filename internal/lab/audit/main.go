@@ -102,8 +102,11 @@ func tellLies(s settings) error {
 			defer func() { <-slots }()
 			s := s
 			s.lie, s.dir = lie, filepath.Join(s.dir, lie)
-			if lie == "no-grants" {
+			switch lie {
+			case "no-grants":
 				s.faults = "pause-node"
+			case "no-fault":
+				s.faults = "kill-node"
 			}
 			errs[i] = errors.Join(os.Mkdir(s.dir, 0o755), conduct(s))
 			j := judge(s.dir)

@@ -47,7 +47,7 @@ func of(ns ...int) (k keys) {
 
 func number(k rowlock.Key) int { n, _ := k.Int(); return int(n) }
 
-// An event is one line of the record: a call, a scene's outcome, a fault, a stall or a reading of the clock.
+// An event is one line of the record: a call, a scene's outcome, a fault, a stall, a look at a node or a reading of the clock.
 // A call for locks is written twice, first without To, so that a killed client leaves its open calls behind.
 type event struct {
 	Op       string
@@ -70,6 +70,7 @@ type event struct {
 	Note     string        `json:",omitempty"`
 	Shards   keys          `json:",omitempty"` // where a fault may abort
 	Client   string        `json:",omitempty"` // whom a fault may abort
+	Down     []string      `json:",omitempty"` // the addresses of the nodes that a fault ends or cuts off
 }
 
 type recorder struct {
