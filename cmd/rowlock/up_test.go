@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"net"
 	"os"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"rowlock/internal/api"
 	"rowlock/internal/folder"
@@ -36,7 +34,7 @@ func startUp(t *testing.T, dir string, flags ...string) upProcess {
 		up.Process.Signal(syscall.SIGTERM)
 		up.Wait()
 	})
-	up.until("cluster.json is there", func() bool { return len(up.nodes()) > 0 })
+	localtest.Eventually(t, "cluster.json is there", func() bool { return len(up.nodes()) > 0 })
 	return up
 }
 
@@ -46,15 +44,6 @@ func (up upProcess) nodes() []local.Node {
 		up.t.Fatal(err)
 	}
 	return file.Nodes
-}
-
-func (up upProcess) until(what string, holds func() bool) {
-	up.t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > time.Minute {
-			up.t.Fatalf("gave up waiting until %s", what)
-		}
-	}
 }
 
 // ask runs a command against the first node.
@@ -96,7 +85,7 @@ func TestUpServesRestartsAndStops(t *testing.T) {
 
 	old := up.nodes()
 	syscall.Kill(old[2].PID, syscall.SIGKILL)
-	up.until("n2 is back", func() bool { return up.nodes()[2].PID != old[2].PID && listens(old[2]) })
+	localtest.Eventually(t, "n2 is back", func() bool { return up.nodes()[2].PID != old[2].PID && listens(old[2]) })
 
 	up.Process.Signal(syscall.SIGINT)
 	if err := up.Wait(); err != nil || listens(old[0]) || listens(old[2]) {
@@ -113,7 +102,7 @@ func TestNodesDieWithUpAndABackupOutlivesThem(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup.json")
 	up.ask("backup", backup)
 	up.Process.Kill()
-	up.until("the node is gone", func() bool { return !listens(up.nodes()[0]) })
+	localtest.Eventually(t, "the node is gone", func() bool { return !listens(up.nodes()[0]) })
 
 	// The same backup, restored twice, never gives the same epochs.
 	for _, epoch := range []string{"10002", "20002"} {
@@ -157,12 +146,6 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 		"drain --addr LIVE":                                         "no other node can take its shards",
 		"restore --dir NEW " + filepath.Join(live.Dir, "node.json"): "not a rowlock backup",
 	} {
-		args := strings.Fields(strings.NewReplacer("NEW", t.TempDir(), "FREE", free.Addr, "LIVE", live.Addr).Replace(line))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		out, err := exec.CommandContext(ctx, localtest.Binary(t), args...).CombinedOutput()
-		cancel()
-		if err == nil || strings.Count(string(out), "\n") != 1 || !strings.Contains(string(out), want) {
-			t.Errorf("%s: ended with %v and printed %q, want one line with %q", line, err, out, want)
-		}
+		localtest.WantMistake(t, strings.NewReplacer("NEW", t.TempDir(), "FREE", free.Addr, "LIVE", live.Addr).Replace(line), want)
 	}
 }

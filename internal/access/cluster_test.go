@@ -1,7 +1,6 @@
 package access_test
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -182,13 +180,7 @@ func testMistakes(t *testing.T, c *local.Cluster) {
 		"certs client ../x --dir PKI": "cannot be the name",
 		"certs node x --dir PKI":      "host",
 	} {
-		args := strings.Fields(strings.NewReplacer(append(names, "NEW", t.TempDir())...).Replace(line))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		out, err := exec.CommandContext(ctx, localtest.Binary(t), args...).CombinedOutput()
-		cancel()
-		if err == nil || strings.Count(string(out), "\n") != 1 || !strings.Contains(string(out), want) {
-			t.Errorf("%s: ended with %v and printed %q, want one line with %q", line, err, out, want)
-		}
+		localtest.WantMistake(t, strings.NewReplacer(append(names, "NEW", t.TempDir())...).Replace(line), want)
 	}
 }
 
@@ -226,15 +218,6 @@ func TestOnlyANodeCanPoseAsANode(t *testing.T) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(200 * time.Millisecond) {
-		if time.Since(began) > time.Minute {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
 func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{TLS: true, Nodes: 3, Shards: 3})
@@ -255,7 +238,7 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 			must(t, errors.Join(err, os.WriteFile(filepath.Join(c.Certs(name), certs.BundleFile), bundle, 0o644)))
 		}
 		for _, n := range before {
-			eventually(t, n.Name+" has the bundle", func() bool {
+			localtest.Eventually(t, n.Name+" has the bundle", func() bool {
 				log, _ := os.ReadFile(n.Log)
 				if renewed := strings.Count(string(log), "the CA bundle has changed"); renewed > changes {
 					t.Fatalf("%s renewed its member %d times for %d changes", n.Name, renewed, changes)
@@ -277,7 +260,7 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 	}
 	// A key that does not fit its certificate changes nothing.
 	must(t, os.WriteFile(filepath.Join(c.Certs("n0"), certs.KeyFile), nil, 0o600))
-	eventually(t, "n0 says so", func() bool {
+	localtest.Eventually(t, "n0 says so", func() bool {
 		log, _ := os.ReadFile(before[0].Log)
 		return strings.Contains(string(log), "keeping the certificates in use")
 	})

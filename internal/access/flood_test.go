@@ -84,7 +84,7 @@ func TestAFloodLeavesANightRunning(t *testing.T) {
 			defer flooding.Wait()
 			defer stop()
 			// The night's own clients arrive when the node is already full.
-			eventually(t, "the flood is up", func() bool { return opened.Load() > 2*files })
+			localtest.Eventually(t, "the flood is up", func() bool { return opened.Load() > 2*files })
 			if open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID)); len(open) > files*9/10 {
 				t.Errorf("the node has %d of its %d files open", len(open), files)
 			}

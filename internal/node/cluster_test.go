@@ -30,8 +30,7 @@ type cluster struct {
 	admin api.Client
 }
 
-// patience is how long a test waits for what should take a few seconds. Benchmarks say how many.
-const patience = time.Minute
+const patience = localtest.Patience
 
 func start(t testing.TB, cfg local.Config) cluster {
 	return cluster{Cluster: localtest.Start(t, cfg), TB: t}
@@ -55,11 +54,7 @@ func (c cluster) must(err error) {
 
 func (c cluster) eventually(what string, holds func() bool) {
 	c.Helper()
-	for began := time.Now(); !holds(); time.Sleep(25 * time.Millisecond) {
-		if time.Since(began) > patience {
-			c.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	localtest.Eventually(c.TB, what, holds)
 }
 
 // status waits until the cluster is ready.

@@ -11,6 +11,7 @@ import (
 	"rowlock"
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
+	"rowlock/internal/wire"
 )
 
 func TestLosingTheLeaderAbortsOnlyItsOwnTransactions(t *testing.T) {
@@ -54,7 +55,7 @@ func TestANodeThatRestartsInsideItsLeaseNeverServesItsOldEpoch(t *testing.T) {
 	client := c.dial()
 	old, fence := c.hold(client, 0)
 	c.must(c.Kill(0))
-	if _, next := c.hold(client, 0); next>>43 <= fence>>43 || old.Err() == nil {
+	if _, next := c.hold(client, 0); next>>wire.FenceCountBits <= fence>>wire.FenceCountBits || old.Err() == nil {
 		t.Errorf("fence %#x followed %#x, whose holder has the error %v", next, fence, old.Err())
 	}
 }

@@ -9,12 +9,17 @@ import (
 
 var seeds = flag.Int("seeds", 300, "how many seeds to try")
 
-func TestEveryPromiseHolds(t *testing.T) {
-	counts, violations := Sweep(t.Context(), 1, *seeds, runtime.GOMAXPROCS(0))
+func sweep(t *testing.T, first uint64, seeds int) Counts {
+	counts, violations := Sweep(t.Context(), first, seeds, runtime.GOMAXPROCS(0))
 	for _, v := range violations {
 		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
 	}
 	t.Log(counts)
+	return counts
+}
+
+func TestEveryPromiseHolds(t *testing.T) {
+	counts := sweep(t, 1, *seeds)
 	// A workload that no longer reached these would pass for nothing.
 	for _, n := range []int{counts.Moves, counts.Coarsened, counts.Staged, counts.Victims, counts.Passes, counts.Aborts, counts.Unavailable} {
 		if n < 50 {
@@ -24,11 +29,7 @@ func TestEveryPromiseHolds(t *testing.T) {
 }
 
 func TestEveryPromiseHoldsWhenSweepsRaceProbes(t *testing.T) {
-	counts, violations := Sweep(t.Context(), firstEagerSeed, *seeds/4, runtime.GOMAXPROCS(0))
-	for _, v := range violations {
-		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
-	}
-	if t.Log(counts); counts.Swept < 20 {
+	if sweep(t, firstEagerSeed, *seeds/4).Swept < 20 {
 		t.Fatal("too little happened")
 	}
 }

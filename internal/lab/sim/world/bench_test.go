@@ -3,140 +3,18 @@
 package world
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
-	"rowlock/internal/locktable"
-	"rowlock/internal/wire"
 )
 
 // These benchmarks measure the finding of cycles. Their times are virtual, so they count the network and the timers
 // but no computing, and are the same on every machine. Run them with: go test -bench . -benchtime 1x -cpu 1
-
-// A bed is 16 nodes with 64 shards, 16 clients, and a count of what detection costs them.
-type bed struct {
-	*World
-	messages, bytes int
-	waits           int
-	seq             uint64
-	broken          []time.Duration // from each ring's closing call to a victim's error
-	onVerdict       func(*Node, *Client)
-}
-
-func newBed(seed uint64, roundTrip time.Duration) *bed {
-	d := new(bed)
-	d.World = New(Config{
-		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
-	}, rand.New(rand.NewPCG(seed, 0)), d)
-	d.run(time.Second)
-	for range 16 {
-		d.AddClient(holder.DefaultLease)
-	}
-	d.run(time.Second)
-	for _, c := range d.Clients {
-		for table := range 64 {
-			t := d.begin(c)
-			t.lock(table, keyspace.Shared, 0, func(error) { t.release() })
-		}
-	}
-	d.run(time.Second)
-	return d
-}
-
-func (d *bed) run(length time.Duration) {
-	for end := d.Now + length; d.Now < end; {
-		d.Step()
-	}
-}
-
-func (d *bed) Requested(_ *Client, r *wire.Request) {
-	if r.Op == wire.Op_PROBE || r.Op == wire.Op_FORK {
-		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
-	}
-}
-
-func (d *bed) Replied(n *Node, c *Client, r *wire.Reply) {
-	if r.Status == wire.Status_DEADLOCK && d.onVerdict != nil {
-		d.onVerdict(n, c)
-	}
-	if r.Kind == wire.Kind_NUDGE || r.Kind == wire.Kind_PROBED {
-		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
-	}
-	if r.WaitedNs > 0 {
-		d.waits++
-	}
-}
-
-func (d *bed) Finished(c *holder.Call) { c.Data.(func())() }
-func (*bed) Ended(*holder.Txn)         {}
-func (*bed) Opened(*Node, int)         {}
-func (*bed) NodeStepped(*Node)         {}
-func (*bed) ClientStepped(*Client)     {}
-
-type txn struct {
-	holder.Txn
-	client *Client
-}
-
-func (d *bed) begin(c *Client) *txn {
-	d.seq++
-	return &txn{holder.Txn{Seq: d.seq, Born: int64(d.seq)}, c}
-}
-
-func (d *bed) anyClient() *Client { return d.Clients[d.Rand.IntN(len(d.Clients))] }
-
-func (t *txn) start(c *holder.Call, invalid error, then func(error)) {
-	must(0, invalid)
-	c.Data = func() { t.client.After(0, func() { then(c.Err) }) }
-	t.client.After(0, func() { t.client.Holder.Start(&t.Txn, c, t.client.Clock()) })
-}
-
-func (t *txn) lock(table int, mode keyspace.Mode, key int, then func(error)) {
-	c := new(holder.Call)
-	t.start(c, c.SetLock(64, keyspace.Table(table), mode, false, []keyspace.Key{keyspace.Int(int64(key))}), then)
-}
-
-func (t *txn) release() {
-	c := new(holder.Call)
-	c.SetRelease()
-	t.start(c, nil, func(error) {})
-}
-
-// ring has n transactions take a key each. Once all have, it calls closing, and each asks for the next one's.
-func (d *bed) ring(n int, closing func(members []*txn, tables []int)) {
-	members, tables, held := make([]*txn, n), make([]int, n), 0
-	closeRing := func() {
-		closing(members, tables)
-		closed := d.Now
-		for i, t := range members {
-			t.lock(tables[(i+1)%n], keyspace.Exclusive, 0, func(err error) {
-				if t.release(); errors.Is(err, deadlock.Err) || errors.Is(err, holder.ErrUnavailable) {
-					d.broken = append(d.broken, d.Now-closed)
-				}
-			})
-		}
-	}
-	for i := range members {
-		members[i] = d.begin(d.anyClient())
-		tables[i] = 64*int(d.seq) + d.Rand.IntN(64)
-		members[i].lock(tables[i], keyspace.Exclusive, 0, func(error) {
-			if held++; held == n {
-				closeRing()
-			}
-		})
-	}
-}
-
-func atOnce([]*txn, []int) {}
 
 // measure runs for so long, and reports what that cost each second. The CPU is the whole simulation's.
 func (d *bed) measure(b *testing.B, length time.Duration) {

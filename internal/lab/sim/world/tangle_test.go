@@ -5,7 +5,6 @@ package world
 import (
 	"errors"
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
@@ -77,64 +76,6 @@ func BenchmarkTangle(b *testing.B) {
 			report(b, d.broken, 1) // of the ring beside it
 		})
 	}
-}
-
-// 2,000 transfers a second read and then write two of 1,000 accounts, as in `rowlock bench bank`.
-// They go on for 6 s, and after the first a quarter of the nodes pause for 1 s.
-func BenchmarkBankAfterAPause(b *testing.B) {
-	for seed := range uint64(3) {
-		b.Run(fmt.Sprint("seed=", seed), func(b *testing.B) {
-			d := newBed(seed, 200*time.Microsecond)
-			began, open, victims, slow := d.Now, 0, 0, time.Duration(0)
-			account := func() int { return int(math.Pow(1+d.Rand.Float64()*(math.Pow(1001, 0.2)-1), 5)) } // Zipf 0.8
-			for range 12_000 {
-				from, to := account(), account()
-				for to == from {
-					to = account()
-				}
-				open++
-				d.After(d.Between(0, 6*time.Second), func() {
-					due := d.Now
-					d.transfer(d.begin(d.anyClient()), [2]int{from, to}, 0, time.Millisecond, &victims, func() {
-						if open--; d.Now-due > time.Second {
-							slow = d.Now - began
-						}
-					})
-				})
-			}
-			d.run(time.Second)
-			for _, n := range d.Nodes[12:] {
-				d.Pause(&n.Process, time.Second)
-			}
-			d.run(7 * time.Second)
-			b.ReportMetric(float64(open), "unfinished")
-			b.ReportMetric(float64(victims), "victims")
-			b.ReportMetric(slow.Seconds(), "last-slow-s")
-			b.ReportMetric(float64(d.messages), "msgs")
-		})
-	}
-}
-
-// transfer takes its four locks from the given step on, and tries again after a while, keeping its age.
-func (d *bed) transfer(t *txn, accounts [2]int, step int, backoff time.Duration, victims *int, done func()) {
-	if step == 4 {
-		t.client.After(time.Millisecond, t.release)
-		done()
-		return
-	}
-	account, mode := accounts[step%2], []keyspace.Mode{keyspace.Shared, keyspace.Exclusive}[step/2]
-	t.lock(account%64, mode, account, func(err error) {
-		if err == nil {
-			d.transfer(t, accounts, step+1, backoff, victims, done)
-			return
-		}
-		if t.release(); errors.Is(err, deadlock.Err) {
-			*victims++
-		}
-		next := d.begin(t.client)
-		next.Born, next.Carried = t.Born, t.Locked()
-		d.After(d.Between(0, backoff), func() { d.transfer(next, accounts, 0, min(2*backoff, 500*time.Millisecond), victims, done) })
-	})
 }
 
 // chain has n transactions take a key each, and all but the last ask for the next one's. Each releases once it has that.
