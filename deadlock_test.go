@@ -235,10 +235,17 @@ func TestRunRetriesUntilEveryTransferIsDone(t *testing.T) {
 	t.Parallel()
 	c, accounts := dial(t, shared), []rowlock.Table{newTable(), newTable(), newTable()}
 	var attempts atomic.Int64
-	var workers sync.WaitGroup
+	var workers, reading sync.WaitGroup
 	const transfers = 8 * 20
+	reading.Add(8)
 	for worker := range 8 {
+		// Nobody writes until all have read, so the first attempts are sure to deadlock.
+		haveRead := sync.OnceFunc(func() {
+			reading.Done()
+			reading.Wait()
+		})
 		workers.Go(func() {
+			defer haveRead()
 			for i := range transfers / 8 {
 				err := c.Run(t.Context(), func(ctx context.Context, txn *rowlock.Txn) error {
 					attempts.Add(1)
@@ -248,6 +255,7 @@ func TestRunRetriesUntilEveryTransferIsDone(t *testing.T) {
 								return err
 							}
 						}
+						haveRead()
 					}
 					return nil
 				})

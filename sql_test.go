@@ -58,15 +58,24 @@ func setTable(t testing.TB, table rowlock.Table, flags ...string) {
 // awaitLimit returns once every owner of table lets a transaction share limit keys and no more.
 func awaitLimit(t testing.TB, c *rowlock.Client, table rowlock.Table, limit int) {
 	t.Helper()
-	fits := func(from int64, n int) bool {
+	// A sharded table has an owner for each shard, and each learns of a change by itself.
+	byShard := map[int][]rowlock.Key{}
+	for k, left := int64(-1e9), c.Shards(); left > 0; k++ {
+		shard := table.ShardOf(rowlock.Int(k), c.Shards())
+		if byShard[shard] = append(byShard[shard], rowlock.Int(k)); len(byShard[shard]) == limit+1 {
+			if left--; !table.IsSharded() {
+				break
+			}
+		}
+	}
+	fits := func(keys []rowlock.Key) bool {
 		txn := c.Begin()
 		defer release(t, txn)
-		_, err := txn.TryLock(soon(t), table, rowlock.Shared, ints(sequence(from, n)...)...)
+		_, err := txn.TryLock(soon(t), table, rowlock.Shared, keys...)
 		return err == nil
 	}
-	eventually(t, "the new limit", func() bool { return fits(-1e9, limit) && !fits(-1e9, limit+1) })
-	if table.IsSharded() {
-		time.Sleep(settle) // that has asked only the first shard's owner for certain
+	for _, keys := range byShard {
+		eventually(t, "the new limit", func() bool { return fits(keys[:limit]) && !fits(keys[:limit+1]) })
 	}
 }
 

@@ -98,7 +98,11 @@ func TestAlertsFireWhenTheyShould(t *testing.T) {
 
 func TestEveryAlertHasItsSection(t *testing.T) {
 	guide := string(must(os.ReadFile("../../docs/troubleshooting.md")))
-	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(must(os.ReadFile(rules))), -1) {
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(must(os.ReadFile(rules))), -1)
+	if len(alerts) == 0 {
+		t.Fatal("there are no alerts")
+	}
+	for _, alert := range alerts {
 		if !strings.Contains(guide, "\n### "+alert[1]+"\n") {
 			t.Errorf("the guide does not say what to do about %s", alert[1])
 		}

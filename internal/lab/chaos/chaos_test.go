@@ -89,7 +89,7 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 	defer server.Close()
 	go history.ServeTime(server)
 	dir := t.TempDir()
-	var recorders sync.WaitGroup
+	var parts []Traffic
 	for part, cluster := range []*local.Cluster{localtest.Start(t, local.Config{Shards: 4}), localtest.Start(t, local.Config{Shards: 4})} {
 		conn, err := net.Dial("udp", server.LocalAddr().String())
 		if err != nil {
@@ -101,8 +101,16 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 		if traffic.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
 			t.Fatal(err)
 		}
+		if err := Prepare(t.Context(), traffic.Seeds[0]); err != nil {
+			t.Fatal(err)
+		}
+		parts = append(parts, traffic)
+	}
+	// Only now, so that a cluster that is slow to prepare does not miss the other's two seconds.
+	var recorders sync.WaitGroup
+	for _, traffic := range parts {
 		recorders.Go(func() {
-			if err := errors.Join(Prepare(t.Context(), traffic.Seeds[0]), traffic.Record(t.Context(), io.Discard)); err != nil {
+			if err := traffic.Record(t.Context(), io.Discard); err != nil {
 				t.Error(err)
 			}
 		})
