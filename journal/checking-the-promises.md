@@ -171,20 +171,26 @@ A stepped clock excused nothing. [scale.md](../docs/scale.md#faults-on-separate-
 | 680500f | the same, with the recorder fixed | 1,306,427 | 44 | none | 321 |
 | 559c5ec | 3, 5 min, all | 688,055 | 56 | none | 288 |
 | 559c5ec | 2, 150 s, harmless | 423,295 | 35 | none | 21 |
-| 559c5ec | 41, 4 min, all, crowds | 1,272,461 | 44 | **6** of "unavailable for a reason", in 3 scenes: open | 297 |
+| 559c5ec | 41, 4 min, all, crowds | 1,272,461 | 44 | **6** of "unavailable for a reason", in 3 scenes: a missed kill | 297 |
 | 559c5ec | 5, 230 s, separate machines, crowds | 1,185,121 | 10 | **6** scenes kill: the check's mistake | 173 |
 | 559c5ec | the same, with that fixed | 1,162,766 | 10 | none, but **a node crashed** in the cluster beside it | 159 |
 | 3329e91 | 1, 100 s, all | 227,893 | 18 | none | 99 |
+| ec6fb86 | 41, 4 min, all, crowds | 1,308,455 | 44 | none | 311 |
 
-Nothing but scenes was excused. `--lies` caught all 14 at 680500f and at 559c5ec. The slowest failover in these runs took 3.4 s.
+Nothing but scenes was excused, except two waits on cycles in the last run. `--lies` caught all 14 at 680500f and at 559c5ec, and all 15 at 7b2294e. The slowest failover in these runs took 3.4 s.
 
 **The bug.** As a partition healed, a node's etcd member stopped, and a read then reached it on a connection that was still open. etcd panics on that, which ended the whole node.
 No record showed it, because the shards failed over; `rowlock status` listed six nodes. Now a stopped member refuses requests (3329e91). Without the fix, its test panics in the same place.
-Only the last run above is later than that fix.
+Only the last two runs above are later than that fix.
 
-**Open: a kill that meets a fault.** A client was mute for 1.8 s, just when it had to release a transaction that an operator had killed. So the owner cut it off 2 s after the kill, as
-[troubleshooting.md](../docs/troubleshooting.md) says, and refused it for 2.55 s. That ended 2.2 s after the fault, and the check allows 1.5 s. No answer was wrong, but six calls failed with `ErrUnavailable`.
-Neither side has been changed, so the check can fail like this again. The cure is to let a client back in once it shows that it knows of the kill.
+**A kill that meets a fault.** A client was mute for 1.8 s, just when it had to release a transaction that an operator had killed. So the owner cut it off 2 s after the kill,
+and refused it for 2.55 s. That ended 2.2 s after the fault, and the check allows 1.5 s. No answer was wrong, but six calls failed with `ErrUnavailable`.
+The limit stayed, and [owners no longer cut anyone off for a kill](looking-at-a-live-node.md#a-client-that-misses-a-kill) (ec6fb86). The seed does not fix the timing, so one clean run proves little:
+`TestAClientThatMissedAKillCarriesOnAtOnce` makes the case in virtual time, and fails on the earlier code.
+
+**A node that dies unasked** is now a finding (7b2294e), which makes up for df62736 below. Each node's port is tried every 50 ms, by the conductor or, on separate machines, by each client.
+It may fail only during a fault that lists its address in `Down`, or just after; a timeout is also excused by a stall of the watcher. So faults that are written by hand must list the nodes that they end or cut off.
+The lie `no-fault` leaves a kill out of the record, and is caught although the node is started again at once. So was a drained node that was killed beside a client with `--addr`, which no other check saw.
 
 **Where this check was wrong.**
 
@@ -200,4 +206,4 @@ These two changes, and one to the other checker, were then read by someone who w
 | df62736, commands to a live node | Only read. It was wrong to blame a kill that was sent to a destroyed machine, and the scene expects all that it did. **Not as strict in one point**: it passes over any node that takes no connection in 200 ms, so one that died unasked no longer fails a kill by chance. On separate machines nothing else notices that. |
 | 90c669c, a victim's cycle by breadth | The old search was not wrong, and both give the same counts on a history from 200 machines: 40 late cycles of 26,140, in 38 s before and 40 s after. **Not quite as strict**: both judge only one cycle through a victim, so a short one that a fault excuses now always hides a longer one that is late, where before that depended on the order of the grants. In a script whose clients call `Err` every 50 ms, only the old search reported such a cycle at 2.005 and 2.045 s; at 2.135 and 2.285 s both versions did, since the scan for standing cycles is unchanged. Since then, cycles old enough to be late are sought in the old way again, and only younger ones by breadth. |
 
-**Still not checked here:** TLS, the public API, restores, stalled disks, an overloaded owner, large tangles, full rate and full scale. Nor does either record notice a node that dies unasked.
+**Still not checked here:** TLS, the public API, restores, stalled disks, an overloaded owner, large tangles, full rate and full scale.

@@ -60,6 +60,20 @@ would end a transaction that had been harmless for an hour. A client that ignore
 patience, and 2 s more until it can no longer trust its lease. With that second wait taken out, `TestKill` shows the lock
 handed on while its holder had 1.8 s of trust left.
 
+## A client that misses a kill
+
+At first that second wait was made by cutting the client off for 2.55 s. [The audit](checking-the-promises.md#the-last-check) showed what that costs an honest client that was only mute at the wrong moment:
+its other transactions failed after the fault was over. Under a long lease they also kept their locks meanwhile, and no probe could reach them, so their cycles stood.
+
+| option | |
+| --- | --- |
+| let it back in when it releases | Not built. It releases only 0.9 s after it learns, to allow for undoing. |
+| rely on the order of the link, and never stop the lease | Not built. It is safe for any client that reads what it is sent, but the locks would go while a lease that covers them still runs. |
+| **keep the link, and give no lease until it says that it knows** | Chosen (ec6fb86). It costs an honest client one round trip, and probes pass all the while. |
+
+A client that never says so loses the locks 4.05 s after the kill, as before. One that says so and does not release loses them 2 s later.
+The rewrite also closed a hole: locks that arrived with a moved shard could be taken while the last owner's lease on them still ran.
+
 ## What the console costs
 
 It asks one node every second, which asks the others and shares the answer among all who ask within 0.8 s. A hidden tab
