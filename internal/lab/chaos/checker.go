@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"rowlock/internal/lab/check"
 	"rowlock/internal/lab/local"
@@ -18,9 +19,10 @@ import (
 // The checker has a process of its own, with few threads and a low priority. After a fault its heap can reach
 // gigabytes, and collecting that must take no time from the proxies in this process, nor the whole machine.
 func (r *run) startChecker() (verdict func() (*check.Report, error), err error) {
-	cmd := exec.CommandContext(r.ctx, r.Binary, "check", "--follow", "--json", fmt.Sprint("--stalls=", r.Stalls), r.historyDir())
+	cmd := exec.CommandContext(r.ctx, r.Binary, "check", "--follow", "--json", fmt.Sprint("--stalls=", r.Stalls),
+		fmt.Sprint("--huge-pages=", time.Duration(r.Faults)*r.Gap > time.Minute), r.historyDir())
 	var stdout, stderr bytes.Buffer
-	cmd.Stdout, cmd.Stderr, cmd.Env = &stdout, &stderr, append(os.Environ(), "GOMAXPROCS=4")
+	cmd.Stdout, cmd.Stderr, cmd.Env = &stdout, &stderr, append(os.Environ(), "GOMAXPROCS=6")
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/history"
 )
 
@@ -28,21 +29,29 @@ type grants struct {
 	until clock.Time
 }
 
-func (g *grants) note(k *call) {
-	if now := k.answer.At.Earliest; now > g.until {
-		g.tick, g.until = slices.Index(g.asked[:], slices.Min(g.asked[:])), now.Add(servedTick)
+// A service is a call that was granted.
+type service struct {
+	table           keyspace.Table
+	client          uint64
+	asked, answered clock.Time
+	first           bool // of its transaction
+}
+
+func (g *grants) note(k service) {
+	if k.answered > g.until {
+		g.tick, g.until = slices.Index(g.asked[:], slices.Min(g.asked[:])), k.answered.Add(servedTick)
 	}
 	g.asked[g.tick] = max(g.asked[g.tick], k.asked)
 }
 
-func (tb *table) noteServed(k *call) {
+func (tb *table) noteServed(k service) {
 	if tb.id.IsSharded() {
 		return
 	}
-	s := tb.served[k.txn.id.Client]
+	s := tb.served[k.client]
 	if s == nil {
 		s = &served{}
-		tb.served[k.txn.id.Client] = s
+		tb.served[k.client] = s
 	}
 	if s.all.note(k); k.first {
 		s.first.note(k)
@@ -71,6 +80,7 @@ func (c *Checker) judgeWait(k *call) {
 	if k.answer != nil {
 		end = k.answer.At.Latest
 	}
+	k.judged = end
 	// The evidence is the calls that a wrong lock could have blocked, whether or not one did.
 	promise := Freed
 	if slices.ContainsFunc(k.table.spans, func(r *claim) bool { return r.txn != k.txn }) {
@@ -83,7 +93,7 @@ func (c *Checker) judgeWait(k *call) {
 		return
 	}
 	c.report.Waits++
-	c.agenda.add(end, func() {
+	c.agenda.Add(end, func() {
 		if c.isBlind(period{k.asked, end}) {
 			c.report.Unjudged++
 			return

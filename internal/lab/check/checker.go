@@ -17,10 +17,12 @@ package check
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/agenda"
 	"rowlock/internal/lab/history"
 )
 
@@ -39,7 +41,7 @@ type Config struct {
 	Stalls time.Duration
 	// From is set if the events begin only RunUp before it. Earlier violations are then not counted.
 	From clock.Time
-	// List, if set, is given a line on each violation and each excused cycle, as it is found.
+	// List, if set, is given a line on each violation and each excused cycle, as it is found. Run calls it from two goroutines.
 	List func(line string)
 }
 
@@ -62,8 +64,8 @@ type Checker struct {
 	fences fenceCache
 	stalls stalls
 
-	agenda   agenda
-	retired  []*txn // those whose waits are still remembered, oldest first
+	agenda   agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
+	retired  []*txn                            // those whose waits are still remembered, oldest first
 	searches int
 	nextScan clock.Time
 	blind    []period // when a source whose last calls were lost may have been in anyone's way
@@ -112,11 +114,17 @@ func (c *Checker) Add(e *history.Event) {
 	}
 }
 
-// AddAll takes the next events. Given about a hundred at a time, it is much faster than Add.
-func (c *Checker) AddAll(events []*history.Event) {
-	c.warm(events)
-	for _, e := range events {
-		c.Add(e)
+// take is Add for many, and much faster.
+func (c *Checker) take(steps []step) {
+	for steps := range slices.Chunk(steps, warmSize) {
+		c.warm(steps)
+		for _, s := range steps {
+			if s.event != nil {
+				c.Add(s.event)
+			} else {
+				c.table(s.served.table).noteServed(s.served)
+			}
+		}
 	}
 }
 
@@ -133,7 +141,10 @@ func (c *Checker) Finish() *Report {
 }
 
 func (c *Checker) advance(now clock.Time) {
-	c.agenda.runUntil(now)
+	for c.agenda.DueBefore(now) {
+		_, judge := c.agenda.Pop()
+		judge()
+	}
 	if c.now = now; now >= c.nextScan && now != never {
 		c.nextScan = now.Add(scanEvery)
 		c.findStandingCycles()

@@ -70,17 +70,22 @@ func extentOf(r keyspace.Range) (e extent) {
 
 func (e extent) overlaps(o extent) bool { return e.lo <= o.hi && o.lo <= e.hi }
 
+func (c *Checker) table(id keyspace.Table) *table {
+	tb := c.tables[id]
+	if tb == nil {
+		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]*served{}}
+		c.tables[id] = tb
+	}
+	return tb
+}
+
 func (c *Checker) holding(t *txn, id keyspace.Table) *holding {
 	for _, h := range t.holdings {
 		if h.table.id == id {
 			return h
 		}
 	}
-	tb := c.tables[id]
-	if tb == nil {
-		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]*served{}}
-		c.tables[id] = tb
-	}
+	tb := c.table(id)
 	h := &holding{table: tb, index: len(tb.holdings)}
 	h.calls = h.firstCalls[:0]
 	tb.extents = append(tb.extents, extent{lo: 1<<64 - 1})

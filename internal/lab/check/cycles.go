@@ -35,7 +35,8 @@ type cycleSearch struct {
 	id     int
 	since  clock.Time
 	member func(*txn) bool
-	home   *txn // if not nil, the cycle must pass through it
+	home   *txn      // if not nil, the cycle must pass through it
+	held   []*member // some of home's claims
 	path   []link
 }
 
@@ -90,6 +91,7 @@ func (s *cycleSearch) follows(l link) bool {
 // Here path has the link by which each transaction was reached, at its depth.
 func (s *cycleSearch) around(home *txn) (cycle []link) {
 	home.search, home.depth, s.path = s.id, 0, []link{{}}
+	s.held = home.crowded(make([]*member, 0, fewClaims))
 	for i, t := 0, home; i < len(s.path); i++ {
 		if i > 0 {
 			t = s.path[i].holder.txn
@@ -98,7 +100,7 @@ func (s *cycleSearch) around(home *txn) (cycle []link) {
 		if !found {
 			continue
 		}
-		for cycle = []link{last}; t != home; t = s.path[t.depth].waiter.txn {
+		for cycle, t = []link{last}, last.waiter.txn; t != home; t = s.path[t.depth].waiter.txn {
 			cycle = append(cycle, s.path[t.depth])
 		}
 		slices.Reverse(cycle)
@@ -107,7 +109,7 @@ func (s *cycleSearch) around(home *txn) (cycle []link) {
 	return nil
 }
 
-// spread adds to the path those whom t waits for, unless one of them is home.
+// spread adds to the path those whom t waits for, until one of them is home or is seen to wait for it.
 func (s *cycleSearch) spread(t, home *txn) (toHome link, found bool) {
 	for _, k := range t.open {
 		if k.ask.At.Latest > s.since {
@@ -120,10 +122,43 @@ func (s *cycleSearch) spread(t, home *txn) (toHome link, found bool) {
 				return l, true
 			default:
 				o.search, o.depth, s.path = s.id, len(s.path), append(s.path, l)
+				if back, found := s.shortcut(o); found {
+					return back, true
+				}
 			}
 		}
 	}
 	return link{}, false
+}
+
+// shortcut finds most links from t to home without going through all the holders of a hot key.
+func (s *cycleSearch) shortcut(t *txn) (toHome link, found bool) {
+	for _, k := range t.open {
+		for _, m := range k.members[:min(len(k.members), fewClaims)] {
+			for _, held := range s.held {
+				if l := (link{k, &held.claim}); m != nil && m.crowd == held.crowd && s.follows(l) {
+					return l, true
+				}
+			}
+		}
+	}
+	return link{}, false
+}
+
+const fewClaims = 8
+
+// crowded fills some with claims that t was granted in crowds.
+func (t *txn) crowded(some []*member) []*member {
+	for _, h := range t.holdings {
+		for _, k := range h.calls {
+			for _, m := range k.members {
+				if m != nil && m.crowd != nil && k.granted() && len(some) < cap(some) {
+					some = append(some, m)
+				}
+			}
+		}
+	}
+	return some
 }
 
 // findStandingCycles looks for cycles whose members all counted on their locks, and all waited, for too long.
@@ -203,12 +238,12 @@ func (c *Checker) listWhenBroken(verdict string, cycle []link, closed clock.Time
 		}
 		if end > at && !c.finished {
 			at = at.Add(scanEvery)
-			c.agenda.add(at, look)
+			c.agenda.Add(at, look)
 			return
 		}
 		c.list(verdict, describe(cycle, closed), fmt.Sprint("stood for ", round(min(end, c.now).Sub(closed))), how)
 	}
-	c.agenda.add(at, look)
+	c.agenda.Add(at, look)
 }
 
 func (c *Checker) noteExcused(cycle []link, standing period, why string) {

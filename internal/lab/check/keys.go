@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 )
 
@@ -94,16 +95,24 @@ func (c *Checker) stakeKeys(k *call) {
 			}
 			g.join(k, nth, c.now)
 		}
-		for _, r := range near {
-			if r.span.Contains(key) {
-				c.introduce(k.keptClaim(nth), r, nil)
+		near = slices.DeleteFunc(near, func(r *claim) bool {
+			if !r.span.Contains(key) {
+				return false
 			}
-		}
+			c.introduce(k.keptClaim(nth), r, nil)
+			return !r.caresWhichKey(c.now)
+		})
 	}
 	if k.staked == 0 {
 		c.keys.calls.remove(k.id)
 		h.calls = h.calls[:len(h.calls)-1]
 	}
+}
+
+// caresWhichKey reports whether a judgement may yet ask which keys of a call were in a range's way. If not, one stands
+// for all: a settlement that starts again passes millions of keys under the range that it failed to release.
+func (r *claim) caresWhichKey(now clock.Time) bool {
+	return r.kind != coarsened && (r.judged >= now || len(r.txn.open) > 0)
 }
 
 func (c *Checker) dropKey(k *call, nth int, hash uint64) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,14 +40,12 @@ func TestScripts(t *testing.T) {
 			want, _, _ := strings.Cut(title, ":")
 			caught[want] = true
 			t.Run(title, func(t *testing.T) {
-				c := New(Config{Settings: history.Settings{Default: history.Limits{Budget: 3}}})
-				for events := range slices.Chunk(parse(t, body), 3) {
-					c.AddAll(events)
-				}
-				report := c.Finish()
-				for name, p := range promises {
-					if broken := report.Verdicts[p].Violations > 0; broken != (name == want) {
-						t.Errorf("%s: broken is %v\n%v", name, broken, report)
+				for _, sides := range []int{1, 2} {
+					report := judge(t, body, sides)
+					for name, p := range promises {
+						if broken := report.Verdicts[p].Violations > 0; broken != (name == want) {
+							t.Errorf("%s: broken is %v\n%v", name, broken, report)
+						}
 					}
 				}
 			})
@@ -57,6 +56,22 @@ func TestScripts(t *testing.T) {
 			t.Errorf("no history breaks %q", name)
 		}
 	}
+}
+
+func judge(t *testing.T, script string, sides int) *Report {
+	events := parse(t, script)
+	fill := func([]*history.Event) (some []*history.Event, _ error) {
+		some, events = events, nil
+		return some, nil
+	}
+	report, err := run(t.Context(), fill, Config{Settings: history.Settings{Default: history.Limits{Budget: 3}}}, sides)
+	if errors.Is(err, errBothSides) {
+		return judge(t, script, 1)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
 }
 
 func parse(t *testing.T, script string) (events []*history.Event) {

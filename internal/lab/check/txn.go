@@ -45,6 +45,7 @@ type call struct {
 	ask, answer *history.Event
 	asked       clock.Time // at the earliest
 	dequeued    clock.Time // at the latest, if its owner's answer shows it
+	judged      clock.Time // when its wait is, or was
 	search      int        // the last search for a victim's cycle that came by
 	mode        keyspace.Mode
 	isGranted   bool
@@ -102,7 +103,7 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 	if k.ask != nil {
 		k = new(call)
 	}
-	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, mode: e.Mode, overlapped: h.unsure, first: first}
+	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first}
 	for _, other := range t.open {
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
@@ -153,7 +154,7 @@ func (c *Checker) grant(k *call) {
 	c.holdKeys(k)
 	c.checkRanges(k)
 	c.checkBound(k)
-	k.table.noteServed(k)
+	k.table.noteServed(service{k.table.id, k.txn.id.Client, k.asked, k.answer.At.Earliest, k.first})
 }
 
 func (c *Checker) released(t *txn, e *history.Event) {
@@ -170,7 +171,7 @@ func (c *Checker) retireAfter(t *txn, gone clock.Time) {
 		return
 	}
 	t.gone = gone
-	c.agenda.add(gone, func() {
+	c.agenda.Add(gone, func() {
 		if *c.txns.cell(t.id) != t {
 			return
 		}

@@ -22,7 +22,7 @@ func (c *Checker) judgeVictim(k *call) {
 	wait.from = min(wait.from, k.ask.At.Earliest)
 	// By then it is known which of the other members' calls were granted. A victim that was paused for long
 	// may have been on a cycle that is forgotten.
-	c.agenda.add(wait.to.Add(time.Second), func() {
+	c.agenda.Add(wait.to.Add(time.Second), func() {
 		if c.isBlind(wait) || wait.to.Sub(max(wait.from, t.believedAt())) > linger-2*time.Second {
 			c.report.Unjudged++
 			return

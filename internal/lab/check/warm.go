@@ -12,6 +12,7 @@ import (
 // of the chain at a time for all of them. Nothing here changes a verdict.
 type warmer struct {
 	sum    byte // of all that was read, so that the compiler keeps the reads
+	events []*history.Event
 	cells  []**txn
 	owners []*txn
 	calls  []*call // those that will be granted, then those that will be dropped
@@ -21,7 +22,10 @@ type warmer struct {
 	crowds []*crowd
 }
 
-const cacheLine = 64
+const (
+	warmSize  = 128 // events
+	cacheLine = 64
+)
 
 func touch[T any](w *warmer, p *T) {
 	if p != nil {
@@ -43,12 +47,16 @@ func (w *warmer) read(p unsafe.Pointer, size uintptr) {
 	w.sum += sum
 }
 
-func (c *Checker) warm(events []*history.Event) {
+func (c *Checker) warm(steps []step) {
 	w := &c.warmer
-	w.cells, w.owners, w.calls = w.cells[:0], w.owners[:0], w.calls[:0]
-	for _, e := range events {
-		touch(w, e)
+	w.events, w.cells, w.owners, w.calls = w.events[:0], w.cells[:0], w.owners[:0], w.calls[:0]
+	for _, s := range steps {
+		if s.event != nil {
+			touch(w, s.event)
+			w.events = append(w.events, s.event)
+		}
 	}
+	events := w.events
 	for _, e := range events {
 		w.cells = append(w.cells, c.txns.cell(e.Txn))
 	}

@@ -23,6 +23,7 @@ type Merge struct {
 
 	roots   []string
 	window  Window
+	again   func() (*Merge, error)
 	running context.Context
 	listed  clock.Time // every file that has an event before this time is open
 	heads   heads
@@ -76,10 +77,10 @@ func Follow(running context.Context, paths ...string) (*Merge, error) {
 	return follow(running, Window{}, paths)
 }
 
-func follow(running context.Context, w Window, paths []string) (*Merge, error) {
-	m := &Merge{roots: paths, window: w}
+func follow(writing context.Context, w Window, paths []string) (*Merge, error) {
+	m := &Merge{roots: paths, window: w, again: func() (*Merge, error) { return follow(writing, w, paths) }}
 	open, closeAll := context.WithCancel(context.Background())
-	running, stop := context.WithCancel(running)
+	running, stop := context.WithCancel(writing)
 	m.running, m.open, m.close = running, open, func() { stop(); closeAll() }
 	err := m.list()
 	if err == nil && len(m.Paths) == 0 {
@@ -91,6 +92,9 @@ func follow(running context.Context, w Window, paths []string) (*Merge, error) {
 	}
 	return m, nil
 }
+
+// Again opens the same history at its beginning.
+func (m *Merge) Again() (*Merge, error) { return m.again() }
 
 func (m *Merge) list() (err error) {
 	m.listed = math.MaxInt64
@@ -150,6 +154,18 @@ func (m *Merge) Next() (*Event, error) {
 			return nil, err
 		}
 	}
+}
+
+// Fill appends the next events until there is no room, or no more.
+func (m *Merge) Fill(events []*Event) ([]*Event, error) {
+	for len(events) < cap(events) {
+		e, err := m.Next()
+		if e == nil {
+			return events, err
+		}
+		events = append(events, e)
+	}
+	return events, nil
 }
 
 func (m *Merge) take() *Event {

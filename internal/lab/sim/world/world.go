@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
+	"rowlock/internal/lab/agenda"
 	"rowlock/internal/locktable"
 	"rowlock/internal/owner"
 	"rowlock/internal/wire"
@@ -50,7 +51,7 @@ type World struct {
 	Faults  []*Fault
 
 	observer Observer
-	events   queue
+	events   agenda.Agenda[time.Duration, event]
 	etcd     etcd
 	conns    []*conn
 	dialled  int
@@ -77,10 +78,15 @@ func (w *World) Close() {
 	}
 }
 
+type event struct {
+	on *Process
+	do func()
+}
+
 // Step lets the next thing happen.
 func (w *World) Step() {
-	e := w.events.pop()
-	w.Now = e.at
+	at, e := w.events.Pop()
+	w.Now = at
 	switch p := e.on; {
 	case p == nil:
 		e.do()
@@ -96,7 +102,7 @@ func (w *World) Step() {
 }
 
 // After calls f in d, outside any process.
-func (w *World) After(d time.Duration, f func()) { w.events.push(event{at: w.Now + d, do: f}) }
+func (w *World) After(d time.Duration, f func()) { w.events.Add(w.Now+d, event{do: f}) }
 
 // Between returns a random duration from lo to hi.
 func (w *World) Between(lo, hi time.Duration) time.Duration {
@@ -143,7 +149,7 @@ func (p *Process) Paused() bool { return p.world.Now < p.resumes }
 
 // After calls f as a step of the process, in d or as soon after that as it runs.
 func (p *Process) After(d time.Duration, f func()) {
-	p.world.events.push(event{at: p.world.Now + d, on: p, do: f})
+	p.world.events.Add(p.world.Now+d, event{on: p, do: f})
 }
 
 // until returns how long it is, in truth, until the process's clock shows t.

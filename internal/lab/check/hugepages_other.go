@@ -1,0 +1,6 @@
+//go:build !linux
+
+package check
+
+// UseHugePages does nothing here.
+func UseHugePages() {}
