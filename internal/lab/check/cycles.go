@@ -35,8 +35,9 @@ type cycleSearch struct {
 	id     int
 	since  clock.Time
 	member func(*txn) bool
-	home   *txn      // if not nil, the cycle must pass through it
-	held   []*member // some of home's claims
+	allows func(link) bool // if not nil, only these
+	home   *txn            // if not nil, the cycle must pass through it
+	held   []*member       // some of home's claims
 	path   []link
 }
 
@@ -84,7 +85,8 @@ func (s *cycleSearch) through(k *call) []link {
 }
 
 func (s *cycleSearch) follows(l link) bool {
-	return len(l.holder.txn.open) > 0 && l.since() <= s.since && l.waiter.certainlyWants(l.holder)
+	return len(l.holder.txn.open) > 0 && l.since() <= s.since && l.waiter.certainlyWants(l.holder) &&
+		(s.allows == nil || s.allows(l))
 }
 
 // around returns a shortest cycle through home. Most victims are on a short one, in a tangle that takes long to walk.
@@ -161,25 +163,37 @@ func (t *txn) crowded(some []*member) []*member {
 	return some
 }
 
+// limit is how long a cycle may stand that no recorded fault excuses.
+func (c *Checker) limit() time.Duration { return cycleLimit + c.config.Stalls }
+
+func (t *txn) reported() bool {
+	return slices.ContainsFunc(t.open, func(k *call) bool { return k.reported })
+}
+
 // findStandingCycles looks for cycles whose members all counted on their locks, and all waited, for too long.
 func (c *Checker) findStandingCycles() {
 	alive := c.now.Add(-2 * scanEvery) // a recorder calls Err more often than that
-	s := cycleSearch{id: c.newSearch(), since: c.now.Add(-cycleLimit - c.config.Stalls)}
+	s := cycleSearch{id: c.newSearch(), since: c.now.Add(-c.limit())}
 	s.member = func(t *txn) bool {
-		return t.believedAt() >= alive && t.release == nil && !slices.ContainsFunc(t.open, func(k *call) bool { return k.reported })
+		return t.believedAt() >= alive && t.release == nil && !t.reported()
 	}
 	c.stuck = slices.DeleteFunc(c.stuck, func(t *txn) bool {
 		t.stuck = len(t.open) > 0 && s.member(t)
 		return !t.stuck
 	})
+	found := false
 	for _, t := range c.stuck {
 		if cycle := s.from(t); cycle != nil {
+			found = true
 			c.judgeCycle(cycle)
 			for _, l := range s.path {
 				l.waiter.txn.depth = offPath
 			}
 			s.path = nil
 		}
+	}
+	if found {
+		c.seekLate(c.stuck, s.member)
 	}
 }
 
@@ -193,8 +207,9 @@ func (c *Checker) judgeCycle(cycle []link) {
 	if stood <= cycleLimit {
 		return
 	}
-	extra, why := c.stalls.excuse(cycle, standing)
-	if stood <= cycleLimit+extra+c.config.Stalls {
+	faults := c.stalls.touching(cycle).excusing(standing.from, c.limit())
+	extra, why := faults.extra(standing.from), faults.why(standing.from)
+	if stood <= c.limit()+extra {
 		if stood > cycleLimit+extra {
 			why = strings.TrimSuffix(fmt.Sprintf("%v for stalls that were not recorded, and %s", c.config.Stalls, why), ", and ")
 		}
@@ -266,11 +281,11 @@ func (c *Checker) timeCycle(victim *call) (certain bool) {
 	t.open = append(t.open, victim)
 	defer func() { t.open = t.open[:len(t.open)-1] }()
 	member := func(o *txn) bool { return o == t || o.release == nil && !o.victim }
-	// An old cycle first, lest a young one hide it. The quick search is only for the young, which break no promise:
-	// among the old, the shortest may be excused while a longer one is not.
-	old := cycleSearch{id: c.newSearch(), since: c.now.Add(-cycleLimit - c.config.Stalls), member: member, home: t}
+	// An old cycle first, lest a young one hide it. The young break no promise, so any of them will do.
+	old := cycleSearch{id: c.newSearch(), since: c.now.Add(-c.limit()), member: member, home: t}
 	cycle := old.from(t)
-	if cycle == nil {
+	isOld := cycle != nil
+	if !isOld {
 		young := cycleSearch{id: c.newSearch(), since: c.now, member: member}
 		cycle = young.around(t)
 	}
@@ -279,6 +294,9 @@ func (c *Checker) timeCycle(victim *call) (certain bool) {
 	}
 	if c.report.Verdicts[Broken].Evidence++; !victim.reported {
 		c.judgeCycle(cycle)
+	}
+	if isOld && !victim.reported {
+		c.seekLate(c.behind(t, member), member)
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/lab/history"
 )
 
@@ -35,33 +36,78 @@ func (s stall) touches(l link) bool {
 	return s.host == 0 || host == 0 || host == s.host
 }
 
-// excuse returns how much longer than 2 s a cycle may be seen to stand, and why. There are two reasons.
+// touching returns those that touch a cycle.
+func (s stalls) touching(cycle []link) stalls {
+	return slices.DeleteFunc(slices.Clone(s), func(o stall) bool { return !slices.ContainsFunc(cycle, o.touches) })
+}
+
+// choices yields each way to divide s into those that touch a cycle and those that do not.
+func (s stalls) choices(yield func(touching, avoided stalls) bool) { s.choose(nil, nil, yield) }
+
+func (s stalls) choose(touching, avoided stalls, yield func(touching, avoided stalls) bool) (more bool) {
+	if len(s) == 0 {
+		return yield(touching, avoided)
+	}
+	return s[1:].choose(append(touching, s[0]), avoided, yield) &&
+		(s[0].host == 0 || s[1:].choose(touching, append(avoided, s[0]), yield))
+}
+
+// excusing returns those that came before a cycle was late.
+func (s stalls) excusing(closed clock.Time, limit time.Duration) (some stalls) {
+	for _, o := range s {
+		if o.to < closed {
+			continue
+		}
+		if o.from > closed.Add(limit+some.extra(closed)) {
+			break
+		}
+		some = append(some, o)
+	}
+	return some
+}
+
+// counted is the part of a stall that can excuse a cycle.
+func (s stall) counted(closed clock.Time) period {
+	from := max(s.from, closed)
+	return period{from, min(s.to, from.Add(stallLimit))}
+}
+
+// extra is how much longer than 2 s a cycle may be seen to stand. There are two reasons.
 //
 // A fault that was in force as the closing call was sent may have held that call up, so the cycle closed later
 // than its clients can tell. And rule 12 lets stalls that come one after another add up. One fault that comes later
 // is no excuse, since the 2 s have room for it. Time under several faults at once counts once.
-func (s stalls) excuse(cycle []link, standing period) (extra time.Duration, why string) {
-	var notes []string
-	counted, closing := standing.from, false
+func (s stalls) extra(closed clock.Time) (extra time.Duration) {
+	if len(s) < 2 && !s.heldUp(closed) {
+		return 0
+	}
+	until := closed
 	for _, o := range s {
-		if !o.overlaps(standing) || !slices.ContainsFunc(cycle, o.touches) {
-			continue
-		}
-		from := max(o.from, standing.from)
-		to := min(o.to, standing.to, from.Add(stallLimit))
-		extra += max(to.Sub(max(from, counted)), 0)
-		counted, closing = max(counted, to), closing || from.Sub(standing.from) <= scanEvery
-		notes = append(notes, fmt.Sprintf("%s (from %v to %v of it)", o.note, round(from.Sub(standing.from)), round(to.Sub(standing.from))))
+		p := o.counted(closed)
+		extra, until = extra+max(p.to.Sub(max(p.from, until)), 0), max(until, p.to)
 	}
-	switch {
-	case closing:
-		why = "its closing call may have been held up"
-	case len(notes) > 1:
-		why = "stalls came one after another"
-	default:
-		return 0, ""
+	return extra
+}
+
+func (s stalls) heldUp(closed clock.Time) bool {
+	return len(s) > 0 && s[0].from.Sub(closed) <= scanEvery
+}
+
+// why explains extra.
+func (s stalls) why(closed clock.Time) string {
+	extra, reason := s.extra(closed), "stalls came one after another"
+	if extra == 0 {
+		return ""
 	}
-	return extra, fmt.Sprintf("%v because %s: %s", round(extra), why, strings.Join(notes, "; "))
+	if s.heldUp(closed) {
+		reason = "its closing call may have been held up"
+	}
+	var notes []string
+	for _, o := range s {
+		p := o.counted(closed)
+		notes = append(notes, fmt.Sprintf("%s (from %v to %v of it)", o.note, round(p.from.Sub(closed)), round(p.to.Sub(closed))))
+	}
+	return fmt.Sprintf("%v because %s: %s", round(extra), reason, strings.Join(notes, "; "))
 }
 
 func round(d time.Duration) time.Duration { return d.Round(time.Millisecond) }
