@@ -207,11 +207,14 @@ func (d *directory) known() []string {
 	return addrs
 }
 
-// survey returns the seat of each node that may be a coordinator.
-func (d *directory) survey(ctx context.Context) (seats []record.Seat) {
+// survey returns the seat of each node that may be a coordinator, and whether all those of the roster answered.
+func (d *directory) survey(ctx context.Context) (seats []record.Seat, all bool) {
 	answers, _ := d.greet(ctx, d.known())
+	heard := map[string]bool{d.cfg.Advertise.Addr: true}
 	for _, h := range answers {
-		seats = append(seats, h.Seat)
+		if !heard[h.Addr] { // a node can be known by two names
+			seats, heard[h.Addr] = append(seats, h.Seat), true
+		}
 	}
-	return seats
+	return seats, !slices.ContainsFunc(d.identity().Roster.All(), func(n record.Node) bool { return !heard[n.Addr] })
 }

@@ -37,19 +37,20 @@ type Config struct {
 	// Roster returns the roster as this process has read it from etcd (empty until it has),
 	// and a channel that is closed when that changes. The node must remember it across a crash.
 	Roster func() (record.Roster, <-chan struct{})
-	// Survey asks the other nodes that may be coordinators for their seats.
-	Survey func(context.Context) []record.Seat
+	// Survey asks the other nodes that may be coordinators for their seats, and reports whether all of the roster's answered.
+	Survey func(context.Context) (seats []record.Seat, all bool)
 	Log    *slog.Logger
 }
 
 // A Keeper keeps a node's etcd member in step with the roster.
 type Keeper struct {
-	cfg       Config
-	lonely    clock.Time // since when it has found no quorum
-	suspect   []uint64   // voters to remove as soon as there is one
-	restarted types.ID   // the last member that had to announce itself again
-	bundle    string     // the CAs that the running member started with
-	outdated  clock.Time // since when there have been others
+	cfg        Config
+	lonely     clock.Time // since when it has found no quorum
+	leaderless clock.Time // since when its running member has known no leader
+	suspect    []uint64   // voters to remove as soon as there is one
+	restarted  types.ID   // the last member that had to announce itself again
+	bundle     string     // the CAs that the running member started with
+	outdated   clock.Time // since when there have been others
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
@@ -89,7 +90,7 @@ func (k *Keeper) Seat() record.Seat {
 		return k.disk
 	}
 	if k.joining {
-		// Until it has replayed the log, a new member takes everyone for a voter, itself too.
+		// Until it has replayed the log, a new member knows only the voters of the past.
 		return record.Seat{ID: uint64(k.etcd.Server.MemberID()), Running: true}
 	}
 	return runningSeat(k.etcd)
@@ -145,6 +146,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		roster, changed := k.cfg.Roster()
 		k.followBundle(ctx, roster)
+		k.stopIfStranded(ctx)
 		settled, err := k.step(ctx, roster)
 		pause := 20 * time.Millisecond
 		if err != nil && ctx.Err() == nil {
@@ -156,7 +158,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			stopped = e.Server.StopNotify()
 		}
 		again := time.After(pause)
-		if settled && k.cfg.Certs != nil && stopped != nil {
+		if settled && stopped != nil {
 			again = time.After(turn / 4)
 		} else if settled {
 			again = nil
@@ -294,8 +296,13 @@ func (k *Keeper) resume(ctx context.Context) error {
 	if seat.ID == 0 {
 		return errors.New("no quorum, and nothing on this disk")
 	}
-	others := k.cfg.Survey(ctx)
-	v := mayResume(seat, others, clock.Now().Sub(k.lonely))
+	others, all := k.cfg.Survey(ctx)
+	waited := clock.Now().Sub(k.lonely)
+	v := mayResume(seat, others, waited)
+	if lost := lostPartner(seat, others); lost != 0 && all && waited > doubt {
+		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")
+		v = verdict{start: true, lost: lost}
+	}
 	if !v.start {
 		return nil
 	}
@@ -303,7 +310,7 @@ func (k *Keeper) resume(ctx context.Context) error {
 	k.mu.Lock()
 	k.resumed = true
 	k.mu.Unlock()
-	err := skipTerms(k.cfg.Dir, others)
+	err := prepareDisk(k.cfg.Dir, others, v.lost)
 	if err == nil {
 		err = k.start("", false)
 	}
@@ -355,7 +362,8 @@ func (k *Keeper) Needed(ctx context.Context) bool {
 		return true // it is about to vote, perhaps as one of two
 	}
 	others := 0
-	for _, s := range k.cfg.Survey(ctx) {
+	seats, _ := k.cfg.Survey(ctx)
+	for _, s := range seats {
 		if s.Votes() && s.ID != seat.ID && slices.Contains(seat.Voters, s.ID) {
 			others++
 		}

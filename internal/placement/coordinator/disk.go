@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -101,9 +102,10 @@ func wipeDisk(dir string) error {
 // termMargin is how many elections may have been held that no log in reach knows of.
 const termMargin = 100
 
-// skipTerms moves the member in dir past every term that it may have forgotten. So it cannot vote twice in one,
+// prepareDisk moves the member in dir past every term that it may have forgotten. So it cannot vote twice in one,
 // and it ignores a leader that remembers more of its log than it does, whose heartbeat would make etcd panic.
-func skipTerms(dir string, others []record.Seat) error {
+// If a voter is lost, it also commits the whole log and that voter's removal.
+func prepareDisk(dir string, others []record.Seat, lost uint64) error {
 	dir = datadir.ToWALDir(dir)
 	snapshot, err := lastSnapshot(dir)
 	if err != nil {
@@ -113,7 +115,7 @@ func skipTerms(dir string, others []record.Seat) error {
 	if err != nil {
 		return err
 	}
-	_, state, _, err := w.ReadAll()
+	_, state, entries, err := w.ReadAll()
 	if err != nil {
 		w.Close()
 		if errors.Is(err, io.ErrUnexpectedEOF) {
@@ -125,6 +127,13 @@ func skipTerms(dir string, others []record.Seat) error {
 	for _, s := range others {
 		term = max(term, s.Term)
 	}
-	err = w.Save(&raftpb.HardState{Term: new(term + termMargin), Commit: new(state.GetCommit())}, nil)
+	state = &raftpb.HardState{Term: new(term + termMargin), Commit: new(state.GetCommit())}
+	var added []*raftpb.Entry
+	if lost != 0 {
+		state.Commit = new(snapshot.GetIndex() + uint64(len(entries)) + 1)
+		removal := pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &lost})
+		added = append(added, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: state.Term, Index: state.Commit, Data: removal})
+	}
+	err = w.Save(state, added)
 	return errors.Join(err, w.Close())
 }

@@ -57,7 +57,7 @@ func keepers(t *testing.T, n int) (ks []*Keeper) {
 		k := New(Config{
 			Dir: filepath.Join(t.TempDir(), "etcd"), Self: record.Node{Addr: ports.Addr, Etcd: ports.Etcd, Peer: ports.Peer},
 			ListenEtcd: ports.Etcd, ListenPeer: ports.Peer, Store: s, Log: slog.New(slog.DiscardHandler),
-			Survey: func(context.Context) []record.Seat { return nil },
+			Survey: func(context.Context) ([]record.Seat, bool) { return nil, false },
 		})
 		t.Cleanup(func() {
 			halt(k)
@@ -155,7 +155,7 @@ func TestAMemberThatResumesFromAnOldDiskOutlivesTheOldLeader(t *testing.T) {
 	must(t, ks[0].Found("test"))
 	seat(t, ks[1])
 	seat(t, k)
-	k.cfg.Survey = func(context.Context) []record.Seat { return []record.Seat{ks[1].Seat()} }
+	k.cfg.Survey = func(context.Context) ([]record.Seat, bool) { return []record.Seat{ks[1].Seat()}, false }
 	resumeAndCatchUp := func() {
 		eventually(t, "it starts from its disk", func() bool {
 			k.lonely = clock.Now() - clock.Time(2*doubt)

@@ -21,6 +21,7 @@ const (
 type verdict struct {
 	start  bool
 	absent []uint64 // the voters to remove afterwards, because they may know more than those that start
+	lost   uint64   // a voter to remove beforehand: see lostPartner
 }
 
 // mayResume decides for a member that has found no quorum for waited, given the other nodes' seats.

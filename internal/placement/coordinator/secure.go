@@ -87,6 +87,7 @@ func (k *Keeper) followBundle(ctx context.Context, roster record.Roster) {
 
 // spare reports whether every coordinator votes, or whether there is no quorum to keep.
 func (k *Keeper) spare(ctx context.Context, roster record.Roster) bool {
-	voting := slices.DeleteFunc(append(k.cfg.Survey(ctx), k.Seat()), func(s record.Seat) bool { return !s.Votes() })
+	others, _ := k.cfg.Survey(ctx)
+	voting := slices.DeleteFunc(append(others, k.Seat()), func(s record.Seat) bool { return !s.Votes() })
 	return len(voting) >= len(roster.Nodes) || k.running().Server.Leader() == 0 && clock.Now().Sub(k.outdated) > stuck
 }

@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/placement/record"
+)
+
+func TestWhenOneOfTwoVotersGoesOnAlone(t *testing.T) {
+	two, three := []uint64{1, 2}, []uint64{1, 2, 3}
+	self := record.Seat{ID: 1, Term: 5, Index: 90, Voters: two}
+	for _, c := range []struct {
+		name   string
+		self   record.Seat
+		others []record.Seat
+		lost   uint64
+	}{
+		{"the partner's disk is empty", self, []record.Seat{{}, {}}, 2},
+		{"it has an earlier member", self, []record.Seat{{ID: 7, Term: 4, Index: 50, Voters: []uint64{1, 7}}, {}}, 2},
+		{"the third was removed", self, []record.Seat{{}, {ID: 3, Term: 4, Index: 95, Voters: three}}, 2},
+		{"the third is joining", self, []record.Seat{{}, {ID: 3, Running: true}}, 2},
+		{"a learner is ahead", self, []record.Seat{{}, {ID: 3, Term: 5, Index: 91, Voters: two}}, 2},
+		{"the partner is there, however old", self, []record.Seat{{ID: 2, Term: 1, Index: 5, Voters: two}, {}}, 0},
+		{"its own disk is the old one", self, []record.Seat{{ID: 8, Term: 5, Index: 200, Voters: []uint64{8, 9}}, {}}, 0},
+		{"a running voter's log is not known", self, []record.Seat{{}, {ID: 3, Running: true, Term: 4, Voters: three}}, 0},
+		{"one of three may have missed a write", record.Seat{ID: 1, Term: 5, Index: 90, Voters: three}, []record.Seat{{}, {}}, 0},
+		{"it is no voter", record.Seat{ID: 3, Term: 5, Index: 90, Voters: two}, []record.Seat{{}, {}}, 0},
+		{"it has heard of nobody", self, nil, 0},
+	} {
+		if lost := lostPartner(c.self, c.others); lost != c.lost {
+			t.Errorf("%s: got %d, want %d", c.name, lost, c.lost)
+		}
+	}
+}
+
+func TestTwoVotersOutliveTheLossOfOneDisk(t *testing.T) {
+	t.Parallel()
+	ks := keepers(t, 2)
+	leader, follower := ks[0], ks[1]
+	must(t, leader.Found("test"))
+	seat(t, follower)
+	do := func(op clientv3.Op) (resp *clientv3.TxnResponse) {
+		eventually(t, "etcd answers", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			var err error
+			resp, err = leader.cfg.Store.Do(ctx, op)
+			return err == nil
+		})
+		return resp
+	}
+	do(clientv3.OpPut("key", "value"))
+	halt(leader)
+	must(t, leader.wipe())
+
+	follower.cfg.Survey = func(context.Context) ([]record.Seat, bool) { return []record.Seat{leader.Seat()}, true }
+	follower.cfg.Roster = func() (record.Roster, <-chan struct{}) { return record.Roster{}, nil }
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		follower.Run(ctx)
+		follower.readDisk()
+		close(stopped)
+	}()
+	defer func() {
+		stop()
+		<-stopped
+	}()
+	seat(t, leader)
+	if kvs := do(clientv3.OpGet("key")).Responses[0].GetResponseRange().Kvs; len(kvs) != 1 {
+		t.Fatalf("the last write is lost: %v", kvs)
+	}
+}
