@@ -103,7 +103,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 		default:
 			pause = backoff.AfterOutage()
 		}
-		if ended := sleep(ctx, rand.N(pause)); ended != nil {
+		if ended := clock.Sleep(ctx, rand.N(pause)); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
 		t = c.Begin(append(slices.Clip(opts), WithRetryOf(t))...)
@@ -128,14 +128,4 @@ func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) e
 func retryable(err error) bool {
 	return !errors.Is(err, holder.ErrClosed) &&
 		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -57,6 +57,17 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
+// Invalid is the refusal of a request that is wrong in itself, or nil if err is.
+func Invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Error{Status: http.StatusBadRequest, Message: err.Error()}
+}
+
+// ErrNotJoined is what a node says to most questions until it is part of a cluster.
+var ErrNotJoined = errors.New("this node has not joined: it waits for other nodes, or for a quorum of coordinators")
+
 var plain = &http.Client{Transport: &http.Transport{}}
 
 func get[T any](ctx context.Context, c Client, addr, path string) (T, error) {

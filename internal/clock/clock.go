@@ -1,7 +1,10 @@
 // Package clock is the monotonic time that leases are counted in.
 package clock
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Time is an instant on one process's monotonic clock. It means nothing to another process.
 type Time int64
@@ -20,3 +23,12 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
 // Discount shortens a lease for its holder, whose clock may run up to 2% slower than the grantor's.
 func Discount(lease time.Duration) time.Duration { return lease - lease/50 }
+
+// Sleep waits for d, or less if ctx ends, and returns the context's error.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

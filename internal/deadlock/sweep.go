@@ -13,14 +13,14 @@ const SweepPatience = 400 * time.Millisecond
 // A Sweep is one look at the waits of all owners. It takes three steps: gather, check, and deliver verdicts.
 // Requests and replies are listed by owner; nil is nothing to ask, or no answer.
 type Sweep struct {
-	nodes  []node // strongest first
-	checks []*wire.SweepRequest
-	cycles []cycle
-	passes []waiter
+	vertices []vertex // strongest first
+	checks   []*wire.SweepRequest
+	cycles   []cycle
+	passes   []waiter
 }
 
-// A node of the graph is a transaction, or one of its calls that only stands in a queue.
-type node struct {
+// A vertex of the graph is a transaction, or one of its calls that only stands in a queue.
+type vertex struct {
 	*wire.Member          // the heaviest that it was seen
 	calls        []waiter // whose edges lead from here
 	soft         bool
@@ -42,10 +42,10 @@ type check struct{ owner, index int }
 // Plan chooses victims from what was gathered. It returns the checks that their cycles need, or nil if there is no cycle.
 // They must not be sent before every owner has answered or been given up on.
 func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
-	s := &Sweep{nodes: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
+	s := &Sweep{vertices: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
 	asked := map[[2]int32]check{}
 	for _, members := range s.graph().cycles() {
-		victim := s.nodes[members[0]]
+		victim := s.vertices[members[0]]
 		if victim.soft {
 			s.passes = append(s.passes, victim.calls[0])
 			continue
@@ -54,7 +54,7 @@ func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
 		for i, v := range members {
 			edge := [2]int32{v, members[(i+1)%len(members)]}
 			if _, known := asked[edge]; !known {
-				asked[edge] = s.ask(s.nodes[v], s.nodes[edge[1]].Id)
+				asked[edge] = s.ask(s.vertices[v], s.vertices[edge[1]].Id)
 			}
 			checks = append(checks, asked[edge])
 		}
@@ -68,8 +68,8 @@ func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
 
 // rank lists each transaction once, strongest first. Calls that only stand in a queue come last,
 // so that a cycle through one of them is blamed on it, and has no victim.
-func rank(gathered []*wire.SweepReply) []node {
-	var txns, queued []node
+func rank(gathered []*wire.SweepReply) []vertex {
+	var txns, queued []vertex
 	places := map[TxnID]int{}
 	for owner, reply := range gathered {
 		for _, w := range reply.GetWaiters() {
@@ -78,18 +78,18 @@ func rank(gathered []*wire.SweepReply) []node {
 			}
 			i, known := places[IDOf(w.Member.Id)]
 			if !known {
-				i, places[IDOf(w.Member.Id)], txns = len(txns), len(txns), append(txns, node{Member: w.Member})
+				i, places[IDOf(w.Member.Id)], txns = len(txns), len(txns), append(txns, vertex{Member: w.Member})
 			} else if Weaker(txns[i].Member, w.Member) {
 				txns[i].Member = w.Member
 			}
 			if w.Soft {
-				queued = append(queued, node{w.Member, []waiter{{w, owner}}, true})
+				queued = append(queued, vertex{w.Member, []waiter{{w, owner}}, true})
 			} else {
 				txns[i].calls = append(txns[i].calls, waiter{w, owner})
 			}
 		}
 	}
-	strongerFirst := func(a, b node) int { return compareWeights(b.Member, a.Member) }
+	strongerFirst := func(a, b vertex) int { return compareWeights(b.Member, a.Member) }
 	slices.SortFunc(txns, strongerFirst)
 	slices.SortFunc(queued, strongerFirst)
 	return append(txns, queued...)
@@ -102,15 +102,15 @@ func (w waiter) hop() *wire.Hop {
 }
 
 func (s *Sweep) graph() graph {
-	g, places := make(graph, len(s.nodes)), make(map[TxnID]int32, len(s.nodes))
-	for v, n := range s.nodes {
+	g, places := make(graph, len(s.vertices)), make(map[TxnID]int32, len(s.vertices))
+	for v, n := range s.vertices {
 		if id := IDOf(n.Id); n.soft {
 			g[places[id]] = append(g[places[id]], int32(v))
 		} else {
 			places[id] = int32(v)
 		}
 	}
-	for v, n := range s.nodes {
+	for v, n := range s.vertices {
 		for _, w := range n.calls {
 			for i := range w.Stamps {
 				if h, waits := places[w.holder(i)]; waits {
@@ -123,7 +123,7 @@ func (s *Sweep) graph() graph {
 }
 
 // ask adds a check of an edge that the graph has.
-func (s *Sweep) ask(n node, holder *wire.TxnID) check {
+func (s *Sweep) ask(n vertex, holder *wire.TxnID) check {
 	for _, w := range n.calls {
 		for i, stamp := range w.Stamps {
 			if w.holder(i) == IDOf(holder) {

@@ -8,7 +8,6 @@ package inspect
 import (
 	"context"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -105,7 +104,7 @@ func filterOf(q api.Query) (owner.Filter, error) {
 	if q.Table != "" {
 		table, err := keyspace.ParseTable(q.Table)
 		if err != nil {
-			return f, invalid(err)
+			return f, api.Invalid(err)
 		}
 		f.Table = &table
 	}
@@ -118,14 +117,12 @@ func filterOf(q api.Query) (owner.Filter, error) {
 	for _, text := range q.Txns {
 		id, err := deadlock.ParseTxnID(text)
 		if err != nil {
-			return f, invalid(err)
+			return f, api.Invalid(err)
 		}
 		f.Txns[id] = true
 	}
 	return f, nil
 }
-
-func invalid(err error) error { return &api.Error{Status: http.StatusBadRequest, Message: err.Error()} }
 
 // A ranking keeps the first few of any number of items, in little space.
 type ranking[T any] struct {

@@ -57,7 +57,7 @@ func (in *Inspector) KillHere(_ context.Context, k api.Kill) (has bool, err erro
 	}
 	srv := in.config.Server()
 	if srv == nil {
-		return false, errNotJoined
+		return false, api.ErrNotJoined
 	}
 	srv.With(func(o *owner.Owner, now clock.Time) { has = o.Kill(id, reason, now) })
 	return has, nil
@@ -65,10 +65,10 @@ func (in *Inspector) KillHere(_ context.Context, k api.Kill) (has bool, err erro
 
 func parseKill(k api.Kill) (id deadlock.TxnID, reason string, err error) {
 	if id, err = deadlock.ParseTxnID(k.Txn); err != nil {
-		return id, "", invalid(err)
+		return id, "", api.Invalid(err)
 	}
 	if len(k.Reason) > 256 {
-		return id, "", invalid(errors.New("a reason has at most 256 bytes"))
+		return id, "", api.Invalid(errors.New("a reason has at most 256 bytes"))
 	}
 	if reason = "killed by an operator"; k.Reason != "" {
 		reason += ": " + k.Reason

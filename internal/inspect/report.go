@@ -3,7 +3,6 @@ package inspect
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -16,8 +15,6 @@ import (
 	"rowlock/internal/owner"
 	"rowlock/internal/server"
 )
-
-var errNotJoined = errors.New("this node has not joined its cluster")
 
 // A section boils a survey down to one part of a report.
 type section interface {
@@ -34,7 +31,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 	}
 	srv := in.config.Server()
 	if srv == nil {
-		return r, errNotJoined
+		return r, api.ErrNotJoined
 	}
 	wants := func(part api.Parts) bool { return strings.Contains(string(parts), string(part)) }
 	var sections []section

@@ -58,26 +58,17 @@ func accept[Q, T any](f func(context.Context, Q) (T, error)) http.HandlerFunc {
 	return answer(func(r *http.Request) (reply T, err error) {
 		var request Q
 		if err := json.NewDecoder(io.LimitReader(r.Body, 64<<10)).Decode(&request); err != nil {
-			return reply, invalid(err)
+			return reply, api.Invalid(err)
 		}
 		return f(r.Context(), request)
 	})
 }
 
-func invalid(err error) error {
-	if err == nil {
-		return nil
-	}
-	return &api.Error{Status: http.StatusBadRequest, Message: err.Error()}
-}
-
-var errNotJoined = errors.New("this node has not joined: it waits for other nodes, or for a quorum of coordinators")
-
 // freshMap reads the map from a quorum.
 func (n *node) freshMap(ctx context.Context) (*placement.Map, error) {
 	a := n.agent.Load()
 	if a == nil {
-		return nil, errNotJoined
+		return nil, api.ErrNotJoined
 	}
 	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
 	defer cancel()
@@ -90,7 +81,7 @@ func (n *node) getOwner(r *http.Request) (api.Owner, error) {
 		err = errors.New("a sharded table has keys in every shard")
 	}
 	if err != nil {
-		return api.Owner{}, invalid(err)
+		return api.Owner{}, api.Invalid(err)
 	}
 	m, err := n.freshMap(r.Context())
 	if err != nil {
@@ -121,7 +112,7 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 	if c.Table != record.Default {
 		table, err := keyspace.ParseTable(c.Table)
 		if err != nil {
-			return nil, invalid(err)
+			return nil, api.Invalid(err)
 		}
 		c.Table = table.String()
 	}
@@ -129,7 +120,7 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 	defer cancel()
 	err := placement.ChangeTable(ctx, n.store, c.Table, func(s *record.Settings) error {
 		*s = c.Apply(*s)
-		return invalid(s.Check())
+		return api.Invalid(s.Check())
 	})
 	if err != nil {
 		return nil, err
@@ -144,7 +135,7 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error) {
 	a := n.agent.Load()
 	if a == nil {
-		return none, errNotJoined
+		return none, api.ErrNotJoined
 	}
 	n.drained.Store(!d.Undo)
 	renew, cancel := context.WithTimeout(ctx, placement.Lease)
@@ -172,7 +163,7 @@ func (n *node) handOver(r *http.Request) (none struct{}, err error) {
 	shard, badShard := strconv.Atoi(query.Get("shard"))
 	epoch, badEpoch := strconv.ParseUint(query.Get("epoch"), 10, 64)
 	if badShard != nil || badEpoch != nil || shard < 0 || shard >= len(a.slots) {
-		return none, invalid(errors.New("no such shard or epoch"))
+		return none, api.Invalid(errors.New("no such shard or epoch"))
 	}
 	var snapshot []byte
 	if r.PathValue("step") == "stage" {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
 	"rowlock/internal/placement"
@@ -147,7 +148,7 @@ func (a *agent) settle(shard int) {
 		if settled {
 			return
 		}
-		if err != nil && sleep(a.ctx, 50*time.Millisecond) == nil {
+		if err != nil && clock.Sleep(a.ctx, 50*time.Millisecond) == nil {
 			a.node.log.Debug("a shard's step failed", "shard", shard, "err", err)
 		}
 	}
@@ -183,7 +184,7 @@ func (a *agent) open(shard int, s record.Shard) error {
 	if s.Inherit && !inherit {
 		// Clients still believe in locks that this node does not have: outwait them.
 		a.node.log.Error("a shard's locks were lost in a move", "shard", shard, "epoch", s.Epoch)
-		if err := sleep(a.ctx, placement.Lease); err != nil {
+		if err := clock.Sleep(a.ctx, placement.Lease); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/folder"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
@@ -57,7 +58,7 @@ func (n *node) discover(ctx context.Context) error {
 			n.log.Warn("waiting for other nodes", "join", n.cfg.Join, "expect", n.cfg.Expect)
 			told = true
 		}
-		if err := sleep(ctx, pause); err != nil {
+		if err := clock.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func (n *node) inspectionRoutes(mux *http.ServeMux) {
 	mux.Handle("GET /v1/node/report/{parts}", answer(func(r *http.Request) (api.Report, error) {
 		q, err := api.DecodeQuery(r.URL.Query())
 		if err != nil {
-			return api.Report{}, invalid(err)
+			return api.Report{}, api.Invalid(err)
 		}
 		return in.Report(r.Context(), api.Parts(r.PathValue("parts")), q)
 	}))
@@ -48,7 +48,7 @@ func query[T any](f func(context.Context, api.Query) (T, error)) http.HandlerFun
 	return answer(func(r *http.Request) (reply T, err error) {
 		q, err := api.DecodeQuery(r.URL.Query())
 		if err != nil {
-			return reply, invalid(err)
+			return reply, api.Invalid(err)
 		}
 		return f(r.Context(), q)
 	})
@@ -58,7 +58,7 @@ func query[T any](f func(context.Context, api.Query) (T, error)) http.HandlerFun
 func (n *node) members(ctx context.Context) (nodes []api.NodeStatus, shards int, err error) {
 	a := n.agent.Load()
 	if a == nil {
-		return nil, 0, errNotJoined
+		return nil, 0, api.ErrNotJoined
 	}
 	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowlock/internal/api"
+	"rowlock/internal/clock"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
 )
@@ -30,7 +31,7 @@ func (n *node) leave(ctx context.Context) {
 	err := n.awaitEmpty(ctx, a.in)
 	for began := time.Now(); err == nil && time.Since(began) < stall && n.keeper.Needed(ctx); {
 		if err = n.othersStay(ctx, a.in); err == nil {
-			err = sleep(ctx, 50*time.Millisecond)
+			err = clock.Sleep(ctx, 50*time.Millisecond)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -61,7 +62,7 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 		} else if time.Since(progress) > stall {
 			return fmt.Errorf("%d shards have not moved in %v; the node keeps trying, and its log says why", owned, stall)
 		}
-		if err := sleep(ctx, 50*time.Millisecond); err != nil {
+		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -84,7 +85,7 @@ func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error 
 		if time.Since(began) > time.Second && !slices.ContainsFunc(answers, func(h api.Hello) bool { return !h.Leaving }) {
 			break
 		}
-		if err := sleep(ctx, 50*time.Millisecond); err != nil {
+		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/access"
+	"rowlock/internal/clock"
 	"rowlock/internal/folder"
 	"rowlock/internal/gateway"
 	"rowlock/internal/placement"
@@ -217,7 +218,7 @@ func (n *node) member() record.Member {
 // keepInTouch looks for the coordinators while renewals fail, in case they have all been replaced.
 // Coordinators also keep greeting the founder, which may have lost its disk.
 func (n *node) keepInTouch(ctx context.Context) {
-	for round := 1; sleep(ctx, knockEvery) == nil; round++ {
+	for round := 1; clock.Sleep(ctx, knockEvery) == nil; round++ {
 		var addrs []string
 		if id := n.directory.identity(); id.Roster.Has(n.self.Addr) {
 			addrs = append(addrs, id.Founder)
@@ -231,14 +232,5 @@ func (n *node) keepInTouch(ctx context.Context) {
 			}
 		}
 		n.directory.greet(ctx, addrs)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

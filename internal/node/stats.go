@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"rowlock/internal/api"
+	"rowlock/internal/clock"
 	"rowlock/internal/server"
 )
 
@@ -55,7 +56,7 @@ func (n *node) stats() api.Stats {
 // measureLoads keeps the shards' call rates, which each renewal carries to the controller.
 func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
-	for sleep(ctx, time.Second) == nil {
+	for clock.Sleep(ctx, time.Second) == nil {
 		loads, after, now := map[int]float64{}, map[int]server.ShardStats{}, time.Now()
 		for _, s := range srv.Stats().Shards {
 			after[s.Shard] = s

@@ -21,7 +21,7 @@ import (
 func (n *node) ready() error {
 	a := n.agent.Load()
 	if a == nil {
-		return errNotJoined
+		return api.ErrNotJoined
 	}
 	m, _ := a.in.View.Map()
 	switch owned, served := len(m.Owned(a.in.ID)), len(a.server.Stats().Shards); {
@@ -42,7 +42,7 @@ func (n *node) getStatus(r *http.Request) (api.Status, error) { return n.status(
 func (n *node) status(ctx context.Context) (api.Status, error) {
 	s := api.Status{Cluster: n.directory.identity().Cluster, From: n.self.Name, Unanswered: []string{}}
 	m, census := &placement.Map{Roster: n.directory.identity().Roster}, placement.Census{}
-	err := errNotJoined
+	err := api.ErrNotJoined
 	if a := n.agent.Load(); a != nil {
 		ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 		defer cancel()

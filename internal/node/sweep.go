@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/api"
+	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
 	"rowlock/internal/server"
 	"rowlock/internal/wire"
@@ -27,7 +29,7 @@ const (
 func (n *node) sweepRoutes(mux *http.ServeMux) {
 	mux.Handle("POST /v1/node/sweep", answer(func(*http.Request) (struct{}, error) {
 		if n.agent.Load() == nil {
-			return struct{}{}, errNotJoined
+			return struct{}{}, api.ErrNotJoined
 		}
 		n.sweepSoon()
 		return struct{}{}, nil
@@ -39,7 +41,7 @@ func (n *node) sweepRoutes(mux *http.ServeMux) {
 			err = request.UnmarshalVT(body)
 		}
 		if err != nil {
-			return nil, invalid(err)
+			return nil, api.Invalid(err)
 		}
 		return n.sweepHere(r.Context(), &request).MarshalVT()
 	}))
@@ -84,7 +86,7 @@ func (n *node) askForSweeps(ctx context.Context, srv *server.Server) {
 		defer cancel()
 		return n.network.peers.AskForSweep(ctx, addr) == nil
 	}
-	for sleep(ctx, deadlock.SweepGap) == nil {
+	for clock.Sleep(ctx, deadlock.SweepGap) == nil {
 		select {
 		case <-srv.SweepWanted():
 		case <-ctx.Done():
@@ -113,7 +115,7 @@ func (n *node) sweepWhenAsked(ctx context.Context) {
 		if found {
 			n.sweepSoon()
 		}
-		_ = sleep(ctx, pace.Rest(began.Sub(ready), time.Since(began), found))
+		_ = clock.Sleep(ctx, pace.Rest(began.Sub(ready), time.Since(began), found))
 	}
 }
 
