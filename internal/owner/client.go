@@ -30,6 +30,18 @@ type Link struct {
 	echo   int64         // the client's clock in its latest request
 	heard  clock.Time    // when that request arrived
 	lease  time.Duration // what it earned
+
+	way    clock.Floor
+	behind bool
+}
+
+// standingQueue is how long a request must have waited for a node that had no rest, for its client to be told.
+const standingQueue = 5 * time.Millisecond
+
+// NoteDelay is told of a request that has just been read, and for how long the node has always had more to read.
+// It needs no common clock: what the two differ by beyond the least so far was spent on the way.
+func (l *Link) NoteDelay(r *wire.Request, busy time.Duration, now clock.Time) {
+	l.behind = l.way.Excess(now.Sub(clock.Time(r.Sent)), now) > standingQueue && busy > standingQueue
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -122,7 +134,7 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	if l == nil || l.closed {
 		return
 	}
-	r.Echo = l.echo
+	r.Echo, r.Behind = l.echo, l.behind
 	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
 	if o.ignoresKill(l.client) {
 		r.LeaseNs = 0

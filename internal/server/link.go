@@ -27,17 +27,13 @@ type link struct {
 	charged int64 // lock memory, guarded by server.mu
 	closing atomic.Bool
 	heard   atomic.Int64 // the clock.Time of its last request
-
-	// Guarded by server.mu. See noteDelay.
-	offset time.Duration
-	behind bool
 }
 
 func (l *link) Send(r *wire.Reply) {
 	if l.closing.Load() {
 		return
 	}
-	if r.Behind = l.behind; l.conn.Queue(r) {
+	if l.conn.Queue(r) {
 		l.server.dirty = append(l.server.dirty, l)
 	}
 	if !l.charge() {
@@ -149,32 +145,19 @@ func (l *link) read() error {
 	}
 }
 
-// standingQueue is how long a request must have waited for a node that had no rest, for its client to be told.
-const standingQueue = 5 * time.Millisecond
-
-// noteDelay needs no common clock: what the two differ by beyond the least so far was spent on the way.
-// That least creeps up, since clocks drift and routes change.
-func (l *link) noteDelay(r *wire.Request, quiet time.Duration, now clock.Time) {
-	offset := now.Sub(clock.Time(r.Sent))
-	if l.offset = min(offset, l.offset+quiet/256); r.Op == wire.Op_HELLO {
-		l.offset = offset
-	}
-	l.behind = offset-l.offset > standingQueue && l.server.poller.Busy(now) > standingQueue
-}
-
 // handle takes one message, and those that arrived with it.
 func (l *link) handle(message []byte) error {
 	s, request := l.server, &l.request
 	now := s.lockSoon()
 	defer s.unlock()
-	quiet := now.Sub(clock.Time(l.heard.Swap(int64(now))))
+	l.heard.Store(int64(now))
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
 		if n == 1 {
-			l.noteDelay(request, quiet, now)
+			l.state.NoteDelay(request, s.poller.Busy(now), now)
 		}
 		s.owner.Receive(l.state, request, now)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.

@@ -23,6 +23,7 @@ type pipe struct {
 	receive  func([]byte)
 	ended    func()
 	closed   bool
+	inTurn   bool // its reader has set time aside for the first packet
 	pumpOnce func()
 }
 
@@ -52,6 +53,10 @@ func (p *pipe) pump() {
 	}
 	if wait := max(p.held, p.packets[0].due) - w.Now; wait > 0 {
 		p.to.After(wait, p.pumpOnce)
+		return
+	}
+	if p.inTurn = !p.inTurn && p.to.Cost > 0; p.inTurn {
+		p.to.After(p.to.work(), p.pumpOnce)
 		return
 	}
 	b := p.packets[0].bytes
@@ -99,6 +104,7 @@ func (c *clientEnd) Close() { c.up.write(nil) }
 
 func (c *nodeEnd) Send(r *wire.Reply) {
 	c.node.world.observer.Replied(c.node, c.client, r)
+	c.node.work()
 	c.down.write(must(r.MarshalVT()))
 }
 
@@ -146,6 +152,7 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
+	k.far.NoteDelay(r, min(n.world.Now, n.busyUntil)-n.rested, n.Clock())
 	n.Owner.Receive(k.far, r, n.Clock())
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}

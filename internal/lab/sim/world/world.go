@@ -124,12 +124,14 @@ type Process struct {
 	Name string
 	Host Hosts
 	Dead bool
+	Cost time.Duration // of each message that a node reads or writes. Its connections take turns
 
-	world   *World
-	origin  clock.Time
-	rate    float64
-	resumes time.Duration
-	stepped func()
+	world             *World
+	origin            clock.Time
+	rate              float64
+	resumes           time.Duration
+	rested, busyUntil time.Duration
+	stepped           func()
 }
 
 // maxDrift keeps any two clocks just within the 2% that clock.Discount allows.
@@ -150,6 +152,16 @@ func (p *Process) Paused() bool { return p.world.Now < p.resumes }
 // After calls f as a step of the process, in d or as soon after that as it runs.
 func (p *Process) After(d time.Duration, f func()) {
 	p.world.events.Add(p.world.Now+d, event{on: p, do: f})
+}
+
+// work sets time aside for one message, and returns how long it is until that begins.
+func (p *Process) work() time.Duration {
+	now := p.world.Now
+	if p.busyUntil <= now {
+		p.rested, p.busyUntil = now, now
+	}
+	p.busyUntil += p.Cost
+	return p.busyUntil - p.Cost - now
 }
 
 // until returns how long it is, in truth, until the process's clock shows t.
