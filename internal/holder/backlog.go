@@ -3,7 +3,6 @@ package holder
 import (
 	"cmp"
 	"container/list"
-	"fmt"
 	"slices"
 	"time"
 
@@ -22,7 +21,6 @@ type backlog struct {
 	next    clock.Time // when the oldest may go
 	overdue int        // how many in a row have gone late
 	trend
-	refusal error
 }
 
 type heldBack struct {
@@ -64,11 +62,10 @@ func (h *Holder) holdBack(c *Call) bool {
 		return true
 	}
 	if s.backlog.line.Len() == 0 && s.open(h.now) {
-		s.link.window.sent(false, h.now)
 		return false
 	}
-	if err := s.overloaded(h.now); err != nil {
-		h.finish(c, err)
+	if s.backlogIsFull(h.now) {
+		h.finish(c, s.overload())
 		return true
 	}
 	h.enqueue(t, s, h.now, s.backlog.line.PushBack)
@@ -91,7 +88,7 @@ func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(any) *lis
 
 func (h *Holder) serveBacklog(s *shard) {
 	b := &s.backlog
-	b.served, b.next, b.trend, b.refusal = h.now, h.now, trend{since: h.now, length: b.line.Len()}, nil
+	b.served, b.next, b.trend = h.now, h.now, trend{since: h.now, length: b.line.Len()}
 	s.link.window.backlogs = append(s.link.window.backlogs, s)
 }
 
@@ -113,26 +110,37 @@ func (h *Holder) begin(t *Txn) {
 	}
 }
 
-// letThrough begins those whose time has come, as far as the window has room. Backlogs take turns, and share
-// half of it: after a failover one shard has one, and the others should not notice.
+// letThrough lets in those at the gate, and begins those whose time has come, as far as the window has room.
 func (h *Holder) letThrough(l *Link) {
-	w := &l.window
-	for early := 0; early < len(w.backlogs) && w.roomForBacklog() && !l.silent(h.now); {
-		s := w.backlogs[0]
-		w.backlogs = append(w.backlogs[1:], s)
-		b := &s.backlog
-		if early++; h.now < b.next {
+	for w := &l.window; !w.full() && !l.silent(h.now); w.gate.turns++ {
+		r := w.gate.oldest()
+		if (r == nil || w.gate.turns%gateTurns == 0) && h.beginNext(w) {
 			continue
+		} else if r == nil {
+			break
 		}
-		early = 0
-		first := b.oldest()
-		w.sent(true, h.now)
-		b.gone++
-		if h.begin(first.txn); b.line.Len() > 0 {
-			b.pace(first.since, h.ease.speedup(), h.now)
-		}
+		h.resend(r)
 	}
 	h.askForEcho(l)
+}
+
+// beginNext reports whether a backlog had one to begin. They take turns, and share half of the window:
+// after a failover one shard has one, and the others should not notice.
+func (h *Holder) beginNext(w *window) bool {
+	for i := 0; i < len(w.backlogs) && w.roomForBacklog(); i++ {
+		s := w.backlogs[0]
+		w.backlogs = append(w.backlogs[1:], s)
+		if b := &s.backlog; h.now >= b.next {
+			first := b.oldest()
+			w.after.late++
+			b.gone++
+			if h.begin(first.txn); b.line.Len() > 0 {
+				b.pace(first.since, h.ease.speedup(), h.now)
+			}
+			return true
+		}
+	}
+	return false
 }
 
 // pace sets the time of the oldest, given when the one came that has just gone.
@@ -147,16 +155,10 @@ func (b *backlog) pace(previous clock.Time, speedup float64, now clock.Time) {
 	}
 }
 
-// overloaded returns the error for a new transaction that is not to join the backlog.
-func (s *shard) overloaded(now clock.Time) error {
+// backlogIsFull reports whether a new transaction is to be refused.
+func (s *shard) backlogIsFull(now clock.Time) bool {
 	b := &s.backlog
-	if !s.bound || !b.refusing || b.line.Len() < b.drained || now.Sub(s.link.window.heard) > silentAfter {
-		return nil
-	}
-	if b.refusal == nil {
-		b.refusal = fmt.Errorf("%w: the owner of shard %d, at %s, is overloaded", ErrUnavailable, s.number, s.link.addr)
-	}
-	return b.refusal
+	return s.bound && b.refusing && b.line.Len() >= b.drained && now.Sub(s.link.window.heard) <= silentAfter
 }
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.

@@ -188,11 +188,15 @@ func (c *Call) firstPart() int {
 }
 
 // givesUpOn reports whether c should fail, now that the shard of st has been away for long.
-func (c *Call) givesUpOn(st *stake) bool {
+func (c *Call) givesUpOn(st *stake, overdue bool) bool {
 	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st }) {
 		return false
 	}
-	return !c.locks() || st.txn.holdsBeside(st.shard)
+	return !c.locks() || st.txn.holdsBeside(st.shard) || overdue && st.belief == held
+}
+
+func (t *Txn) hasAsked(s *shard) bool {
+	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.asked })
 }
 
 func (t *Txn) holdsBeside(s *shard) bool {

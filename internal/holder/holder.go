@@ -50,9 +50,10 @@ type Env interface {
 
 // Config is what never changes while a client runs.
 type Config struct {
-	Token []byte // wire.TokenLen secret bytes
-	Seeds []string
-	Lease time.Duration
+	Token  []byte // wire.TokenLen secret bytes
+	Seeds  []string
+	Lease  time.Duration
+	Window int // unless 0, the most that a link's window may grow to; the simulator narrows it to fill it
 }
 
 // A Holder is all the state of one client.

@@ -25,6 +25,7 @@ type Link struct {
 	generation uint64
 	welcomed   bool
 	trouble    error // why it last failed, or why the node serves nothing
+	overload   error // for those who are refused, made once
 
 	window     window
 	roundTrips roundTrips
@@ -32,6 +33,7 @@ type Link struct {
 	shards  []*shard   // those announced on this connection
 	trusted clock.Time // until when locks in them are safe
 
+	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
 	echo      clock.Time    // when the latest left that it has heard
 	timed     clock.Time    // when one of those after that left
@@ -45,7 +47,7 @@ type Link struct {
 func (h *Holder) link(addr string) *Link {
 	l := h.links[addr]
 	if l == nil {
-		l = &Link{addr: addr}
+		l = &Link{addr: addr, window: window{most: h.config.Window}}
 		h.links[addr] = l
 		h.roster = append(h.roster, l)
 	}
@@ -154,7 +156,7 @@ func (h *Holder) hangup(l *Link) {
 	}
 	l.conn.Close()
 	// An owner that seemed silent may only be behind, and a wide window would bury it again.
-	l.window = window{size: l.window.size, strained: l.window.strained}
+	l.window = window{size: l.window.size, most: l.window.most, strained: l.window.strained}
 	l.conn, l.welcomed, l.trusted, l.owedSince = nil, false, 0, 0
 }
 
@@ -165,8 +167,9 @@ func (h *Holder) newRequest(op wire.Op) *wire.Request {
 }
 
 func (h *Holder) send(l *Link, r *wire.Request) {
-	if r.Sent = int64(h.now); l.timed <= l.echo {
-		l.timed = h.now
+	l.sent = max(h.now, l.sent+1)
+	if r.Sent = int64(l.sent); l.timed <= l.echo {
+		l.timed = l.sent
 	}
 	if unheard := h.now.Sub(max(l.owedSince, l.heard)); l.owedSince != 0 && unheard > TickEvery {
 		r.UnheardNs = int64(unheard)

@@ -14,7 +14,7 @@ type request struct {
 	op      wire.Op
 	id      uint64
 	level   uint32
-	since   clock.Time // when it last left
+	since   clock.Time // when it last left, or else when it was made
 	sent    bool
 	forked  bool  // the owner knows that the transaction has other calls out
 	locked  int64 // the weight that the owner knows
@@ -81,13 +81,17 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		h.abandon(c, s.unavailable())
 		return
 	}
+	if s.gateIsJammed(h.now) && t.holdsBeside(s) && t.Locked() < heavy && !t.hasAsked(s) {
+		h.abandon(c, s.overload())
+		return
+	}
 	st := h.stake(t, s)
 	st.level = max(st.level, c.level)
 	r := &st.firstRequest
 	if r.stake != nil {
 		r = new(request)
 	}
-	*r = request{stake: st, call: c, op: op, level: c.level}
+	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now}
 	if c.table.IsSharded() && op != wire.Op_COUNT {
 		r.admit()
 	}
@@ -113,7 +117,7 @@ func (h *Holder) resend(r *request) {
 	if r.op == wire.Op_LOCK {
 		r.call.next = r.call.firstPart()
 	}
-	h.transmit(r)
+	h.sendRequest(r)
 	if t := r.stake.txn; r.waits() && len(t.calls) > 1 {
 		r.forked, t.changed = false, true
 		h.watch(t)
@@ -121,9 +125,14 @@ func (h *Holder) resend(r *request) {
 }
 
 func (h *Holder) transmit(r *request) {
-	if r.stake.shard.bound {
-		h.sendRequest(r)
+	st := r.stake
+	if !st.shard.bound || !st.asked && h.stopAtGate(r) {
+		return
 	}
+	if first := st.requests[0]; !st.asked && first != r {
+		h.resend(first) // from the gate: a stake's requests leave in order
+	}
+	h.sendRequest(r)
 }
 
 func (h *Holder) sendRequest(r *request) {
@@ -146,6 +155,9 @@ func (h *Holder) sendRequest(r *request) {
 		if c.table.IsSharded() {
 			r.fillInSums(out)
 		}
+	}
+	if !st.asked {
+		st.shard.link.window.sent(h.now)
 	}
 	r.sent, r.since, st.asked = true, h.now, true
 	h.sendFor(st, out)

@@ -1,8 +1,10 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/wire"
@@ -18,6 +20,7 @@ type shard struct {
 
 	trusted   clock.Time // what earlier connections promised
 	downSince clock.Time // 0 while all is well
+	resent    clock.Time // when the last request left that was sent again on binding
 
 	backlog   backlog
 	stakes    []*stake
@@ -33,9 +36,18 @@ func (s *shard) trustedUntil() clock.Time {
 	return s.trusted
 }
 
-func (s *shard) hopeless(now clock.Time) bool {
-	return s.downSince != 0 && now.Sub(s.downSince) >= giveUpAfter
+// caughtUp is false until the owner has read all that it was sent again. A new connection alone proves nothing:
+// one after another could renew the lease and never get as far as the call that closes a cycle.
+func (s *shard) caughtUp() bool { return s.bound && s.link.echo >= s.resent }
+
+func (s *shard) downFor(now clock.Time) time.Duration {
+	if s.downSince == 0 || s.caughtUp() && !s.link.silent(now) {
+		return 0
+	}
+	return now.Sub(s.downSince)
 }
+
+func (s *shard) hopeless(now clock.Time) bool { return s.downFor(now) >= giveUpAfter }
 
 func (s *shard) inUse() bool { return len(s.stakes) > 0 || s.backlog.line.Len() > 0 }
 
@@ -77,9 +89,10 @@ func (h *Holder) tend(s *shard) bool {
 	if s.bound && s.inUse() {
 		h.renew(s.link)
 		h.letThrough(s.link)
+		h.clearGate(s.link)
 		s.backlog.review(s.backlog.line.Len(), h.now)
 	}
-	if s.bound && !s.link.silent(h.now) {
+	if s.caughtUp() && !s.link.silent(h.now) {
 		s.downSince = 0
 		return true
 	}
@@ -88,9 +101,10 @@ func (h *Holder) tend(s *shard) bool {
 		h.dial(s.link)
 	}
 	if s.hopeless(h.now) {
-		err := s.unavailable()
+		// Had the lease not been renewed, it would by now have ended those that hold locks only here.
+		err, overdue := s.unavailable(), s.bound && s.downFor(h.now) >= h.config.Lease
 		for _, st := range s.awaited() {
-			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st) })
+			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, overdue) })
 		}
 	}
 	return false
@@ -208,17 +222,31 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	if a.Origin != s.origin {
 		h.startAfresh(s)
 	}
-	s.epoch, s.origin, s.link, s.bound, s.downSince = a.Epoch, a.Origin, l, true, 0
+	s.epoch, s.origin, s.link, s.bound = a.Epoch, a.Origin, l, true
 	l.shards = append(l.shards, s)
-	for _, st := range s.stakes {
-		for _, r := range st.requests {
-			h.resend(r)
-		}
+	if s.resent = 0; h.resendAll(s) {
+		l.renewed = h.now
+		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply
+		s.resent = l.sent
+	} else if s.downSince = 0; s.inUse() {
+		h.renew(l)
 	}
 	if s.backlog.line.Len() > 0 {
 		h.serveBacklog(s)
 	}
-	if s.inUse() {
-		h.renew(l)
+}
+
+// resendAll keeps the order in which the requests were made, and reports whether there were any.
+func (h *Holder) resendAll(s *shard) bool {
+	var all []*request
+	for _, st := range s.stakes {
+		all = append(all, st.requests...)
 	}
+	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
+	for _, r := range all {
+		if r.stake.asked || !h.stopAtGate(r) {
+			h.resend(r)
+		}
+	}
+	return len(all) > 0
 }

@@ -10,33 +10,39 @@ import (
 )
 
 // An owner that is sent more than it can read would fall further and further behind, until the renewals, releases
-// and probes in its queue came too late. So new transactions wait in a backlog instead, where they hold nothing.
-// Those that have begun are never held back.
+// and probes in its queue came too late. So new transactions wait in a backlog instead, where they hold nothing,
+// and those that hold locks elsewhere at the gate. Once a transaction has asked a shard, it is never held back there.
 const (
 	usualWindow             = 2048
-	leastWindow, mostWindow = 16, 32768
+	leastWindow, mostWindow = 1, 32768 // with hundreds of clients, even a few calls from each make a long queue
+	// A window does not shrink below this for old replies alone.
+	leastUnstrained = 128
 
 	// An owner that says for this long that it is behind has more than a hiccup. It is then believed at once,
 	// until it has not said so for strainLasts.
 	strainAfter = 50 * time.Millisecond
 	strainLasts = time.Second
+	// Round trips this long are too few to shrink the window gently.
+	farBehind = 50 * time.Millisecond
 	// A reply this old shrinks the window whatever the owner says: the client may be the one that is behind.
 	tooOld = 250 * time.Millisecond
 )
 
-// A window bounds the first calls that a node has not read yet. Any reply says how far it has read, by its echo.
+// A window bounds the first calls, of a transaction to a shard, that a node has not read yet.
+// Any reply says how far it has read, by its echo.
 // Other requests are not counted, or enough of them could keep the window shut for good.
 //
 // Its size is judged once a round trip. No fixed one suits both a node with 200 clients and a single busy client.
 type window struct {
 	before, after firstCalls // sent up to mark, and since
 	mark, latest  clock.Time // when they were
-	size          int
+	size, most    int
 	pressed       bool       // it has lacked room since mark
 	keptUp        clock.Time // when the owner last did not say that it was behind
 	strained      clock.Time // until when it is
 	asked, heard  clock.Time
 	backlogs      []*shard // those that have one, in the order of their turns
+	gate          gate
 }
 
 type firstCalls struct {
@@ -46,18 +52,18 @@ type firstCalls struct {
 
 func (w *window) unread() int { return w.before.all + w.after.all }
 
-func (w *window) limit() int { return cmp.Or(w.size, usualWindow) }
+func (w *window) limit() int { return min(cmp.Or(w.size, usualWindow), cmp.Or(w.most, mostWindow)) }
 
 func (w *window) full() bool { return w.unread() >= w.limit() }
 
 // roomForBacklog leaves half the window to the shards that have none: after a failover, those should not notice.
 // Nor can they keep it false, for if they fill the window they come to have backlogs too.
-func (w *window) roomForBacklog() bool { return w.before.late+w.after.late < w.limit()/2 && !w.full() }
+func (w *window) roomForBacklog() bool {
+	return w.before.late+w.after.late < (w.limit()+1)/2 && !w.full()
+}
 
-func (w *window) sent(late bool, now clock.Time) {
-	if w.after.all, w.latest = w.after.all+1, now; late {
-		w.after.late++
-	}
+func (w *window) sent(now clock.Time) {
+	w.after.all, w.latest = w.after.all+1, now
 	w.pressed = w.pressed || !w.roomForBacklog()
 }
 
@@ -73,8 +79,8 @@ func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	if echo < w.mark {
 		return
 	}
-	if w.before.all > 0 {
-		w.resize(behind, now.Sub(echo) > tooOld, now < w.strained)
+	if w.before.all > 0 || w.after.all > 0 && echo >= w.latest {
+		w.resize(behind, now.Sub(echo), now < w.strained)
 	}
 	w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
 	if echo >= w.latest {
@@ -83,17 +89,19 @@ func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	w.pressed = !w.roomForBacklog()
 }
 
-func (w *window) resize(behind, old, strained bool) {
-	switch size := w.limit(); {
+func (w *window) resize(behind bool, roundTrip time.Duration, strained bool) {
+	switch size, old := w.limit(), roundTrip > tooOld; {
+	case behind && strained && roundTrip > farBehind:
+		w.size = max(min(size, w.unread())/2, leastWindow)
 	case behind && strained:
 		w.size = max(min(size, 2*w.unread())*3/4, leastWindow)
 	case old && w.pressed:
-		w.size = max(size/2, min(size, 8*leastWindow))
+		w.size = max(size/2, min(size, leastUnstrained))
 	case behind || old:
 	case strained && w.pressed:
-		w.size = min(size+size/8, mostWindow)
+		w.size = size + size/8 + 1
 	case !strained && (w.pressed || size < usualWindow):
-		w.size = min(2*size, mostWindow)
+		w.size = 2 * size
 	}
 }
 
@@ -102,8 +110,13 @@ func (w *window) forget(s *shard) {
 }
 
 // askForEcho is needed because calls that stand in a queue get no reply. One request for it is out at a time.
+// An owner that is behind is first given the time to answer: with a window of one, each call would cost it another.
 func (h *Holder) askForEcho(l *Link) {
-	if w := &l.window; len(w.backlogs) > 0 && w.asked == 0 && !w.roomForBacklog() {
+	w := &l.window
+	if w.asked != 0 || h.now < w.strained && h.now.Sub(w.latest) < 2*l.roundTrips.queued {
+		return
+	}
+	if len(w.backlogs) > 0 && !w.roomForBacklog() || w.gate.oldest() != nil {
 		w.asked = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW))
 	}

@@ -11,12 +11,12 @@ import (
 func exchange(w *window, now *clock.Time, length time.Duration, most int, behind bool) {
 	for end := now.Add(length); *now < end; {
 		for n := 0; n < most && !w.full(); n++ {
-			w.sent(false, *now)
+			w.sent(*now)
 		}
 		sent := *now
 		*now = now.Add(time.Millisecond)
 		w.echoed(sent, behind, *now)
-		w.sent(false, *now) // so that the next round trip has a mark
+		w.sent(*now) // so that the next round trip has a mark
 		w.echoed(sent, behind, *now)
 	}
 }
@@ -30,7 +30,7 @@ func TestTheWindowIgnoresAHiccupAndFollowsAStrain(t *testing.T) {
 	if exchange(w, &now, 2*strainAfter, usualWindow, true); w.limit() != leastWindow {
 		t.Fatalf("under strain the window is %d", w.limit())
 	}
-	if exchange(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastWindow || w.limit() > 4*leastWindow {
+	if exchange(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastWindow || w.limit() > 16 {
 		t.Fatalf("just after the strain the window is %d, and it should grow with care", w.limit())
 	}
 	if exchange(w, &now, 2*strainLasts, 10, false); w.limit() < usualWindow {

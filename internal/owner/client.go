@@ -31,8 +31,10 @@ type Link struct {
 	heard  clock.Time    // when that request arrived
 	lease  time.Duration // what it earned
 
-	way    clock.Floor
-	behind bool
+	unanswered int // requests since the last reply
+	way        clock.Floor
+	queued     time.Duration // what the latest request spent in queues
+	behind     bool
 }
 
 // standingQueue is how long a request must have waited for a node that had no rest, for its client to be told.
@@ -41,7 +43,8 @@ const standingQueue = 5 * time.Millisecond
 // NoteDelay is told of a request that has just been read, and for how long the node has always had more to read.
 // It needs no common clock: what the two differ by beyond the least so far was spent on the way.
 func (l *Link) NoteDelay(r *wire.Request, busy time.Duration, now clock.Time) {
-	l.behind = l.way.Excess(now.Sub(clock.Time(r.Sent)), now) > standingQueue && busy > standingQueue
+	l.queued = l.way.Excess(now.Sub(clock.Time(r.Sent)), now)
+	l.behind = l.queued > standingQueue && busy > standingQueue
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -134,7 +137,7 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	if l == nil || l.closed {
 		return
 	}
-	r.Echo, r.Behind = l.echo, l.behind
+	r.Echo, r.Behind, l.unanswered = l.echo, l.behind, 0
 	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
 	if o.ignoresKill(l.client) {
 		r.LeaseNs = 0

@@ -207,7 +207,13 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 			o.work(s)
 		}
 	}
+	if l.unanswered++; l.unanswered > mostUnanswered {
+		o.send(l, o.newReply(wire.Kind_RENEWED))
+	}
 }
+
+// Calls that wait get no reply, and a client must not take a node that is reading thousands of them for a silent one.
+const mostUnanswered = 64
 
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	rec := l.client.records[recordKey{r.Txn, s.number}]

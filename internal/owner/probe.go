@@ -104,9 +104,12 @@ func (o *Owner) forwardProbe(to *record, p *wire.Probe, payer *deadlock.Allowanc
 	o.sendProbe(to, reply, payer)
 }
 
+// A probe that has queued this long on its way calls for a sweep, which stands in no queue. A ring of 8 takes some 30 hops.
+const slowHop = 25 * time.Millisecond
+
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
-	o.wantsSweep = o.wantsSweep || deadlock.CallsForSweep(p)
+	o.wantsSweep = o.wantsSweep || deadlock.CallsForSweep(p) || rec.client.link.queued > slowHop
 	switch {
 	case p.Crowded:
 	case p.Confirmation == nil:

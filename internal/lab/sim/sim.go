@@ -77,12 +77,18 @@ type run struct {
 // From firstEagerSeed on, sweeps race the probes for every cycle. The workload is too small to call for many.
 const firstEagerSeed = 1_000_000_000
 
+// From firstNarrowSeed on, clients' windows are so narrow that calls are held back all the time, as under overload.
+const firstNarrowSeed = 2_000_000_000
+
 // Run plays one seed, and writes what happens to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
-	r.cluster.EagerSweeps = seed >= firstEagerSeed
+	r.cluster.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
+	if seed >= firstNarrowSeed {
+		r.cluster.Window = 1 + int(seed%2)
+	}
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
 	defer func() {

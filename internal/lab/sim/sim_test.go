@@ -34,6 +34,13 @@ func TestEveryPromiseHoldsWhenSweepsRaceProbes(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenCallsAreHeldBack(t *testing.T) {
+	_, violations := Sweep(t.Context(), firstNarrowSeed, *seeds/4, runtime.GOMAXPROCS(0))
+	for _, v := range violations {
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
 	for seed := range uint64(15) {
 		var first, second strings.Builder

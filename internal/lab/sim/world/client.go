@@ -24,7 +24,7 @@ type Client struct {
 func (w *World) AddClient(lease time.Duration) *Client {
 	c, i := &Client{Lease: lease}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
-	config := holder.Config{Lease: lease}
+	config := holder.Config{Lease: lease, Window: w.Window}
 	for len(config.Token) < wire.TokenLen {
 		config.Token = binary.BigEndian.AppendUint64(config.Token, w.Rand.Uint64())
 	}

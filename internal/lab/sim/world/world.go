@@ -25,6 +25,7 @@ type Config struct {
 	Memory          int64
 	Limits          func(keyspace.Table) locktable.Limits
 	EagerSweeps     bool      // every node sweeps all the time, and not just when probes are slow
+	Window          int       // as in holder.Config
 	Trace           io.Writer // nil for none
 }
 
