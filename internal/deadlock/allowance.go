@@ -17,6 +17,13 @@ const (
 	longPath  = 32
 )
 
+// CostWhenBehind is the cost of a message to a client or an owner whose own messages come that late. No fixed rate
+// is low enough for one that is starved of CPU, and its grants queue behind its probes.
+func CostWhenBehind(lag time.Duration) time.Duration {
+	const step, mostSteps = 2 * time.Millisecond, 20
+	return MessageCost * min(max(lag/step, 1), mostSteps)
+}
+
 // An Allowance caps one kind of work. It earns a second every second, and may be overdrawn by a burst.
 type Allowance struct{ spent clock.Time }
 

@@ -68,6 +68,9 @@ func (l *Link) echoed(echo, now clock.Time) {
 	l.echo, l.heard = echo, now
 }
 
+// An idle link's echo is up to renewEvery old by itself.
+const maxLag = renewEvery + 50*time.Millisecond
+
 // lag returns how long a reply has at least been queued on its way. An old echo alone says little:
 // there may have been nothing newer to echo.
 func (l *Link) lag(echo, now clock.Time) time.Duration {

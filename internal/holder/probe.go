@@ -18,18 +18,6 @@ type probing struct {
 	crowded  clock.Time         // when an owner was last told that some had to give way
 }
 
-// No fixed rate is low enough for a client that is starved of CPU, and its grants queue behind its probes.
-// So the further behind the replies that it reads, the more probes cost.
-const (
-	maxLag    = renewEvery + 50*time.Millisecond // an idle link's echo is up to renewEvery old by itself
-	lagStep   = 2 * time.Millisecond
-	lagFactor = 20 // at most
-)
-
-func (p *probing) cost() time.Duration {
-	return deadlock.MessageCost * min(max(p.lag/lagStep, 1), lagFactor)
-}
-
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
 func (st *stake) waitingAt() bool { return slices.ContainsFunc(st.requests, (*request).waits) }
 
@@ -112,7 +100,7 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
-			payer.Spend(h.probing.cost(), h.now)
+			payer.Spend(deadlock.CostWhenBehind(h.probing.lag), h.now)
 			h.sendFor(st, out)
 		}
 	}

@@ -37,16 +37,6 @@ type Link struct {
 	behind     bool
 }
 
-// standingQueue is how long a request must have waited for a node that had no rest, for its client to be told.
-const standingQueue = 5 * time.Millisecond
-
-// NoteDelay is told of a request that has just been read, and for how long the node has always had more to read.
-// It needs no common clock: what the two differ by beyond the least so far was spent on the way.
-func (l *Link) NoteDelay(r *wire.Request, busy time.Duration, now clock.Time) {
-	l.queued = l.way.Excess(now.Sub(clock.Time(r.Sent)), now)
-	l.behind = l.queued > standingQueue && busy > standingQueue
-}
-
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
 func NewLink(conn Conn) *Link { return &Link{conn: conn} }
 

@@ -59,6 +59,7 @@ type Owner struct {
 	nextReap  clock.Time
 
 	allowances
+	probeCost  time.Duration
 	relay      *deadlock.Relay
 	newWaits   []newWait  // oldest first
 	unnudged   []bookmark // the rest of this round's blockers
@@ -91,11 +92,12 @@ func New(config Config) *Owner {
 		limits: func(keyspace.Table) locktable.Limits {
 			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
 		},
-		lapsed:  true,
-		shards:  make([]*shard, config.Shards),
-		routes:  make([]*wire.Route, config.Shards),
-		clients: map[uint64]*client{},
-		relay:   deadlock.NewRelay(config.Secret),
+		lapsed:    true,
+		probeCost: deadlock.MessageCost,
+		shards:    make([]*shard, config.Shards),
+		routes:    make([]*wire.Route, config.Shards),
+		clients:   map[uint64]*client{},
+		relay:     deadlock.NewRelay(config.Secret),
 	}
 }
 

@@ -90,7 +90,7 @@ func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
 }
 
 func (o *Owner) sendProbe(to *record, reply *wire.Reply, payer *deadlock.Allowance) {
-	payer.Spend(deadlock.MessageCost, o.now)
+	payer.Spend(o.probeCost, o.now)
 	if l := to.client.link; l != nil && o.afford(!l.conn.Congested()) {
 		reply.Txn = to.txn
 		o.counts.Probes++

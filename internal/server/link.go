@@ -156,8 +156,8 @@ func (l *link) handle(message []byte) error {
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
-		if n == 1 {
-			l.state.NoteDelay(request, s.poller.Busy(now), now)
+		if n == 1 && s.owner.NoteDelay(l.state, request, s.load(now), now) {
+			signal(s.delayed)
 		}
 		s.owner.Receive(l.state, request, now)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.

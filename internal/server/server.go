@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -59,6 +60,9 @@ type Server struct {
 	surveying, sweeping chan struct{} // one of each at a time
 	sweepWanted         chan struct{}
 
+	delayed        chan struct{} // a request has come late
+	saturatedUntil atomic.Int64  // a clock.Time
+
 	footprint         int // of one link
 	strangers, linked *room.Room
 
@@ -83,6 +87,7 @@ func New(config Config) *Server {
 		surveying:   make(chan struct{}, 1),
 		sweeping:    make(chan struct{}, 1),
 		sweepWanted: make(chan struct{}, 1),
+		delayed:     make(chan struct{}, 1),
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}
@@ -96,6 +101,7 @@ func New(config Config) *Server {
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns,
 	})
 	s.running.Go(s.run)
+	s.running.Go(s.watchLoad)
 	return s
 }
 

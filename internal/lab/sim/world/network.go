@@ -152,7 +152,7 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
-	k.far.NoteDelay(r, min(n.world.Now, n.busyUntil)-n.rested, n.Clock())
+	n.Owner.NoteDelay(k.far, r, owner.Load{Reading: min(n.world.Now, n.busyUntil) - n.rested}, n.Clock())
 	n.Owner.Receive(k.far, r, n.Clock())
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}

@@ -1,0 +1,33 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/wire"
+)
+
+// A request that is late may only have come by a slower route, and then sending fewer would not help.
+// So a client is told that the node is behind only if the node is short of time too.
+const (
+	standingQueue = 5 * time.Millisecond  // enough if it has had no rest from reading for as long
+	longQueue     = 15 * time.Millisecond // enough if its machine has none, which can be busy with packets alone
+)
+
+// A Load says how short of time the node is.
+type Load struct {
+	Reading   time.Duration // for how long it has always had more to read
+	Saturated bool          // its machine has no core idle
+}
+
+// NoteDelay is told of a request that has just been read, and reports whether it matters if the machine is saturated.
+// It needs no common clock: what the two differ by beyond the least so far was spent on the way.
+func (o *Owner) NoteDelay(l *Link, r *wire.Request, load Load, now clock.Time) (long bool) {
+	l.queued = l.way.Excess(now.Sub(clock.Time(r.Sent)), now)
+	l.behind = l.queued > standingQueue && load.Reading > standingQueue || l.queued > longQueue && load.Saturated
+	if o.probeCost = deadlock.MessageCost; l.behind {
+		o.probeCost = deadlock.CostWhenBehind(l.queued)
+	}
+	return l.queued > longQueue
+}
