@@ -16,10 +16,11 @@ import (
 // Let go all at once, three seconds' worth would swamp every shard that they go on to, and queue up on its
 // hot keys. So they go as they came, only faster, and newcomers line up behind them until none is left.
 type backlog struct {
-	line    list.List  // of *heldBack, oldest first
-	served  clock.Time // since when it has stood at an owner that serves the shard
-	next    clock.Time // when the oldest may go
-	overdue int        // how many in a row have gone late
+	line    list.List     // of *heldBack, oldest first
+	served  clock.Time    // since when it has stood at an owner that serves the shard
+	next    clock.Time    // when the oldest may go
+	overdue int           // how many in a row have gone late
+	lost    time.Duration // the turns given up in the trend's period
 	trend
 }
 
@@ -88,7 +89,7 @@ func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(any) *lis
 
 func (h *Holder) serveBacklog(s *shard) {
 	b := &s.backlog
-	b.served, b.next, b.trend = h.now, h.now, trend{since: h.now, length: b.line.Len()}
+	b.served, b.next, b.lost, b.trend = h.now, h.now, 0, trend{since: h.now, length: b.line.Len(), from: b.line.Len()}
 	s.link.window.backlogs = append(s.link.window.backlogs, s)
 }
 

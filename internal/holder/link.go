@@ -55,13 +55,21 @@ func (h *Holder) link(addr string) *Link {
 }
 
 func (l *Link) silent(now clock.Time) bool {
-	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.slowness
+	return l.owedSince != 0 && now.Sub(l.owedSince) > l.patience(now)
+}
+
+// patience is longer with an owner that says it is behind, to which a new connection would only bring everything again.
+func (l *Link) patience(now clock.Time) time.Duration {
+	if now < l.window.strained {
+		return silentAfter + max(l.slowness, min(l.roundTrips.queued, silentAfter/2))
+	}
+	return silentAfter + l.slowness
 }
 
 // echoed takes a reply for a sign of life only if it shows that requests get through. A node that nudges may be
 // hearing nothing, and after a silence the way back can recover, with old replies, well before the way there.
 func (l *Link) echoed(echo, now clock.Time) {
-	old := l.silent(now) && now.Sub(echo) > silentAfter+l.slowness
+	old := l.silent(now) && now.Sub(echo) > l.patience(now)
 	if !old && (echo > l.echo || echo >= l.owedSince) {
 		l.owedSince = 0
 	}

@@ -90,7 +90,9 @@ func (h *Holder) tend(s *shard) bool {
 		h.renew(s.link)
 		h.letThrough(s.link)
 		h.clearGate(s.link)
-		s.backlog.review(s.backlog.line.Len(), h.now)
+		if b := &s.backlog; b.review(b.line.Len(), h.now < s.link.window.strained, h.now) {
+			b.lost = 0
+		}
 	}
 	if s.caughtUp() && !s.link.silent(h.now) {
 		s.downSince = 0

@@ -8,12 +8,12 @@ import (
 
 // A trend tells an overload from a burst or an outage, whose backlogs shrink by themselves.
 type trend struct {
-	since    clock.Time    // the start of this period
-	length   int           // of the backlog then
-	gone     int           // how many have left it since
-	drained  int           // how many did in the period before
-	growing  int           // periods in a row
-	lost     time.Duration // the turns given up in this period
+	since    clock.Time // the start of this period
+	length   int        // of the backlog then
+	gone     int        // how many have left it since
+	drained  int        // how many did in the period before
+	growing  int        // periods in a row
+	from     int        // its length before those
 	refusing bool
 }
 
@@ -23,14 +23,18 @@ const (
 	trendPeriods = int(time.Second / trendPeriod)
 )
 
-func (t *trend) review(length int, now clock.Time) {
+// review is told whether the owner says that it is behind, and reports whether a period has ended.
+func (t *trend) review(length int, strained bool, now clock.Time) bool {
 	if now.Sub(t.since) < trendPeriod {
-		return
+		return false
 	}
 	// An owner that takes nothing is not overloaded but away, and calls wait for it or for its successor.
-	if t.growing++; t.gone == 0 || length <= t.length+t.gone/16 {
-		t.growing = 0
+	there := t.gone > 0 || strained
+	// One of hundreds of clients has so few calls in a period that chance can hide the growth.
+	if t.growing++; !there || length <= t.length+t.gone/16 && !(strained && length > t.from) {
+		t.growing, t.from = 0, length
 	}
-	t.refusing = t.gone > 0 && (t.refusing && length > t.gone/2 || t.growing >= trendPeriods && length >= trendPeriods*t.gone)
-	t.since, t.length, t.gone, t.drained, t.lost = now, length, 0, t.gone, 0
+	t.refusing = there && (t.refusing && length > t.gone/2 || t.growing >= trendPeriods && length >= trendPeriods*t.gone)
+	t.since, t.length, t.gone, t.drained = now, length, 0, t.gone
+	return true
 }

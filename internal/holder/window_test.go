@@ -54,14 +54,29 @@ func TestOnlyAnOverloadIsRefused(t *testing.T) {
 		trend := trend{since: now, length: length}
 		for range 10 * trendPeriods {
 			now, length, trend.gone = now.Add(trendPeriod), length+c.come-c.gone, c.gone
-			trend.review(length, now)
+			trend.review(length, false, now)
 		}
 		if trend.refusing != c.refused {
 			t.Errorf("%s: refusing is %v", name, trend.refusing)
 		}
 		trend.gone = 1000
-		if trend.review(0, now.Add(trendPeriod)); trend.refusing {
+		if trend.review(0, false, now.Add(trendPeriod)); trend.refusing {
 			t.Errorf("%s: still refusing with no backlog", name)
+		}
+	}
+}
+
+func TestAThinBacklogIsRefusedThoughItDoesNotGrowInEveryPeriod(t *testing.T) {
+	for start, refused := range map[int]bool{0: true, 1000: false} {
+		now, length := clock.Time(time.Hour), start
+		trend := trend{since: now, length: length, from: length}
+		for i := range 3 * trendPeriods {
+			come, gone := []int{14, 12, 3}[i%3], []int{4, 0, 5}[i%3]+start/50 // the long one is a replay, and shrinks
+			now, length, trend.gone = now.Add(trendPeriod), length+come-gone, gone
+			trend.review(length, true, now)
+		}
+		if trend.refusing != refused {
+			t.Errorf("from a length of %d, refusing is %v", start, trend.refusing)
 		}
 	}
 }
