@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -16,7 +17,7 @@ import (
 // of the scans for cycles, and which calls a table has served.
 type dealer struct {
 	sides    []*side
-	sideOf   map[history.TxnID]*[pageSize]uint8 // by page; from 1
+	sideOf   map[history.TxnID]*[pageSize]uint8 // by page; from 1. It is never forgotten, at a byte a transaction
 	open     map[callID]service
 	nextScan clock.Time
 	report   Report // counts the events
@@ -25,8 +26,8 @@ type dealer struct {
 var errBothSides = errors.New("a transaction used keys on both sides of zero")
 
 type callID struct {
-	txn  history.TxnID
-	call int
+	txn          history.TxnID
+	call, source int
 }
 
 // A step is an event, or else a grant on the other side.
@@ -91,6 +92,9 @@ func (d *dealer) deal(e *history.Event) error {
 		d.nextScan = e.At.Earliest.Add(scanEvery)
 		d.tellAll(&history.Event{Kind: history.Tick, At: e.At})
 	}
+	if e.Kind == history.End {
+		maps.DeleteFunc(d.open, func(id callID, _ service) bool { return id.source == e.Source })
+	}
 	if e.Kind >= history.Stall || len(d.sides) == 1 {
 		d.tellAll(e)
 		return nil
@@ -102,7 +106,7 @@ func (d *dealer) deal(e *history.Event) error {
 	}
 	own := &page[e.Txn.Seq%pageSize]
 	if e.Kind == history.Ask {
-		d.open[callID{e.Txn, e.Call}] = service{table: e.Table, client: e.Txn.Client, asked: e.At.Earliest, first: *own == 0}
+		d.open[callID{e.Txn, e.Call, e.Source}] = service{table: e.Table, client: e.Txn.Client, asked: e.At.Earliest, first: *own == 0}
 		if *own == 0 {
 			*own = firstSide(e)
 		}
@@ -114,7 +118,7 @@ func (d *dealer) deal(e *history.Event) error {
 		return errBothSides
 	}
 	if d.sides[*own-1].add(step{event: e}); e.Kind == history.Answer {
-		id := callID{e.Txn, e.Call}
+		id := callID{e.Txn, e.Call, e.Source}
 		if s, ok := d.open[id]; ok && e.Outcome == history.OK {
 			s.answered = e.At.Earliest
 			d.sides[2-*own].add(step{served: s})

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,5 +43,17 @@ func TestACallIsPassedOverByThoseOnTheOtherSide(t *testing.T) {
 	}
 	if report := judge(t, script+"2000 A got fence=99", 2); report.Verdicts[Freed].Violations != 1 {
 		t.Error(report)
+	}
+}
+
+func TestTheListSaysHowLongALateCycleStoodInTheEnd(t *testing.T) {
+	var lines []string
+	c := New(Config{List: func(line string) { lines = append(lines, line) }})
+	for _, e := range parse(t, "1 A ask x 1\n2 A got fence=1\n3 B ask x 2\n4 B got fence=2\n5 A ask x 2\n10 B ask x 1\n"+
+		"2100 A err nil\n2100 B err nil\n2200 T tick\n5010 B fails timeout\n6000 T tick") {
+		c.Add(e)
+	}
+	if c.Finish(); len(lines) != 2 || !strings.Contains(lines[0], "BROKEN") || !strings.Contains(lines[1], "stood for 5s") {
+		t.Errorf("%q", lines)
 	}
 }

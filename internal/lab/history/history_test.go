@@ -153,3 +153,19 @@ func TestBoundsHoldForAClockThatIsFarOffAndDrifts(t *testing.T) {
 		t.Error("histories with different reference clocks were merged")
 	}
 }
+
+func TestAWindowHasItsEventsAndTheFaultsBeforeIt(t *testing.T) {
+	w, path := write(t, 0)
+	for _, i := range []int{0, 4, 1, 2, 3} {
+		time.Sleep(time.Millisecond)
+		w.Add(&samples[i])
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	all := drain(t, must[*Merge](t)(Open(path)))
+	some := drain(t, must[*Merge](t)(OpenWindow(Window{all[2].At.Earliest, all[3].At.Earliest}, path)))
+	if len(some) != 4 || !reflect.DeepEqual(some[:3], all[1:4]) || some[3].Kind != End {
+		t.Errorf("got %v of %v", some, all)
+	}
+}
