@@ -111,20 +111,6 @@ func (h *Holder) begin(t *Txn) {
 	}
 }
 
-// letThrough lets in those at the gate, and begins those whose time has come, as far as the window has room.
-func (h *Holder) letThrough(l *Link) {
-	for w := &l.window; !w.full() && !l.silent(h.now); w.gate.turns++ {
-		r := w.gate.oldest()
-		if (r == nil || w.gate.turns%gateTurns == 0) && h.beginNext(w) {
-			continue
-		} else if r == nil {
-			break
-		}
-		h.resend(r)
-	}
-	h.askForEcho(l)
-}
-
 // beginNext reports whether a backlog had one to begin. They take turns, and share half of the window:
 // after a failover one shard has one, and the others should not notice.
 func (h *Holder) beginNext(w *window) bool {
@@ -165,7 +151,7 @@ func (s *shard) backlogIsFull(now clock.Time) bool {
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
 func (h *Holder) takeBack(s *shard) {
 	stakes := slices.DeleteFunc(slices.Clone(s.stakes), func(st *stake) bool { return !st.onlyBegun() })
-	slices.SortStableFunc(stakes, func(a, b *stake) int { return cmp.Compare(b.requests[0].since, a.requests[0].since) })
+	slices.SortFunc(stakes, func(a, b *stake) int { return cmp.Compare(b.requests[0].id, a.requests[0].id) })
 	for _, st := range stakes {
 		t, r := st.txn, st.requests[0]
 		since := r.since

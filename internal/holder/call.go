@@ -195,10 +195,6 @@ func (c *Call) givesUpOn(st *stake, overdue bool) bool {
 	return !c.locks() || st.txn.holdsBeside(st.shard) || overdue && st.belief == held
 }
 
-func (t *Txn) hasAsked(s *shard) bool {
-	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.asked })
-}
-
 func (t *Txn) holdsBeside(s *shard) bool {
 	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard != s && st.belief != none })
 }

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -13,45 +14,60 @@ import (
 const (
 	// Once the oldest has waited this long for an owner that is behind, newcomers are refused.
 	gatePatience = 100 * time.Millisecond
-	// Backlogs get one turn in this many, so that they do not starve.
+	// The others get one turn in this many, so that they do not starve.
 	gateTurns = 4
 	// A transaction that has locked this many keys is let straight in. There are few, and each has much to lose.
 	heavy = 1000
 )
 
+// A gate has the requests that wait for room in a link's window.
 type gate struct {
-	line  []atGate // oldest first
+	holders line // of transactions that hold locks elsewhere
+	// The calls that go again on a new connection and are all that their transactions have asked. There can be tens
+	// of thousands, standing in queues. They keep their places there, and are on no cycle, so they need not hurry.
+	again line
 	turns int
 }
 
-// An atGate can outlive its request, and even its stake, which is reused.
-type atGate struct {
+// A line is oldest first. A place in it can outlive its request, and even its stake, which is reused.
+type line []place
+
+type place struct {
 	stake *stake
 	id    uint64
 	since clock.Time
 }
 
+func (l *line) join(r *request, now clock.Time) {
+	r.putOff, *l = true, append(*l, place{r.stake, r.id, now})
+}
+
 // oldest returns the request that is next, or nil.
-func (g *gate) oldest() *request {
-	for ; len(g.line) > 0; g.line = g.line[1:] {
-		if a := g.line[0]; !a.stake.asked && len(a.stake.requests) > 0 && a.stake.requests[0].id == a.id && a.stake.shard.bound {
-			return a.stake.requests[0]
+func (l *line) oldest() *request {
+	for ; len(*l) > 0; *l = (*l)[1:] {
+		if p := (*l)[0]; len(p.stake.requests) > 0 && p.stake.shard.bound {
+			if r := p.stake.requests[0]; r.id == p.id && r.putOff {
+				return r
+			}
 		}
 	}
-	g.line = nil
+	*l = nil
 	return nil
 }
 
-// stopAtGate reports whether r, the first request of its stake, has to wait or has been refused.
+// stopAtGate reports whether r has to wait there.
 func (h *Holder) stopAtGate(r *request) bool {
 	st, l := r.stake, r.stake.shard.link
-	w := &l.window
-	if !w.full() || len(st.requests) > 1 || st.txn.Locked() >= heavy || !st.txn.holdsBeside(st.shard) {
+	if st.asked || !l.window.full() || len(st.requests) > 1 || !st.txn.stopsFor(st.shard) {
 		return false
 	}
-	w.gate.line = append(w.gate.line, atGate{st, r.id, h.now})
+	l.window.gate.holders.join(r, h.now)
 	h.askForEcho(l)
 	return true
+}
+
+func (t *Txn) stopsFor(s *shard) bool {
+	return t.Locked() < heavy && t.holdsBeside(s) && !slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.asked })
 }
 
 // gateIsJammed reports whether a transaction that holds locks elsewhere is not even to wait.
@@ -59,14 +75,51 @@ func (s *shard) gateIsJammed(now clock.Time) bool {
 	if !s.bound || now >= s.link.window.strained {
 		return false
 	}
-	g := &s.link.window.gate
-	return g.oldest() != nil && now.Sub(g.line[0].since) > gatePatience
+	l := &s.link.window.gate.holders
+	return l.oldest() != nil && now.Sub((*l)[0].since) > gatePatience
 }
 
 // clearGate fails the calls that have waited there as long as any may for a shard that is away.
-func (h *Holder) clearGate(l *Link) {
-	for r := l.window.gate.oldest(); r != nil && h.now.Sub(r.since) >= giveUpAfter; r = l.window.gate.oldest() {
+func (h *Holder) clearGate(g *gate) {
+	for r := g.holders.oldest(); r != nil && h.now.Sub(r.since) >= giveUpAfter; r = g.holders.oldest() {
 		h.abandon(r.call, r.stake.shard.overload())
+	}
+}
+
+// letThrough sends what waits at the gate, and begins those in backlogs whose time has come, as far as the window has room.
+func (h *Holder) letThrough(l *Link) {
+	for w := &l.window; !w.full() && !l.silent(h.now); w.gate.turns++ {
+		r := w.gate.holders.oldest()
+		if (r == nil || w.gate.turns%gateTurns == 0) && (h.sendAgain(w) || h.beginNext(w)) {
+			continue
+		} else if r == nil {
+			break
+		}
+		h.resend(r)
+	}
+	h.askForEcho(l)
+}
+
+func (h *Holder) sendAgain(w *window) bool {
+	r := w.gate.again.oldest()
+	if r != nil {
+		if r.stake.asked { // or it counts itself
+			w.sent(h.now)
+		}
+		h.resend(r)
+	}
+	return r != nil
+}
+
+// noLongerAlone must come before any further call of t.
+func (h *Holder) noLongerAlone(t *Txn) {
+	if len(t.stakes) == 0 || len(t.stakes[0].requests) == 0 {
+		return
+	}
+	r := t.stakes[0].requests[0]
+	hurry := r.alone && r.putOff && r.stake.shard.bound
+	if r.alone = false; hurry {
+		h.resend(r)
 	}
 }
 

@@ -16,6 +16,8 @@ type request struct {
 	level   uint32
 	since   clock.Time // when it last left, or else when it was made
 	sent    bool
+	putOff  bool  // it is at the gate
+	alone   bool  // it is all that its transaction has asked
 	forked  bool  // the owner knows that the transaction has other calls out
 	locked  int64 // the weight that the owner knows
 	reserve tally // keys of a sharded table that it may yet be granted
@@ -39,7 +41,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.finish(c, err)
 		return
 	}
-	if c.op == wire.Op_ROLLBACK {
+	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
 		t.spoilCensuses()
 	}
@@ -81,7 +83,7 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		h.abandon(c, s.unavailable())
 		return
 	}
-	if s.gateIsJammed(h.now) && t.holdsBeside(s) && t.Locked() < heavy && !t.hasAsked(s) {
+	if s.gateIsJammed(h.now) && t.stopsFor(s) {
 		h.abandon(c, s.overload())
 		return
 	}
@@ -91,7 +93,7 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	if r.stake != nil {
 		r = new(request)
 	}
-	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now}
+	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now, alone: !st.asked && len(t.stakes) == 1 && len(t.calls) == 1}
 	if c.table.IsSharded() && op != wire.Op_COUNT {
 		r.admit()
 	}
@@ -126,10 +128,10 @@ func (h *Holder) resend(r *request) {
 
 func (h *Holder) transmit(r *request) {
 	st := r.stake
-	if !st.shard.bound || !st.asked && h.stopAtGate(r) {
+	if !st.shard.bound || h.stopAtGate(r) {
 		return
 	}
-	if first := st.requests[0]; !st.asked && first != r {
+	if first := st.requests[0]; first.putOff && first != r {
 		h.resend(first) // from the gate: a stake's requests leave in order
 	}
 	h.sendRequest(r)
@@ -146,8 +148,7 @@ func (h *Holder) sendRequest(r *request) {
 		} else {
 			out.Keys, out.Part, out.More = c.partOut(), uint32(c.next-c.firstPart()), c.continues(c.next+1)
 		}
-		out.Alone = !st.asked && len(t.stakes) == 1 && len(t.calls) == 1
-		if !out.Alone {
+		if out.Alone = r.alone; !r.alone {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, st.belief == held
 		}
@@ -159,7 +160,7 @@ func (h *Holder) sendRequest(r *request) {
 	if !st.asked {
 		st.shard.link.window.sent(h.now)
 	}
-	r.sent, r.since, st.asked = true, h.now, true
+	r.sent, r.putOff, r.since, st.asked = true, false, h.now, true
 	h.sendFor(st, out)
 }
 

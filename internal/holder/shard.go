@@ -89,7 +89,7 @@ func (h *Holder) tend(s *shard) bool {
 	if s.bound && s.inUse() {
 		h.renew(s.link)
 		h.letThrough(s.link)
-		h.clearGate(s.link)
+		h.clearGate(&s.link.window.gate)
 		if b := &s.backlog; b.review(b.line.Len(), h.now < s.link.window.strained, h.now) {
 			b.lost = 0
 		}
@@ -245,10 +245,16 @@ func (h *Holder) resendAll(s *shard) bool {
 		all = append(all, st.requests...)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
+	w := &s.link.window
 	for _, r := range all {
-		if r.stake.asked || !h.stopAtGate(r) {
+		if r.putOff = false; r.alone && r.op != wire.Op_WITHDRAW {
+			w.gate.again.join(r, h.now)
+		} else if !h.stopAtGate(r) {
 			h.resend(r)
 		}
+	}
+	if len(w.gate.again) > leastUnstrained {
+		w.size = min(w.limit(), leastUnstrained) // it doubles for as long as the owner keeps up
 	}
 	return len(all) > 0
 }

@@ -116,7 +116,7 @@ func (h *Holder) askForEcho(l *Link) {
 	if w.asked != 0 || h.now < w.strained && h.now.Sub(w.latest) < 2*l.roundTrips.queued {
 		return
 	}
-	if len(w.backlogs) > 0 && !w.roomForBacklog() || w.gate.oldest() != nil {
+	if len(w.backlogs) > 0 && !w.roomForBacklog() || w.gate.holders.oldest() != nil || w.gate.again.oldest() != nil {
 		w.asked = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW))
 	}

@@ -98,11 +98,9 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link = l                      // asked again after a reconnect or a move: it keeps its place
-		alone := !w.weighed && !r.Holds // so it was at first, which a second request can no longer say
-		if w.weigh(r); !alone {
-			o.seekCycles(rec, r)
-		}
+		w.link = l // asked again after a reconnect or a move: it keeps its place
+		w.weigh(r)
+		o.seekCycles(rec, r)
 		return
 	}
 	if r.Total > 0 && r.Part == 0 {

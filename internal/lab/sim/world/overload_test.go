@@ -116,8 +116,8 @@ func (o *overload) plant(size, firstKey int) {
 func (o *overload) share() float64 { return float64(o.done) / 2500 / overloadLasts.Seconds() }
 
 func (o *overload) String() string {
-	return fmt.Sprintf("%.2f of its capacity done, %d refused, %d aborted, %d new connections; %d rings unbroken, and the slowest of %d took %v",
-		o.share(), o.refused, o.aborted, o.dialled, o.openRings, len(o.rings), slices.Max(append(o.rings, 0)))
+	return fmt.Sprintf("%d refused, %d aborted, %d new connections; %d rings unbroken, and the slowest of %d took %v",
+		o.refused, o.aborted, o.dialled, o.openRings, len(o.rings), slices.Max(append(o.rings, 0)))
 }
 
 func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
@@ -129,7 +129,7 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 					if o.aborted > 0 || o.dialled > 0 || o.openRings > 0 || len(o.rings) < 10 || slices.Max(o.rings) > 2*time.Second || o.share() < 0.8 {
 						t.Fail()
 					}
-					t.Log(o)
+					t.Logf("%.2f of its capacity done, %v", o.share(), o)
 				})
 			}
 		}

@@ -1,0 +1,62 @@
+//go:build unix
+
+package world
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/keyspace"
+)
+
+// Tens of thousands of calls wait at a slow owner when its connections break. Sending them all again must not
+// keep it from the calls that close cycles, nor make its clients take it for silent and begin once more.
+func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
+	for _, waiters := range []int{20_000, 80_000} {
+		t.Run(fmt.Sprint(waiters), func(t *testing.T) {
+			o := &overload{bed: newBed(1, time.Millisecond)}
+			o.Clients = o.Clients[:8]
+			node := o.Nodes[1]
+			o.slow, o.other = o.tableAt(node), o.tableAt(o.Nodes[2])
+			blocker, granted := o.begin(o.Clients[0]), 0
+			blocker.lock(o.slow, keyspace.Exclusive, 0, func(error) {})
+			o.run(10 * time.Millisecond)
+			for range waiters {
+				w := o.begin(o.anyClient())
+				o.After(o.Between(0, time.Second), func() {
+					w.lock(o.slow, keyspace.Shared, 0, func(err error) {
+						if w.release(); err == nil {
+							granted++
+						}
+					})
+				})
+			}
+			o.run(2 * time.Second)
+
+			node.Cost = 50 * time.Microsecond
+			for i := range 100 {
+				o.After(time.Duration(i)*5*time.Millisecond, func() { o.plant(2+i%7, -10*(i+1)) })
+			}
+			o.run(400 * time.Millisecond)
+			dialled := o.World.dialled
+			for _, k := range o.conns {
+				if k.node == node {
+					k.up.sever(0)
+					k.down.sever(0)
+				}
+			}
+			o.run(10 * time.Second)
+			held := blocker.client.Holder.Err(&blocker.Txn, blocker.client.Clock())
+			node.Cost = 0
+			blocker.release()
+			o.run(10 * time.Second)
+			if o.dialled = o.World.dialled - dialled; held != nil || granted < waiters || o.dialled > len(o.Clients) ||
+				o.aborted > 0 || len(o.rings) < 100 || slices.Max(o.rings) > 2*time.Second {
+				t.Fail()
+			}
+			t.Logf("the blocker's Err is %v, and %d waiters were granted; %v", held, granted, o)
+		})
+	}
+}
