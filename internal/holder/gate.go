@@ -12,7 +12,8 @@ import (
 // tables that are seldom locked first could be buried. It waits at the link's gate, ahead of the backlogs, and not
 // for long: others may be waiting for what it holds, and a cycle that its call closes cannot be found meanwhile.
 const (
-	// Once the oldest has waited this long for an owner that is behind, newcomers are refused.
+	// When a line has stood for jamAfter at an owner that is behind, newcomers are refused while the oldest has waited gatePatience.
+	jamAfter     = 500 * time.Millisecond
 	gatePatience = 100 * time.Millisecond
 	// The others get one turn in this many, so that they do not starve.
 	gateTurns = 4
@@ -25,8 +26,10 @@ type gate struct {
 	holders line // of transactions that hold locks elsewhere
 	// The calls that go again on a new connection and are all that their transactions have asked. There can be tens
 	// of thousands, standing in queues. They keep their places there, and are on no cycle, so they need not hurry.
-	again line
-	turns int
+	again    line
+	turns    int
+	standing clock.Time // since when there has been a line of holders, but for gaps that refusals made
+	refused  clock.Time // when the last was
 }
 
 // A line is oldest first. A place in it can outlive its request, and even its stake, which is reused.
@@ -61,7 +64,11 @@ func (h *Holder) stopAtGate(r *request) bool {
 	if st.asked || !l.window.full() || len(st.requests) > 1 || !st.txn.stopsFor(st.shard) {
 		return false
 	}
-	l.window.gate.holders.join(r, h.now)
+	g := &l.window.gate
+	if g.holders.oldest() == nil && h.now.Sub(g.refused) > jamAfter {
+		g.standing = h.now
+	}
+	g.holders.join(r, h.now)
 	h.askForEcho(l)
 	return true
 }
@@ -75,13 +82,17 @@ func (s *shard) gateIsJammed(now clock.Time) bool {
 	if !s.bound || now >= s.link.window.strained {
 		return false
 	}
-	l := &s.link.window.gate.holders
-	return l.oldest() != nil && now.Sub((*l)[0].since) > gatePatience
+	g := &s.link.window.gate
+	return g.holders.oldest() != nil && now.Sub(g.holders[0].since) > gatePatience && now.Sub(g.standing) > jamAfter
 }
 
-// clearGate fails the calls that have waited there as long as any may for a shard that is away.
-func (h *Holder) clearGate(g *gate) {
-	for r := g.holders.oldest(); r != nil && h.now.Sub(r.since) >= giveUpAfter; r = g.holders.oldest() {
+// clearGate fails the calls that have waited as long as any may for a shard that is away. If the owner is behind
+// they get less, since it will also be slow to find a cycle.
+func (h *Holder) clearGate(w *window) {
+	for r := w.gate.holders.oldest(); r != nil; r = w.gate.holders.oldest() {
+		if h.now.Sub(r.since) < giveUpAfter && (h.now >= w.strained || h.now.Sub(w.gate.holders[0].since) < jamAfter) {
+			return
+		}
 		h.abandon(r.call, r.stake.shard.overload())
 	}
 }

@@ -89,7 +89,7 @@ func (h *Holder) tend(s *shard) bool {
 	if s.bound && s.inUse() {
 		h.renew(s.link)
 		h.letThrough(s.link)
-		h.clearGate(&s.link.window.gate)
+		h.clearGate(&s.link.window)
 		if b := &s.backlog; b.review(b.line.Len(), h.now < s.link.window.strained, h.now) {
 			b.lost = 0
 		}

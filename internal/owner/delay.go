@@ -15,6 +15,26 @@ const (
 	longQueue     = 15 * time.Millisecond // enough if its machine has none, which can be busy with packets alone
 )
 
+// Nor would it help a node that is starved by other work and has little to do. So the queue must be this many requests long.
+const leastQueue = 128
+
+// A flow is how fast requests have lately been read.
+type flow struct {
+	since clock.Time
+	count int
+	gap   time.Duration // the mean between two, in the period before
+}
+
+const flowPeriod = 50 * time.Millisecond
+
+// during returns how many are read in that time.
+func (f *flow) during(d time.Duration, now clock.Time) int {
+	if elapsed := now.Sub(f.since); elapsed >= flowPeriod {
+		*f = flow{since: now, gap: elapsed / time.Duration(f.count+1)}
+	}
+	return int(d / max(f.gap, 1))
+}
+
 // A Load says how short of time the node is.
 type Load struct {
 	Reading   time.Duration // for how long it has always had more to read
@@ -25,7 +45,8 @@ type Load struct {
 // It needs no common clock: what the two differ by beyond the least so far was spent on the way.
 func (o *Owner) NoteDelay(l *Link, r *wire.Request, load Load, now clock.Time) (long bool) {
 	l.queued = l.way.Excess(now.Sub(clock.Time(r.Sent)), now)
-	l.behind = l.queued > standingQueue && load.Reading > standingQueue || l.queued > longQueue && load.Saturated
+	short := l.queued > standingQueue && load.Reading > standingQueue || l.queued > longQueue && load.Saturated
+	l.behind = o.flow.during(l.queued, now) >= leastQueue && short
 	if o.probeCost = deadlock.MessageCost; l.behind {
 		o.probeCost = deadlock.CostWhenBehind(l.queued)
 	}

@@ -58,6 +58,8 @@ type Owner struct {
 	nextRound clock.Time
 	nextReap  clock.Time
 
+	flow flow
+
 	allowances
 	probeCost  time.Duration
 	relay      *deadlock.Relay
@@ -194,6 +196,7 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.hello(l, r)
 		return
 	}
+	o.flow.count++
 	o.renew(l, r)
 	switch r.Op {
 	case wire.Op_RENEW:
