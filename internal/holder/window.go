@@ -15,8 +15,8 @@ import (
 const (
 	usualWindow             = 2048
 	leastWindow, mostWindow = 1, 32768 // with hundreds of clients, even a few calls from each make a long queue
-	// A window does not shrink below this for old replies alone.
-	leastUnstrained = 128
+	// It shrinks below these only if round trips are far behind, and only if the owner says that it is behind.
+	leastGentle, leastUnstrained = 4, 128
 
 	// An owner that says for this long that it is behind has more than a hiccup. It is then believed at once,
 	// until it has not said so for strainLasts.
@@ -73,8 +73,12 @@ func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	}
 	if !behind {
 		w.keptUp = now
-	} else if now < w.strained || now.Sub(w.keptUp) >= strainAfter {
+	} else if now < w.strained {
 		w.strained = now.Add(strainLasts)
+	} else if now.Sub(min(w.keptUp, echo)) >= strainAfter {
+		// The queue grows by several times the time that it takes to react, so this does not wait for the round trip's end.
+		w.strained = now.Add(strainLasts)
+		w.resize(behind, now.Sub(echo), true)
 	}
 	if echo < w.mark {
 		return
@@ -94,7 +98,7 @@ func (w *window) resize(behind bool, roundTrip time.Duration, strained bool) {
 	case behind && strained && roundTrip > farBehind:
 		w.size = max(min(size, w.unread())/2, leastWindow)
 	case behind && strained:
-		w.size = max(min(size, 2*w.unread())*3/4, leastWindow)
+		w.size = max(min(size, 2*w.unread())*3/4, min(size, leastGentle))
 	case old && w.pressed:
 		w.size = max(size/2, min(size, leastUnstrained))
 	case behind || old:

@@ -27,10 +27,10 @@ func TestTheWindowIgnoresAHiccupAndFollowsAStrain(t *testing.T) {
 	if exchange(w, &now, strainAfter/2, 10, true); w.limit() != usualWindow {
 		t.Fatalf("after a hiccup the window is %d", w.limit())
 	}
-	if exchange(w, &now, 2*strainAfter, usualWindow, true); w.limit() != leastWindow {
+	if exchange(w, &now, 2*strainAfter, usualWindow, true); w.limit() != leastGentle {
 		t.Fatalf("under strain the window is %d", w.limit())
 	}
-	if exchange(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastWindow || w.limit() > 16 {
+	if exchange(w, &now, 5*time.Millisecond, usualWindow, false); w.limit() == leastGentle || w.limit() > 4*leastGentle {
 		t.Fatalf("just after the strain the window is %d, and it should grow with care", w.limit())
 	}
 	if exchange(w, &now, 2*strainLasts, 10, false); w.limit() < usualWindow {
