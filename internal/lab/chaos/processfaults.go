@@ -23,6 +23,9 @@ func (r *run) kill(s step) error {
 		if _, err := os.Stat(dir + ".old"); err == nil {
 			return nil
 		}
+		if _, err := os.Stat(dir); os.IsNotExist(err) {
+			return nil // it was started with an empty disk, and killed before it had made its folder
+		}
 		return os.CopyFS(dir+".old", os.DirFS(dir))
 	})
 }
