@@ -10,8 +10,8 @@ elect a leader that lacks a committed change of owner. Then two nodes serve one 
 3. *Never trust the disk while there is a choice.* Chosen. A coordinator that finds a quorum removes its old member, wipes its data and joins as a new
    learner. Every restart takes this path, so it is the tested one. Four coordinators joined a new cluster, one after another, within 0.5 s.
 
-The price of 3: between removal and promotion a cluster of three has two voters. That is no worse than with the third one down, but if a second then dies
-for good, there is no old member to fall back on, and the cluster needs a restore.
+The price of 3: between removal and promotion a cluster of three has two voters. That is no worse than with the third one down, but if a second machine then dies
+for good, there is no old member to fall back on. It must come back at its address, [even with an empty disk](#two-voters-and-one-empty-disk), or the cluster needs a restore.
 
 ## When there is no quorum without it
 
@@ -41,8 +41,8 @@ A restore founds a new cluster 10,000 epochs past the backup, or past a given fe
 - The roster was saved on a timer. Coordinators that were all killed in their first half second, the founder with its disk, could not find each other. It is now on disk before a node joins etcd.
 - With that fixed, the same test had both survivors start and elect nobody. We infer that neither disk knew the last promotion to be committed: etcd syncs that only with the next entry.
   A promotion is now followed by a write before it is reported. The test has not failed in the eleven runs since.
-- Reading the source: a starting member asks every other for its version and waits 6 s for a silent one. So learners join one at a time, after the member that they replace is removed.
-  A restart beside a *paused* coordinator still waits like that before it votes again; it serves shards meanwhile.
+- Reading the source: a member that starts without a log asks every other for its version, and waits 6 s for a silent one. Learners used to wait for the member that they replace to be removed.
+  They now start from a log (below), and ask nobody.
 
 ## The six-second rejoin
 
@@ -59,3 +59,54 @@ Giving up that member and joining again could lose the same race. So a learner t
 
 Two other reports were not what they seemed. *"rpc not supported for learner"* was only the last refusal that a node had heard while the voters were too slow to answer; it is no longer given as the cause.
 And a CA bundle that changes while a member starts is not missed: the keeper notes the bundle before etcd reads it, so at worst the member is renewed once too often. The test that suggested otherwise had counted restarts.
+
+## A new member with an old member's ID
+
+Once in a soak of 1,000 faults a node's etcd panicked: `tocommit(35175) is out of range [lastIndex(0)]`. The node had come back with an old disk, so we suspected the disk, or a late heartbeat for the member that it had given up.
+The disk had nothing to do with it, and etcd does refuse a heartbeat for another ID. The logs showed that *another* coordinator had been cut off through both of the node's restarts, and was back just as it crashed.
+
+etcd does not start a new member with the ID that adding it returned. It asks the other members, in the order of their addresses, and takes the ID that the first to answer lists for its own address. That answer needs no quorum.
+A member that has fallen behind names the *old* one. So a voter's ID ran with an empty log: a heartbeat crashes it, and it could have voted twice in a term. The soak's logs have no IDs, so that this happened there is an inference.
+`TestANewMemberNeverTakesTheIDOfAnOldOne` delays the list: the old ID came back in 10 runs of 10, and with the heartbeat the same panic followed in 4 of 5.
+
+1. *Check the ID after the start.* Too late: raft already runs.
+2. *A peer address that is new for each member.* A stale list would be refused, but the same member is asked first again, and a silent one still costs seconds.
+3. *Write the empty log ourselves, with the ID in it.* Chosen (607794b), and the only one built. etcd then starts as from a disk, and the leader finds it.
+
+The same panic had a second way in. A member that starts from an old disk keeps its ID, and a leader that was out of reach remembers entries that it has lost (`TestAMemberThatResumesFromAnOldDiskOutlivesTheOldLeader`: 5 panics in 5 runs).
+Such a start now skips 100 terms past the highest that it hears of. The old leader is ignored and deposed, and no forgotten vote is cast again. It costs at most one election.
+A wipe is now a rename, too: a kill in the middle could have left a log without its database.
+
+## Two voters and one empty disk
+
+A storm on three nodes stopped a cluster for good. Two coordinators had started from their disks and removed the absent third; a moment later one of the two lost its disk. One lost disk must be harmless, and this needed a restore.
+
+Two voters commit nothing without both, so the one that is left has everything. If it has had no leader for 6 s, *every* node of the roster answers, none has the partner's ID and none knows of later members,
+it commits its whole log and the partner's removal on its own disk, and goes on alone (ec1b42c). The others join as learners. etcd's own `force-new-cluster` would drop the entries that it does not know to be committed, and a follower's last ones are such.
+Started with this rule, the folders of the stopped cluster served again by themselves.
+
+Not covered: a partner that never answers again, which cannot be told from a partition; and, by reasoning only, a disk lost in the milliseconds in which a third voter's promotion is written but not known to be committed.
+
+## Storms
+
+    rowlock chaos --rate 500 --gap 700ms --faults 300 --seed 1 --nodes 7 --kinds kill-node,kill-leader,empty-disk,old-disk,pause-node,pause-leader,isolate-node,isolate-leader,separate-node,split-cluster,partition-pair,one-way-node,lose-quorum
+
+About 5,200 faults in 19 runs after 607794b, two or three at a time on six cores. No node crashed, and no lock, fence or loss was wrong. **Ten runs failed.** Two runs before it, seeds 1 and 2, passed: storms do not find that crash readily.
+Seeds 4, 6 and 10 add `terminate-node,drain-node`. "Kills" are the first four kinds and `terminate-node` alone.
+
+| faults | nodes | gap | seeds | verdict |
+| --- | --- | --- | --- | --- |
+| all | 7 | 0.7 s | 1, 2, 10, 11 | passed |
+| all | 5 | 0.7 s | 4, 12 | passed |
+| all | 3 | 1.8 s | 8 | passed |
+| all | 3 | 0.7 s | 6 | **stopped for good**, as above, and was ended without a verdict; passed with ec1b42c |
+| all | 3, 4 | 0.7 s | 3, 5 | **a minute without healing**, before and after ec1b42c |
+| kills | 3 | 1.5 s | 7 | **the same** |
+| kills | 7 | 0.7 s | 9 | **the same**, three times. In the second, beside the test suite, the harness itself stood still for two minutes; why is not known |
+| kills | 7 | 1.8 s | 13 | **four cycles stood just over 2 s** while the test suite ran on the same cores; passed without it |
+
+"A minute without healing" is the harness's limit for a node that lost its disk to be ready again. Each of those clusters healed when the faults eased, one only after the 20 s that members wait when the freshest majority is no quorum.
+Once a quorum is lost and a disk is empty, the rest are a bare majority and wait 6 s, and every kill starts that wait again. With seeds 3 and 5 the two were never both up and in touch for 6 s of that minute; with seed 7 twice, for about 7 s.
+The wait protects leases, so we kept it, and those runs still fail.
+
+Seeds 7 and 9 also found a mistake in the harness. It could not copy the folder of a node that was killed before it had made one, left the node down, and reported that it had ended by itself.
