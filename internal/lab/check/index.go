@@ -24,11 +24,7 @@ type slot struct {
 const crowded = -1 // as a slot's nth
 
 func hashOf(table keyspace.Table, key keyspace.Key) uint64 {
-	word, whole := key.Word()
-	if !whole {
-		word = key.Hash()
-	}
-	return keyspace.Mix(word + (uint64(table)+1)*0x9e3779b97f4a7c15)
+	return keyspace.Mix(key.Hash() + uint64(table))
 }
 
 // warm reads the slots that are about to be used. Side by side, their cache misses overlap.
