@@ -2,6 +2,7 @@
 
 **Problem.** Half an hour at 40,000 transactions a second is 72 million. The checker read 8,000 to 40,000 a second, and the fewest in a backlog, where it took 5 GB.
 We aimed for 15 times as fast with no sampling. **We got 2 to 3 times** at that rate: enough to follow a calm run live, and somewhat too slow while a backlog stands.
+[A second round](#two-sides-of-zero) about doubled that, and a soak is now checked in less time than it took.
 
 ## Where the time went
 
@@ -32,6 +33,34 @@ Recording takes 3% of a client's CPU and 136 bytes a transaction, or 10 GB in ha
 Old and new were run on twelve saved histories, eight of them with a planted bug. For the nine checks other than a cycle's age, every count of violations is equal. Two counts of evidence rose, because two searches had depended on
 the order of edges: the certain cycle through a victim (3,319 to 3,474 when calm, and threefold in tangles) and lone rings (1,723 to 1,734). Before the change below, the two histories with late cycles gave 25 and 25, and 104 and 105.
 
+## Two sides of zero
+
+The first whole soak left 751 million events, with 18 million deadlocks, and its verdict took an hour and 10 GB. The profile was flat: no step but the search for a victim's cycle (an eighth) stood out from the waits for memory.
+
+The workloads keep what deadlocks (accounts, rings) below key zero, and short transactions and settlements above it. So each side now has a checker of its own. That is not assumed: if any transaction asks for or is granted
+something on both sides, the history is read again by one checker. The sides share the faults, the times of the scans for cycles, and which calls each table has served.
+
+| the soak's first two minutes, 4 threads | seconds | load on 32 cores |
+| --- | --- | --- |
+| before | 147 and 165 | 30 to 67 |
+| two sides (6 threads) | 104 | about 40 |
+| also: look first for a direct way back to a victim; keep one key of a call, not all, under a range whose wait has been judged | 92 | 21 to 29 |
+| also `--huge-pages`, which `rowlock chaos` gives to long runs | 79 | 13 to 17 |
+| also `GOGC=200`, for 10.7 GB and not 8.7. Not kept | 80 | 17 to 21 |
+
+Each is one run, and the load flatters the later ones. **The whole soak, of 30 minutes, took 24 minutes, 3.5 cores and 14.7 GB**, on 6 threads and under a load of 13 to 125.
+That is little slack, and far from the 10 minutes that we wanted. The work is divided, not reduced: on 2 threads it is only 7% faster than before.
+Dividing the upper side by table was again not built. Under faults both sides were busy, so it would gain little alone, and cycles that cross tables would need a second mechanism.
+
+| on the whole soak | before | after | |
+| --- | --- | --- | --- |
+| calls blocked by nothing | 25,706 | 25,618 and 88 | A call is filed under "blocked outside a range" only if the range is on its side. The rest go under "blocked after a release". |
+| late cycles | 299 | 297 | The count is of cycles with no call in common, so it depends on how a tangle is cut up. In the two stretches that have 261 of them, each old one has a new one in one of its tables, found no later. |
+| pairs of fences compared | 312 million | 328 million | Each side has a cache. |
+| holders known to have lost a lock | 19,945 | 19,944 | A cheaper hash made the cache forget other keys. The old hash is back, and so is that holder. |
+
+The other counts of evidence and violations are equal, but for calls granted at once, which move between the same two rows.
+
 ## When a cycle may stand over 2 s
 
 A soak reported a cycle of 2.3 s and no violation. Every recorded fault that overlapped a cycle, wherever it struck, added its overlap, up to 2 s each, and faults are in force for much of a soak.
@@ -44,10 +73,16 @@ That was laxer than rule 12. Now:
 
 The report counts the excused cycles, and names the faults that excused the longest. The planted "Lock after its Release" had left a cycle standing for 8.5 s in a run that passed; it now fails 11 times.
 
+**One cycle could hide another.** A search judged the first cycle that it met. If a fault excused that one, or a member had not been heard from, a late cycle through the same transactions went unseen.
+Trying every cycle takes n! steps among n upgraders. But when a cycle is late depends only on when it closed and which faults touch it. So once any old cycle is seen, there is one search for each link that may have closed one and each
+choice of clients' faults, among those heard from after that deadline. A test compares this with trying every cycle, on 3,000 random knots. To have one deadline, a cycle that was ever late now stays so: a second stall after that excuses nothing.
+On the soak it found some cycles up to a second sooner, and excused 319 where it had excused 328.
+
 **Still laxer than the rule:** a history does not say who owns a shard, so a node's fault counts for every cycle; and a slow link counts as a stalled one.
 And in a backlog the recorder calls `Err` on a sample of the holders, so it sees only some cycles.
 
 ## Wrong guesses
 
 - *Fewer allocations would do it.* The first rewrite removed most of them and gained a tenth on the calm history.
+- *The deadlocks are the slow half.* In the soak's first minute they took 23 s alone, and the short transactions 48.
 - *A client left with 280 MiB had leaked.* 220 were in a pool that takes two collections to empty, so the measurement now makes two. Most of the rest is the runtime's record of 170,000 dead goroutines, which it never frees.

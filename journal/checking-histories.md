@@ -45,6 +45,11 @@ A history takes about 170 bytes a transaction, settlements included.
 etcd's own traffic can be partitioned pair by pair. It holds bytes back, as TCP does; it cannot lose single packets, and
 a dead node's front accepts and then resets where the node itself would refuse. It needs Linux.
 
+## Looking into a violation
+
+`rowlock check --list DIR` prints a line on every violation to standard error, and on how long each late or excused cycle stood in the end, and what ended it. `sort -n` puts them in order.
+`--from 17310s --to 17340s` judges only that stretch, or with `--events` prints it. A stretch gives no verdict: it is read from 20 s earlier, and a wait for a transaction older than that looks like a wait for nobody.
+
 ## Can it fail?
 
 The simulator's planted bugs, each built into the real binary and run with `rowlock chaos --seed 1 --rate 1000 --nodes 5 --stalls 2s`:

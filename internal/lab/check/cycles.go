@@ -248,7 +248,7 @@ func (c *Checker) listWhenBroken(verdict string, cycle []link, closed clock.Time
 			if k := l.waiter; k.answer != nil && k.answer.At.Earliest < end {
 				end, how = k.answer.At.Earliest, k.answer.String()
 			} else if k.txn.gone < end {
-				end, how = k.txn.gone, k.txn.id.String()+" was gone"
+				end, how = k.txn.gone, k.txn.id.String()+" was released, or its Release had failed or its client died "+linger.String()+" before"
 			}
 		}
 		if end > at && !c.finished {
