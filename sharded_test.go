@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"rowlock"
 )
@@ -175,8 +174,7 @@ func TestAKeyThatSeveralCallsNameCountsOnce(t *testing.T) {
 func TestBigOverlappingCallsThatFitAreAllGranted(t *testing.T) {
 	t.Parallel()
 	const limit = 1500
-	// Megabytes of keys, beside other tests on a starved machine, can outlast the usual lease.
-	c, table := dial(t, shared, rowlock.WithLease(time.Minute)), newShardedTable()
+	c, table := dial(t, shared), newShardedTable()
 	setTable(t, table, "--exact-limit", "1500")
 	awaitLimit(t, c, table, limit)
 	keys := make([]rowlock.Key, 2*limit)

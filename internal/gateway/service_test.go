@@ -92,9 +92,9 @@ func TestFailuresHaveStandardCodesAndCostNoLock(t *testing.T) {
 
 func TestRequestsAfterAReleaseTakeNothing(t *testing.T) {
 	t.Parallel()
-	locks, c, table := sharedLocks(t), native(t, shared), newTable()
+	locks, c, table, ctx := sharedLocks(t), native(t, shared), newTable(), soon(t)
 	for range 200 {
-		txn, ctx := begin(t, locks, minute), soon(t)
+		txn := begin(t, locks, minute)
 		var late sync.WaitGroup
 		late.Go(func() { locks.Lock(ctx, exclusive(txn, table, 1)) })
 		must(locks.Release(ctx, &pb.ReleaseRequest{Txn: txn}))(t)

@@ -46,8 +46,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 // The last fault of this plan pauses a client for 2.2 s, so its locks go to the other while it still has them in hand.
-// It is not parallel: a run's network is in this process, and on a starved machine another run's traffic keeps its cluster from forming.
 func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
+	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
 		Nodes: 3, Clients: 2, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second})
 	if err != nil {
