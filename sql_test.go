@@ -3,6 +3,7 @@ package rowlock_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"os/exec"
 	"slices"
 	"strings"
@@ -74,7 +75,8 @@ func awaitLimit(t testing.TB, c *rowlock.Client, table rowlock.Table, limit int)
 		_, err := txn.TryLock(soon(t), table, rowlock.Shared, keys...)
 		return err == nil
 	}
-	for _, keys := range byShard {
+	// Last come keys from any shard, since the limit is on their sum.
+	for _, keys := range append(slices.Collect(maps.Values(byShard)), ints(sequence(-1e9, limit+1)...)) {
 		eventually(t, "the new limit", func() bool { return fits(keys[:limit]) && !fits(keys[:limit+1]) })
 	}
 }

@@ -38,6 +38,21 @@ func TestTheWindowIgnoresAHiccupAndFollowsAStrain(t *testing.T) {
 	}
 }
 
+func TestTheWindowShrinksToOneCallWhenTheOwnerIsFarBehind(t *testing.T) {
+	w, now := new(window), clock.Time(time.Hour)
+	for range 20 {
+		for !w.full() {
+			w.sent(now)
+		}
+		sent := now
+		now = now.Add(2 * farBehind)
+		w.echoed(sent, true, now)
+	}
+	if w.limit() != 1 {
+		t.Fatalf("the window is %d", w.limit())
+	}
+}
+
 func TestOnlyAnOverloadIsRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		start, come, gone int // come and gone are for each period
