@@ -203,7 +203,31 @@ These two changes, and one to the other checker, were then read by someone who w
 | change | verdict |
 | --- | --- |
 | 9b90eda, `Run` releases | Only read. The old recorder was wrong: `Run` releases when its function panics, which is how a mishap ends a scene. As strict, since a hold still counts until just before that release, and nothing else changes. |
-| df62736, commands to a live node | Only read. It was wrong to blame a kill that was sent to a destroyed machine, and the scene expects all that it did. **Not as strict in one point**: it passes over any node that takes no connection in 200 ms, so one that died unasked no longer fails a kill by chance. On separate machines nothing else notices that. |
-| 90c669c, a victim's cycle by breadth | The old search was not wrong, and both give the same counts on a history from 200 machines: 40 late cycles of 26,140, in 38 s before and 40 s after. **Not quite as strict**: both judge only one cycle through a victim, so a short one that a fault excuses now always hides a longer one that is late, where before that depended on the order of the grants. In a script whose clients call `Err` every 50 ms, only the old search reported such a cycle at 2.005 and 2.045 s; at 2.135 and 2.285 s both versions did, since the scan for standing cycles is unchanged. Since then, cycles old enough to be late are sought in the old way again, and only younger ones by breadth. |
+| df62736, commands to a live node | Only read. It was wrong to blame a kill that was sent to a destroyed machine, and the scene expects all that it did. **Not as strict in one point**: it passes over any node that takes no connection in 200 ms, so one that died unasked no longer fails a kill by chance. Since 7b2294e such a node is a finding of its own, on separate machines too. |
+| 90c669c, a victim's cycle by breadth | The old search was not wrong, and both give the same counts on a history from 200 machines: 40 late cycles of 26,140, in 38 s before and 40 s after. **Not quite as strict**: both judge only one cycle through a victim, so a short one that a fault excuses now always hides a longer one that is late, where before that depended on the order of the grants. In a script whose clients call `Err` every 50 ms, only the old search reported such a cycle at 2.005 and 2.045 s; at 2.135 and 2.285 s both versions did, since the scan for standing cycles is unchanged. Since then, cycles old enough to be late are sought in the old way again, and since 864a6a1 no excused cycle hides a late one, in any order of the grants. |
 
 **Still not checked here:** TLS, the public API, restores, stalled disks, an overloaded owner, large tangles, full rate and full scale.
+
+## A reading of the last changes
+
+By a reader who wrote none of them: every change to a fault test, harness or checker from e3623bd to 309ab95. The checkers at those two commits were given 70,342 random histories, of which 63,946 kept to the two sides of zero.
+Each promise was broken in at least 99, and **no history lost a verdict**, if the two kinds of wrong wait count as one. Late cycles were counted more often in 511 and less often in 46. Nothing else was ever counted less often.
+
+| change | verdict |
+| --- | --- |
+| 6ca0b46, a list and windows | As strict, unless `--from` or `--to` is given. Those can exit 0 on a part of a history, which is no verdict. |
+| a861e10, 280d8fc, two sides of zero | As strict: a key or range on the other side, asked for or granted, starts one checker on the whole. A wrong wait can be filed under the other of its two promises. |
+| 1f1a196, the old hash | It undoes the one loss of evidence that a861e10 was seen to cause. The cache of fences still forgets cold keys, as it always did. |
+| 864a6a1, hidden cycles | Stricter: it adds searches, and only takes excuses away. |
+| 7b2294e, nodes that die unasked | Only read. Stricter. It misses a node that dies again within 1.5 s of the end of its own fault. |
+| 6b95206, a kill before there is a folder | Only read. The harness was wrong, and the kill and the restart still happen. |
+| 521a7ea, shared waiting | Only read. The limits and assertions are the same; the benchmark that went had none. |
+| 3d85612, four tests | Two now get their case by construction, and an empty list of alerts fails. **Less strict in two points**, both restored: 200 rounds at the gateway had 10 s each, not 10 s in all (3e20781), and the wait for a new limit no longer tried keys of several shards together (482a344). |
+| 8aa1a23, three tests that failed on a starved machine | **Less strict, and taken back** (3e20781). One is a fault test, and after it failed it was made to run alone, which changes its load and timing. Survivors of a ring or chain got 60 s for 10: with 20 ms planted in each hand-over the chain passed, and now fails. A lease of a minute hid the very loss that had been seen. |
+| 97075b1, a cost for messages | Only read. It is zero in every earlier test. |
+| 398db8d, daec6ba, narrow windows, overload, waiters sent again | New tests, whose limits have not changed since they landed. The narrow seeds do reach the gate, which the first 300 seeds do not. |
+| 398db8d, fc83e8c, 4ac328f, the window's test | It follows the new sizes. Its bound on growth went from 4 times to 16, and back to 4. It no longer reached the least size; a test for that is added (482a344). |
+| 607794b, ec1b42c, ec6fb86 | Only read. New signatures, and one test moved with its assertion. |
+
+**So three failures on a starved machine are not cured:** a thousand hand-overs that took over 10 s, a client that lost its lease while it sent megabytes of keys, and a cluster that did not form beside another's traffic. Their causes were not established.
+On four cores and under a load of 21 on 32, the ring took 0.4 s, the chain 1.6 s and the large calls 2.4 s, once each. The restored fault test was not run in this reading.
