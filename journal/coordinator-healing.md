@@ -85,6 +85,9 @@ Two voters commit nothing without both, so the one that is left has everything. 
 it commits its whole log and the partner's removal on its own disk, and goes on alone (ec1b42c). The others join as learners. etcd's own `force-new-cluster` would drop the entries that it does not know to be committed, and a follower's last ones are such.
 Started with this rule, the folders of the stopped cluster served again by themselves.
 
+The first version took a *removed* voter with a longer log for a learner, and ignored it. But a leader can log that removal and be cut off, and the other two then commit without it.
+Now such a voter stops it (`TestOneOfTwoVotersDoesNotGoOnAloneBehindARemovedOne`, on logs written by hand), and that cluster may need a restore.
+
 Not covered: a partner that never answers again, which cannot be told from a partition; and, by reasoning only, a disk lost in the milliseconds in which a third voter's promotion is written but not known to be committed.
 
 ## Storms

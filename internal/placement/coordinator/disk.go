@@ -38,8 +38,9 @@ func readDisk(dir string) (record.Seat, error) {
 	if err := errors.Join(err, proto.Unmarshal(metadata, &meta)); err != nil {
 		return record.Seat{}, err
 	}
+	voters, removed := votersAfter(snapshot.GetConfState().GetVoters(), entries)
 	seat := record.Seat{ID: meta.GetNodeID(), Term: snapshot.GetTerm(), Index: snapshot.GetIndex(),
-		Voters: votersAfter(snapshot.GetConfState().GetVoters(), entries)}
+		Voters: voters, Removed: slices.Contains(removed, meta.GetNodeID())}
 	if n := len(entries); n > 0 {
 		seat.Term, seat.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
 	}
@@ -54,8 +55,7 @@ func lastSnapshot(walDir string) (*walpb.Snapshot, error) {
 	return snapshots[len(snapshots)-1], nil
 }
 
-func votersAfter(voters []uint64, entries []*raftpb.Entry) []uint64 {
-	var removed []uint64
+func votersAfter(voters []uint64, entries []*raftpb.Entry) (left, removed []uint64) {
 	for _, e := range entries {
 		var change raftpb.ConfChange
 		if e.GetType() != raftpb.EntryConfChange || proto.Unmarshal(e.GetData(), &change) != nil {
@@ -70,7 +70,7 @@ func votersAfter(voters []uint64, entries []*raftpb.Entry) []uint64 {
 			removed = append(removed, id)
 		}
 	}
-	return slices.DeleteFunc(voters, func(id uint64) bool { return slices.Contains(removed, id) })
+	return slices.DeleteFunc(voters, func(id uint64) bool { return slices.Contains(removed, id) }), removed
 }
 
 // newDisk writes the empty log of a new member, which fixes its ID. Left to itself, etcd would ask any one

@@ -22,8 +22,8 @@ func lostPartner(self record.Seat, others []record.Seat) uint64 {
 	partner := self.Voters[1-i]
 	for _, s := range others {
 		fresher := cmp.Or(cmp.Compare(s.Term, self.Term), cmp.Compare(s.Index, self.Index)) > 0
-		// A learner of these two can be ahead, but only by entries that were never committed.
-		learner := slices.Contains(s.Voters, self.ID) && !slices.Contains(s.Voters, s.ID)
+		// A learner of these two can be ahead, but only by entries that were never committed. Not so a removed voter.
+		learner := slices.Contains(s.Voters, self.ID) && !slices.Contains(s.Voters, s.ID) && !s.Removed
 		if s.ID == partner || s.Votes() || fresher && !learner {
 			return 0
 		}

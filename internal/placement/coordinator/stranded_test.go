@@ -2,10 +2,17 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"rowlock/internal/placement/record"
 )
@@ -34,6 +41,42 @@ func TestWhenOneOfTwoVotersGoesOnAlone(t *testing.T) {
 		if lost := lostPartner(c.self, c.others); lost != c.lost {
 			t.Errorf("%s: got %d, want %d", c.name, lost, c.lost)
 		}
+	}
+}
+
+// The leader logged the third voter's removal and was cut off. The other two went on without it, and later removed
+// the third after all. That one looks like a learner now, but what it has beyond the old leader's log was committed.
+func TestOneOfTwoVotersDoesNotGoOnAloneBehindARemovedOne(t *testing.T) {
+	change := func(kind raftpb.ConfChangeType, id uint64) *raftpb.Entry {
+		return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &id})}
+	}
+	disk := func(id, lastTerm uint64, writes int) record.Seat {
+		entries := []*raftpb.Entry{change(raftpb.ConfChangeAddNode, 1), change(raftpb.ConfChangeAddNode, 2), change(raftpb.ConfChangeAddNode, 3)}
+		for range writes {
+			entries = append(entries, new(raftpb.Entry))
+		}
+		entries = append(entries, change(raftpb.ConfChangeRemoveNode, 3))
+		for i, e := range entries {
+			if e.Index, e.Term = new(uint64(i+1)), new(lastTerm); i < 3 {
+				e.Term = new(uint64(1))
+			}
+		}
+		dir := t.TempDir()
+		must(t, newDisk(dir, id, 7))
+		w, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), &walpb.Snapshot{Index: new(uint64(0)), Term: new(uint64(0))})
+		must(t, err)
+		_, _, _, err = w.ReadAll()
+		must(t, errors.Join(err, w.Save(&raftpb.HardState{Term: &lastTerm, Commit: new(uint64(3))}, entries), w.Close()))
+		seat, err := readDisk(dir)
+		must(t, err)
+		return seat
+	}
+	self := disk(1, 1, 0)
+	if lost := lostPartner(self, []record.Seat{{}, disk(3, 2, 50)}); lost != 0 {
+		t.Errorf("it goes on without %d, and without 50 writes", lost)
+	}
+	if lost := lostPartner(self, []record.Seat{{}, disk(3, 1, 0)}); lost != 2 {
+		t.Errorf("with the same log as the removed voter: got %d, want 2", lost)
 	}
 }
 

@@ -97,7 +97,8 @@ type Seat struct {
 	Running bool     `json:"running,omitempty"`
 	Term    uint64   `json:"term,omitempty"` // of the last entry in its log
 	Index   uint64   `json:"index,omitempty"`
-	Voters  []uint64 `json:"voters,omitempty"` // as far as it knows
+	Voters  []uint64 `json:"voters,omitempty"`  // as far as it knows
+	Removed bool     `json:"removed,omitempty"` // the log on its disk has its own removal
 }
 
 // Votes reports whether the member runs, and is no longer a learner.
