@@ -8,7 +8,7 @@ import (
 	"rowlock/internal/clock"
 )
 
-// A transaction that holds locks elsewhere needs room in the window too when it comes to a new shard, or an owner of
+// A transaction that has asked elsewhere needs room in the window too when it comes to a new shard, or an owner of
 // tables that are seldom locked first could be buried. It waits at the link's gate, ahead of the backlogs, and not
 // for long: others may be waiting for what it holds, and a cycle that its call closes cannot be found meanwhile.
 const (
@@ -23,7 +23,7 @@ const (
 
 // A gate has the requests that wait for room in a link's window.
 type gate struct {
-	holders line // of transactions that hold locks elsewhere
+	holders line // of transactions that hold locks elsewhere, or may at any moment
 	// The calls that go again on a new connection and are all that their transactions have asked. There can be tens
 	// of thousands, standing in queues. They keep their places there, and are on no cycle, so they need not hurry.
 	again    line
@@ -39,10 +39,11 @@ type place struct {
 	stake *stake
 	id    uint64
 	since clock.Time
+	asked clock.Time // when the request was made: it may have waited for its shard before
 }
 
 func (l *line) join(r *request, now clock.Time) {
-	r.putOff, *l = true, append(*l, place{r.stake, r.id, now})
+	r.putOff, *l = true, append(*l, place{r.stake, r.id, now, r.since})
 }
 
 // oldest returns the request that is next, or nil.
@@ -61,7 +62,7 @@ func (l *line) oldest() *request {
 // stopAtGate reports whether r has to wait there.
 func (h *Holder) stopAtGate(r *request) bool {
 	st, l := r.stake, r.stake.shard.link
-	if st.asked || !l.window.full() || len(st.requests) > 1 || !st.txn.stopsFor(st.shard) {
+	if st.asked || !l.window.full() && !st.requests[0].putOff || !st.txn.stopsFor(st.shard) {
 		return false
 	}
 	g := &l.window.gate
@@ -74,7 +75,8 @@ func (h *Holder) stopAtGate(r *request) bool {
 }
 
 func (t *Txn) stopsFor(s *shard) bool {
-	return t.Locked() < heavy && t.holdsBeside(s) && !slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.asked })
+	begun := len(t.calls) > 1 || slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard != s })
+	return begun && t.Locked() < heavy && !slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.asked })
 }
 
 // gateIsJammed reports whether a transaction that holds locks elsewhere is not even to wait.
@@ -87,13 +89,18 @@ func (s *shard) gateIsJammed(now clock.Time) bool {
 }
 
 // clearGate fails the calls that have waited as long as any may for a shard that is away. If the owner is behind
-// they get less, since it will also be slow to find a cycle.
+// they get less, since it will also be slow to find a cycle. One whose transaction holds nothing is sent instead:
+// it would wait for a shard that is away.
 func (h *Holder) clearGate(w *window) {
 	for r := w.gate.holders.oldest(); r != nil; r = w.gate.holders.oldest() {
-		if h.now.Sub(r.since) < giveUpAfter && (h.now >= w.strained || h.now.Sub(w.gate.holders[0].since) < jamAfter) {
+		if p := w.gate.holders[0]; h.now.Sub(p.asked) < giveUpAfter && (h.now >= w.strained || h.now.Sub(p.since) < jamAfter) {
 			return
 		}
-		h.abandon(r.call, r.stake.shard.overload())
+		if st := r.stake; st.txn.holdsBeside(st.shard) {
+			h.abandon(r.call, st.shard.overload())
+		} else {
+			h.letIn(st)
+		}
 	}
 }
 
@@ -106,9 +113,18 @@ func (h *Holder) letThrough(l *Link) {
 		} else if r == nil {
 			break
 		}
-		h.resend(r)
+		h.letIn(r.stake)
 	}
 	h.askForEcho(l)
+}
+
+// letIn sends all that a stake has at the gate, in order.
+func (h *Holder) letIn(st *stake) {
+	for _, r := range st.requests {
+		if r.putOff {
+			h.resend(r)
+		}
+	}
 }
 
 func (h *Holder) sendAgain(w *window) bool {

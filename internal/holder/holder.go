@@ -146,6 +146,12 @@ func (h *Holder) excusePause(pause time.Duration) {
 	}
 	for _, l := range h.roster {
 		excuse(&l.owedSince)
+		excuse(&l.window.gate.standing)
+		for i := range l.window.gate.holders {
+			p := &l.window.gate.holders[i]
+			excuse(&p.since)
+			excuse(&p.asked)
+		}
 	}
 	for _, s := range h.wanted {
 		excuse(&s.downSince)

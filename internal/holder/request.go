@@ -132,9 +132,8 @@ func (h *Holder) transmit(r *request) {
 	if !st.shard.bound || h.stopAtGate(r) {
 		return
 	}
-	if first := st.requests[0]; first.putOff && first != r {
-		h.resend(first) // from the gate: a stake's requests leave in order
-	}
+	r.putOff = false
+	h.letIn(st) // a stake's requests leave in order
 	h.sendRequest(r)
 }
 
@@ -187,6 +186,7 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	switch h.now = now; {
 	case c.txn == nil:
 	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
+		h.letIn(c.requests[0].stake) // it may have been granted while its connection was down
 		h.withdraw(c.requests[0])
 	case len(c.requests) == 0:
 		h.cutShort(c, ErrWithdrawn)

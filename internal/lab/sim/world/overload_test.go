@@ -60,21 +60,23 @@ func (o *overload) tableAt(n *Node) int { return n.Owner.Stats(n.Clock()).Shards
 func (o *overload) transact(c *Client, later bool) {
 	t, key := o.begin(c), int(o.seq)
 	come := func(error) {
-		t.lock(o.slow, keyspace.Exclusive, key, func(err error) {
-			switch t.release(); {
-			case err == nil:
-				o.done++
-			case errors.Is(err, holder.ErrUnavailable):
-				o.refused++
-			default:
-				o.aborted++
-			}
-		})
+		t.lock(o.slow, keyspace.Exclusive, key, func(err error) { o.conclude(t, err) })
 	}
 	if later {
 		t.lock(o.other, keyspace.Exclusive, key, come)
 	} else {
 		come(nil)
+	}
+}
+
+func (o *overload) conclude(t *txn, err error) {
+	switch t.release(); {
+	case err == nil:
+		o.done++
+	case errors.Is(err, holder.ErrUnavailable):
+		o.refused++
+	default:
+		o.aborted++
 	}
 }
 
