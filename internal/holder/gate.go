@@ -89,16 +89,18 @@ func (s *shard) gateIsJammed(now clock.Time) bool {
 }
 
 // clearGate fails the calls that have waited as long as any may for a shard that is away. If the owner is behind
-// they get less, since it will also be slow to find a cycle. One whose transaction holds nothing is sent instead:
-// it would wait for a shard that is away.
+// they get less, since it will also be slow to find a cycle. Two kinds are sent instead: those that hold nothing,
+// which would wait for a shard that is away, and those that lost their time to a broken connection and not to a jam.
 func (h *Holder) clearGate(w *window) {
 	for r := w.gate.holders.oldest(); r != nil; r = w.gate.holders.oldest() {
-		if p := w.gate.holders[0]; h.now.Sub(p.asked) < giveUpAfter && (h.now >= w.strained || h.now.Sub(p.since) < jamAfter) {
+		p, st := w.gate.holders[0], r.stake
+		strained, stuck := h.now < w.strained, h.now.Sub(p.since) >= jamAfter
+		switch {
+		case h.now.Sub(p.asked) < giveUpAfter && !(strained && stuck):
 			return
-		}
-		if st := r.stake; st.txn.holdsBeside(st.shard) {
+		case st.txn.holdsBeside(st.shard) && (strained || stuck):
 			h.abandon(r.call, st.shard.overload())
-		} else {
+		default:
 			h.letIn(st)
 		}
 	}

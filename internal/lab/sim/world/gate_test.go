@@ -119,3 +119,33 @@ func (o *overload) lockAtOnce(t *txn, tables ...int) {
 		})
 	}
 }
+
+// The calls that pile up while a connection is away for a second meet a window that has been narrowed for a herd.
+func TestAConnectionThatIsBackWithinASecondFailsNoCallAtTheGate(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond} {
+		o := &overload{bed: newBed(1, roundTrip)}
+		o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+		c := o.Clients[0]
+		o.begin(o.Clients[1]).lock(o.slow, keyspace.Exclusive, -1, func(error) {})
+		o.run(100 * time.Millisecond)
+		for range 1000 {
+			o.begin(c).lock(o.slow, keyspace.Shared, -1, func(error) {})
+		}
+		o.run(time.Second)
+		var txns []*txn
+		for key := range 20_000 {
+			txns = append(txns, o.begin(c))
+			txns[key].lock(o.other, keyspace.Exclusive, key, func(error) {})
+		}
+		o.run(2 * time.Second)
+		o.sever(c)
+		o.Pause(&o.Nodes[1].Process, 950*time.Millisecond)
+		o.run(roundTrip)
+		for key, txn := range txns {
+			txn.lock(o.slow, keyspace.Exclusive, key, func(err error) { o.conclude(txn, err) })
+		}
+		if o.run(3 * time.Second); o.done < len(txns) {
+			t.Errorf("round trips of %v: %d done, %v", roundTrip, o.done, o)
+		}
+	}
+}
