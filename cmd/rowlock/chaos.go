@@ -121,6 +121,7 @@ func recordCommand() *cobra.Command {
 	f.Float64Var(&t.Rate, "rate", 4000, "short transactions a second, of all clients together")
 	f.DurationVar(&t.Duration, "duration", time.Minute, "how long to begin transactions")
 	f.IntVar(&t.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
+	f.IntVar(&t.Tables, "tables", 8, "tables of the short transactions")
 	f.BoolVar(&t.NoTraps, "no-traps", false, "leave out the workloads that crowd a few keys; give it to all but about eight clients")
 	f.BoolVar(&t.OneSettler, "one-settler", false, "client 0 runs both settlements; give it to every client")
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")

@@ -33,6 +33,7 @@ type Traffic struct {
 	Rate        float64 // of short transactions, for all parts together; the other workloads scale with it
 	Duration    time.Duration
 	Budget      int // the cluster's
+	Tables      int // of the short transactions
 	// With hundreds of parts, a set of traps for each would be a far heavier load than Rate says.
 	NoTraps    bool // this part runs no relay, handover or tangle
 	OneSettler bool // part 0 runs both settlements, and not one each with part 1
@@ -154,7 +155,7 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 		settlements[i].OnFirstPart = t.OneSettler
 	}
 	load := workload.Together{
-		workload.Night(t.Rate, 8, settlements...),
+		workload.Night(t.Rate, t.Tables, settlements...),
 		workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
 		workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
 	}
