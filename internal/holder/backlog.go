@@ -66,7 +66,6 @@ func (h *Holder) holdBack(c *Call) bool {
 		return false
 	}
 	if s.backlogIsFull(h.now) {
-		s.link.window.refused = h.now
 		h.finish(c, s.overload())
 		return true
 	}

@@ -29,6 +29,7 @@ type gate struct {
 	again    line
 	turns    int
 	standing clock.Time // since when there has been a line of holders, but for gaps that refusals made
+	refused  clock.Time // when the last was
 }
 
 // A line is oldest first. A place in it can outlive its request, and even its stake, which is reused.
@@ -65,7 +66,7 @@ func (h *Holder) stopAtGate(r *request) bool {
 		return false
 	}
 	g := &l.window.gate
-	if g.holders.oldest() == nil && h.now.Sub(l.window.refused) > jamAfter {
+	if g.holders.oldest() == nil && h.now.Sub(g.refused) > jamAfter {
 		g.standing = h.now
 	}
 	g.holders.join(r, h.now)

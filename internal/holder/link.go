@@ -244,7 +244,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 	}
 	l.window.echoed(clock.Time(r.Echo), r.Behind, now)
-	l.window.narrow(l.roundTrips.floor.Least(), now)
 	h.letThrough(l)
 }
 

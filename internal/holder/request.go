@@ -84,7 +84,7 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		return
 	}
 	if s.gateIsJammed(h.now) && t.stopsFor(s) {
-		s.link.window.refused = h.now
+		s.link.window.gate.refused = h.now
 		h.abandon(c, s.overload())
 		return
 	}

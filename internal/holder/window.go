@@ -40,7 +40,6 @@ type window struct {
 	pressed       bool       // it has lacked room since mark
 	keptUp        clock.Time // when the owner last did not say that it was behind
 	strained      clock.Time // until when it is
-	refused       clock.Time // when a call last was
 	asked, heard  clock.Time
 	backlogs      []*shard // those that have one, in the order of their turns
 	gate          gate
@@ -109,17 +108,6 @@ func (w *window) resize(behind bool, roundTrip time.Duration, strained bool) {
 		w.size = 2 * size
 	}
 }
-
-// narrow keeps the window under overload to what an owner needs so as not to stand idle. One that could take more
-// would have more transactions open, and each costs it nearly twice as much once they no longer fit its cache.
-func (w *window) narrow(leastRoundTrip time.Duration, now clock.Time) {
-	if now < w.strained || now.Sub(w.refused) < strainLasts {
-		w.size = min(w.limit(), leastUnstrained+int(leastRoundTrip/quickestCall))
-	}
-}
-
-// quickestCall is about how often an owner can take a first call from one link.
-const quickestCall = 10 * time.Microsecond
 
 func (w *window) forget(s *shard) {
 	w.backlogs = slices.DeleteFunc(w.backlogs, func(o *shard) bool { return o == s })
