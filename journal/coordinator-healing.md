@@ -35,6 +35,28 @@ which a cluster's own nodes never do. Use `--expect` in production. Without it, 
 
 A restore founds a new cluster 10,000 epochs past the backup, or past a given fence, and writes that epoch back into the backup so that a second restore goes further.
 
+## A disk that names one voter
+
+A review suspected three holes. Each was real, and has a test that failed first.
+
+**A second cluster from an old disk.** Raft stops a stale member because it needs votes, and an only voter needs none. Such disks exist: the founder's, the coordinator's in a cluster of two, and that of a voter that has
+[gone on alone](#two-voters-and-one-empty-disk). A copy of one started at once if nobody answered (`TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster`). Worse, the rule that ends a wait after 20 s started it even beside a
+running cluster that it could hear, if it was under 100 entries behind.
+
+1. *Wait some seconds, as a bare majority does.* A partition can last longer.
+2. *Wait for any one other node.* That one can be cut off with it, and as stale.
+3. *Wait for every node that the disk or the flags know of, and start only if the freshest log names this voter alone.* Chosen, and the only one built. A cluster of two has a roster of one, so `node.json` now also names the owners of shards.
+
+The price: if both nodes of a cluster of two stop and the second never returns, the first waits until something answers at that address. A true cluster of one starts about a second later than it did.
+A copy that knows of nobody cannot be told from such a cluster; [the guarantees](../docs/guarantees.md#what-they-assume) state that window. Two clusters that have come about in this way are not merged or stopped when they meet.
+An only voter's old disk no longer starts behind its one partner, so the partner treats it as lost.
+
+**The margin was skipped once in a process.** A node that went on alone after an earlier start from its disk went from epoch 102 to 103 (`TestEveryStartFromADiskSkipsEpochs`). The review blamed a condition on the floor. But a running node
+also kept its incarnation, and so never reached that code. A start from a disk now ends the incarnation.
+
+**A torn write.** Going on alone writes the partner's removal and then its commit. With only the first, the disk names one voter and etcd counts two, and nobody ever leads
+(`TestAVoterThatWasCutShortGoingOnAloneWaitsForAllAndThenLeads`, on a log written by hand). An only voter now commits its whole log at every start. That is safe because it was one of at most two.
+
 ## What the tests found
 
 - A new member takes everyone for a voter, itself included, until it has replayed the log. It never asked to be promoted, and no cluster of three formed.

@@ -100,6 +100,7 @@ func (a *agent) latest() (*placement.Map, <-chan struct{}) {
 	if len(routes) > 0 {
 		a.server.SetRoutes(routes)
 	}
+	a.node.directory.setOwners(m)
 	a.node.directory.setRoster(m.Roster)
 	a.published = m
 	return m, changed

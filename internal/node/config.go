@@ -53,7 +53,7 @@ type Config struct {
 
 	// These matter only when the node founds a cluster.
 	New      bool // found it without first listening for an old one
-	Expect   int  // how many nodes to wait for
+	Expect   int  // how many nodes to wait for, also before it starts again as the only coordinator
 	Shards   int
 	Defaults record.Settings
 

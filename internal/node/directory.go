@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/api"
 	"rowlock/internal/certs"
 	"rowlock/internal/folder"
+	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
 )
@@ -25,6 +26,7 @@ type identity struct {
 	TLS     bool          `json:"tls,omitempty"`
 	Founder string        `json:"founder,omitempty"`
 	Roster  record.Roster `json:"roster"`
+	Owners  []string      `json:"owners,omitempty"` // the addrs of those with shards, while the roster is one node
 }
 
 const (
@@ -43,15 +45,17 @@ type directory struct {
 	mu      sync.Mutex
 	id      identity
 	blank   map[string]bool // the nodes without a cluster that wait for this one to found it
+	met     map[string]bool // the first few nodes that this process has heard from
 	current record.Roster   // as read from etcd by this process; id's may be hearsay
 	changed chan struct{}
+	warned  time.Time // when survey last said whom it lacks
 
 	saving sync.Mutex
 	saved  string
 }
 
 func openDirectory(cfg Config, peers api.Client, s *store.Store) (*directory, error) {
-	d := &directory{cfg: cfg, peers: peers, store: s, blank: map[string]bool{}, changed: make(chan struct{})}
+	d := &directory{cfg: cfg, peers: peers, store: s, blank: map[string]bool{}, met: map[string]bool{}, changed: make(chan struct{})}
 	_, err := folder.Read(filepath.Join(cfg.Dir, identityFile), &d.id)
 	if _, missing := os.Stat(filepath.Join(cfg.Dir, etcdFolder)); missing == nil && d.id.Peer != "" && d.id.Peer != cfg.Advertise.Peer {
 		err = fmt.Errorf("%s is the data folder of the coordinator with the peer address %s: use that address, or an empty folder", cfg.Dir, d.id.Peer)
@@ -120,6 +124,30 @@ func (d *directory) setRoster(r record.Roster) {
 	}
 	d.current, d.id.Roster = r, r
 	d.point()
+	d.announce()
+}
+
+// setOwners remembers the other nodes of a cluster too small for the roster to name them.
+func (d *directory) setOwners(m *placement.Map) {
+	var owners []string
+	if len(m.Roster.All()) == 1 {
+		for _, s := range m.Shards {
+			if s.Owner.Addr != "" && !slices.Contains(owners, s.Owner.Addr) {
+				owners = append(owners, s.Owner.Addr)
+			}
+		}
+		slices.Sort(owners)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !slices.Equal(d.id.Owners, owners) {
+		d.id.Owners = owners
+		d.announce()
+	}
+}
+
+// announce wakes the keeper, whose call to roster saves the identity.
+func (d *directory) announce() {
 	close(d.changed)
 	d.changed = make(chan struct{})
 }
@@ -155,6 +183,9 @@ func (d *directory) heard(h api.Hello) error {
 		d.id.Cluster, d.id.Roster = h.Cluster, h.Roster
 		d.point()
 	}
+	if h.Addr != d.cfg.Advertise.Addr && len(d.met) < witnesses {
+		d.met[h.Addr] = true
+	}
 	return nil
 }
 
@@ -164,13 +195,14 @@ func (d *directory) waiting() int {
 	return len(d.blank)
 }
 
-// greet says hello to several nodes at once. The error is set if the only ones to answer are of another cluster.
-func (d *directory) greet(ctx context.Context, addrs []string) (answers []api.Hello, err error) {
+// greet says hello to several nodes at once, and returns their answers by the address asked.
+// The error is set if the only ones to answer are of another cluster.
+func (d *directory) greet(ctx context.Context, addrs []string) (answers map[string]api.Hello, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	hello := d.hello()
+	hello, answers := d.hello(), map[string]api.Hello{}
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(addrs))) {
 		if addr == "" || addr == hello.Addr {
 			continue
@@ -186,7 +218,7 @@ func (d *directory) greet(ctx context.Context, addrs []string) (answers []api.He
 			} else if certs.Refused(failure) && hello.Cluster == "" {
 				err = failure
 			} else if failure == nil && d.heard(h) == nil && h.Cluster != "" {
-				answers = append(answers, h)
+				answers[addr] = h
 			}
 		})
 	}
@@ -200,14 +232,14 @@ func (d *directory) greet(ctx context.Context, addrs []string) (answers []api.He
 // known lists the nodes most likely to know where etcd is.
 func (d *directory) known() []string {
 	id := d.identity()
-	addrs := append(slices.Clone(d.cfg.Join), id.Founder)
+	addrs := slices.Concat(d.cfg.Join, id.Owners, []string{id.Founder})
 	for _, n := range id.Roster.All() {
 		addrs = append(addrs, n.Addr)
 	}
 	return addrs
 }
 
-// survey returns the seat of each node that may be a coordinator, and whether all those of the roster answered.
+// survey returns the seat of each node that may be a coordinator, and whether all answered that could know better than this one.
 func (d *directory) survey(ctx context.Context) (seats []record.Seat, all bool) {
 	answers, _ := d.greet(ctx, d.known())
 	heard := map[string]bool{d.cfg.Advertise.Addr: true}
@@ -216,5 +248,28 @@ func (d *directory) survey(ctx context.Context) (seats []record.Seat, all bool) 
 			seats, heard[h.Addr] = append(seats, h.Seat), true
 		}
 	}
-	return seats, !slices.ContainsFunc(d.identity().Roster.All(), func(n record.Node) bool { return !heard[n.Addr] })
+	seat := d.seat()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	addrs, expected := d.awaited()
+	silent := slices.DeleteFunc(addrs, func(addr string) bool { return heard[addr] || answers[addr].Cluster != "" })
+	all = len(silent) == 0 && len(d.met) >= expected
+	if !all && seat.Alone() && !seat.Running && time.Since(d.warned) > 10*time.Second {
+		d.warned = time.Now()
+		d.cfg.Log.Warn("this disk names one voter, and may be old: waiting to hear from the other nodes", "silent", silent, "expect", d.cfg.Expect)
+	}
+	return seats, all
+}
+
+// awaited says which nodes a survey must hear from, and how many others at least. They are those of the roster.
+// But a roster of one may have been outgrown, so then they are all that the disk or the flags know of.
+func (d *directory) awaited() (addrs []string, others int) {
+	for _, n := range d.id.Roster.All() {
+		addrs = append(addrs, n.Addr)
+	}
+	if len(addrs) != 1 {
+		return addrs, 0
+	}
+	addrs = slices.Concat(addrs, d.id.Owners, d.cfg.Join)
+	return slices.Compact(slices.Sorted(slices.Values(addrs))), min(d.cfg.Expect-1, witnesses)
 }

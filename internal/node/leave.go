@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error 
 			return err
 		}
 		answers, _ := n.directory.greet(ctx, n.directory.known())
-		if time.Since(began) > time.Second && !slices.ContainsFunc(answers, func(h api.Hello) bool { return !h.Leaving }) {
+		if time.Since(began) > time.Second && !slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(h api.Hello) bool { return !h.Leaving }) {
 			break
 		}
 		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {

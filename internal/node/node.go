@@ -34,6 +34,8 @@ import (
 // disk had forgotten some.
 const resumeMargin = 100
 
+var errResumed = errors.New("its etcd member is starting from a disk")
+
 type node struct {
 	cfg       Config
 	self      record.Node
@@ -49,6 +51,9 @@ type node struct {
 
 	server atomic.Pointer[server.Server] // nil until the cluster is known
 	agent  atomic.Pointer[agent]         // the latest incarnation's; nil before the first
+
+	resumed        atomic.Bool // etcd has started from this disk, and floor does not allow for that yet
+	endIncarnation atomic.Pointer[context.CancelCauseFunc]
 
 	drained  atomic.Bool // by an operator
 	stopping atomic.Bool
@@ -79,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n.keeper = coordinator.New(coordinator.Config{
 		Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
-		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Log: n.log,
+		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Resuming: n.resuming, Log: n.log,
 	})
 	n.network.relayEtcd(n.keeper)
 	n.directory.seat, n.directory.leaving = n.keeper.Seat, n.draining
@@ -146,14 +151,16 @@ func (n *node) run(ctx context.Context) error {
 // connect waits for a quorum, and checks that etcd holds this node's cluster.
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
 	err = n.insist(ctx, func(ctx context.Context) (err error) {
-		if cluster, err = placement.ReadCluster(ctx, n.store); err != nil || !n.keeper.Resumed() || n.floor.Load() != 0 {
+		if cluster, err = placement.ReadCluster(ctx, n.store); err != nil || !n.resumed.Swap(false) {
 			return err
 		}
 		m, err := placement.NewView(n.store, cluster.Shards).Refresh(ctx)
-		if err == nil {
-			n.floor.Store(m.HighestEpoch() + resumeMargin)
+		if err != nil {
+			n.resumed.Store(true)
+			return err
 		}
-		return err
+		n.floor.Store(max(n.floor.Load(), m.HighestEpoch()) + resumeMargin)
+		return nil
 	})
 	if errors.Is(err, placement.ErrNoCluster) {
 		err = fmt.Errorf("etcd has lost the cluster of %s: restore it from a backup, into empty folders", n.cfg.Dir)
@@ -165,6 +172,14 @@ func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) 
 		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, n.cfg.Shards)
 	}
 	return cluster, err
+}
+
+// resuming sends the node through connect again, so that its next record has the margin.
+func (n *node) resuming() {
+	n.resumed.Store(true)
+	if end := n.endIncarnation.Load(); end != nil {
+		(*end)(errResumed)
+	}
 }
 
 // insist repeats a call to etcd until a quorum answers it.
@@ -184,9 +199,14 @@ func (n *node) insist(ctx context.Context, call func(context.Context) error) err
 
 // incarnate serves as one incarnation. It returns nil if the node should begin another.
 func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record.Cluster) error {
-	in, err := placement.Join(ctx, placement.Config{Store: n.store, Cluster: cluster, Self: n.member, Renewed: srv.SetLease, Log: n.log})
+	life, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	if n.endIncarnation.Store(&end); n.resumed.Load() {
+		return nil
+	}
+	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member, Renewed: srv.SetLease, Log: n.log})
 	if err != nil {
-		return err
+		return ctx.Err() // it fails only when life ends
 	}
 	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
 	a := newAgent(n, srv, in, cluster.Shards)

@@ -37,9 +37,11 @@ type Config struct {
 	// Roster returns the roster as this process has read it from etcd (empty until it has),
 	// and a channel that is closed when that changes. The node must remember it across a crash.
 	Roster func() (record.Roster, <-chan struct{})
-	// Survey asks the other nodes that may be coordinators for their seats, and reports whether all of the roster's answered.
+	// Survey asks the other nodes that may be coordinators for their seats, and reports whether all answered that could know better than this one.
 	Survey func(context.Context) (seats []record.Seat, all bool)
-	Log    *slog.Logger
+	// Resuming is called before a member starts from a disk, which may have forgotten something.
+	Resuming func()
+	Log      *slog.Logger
 }
 
 // A Keeper keeps a node's etcd member in step with the roster.
@@ -55,7 +57,6 @@ type Keeper struct {
 	mu      sync.Mutex
 	etcd    *embed.Etcd
 	disk    record.Seat
-	resumed bool
 	joining bool // the running member is new, and not yet known to vote
 }
 
@@ -100,13 +101,6 @@ func (k *Keeper) Seat() record.Seat {
 func (k *Keeper) Leads() bool {
 	e := k.running()
 	return e != nil && e.Server.Leader() == e.Server.MemberID()
-}
-
-// Resumed reports whether this process has started a member from its disk.
-func (k *Keeper) Resumed() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.resumed
 }
 
 // Found starts a new etcd cluster of this node alone. Call it before Run.
@@ -303,14 +297,13 @@ func (k *Keeper) resume(ctx context.Context) error {
 		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")
 		v = verdict{start: true, lost: lost}
 	}
-	if !v.start {
+	// This may be a copy from before others voted, and they may be serving out of reach.
+	if !v.start || seat.Alone() && (!all || len(others) == 0 && waited < listen) {
 		return nil
 	}
 	k.cfg.Log.Warn("no quorum without this node: starting etcd from its disk", "absent_voters", len(v.absent))
-	k.mu.Lock()
-	k.resumed = true
-	k.mu.Unlock()
-	err := prepareDisk(k.cfg.Dir, others, v.lost)
+	k.cfg.Resuming()
+	err := prepareDisk(k.cfg.Dir, seat, others, v.lost)
 	if err == nil {
 		err = k.start("", false)
 	}

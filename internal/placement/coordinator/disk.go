@@ -104,8 +104,9 @@ const termMargin = 100
 
 // prepareDisk moves the member in dir past every term that it may have forgotten. So it cannot vote twice in one,
 // and it ignores a leader that remembers more of its log than it does, whose heartbeat would make etcd panic.
-// If a voter is lost, it also commits the whole log and that voter's removal.
-func prepareDisk(dir string, others []record.Seat, lost uint64) error {
+// If a voter is lost, it also commits the whole log and that voter's removal. So does an only voter:
+// the removal that left it alone may be in its log uncommitted, as after a power cut in this very write.
+func prepareDisk(dir string, self record.Seat, others []record.Seat, lost uint64) error {
 	dir = datadir.ToWALDir(dir)
 	snapshot, err := lastSnapshot(dir)
 	if err != nil {
@@ -123,14 +124,16 @@ func prepareDisk(dir string, others []record.Seat, lost uint64) error {
 		}
 		return err
 	}
-	term := state.GetTerm()
+	term := max(state.GetTerm(), self.Term)
 	for _, s := range others {
 		term = max(term, s.Term)
 	}
 	state = &raftpb.HardState{Term: new(term + termMargin), Commit: new(state.GetCommit())}
 	var added []*raftpb.Entry
-	if lost != 0 {
-		state.Commit = new(snapshot.GetIndex() + uint64(len(entries)) + 1)
+	if last := snapshot.GetIndex() + uint64(len(entries)); self.Alone() {
+		state.Commit = &last
+	} else if lost != 0 {
+		state.Commit = new(last + 1)
 		removal := pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &lost})
 		added = append(added, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: state.Term, Index: state.Commit, Data: removal})
 	}

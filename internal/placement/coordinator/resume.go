@@ -15,6 +15,8 @@ const (
 	// stuck is how long the others wait for the freshest majority, which can fail to be a quorum
 	// if the members were changing when they stopped.
 	stuck = 20 * time.Second
+	// listen is how long the only voter waits, if it knows of nobody, for a greeting from a cluster that has outgrown its disk.
+	listen = 1500 * time.Millisecond
 )
 
 // A verdict says whether a member may start from its disk.
@@ -31,13 +33,19 @@ type verdict struct {
 // freshest majority start, so a leader needs all their votes, and raft gives those to the freshest
 // log alone. The rest then find a quorum, and join it as learners.
 func mayResume(self record.Seat, others []record.Seat, waited time.Duration) verdict {
-	seats := slices.DeleteFunc(append(slices.Clone(others), self), func(s record.Seat) bool { return s.ID == 0 })
+	seats := slices.DeleteFunc(append(slices.Clone(others), self), func(s record.Seat) bool {
+		return s.ID == 0 || self.Alone() && s.Running && !s.Votes() // a stray learner's term must not stop it for ever
+	})
 	slices.SortFunc(seats, func(a, b record.Seat) int {
 		return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index), cmp.Compare(a.ID, b.ID))
 	})
 	seats = slices.CompactFunc(seats, func(a, b record.Seat) bool { return a.ID == b.ID })
 	voters := seats[0].Voters
 	present := slices.DeleteFunc(slices.Clone(seats), func(s record.Seat) bool { return !slices.Contains(voters, s.ID) })
+	// An only voter needs nobody's vote, so raft would not stop it if it were behind. And it needs nobody's help.
+	if self.Alone() || len(voters) == 1 && slices.ContainsFunc(present, record.Seat.Alone) {
+		return verdict{start: slices.Equal(voters, []uint64{self.ID})}
+	}
 	rank := 0 // among those that would run: the running ones, then the freshest
 	before := true
 	for _, s := range present {

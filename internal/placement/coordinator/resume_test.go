@@ -33,6 +33,11 @@ func TestWhoMayStartFromDisk(t *testing.T) {
 		{"a minority never starts", []record.Seat{disk(1, 9, five), disk(2, 9, five)}, time.Hour, nil},
 		{"four of five are enough", []record.Seat{disk(1, 1, five), disk(2, 9, five), disk(3, 8, five), disk(4, 7, five)}, 0, []uint64{2, 3, 4}},
 		{"a disk from when it was alone", []record.Seat{disk(7, 10, []uint64{7}), disk(2, 900, three)}, time.Hour, []uint64{}},
+		{"even if little has happened since", []record.Seat{disk(7, 10, []uint64{7}), running(disk(2, 50, three))}, time.Hour, nil},
+		{"or it is a voter still", []record.Seat{disk(1, 10, []uint64{1}), disk(2, 900, three)}, time.Hour, []uint64{2}},
+		{"nobody starts beside the only voter", []record.Seat{disk(1, 10, []uint64{1}), disk(2, 50, []uint64{2})}, time.Hour, []uint64{2}},
+		{"its learner may be ahead of it", []record.Seat{disk(1, 10, []uint64{1}), disk(2, 11, []uint64{1})}, time.Hour, []uint64{1}},
+		{"or run with a later term", []record.Seat{disk(1, 10, []uint64{1}), {ID: 4, Running: true, Term: 102, Voters: three}}, 0, []uint64{1}},
 		{"a later term beats a longer log", []record.Seat{disk(1, 90, three), disk(2, 80, three), {ID: 3, Term: 3, Index: 5, Voters: three}}, 0, []uint64{1, 3}},
 	} {
 		var start []uint64

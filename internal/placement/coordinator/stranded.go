@@ -24,7 +24,8 @@ func lostPartner(self record.Seat, others []record.Seat) uint64 {
 		fresher := cmp.Or(cmp.Compare(s.Term, self.Term), cmp.Compare(s.Index, self.Index)) > 0
 		// A learner of these two can be ahead, but only by entries that were never committed. Not so a removed voter.
 		learner := slices.Contains(s.Voters, self.ID) && !slices.Contains(s.Voters, s.ID) && !s.Removed
-		if s.ID == partner || s.Votes() || fresher && !learner {
+		// A disk from when the partner was alone is as good as lost: mayResume never starts it behind this one.
+		if s.ID == partner && !s.Alone() || s.Votes() || fresher && !learner {
 			return 0
 		}
 	}
@@ -44,7 +45,7 @@ func (k *Keeper) stopIfStranded(ctx context.Context) {
 		return
 	}
 	others, all := k.cfg.Survey(ctx)
-	others = slices.DeleteFunc(others, func(s record.Seat) bool { return !slices.Contains(seat.Voters, s.ID) })
+	others = slices.DeleteFunc(others, func(s record.Seat) bool { return !slices.Contains(seat.Voters, s.ID) || s.Alone() })
 	if !all || len(others)+1 > len(seat.Voters)/2 {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/placement/record"
 )
 
@@ -32,6 +33,8 @@ func TestWhenOneOfTwoVotersGoesOnAlone(t *testing.T) {
 		{"the third is joining", self, []record.Seat{{}, {ID: 3, Running: true}}, 2},
 		{"a learner is ahead", self, []record.Seat{{}, {ID: 3, Term: 5, Index: 91, Voters: two}}, 2},
 		{"the partner is there, however old", self, []record.Seat{{ID: 2, Term: 1, Index: 5, Voters: two}, {}}, 0},
+		{"but from before it had a partner", self, []record.Seat{{ID: 2, Term: 1, Index: 5, Voters: []uint64{2}}, {}}, 2},
+		{"the partner has gone on alone", self, []record.Seat{{ID: 2, Term: 105, Index: 91, Voters: []uint64{2}}, {}}, 0},
 		{"its own disk is the old one", self, []record.Seat{{ID: 8, Term: 5, Index: 200, Voters: []uint64{8, 9}}, {}}, 0},
 		{"a running voter's log is not known", self, []record.Seat{{}, {ID: 3, Running: true, Term: 4, Voters: three}}, 0},
 		{"one of three may have missed a write", record.Seat{ID: 1, Term: 5, Index: 90, Voters: three}, []record.Seat{{}, {}}, 0},
@@ -117,4 +120,41 @@ func TestTwoVotersOutliveTheLossOfOneDisk(t *testing.T) {
 	if kvs := do(clientv3.OpGet("key")).Responses[0].GetResponseRange().Kvs; len(kvs) != 1 {
 		t.Fatalf("the last write is lost: %v", kvs)
 	}
+}
+
+// A power cut has kept the entry that removes the lost partner, and not the record that commits it.
+func TestAVoterThatWasCutShortGoingOnAloneWaitsForAllAndThenLeads(t *testing.T) {
+	t.Parallel()
+	ks := keepers(t, 2)
+	k := ks[0]
+	must(t, k.Found("test"))
+	seat(t, ks[1])
+	lost := ks[1].Seat().ID
+	halt(ks[1])
+	halt(k)
+
+	var w *wal.WAL
+	eventually(t, "etcd lets go of its log", func() bool {
+		var err error
+		w, err = wal.Open(zap.NewNop(), datadir.ToWALDir(k.cfg.Dir), &walpb.Snapshot{Index: new(uint64(0)), Term: new(uint64(0))})
+		return err == nil
+	})
+	_, state, entries, err := w.ReadAll()
+	must(t, err)
+	removal := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: new(state.GetTerm() + termMargin), Index: new(uint64(len(entries) + 1)),
+		Data: pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &lost})}
+	must(t, errors.Join(w.Save(state, []*raftpb.Entry{removal}), w.Close()))
+	k.readDisk()
+
+	resume := func(all bool) bool {
+		k.cfg.Survey = func(context.Context) ([]record.Seat, bool) { return []record.Seat{{}}, all }
+		k.lonely = clock.Now() - clock.Time(2*stuck)
+		return k.resume(t.Context()) == nil && k.Seat().Running
+	}
+	if resume(false) {
+		t.Error("it starts although a node has not answered")
+	} else {
+		eventually(t, "it starts from its disk", func() bool { return resume(true) })
+	}
+	eventually(t, "it leads", k.Leads)
 }

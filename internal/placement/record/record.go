@@ -104,6 +104,9 @@ type Seat struct {
 // Votes reports whether the member runs, and is no longer a learner.
 func (s Seat) Votes() bool { return s.Running && slices.Contains(s.Voters, s.ID) }
 
+// Alone reports whether the member takes itself for the only voter, and so would need nobody to serve.
+func (s Seat) Alone() bool { return len(s.Voters) == 1 && s.Voters[0] == s.ID }
+
 // A Backup is all that is worth keeping of a cluster: locks do not outlive their owners.
 type Backup struct {
 	Shards int    `json:"shards"`
