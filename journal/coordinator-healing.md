@@ -57,6 +57,9 @@ also kept its incarnation, and so never reached that code. A start from a disk n
 **A torn write.** Going on alone writes the partner's removal and then its commit. With only the first, the disk names one voter and etcd counts two, and nobody ever leads
 (`TestAVoterThatWasCutShortGoingOnAloneWaitsForAllAndThenLeads`, on a log written by hand). An only voter now commits its whole log at every start. That is safe because it was one of at most two.
 
+Three [storms](#storms) passed afterwards, 606 faults in all: seed 8 on three nodes (100 faults), 12 on five (200) and 6 on three (300). In none did an only voter have to wait, so only the tests show the new rule at work.
+The storms that went a minute without healing were not run again, and nothing here helps them.
+
 ## What the tests found
 
 - A new member takes everyone for a voter, itself included, until it has replayed the log. It never asked to be promoted, and no cluster of three formed.
