@@ -39,6 +39,8 @@ const (
 	mostLost = trendPeriod / 4
 	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
 	longOutage = 4 * time.Second
+	// Nobody waits much longer than this in a long line for an owner that is overloaded.
+	shedAfter = 2 * time.Second
 )
 
 func (b *backlog) oldest() *heldBack {
@@ -146,6 +148,17 @@ func (b *backlog) pace(previous clock.Time, speedup float64, now clock.Time) {
 func (s *shard) backlogIsFull(now clock.Time) bool {
 	b := &s.backlog
 	return s.bound && b.refusing && b.line.Len() >= b.drained && now.Sub(s.link.window.heard) <= silentAfter
+}
+
+// shed refuses those who joined before the overload was known, and would wait for many seconds yet.
+func (h *Holder) shed(s *shard) {
+	b := &s.backlog
+	if !b.refusing || h.now >= s.link.window.strained {
+		return
+	}
+	for b.line.Len() > b.drained && h.now.Sub(max(b.oldest().since, b.served)) > shedAfter {
+		h.failCalls(b.oldest().txn, s.overload(), (*Call).locks)
+	}
 }
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.

@@ -92,6 +92,7 @@ func (h *Holder) tend(s *shard) bool {
 		h.clearGate(&s.link.window)
 		if b := &s.backlog; b.review(b.line.Len(), h.now < s.link.window.strained, h.now) {
 			b.lost = 0
+			h.shed(s)
 		}
 	}
 	if s.caughtUp() && !s.link.silent(h.now) {

@@ -22,6 +22,7 @@ type overload struct {
 	done, refused    int
 	aborted, dialled int
 	rings            []time.Duration // from the closing call until a call has failed
+	slowest          time.Duration   // from its beginning to the answer at the slow owner
 	openRings        int
 }
 
@@ -58,9 +59,12 @@ func newOverload(clients int, factor float64, later bool) *overload {
 func (o *overload) tableAt(n *Node) int { return n.Owner.Stats(n.Clock()).Shards[0].Shard }
 
 func (o *overload) transact(c *Client, later bool) {
-	t, key := o.begin(c), int(o.seq)
+	t, key, began := o.begin(c), int(o.seq), o.Now
 	come := func(error) {
-		t.lock(o.slow, keyspace.Exclusive, key, func(err error) { o.conclude(t, err) })
+		t.lock(o.slow, keyspace.Exclusive, key, func(err error) {
+			o.slowest = max(o.slowest, o.Now-began)
+			o.conclude(t, err)
+		})
 	}
 	if later {
 		t.lock(o.other, keyspace.Exclusive, key, come)
@@ -128,10 +132,11 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 			for _, factor := range []float64{1.2, 2, 4} {
 				t.Run(fmt.Sprintf("clients=%d/later=%t/factor=%v", clients, later, factor), func(t *testing.T) {
 					o := newOverload(clients, factor, later)
-					if o.aborted > 0 || o.dialled > 0 || o.openRings > 0 || len(o.rings) < 10 || slices.Max(o.rings) > 2*time.Second || o.share() < 0.8 {
+					if o.aborted > 0 || o.dialled > 0 || o.openRings > 0 || len(o.rings) < 10 || slices.Max(o.rings) > 2*time.Second || o.share() < 0.8 ||
+						o.slowest > 3*time.Second {
 						t.Fail()
 					}
-					t.Logf("%.2f of its capacity done, %v", o.share(), o)
+					t.Logf("%.2f of its capacity done, the slowest in %v; %v", o.share(), o.slowest, o)
 				})
 			}
 		}
