@@ -17,6 +17,7 @@ type claim struct {
 	*event
 	end      time.Duration // of the call
 	held     time.Duration // from To until then, Got and Ranges were certainly held
+	kept     time.Duration // the same, or until it heard that it was a victim: rule 15 promises that, but no answer proves it
 	gone     time.Duration // from From until then, it may have been in the way
 	cover    keys          // what it may have been coarsened into
 	ends     keys          // the exclusive keys and endpoints asked for so far in the table
@@ -53,11 +54,14 @@ func claimsOf(calls []*event) (claims []*claim) {
 		}
 		c := &claim{event: e, end: cmp.Or(e.To, gone), gone: gone}
 		c.count(calls)
-		freed := never
+		freed, told := never, never
 		for _, o := range calls {
 			undoes := o.Op == "rollback" && o.Max < e.N && e.N < o.N
 			if o.To >= e.To {
 				c.held = max(c.held, o.Trusted)
+			}
+			if o.Err == "deadlock" {
+				told = min(told, o.To)
 			}
 			if undoes || o.Op == "release" {
 				freed = min(freed, o.From)
@@ -68,6 +72,9 @@ func claimsOf(calls []*event) (claims []*claim) {
 		}
 		if c.held = min(c.held, freed); e.Err != "" || e.To == 0 {
 			c.held = 0
+		}
+		if c.kept = c.held; c.held != 0 && told != never {
+			c.kept = max(c.held, min(told, freed))
 		}
 		if e.Err == "limit" || e.Err == "conflict" && !e.Table.IsSharded() {
 			c.gone = min(c.gone, e.To)
@@ -186,7 +193,7 @@ func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Ta
 			return nil
 		}
 		for _, h := range byTable[w.Table] {
-			from, to := max(from, h.To), min(to, h.held)
+			from, to := max(from, h.To), min(to, h.kept)
 			if to-from <= bound || h.Txn == w.Txn || h.exclusive()&w.Keys == 0 && (!w.X || h.Got&w.Keys == 0) {
 				continue
 			}

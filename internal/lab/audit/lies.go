@@ -52,7 +52,7 @@ func (t *txn) embellish(e *event) {
 		e.Err, e.Cycle = "deadlock", [][2]string{{e.Txn, e.Txn}}
 	case t.lie == "slow-victim" && e.Err == "deadlock":
 		time.Sleep(2500 * time.Millisecond)
-		fallthrough
+		e.To += 2500 * time.Millisecond
 	case t.lie == "slow-victim" && e.Waited:
 		e.To += 2500 * time.Millisecond
 		e.Trusted = e.To
