@@ -231,3 +231,39 @@ Each promise was broken in at least 99, and **no history lost a verdict**, if th
 
 **So three failures on a starved machine are not cured:** a thousand hand-overs that took over 10 s, a client that lost its lease while it sent megabytes of keys, and a cluster that did not form beside another's traffic. Their causes were not established.
 On four cores and under a load of 21 on 32, the ring took 0.4 s, the chain 1.6 s and the large calls 2.4 s, once each. The restored fault test was not run in this reading.
+
+## An overloaded owner
+
+By a reader who wrote neither the lock manager nor this check. A new list of the promises had none that is not named above, but for the newer words on overload. So `--flood` was added.
+Three coordinators own nothing. Two owners have about a fifth of a core each, and the flood goes to shard 0:
+
+    taskset -c 8 sh -c 'while :; do :; done' &
+    taskset -c 8 nice -n 7 rowlock node ...                      # --shards 16 --budget 8; the other likewise on core 9
+    sleep 60 | audit --client 1 --addr A,B,C --binary ./rowlock --dir DIR --seed 7 --rate 400 --flood 4000 --duration 40s   # 1 to 4
+    audit --dir DIR
+
+That is 204 clients and 16,000 transactions a second, of which half come to the shard second or with two calls at once. 200 holders idle throughout, with 20,000 waiters behind them.
+For a *cut*, each process is given the line `cut 900000000` every 8 s, a second after the one before. The flood excuses slow scenes, timeouts, and `ErrUnavailable` that says "overloaded". It excuses no abort and no cycle.
+
+| lock manager | load | transactions | lost a lease | cycles over 2 s | other `ErrUnavailable` |
+| --- | --- | --- | --- | --- | --- |
+| 27d23b8 | without the early rings | 698,984 | 0 | 0 of 779; the longest 0.97 s | **112**, as the waiters were granted |
+| 27d23b8 | the same, with cuts | 695,498 | **85** | **2** of 677; 2.2 s | **2,523** |
+| 27d23b8 | 2,000 rings take their first locks before the flood | 689,113 | **3,555** | 0 of 318; 1.9 s | **171,254** |
+| 27d23b8 | the same, with cuts | 692,588 | **2,192** | **2** of 959; 2.3 s | **104,123** |
+
+Exclusion, fences, the bound, needless blocks and final aborts held in all four. The early rings were added because few others got their first locks. The owners' cores were not kept free of other work.
+
+- **The owner collapsed** in the last two runs, and in a third that was profiled and not judged. All 200 idle holders lost their locks, and it granted from 0 to about 1,000 calls a second until the flood ended.
+  Its clients made about 1,100 connections a second, and only 15% of its time went to requests.
+- **A cut of 0.9 s can cost a lease** at an owner that is itself half a second behind.
+- **First calls stood in a backlog for 8 s**, and timed out, while later ones were refused: 18,000 in the first run, in waves 9 s apart.
+
+**Where this check was wrong.** "Cycle broken in 2 s" could not see a late cycle that ended in a victim. It needs each member's hold proven, and a victim's answer proves none, so its hold seemed to end 0.9 s after its last grant.
+The lie `slow-victim` hid that, by giving the victim such a proof. So in every earlier run only the scenes timed those cycles, and any fault excuses a scene. Now a victim's hold counts until it is told, and the lie gives no proof.
+On the second record above, the old check found no late cycle. The new one finds the same two as a separate script that timed each victim's cycle.
+
+| change | verdict |
+| --- | --- |
+| c6c474b, 0d2ef65, the gate's tests | Sound: five parts of the fixes were taken out in turn, and each failed its test. **One limit is lax.** "Other, then slow twice" expects a capacity of 4/9, lowered from 4/6 before it landed. Such a transaction costs 6.0 messages at a light load and 9.6 in the overload, so the limit counts the overload's own cost as work. The owner keeps 63% of its rate there, not 80%. That case still catches its bug, by a lost lease too. |
+| 482a344, a limit and the least window | Stricter: it only adds. A window that stops at two calls fails the new test. The other half was only read. |

@@ -75,6 +75,9 @@ func runClient(s settings, r *recorder) error {
 			}
 		})
 	}
+	if s.flood > 0 {
+		all.Go(func() { err = c.overload(network) })
+	}
 	for {
 		var kind string
 		var d time.Duration
@@ -85,7 +88,7 @@ func runClient(s settings, r *recorder) error {
 	}
 	stop()
 	all.Wait()
-	return conn.Close()
+	return errors.Join(err, conn.Close())
 }
 
 func (c *client) begin(options ...rowlock.TxnOption) *txn {

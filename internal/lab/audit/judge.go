@@ -187,7 +187,8 @@ func (j *court) judgeErrors(calls []*event) {
 		j.check("errors are of a known kind", e.Err != "other" || e.To > released, e)
 		if e.Err == "unavailable" {
 			caused := during(j.faults, e.From, e.To, func(f *event) bool {
-				return f.Shards != 0 || f.Client == clientOf(e.Txn) || f.Note == "pause-long-lease"
+				return f.Shards != 0 || f.Client == clientOf(e.Txn) || f.Note == "pause-long-lease" ||
+					f.Note == "overload" && strings.HasSuffix(e.Note, "is overloaded")
 			})
 			j.excusable("unavailable for a reason", caused, j.stalled(e.From, e.To, 300*ms), e)
 		}

@@ -27,6 +27,7 @@ type settings struct {
 	seed                     uint64
 	duration                 time.Duration
 	rate, client, nodes      int
+	flood                    int
 	crowds                   bool
 }
 
@@ -41,6 +42,7 @@ func main() {
 	flag.StringVar(&s.dir, "dir", "", "only judge the record in this folder")
 	flag.StringVar(&s.lie, "lie", "", "tell this lie, which must be caught")
 	flag.BoolVar(&s.crowds, "crowds", false, "also play the scenes with backlogs and retries")
+	flag.IntVar(&s.flood, "flood", 0, "with --client: also begin this many transactions a second at one owner, for --duration")
 	flag.IntVar(&s.client, "client", -1, "be this client of a run")
 	flag.StringVar(&s.addr, "addr", "", "with --client: the nodes of a cluster that is already running, with commas between")
 	flag.StringVar(&s.clock, "clock", "", "with --client: the address of the common clock; alone: serve it there")

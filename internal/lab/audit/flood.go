@@ -1,0 +1,122 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"rowlock"
+)
+
+const (
+	floodClients = 50  // in each process
+	floodWaiters = 100 // of each of those
+	floodRings   = 10  // of each, which take their first locks before the flood: during it most are refused
+	// Before the flood the waiters take their places, and after it they must all be granted.
+	calm = 15 * time.Second
+)
+
+// hot and cold return one of n tables from first on: in shard 0, and in any other.
+func hot(first, n int) rowlock.Table  { return rowlock.Table((first + rand.IntN(n)) * shards) }
+func cold(first, n int) rowlock.Table { return hot(first, n) + rowlock.Table(1+rand.IntN(shards-1)) }
+
+// overload begins transactions at shard 0 for s.duration, however many are still open. It is recorded as a fault
+// that may abort nobody and excuses no cycle.
+func (c *client) overload(network *network) error {
+	var all sync.WaitGroup
+	var crowd []*client
+	for range floodClients {
+		conn, err := rowlock.Dial(context.Background(), c.seeds(), rowlock.WithDialer(network.dial))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		crowd = append(crowd, &client{c.recorder, c.settings, conn})
+	}
+	e := &event{Op: "fault", Note: "overload", From: now()}
+	start := e.From + calm
+	for _, c := range crowd {
+		all.Go(func() { c.holdUp(start + c.duration) })
+		for range floodRings {
+			all.Go(func() { c.ring(crowd[rand.IntN(len(crowd))], start+rand.N(c.duration)) })
+		}
+	}
+	for n := 0; n < c.flood*int(c.duration.Seconds()); n++ {
+		time.Sleep(start + time.Duration(n)*time.Second/time.Duration(c.flood) - now())
+		if c := crowd[rand.IntN(len(crowd))]; n%100 == 0 {
+			all.Go(func() { c.ring(crowd[rand.IntN(len(crowd))], 0) })
+		} else {
+			all.Go(c.press)
+		}
+	}
+	all.Wait()
+	e.To = now()
+	c.write(e)
+	return nil
+}
+
+// holdUp keeps a lock until the end, with a queue behind it.
+func (c *client) holdUp(end time.Duration) {
+	var all sync.WaitGroup
+	holder, table := c.begin(), hot(1<<20, 1<<40)
+	holder.ask("lock", table, true, of(1), long)
+	for range floodWaiters {
+		time.Sleep(calm / 2 / floodWaiters)
+		all.Go(func() {
+			t := c.begin()
+			e := t.ask("lock", table, false, of(1), end+calm-now())
+			t.release(long)
+			if e.Err == "timeout" {
+				c.write(&event{Op: "scene held up", From: e.From, To: e.To, Err: "wrong", Note: e.Txn})
+			}
+		})
+	}
+	for ; now() < end; time.Sleep(time.Second) {
+		holder.validate()
+	}
+	holder.release(long)
+	all.Wait()
+}
+
+// press comes to the hot shard first, second, or with two calls at once.
+func (c *client) press() {
+	t := c.begin()
+	lock := func(table rowlock.Table) bool {
+		return t.ask("lock", table, rand.IntN(4) > 0, of(rand.IntN(64), rand.IntN(64)), long).Err == ""
+	}
+	a, b := hot(1000, 500), cold(1000, 100)
+	switch rand.IntN(8) {
+	case 0, 1, 2:
+		_ = lock(b) && lock(a)
+	case 3:
+		_ = lock(a) && lock(b)
+	case 4:
+		var both sync.WaitGroup
+		both.Go(func() { lock(a) })
+		lock(b)
+		both.Wait()
+	default:
+		lock(a)
+	}
+	t.release(long)
+}
+
+// ring closes a cycle of two clients, with one or both of its waits at the hot shard.
+func (c *client) ring(other *client, when time.Duration) {
+	txns, tables := []*txn{c.begin(), other.begin()}, []rowlock.Table{hot(1<<20, 1<<40), hot(1<<20, 1<<40) + rowlock.Table(rand.IntN(2)*rand.IntN(shards))}
+	held := txns[0].ask("lock", tables[0], true, of(1), long).Err == "" && txns[1].ask("lock", tables[1], true, of(1), long).Err == ""
+	time.Sleep(when - now())
+	var both sync.WaitGroup
+	for i, t := range txns {
+		both.Go(func() {
+			if held {
+				t.ask("lock", tables[1-i], true, of(1), long)
+			}
+			t.release(long)
+		})
+	}
+	both.Wait()
+}
