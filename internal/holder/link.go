@@ -42,6 +42,7 @@ type Link struct {
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
 	attempts  int // since the last welcome
+	replaced  int // silent connections in a row, with no prompt answer in between
 }
 
 func (h *Holder) link(addr string) *Link {
@@ -91,7 +92,20 @@ func (l *Link) lag(echo, now clock.Time) time.Duration {
 }
 
 // needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
-func (l *Link) needsDial(now clock.Time) bool { return l.conn == nil || l.silent(now) }
+func (l *Link) needsDial(now clock.Time) bool {
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > silentAfter*l.reluctance(now)+l.slowness
+}
+
+// reluctance stretches the time before a dial, and between two. A connection costs a node far more than a call,
+// so hundreds of clients that all take a slow one for silent would keep it too busy ever to answer.
+func (l *Link) reluctance(now clock.Time) time.Duration {
+	const mostDoublings, strainRemembered = 3, 5 * time.Second
+	n := l.replaced
+	if now < l.window.strained.Add(strainRemembered) {
+		n++
+	}
+	return 1 << min(n, mostDoublings)
+}
 
 func (h *Holder) dial(l *Link) {
 	if h.now < l.nextDial || !l.needsDial(h.now) {
@@ -102,7 +116,7 @@ func (h *Holder) dial(l *Link) {
 	if l.attempts++; l.attempts > 20 {
 		pause = renewEvery
 	}
-	l.nextDial = h.now.Add(pause)
+	l.nextDial = h.now.Add(max(pause, 4*TickEvery*l.reluctance(h.now)))
 	h.env.Dial(l.addr)
 }
 
@@ -113,6 +127,9 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	l := h.link(addr)
 	if !l.needsDial(now) {
 		return nil
+	}
+	if l.conn != nil {
+		l.replaced++
 	}
 	h.hangup(l)
 	// A dial that sat out the node's pause says nothing about the distance.
@@ -218,6 +235,9 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			return
 		}
 		l.welcomed, l.attempts = true, 0
+	}
+	if r.Kind != wire.Kind_WELCOME && now.Sub(clock.Time(r.Echo)) < silentAfter { // a welcome stands in no queue
+		l.replaced = 0
 	}
 	if l.echoed(clock.Time(r.Echo), now); l.silent(now) {
 		h.renew(l) // even if it is idle, or it would stay under suspicion

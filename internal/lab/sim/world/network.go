@@ -175,6 +175,9 @@ const (
 	dialTimeout = 3 * time.Second
 )
 
+// connectionCost is how many messages a node could handle in the time that it takes to accept a connection.
+const connectionCost = 20
+
 // dial takes two round trips, one for TCP and one for the handshake, which needs the node to be running.
 func (w *World) dial(c *Client, machine int, began time.Duration) {
 	n := w.Nodes[machine]
@@ -189,7 +192,11 @@ func (w *World) dial(c *Client, machine int, began time.Duration) {
 	case n.Paused():
 		c.After(min(n.resumes, began+dialTimeout)-w.Now, func() { w.dial(c, machine, began) })
 	default:
-		c.After(2*trip, func() { w.connect(c, n, w.Now-began) })
+		var queued time.Duration
+		for range connectionCost {
+			queued = n.work()
+		}
+		c.After(2*trip+queued, func() { w.connect(c, n, w.Now-began) })
 	}
 }
 

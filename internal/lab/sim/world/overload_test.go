@@ -28,8 +28,8 @@ type overload struct {
 
 const overloadLasts = 6 * time.Second
 
-// With later set, each transaction has locked a key at the other owner before it comes.
-func newOverload(clients int, factor float64, later bool) *overload {
+// newCrowd connects that many clients to both owners.
+func newCrowd(clients int) *overload {
 	o := &overload{bed: newBed(1, time.Millisecond)}
 	for len(o.Clients) < clients {
 		o.AddClient(holder.DefaultLease).Host = o.Clients[0].Host // there are only 64 hosts
@@ -41,7 +41,14 @@ func newOverload(clients int, factor float64, later bool) *overload {
 		o.transact(c, true)
 	}
 	o.run(time.Second)
-	o.Nodes[1].Cost, o.done, o.dialled = 100*time.Microsecond, 0, -o.World.dialled
+	o.done = 0
+	return o
+}
+
+// With later set, each transaction has locked a key at the other owner before it comes.
+func newOverload(clients int, factor float64, later bool) *overload {
+	o := newCrowd(clients)
+	o.Nodes[1].Cost, o.dialled = 100*time.Microsecond, -o.World.dialled
 	for range int(factor * 2500 * overloadLasts.Seconds()) {
 		o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), later) })
 	}

@@ -60,3 +60,26 @@ func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
 		})
 	}
 }
+
+// A busy owner of hundreds of clients stalls for just long enough to seem silent. Their dials must not keep it so.
+func TestClientsDoNotDialASlowOwnerToDeath(t *testing.T) {
+	o := newCrowd(200)
+	node := o.Nodes[1]
+	node.Cost, o.dialled = 100*time.Microsecond, -o.World.dialled
+	var idle []*txn
+	for i, c := range o.Clients {
+		idle = append(idle, o.begin(c))
+		idle[i].lock(o.slow, keyspace.Exclusive, -1-i, func(error) {})
+	}
+	for range 30_000 {
+		o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), true) })
+	}
+	o.run(2 * time.Second)
+	o.Pause(&node.Process, 500*time.Millisecond)
+	o.run(overloadLasts)
+	lost := slices.DeleteFunc(idle, func(t *txn) bool { return t.Trusted(t.client.Clock()) })
+	if o.dialled += o.World.dialled; len(lost) > 0 || o.aborted > 0 {
+		t.Fail()
+	}
+	t.Logf("%d idle holders lost their locks; %.2f of its capacity done, %v", len(lost), o.share(), o)
+}
