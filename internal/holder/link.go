@@ -41,8 +41,8 @@ type Link struct {
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
-	attempts  int // since the last welcome
-	replaced  int // silent connections in a row, with no prompt answer in between
+	attempts  int           // since the last welcome
+	replaced  [2]clock.Time // when the last two silent connections were
 }
 
 func (h *Holder) link(addr string) *Link {
@@ -93,18 +93,26 @@ func (l *Link) lag(echo, now clock.Time) time.Duration {
 
 // needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
 func (l *Link) needsDial(now clock.Time) bool {
-	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > silentAfter*l.reluctance(now)+l.slowness
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > min(silentAfter*l.reluctance(now)+l.slowness, latestDial)
 }
+
+const (
+	// A dial that begins this long after an answer fell due can still save the lease.
+	latestDial = time.Second
+	// For this long, a strain or a replaced connection makes a client reluctant to dial.
+	troubleRemembered = 5 * time.Second
+)
 
 // reluctance stretches the time before a dial, and between two. A connection costs a node far more than a call,
 // so hundreds of clients that all take a slow one for silent would keep it too busy ever to answer.
 func (l *Link) reluctance(now clock.Time) time.Duration {
-	const mostDoublings, strainRemembered = 3, 5 * time.Second
-	n := l.replaced
-	if now < l.window.strained.Add(strainRemembered) {
-		n++
+	factor := time.Duration(1)
+	for _, trouble := range []clock.Time{l.window.strained, l.replaced[0], l.replaced[1]} {
+		if now.Sub(trouble) < troubleRemembered {
+			factor *= 2
+		}
 	}
-	return 1 << min(n, mostDoublings)
+	return factor
 }
 
 func (h *Holder) dial(l *Link) {
@@ -116,7 +124,7 @@ func (h *Holder) dial(l *Link) {
 	if l.attempts++; l.attempts > 20 {
 		pause = renewEvery
 	}
-	l.nextDial = h.now.Add(max(pause, 4*TickEvery*l.reluctance(h.now)))
+	l.nextDial = h.now.Add(max(pause, 4*TickEvery*min(l.reluctance(h.now), 4)))
 	h.env.Dial(l.addr)
 }
 
@@ -129,7 +137,7 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 		return nil
 	}
 	if l.conn != nil {
-		l.replaced++
+		l.replaced = [2]clock.Time{l.replaced[1], now}
 	}
 	h.hangup(l)
 	// A dial that sat out the node's pause says nothing about the distance.
@@ -235,9 +243,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			return
 		}
 		l.welcomed, l.attempts = true, 0
-	}
-	if r.Kind != wire.Kind_WELCOME && now.Sub(clock.Time(r.Echo)) < silentAfter { // a welcome stands in no queue
-		l.replaced = 0
 	}
 	if l.echoed(clock.Time(r.Echo), now); l.silent(now) {
 		h.renew(l) // even if it is idle, or it would stay under suspicion
