@@ -9,6 +9,9 @@ type Floor struct {
 	at    Time
 }
 
+// Least returns the floor as of the last delay noted.
+func (f *Floor) Least() time.Duration { return f.least }
+
 // Excess notes a delay, and returns how much of it was spent in queues.
 func (f *Floor) Excess(delay time.Duration, now Time) time.Duration {
 	if f.least = min(delay, f.least+now.Sub(f.at)/256); f.at == 0 {

@@ -108,6 +108,7 @@ func (h *Holder) clearGate(w *window) {
 
 // letThrough sends what waits at the gate, and begins those in backlogs whose time has come, as far as the window has room.
 func (h *Holder) letThrough(l *Link) {
+	l.window.review(&l.roundTrips, h.now)
 	for w := &l.window; !w.full() && !l.silent(h.now); w.gate.turns++ {
 		r := w.gate.holders.oldest()
 		if (r == nil || w.gate.turns%gateTurns == 0) && (h.sendAgain(w) || h.beginNext(w)) {

@@ -29,7 +29,8 @@ const (
 
 	// An idle lease is renewed this often, so that one second without a connection always fits in what is left.
 	renewEvery = 200 * time.Millisecond
-	// A node that has owed an answer this long is dialled again: TCP would take over a second to retransmit.
+	// A node that has owed an answer this long is sent no new transactions, and is soon dialled again:
+	// TCP would take over a second to retransmit.
 	silentAfter = 300 * time.Millisecond
 	// After this long without a shard, a transaction that holds locks elsewhere stops waiting for it.
 	// It is past the second that a broken connection may take, and short of the lease.

@@ -93,12 +93,12 @@ func (l *Link) lag(echo, now clock.Time) time.Duration {
 
 // needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
 func (l *Link) needsDial(now clock.Time) bool {
-	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > min(silentAfter*l.reluctance(now)+l.slowness, latestDial)
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > min(firstDial*l.reluctance(now), lastDial)
 }
 
 const (
-	// A dial that begins this long after an answer fell due can still save the lease.
-	latestDial = time.Second
+	// A silent node is dialled when an answer has been due for so long. The later of the two can still save the lease.
+	firstDial, lastDial = 2 * silentAfter, time.Second
 	// For this long, a strain or a replaced connection makes a client reluctant to dial.
 	troubleRemembered = 5 * time.Second
 )

@@ -157,8 +157,9 @@ func (h *Holder) sendRequest(r *request) {
 			r.fillInSums(out)
 		}
 	}
-	if !st.asked {
-		st.shard.link.window.sent(h.now)
+	if l := st.shard.link; !st.asked {
+		l.window.sent(h.now)
+		l.window.review(&l.roundTrips, h.now)
 	}
 	r.sent, r.putOff, r.since, st.asked = true, false, h.now, true
 	h.sendFor(st, out)

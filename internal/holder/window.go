@@ -24,6 +24,8 @@ const (
 	strainLasts = time.Second
 	// Round trips this long are too few to shrink the window gently.
 	farBehind = 50 * time.Millisecond
+	// Nor does it stay open while first calls have been unread this much longer than is usual. See review.
+	longOverdue = 60 * time.Millisecond
 	// A reply this old shrinks the window whatever the owner says: the client may be the one that is behind.
 	tooOld = 250 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type window struct {
 	before, after firstCalls // sent up to mark, and since
 	mark, latest  clock.Time // when they were
 	size, most    int
+	unreadSince   clock.Time // nothing that is unread left before this
+	overdue       bool
 	pressed       bool       // it has lacked room since mark
 	keptUp        clock.Time // when the owner last did not say that it was behind
 	strained      clock.Time // until when it is
@@ -54,7 +58,19 @@ func (w *window) unread() int { return w.before.all + w.after.all }
 
 func (w *window) limit() int { return min(cmp.Or(w.size, usualWindow), cmp.Or(w.most, mostWindow)) }
 
-func (w *window) full() bool { return w.unread() >= w.limit() }
+func (w *window) full() bool {
+	return w.unread() >= w.limit() || w.unread() >= leastGentle && w.overdue
+}
+
+// review shuts the window while an owner has not read what is long overdue. One that is stalled cannot say that it is
+// behind, and what hundreds of clients send before they find it silent can take it longer than a lease to read.
+func (w *window) review(r *roundTrips, now clock.Time) {
+	usual := r.floor.Least()
+	if now >= w.strained && r.slow >= leastSlow {
+		usual += r.queued // the route has become slower
+	}
+	w.overdue = w.unread() > 0 && now.Sub(w.unreadSince) > longOverdue+2*usual
+}
 
 // roomForBacklog leaves half the window to the shards that have none: after a failover, those should not notice.
 // Nor can they keep it false, for if they fill the window they come to have backlogs too.
@@ -63,12 +79,15 @@ func (w *window) roomForBacklog() bool {
 }
 
 func (w *window) sent(now clock.Time) {
+	if w.unread() == 0 {
+		w.unreadSince, w.overdue = now, false
+	}
 	w.after.all, w.latest = w.after.all+1, now
 	w.pressed = w.pressed || !w.roomForBacklog()
 }
 
 func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
-	if w.heard = now; echo >= w.asked {
+	if w.heard, w.unreadSince = now, max(w.unreadSince, echo); echo >= w.asked {
 		w.asked = 0
 	}
 	if !behind {

@@ -66,20 +66,59 @@ func TestClientsDoNotDialASlowOwnerToDeath(t *testing.T) {
 	o := newCrowd(200)
 	node := o.Nodes[1]
 	node.Cost, o.dialled = 100*time.Microsecond, -o.World.dialled
-	var idle []*txn
-	for i, c := range o.Clients {
-		idle = append(idle, o.begin(c))
-		idle[i].lock(o.slow, keyspace.Exclusive, -1-i, func(error) {})
-	}
+	idle := o.holdIdly()
 	for range 30_000 {
 		o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), true) })
 	}
 	o.run(2 * time.Second)
 	o.Pause(&node.Process, 500*time.Millisecond)
 	o.run(overloadLasts)
-	lost := slices.DeleteFunc(idle, func(t *txn) bool { return t.Trusted(t.client.Clock()) })
-	if o.dialled += o.World.dialled; len(lost) > 0 || o.aborted > 0 {
+	lost := idle()
+	if o.dialled += o.World.dialled; lost > 0 || o.aborted > 0 {
 		t.Fail()
 	}
-	t.Logf("%d idle holders lost their locks; %.2f of its capacity done, %v", len(lost), o.share(), o)
+	t.Logf("%d idle holders lost their locks; %.2f of its capacity done, %v", lost, o.share(), o)
+}
+
+// A stalled owner cannot say that it is behind. What its clients send meanwhile must not take it a lease to read.
+func TestAFloodThatMeetsAStallCostsNoLease(t *testing.T) {
+	o := newCrowd(200)
+	node := o.Nodes[1]
+	node.Cost = 100 * time.Microsecond
+	idle := o.holdIdly()
+	for range 60_000 {
+		o.After(o.Between(0, 3*time.Second), func() { o.transact(o.anyClient(), false) })
+	}
+	o.Pause(&node.Process, 400*time.Millisecond)
+	o.run(overloadLasts)
+	if lost := idle(); lost > 0 || o.aborted > 0 {
+		t.Fatalf("%d idle holders lost their locks, and %d others were aborted", lost, o.aborted)
+	}
+}
+
+// Replies are then as late as a stalled owner's, but there is no overload.
+func TestASlowerRouteRefusesNobody(t *testing.T) {
+	for _, extra := range []time.Duration{60 * time.Millisecond, 120 * time.Millisecond, 200 * time.Millisecond} {
+		o := newCrowd(4)
+		for i := range 24_000 {
+			o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), i%2 == 0) })
+		}
+		o.Slow(o.Nodes[1].Host, Everyone, extra, 5*time.Second)
+		if o.run(2 * overloadLasts); o.done < 24_000 {
+			t.Errorf("up to %v longer each way: %d done, the slowest in %v; %v", extra, o.done, o.slowest, o)
+		}
+	}
+}
+
+// holdIdly has each client take a lock at the slow owner. It returns a count of those that have lost it.
+func (o *overload) holdIdly() (lost func() int) {
+	var idle []*txn
+	for i, c := range o.Clients {
+		idle = append(idle, o.begin(c))
+		idle[i].lock(o.slow, keyspace.Exclusive, -1-i, func(error) {})
+	}
+	o.run(time.Second)
+	return func() int {
+		return len(slices.DeleteFunc(idle, func(t *txn) bool { return t.Trusted(t.client.Clock()) }))
+	}
 }
