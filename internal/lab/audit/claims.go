@@ -214,7 +214,7 @@ func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Ta
 				cycle := stands(id, c, 0, never, nil)
 				// Rule 17 lets a long lease delay it, and several faults may add their stalls.
 				excuse := cycle != nil && (j.stalled(c.From, c.To, 300*ms) || during(j.faults, c.From, c.To, func(f *event) bool {
-					return f.Note == "several" || f.Note == "pause-long-lease"
+					return f.Note == "several" || f.Note == "pause-long-lease" || j.heldUpByLongLease(cycle, f, bound)
 				}))
 				j.excusable("cycle broken in 2 s", cycle == nil, excuse, cycle...)
 			}
@@ -223,6 +223,14 @@ func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Ta
 			}
 		}
 	}
+}
+
+// heldUpByLongLease reports whether f struck a member that has a long lease, and the cycle kept to the bound apart from f.
+func (j *court) heldUpByLongLease(cycle []*event, f *event, bound time.Duration) bool {
+	waits, stood := cycle[:len(cycle)-1], cycle[len(cycle)-1]
+	struck := slices.ContainsFunc(waits, func(w *event) bool { return clientOf(w.Txn) == f.Client })
+	overlap := min(stood.To, f.To) - max(stood.From, f.From)
+	return struck && j.longLeases[f.Client] && stood.To-stood.From-overlap <= bound
 }
 
 // possible reports whether the cycle that a victim was told of can have stood, all at one instant.

@@ -30,6 +30,7 @@ type court struct {
 	faults, stalls []*event
 	tallies        map[string]*tally
 	outcomes       map[string]int
+	longLeases     map[string]bool // by client
 
 	slowestFailover time.Duration
 	doubts          []time.Duration // how far each reading of the common clock may be off
@@ -75,7 +76,7 @@ func (j *court) stalled(from, to, atLeast time.Duration) bool {
 func clientOf(txn string) string { return txn[:strings.LastIndex(txn, "-")] }
 
 func judge(dir string) *court {
-	j := &court{txns: map[string][]*event{}, tallies: map[string]*tally{}, outcomes: map[string]int{}}
+	j := &court{txns: map[string][]*event{}, tallies: map[string]*tally{}, outcomes: map[string]int{}, longLeases: map[string]bool{}}
 	played := j.read(dir)
 	j.stalls = slices.DeleteFunc(j.stalls, func(s *event) bool {
 		return s.To-s.From > 900*ms && during(j.faults, s.From, s.From+100*ms, func(f *event) bool {
@@ -136,6 +137,9 @@ func (j *court) judgeFailovers(byTable map[rowlock.Table][]*claim) {
 func (j *court) read(dir string) (played []*event) {
 	files, _ := filepath.Glob(filepath.Join(dir, "record*.jsonl"))
 	for _, name := range files {
+		var number int
+		_, err := fmt.Sscanf(filepath.Base(name), "record%d.jsonl", &number)
+		longLease := err == nil && number%clients == 0
 		for _, e := range j.align(eventsIn(name)) {
 			switch calls := j.txns[e.Txn]; {
 			case e.Op == "fault":
@@ -145,6 +149,7 @@ func (j *court) read(dir string) (played []*event) {
 			case e.Txn == "":
 				played = append(played, e)
 			default:
+				j.longLeases[clientOf(e.Txn)] = longLease
 				j.txns[e.Txn] = append(slices.DeleteFunc(calls, func(o *event) bool { return o.N == e.N }), e)
 			}
 		}
