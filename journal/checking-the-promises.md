@@ -267,3 +267,48 @@ On the second record above, the old check found no late cycle. The new one finds
 | --- | --- |
 | c6c474b, 0d2ef65, the gate's tests | Sound: five parts of the fixes were taken out in turn, and each failed its test. **One limit is lax.** "Other, then slow twice" expects a capacity of 4/9, lowered from 4/6 before it landed. Such a transaction costs 6.0 messages at a light load and 9.6 in the overload, so the limit counts the overload's own cost as work. The owner keeps 63% of its rate there, not 80%. That case still catches its bug, by a lost lease too. |
 | 482a344, a limit and the least window | Stricter: it only adds. A window that stops at two calls fails the new test. The other half was only read. |
+
+## The check repeated at 81761d6
+
+By a reader who wrote neither the lock manager nor this check, as it then stood. Each command was run once; those on one machine had eight cores, beside a soak on the others.
+The list of promises lacked one: a copy of an only voter's disk starts no second cluster. Only `TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster` and its neighbours check that.
+
+| seed, time, faults | transactions | faults | broken | waits on cycles excused |
+| --- | --- | --- | --- | --- |
+| 3, 5 min, all | 661,353 | 54 | **one cycle**, of 3.1 s: the check's mistake | 3 |
+| the same record, judged by 5100bf8 | | | none | 5 |
+| 41, 4 min, all, crowds | 1,147,288 | 43 | **one cycle**, of 2.2 s, on a sharded table; by 5100bf8 too | 9 |
+| 2, 150 s, harmless | 413,572 | 34 | none | 2 |
+| 5, 270 s, separate machines, crowds | 1,105,267 | 11 | none | 0 |
+| `rowlock check`, on a second cluster on those machines | 1,247,037 | the same | none | |
+
+No other check failed. Besides those waits and scenes, only 13 timeouts of calls that never wait were excused, on separate machines. The slowest failover took 3.2 s. `--lies` caught all 15, before 5100bf8 and after.
+The separate machines had two cores each, and were nearly full. They went through power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off;
+a machine replaced; and four stepped clocks. No node ended by itself. The second cluster's recorders were paused and had a clock stepped, but none was cut off.
+
+**A deadlock on a sharded table can stand for over 2 s, with no fault.** B holds key 32 and asks for 44 and 47. A holds 44 and asks for 32. But 47's shard comes first, and a bystander holds 47.
+B has not yet asked for 44, so the owners see no cycle, although neither call can ever be granted while the other transaction lives. In the run, the bystander's client was mute and had a long lease.
+On an idle node, with a bystander that held on for 5 s, the victim was told after 5.007 s; on a whole table, after 0.4 ms. Rule 2 grants such a call per shard, so one can say that the cycle begins only at the later shard.
+The check does not say so, and was left as it is: it can fail on this again.
+
+**A break of just under a second can cost a lease** (rule 17), since the dials were slowed. After two troubles in 5 s they are 320 ms apart. If they are refused, one at 0.96 s is followed by one at 1.28 s,
+and an idle lease may have had only 1.27 s left. This was found by reading, since the audit's short breaks last 0.9 s. Idle holders at an idle node each had two connections go mute, and were then cut off for 0.99 s:
+
+| client | lost a lease, cut at once | mute for up to 320 ms of the cut |
+| --- | --- | --- |
+| ae29f48 | 0 of 60 | 0 of 200 |
+| 81761d6 | **2** of 60 | **3** of 200 |
+| 81761d6, with dials at most 160 ms apart | not run | 0 of 200 |
+
+Each loss was reported. With a cut of 0.9 s, or fewer troubles before it, none was lost. The same reading found no way for the window to stay shut: every reply and tick reviews it, and a line behind it asks for an echo.
+But it learns the usual round trip only from calls that did not wait. So at over 60 ms, a client whose calls have all waited should get only four first calls a round trip; that was not tried.
+
+**Where this check was wrong.** Rule 17 lets a client with a long lease delay a cycle by its own failures, but only its pause was excused. In the first run it was a member of the cycle, and was cut off for 3.1 s.
+Since 5100bf8 the time of that fault, and no more, is taken off. The cycle is still reported if the record is changed to give that client an ordinary lease, or a cut of 1 s, or to cut the other member or a stranger.
+
+| change | verdict |
+| --- | --- |
+| 78dafd5, a victim's hold | Stricter: a hold can only count for longer, and only for cycles, and the lie gives less away. Both late cycles above ended in a victim. |
+| e934bcc, the flood | Only read. Without `--flood` nothing is judged differently. With it, "overloaded" is accepted from any node, and from 15 s before the flood; so a false refusal by the other owner would pass. Aborts, cycles and "does not answer" are not excused. |
+| 2cf48b2, 81761d6, the simulated overload | Stricter: a connection now costs a slow node 20 messages, and costs nothing where messages cost nothing. The older tests keep their loads and limits. Taking out the reluctance, the overdue window or the allowance for a slower route each fails one of the three new tests. In 81761d6 the test of dials came to let its holders idle a second before the load; its limits are the same. **None of the three has a break**, so they miss the lost lease above. |
+| c713f8e, an only voter | Only read. Stricter: it adds tests and cases, and changes no expectation. |
