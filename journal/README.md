@@ -67,7 +67,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [running-a-node](running-a-node.md) | one polling thread, one mutex |
 | [backlogs](backlogs.md) | a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
-| [overload](overload.md) | the owner says when it is behind; and what that does not cure |
+| [overload](overload.md) | the owner says when it is behind; a gate, paced resends, and what they do not cure |
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first, and let one trigger judge |
 | [gateway-lease](gateway-lease.md) | the public API's two times |

@@ -19,7 +19,7 @@ a client cannot tell the owner's delay from its own. Each hop of a probe paid th
 | 2, with a threshold of 5 ms | 73, 68, 77 | 0.48, 0.25, 0.19 |
 | 2, with 2 ms, refusing after 0.1 s | 63, 60, 99 | 0.10, 0.13, 0.08 |
 
-With 3, over 8 s, it kept 0.51, 0.63 and 0.66 of its peak, and the slowest ring took 0.32 s. **The 80% is missed.** The owner's core is full, so each transaction costs it more than at the peak. We have not profiled why.
+With 3, over 8 s, it kept 0.51, 0.63 and 0.66 of its peak, and the slowest ring took 0.32 s. **The 80% is missed.** The owner's core is full, so each transaction costs it more than at the peak. [Why](#the-rate-under-overload-still-missed).
 
 **When to refuse.** By the age of the oldest in line, a client refused everyone until the line was empty and then nobody for two seconds, and it mistook the backlog of a failover for an overload.
 It now refuses once the line has grown for a second and would take a second to drain, and then keeps it to a quarter of a second's worth.
@@ -27,13 +27,73 @@ It now refuses once the line has grown for a second and would take a second to d
 **Fewer packets.** While round trips stay 3 ms over their shortest, a client keeps its requests back for a quarter of that excess, and writes them together (d462e60). On one-core owners that gave
 37 to 39 thousand a second against 33 with 2 owners, nothing with 4 or 8, and 255 to 275 against 228 with 32. Those are two runs each, one version after the other.
 
+## Hundreds of clients, and those that come second
+
+**Problem.** With 400 clients on [200 machines](../docs/scale.md#recorded-histories), cycles stood for up to 16 s at one overloaded owner. So they did in two spells of the soak, where calls were also passed over for seconds.
+Real runs were too noisy to tell the causes apart, so the simulator's nodes got a cost for each message (97075b1). It showed three, and one was news: **four clients were enough**, if their transactions came to that owner second.
+
+    go test ./internal/lab/sim/world -run 'Overloaded|SentAgain|Dial|Stall|Route' -v
+
+| a message costs 100 µs; twice the load | before: share of capacity, aborts, slowest ring | after |
+| --- | --- | --- |
+| 4 clients, first calls | 0.87, 0, 0.29 s | 0.96, 0, 0.21 s |
+| 4 clients, second calls | 0.76, 16, 3.3 s | 0.99, 0, 0.57 s |
+| 200 clients, first calls | 0.66, 5, 3.1 s, and 7 never broken; 1,950 new connections | 0.85, 0, 0.59 s; none |
+| 200 clients, second calls | 0.64, 13, 2.7 s | 0.86, 0, 0.80 s |
+| 50 µs, and the connections of 20,000 waiters break | 10 s; 156 new connections | 0.28 s; 8 |
+
+"After" is ae29f48, and 4ac328f for the last row. What it took:
+
+1. **The window goes down to one call.** Its least was 16, and a thin link never had as many out. Asking for an echo each time that it filled then cost a third of the owner's capacity (0.55, not 0.86), so a client first gives the owner time to answer.
+2. **A gate for transactions that have begun.** They cannot wait in a backlog for seconds, since they hold locks, and a cycle that their call closes cannot be seen meanwhile. They go ahead of the backlogs, and are refused
+   after half a second. Refusing them at once was reasoned against: a hiccup would fail them. Even so the first version did, on a starved machine at 300 transactions a second. So an owner now says that it is behind only if its queue is 128 requests long.
+3. **A new connection proves nothing.** Each renewed the lease, sent everything again in a shuffled order, got no reply because those calls wait, and was replaced 300 ms later. So a cycle stood with its leases alive.
+   Now the order is kept, the owner says every 64 requests how far it has read, and a shard counts as away until it has read them all. With 80,000 waiters that still lost leases, so calls that hold nothing go again through the window.
+4. **Sweeps when hops are slow.** At 100 ms a hop a ring of 8 needs 3 s of probes. A probe that has queued for 25 ms now calls for a sweep, and probes cost more while the owner is behind.
+5. **A machine can be behind while its node is idle.** On two-core machines the node had 0.65 of a core and rested often, while requests stood for 100 ms in the network's stack. So it also looks at the machine's idle time, but only while requests are late.
+   With 400 clients on 12 machines, 4 and 5 together took the waiters from 8,000 to 1,500, and the longest cycle from 2.07 s to 0.91, in one run each.
+6. **Those who joined before the overload was known are refused after 2 s.** They had waited for up to 5.8 s in the simulator, and 8 s on real processes.
+
+A reader found four holes in the gate, each now a test in `gate_test.go`. The worst was that two calls at once passed both backlog and gate.
+
+## A stall in the middle of a flood
+
+[The independent check](checking-the-promises.md#an-overloaded-owner) gave an owner a sixth of a core, 20,000 waiters and several times its load. One pause of its collector made 200 clients dial it, 1,100 times a second, and it never recovered.
+
+| | live transactions that lost their lease there, one run each | idle holders of 200 that did in the simulator |
+| --- | --- | --- |
+| 27d23b8 | 3,555 | 200, when a busy owner stalls for 0.5 s |
+| dial more slowly after a strain or a replaced connection | 3,053 | 0; but 200 when the flood and a stall begin together |
+| and shut the window while calls are 100 ms overdue; dial after 600 ms, not 300 | 1,157, after 26 s without trouble | 3 in the second case |
+| 60 ms, and one slow round trip does not count as the new usual (81761d6) | FLOODFINAL | 0 in both |
+
+**A wrong guess:** that the dials were the cause. They kept the collapse going, but it began with what clients sent to an owner that was stalled, and so could not say that it was behind.
+Shutting the window on lateness alone refused 3,452 of 24,000 calls on a route that had only become slower, so 16 slow round trips in a row make a new usual.
+
+## The rate under overload: still missed
+
+In a profile the owner's own work took as long for half the transactions, and its system calls took less. It has ten times the lock memory in use, so we think that it misses its cache; that was not measured directly.
+The generator also stalls for 0.1 to 0.3 s at a time, collecting the stacks of the goroutines that wait. Thousand transactions a second at twice the peak, in three rounds; each group of rows is one sitting.
+
+| | | | |
+| --- | --- | --- | --- |
+| its peak | 170 | 149 | 173 |
+| as it is | 83 | 90 | 91 |
+| a fixed window of 128 | 125 | 140 | 147 |
+| shrink it when a round trip takes over 3 ms, while strained | 112 | 113 | 114 |
+| | | | |
+| as it is | 85 | 86 | 77 |
+| a backlog of 4 ms, not 250 | 64 | 88 | 90 |
+| that, and the generator's `GOGC` at 800 | 94 | 101 | 109 |
+| | | | |
+| as it is | 91 | 91 | 89 |
+| at most about 128, but only once overloaded (1417408) | 100 | 95 | 106 |
+
+Only the last is in the history; the others were a few lines behind a switch. A fixed window meets the target or nearly, but allows a link 128 calls a round trip, which is 12,800 a second at 10 ms, and holds back a burst that a healthy owner could take.
+Narrowing it late gained a tenth, where the peak itself varies by more, and was removed in 27d23b8. The harm seems to be done in the first second.
+
 ## What still stands
 
-On [200 machines](../docs/scale.md#a-recorded-history-one-promise-broken), 400 clients overloaded one owner, and cycles stood for over 2 s. Watching that owner showed:
-
-- **The window cannot hold back so many.** Its least size is 16 first calls for each link, and each of those clients begins only 50 transactions a second there. Waiters grew to 24,000.
-- **Its clients connected again 850 times a second.** A link with no reply for 300 ms is replaced, and all that is unanswered on it is sent again, which adds to the load.
-- A call whose link is down cannot be chosen as a victim, and a verdict that is under way is lost with its link.
-
-559c5ec looks for cycles again when a waiting call is asked on a new link, and keeps the window's size across connections. The longest that the checker saw a cycle stand fell from 16.5 s to 4.1, in one run each. What is likely needed:
-a window that can fall below one call a round trip, and a client that stops replacing a link when the last replacement did not help. The second must still save a lease after a break of a second.
+- An owner that is starved of CPU *and* flooded can still stall for longer than a lease. Its clients are told, but they lose their locks, and a cycle can stand for nearly 3 s.
+- A transaction with several calls out takes any that is 10 ms old for a waiting one, and sends forks and probes. At an overloaded owner those were over a third of all messages.
+- A transaction that has locked 1,000 keys is never held back.
