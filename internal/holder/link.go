@@ -124,7 +124,7 @@ func (h *Holder) dial(l *Link) {
 	if l.attempts++; l.attempts > 20 {
 		pause = renewEvery
 	}
-	l.nextDial = h.now.Add(max(pause, 4*TickEvery*min(l.reluctance(h.now), 4)))
+	l.nextDial = h.now.Add(max(pause, 4*TickEvery*min(l.reluctance(h.now), 2)))
 	h.env.Dial(l.addr)
 }
 

@@ -187,7 +187,7 @@ func (w *World) dial(c *Client, machine int, began time.Duration) {
 		c.Holder.DialFailed(n.Name, errTimeout)
 	case !w.reaches(c.Host, n.Host):
 		c.After(synRetry, func() { w.dial(c, machine, began) })
-	case n.Dead:
+	case n.Dead || w.Now < n.refusesUntil:
 		c.After(trip, func() { c.Holder.DialFailed(n.Name, errRefused) })
 	case n.Paused():
 		c.After(min(n.resumes, began+dialTimeout)-w.Now, func() { w.dial(c, machine, began) })

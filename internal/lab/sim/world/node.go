@@ -22,9 +22,10 @@ type Node struct {
 	placement   placement // as it last heard
 	epochs      []uint64  // by shard: of the state that it has, or 0
 
-	alarm   clock.Time // when it next ticks, or 0
-	working bool
-	sweeper sweeper
+	alarm        clock.Time // when it next ticks, or 0
+	working      bool
+	refusesUntil time.Duration // dials
+	sweeper      sweeper
 }
 
 func (w *World) startNode(machine int) {

@@ -119,6 +119,31 @@ func (o *overload) holdIdly() (lost func() int) {
 	}
 	o.run(time.Second)
 	return func() int {
-		return len(slices.DeleteFunc(idle, func(t *txn) bool { return t.Trusted(t.client.Clock()) }))
+		return len(slices.DeleteFunc(slices.Clone(idle), func(t *txn) bool { return t.Trusted(t.client.Clock()) }))
+	}
+}
+
+// Rule 17 holds for a client that has just become reluctant to dial, wherever its renewals fall.
+func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
+	for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 10 * time.Millisecond {
+		o := newCrowd(4)
+		node, idle := o.Nodes[1], o.holdIdly()
+		eachConn := func(do func(*conn)) {
+			for _, k := range o.conns {
+				if k.node == node {
+					do(k)
+				}
+			}
+		}
+		for range 2 {
+			eachConn(func(k *conn) { k.up.held = Forever })
+			o.run(1500 * time.Millisecond)
+		}
+		o.run(phase)
+		eachConn(func(k *conn) { k.down.sever(0) })
+		node.refusesUntil = o.Now + 990*time.Millisecond
+		if o.run(3 * time.Second); idle() > 0 {
+			t.Errorf("idle holders lost their locks to a break %v later", phase)
+		}
 	}
 }
