@@ -312,3 +312,16 @@ Since 5100bf8 the time of that fault, and no more, is taken off. The cycle is st
 | e934bcc, the flood | Only read. Without `--flood` nothing is judged differently. With it, "overloaded" is accepted from any node, and from 15 s before the flood; so a false refusal by the other owner would pass. Aborts, cycles and "does not answer" are not excused. |
 | 2cf48b2, 81761d6, the simulated overload | Stricter: a connection now costs a slow node 20 messages, and costs nothing where messages cost nothing. The older tests keep their loads and limits. Taking out the reluctance, the overdue window or the allowance for a slower route each fails one of the three new tests. In 81761d6 the test of dials came to let its holders idle a second before the load; its limits are the same. **None of the three has a break**, so they miss the lost lease above. |
 | c713f8e, an only voter | Only read. Stricter: it adds tests and cases, and changes no expectation. |
+| 0f0f257, a break of 990 ms | Stricter: it adds the missing test, and only that test makes a node refuse dials. It fails with the dials of 81761d6. |
+
+**After that.** 0f0f257 keeps dials at most 160 ms apart, which is the third row of the table of lost leases. On it, seed 1 with all faults for 100 s had 225,274 transactions and 18 faults, and nothing was broken. The longer runs were not repeated.
+
+**The flood**, as [above](#an-overloaded-owner), with the early rings and without cuts. Each was run once, after the soak had ended.
+
+| lock manager | transactions | lost a lease | cycles over 2 s | other `ErrUnavailable` |
+| --- | --- | --- | --- | --- |
+| 81761d6 | 702,678 | **21**, all of one client | 0 of 1,735 | **31,640** |
+| 0f0f257 | 705,489 | 0 | 0 of 2,159 | 0 |
+
+Every other check held in both, and the owner did not collapse. **The second run does not show a cure**: the two differ only in that 0f0f257 dials a little sooner, so the difference may well be chance.
+Two drafts of the fix had failed it too, in their author's runs: with slower dials alone 3,053 leases were lost, and with an overdue window of 100 ms, 1,157. They had two and four findings of late cycles. The flood with cuts was not repeated.
