@@ -21,7 +21,7 @@ Only 3 was built; the others lose on paper.
   transaction, or under a long lease puts it in doubt until the owner names the same *tenure*, a number drawn when its record was made.
 - **The node announces what it serves; it never redirects a request.** A request for any other epoch is dropped in silence, and the client sends again all that is unanswered
   when the shard is next announced. This needs a frozen shard never to thaw in the same epoch: a dropped `Lock`, sent again, could then land after its `Release`.
-- **Silence is treated as a broken connection after 300 ms.** TCP's retransmissions back off to 0.2, 0.6 and 1.4 s, so a one-second outage would outlast the lease. The
+- **Silence is treated as a broken connection after 300 ms** (and [the dial now follows at 600](overload.md#a-stall-in-the-middle-of-a-flood))**.** TCP's retransmissions back off to 0.2, 0.6 and 1.4 s, so a one-second outage would outlast the lease. The
   client dials again every 80 ms and keeps the old connection until a new one has been answered. A connection says who is calling only after the greeting, so the attempts that lose fence nothing.
 - **A transaction that holds locks elsewhere gives up on a shard after 1.25 s.** Sooner would fail calls during an outage that is promised to cost nothing; later would keep
   its bystanders waiting past 2 s.

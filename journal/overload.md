@@ -65,10 +65,11 @@ A reader found four holes in the gate, each now a test in `gate_test.go`. The wo
 | 27d23b8 | 3,555 | 200, when a busy owner stalls for 0.5 s |
 | dial more slowly after a strain or a replaced connection | 3,053 | 0; but 200 when the flood and a stall begin together |
 | and shut the window while calls are 100 ms overdue; dial after 600 ms, not 300 | 1,157, after 26 s without trouble | 3 in the second case |
-| 60 ms, and one slow round trip does not count as the new usual (81761d6) | FLOODFINAL | 0 in both |
+| 60 ms, and one slow round trip does not count as the new usual (81761d6) | 21, all of one client | 0 in both |
+| and dials at most 160 ms apart (0f0f257) | 0, which may be chance | 0 in both |
 
 **A wrong guess:** that the dials were the cause. They kept the collapse going, but it began with what clients sent to an owner that was stalled, and so could not say that it was behind.
-Shutting the window on lateness alone refused 3,452 of 24,000 calls on a route that had only become slower, so 16 slow round trips in a row make a new usual.
+Dials 320 ms apart went too far: a break of 990 ms could then cost a lease. Shutting the window on lateness alone refused 3,452 of 24,000 calls on a route that had only become slower, so 16 slow round trips in a row make a new usual.
 
 ## The rate under overload: still missed
 
@@ -94,6 +95,6 @@ Narrowing it late gained a tenth, where the peak itself varies by more, and was 
 
 ## What still stands
 
-- An owner that is starved of CPU *and* flooded can still stall for longer than a lease. Its clients are told, but they lose their locks, and a cycle can stand for nearly 3 s.
+- An owner that is starved of CPU *and* flooded may still stall for longer than a lease: that check has passed once. Its clients are then told, but lose their locks.
 - A transaction with several calls out takes any that is 10 ms old for a waiting one, and sends forks and probes. At an overloaded owner those were over a third of all messages.
 - A transaction that has locked 1,000 keys is never held back.
