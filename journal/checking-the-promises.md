@@ -314,7 +314,7 @@ Since 5100bf8 the time of that fault, and no more, is taken off. The cycle is st
 | c713f8e, an only voter | Only read. Stricter: it adds tests and cases, and changes no expectation. |
 | 0f0f257, a break of 990 ms | Stricter: it adds the missing test, and only that test makes a node refuse dials. It fails with the dials of 81761d6. |
 
-**After that.** 0f0f257 keeps dials at most 160 ms apart, which is the third row of the table of lost leases. On it, seed 1 with all faults for 100 s had 225,274 transactions and 18 faults, and nothing was broken. The longer runs were not repeated.
+**After that.** 0f0f257 keeps dials at most 160 ms apart, which is the third row of the table of lost leases. On it, seed 1 with all faults for 100 s had 225,274 transactions and 18 faults, and nothing was broken. The longer runs are [below](#the-check-repeated-at-0f0f257).
 
 **The flood**, as [above](#an-overloaded-owner), with the early rings and without cuts. Each was run once, after the soak had ended.
 
@@ -325,3 +325,40 @@ Since 5100bf8 the time of that fault, and no more, is taken off. The cycle is st
 
 Every other check held in both, and the owner did not collapse. **The second run does not show a cure**: the two differ only in that 0f0f257 dials a little sooner, so the difference may well be chance.
 Two drafts of the fix had failed it too, in their author's runs: with slower dials alone 3,053 leases were lost, and with an overdue window of 100 ms, 1,157. They had two and four findings of late cycles. The flood with cuts was not repeated.
+
+## The check repeated at 0f0f257
+
+By another reader, who wrote neither the lock manager nor this check. Each command was run once. Those on one machine had eight cores, beside a soak or a flood on the others. **Two of the five verdicts are failures**, and neither was excused or run again.
+
+| seed, time, faults | transactions | faults | broken |
+| --- | --- | --- | --- |
+| 3, 5 min, all | 681,627 | 55 | none |
+| 2, 150 s, harmless | 426,371 | 36 | none |
+| 41, 4 min, all, crowds | 1,330,921 | 45 | **three waits on cycles**, of 2.3 s, all in one paused client |
+| 5, 270 s, separate machines, crowds | 1,494,144 | 11 | **24 aborts without a cause**, and **9 dials that a node did not answer** |
+| `rowlock check`, on a second cluster on those machines | 1,030,824 | the same | none; the longest cycle stood for 0.8 s |
+
+Exclusion, fences, the bound and final aborts held in all. No wait on a cycle was excused, and the slowest failover took 3.0 s. The separate machines went through the same plan as at 81761d6.
+The second cluster had a tenth as many cycles as it did then, 24,894 against 265,485; why was not looked into.
+
+**The cluster had four coordinators, and a partition split them two and two.** A partition of one coordinator had ended in its removal, and another node was chosen in its place. But that node, a coordinator until 16 s before, did not become one again:
+a fifth came only 45 s later, and was a different node. Ten seconds into that time, two nodes were cut off from the other five. No side had a quorum, nothing was granted for about 6 s, and transactions were aborted on both sides.
+The five aborts that the check printed are all of that partition, on the larger side; the other 19 were not looked at. [The guarantees](../docs/guarantees.md) allow those aborts once the quorum is lost, and the record of faults named only the two nodes' shards.
+But with five coordinators the larger side would have carried on. **Why the chosen node did not take its seat is not known, and it is not fixed.**
+
+**Nine dials took over 500 ms** with no fault on that node, at four moments and three nodes. No node's log shows that it ended. The busiest machines were at 97% of their cores, so they may only have been slow; that was not established.
+
+**The late cycles were within a paused client.** Several of its transactions asked to upgrade one key, and 3 ms later it was paused for 2.3 s. Its victims were told as it woke. Since 78dafd5 the check counts a victim's hold until it is told,
+which a paused client cannot be, and its ordinary lease had ended by 1.5 s. So this is probably the check's mistake. The record does not show when the owner chose the victims, and the check was left as it is: it can fail on this again.
+
+**The break of 990 ms** was tried again on a real node, with both clients at the same time:
+
+| client | lost a lease, cut at once | mute for up to 320 ms of the cut |
+| --- | --- | --- |
+| 81761d6 | **1** of 60 | **3** of 200 |
+| 0f0f257 | 0 of 60 | 0 of 200 |
+
+| change | verdict |
+| --- | --- |
+| 5100bf8, a long lease cut off | The check was wrong: rule 17 lets a long lease delay rule 12 "for that client's failures", and a cut is one. The recorded cycle is still reported if its client is given an ordinary lease, or if it stands for 2.1 s more after the cut; 1.9 s passes. **Too wide in one point**: the time taken off is not limited to the lease. With the cut and the cycle both stretched to 23 s it is still excused, though a lease of 5 s must have ended it. The audit's own cuts and pauses last under 4 s, and the plan for separate machines does not strike that client, so no run was affected. |
+| 0f0f257, its test | Sound. With dials 320 ms apart again it fails at two of its 20 phases. The simulated node refuses dials only in this test, and the older tests count lost leases as they did. |
