@@ -188,11 +188,11 @@ func (c *Call) firstPart() int {
 }
 
 // givesUpOn reports whether c should fail, now that the shard of st has been away for long.
-func (c *Call) givesUpOn(st *stake, overdue bool) bool {
+func (c *Call) givesUpOn(st *stake, pastLease bool) bool {
 	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st }) {
 		return false
 	}
-	return !c.locks() || st.txn.holdsBeside(st.shard) || overdue && st.belief == held
+	return !c.locks() || st.txn.holdsBeside(st.shard) || pastLease && st.belief == held
 }
 
 func (t *Txn) holdsBeside(s *shard) bool {

@@ -79,7 +79,7 @@ func (t *Txn) stopsFor(s *shard) bool {
 	return begun && t.Locked() < heavy && !slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.asked })
 }
 
-// gateIsJammed reports whether a transaction that holds locks elsewhere is not even to wait.
+// gateIsJammed reports whether a transaction that has begun is not even to wait.
 func (s *shard) gateIsJammed(now clock.Time) bool {
 	if !s.bound || now >= s.link.window.strained {
 		return false

@@ -42,7 +42,7 @@ type Link struct {
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
 	attempts  int           // since the last welcome
-	replaced  [2]clock.Time // when the last two silent connections were
+	replaced  [2]clock.Time // when the last two silent connections were replaced
 }
 
 func (h *Holder) link(addr string) *Link {
@@ -91,7 +91,7 @@ func (l *Link) lag(echo, now clock.Time) time.Duration {
 	return 0
 }
 
-// needsDial is also true of a silent link. It keeps its connection until a new one has proved better.
+// needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
 func (l *Link) needsDial(now clock.Time) bool {
 	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > min(firstDial*l.reluctance(now), lastDial)
 }
@@ -123,8 +123,10 @@ func (h *Holder) dial(l *Link) {
 	pause := 4 * TickEvery
 	if l.attempts++; l.attempts > 20 {
 		pause = renewEvery
+	} else if l.reluctance(h.now) > 1 {
+		pause *= 2 // any longer, and a break of a second could cost the lease
 	}
-	l.nextDial = h.now.Add(max(pause, 4*TickEvery*min(l.reluctance(h.now), 2)))
+	l.nextDial = h.now.Add(pause)
 	h.env.Dial(l.addr)
 }
 

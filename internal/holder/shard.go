@@ -36,12 +36,14 @@ func (s *shard) trustedUntil() clock.Time {
 	return s.trusted
 }
 
-// caughtUp is false until the owner has read all that it was sent again. A new connection alone proves nothing:
+// well is false until the owner has read all that it was sent again. A new connection alone proves nothing:
 // one after another could renew the lease and never get as far as the call that closes a cycle.
-func (s *shard) caughtUp() bool { return s.bound && s.link.echo >= s.resent }
+func (s *shard) well(now clock.Time) bool {
+	return s.bound && s.link.echo >= s.resent && !s.link.silent(now)
+}
 
 func (s *shard) downFor(now clock.Time) time.Duration {
-	if s.downSince == 0 || s.caughtUp() && !s.link.silent(now) {
+	if s.downSince == 0 || s.well(now) {
 		return 0
 	}
 	return now.Sub(s.downSince)
@@ -95,7 +97,7 @@ func (h *Holder) tend(s *shard) bool {
 			h.shed(s)
 		}
 	}
-	if s.caughtUp() && !s.link.silent(h.now) {
+	if s.well(h.now) {
 		s.downSince = 0
 		return true
 	}
@@ -105,9 +107,9 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	if s.hopeless(h.now) {
 		// Had the lease not been renewed, it would by now have ended those that hold locks only here.
-		err, overdue := s.unavailable(), s.bound && s.downFor(h.now) >= h.config.Lease
+		err, pastLease := s.unavailable(), s.bound && s.downFor(h.now) >= h.config.Lease
 		for _, st := range s.awaited() {
-			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, overdue) })
+			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, pastLease) })
 		}
 	}
 	return false
