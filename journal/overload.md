@@ -42,7 +42,7 @@ Real runs were too noisy to tell the causes apart, so the simulator's nodes got 
 | 200 clients, second calls | 0.64, 13, 2.7 s | 0.86, 0, 0.80 s |
 | 50 µs, and the connections of 20,000 waiters break | 10 s; 156 new connections | 0.28 s; 8 |
 
-"After" is ae29f48, and 4ac328f for the last row. What it took:
+"After" is ae29f48, and the code just before 4ac328f for the last row. What it took:
 
 1. **The window goes down to one call.** Its least was 16, and a thin link never had as many out. Asking for an echo each time that it filled then cost a third of the owner's capacity (0.55, not 0.86), so a client first gives the owner time to answer.
 2. **A gate for transactions that have begun.** They cannot wait in a backlog for seconds, since they hold locks, and a cycle that their call closes cannot be seen meanwhile. They go ahead of the backlogs, and are refused
@@ -51,7 +51,7 @@ Real runs were too noisy to tell the causes apart, so the simulator's nodes got 
    Now the order is kept, the owner says every 64 requests how far it has read, and a shard counts as away until it has read them all. With 80,000 waiters that still lost leases, so calls that hold nothing go again through the window.
 4. **Sweeps when hops are slow.** At 100 ms a hop a ring of 8 needs 3 s of probes. A probe that has queued for 25 ms now calls for a sweep, and probes cost more while the owner is behind.
 5. **A machine can be behind while its node is idle.** On two-core machines the node had 0.65 of a core and rested often, while requests stood for 100 ms in the network's stack. So it also looks at the machine's idle time, but only while requests are late.
-   With 400 clients on 12 machines, 4 and 5 together took the waiters from 8,000 to 1,500, and the longest cycle from 2.07 s to 0.91, in one run each.
+   With 400 clients on 12 machines, this and the dearer probes together took the waiters from 8,000 to 1,500, and the longest cycle from 2.07 s to 0.91, in one run each.
 6. **Those who joined before the overload was known are refused after 2 s.** They had waited for up to 5.8 s in the simulator, and 8 s on real processes.
 
 A reader found four holes in the gate, each now a test in `gate_test.go`. The worst was that two calls at once passed both backlog and gate.
