@@ -344,7 +344,7 @@ The second cluster had a tenth as many cycles as it did then, 24,894 against 265
 **The cluster had four coordinators, and a partition split them two and two.** A partition of one coordinator had ended in its removal, and another node was chosen in its place. But that node, a coordinator until 16 s before, did not become one again:
 a fifth came only 45 s later, and was a different node. Ten seconds into that time, two nodes were cut off from the other five. No side had a quorum, nothing was granted for about 6 s, and transactions were aborted on both sides.
 The five aborts that the check printed are all of that partition, on the larger side; the other 19 were not looked at. [The guarantees](../docs/guarantees.md) allow those aborts once the quorum is lost, and the record of faults named only the two nodes' shards.
-But with five coordinators the larger side would have carried on. **Why the chosen node did not take its seat is not known, and it is not fixed.**
+But with five coordinators the larger side would have carried on. Why the chosen node did not take its seat [was found later, and fixed](coordinator-healing.md#a-member-that-nobody-could-tell-of-its-removal).
 
 **Nine dials took over 500 ms** with no fault on that node, at four moments and three nodes. No node's log shows that it ended. The busiest machines were at 97% of their cores, so they may only have been slow; that was not established.
 

@@ -115,6 +115,23 @@ Now such a voter stops it (`TestOneOfTwoVotersDoesNotGoOnAloneBehindARemovedOne`
 
 Not covered: a partner that never answers again, which cannot be told from a partition; and, by reasoning only, a disk lost in the milliseconds in which a third voter's promotion is written but not known to be committed.
 
+## A member that nobody could tell of its removal
+
+On seven machines a chosen coordinator [did not take its seat](checking-the-promises.md#the-check-repeated-at-0f0f257) for 75 s, and logged nothing. We suspected a keeper blocked on a file lock or a port, or a missed change of the roster.
+It was neither. Every status of that time shows about 35 more goroutines on that node than on another former coordinator, and an etcd member without peers has 28. So a member *was* running.
+
+The node had been cut off and replaced. Back in touch, it still had the old roster, and joined as a learner. It then read the new roster, and removed that learner. The second cluster's node on the same machine logged such a start and stop within 0.3 s.
+But etcd learns of its removal only from a peer, and a member that [starts from an empty log](#a-new-member-with-an-old-members-id) knows none until the leader has reached it. Removed before that, it runs for ever.
+Chosen again, the keeper waited for it to catch up, and said so only at the debug level. So the cure for the old ID had made this bug.
+The logs have no line for these steps: they are inferred from the goroutines and from `TestANodeIsSeatedAgainAfterAMemberThatNobodyEverReached`, which waited in vain for its whole minute.
+
+1. *Stop the member after removing it.* The controller also removes learners, and a voter whose peers have all been replaced hears nothing either (`TestAVoterThatOutlivedItsPeersIsSeatedAgain`, which also failed first).
+2. *Never join by an old roster.* Any roster can be old a moment later.
+3. *A member without a vote or without a leader asks a quorum whether it is still listed.* Chosen, and the only one built.
+
+For the causes that we have not met, a keeper that is not as the roster says for 5 s now warns, with its last error, from a goroutine of its own. And each node says in its renewals whether it votes.
+One that was chosen and has not voted for 10 s of a working quorum is replaced, if there is a spare, and passed over for the rest of a minute. `TestAChosenCoordinatorThatCannotTakeItsSeatSaysWhyAndIsPassedOver` takes its port away.
+
 ## Storms
 
     rowlock chaos --rate 500 --gap 700ms --faults 300 --seed 1 --nodes 7 --kinds kill-node,kill-leader,empty-disk,old-disk,pause-node,pause-leader,isolate-node,isolate-leader,separate-node,split-cluster,partition-pair,one-way-node,lose-quorum

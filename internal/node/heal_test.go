@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -65,6 +67,29 @@ func TestACoordinatorThatIsGoneIsReplaced(t *testing.T) {
 	// Of the first three coordinators only one is left.
 	c.must(c.Kill(1))
 	c.fencesRose(fences)
+}
+
+func TestAChosenCoordinatorThatCannotTakeItsSeatSaysWhyAndIsPassedOver(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 4})
+	var spare local.Node
+	c.eventually("the spare's peer port is taken", func() bool {
+		spare = c.Nodes()[index(c.find(func(n api.NodeStatus) bool { return !n.Coordinator }).Name)]
+		taken, err := net.Listen("tcp", spare.Listen.Peer)
+		if err == nil {
+			t.Cleanup(func() { taken.Close() })
+		}
+		return err == nil
+	})
+	leaving := c.find(func(n api.NodeStatus) bool { return n.Name != spare.Name })
+	c.eventually("a coordinator is drained", func() bool { return c.admin.Drain(t.Context(), leaving.Addr, api.Drain{}) == nil })
+	why := regexp.MustCompile("not yet as the roster says.*why=")
+	c.eventually("the spare says why it has no seat", func() bool {
+		log, _ := os.ReadFile(spare.Log)
+		return why.Match(log)
+	})
+	c.eventually("there is another to choose", func() bool { return c.admin.Drain(t.Context(), leaving.Addr, api.Drain{Undo: true}) == nil })
+	c.status()
 }
 
 func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {

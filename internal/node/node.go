@@ -228,7 +228,8 @@ func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
 
 func (n *node) member() record.Member {
-	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Volunteer: n.cfg.Coordinator, Draining: n.draining(), Floor: n.floor.Load()}
+	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Volunteer: n.cfg.Coordinator,
+		Votes: n.keeper.Votes(), Draining: n.draining(), Floor: n.floor.Load()}
 	if loads := n.loads.Load(); loads != nil {
 		m.Loads = *loads
 	}

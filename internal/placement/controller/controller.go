@@ -26,15 +26,16 @@ type controller struct {
 	cluster record.Cluster
 	log     *slog.Logger
 
-	last    clock.Time // the round before
-	joined  int64      // the newest member's revision
-	quiet   clock.Time // when members last came or went
-	moved   clock.Time // when a shard last changed hands
-	stirred clock.Time // when a node was last new or late
-	shards  []history
-	shunned map[string]clock.Time // by ID: until when, after a move to it failed
-	missing map[string]clock.Time // by addr: since when a coordinator has had no lease
-	pruned  clock.Time            // when etcd's members were last looked at
+	last     clock.Time // the round before
+	joined   int64      // the newest member's revision
+	quiet    clock.Time // when members last came or went
+	moved    clock.Time // when a shard last changed hands
+	stirred  clock.Time // when a node was last new or late
+	shards   []history
+	shunned  map[string]clock.Time // by ID: until when, after a move to it failed
+	missing  map[string]clock.Time // by addr: since when a coordinator has had no lease
+	unseated map[string]clock.Time // by ID: since when a chosen coordinator has not voted
+	pruned   clock.Time            // when etcd's members were last looked at
 }
 
 // Run does the controller's job whenever the incarnation has it, until the incarnation ends.
@@ -139,6 +140,9 @@ func (c *controller) observe(census placement.Census, m *placement.Map) round {
 	}
 	if r.nodes < len(r.members) || c.quiet == r.now {
 		c.stirred = r.now
+	}
+	if r.now.Sub(c.last) > placement.Lease {
+		c.unseated = nil // nobody can take a seat without a quorum
 	}
 	c.last = r.now
 	return r

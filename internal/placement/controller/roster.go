@@ -12,20 +12,20 @@ import (
 	"rowlock/internal/placement/store"
 )
 
-// goneAfter is how long a coordinator may be without a lease before it is replaced.
-const goneAfter = 3 * time.Second
+const (
+	// goneAfter is how long a coordinator may be without a lease before it is replaced.
+	goneAfter = 3 * time.Second
+	// seatWithin is how long a live one may be without a vote. It is then passed over until forgiveAfter.
+	seatWithin   = 10 * time.Second
+	forgiveAfter = time.Minute
+)
 
 // seat returns the change, if any, that the roster needs.
 func (c *controller) seat(r round) []placement.Change {
 	if len(r.Roster.External) > 0 {
 		return nil
 	}
-	var live []record.Member
-	for i, m := range r.members {
-		if r.fit[i] {
-			live = append(live, m)
-		}
-	}
+	live := c.candidates(r)
 	missing := map[string]clock.Time{}
 	for _, n := range r.Roster.All() {
 		if !slices.ContainsFunc(r.members, func(m record.Member) bool { return m.Addr == n.Addr }) {
@@ -43,6 +43,23 @@ func (c *controller) seat(r round) []placement.Change {
 	}
 	c.log.Info("choosing coordinators", "nodes", names)
 	return []placement.Change{placement.SetRoster(roster)}
+}
+
+// candidates lists the fit members. One that was chosen and has not taken its seat counts as draining.
+func (c *controller) candidates(r round) (live []record.Member) {
+	unseated := map[string]clock.Time{}
+	for i, m := range r.members {
+		since := cmp.Or(c.unseated[m.ID], r.now)
+		waited := r.now.Sub(since)
+		if !m.Votes && (r.Roster.Has(m.Addr) || waited > seatWithin && waited < forgiveAfter) {
+			unseated[m.ID], m.Draining = since, m.Draining || waited > seatWithin
+		}
+		if r.fit[i] {
+			live = append(live, m)
+		}
+	}
+	c.unseated = unseated
+	return live
 }
 
 func (c *controller) gone(addr string) bool {
@@ -126,8 +143,9 @@ func (c *controller) prune(ctx context.Context, r round) error {
 	}
 	for _, m := range members {
 		listed := slices.ContainsFunc(r.Roster.Nodes, func(n record.Node) bool { return n.Peer == m.Peer })
-		if !r.hasLease(m.Peer) && (m.Learner || !listed && r.quorumWithout(m, members)) {
-			c.log.Warn("removing a coordinator that is gone", "peer", m.Peer)
+		votes := slices.ContainsFunc(r.members, func(n record.Member) bool { return n.Peer == m.Peer && n.Votes })
+		if m.Learner && !r.hasLease(m.Peer) || !listed && !votes && (m.Learner || r.quorumWithout(m, members)) {
+			c.log.Warn("removing a coordinator that is gone, or does not vote", "peer", m.Peer)
 			return c.store.Remove(ctx, m.ID)
 		}
 	}

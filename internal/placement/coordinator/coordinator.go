@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -53,6 +54,8 @@ type Keeper struct {
 	restarted  types.ID   // the last member that had to announce itself again
 	bundle     string     // the CAs that the running member started with
 	outdated   clock.Time // since when there have been others
+	watchdog   watchdog
+	votes      atomic.Bool
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
@@ -75,6 +78,7 @@ func (k *Keeper) readDisk() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.etcd, k.disk = nil, disk
+	k.votes.Store(false)
 }
 
 func (k *Keeper) running() *embed.Etcd {
@@ -96,6 +100,9 @@ func (k *Keeper) Seat() record.Seat {
 	}
 	return runningSeat(k.etcd)
 }
+
+// Votes reports whether the member voted at the keeper's last step. Unlike Seat, it never waits for a disk.
+func (k *Keeper) Votes() bool { return k.votes.Load() }
 
 // Leads reports whether this node leads etcd.
 func (k *Keeper) Leads() bool {
@@ -137,11 +144,15 @@ func (k *Keeper) start(token string, joining bool) error {
 
 // Run keeps the member until ctx ends, and then stops it.
 func (k *Keeper) Run(ctx context.Context) {
+	go k.watchdog.run(ctx, k.cfg.Log)
 	for ctx.Err() == nil {
+		k.watchdog.busy()
 		roster, changed := k.cfg.Roster()
 		k.followBundle(ctx, roster)
 		k.stopIfStranded(ctx)
 		settled, err := k.step(ctx, roster)
+		k.watchdog.stepped(settled, err)
+		k.votes.Store(k.Seat().Votes())
 		pause := 20 * time.Millisecond
 		if err != nil && ctx.Err() == nil {
 			k.cfg.Log.Debug("a coordinator's step failed", "err", err)
@@ -162,6 +173,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		case <-changed:
 		case <-stopped:
 			k.cfg.Log.Info("this node's etcd member has stopped")
+			k.watchdog.busy()
 			stopEtcd(k.running())
 			k.readDisk()
 		case <-ctx.Done():
@@ -176,6 +188,7 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
+	k.stopIfRemoved(ctx)
 	seat, wanted := k.Seat(), roster.Has(k.cfg.Self.Addr)
 	retiring := slices.Contains(roster.Retiring, k.cfg.Self)
 	switch {
@@ -269,7 +282,7 @@ func (k *Keeper) rejoin(ctx context.Context, roster record.Roster) (settled bool
 // join starts a new member, as a learner.
 func (k *Keeper) join(ctx context.Context, members []store.Member) error {
 	if slices.ContainsFunc(members, func(m store.Member) bool { return m.Learner }) {
-		return nil // etcd takes one at a time
+		return errors.New("another learner is joining, and etcd takes one at a time")
 	}
 	peerURL := k.cfg.url(k.cfg.Self.Peer)
 	member, cluster, err := k.cfg.Store.AddLearner(ctx, peerURL.String())
@@ -299,7 +312,7 @@ func (k *Keeper) resume(ctx context.Context) error {
 	}
 	// This may be a copy from before others voted, and they may be serving out of reach.
 	if !v.start || seat.Alone() && (!all || len(others) == 0 && waited < listen) {
-		return nil
+		return errors.New("no quorum, and it may not start from its disk yet")
 	}
 	k.cfg.Log.Warn("no quorum without this node: starting etcd from its disk", "absent_voters", len(v.absent))
 	k.cfg.Resuming()
@@ -323,7 +336,7 @@ func (k *Keeper) retire(ctx context.Context, roster record.Roster, seat record.S
 	}
 	for _, n := range roster.Nodes {
 		if seat.Votes() && !slices.ContainsFunc(members, func(m store.Member) bool { return m.Peer == n.Peer && !m.Learner }) {
-			return nil
+			return fmt.Errorf("it stays until %s votes", n.Name)
 		}
 	}
 	k.StepDown(ctx)

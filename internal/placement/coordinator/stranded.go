@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/placement/record"
+	"rowlock/internal/placement/store"
 )
 
 // lostPartner returns the other of two voters, if it is on no disk any more. Else it returns zero.
@@ -30,6 +32,25 @@ func lostPartner(self record.Seat, others []record.Seat) uint64 {
 		}
 	}
 	return partner
+}
+
+// stopIfRemoved stops a member that a quorum no longer lists. etcd learns of its removal only from the
+// peers that it knows, and a new member knows none until the leader has reached it.
+func (k *Keeper) stopIfRemoved(ctx context.Context) {
+	e, seat := k.running(), k.Seat()
+	if e == nil || seat.Votes() && e.Server.Leader() != 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, k.cfg.Store.Patience()+100*time.Millisecond)
+	defer cancel()
+	members, err := k.cfg.Store.Members(ctx)
+	if err != nil || slices.ContainsFunc(members, func(m store.Member) bool { return m.ID == seat.ID }) {
+		return
+	}
+	k.cfg.Log.Info("this node's etcd member has been removed: stopping it")
+	stopEtcd(e)
+	k.readDisk()
+	k.suspect = nil
 }
 
 // stopIfStranded stops a voter whose quorum is on no disk any more, so that resume may decide from its own.

@@ -38,6 +38,7 @@ type Member struct {
 	ID        string          `json:"id"`
 	Capacity  float64         `json:"capacity"`
 	Volunteer bool            `json:"volunteer,omitempty"` // its operator wants it to be a coordinator
+	Votes     bool            `json:"votes,omitempty"`     // as a coordinator, by its own word
 	Draining  bool            `json:"draining,omitempty"`
 	Floor     uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
 	Loads     map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
