@@ -84,13 +84,7 @@ func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noW
 	switch {
 	case table.IsSharded():
 		// One shard after another, in the same order everywhere, so that two single calls cannot deadlock.
-		c.keys = append(c.keys, keys...)
-		slices.SortFunc(c.keys, func(a, b keyspace.Key) int {
-			if d := table.ShardOf(a, shards) - table.ShardOf(b, shards); d != 0 {
-				return d
-			}
-			return a.Compare(b)
-		})
+		c.keys = appendByShard(c.keys, keys, table, shards)
 		c.pack(shards, slices.Compact(c.keys))
 	case keyspace.Ascending(keys):
 		c.pack(shards, keys)
@@ -100,6 +94,27 @@ func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noW
 		c.pack(shards, slices.Compact(c.keys))
 	}
 	return nil
+}
+
+// appendByShard appends keys to sorted, by shard and then in order. It hashes each just once, which for a long one costs far more than comparing it.
+func appendByShard(sorted, keys []keyspace.Key, table keyspace.Table, shards int) []keyspace.Key {
+	type place struct{ shard, index int }
+	var few [32]place
+	places := slices.Grow(few[:0], len(keys))
+	for i, k := range keys {
+		places = append(places, place{table.ShardOf(k, shards), i})
+	}
+	slices.SortFunc(places, func(a, b place) int {
+		if a.shard != b.shard {
+			return a.shard - b.shard
+		}
+		return keys[a.index].Compare(keys[b.index])
+	})
+	sorted = slices.Grow(sorted, len(keys))
+	for _, p := range places {
+		sorted = append(sorted, keys[p.index])
+	}
+	return sorted
 }
 
 // SetRange makes c lock a range.

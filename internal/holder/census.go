@@ -18,11 +18,15 @@ type census struct {
 	running bool // else it awaits its turn, and its call has no request out
 	spoilt  bool // what it has counted so far may no longer be true
 
-	promised  []keyspace.Key // the earlier calls' keys
-	questions Call           // only packs the keys; next is the part that is out
-	entries   int            // of the shard last asked
-	missing   int
-	total     int
+	keys     merge                 // those not yet asked about
+	unsure   []int                 // other shards, whose entries the client cannot vouch for
+	promised map[keyspace.Key]bool // for LockAvailable: the earlier calls' keys
+
+	question []byte // the packed keys that are out
+	shard    int    // where the last answer came from, or -1
+	entries  int    // as that gave them
+	missing  int
+	total    int
 }
 
 // overLimit follows a refusal of r for the exact limit, and reports whether its call may fit after all.
@@ -57,7 +61,7 @@ func (h *Holder) startCensus(t *Txn) {
 		case slices.ContainsFunc(c.earlier(), (*Call).undecided):
 			h.watch(t)
 		default:
-			*c.census = census{limit: c.census.limit, running: true}
+			*c.census = census{limit: c.census.limit, running: true, shard: -1}
 			h.planCensus(c)
 			h.nextQuestion(c)
 		}
@@ -76,43 +80,53 @@ func (c *Call) undecided() bool {
 	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || len(c.requests) == 0 || !c.requests[0].sent
 }
 
-// keysToCome appends the keys that c has yet to be granted.
-func (c *Call) keysToCome(keys []keyspace.Key) []keyspace.Key {
-	for _, p := range c.parts[c.firstPart():] {
-		keys, _ = keyspace.Unpack(keys, c.packed[p.start:p.end])
-	}
-	return keys
-}
-
 func (h *Holder) planCensus(c *Call) {
-	var keys []keyspace.Key
+	n := c.census
 	for _, o := range c.earlier() {
-		keys = o.keysToCome(keys)
+		n.keys.add(o)
 	}
-	if c.census.promised = keys; c.op == wire.Op_LOCK {
-		keys = c.keysToCome(keys)
+	if c.op == wire.Op_LOCK {
+		n.keys.add(c)
+	} else {
+		n.promised = map[keyspace.Key]bool{}
 	}
-	q := &c.census.questions
-	_ = q.SetLock(len(h.shards), c.table, c.mode, false, keys) // they have been checked
 	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == c.table }
 	for _, st := range c.txn.stakes {
 		switch shard := int(st.shard.number); {
-		case slices.ContainsFunc(q.parts, func(p part) bool { return p.shard == shard }):
+		case n.keys.visits(shard):
 		case slices.ContainsFunc(st.requests, unsure):
-			start := len(q.packed)
-			q.packed = keyspace.Pack(q.packed, nil)
-			q.parts = append(q.parts, part{shard: shard, start: start, end: len(q.packed)})
+			n.unsure = append(n.unsure, shard)
 		default:
-			c.census.total += st.entries[c.table]
+			n.total += st.entries[c.table]
 		}
 	}
+}
+
+// pose packs the next question and returns whom to ask, unless all have been answered.
+func (n *census) pose() (shard int, ok bool) {
+	var keys []keyspace.Key
+	switch {
+	case len(n.keys) > 0:
+		shard, keys = n.keys.take()
+	case len(n.unsure) > 0:
+		shard, n.unsure = n.unsure[0], n.unsure[1:]
+	default:
+		return 0, false
+	}
+	if n.promised != nil {
+		for _, k := range keys {
+			n.promised[k] = true
+		}
+	}
+	n.question = keyspace.Pack(nil, keys)
+	return shard, true
 }
 
 // nextQuestion asks the next shard, or else lets c try again with the true sum.
 func (h *Holder) nextQuestion(c *Call) {
 	t, n := c.txn, c.census
-	if q := &n.questions; q.next < len(q.parts) {
-		h.askShard(c, q.parts[q.next].shard, wire.Op_COUNT)
+	if shard, ok := n.pose(); ok {
+		h.askShard(c, shard, wire.Op_COUNT)
 		return
 	}
 	n.total += n.missing
@@ -124,16 +138,14 @@ func (h *Holder) nextQuestion(c *Call) {
 }
 
 func (h *Holder) counted(r *request, reply *wire.Reply) {
-	c, n := r.call, r.call.census
-	q := &n.questions
+	c, n, shard := r.call, r.call.census, int(r.stake.shard.number)
 	r.stake.setEntries(reply.Retained)
-	if entries := r.stake.entries[c.table]; !q.continues(q.next) {
-		n.entries, n.total = entries, n.total+entries
+	if entries := r.stake.entries[c.table]; shard != n.shard {
+		n.shard, n.entries, n.total = shard, entries, n.total+entries
 	} else if entries != n.entries {
 		n.spoilt = true // a grant came between two questions to one shard
 	}
-	n.missing += int(reply.Entries)
-	if q.next++; n.spoilt {
+	if n.missing += int(reply.Entries); n.spoilt {
 		n.running = false
 		h.startCensus(c.txn)
 	} else {
@@ -144,10 +156,7 @@ func (h *Holder) counted(r *request, reply *wire.Reply) {
 // cutAtPromise is for LockAvailable, whose owner would take a candidate for new although an earlier call has room
 // for it. It makes the next part hold only such promised candidates or none, and reports which.
 func (c *Call) cutAtPromise(shards int) (promised bool) {
-	named := map[keyspace.Key]bool{}
-	for _, k := range c.census.promised {
-		named[k] = true
-	}
+	named := c.census.promised
 	promised = named[c.keys[0]]
 	if n := slices.IndexFunc(c.keys, func(k keyspace.Key) bool { return named[k] != promised }); n >= 0 {
 		c.packed, c.parts, c.next = c.packed[:0], c.parts[:0], 0

@@ -144,7 +144,7 @@ func (h *Holder) sendRequest(r *request) {
 	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
 		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
 		if r.op == wire.Op_COUNT {
-			out.Keys = c.census.questions.partOut()
+			out.Keys = c.census.question
 		} else {
 			out.Keys, out.Part, out.More = c.partOut(), uint32(c.next-c.firstPart()), c.continues(c.next+1)
 		}
