@@ -350,3 +350,62 @@ func BenchmarkTangle(b *testing.B) {
 		})
 	}
 }
+
+// inShardOrder returns three keys of a sharded table that a call asks for one after another.
+func inShardOrder(c *rowlock.Client, table rowlock.Table) (first, second, third int64) {
+	var keys []int64
+	for k := int64(0); len(keys) < 3; k++ {
+		if table.ShardOf(rowlock.Int(k), c.Shards()) == len(keys) {
+			keys = append(keys, k)
+		}
+	}
+	return keys[0], keys[1], keys[2]
+}
+
+// The bystanders never release, so neither call ever comes to the shard where it would meet the other.
+func TestACycleThroughShardsThatItsCallsHaveNotReachedIsBroken(t *testing.T) {
+	_, _, a, b, bystander, _ := scene(t)
+	p, q, client := newShardedTable(), newShardedTable(), dial(t, shared)
+	p1, p2, _ := inShardOrder(client, p)
+	q1, _, q3 := inShardOrder(client, q)
+	lock(t, bystander, p, x, p1)
+	lock(t, bystander, q, x, q1)
+	lock(t, a, q, x, q3)
+	lock(t, b, p, x, p2)
+	surviving := start(t, a, p, x, p1, p2)
+	wantOutcome(t, start(t, b, q, x, q1, q3), rowlock.ErrDeadlock)
+	release(t, b)
+	wantWaiting(t, surviving)
+	release(t, bystander)
+	wantOutcome(t, surviving, nil)
+	release(t, a)
+}
+
+// Its later keys stay free, and whoever takes one meanwhile can close a cycle. Once it is withdrawn they cannot.
+func TestAShardedCallThatWaitsTakesNothingFurtherOn(t *testing.T) {
+	_, _, a, b, bystander, late := scene(t)
+	p, client := newShardedTable(), dial(t, shared)
+	first, second, third := inShardOrder(client, p)
+	lock(t, bystander, p, x, second)
+	ctx, withdraw := context.WithCancel(soon(t))
+	waiting := make(chan error, 1)
+	go func() {
+		_, err := a.Lock(ctx, p, x, ints(first, second, third)...)
+		waiting <- err
+	}()
+	eventually(t, "its first key is held", func() bool { return len(heldOf(t, client, p, []int64{first})) == 1 })
+	time.Sleep(time.Second)
+	tryLock(t, b, p, x, nil, third)
+	wantOutcome(t, start(t, b, p, x, first), rowlock.ErrDeadlock)
+	release(t, b)
+
+	lock(t, late, p, x, third)
+	withdraw()
+	wantOutcome(t, waiting, context.Canceled)
+	behind := start(t, late, p, x, first)
+	time.Sleep(time.Second)
+	wantWaiting(t, behind)
+	release(t, a)
+	wantOutcome(t, behind, nil)
+	release(t, late, bystander)
+}

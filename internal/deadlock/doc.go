@@ -16,6 +16,8 @@
 // A probe has a fixed size: it carries the weakest member so far, and leaves a crumb at each client that
 // says by which edge it came.
 //
+// A call on a sharded table that waits for long sends scouts to its later shards, which wait there in its stead.
+//
 // # Confirmation
 //
 // A probe that comes home goes back along its crumbs, and each owner checks that the same call still faces

@@ -35,6 +35,8 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		}
 	case wire.Op_WITHDRAW:
 		h.withdrawn(r, reply)
+	case wire.Op_SCOUT:
+		h.scoutAnswered(r.scout, reply)
 	case wire.Op_COUNT:
 		r.remove()
 		if reply.Status != wire.Status_OK {
@@ -103,7 +105,11 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 			h.transmit(r)
 		}
 	case wire.Status_DEADLOCK:
-		h.judged(r, reply.Probe)
+		if !h.judged(c, reply.Probe) {
+			r.remove()
+			c.next = c.firstPart()
+			h.nextPart(c)
+		}
 	default:
 		r.remove()
 		if reply.Status != wire.Status_OVER_LIMIT || !h.overLimit(r, int(reply.Entries)) {
@@ -167,7 +173,7 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 	for c.next++; c.continues(c.next); {
 		c.next++
 	}
-	if len(t.calls) > 1 {
+	if t.mayWaitTwice() {
 		t.changed = true
 		h.tendWaits(t)
 	}

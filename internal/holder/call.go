@@ -39,6 +39,8 @@ type Call struct {
 	txn      *Txn // nil once finished
 	requests []*request
 	census   *census // set while its keys are being counted
+	scouts   []*scout
+	scouted  bool // they have been sent
 }
 
 // A part is as many of a call's keys in one shard as fit a request.

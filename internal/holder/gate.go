@@ -62,7 +62,7 @@ func (l *line) oldest() *request {
 // stopAtGate reports whether r has to wait there.
 func (h *Holder) stopAtGate(r *request) bool {
 	st, l := r.stake, r.stake.shard.link
-	if st.asked || !l.window.full() && !st.requests[0].putOff || !st.txn.stopsFor(st.shard) {
+	if st.asked || r.scout != nil || !l.window.full() && !st.requests[0].putOff || !st.txn.stopsFor(st.shard) {
 		return false
 	}
 	g := &l.window.gate

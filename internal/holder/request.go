@@ -10,7 +10,8 @@ import (
 // A request is something that a stake's shard has yet to answer. It can outlive the call that made it.
 type request struct {
 	stake   *stake
-	call    *Call // nil if nobody waits for the answer
+	call    *Call  // nil if nobody waits for the answer
+	scout   *scout // if it is one
 	op      wire.Op
 	id      uint64
 	level   uint32
@@ -27,7 +28,7 @@ type request struct {
 
 // waits reports whether r may be standing in a queue.
 func (r *request) waits() bool {
-	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.noWait
+	return r.sent && (r.op == wire.Op_SCOUT || (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && !r.call.noWait)
 }
 
 // Start begins c for t. It ends with Env.Finished, perhaps before Start returns.
@@ -88,6 +89,9 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		h.abandon(c, s.overload())
 		return
 	}
+	if len(c.scouts) > 0 && op == wire.Op_LOCK {
+		h.recallScouts(c, shard)
+	}
 	st := h.stake(t, s)
 	st.level = max(st.level, c.level)
 	r := &st.firstRequest
@@ -99,8 +103,10 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		r.admit()
 	}
 	h.ask(r)
-	if len(t.calls) > 1 {
+	if t.mayWaitTwice() {
 		t.changed = true
+		h.watch(t)
+	} else if !r.alone && c.hasShardsAhead() {
 		h.watch(t)
 	}
 }
@@ -121,7 +127,7 @@ func (h *Holder) resend(r *request) {
 		r.call.next = r.call.firstPart()
 	}
 	h.sendRequest(r)
-	if t := r.stake.txn; r.waits() && len(t.calls) > 1 {
+	if t := r.stake.txn; r.waits() && t.mayWaitTwice() {
 		r.forked, t.changed = false, true
 		h.watch(t)
 	}
@@ -156,6 +162,10 @@ func (h *Holder) sendRequest(r *request) {
 		if c.table.IsSharded() {
 			r.fillInSums(out)
 		}
+	} else if r.op == wire.Op_SCOUT {
+		r.scout.fillIn(out)
+		h.weigh(t, out)
+		r.locked, out.Holds = out.Locked, st.belief == held
 	}
 	if l := st.shard.link; !st.asked {
 		l.window.sent(h.now)
@@ -184,7 +194,8 @@ func (r *request) remove() {
 // Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
 // finishes when it has; until then the caller may still Abandon it.
 func (h *Holder) Withdraw(c *Call, now clock.Time) {
-	switch h.now = now; {
+	h.now = now
+	switch h.recallScouts(c, len(h.shards)); {
 	case c.txn == nil:
 	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
 		h.letIn(c.requests[0].stake) // it may have been granted while its connection was down
@@ -256,6 +267,9 @@ func (h *Holder) cutShort(c *Call, err error) {
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.calls = slices.DeleteFunc(t.calls, func(o *Call) bool { return o == c })
+	if len(c.scouts) > 0 {
+		h.recallScouts(c, len(h.shards))
+	}
 	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
 		t.leaveBacklog()
 	}

@@ -282,6 +282,7 @@ func (h *Holder) tendTxn(t *Txn) {
 	switch {
 	case t.err == nil:
 		h.startCensus(t)
+		h.sendScouts(t)
 		h.tendWaits(t)
 	case t.releasing:
 	case h.now >= t.releaseAt:

@@ -31,18 +31,16 @@ func (h *Holder) weigh(t *Txn, out *wire.Request) {
 	out.Weighed, out.Priority, out.Locked, out.Born = true, t.Priority, h.weight(t), t.Born
 }
 
-// judged handles a verdict, which has ended r at its owner. If the transaction has gained keys since it was weighed,
-// another member may have been chosen in its place. So it is no victim, and asks again.
-func (h *Holder) judged(r *request, verdict *wire.Probe) {
-	c, t := r.call, r.stake.txn
+// judged handles a verdict, which has ended a request of c at its owner. If the transaction has gained keys since it was weighed,
+// another member may have been chosen in its place. So it is no victim, and must ask again.
+func (h *Holder) judged(c *Call, verdict *wire.Probe) (victim bool) {
+	t := c.txn
 	if verdict.GetTarget().GetLocked() >= max(h.weight(t), c.weight) {
 		h.abort(t, deadlock.ErrorOf(verdict))
-		return
+		return true
 	}
 	if t.pin == nil || t.pin.locked < c.weight {
 		t.pin = &pin{t.Locked(), h.now.Add(pinFor)}
 	}
-	r.remove()
-	c.next = c.firstPart()
-	h.nextPart(c)
+	return false
 }

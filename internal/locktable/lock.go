@@ -16,6 +16,7 @@ type Request struct {
 	IsRange bool
 	Range   keyspace.Range
 	NoWait  bool   // Conflict instead of Waiting
+	Scout   bool   // it only waits: see scout.go
 	Level   uint32 // the savepoint level
 
 	// A big call comes in parts, with keys that ascend across them. Part 0 starts it, or starts it again.
@@ -57,6 +58,9 @@ func (r *Request) valid() bool {
 	if r.Mode != keyspace.Shared && r.Mode != keyspace.Exclusive || r.Elsewhere < 0 {
 		return false
 	}
+	if r.Scout && (!r.Table.IsSharded() || r.Part > 0 || r.More) {
+		return false
+	}
 	if r.IsRange {
 		return !r.Table.IsSharded() && !r.Range.Hi.Less(r.Range.Lo) && len(r.Keys) == 0 && r.Part == 0 && !r.More
 	}
@@ -90,6 +94,9 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 		return Result{Status: OverMemory, Locked: t.locked}
 	}
 	a := r.ask()
+	if r.Scout {
+		return s.tryScout(h, &a, r.ID)
+	}
 	if r.More || continues {
 		if !continues {
 			c = &call{ask: a, id: r.ID, holding: h}

@@ -32,6 +32,7 @@ type call struct {
 	passes    bool   // it ignores reservations
 	stale     bool   // need is out of date until the next look
 	gap       bool
+	scout     bool
 }
 
 // look grants a waiting call, fails it, or parks it again.
@@ -42,6 +43,9 @@ func (s *Shard) look(c *call) {
 	if p.limit != 0 {
 		s.withdraw(c)
 		r = h.overLimit(p.limit)
+	} else if c.scout {
+		s.post(c, &a, p)
+		return
 	} else if o := c.obstacle(p.need); o.claim != nil {
 		s.park(c, &a, p, o)
 		return

@@ -45,6 +45,7 @@ type savedCall struct {
 	Mode            keyspace.Mode
 	Level, Shrunk   uint32
 	IsRange, Passes bool
+	Scout           bool
 	Yields          uint16
 	Keys, Ranges    []byte // the ends of its range, and then of the folded ones
 	Stops           []byte
@@ -115,8 +116,8 @@ func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
 		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Yields: c.yields, Locked: c.locked, Elsewhere: c.elsewhere,
-		Stops: keyspace.Pack(nil, c.stops),
-		Keys:  keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
+		Stops: keyspace.Pack(nil, c.stops), Scout: c.scout,
+		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
 	if c.isRange {
 		saved.Ranges = packRanges(c.span)
@@ -238,7 +239,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if err != nil || !ok || h == nil || t.call(saved.ID) != nil {
 		return errSnapshot
 	}
-	r := Request{Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Elsewhere: saved.Elsewhere}
+	r := Request{Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Elsewhere: saved.Elsewhere, Scout: saved.Scout}
 	a := r.ask()
 	a.folded, a.locked = ranges[1:], saved.Locked
 	if !r.valid() || len(a.folded) > 0 && (a.mode != keyspace.Exclusive || a.isRange || saved.Table.IsSharded()) {
@@ -248,13 +249,16 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
-	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, yields: saved.Yields}
+	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, yields: saved.Yields, scout: saved.Scout}
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
 	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
 		c.stops = stops
 	}
-	s.enqueue(c)
-	s.park(c, &a, p, c.obstacle(p.need))
+	if s.enqueue(c); c.scout {
+		s.post(c, &a, p)
+	} else {
+		s.park(c, &a, p, c.obstacle(p.need))
+	}
 	return nil
 }

@@ -61,7 +61,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	req := &o.request
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
-		NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More,
+		NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Scout: r.Op == wire.Op_SCOUT,
 	}
 	switch {
 	case err != nil:
@@ -98,7 +98,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link = l // asked again after a reconnect or a move: it keeps its place
+		w.link, w.scout = l, req.Scout // asked again after a reconnect or a move: it keeps its place
 		w.weigh(r)
 		o.seekCycles(rec, r)
 		return
@@ -115,11 +115,13 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.send(l, o.outcome(rec, req.ID, req.Table, result))
 		return
 	}
-	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
+	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l, scout: req.Scout})
 	rec.shard.waiting++
 	rec.branched = false
-	o.counts.Waits++
-	o.noteWait(rec, req.ID, req.Table)
+	if !req.Scout {
+		o.counts.Waits++
+		o.noteWait(rec, req.ID, req.Table)
+	}
 	if result.Gap {
 		o.counts.GapWaits++
 	}

@@ -73,7 +73,7 @@ func (o *Owner) noteWait(rec *record, call uint64, table keyspace.Table) {
 
 // noteWaited takes what stopWaiting returned.
 func (o *Owner) noteWaited(rec *record, w waitingCall) {
-	if w.since == 0 {
+	if w.since == 0 || w.scout {
 		return
 	}
 	rec.lastCall = o.now

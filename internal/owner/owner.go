@@ -223,7 +223,7 @@ const mostUnanswered = 64
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	rec := l.client.records[recordKey{r.Txn, s.number}]
 	switch r.Op {
-	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT:
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT, wire.Op_SCOUT:
 		o.call(l, s, rec, r)
 	case wire.Op_WITHDRAW, wire.Op_ROLLBACK, wire.Op_CHECK:
 		o.amend(l, rec, r)

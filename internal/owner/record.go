@@ -39,6 +39,7 @@ type waitingCall struct {
 	id    uint64
 	table keyspace.Table
 	since clock.Time
+	scout bool // its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
 	link *Link
 

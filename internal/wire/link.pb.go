@@ -52,6 +52,9 @@ const (
 	Op_FORK Op = 12
 	// Not answered.
 	Op_PROBE Op = 13
+	// Says that a LOCK on a sharded table, which waits elsewhere, will ask for these keys. It waits for their holders
+	// without reserving or ever taking them, until it is withdrawn. Answered only if it is refused, or a victim's.
+	Op_SCOUT Op = 14
 )
 
 // Enum value maps for Op.
@@ -71,6 +74,7 @@ var (
 		11: "RELEASE",
 		12: "FORK",
 		13: "PROBE",
+		14: "SCOUT",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -87,6 +91,7 @@ var (
 		"RELEASE":        11,
 		"FORK":           12,
 		"PROBE":          13,
+		"SCOUT":          14,
 	}
 )
 
@@ -1119,7 +1124,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\xbc\x01\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\xc7\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1137,7 +1142,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x12\v\n" +
 	"\aRELEASE\x10\v\x12\b\n" +
 	"\x04FORK\x10\f\x12\t\n" +
-	"\x05PROBE\x10\r*\x89\x01\n" +
+	"\x05PROBE\x10\r\x12\t\n" +
+	"\x05SCOUT\x10\x0e*\x89\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +

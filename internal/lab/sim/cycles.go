@@ -271,7 +271,8 @@ func (r *run) auditQueues() {
 	var idle map[*ask]time.Duration
 	for shard, v := range r.views {
 		for _, w := range v.waits {
-			if !v.served() || slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.shard == shard && e.ask.table == w.ask.table }) {
+			blocked := func(e edge) bool { return e.shard == shard && e.ask.table == w.ask.table && !e.ask.scout }
+			if !v.served() || w.ask.scout || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
 			if idle == nil {

@@ -26,6 +26,9 @@ func TestEveryPromiseHolds(t *testing.T) {
 			t.Fatal("too little happened")
 		}
 	}
+	if counts.Scouted == 0 {
+		t.Fatal("no cycle ran through a scout")
+	}
 }
 
 func TestEveryPromiseHoldsWhenSweepsRaceProbes(t *testing.T) {

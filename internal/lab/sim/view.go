@@ -45,6 +45,7 @@ type ask struct {
 	txn    *txn
 	id     uint64
 	table  int
+	scout  bool    // its call has yet to come to this shard
 	calls  []*call // it belongs to one of these
 	cycles []*knot // those that it has been in
 
@@ -72,14 +73,14 @@ type standing struct {
 func (r *run) Requested(c *world.Client, m *wire.Request) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
 	switch r.ambush(c, m); m.Op {
-	case wire.Op_LOCK, wire.Op_LOCK_RANGE:
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_SCOUT:
 		keys, _ := keyspace.Unpack(nil, m.Keys)
 		set, mode, table := setOf(keys), keyspace.Mode(m.Mode), placeOf(keyspace.Table(m.Table))
 		if m.Op == wire.Op_LOCK_RANGE {
 			set = set.hull()
 		}
 		if t.asks[m.Id] == nil {
-			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
+			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, scout: m.Op == wire.Op_SCOUT, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
 				return c.table != table || c.mode != mode || set&^c.keys != 0
 			})}
 			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
@@ -111,6 +112,9 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		t.victim = t.asks[m.Id]
 		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
 		r.checkChoice(t.victim)
+		if t.victim.scout {
+			r.counts.Scouted++
+		}
 		if n.Sweeping {
 			r.counts.Swept++
 		}

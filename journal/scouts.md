@@ -1,0 +1,23 @@
+# Deadlocks that a sharded call has not come to yet
+
+**Problem.** A call on a sharded table asks its shards one after another, in the same order everywhere, so that two single calls never deadlock. But B can hold 32 and ask for {47, 44} while A holds 44 and asks for 32.
+If a bystander holds 47, whose shard comes first, no owner knows that B wants 44. The two are deadlocked all the same. On an idle node, with a bystander that held for 5 s, the victim came after 5.007 s.
+[The independent check](checking-the-promises.md) found it, since it judges by what callers see. The simulator reads waits off the owners, and so could not.
+
+| option | why not, or why |
+| --- | --- |
+| Document it as a limit | What we did first (18de2fe). But the 2 s are promised for every real deadlock, and this limit is not physical. |
+| Ask all shards at once | Two single calls on the same keys then deadlock all the time. Not built. |
+| Ask the remaining shards at once after a long wait | The same, for just those calls that a long holder has gathered in one queue. Not built. |
+| Let probes carry the keys to come | A probe has a fixed size, a sweep would need the keys too, and no edge could be confirmed by its stamp. Not built. |
+| **Send scouts: calls that wait, but reserve nothing and are never granted** | **Chosen.** Owners read a scout's edges off the holders like any other, so probes, pairs, sweeps and moves needed no change. |
+
+Scouts add no false cycle. The call cannot end without the key, so the edge is real; and among single calls each edge leads to a transaction at a later shard.
+
+**When.** A call sends them once it has waited 250 ms in all, and only if its transaction may hold something. Our first thought was to send them when the transaction is nudged, which needs no timer.
+That misses a cycle whose edges all lie ahead, in which nobody blocks anyone yet (`TestACycleThroughShardsThatItsCallsHaveNotReachedIsBroken`).
+
+**Cost.** A call that waits that long sends a scout and a withdrawal to each later shard, and its release goes there too. Each scout counts as a waiter in `rowlock status`. Other calls pay nothing.
+The new request made this version 2 of the protocol.
+
+**Result.** In 150,000 simulator seeds, 2,085 of 531,000 victims were chosen at a scout, and no promise was broken.
