@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,19 +14,62 @@ import (
 // Supported reports whether a Network can tell its hosts apart on this system.
 const Supported = true
 
-// dialler returns the host whose process has the other end of c open, or "" if it is none of them.
-func dialler(c *net.TCPConn, hosts map[string]int) string {
-	socket := fmt.Sprintf("socket:[%d]", inode(c.RemoteAddr().(*net.TCPAddr), c.LocalAddr().(*net.TCPAddr)))
+// diallers finds who has dialled a connection, by reading the hosts' open files. That costs far more than the connection,
+// and a slow network is dialled all the more. So one reading serves every connection that was made before it.
+type diallers struct {
+	mu       sync.Mutex
+	readings map[string]reading // by host
+}
+
+type reading struct {
+	pid     int
+	began   time.Time
+	sockets map[string]bool
+}
+
+// of returns the host whose process has the other end of c open, or "" if it is none of them.
+func (d *diallers) of(c *net.TCPConn, hosts map[string]int) string {
+	number := inode(c.RemoteAddr().(*net.TCPAddr), c.LocalAddr().(*net.TCPAddr))
+	if number == 0 {
+		return ""
+	}
+	socket, asked := fmt.Sprintf("socket:[%d]", number), time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for host, r := range d.readings {
+		if r.sockets[socket] {
+			return host
+		}
+	}
+	if d.readings == nil {
+		d.readings = map[string]reading{}
+	}
 	for host, pid := range hosts {
-		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		files, _ := os.ReadDir(dir) // the process may have ended
-		for _, file := range files {
-			if link, _ := os.Readlink(dir + file.Name()); link == socket {
-				return host
-			}
+		if r := d.readings[host]; r.pid == pid && r.began.After(asked) {
+			continue
+		}
+		if d.readings[host] = readFiles(pid); d.readings[host].sockets[socket] {
+			return host
 		}
 	}
 	return ""
+}
+
+func readFiles(pid int) reading {
+	r := reading{pid, time.Now(), map[string]bool{}}
+	dir, err := os.Open(fmt.Sprintf("/proc/%d/fd", pid))
+	if err != nil {
+		return r // the process has ended
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0)
+	var link [32]byte
+	for _, name := range names {
+		if n, err := unix.Readlinkat(int(dir.Fd()), name, link[:]); err == nil {
+			r.sockets[string(link[:n])] = true
+		}
+	}
+	return r
 }
 
 // inode asks the kernel for one socket, as described in sock_diag(7). It returns 0 if there is none.

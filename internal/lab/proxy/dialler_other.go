@@ -7,4 +7,6 @@ import "net"
 // Supported reports whether a Network can tell its hosts apart on this system.
 const Supported = false
 
-func dialler(*net.TCPConn, map[string]int) string { return "" }
+type diallers struct{}
+
+func (*diallers) of(*net.TCPConn, map[string]int) string { return "" }

@@ -32,9 +32,10 @@ type weather struct {
 
 // A Network is a set of fronts. Its methods are safe for concurrent use.
 type Network struct {
-	hosts   func() map[string]int
-	weather atomic.Pointer[weather]
-	running sync.WaitGroup
+	hosts    func() map[string]int
+	diallers diallers
+	weather  atomic.Pointer[weather]
+	running  sync.WaitGroup
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -118,7 +119,7 @@ type conn struct {
 
 func (n *Network) carry(dialled *net.TCPConn, host, target string) {
 	defer dialled.Close()
-	c := &conn{from: dialler(dialled, n.hosts()), to: host, ended: make(chan struct{})}
+	c := &conn{from: n.diallers.of(dialled, n.hosts()), to: host, ended: make(chan struct{})}
 	c.reset = sync.OnceFunc(func() {
 		close(c.ended)
 		abort(dialled)

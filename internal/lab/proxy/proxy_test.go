@@ -12,27 +12,35 @@ import (
 
 var a, b = []string{"a"}, []string{"b"}
 
-// pair connects this process, as host a, to a listener that is host b.
-func pair(t *testing.T) (n *Network, atA, atB net.Conn) {
+// listen makes this process host a, and returns a listener that is host b, with the address that leads to it.
+func listen(t *testing.T) (n *Network, l net.Listener, front string) {
 	n = New(func() map[string]int { return map[string]int{"a": os.Getpid(), "other": os.Getppid()} })
 	t.Cleanup(n.Close)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	front, err := n.Front("b", l.Addr().String())
-	if err == nil {
-		atA, err = net.Dial("tcp", front)
-	}
-	if err == nil {
-		atB, err = l.Accept()
-	}
-	if err != nil {
+	t.Cleanup(func() { l.Close() })
+	if front, err = n.Front("b", l.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { atA.Close(); atB.Close() })
-	return n, atA, atB
+	return n, l, front
+}
+
+func kept(t *testing.T) func(net.Conn, error) net.Conn {
+	return func(c net.Conn, err error) net.Conn {
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+}
+
+// pair connects host a to host b.
+func pair(t *testing.T) (n *Network, atA, atB net.Conn) {
+	n, l, front := listen(t)
+	return n, kept(t)(net.Dial("tcp", front)), kept(t)(l.Accept())
 }
 
 func read(c net.Conn, patience time.Duration) error {
@@ -85,5 +93,22 @@ func TestDelay(t *testing.T) {
 	atA.Write([]byte("x"))
 	if err := read(atB, 10*time.Second); err != nil || time.Since(sent) < 100*time.Millisecond {
 		t.Fatal(err, time.Since(sent))
+	}
+}
+
+// One reading of a host's files serves many connections, but never one that was made after it.
+func TestEveryConnectionOfACrowdIsTracedToItsHost(t *testing.T) {
+	n, l, front := listen(t)
+	const waves, crowd = 3, 30
+	for range waves {
+		for range crowd {
+			kept(t)(net.Dial("tcp", front))
+		}
+		for range crowd {
+			kept(t)(l.Accept())
+		}
+	}
+	if cut := n.Cut(a, b); cut != waves*crowd {
+		t.Fatalf("%d connections were traced to their host", cut)
 	}
 }
