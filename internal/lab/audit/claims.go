@@ -6,8 +6,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"rowlock"
 )
 
 const never = time.Duration(1 << 62)
@@ -18,6 +16,7 @@ type claim struct {
 	end      time.Duration // of the call
 	held     time.Duration // from To until then, Got and Ranges were certainly held
 	kept     time.Duration // the same, or until it heard that it was a victim: rule 15 promises that, but no answer proves it
+	lost     time.Duration // when it heard of its abort, if that was before it let go
 	gone     time.Duration // from From until then, it may have been in the way
 	cover    keys          // what it may have been coarsened into
 	ends     keys          // the exclusive keys and endpoints asked for so far in the table
@@ -33,6 +32,11 @@ func (c *claim) exclusive() keys {
 		k |= c.Got
 	}
 	return k
+}
+
+// blocks reports whether w cannot be granted while c is held.
+func (c *claim) blocks(w *claim) bool {
+	return c.Txn != w.Txn && (w.Op == "lock" || w.Op == "range") && (c.exclusive()&w.Keys != 0 || w.X && c.Got&w.Keys != 0)
 }
 
 func (c *claim) mayConflict(o *claim) bool {
@@ -54,7 +58,7 @@ func claimsOf(calls []*event) (claims []*claim) {
 		}
 		c := &claim{event: e, end: cmp.Or(e.To, gone), gone: gone}
 		c.count(calls)
-		freed, told := never, never
+		freed, told, aborted := never, never, never
 		for _, o := range calls {
 			undoes := o.Op == "rollback" && o.Max < e.N && e.N < o.N
 			if o.To >= e.To {
@@ -62,6 +66,9 @@ func claimsOf(calls []*event) (claims []*claim) {
 			}
 			if o.Err == "deadlock" {
 				told = min(told, o.To)
+			}
+			if o.Err == "aborted" {
+				aborted = min(aborted, o.To)
 			}
 			if undoes || o.Op == "release" {
 				freed = min(freed, o.From)
@@ -75,6 +82,9 @@ func claimsOf(calls []*event) (claims []*claim) {
 		}
 		if c.kept = c.held; c.held != 0 && told != never {
 			c.kept = max(c.held, min(told, freed))
+		}
+		if aborted < min(told, freed) {
+			c.lost = aborted
 		}
 		if e.Err == "limit" || e.Err == "conflict" && !e.Table.IsSharded() {
 			c.gone = min(c.gone, e.To)
@@ -181,78 +191,4 @@ func (j *court) judgeHolds(claims []*claim) {
 			}
 		}
 	}
-}
-
-// judgeDeadlocks checks rules 12 and 13.
-func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Table][]*claim) {
-	const bound = 2 * time.Second
-	// stands reports whether w's wait leads back to origin, over edges that all certainly stood for longer than the bound.
-	var stands func(origin string, w *claim, from, to time.Duration, path []*event) []*event
-	stands = func(origin string, w *claim, from, to time.Duration, path []*event) []*event {
-		if from, to = max(from, w.From), min(to, w.To); to-from <= bound || w.Op != "lock" && w.Op != "range" || slices.Contains(path, w.event) {
-			return nil
-		}
-		for _, h := range byTable[w.Table] {
-			from, to := max(from, h.To), min(to, h.kept)
-			if to-from <= bound || h.Txn == w.Txn || h.exclusive()&w.Keys == 0 && (!w.X || h.Got&w.Keys == 0) {
-				continue
-			}
-			if h.Txn == origin {
-				return append(path, w.event, &event{Op: "stood", From: from, To: to})
-			}
-			for _, next := range byTxn[h.Txn] {
-				if cycle := stands(origin, next, from, to, append(path, w.event)); cycle != nil {
-					return cycle
-				}
-			}
-		}
-		return nil
-	}
-	for id, claims := range byTxn {
-		for _, c := range claims {
-			if c.Waited || c.Err == "deadlock" || c.To-c.From > bound {
-				cycle := stands(id, c, 0, never, nil)
-				// Rule 17 lets a long lease delay it, and several faults may add their stalls.
-				excuse := cycle != nil && (j.stalled(c.From, c.To, 300*ms) || during(j.faults, c.From, c.To, func(f *event) bool {
-					return f.Note == "several" || f.Note == "pause-long-lease" || j.heldUpByLongLease(cycle, f, bound)
-				}))
-				j.excusable("cycle broken in 2 s", cycle == nil, excuse, cycle...)
-			}
-			if c.Err == "deadlock" {
-				j.check("victim on a real cycle", possible(c, byTxn), c.event)
-			}
-		}
-	}
-}
-
-// heldUpByLongLease reports whether f struck a member that has a long lease, and the cycle kept to the bound apart from f.
-func (j *court) heldUpByLongLease(cycle []*event, f *event, bound time.Duration) bool {
-	waits, stood := cycle[:len(cycle)-1], cycle[len(cycle)-1]
-	struck := slices.ContainsFunc(waits, func(w *event) bool { return clientOf(w.Txn) == f.Client })
-	overlap := min(stood.To, f.To) - max(stood.From, f.From)
-	return struck && j.longLeases[f.Client] && stood.To-stood.From-overlap <= bound
-}
-
-// possible reports whether the cycle that a victim was told of can have stood, all at one instant.
-func possible(victim *claim, byTxn map[string][]*claim) bool {
-	from, to := time.Duration(0), victim.To
-	for i, edge := range victim.Cycle {
-		earliest, latest := never, time.Duration(0)
-		for _, w := range byTxn[edge[0]] {
-			for _, h := range byTxn[edge[1]] {
-				if (w.Op == "lock" || w.Op == "range") && w.Table == h.Table && w.mayConflict(h) {
-					// A call whose client gave up waits on at its owner until that is told.
-					waits := w.end
-					if w.Err != "" {
-						waits = w.gone
-					}
-					earliest, latest = min(earliest, max(w.From, h.From)), max(latest, min(waits, h.gone))
-				}
-			}
-		}
-		if from, to = max(from, earliest), min(to, latest); edge[1] != victim.Cycle[(i+1)%len(victim.Cycle)][0] {
-			return false
-		}
-	}
-	return len(victim.Cycle) >= 2 && victim.Cycle[0][0] == victim.Txn && from <= to
 }

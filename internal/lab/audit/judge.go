@@ -18,7 +18,7 @@ import (
 )
 
 // aftermath is how long after a fault's end things may still be slow, or be aborted: a lease.
-const aftermath = 1500 * ms
+const aftermath = ordinaryLease
 
 type tally struct {
 	checked, excused, broken int

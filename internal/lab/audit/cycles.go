@@ -1,0 +1,167 @@
+//go:build unix
+
+package main
+
+import (
+	"slices"
+	"time"
+
+	"rowlock"
+)
+
+const (
+	ordinaryLease = 1500 * ms
+	cycleBound    = 2 * time.Second
+)
+
+// A step is a wait, and a hold that was in its way.
+type step struct{ wait, hold *claim }
+
+// A cycle is steps that can all have stood between two instants.
+type cycle struct {
+	steps    []step
+	from, to time.Duration
+}
+
+type graph struct {
+	*court
+	byTxn   map[string][]*claim
+	byTable map[rowlock.Table][]*claim
+}
+
+// judgeDeadlocks checks rules 12 and 13.
+func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Table][]*claim) {
+	g := graph{j, byTxn, byTable}
+	for _, claims := range byTxn {
+		for _, c := range claims {
+			if c.Waited || c.Err == "deadlock" || c.To-c.From > cycleBound {
+				g.judgeWait(c)
+			}
+			if c.Err == "deadlock" {
+				j.check("victim on a real cycle", possible(c, byTxn), c.event)
+			}
+		}
+	}
+}
+
+// judgeWait tries the cycles through w until one is late and has no excuse.
+func (g graph) judgeWait(w *claim) {
+	var proof []*event
+	excuse := true
+	g.follow(w, cycle{to: never}, func(c cycle) bool {
+		if c.to = g.endOf(c); c.to-c.from <= cycleBound {
+			return true
+		}
+		proof = nil
+		for _, s := range c.steps {
+			proof = append(proof, s.wait.event)
+		}
+		proof = append(proof, &event{Op: "stood", From: c.from, To: c.to})
+		// Rule 17 lets a long lease delay it, and several faults may add their stalls.
+		anyCycle := g.stalled(w.From, w.To, 300*ms) || during(g.faults, w.From, w.To, func(f *event) bool { return f.Note == "several" })
+		excuse = anyCycle || during(g.faults, w.From, w.To, func(f *event) bool { return g.heldUpByLongLease(c, f) })
+		return excuse && !anyCycle
+	})
+	g.excusable("cycle broken in 2 s", proof == nil, excuse, proof...)
+}
+
+// follow yields each way from w back to the first waiter of c that can have stood for longer than the bound.
+func (g graph) follow(w *claim, c cycle, yield func(cycle) bool) (more bool) {
+	c.from, c.to = max(c.from, w.From), min(c.to, w.To)
+	if c.to-c.from <= cycleBound || slices.ContainsFunc(c.steps, func(s step) bool { return s.wait.Txn == w.Txn }) {
+		return true
+	}
+	for _, h := range g.byTable[w.Table] {
+		c := cycle{c.steps, max(c.from, h.To), min(c.to, max(h.kept, h.lost))}
+		if c.to-c.from <= cycleBound || !h.blocks(w) {
+			continue
+		}
+		if c.steps = append(c.steps, step{w, h}); h.Txn == c.steps[0].wait.Txn {
+			if !yield(c) {
+				return false
+			}
+			continue
+		}
+		for _, next := range g.byTxn[h.Txn] {
+			if !g.follow(next, c, yield) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// silences reports whether f paused that client or cut it off.
+func (j *court) silences(f *event, client string) bool {
+	return f.Client == client || f.Note == "pause-long-lease" && j.longLeases[client]
+}
+
+// endOf is until when c stood, as far as the record can say. A client that is silent for longer than its lease hears
+// of a verdict or an abort only as it comes back, so that says nothing of when its holds ended. They count until the
+// lease ran out (rules 12 and 15), or for as long as another client was seen to be stuck behind one of them.
+func (g graph) endOf(c cycle) time.Duration {
+	end := c.to
+	for _, s := range c.steps {
+		h, client := s.hold, clientOf(s.hold.Txn)
+		lasts := map[bool]time.Duration{false: ordinaryLease, true: longLease}[g.longLeases[client]]
+		heard := max(h.kept, h.lost)
+		i := slices.IndexFunc(g.faults, func(f *event) bool {
+			return g.silences(f, client) && f.From+lasts < min(f.To, heard) && heard < f.To+300*ms
+		})
+		if i < 0 {
+			end = min(end, h.kept)
+		} else {
+			end = min(end, max(h.held, g.faults[i].From+lasts, g.stuckBehind(c, client)))
+		}
+	}
+	return end
+}
+
+// stuckBehind is the last instant at which a call of another client had been behind that one's holds on c for over the bound.
+func (g graph) stuckBehind(c cycle, client string) (until time.Duration) {
+	for _, s := range c.steps {
+		if clientOf(s.hold.Txn) != client {
+			continue
+		}
+		for _, w := range g.byTable[s.hold.Table] {
+			if min(w.To, c.to)-max(w.From, c.from) > cycleBound && s.hold.blocks(w) && clientOf(w.Txn) != client {
+				until = max(until, w.To)
+			}
+		}
+	}
+	return until
+}
+
+// heldUpByLongLease reports whether f struck a member that has a long lease, and c kept to the bound apart from f.
+// That lease can delay it only by as much as it is longer than an ordinary one.
+func (j *court) heldUpByLongLease(c cycle, f *event) bool {
+	struck := slices.ContainsFunc(c.steps, func(s step) bool {
+		return j.longLeases[clientOf(s.wait.Txn)] && j.silences(f, clientOf(s.wait.Txn))
+	})
+	delay := min(min(c.to, f.To)-max(c.from, f.From), longLease-ordinaryLease)
+	return struck && c.to-c.from-delay <= cycleBound
+}
+
+// possible reports whether the cycle that a victim was told of can have stood, all at one instant.
+func possible(victim *claim, byTxn map[string][]*claim) bool {
+	from, to := time.Duration(0), victim.To
+	for i, edge := range victim.Cycle {
+		earliest, latest := never, time.Duration(0)
+		for _, w := range byTxn[edge[0]] {
+			for _, h := range byTxn[edge[1]] {
+				if (w.Op == "lock" || w.Op == "range") && w.Table == h.Table && w.mayConflict(h) {
+					// A call whose client gave up waits on at its owner until that is told.
+					waits := w.end
+					if w.Err != "" {
+						waits = w.gone
+					}
+					earliest, latest = min(earliest, max(w.From, h.From)), max(latest, min(waits, h.gone))
+				}
+			}
+		}
+		if from, to = max(from, earliest), min(to, latest); edge[1] != victim.Cycle[(i+1)%len(victim.Cycle)][0] {
+			return false
+		}
+	}
+	return len(victim.Cycle) >= 2 && victim.Cycle[0][0] == victim.Txn && from <= to
+}

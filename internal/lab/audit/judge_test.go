@@ -1,0 +1,98 @@
+//go:build unix
+
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+// verdict judges a record that was written by hand. The client "long" has a long lease.
+func verdict(t *testing.T, check string, events ...*event) string {
+	dir, files, calls := t.TempDir(), map[int][]byte{}, map[string]int{}
+	for _, e := range events {
+		file := 1
+		if e.Txn != "" && clientOf(e.Txn) == "long" {
+			file = clients
+		}
+		calls[e.Txn]++
+		e.N = calls[e.Txn]
+		line, _ := json.Marshal(e)
+		files[file] = append(files[file], line...)
+	}
+	for n, text := range files {
+		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("record%d.jsonl", n)), text, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	switch found := judge(dir).tally(check); {
+	case found.checked == 0:
+		return "unchecked"
+	case found.broken > 0:
+		return "broken"
+	case found.excused > 0:
+		return "excused"
+	}
+	return "held"
+}
+
+// member holds one key, and waits for the other from 10 ms on.
+func member(txn string, key int, until time.Duration, err string) []*event {
+	wait := &event{Op: "lock", Txn: txn, X: true, Keys: of(1 - key), From: 10 * ms, To: until * ms, Err: err}
+	if err == "" {
+		wait.Got, wait.Fences, wait.Waited, wait.Trusted = wait.Keys, []int64{2}, true, wait.To+900*ms
+	}
+	return []*event{{Op: "lock", Txn: txn, X: true, Keys: of(key), Got: of(key), Fences: []int64{1}, From: ms, To: 2 * ms, Trusted: 900 * ms}, wait}
+}
+
+func TestWhenACycleIsLate(t *testing.T) {
+	fault := func(kind, client string, from, to time.Duration) []*event {
+		return []*event{{Op: "fault", Note: cmp.Or(kind, "pause-client"), Client: client, From: from * ms, To: to * ms}}
+	}
+	outsider := func(key int, until time.Duration) []*event {
+		return []*event{{Op: "lock", Txn: "b-9", Keys: of(key), From: 30 * ms, To: until * ms, Err: "timeout"}}
+	}
+	inside := func(told time.Duration, err string) []*event {
+		return slices.Concat(member("a-1", 0, told, "deadlock"), member("a-2", 1, told, err))
+	}
+	across := func(client string, told time.Duration, err string, granted time.Duration) []*event {
+		return slices.Concat(member(client+"-1", 0, told, err), member("b-1", 1, granted, ""))
+	}
+	for _, c := range []struct {
+		want, name string
+		events     [][]*event
+	}{
+		{"broken", "no fault", [][]*event{inside(2300, "deadlock")}},
+		{"held", "inside a paused client", [][]*event{inside(2300, "deadlock"), fault("", "a", 13, 2350)}},
+		{"broken", "another client is paused", [][]*event{inside(2300, "deadlock"), fault("", "b", 13, 2350)}},
+		{"broken", "the pause is shorter than the lease", [][]*event{inside(2300, "deadlock"), fault("", "a", 13, 1400)}},
+		{"broken", "told long after the pause", [][]*event{inside(2300, "deadlock"), fault("", "a", 13, 1600)}},
+		{"broken", "the lease ends too late for the bound", [][]*event{inside(3000, "deadlock"), fault("", "a", 600, 3050)}},
+		{"held", "an outsider is let go with the lease", [][]*event{inside(2300, "deadlock"), fault("", "a", 13, 2350), outsider(0, 1600)}},
+		{"broken", "an outsider is stuck", [][]*event{inside(2300, "deadlock"), fault("", "a", 13, 2350), outsider(0, 2100)}},
+		{"broken", "an outsider is stuck behind the survivor", [][]*event{inside(2300, "aborted"), fault("", "a", 13, 2350), outsider(1, 2100)}},
+		{"held", "an outsider is stuck on another key", [][]*event{inside(2300, "deadlock"), fault("", "a", 13, 2350), outsider(5, 2100)}},
+		{"held", "a live member is granted", [][]*event{across("a", 3000, "deadlock", 1600), fault("", "a", 13, 3050)}},
+		{"broken", "a live member is stuck", [][]*event{across("a", 3000, "deadlock", 2100), fault("", "a", 13, 3050)}},
+		{"broken", "and the paused one hears only of its abort", [][]*event{across("a", 3000, "aborted", 2100), fault("", "a", 13, 3050)}},
+
+		{"excused", "a long lease is cut off", [][]*event{across("long", 3100, "deadlock", 3100), fault("long-cut", "long", 13, 3100)}},
+		{"broken", "and it stands on afterwards", [][]*event{across("long", 5200, "deadlock", 5200), fault("long-cut", "long", 13, 3100)}},
+		{"excused", "a long lease runs out", [][]*event{across("long", 23000, "deadlock", 5100), fault("long-cut", "long", 13, 23000)}},
+		{"broken", "a long lease runs out late", [][]*event{across("long", 23000, "deadlock", 5600), fault("long-cut", "long", 13, 23000)}},
+		{"broken", "a long lease never runs out", [][]*event{across("long", 23000, "deadlock", 23000), fault("long-cut", "long", 13, 23000)}},
+		{"excused", "a long lease is paused", [][]*event{across("long", 3000, "deadlock", 3000), fault("pause-long-lease", "", 13, 3050)}},
+		{"broken", "and it stands on after that", [][]*event{across("long", 5200, "deadlock", 5200), fault("pause-long-lease", "", 13, 3050)}},
+		{"broken", "but is no member", [][]*event{across("a", 3000, "deadlock", 3000), fault("pause-long-lease", "", 13, 3050)}},
+	} {
+		if got := verdict(t, "cycle broken in 2 s", slices.Concat(c.events...)...); got != c.want {
+			t.Errorf("%s: %s, want %s", c.name, got, c.want)
+		}
+	}
+}
