@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	floodRings   = 10  // of each, which take their first locks before the flood: during it most are refused
 	// Before the flood the waiters take their places, and after it they must all be granted.
 	calm = 15 * time.Second
+	// Only the flood uses the tables from shards times the first of these, up to shards times the second.
+	firstPressed, pressed = 1000, 500
 )
 
 // hot and cold return one of n tables from first on: in shard 0, and in any other.
@@ -87,7 +90,7 @@ func (c *client) press() {
 	lock := func(table rowlock.Table) bool {
 		return t.ask("lock", table, rand.IntN(4) > 0, of(rand.IntN(64), rand.IntN(64)), long).Err == ""
 	}
-	a, b := hot(1000, 500), cold(1000, 100)
+	a, b := hot(firstPressed, pressed), cold(firstPressed, 100)
 	switch rand.IntN(8) {
 	case 0, 1, 2:
 		_ = lock(b) && lock(a)
@@ -119,4 +122,78 @@ func (c *client) ring(other *client, when time.Duration) {
 		})
 	}
 	both.Wait()
+}
+
+// A level is how hard the flood's clients used a shard during one second.
+type level struct {
+	calls int  // that began
+	slow  bool // one was open that took long, though it stood in no queue for a lock
+}
+
+type floodLevels struct {
+	levels map[time.Duration]*[shards]level // by the second
+	shards map[string]keys                  // of each node that was called overloaded
+}
+
+func overloadedNode(e *event) (addr string, ok bool) {
+	text, ok := strings.CutSuffix(e.Note, " is overloaded")
+	return text[strings.LastIndex(text, " ")+1:], ok
+}
+
+func floodIn(txns map[string][]*event) floodLevels {
+	f, flooders := floodLevels{map[time.Duration]*[shards]level{}, map[string]keys{}}, map[string]bool{}
+	for id, calls := range txns {
+		if first := calls[0].Table / shards; firstPressed <= first && first < firstPressed+pressed {
+			flooders[clientOf(id)] = true
+		}
+	}
+	for id, calls := range txns {
+		floods, last := flooders[clientOf(id)], calls[len(calls)-1]
+		for _, e := range calls {
+			if e.Keys != 0 && !e.Table.IsSharded() {
+				f.note(e, floods)
+			}
+		}
+		// The waiters are work again when they are let through at the end.
+		if floods && calls[0].Waited && last.Op == "release" {
+			f.at(last.From)[calls[0].Table%shards].calls++
+			f.at(last.To)[calls[0].Table%shards].calls++
+		}
+	}
+	return f
+}
+
+func (f floodLevels) at(t time.Duration) *[shards]level {
+	if t /= time.Second; f.levels[t] == nil {
+		f.levels[t] = new([shards]level)
+	}
+	return f.levels[t]
+}
+
+func (f floodLevels) note(e *event, floods bool) {
+	shard := int(e.Table % shards)
+	if addr, ok := overloadedNode(e); ok {
+		f.shards[addr] |= of(shard)
+	}
+	if floods {
+		f.at(e.From)[shard].calls++
+	}
+	if !e.Waited && e.Got != 0 && e.To-e.From > queued {
+		for t := e.From.Truncate(time.Second); t < e.To; t += time.Second {
+			f.at(t)[shard].slow = true
+		}
+	}
+}
+
+// explains reports whether e calls a node overloaded that was flooded and slow, in that second or the two before.
+func (f floodLevels) explains(e *event) bool {
+	addr, ok := overloadedNode(e)
+	calls, slow := 0, false
+	for k := f.shards[addr]; ok && k != 0; k &= k - 1 {
+		for ago := range 3 {
+			l := f.at(e.To - time.Duration(ago)*time.Second)[k.first()]
+			calls, slow = calls+l.calls, slow || l.slow
+		}
+	}
+	return calls >= 1000 && slow
 }

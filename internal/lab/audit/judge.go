@@ -31,6 +31,7 @@ type court struct {
 	tallies        map[string]*tally
 	outcomes       map[string]int
 	longLeases     map[string]bool // by client
+	flood          floodLevels
 
 	slowestFailover time.Duration
 	doubts          []time.Duration // how far each reading of the common clock may be off
@@ -93,6 +94,7 @@ func judge(dir string) *court {
 		}
 		j.excusable(e.Op, e.Err == "", e.Err == "timely" && (during(j.faults, e.From, e.To, nil) || j.stalled(e.From, e.To, 0)), e)
 	}
+	j.flood = floodIn(j.txns)
 	byTable, byTxn := map[rowlock.Table][]*claim{}, map[string][]*claim{}
 	for id, calls := range j.txns {
 		slices.SortFunc(calls, func(a, b *event) int { return a.N - b.N })
@@ -193,7 +195,7 @@ func (j *court) judgeErrors(calls []*event) {
 		if e.Err == "unavailable" {
 			caused := during(j.faults, e.From, e.To, func(f *event) bool {
 				return f.Shards != 0 || f.Client == clientOf(e.Txn) || f.Note == "pause-long-lease" ||
-					f.Note == "overload" && strings.HasSuffix(e.Note, "is overloaded")
+					f.Note == "overload" && j.flood.explains(e)
 			})
 			j.excusable("unavailable for a reason", caused, j.stalled(e.From, e.To, 300*ms), e)
 		}

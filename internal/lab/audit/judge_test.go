@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"rowlock"
 )
 
 // verdict judges a record that was written by hand. The client "long" has a long lease.
@@ -93,6 +95,37 @@ func TestWhenACycleIsLate(t *testing.T) {
 	} {
 		if got := verdict(t, "cycle broken in 2 s", slices.Concat(c.events...)...); got != c.want {
 			t.Errorf("%s: %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestWhenANodeMayBeCalledOverloaded(t *testing.T) {
+	// From 15 to 25 s, shard 0 is flooded and slow, and shard 1 is flooded but keeps up. Shard 2 is only slow.
+	flood := []*event{{Op: "fault", Note: "overload", From: ms, To: time.Minute}}
+	for at := 15 * time.Second; at < 25*time.Second; at += 2 * ms {
+		for shard, took := range []time.Duration{400 * ms, ms, 400 * ms} {
+			if shard < 2 || at%time.Second == 0 {
+				flood = append(flood, &event{Op: "lock", Txn: fmt.Sprint("f-", len(flood)), Table: firstPressed*shards + rowlock.Table(shard),
+					Keys: 1, Got: 1, From: at, To: at + took})
+			}
+		}
+	}
+	for _, c := range []struct {
+		want, says string
+		shard      rowlock.Table
+		at         time.Duration
+	}{
+		{"held", "is overloaded", 0, 20},
+		{"broken", "does not answer", 0, 20},
+		{"broken", "is overloaded", 0, 14},
+		{"broken", "is overloaded", 0, 29},
+		{"broken", "is overloaded", 1, 20},
+		{"broken", "is overloaded", 2, 20},
+	} {
+		refusal := &event{Op: "lock", Txn: "a-1", Table: c.shard, Keys: 2, From: c.at * time.Second, To: c.at*time.Second + ms,
+			Err: "unavailable", Note: fmt.Sprintf("the node at n%d:1 %s", c.shard, c.says)}
+		if got := verdict(t, "unavailable for a reason", append(flood, refusal)...); got != c.want {
+			t.Errorf("%q at %v: %s, want %s", refusal.Note, refusal.From, got, c.want)
 		}
 	}
 }
