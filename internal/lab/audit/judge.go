@@ -87,13 +87,15 @@ func judge(dir string) *court {
 	for _, f := range j.faults {
 		j.check("the cluster recovers", f.Err == "", f)
 	}
+	var dials []*event
 	for _, e := range played {
 		if e.Op == "node" {
-			j.judgeNode(e)
+			dials = append(dials, e)
 			continue
 		}
 		j.excusable(e.Op, e.Err == "", e.Err == "timely" && (during(j.faults, e.From, e.To, nil) || j.stalled(e.From, e.To, 0)), e)
 	}
+	j.judgeNodes(dials)
 	j.flood = floodIn(j.txns)
 	byTable, byTxn := map[rowlock.Table][]*claim{}, map[string][]*claim{}
 	for id, calls := range j.txns {

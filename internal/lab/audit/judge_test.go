@@ -129,3 +129,24 @@ func TestWhenANodeMayBeCalledOverloaded(t *testing.T) {
 		}
 	}
 }
+
+func TestWhenANodeIsTakenForDead(t *testing.T) {
+	dial := func(addr string, from, to time.Duration, err string) *event {
+		return &event{Op: "node", Note: addr, From: from * ms, To: to * ms, Err: err}
+	}
+	timeout := dial("a", 100, 600, "i/o timeout")
+	for _, c := range []struct {
+		want, name string
+		dials      []*event
+	}{
+		{"excused", "another gets through meanwhile", []*event{timeout, dial("a", 300, 301, "")}},
+		{"broken", "only before and after", []*event{timeout, dial("a", 99, 101, ""), dial("a", 300, 700, "")}},
+		{"broken", "only to another node", []*event{timeout, dial("b", 300, 301, "")}},
+		{"broken", "nobody does", []*event{timeout, dial("a", 50, 550, "i/o timeout")}},
+		{"broken", "it was refused", []*event{dial("a", 100, 400, "connection refused"), dial("a", 300, 301, "")}},
+	} {
+		if got := verdict(t, "no node dies unasked", c.dials...); got != c.want {
+			t.Errorf("%s: %s, want %s", c.name, got, c.want)
+		}
+	}
+}

@@ -33,9 +33,13 @@ func (r *recorder) watchNodes(addrs []string) (stop func()) {
 	return func() { cancel(); all.Wait() }
 }
 
-// judgeNode requires that a node is down only during a fault that names it.
-func (j *court) judgeNode(e *event) {
-	asked := during(j.faults, e.From, e.To, func(f *event) bool { return slices.Contains(f.Down, e.Note) })
-	timedOut := e.To-e.From >= 500*ms
-	j.excusable("no node dies unasked", e.Err == "" || asked, timedOut && j.stalled(e.From, e.To, 300*ms), e)
+// judgeNodes requires that a node is down only during a fault that names it. The port of a process that has ended
+// refuses, and a lost machine answers nobody. So a dial that timed out while another got through was held up on its way.
+func (j *court) judgeNodes(dials []*event) {
+	for _, e := range dials {
+		up := e.Err == "" || during(j.faults, e.From, e.To, func(f *event) bool { return slices.Contains(f.Down, e.Note) })
+		gotThrough := func(o *event) bool { return o.Note == e.Note && o.Err == "" && e.From < o.From && o.To < e.To }
+		timedOut := e.To-e.From >= 500*ms
+		j.excusable("no node dies unasked", up, !up && timedOut && (j.stalled(e.From, e.To, 300*ms) || slices.ContainsFunc(dials, gotThrough)), e)
+	}
 }
