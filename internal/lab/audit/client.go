@@ -47,12 +47,17 @@ func runClient(s settings, r *recorder) error {
 	if s.client%clients == 0 {
 		options = append(options, rowlock.WithLease(longLease))
 	}
-	conn, err := rowlock.Dial(context.Background(), s.seeds(), options...)
+	conn, err := s.dial(context.Background(), options...)
 	if err != nil {
 		return err
 	}
 	c := &client{r, s, conn}
-	fmt.Printf("%s\n", clientOf(conn.Begin().ID().String()))
+	id := clientOf(conn.Begin().ID().String())
+	caller, err := c.newCaller(id, network)
+	if err != nil {
+		return err
+	}
+	fmt.Println(id)
 	ctx, stop := context.WithCancel(context.Background())
 	var all sync.WaitGroup
 	const workers = 12
@@ -66,12 +71,20 @@ func runClient(s settings, r *recorder) error {
 			for ctx.Err() == nil {
 				if i < workers {
 					pause := time.After(workers * clients * time.Second / time.Duration(s.rate))
-					c.transact(dice)
+					transact(c.begin(), dice)
 					<-pause
 				} else {
 					c.play(scenes[i-workers], dice)
 					time.Sleep(200 * time.Millisecond)
 				}
+			}
+		})
+	}
+	for i := 0; s.api && i < shards+workers/2; i++ {
+		dice := rand.New(rand.NewPCG(s.seed, uint64(s.client<<8+128+i)))
+		all.Go(func() {
+			for ctx.Err() == nil {
+				caller.work(i, dice)
 			}
 		})
 	}
@@ -95,9 +108,16 @@ func (c *client) begin(options ...rowlock.TxnOption) *txn {
 	return &txn{recorder: c.recorder, real: c.conn.Begin(options...)}
 }
 
+// A transaction records its calls, to the Go client or to the public API.
+type transaction interface {
+	ask(op string, table rowlock.Table, x bool, want keys, timeout time.Duration) *event
+	savepoint() func() *event
+	validate() *event
+	release(timeout time.Duration) *event
+}
+
 // transact runs one random transaction, on few enough keys that it often waits and deadlocks.
-func (c *client) transact(dice *rand.Rand) {
-	t := c.begin()
+func transact(t transaction, dice *rand.Rand) {
 	table := rowlock.Table(dice.IntN(tables))
 	var rollBack func() *event
 	for range 1 + dice.IntN(5) {

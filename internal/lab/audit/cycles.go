@@ -14,6 +14,10 @@ const (
 	cycleBound    = 2 * time.Second
 )
 
+func leaseOf(long bool) time.Duration {
+	return map[bool]time.Duration{false: ordinaryLease, true: longLease}[long]
+}
+
 // A step is a wait, and a hold that was in its way.
 type step struct{ wait, hold *claim }
 
@@ -102,8 +106,8 @@ func (j *court) silences(f *event, client string) bool {
 func (g graph) endOf(c cycle) time.Duration {
 	end := c.to
 	for _, s := range c.steps {
-		h, client := s.hold, clientOf(s.hold.Txn)
-		lasts := map[bool]time.Duration{false: ordinaryLease, true: longLease}[g.longLeases[client]]
+		h, client := s.hold, s.hold.client()
+		lasts := leaseOf(g.longLeases[client])
 		heard := max(h.kept, h.lost)
 		i := slices.IndexFunc(g.faults, func(f *event) bool {
 			return g.silences(f, client) && f.From+lasts < min(f.To, heard) && heard < f.To+300*ms
@@ -120,11 +124,11 @@ func (g graph) endOf(c cycle) time.Duration {
 // stuckBehind is the last instant at which a call of another client had been behind that one's holds on c for over the bound.
 func (g graph) stuckBehind(c cycle, client string) (until time.Duration) {
 	for _, s := range c.steps {
-		if clientOf(s.hold.Txn) != client {
+		if s.hold.client() != client {
 			continue
 		}
 		for _, w := range g.byTable[s.hold.Table] {
-			if min(w.To, c.to)-max(w.From, c.from) > cycleBound && s.hold.blocks(w) && clientOf(w.Txn) != client {
+			if min(w.To, c.to)-max(w.From, c.from) > cycleBound && s.hold.blocks(w) && w.client() != client {
 				until = max(until, w.To)
 			}
 		}
@@ -136,7 +140,7 @@ func (g graph) stuckBehind(c cycle, client string) (until time.Duration) {
 // That lease can delay it only by as much as it is longer than an ordinary one.
 func (j *court) heldUpByLongLease(c cycle, f *event) bool {
 	struck := slices.ContainsFunc(c.steps, func(s step) bool {
-		return j.longLeases[clientOf(s.wait.Txn)] && j.silences(f, clientOf(s.wait.Txn))
+		return j.longLeases[s.wait.client()] && j.silences(f, s.wait.client())
 	})
 	delay := min(min(c.to, f.To)-max(c.from, f.From), longLease-ordinaryLease)
 	return struck && c.to-c.from-delay <= cycleBound
@@ -159,7 +163,8 @@ func possible(victim *claim, byTxn map[string][]*claim) bool {
 				}
 			}
 		}
-		if from, to = max(from, earliest), min(to, latest); edge[1] != victim.Cycle[(i+1)%len(victim.Cycle)][0] {
+		from, to = max(from, earliest), min(to, latest)
+		if next := (i + 1) % (len(victim.Cycle) + victim.Unlisted); next < len(victim.Cycle) && edge[1] != victim.Cycle[next][0] {
 			return false
 		}
 	}

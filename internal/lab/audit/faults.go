@@ -32,10 +32,10 @@ const (
 )
 
 type node struct {
-	Name, Addr string
-	PID        int
-	Shards     []int
-	Stats      struct {
+	Name, Addr, HTTP string
+	PID              int
+	Shards           []int
+	Stats            struct {
 		Txns, Waiters int
 		Peak          int `json:"peak_memory"`
 	}
@@ -77,9 +77,24 @@ func (s settings) anyNode() (addr string) {
 	return addr
 }
 
+// certs is the folder of that holder's certificate, or nothing without TLS.
+func (s settings) certs(holder string) string {
+	if !s.tls {
+		return ""
+	}
+	return filepath.Join(s.dir, "cluster", "certs", holder)
+}
+
+func (s settings) dial(ctx context.Context, options ...rowlock.Option) (*rowlock.Client, error) {
+	if s.tls {
+		options = append(options, rowlock.WithCerts(s.certs("client")))
+	}
+	return rowlock.Dial(ctx, s.seeds(), options...)
+}
+
 // command runs an admin command against any node, and decodes its answer.
 func (s settings) command(answer any, args ...string) error {
-	out, err := exec.Command(s.binary, append(args, "--json", "--addr", s.anyNode())...).Output()
+	out, err := exec.Command(s.binary, append(args, "--json", "--addr", s.anyNode(), "--certs", s.certs("admin"))...).Output()
 	if exit := new(exec.ExitError); errors.As(err, &exit) {
 		return fmt.Errorf("%v: %s", args, exit.Stderr)
 	} else if err != nil || answer == nil {
@@ -98,6 +113,7 @@ type clientProcess struct {
 type conductor struct {
 	settings
 	*recorder
+	up      *exec.Cmd
 	dice    *rand.Rand
 	clients [clients]clientProcess
 	started int
@@ -105,19 +121,21 @@ type conductor struct {
 
 func conduct(s settings) error {
 	c := &conductor{settings: s, recorder: newRecorder(s), dice: rand.New(rand.NewPCG(s.seed, 0))}
-	up := exec.Command(s.binary, "up", "--nodes", fmt.Sprint(s.nodes), "--dir", filepath.Join(s.dir, "cluster"),
-		"--shards", fmt.Sprint(shards), "--budget", fmt.Sprint(budget), "--lock-memory", "64MiB")
-	if err := up.Start(); err != nil {
-		return err
-	}
-	defer func() { _, _ = up.Process.Signal(syscall.SIGTERM), up.Wait() }()
-	if _, err := c.settle(); err != nil {
+	defer func() {
+		if c.up.Process != nil {
+			_, _ = c.up.Process.Signal(syscall.SIGTERM), c.up.Wait()
+		}
+	}()
+	if err := c.startCluster(); err != nil {
 		return err
 	}
 	defer c.watchNodes(s.seeds())()
 	err := s.command(nil, "table", fmt.Sprint(hogsTable), "--exact-limit", "10000000")
 	for t := firstKeepingGaps; t < tables; t++ {
 		err = errors.Join(err, s.command(nil, "table", fmt.Sprint(t), "--policy", "keep-gaps"))
+	}
+	if s.restores {
+		err = errors.Join(err, s.command(nil, "backup", s.backup()))
 	}
 	for i := range clients {
 		err = errors.Join(err, c.startClient(i))
@@ -134,11 +152,21 @@ func conduct(s settings) error {
 	return errors.Join(err, c.leftovers())
 }
 
+func (c *conductor) startCluster() error {
+	c.up = exec.Command(c.binary, "up", "--nodes", fmt.Sprint(c.nodes), "--dir", filepath.Join(c.dir, "cluster"),
+		"--shards", fmt.Sprint(shards), "--budget", fmt.Sprint(budget), "--lock-memory", "64MiB", fmt.Sprint("--tls=", c.tls))
+	err := c.up.Start()
+	if err == nil {
+		_, err = c.settle()
+	}
+	return err
+}
+
 func (c *conductor) startClient(i int) error {
 	self, _ := os.Executable()
 	c.started++
 	p := clientProcess{Cmd: exec.Command(self, "--dir", c.dir, "--binary", c.binary, "--lie", c.settings.lie, fmt.Sprint("--crowds=", c.crowds),
-		"--seed", fmt.Sprint(c.seed), "--rate", fmt.Sprint(c.rate), "--client", fmt.Sprint(c.started*clients+i))}
+		fmt.Sprint("--tls=", c.tls), fmt.Sprint("--api=", c.api), "--seed", fmt.Sprint(c.seed), "--rate", fmt.Sprint(c.rate), "--client", fmt.Sprint(c.started*clients+i))}
 	p.Stderr, p.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
 	p.input, _ = p.StdinPipe()
 	out, _ := p.StdoutPipe()
@@ -183,7 +211,11 @@ var faults = []string{"drain", "term-node", "short-cut", "short-deaf", "short-mu
 
 func (c *conductor) inject() error {
 	chosen := regexp.MustCompile(c.faults)
-	deck := slices.DeleteFunc(slices.Clone(faults), func(f string) bool { return !chosen.MatchString(f) })
+	deck := slices.Clone(faults)
+	if c.restores {
+		deck = append(deck, "restore")
+	}
+	deck = slices.DeleteFunc(deck, func(f string) bool { return !chosen.MatchString(f) })
 	for i, end := 0, now()+c.duration; now() < end; i++ {
 		time.Sleep(aftermath + time.Duration(1000+c.dice.IntN(1000))*ms)
 		if len(deck) == 0 {
@@ -236,6 +268,8 @@ func (c *conductor) strike(e *event, kind string, s status) error {
 		return c.startClient(which)
 	case "hog":
 		return c.hog()
+	case "restore":
+		return c.restore(e)
 	case "several":
 		go func() { _ = c.clients[(which+1)%clients].disturb("deaf", d) }()
 		go func() { _ = pause(p.Process.Pid, d) }()
@@ -276,6 +310,7 @@ func (c *conductor) strikeNode(e *event, kind string, s status, d time.Duration)
 	folder := filepath.Join(c.dir, "cluster", n.Name)
 	switch kind {
 	case "pause-node":
+		e.Via = n.Addr
 		return pause(n.PID, d)
 	case "kill-all":
 		all = slices.DeleteFunc(all, func(n node) bool { return n.PID <= 0 })
@@ -307,7 +342,7 @@ func (c *conductor) strikeNode(e *event, kind string, s status, d time.Duration)
 func (c *conductor) hog() error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	conn, err := rowlock.Dial(ctx, c.seeds())
+	conn, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}

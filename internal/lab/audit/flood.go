@@ -32,7 +32,7 @@ func (c *client) overload(network *network) error {
 	var all sync.WaitGroup
 	var crowd []*client
 	for range floodClients {
-		conn, err := rowlock.Dial(context.Background(), c.seeds(), rowlock.WithDialer(network.dial))
+		conn, err := c.dial(context.Background(), rowlock.WithDialer(network.dial))
 		if err != nil {
 			return err
 		}

@@ -76,6 +76,14 @@ func (j *court) stalled(from, to, atLeast time.Duration) bool {
 
 func clientOf(txn string) string { return txn[:strings.LastIndex(txn, "-")] }
 
+// client is whose transaction e belongs to. Through the public API, its name is that of a node's client.
+func (e *event) client() string { return cmp.Or(e.Client, clientOf(e.Txn)) }
+
+// ends reports whether f stopped or paused the node that e went through, which is then one more link to its locks.
+func (f *event) ends(e *event) bool {
+	return e.Via != "" && (f.Via == e.Via || slices.Contains(f.Down, e.Via))
+}
+
 func judge(dir string) *court {
 	j := &court{txns: map[string][]*event{}, tallies: map[string]*tally{}, outcomes: map[string]int{}, longLeases: map[string]bool{}}
 	played := j.read(dir)
@@ -153,7 +161,7 @@ func (j *court) read(dir string) (played []*event) {
 			case e.Txn == "":
 				played = append(played, e)
 			default:
-				j.longLeases[clientOf(e.Txn)] = longLease
+				j.longLeases[e.client()] = longLease
 				j.txns[e.Txn] = append(slices.DeleteFunc(calls, func(o *event) bool { return o.N == e.N }), e)
 			}
 		}
@@ -196,7 +204,7 @@ func (j *court) judgeErrors(calls []*event) {
 		j.check("errors are of a known kind", e.Err != "other" || e.To > released, e)
 		if e.Err == "unavailable" {
 			caused := during(j.faults, e.From, e.To, func(f *event) bool {
-				return f.Shards != 0 || f.Client == clientOf(e.Txn) || f.Note == "pause-long-lease" ||
+				return f.Shards != 0 || f.Client == e.client() || f.ends(e) || f.Note == "pause-long-lease" ||
 					f.Note == "overload" && j.flood.explains(e)
 			})
 			j.excusable("unavailable for a reason", caused, j.stalled(e.From, e.To, 300*ms), e)
@@ -209,7 +217,9 @@ func (j *court) judgeErrors(calls []*event) {
 	if from := calls[0].From; abort == nil || slices.ContainsFunc(calls, killed) {
 		j.check("no abort without a cause", true)
 	} else {
-		caused := during(j.faults, from, abort.To, func(f *event) bool { return f.Shards&touched != 0 || f.Client == clientOf(abort.Txn) })
+		caused := during(j.faults, from, abort.To, func(f *event) bool {
+			return f.Shards&touched != 0 || f.Client == abort.client() || f.ends(abort)
+		})
 		j.excusable("no abort without a cause", caused, j.stalled(from, abort.To, 300*ms), calls[0], abort)
 	}
 }

@@ -22,6 +22,8 @@ var lies = map[string][]string{
 	"false-errors":         {"no abort without a cause", "abort is final", "limit for a reason", "unavailable for a reason", "errors are of a known kind"},
 	"no-grants":            {"failover in 6 s"},
 	"no-fault":             {"no node dies unasked"},
+	"long-trust":           {"exclusion"},
+	"no-restore":           {"fences rise"},
 }
 
 // distort changes what is asked.

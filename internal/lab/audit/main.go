@@ -22,13 +22,13 @@ import (
 )
 
 type settings struct {
-	dir, binary, lie, faults string
-	addr, clock              string
-	seed                     uint64
-	duration                 time.Duration
-	rate, client, nodes      int
-	flood                    int
-	crowds                   bool
+	dir, binary, lie, faults   string
+	addr, clock                string
+	seed                       uint64
+	duration                   time.Duration
+	rate, client, nodes        int
+	flood                      int
+	crowds, tls, api, restores bool
 }
 
 func main() {
@@ -42,6 +42,9 @@ func main() {
 	flag.StringVar(&s.dir, "dir", "", "only judge the record in this folder")
 	flag.StringVar(&s.lie, "lie", "", "tell this lie, which must be caught")
 	flag.BoolVar(&s.crowds, "crowds", false, "also play the scenes with backlogs and retries")
+	flag.BoolVar(&s.tls, "tls", false, "use mutual TLS")
+	flag.BoolVar(&s.api, "api", false, "also run transactions through the public API")
+	flag.BoolVar(&s.restores, "restore", false, "add the fault \"restore\": all disks are lost, and an old backup is restored")
 	flag.IntVar(&s.flood, "flood", 0, "with --client: also begin this many transactions a second at one owner, for --duration")
 	flag.IntVar(&s.client, "client", -1, "be this client of a run")
 	flag.StringVar(&s.addr, "addr", "", "with --client: the nodes of a cluster that is already running, with commas between")
@@ -109,6 +112,10 @@ func tellLies(s settings) error {
 				s.faults = "pause-node"
 			case "no-fault":
 				s.faults = "kill-node"
+			case "long-trust":
+				s.faults, s.api = "kill-client", true
+			case "no-restore":
+				s.faults, s.restores = "restore", true
 			}
 			errs[i] = errors.Join(os.Mkdir(s.dir, 0o755), conduct(s))
 			j := judge(s.dir)

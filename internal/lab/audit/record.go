@@ -67,9 +67,11 @@ type event struct {
 	Trusted  time.Duration `json:",omitempty"` // by Err, HeldUntil or Validate, what was granted by To is held until then
 	Said     time.Duration `json:",omitempty"` // by the common clock
 	Cycle    [][2]string   `json:",omitempty"` // waiter and holder
+	Unlisted int           `json:",omitempty"` // how many more waits the cycle had
 	Note     string        `json:",omitempty"`
 	Shards   keys          `json:",omitempty"` // where a fault may abort
-	Client   string        `json:",omitempty"` // whom a fault may abort
+	Client   string        `json:",omitempty"` // whom a fault may abort, or who calls through the public API
+	Via      string        `json:",omitempty"` // the node that such a call goes through, or that a fault pauses
 	Down     []string      `json:",omitempty"` // the addresses of the nodes that a fault ends or cuts off
 }
 
