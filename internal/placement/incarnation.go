@@ -18,7 +18,7 @@ import (
 
 const (
 	// Lease is how long an incarnation outlives its last renewal.
-	Lease = 3 * time.Second
+	Lease = record.Lease
 	// Late is the age at which a renewal is overdue: its node gets no new shards, and loses the controller's job.
 	Late       = 1200 * time.Millisecond
 	renewEvery = 400 * time.Millisecond

@@ -48,6 +48,7 @@ type Config struct {
 // A Keeper keeps a node's etcd member in step with the roster.
 type Keeper struct {
 	cfg        Config
+	born       clock.Time
 	lonely     clock.Time // since when it has found no quorum
 	leaderless clock.Time // since when its running member has known no leader
 	suspect    []uint64   // voters to remove as soon as there is one
@@ -65,7 +66,7 @@ type Keeper struct {
 
 // New looks at the disk, and starts nothing.
 func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg}
+	k := &Keeper{cfg: cfg, born: clock.Now()}
 	k.readDisk()
 	return k
 }
@@ -91,14 +92,15 @@ func (k *Keeper) running() *embed.Etcd {
 func (k *Keeper) Seat() record.Seat {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.etcd == nil {
-		return k.disk
-	}
-	if k.joining {
+	seat := k.disk
+	if k.etcd != nil && k.joining {
 		// Until it has replayed the log, a new member knows only the voters of the past.
-		return record.Seat{ID: uint64(k.etcd.Server.MemberID()), Running: true}
+		seat = record.Seat{ID: uint64(k.etcd.Server.MemberID()), Running: true}
+	} else if k.etcd != nil {
+		seat = runningSeat(k.etcd)
 	}
-	return runningSeat(k.etcd)
+	seat.Uptime = clock.Now().Sub(k.born)
+	return seat
 }
 
 // Votes reports whether the member voted at the keeper's last step. Unlike Seat, it never waits for a disk.
@@ -153,7 +155,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		settled, err := k.step(ctx, roster)
 		k.watchdog.stepped(settled, err)
 		k.votes.Store(k.Seat().Votes())
-		pause := 20 * time.Millisecond
+		pause := 5 * time.Millisecond
 		if err != nil && ctx.Err() == nil {
 			k.cfg.Log.Debug("a coordinator's step failed", "err", err)
 			pause = 50 * time.Millisecond
@@ -209,52 +211,6 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 	return true, nil
 }
 
-func (k *Keeper) promote(ctx context.Context, id uint64) error {
-	select {
-	case <-k.running().Server.ReadyNotify():
-	case <-time.After(unheard):
-		return k.announceAgain()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := k.cfg.Store.Promote(ctx, id); err != nil {
-		return err
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.joining {
-		k.cfg.Log.Info("this node is now a coordinator")
-	}
-	k.joining = false
-	return nil
-}
-
-// unheard is how long a new member that has the log may wait for its own announcement.
-const unheard = 150 * time.Millisecond
-
-// announceAgain restarts a new member, once, if it has caught up and is still not ready. It waits to apply
-// its own announcement, which may have been part of the snapshot that it was sent, and etcd would repeat
-// that only after 6 s. Its disk is safe: it has never voted, and this process has only just written it.
-func (k *Keeper) announceAgain() error {
-	e := k.running()
-	if !k.joining || e.Server.AppliedIndex() == 0 || k.restarted == e.Server.MemberID() {
-		return errors.New("still catching up")
-	}
-	select {
-	case <-e.Server.ReadyNotify():
-		return nil
-	case <-time.After(unheard):
-	}
-	k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
-	k.restarted = e.Server.MemberID()
-	stopEtcd(e)
-	err := k.start("", true)
-	if err != nil {
-		k.readDisk()
-	}
-	return err
-}
-
 // rejoin is the step of a node whose member is not running.
 func (k *Keeper) rejoin(ctx context.Context, roster record.Roster) (settled bool, err error) {
 	patience := 300 * time.Millisecond
@@ -305,7 +261,7 @@ func (k *Keeper) resume(ctx context.Context) error {
 	}
 	others, all := k.cfg.Survey(ctx)
 	waited := clock.Now().Sub(k.lonely)
-	v := mayResume(seat, others, waited)
+	v := mayResume(seat, others, all, waited)
 	if lost := lostPartner(seat, others); lost != 0 && all && waited > doubt {
 		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")
 		v = verdict{start: true, lost: lost}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// doubt is how long a bare majority waits for one more voter. It is longer than a lease, so
+	// doubt is how long a bare majority waits for a node that is silent. It is longer than a lease, so
 	// that nobody still trusts a renewal that the majority may have forgotten.
 	doubt = 6 * time.Second
 	// stuck is how long the others wait for the freshest majority, which can fail to be a quorum
@@ -26,13 +26,14 @@ type verdict struct {
 	lost   uint64   // a voter to remove beforehand: see lostPartner
 }
 
-// mayResume decides for a member that has found no quorum for waited, given the other nodes' seats.
+// mayResume decides for a member that has found no quorum for waited, given the other nodes' seats,
+// and whether all have answered.
 //
 // A committed entry was on a majority of disks. If one more than a majority report, and at most one
 // of them has gone back in time, the freshest log among them has every such entry. Only the
 // freshest majority start, so a leader needs all their votes, and raft gives those to the freshest
 // log alone. The rest then find a quorum, and join it as learners.
-func mayResume(self record.Seat, others []record.Seat, waited time.Duration) verdict {
+func mayResume(self record.Seat, others []record.Seat, all bool, waited time.Duration) verdict {
 	seats := slices.DeleteFunc(append(slices.Clone(others), self), func(s record.Seat) bool {
 		return s.ID == 0 || self.Alone() && s.Running && !s.Votes() // a stray learner's term must not stop it for ever
 	})
@@ -64,5 +65,18 @@ func mayResume(self record.Seat, others []record.Seat, waited time.Duration) ver
 	absent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
 		return slices.ContainsFunc(present, func(s record.Seat) bool { return s.ID == id })
 	})
-	return verdict{start: waited > doubt, absent: absent}
+	// If all have answered, no further log will come, and only leases are left to wait for. A majority took each renewal.
+	// So unless that many nodes have just restarted, one that took it still has it, and a leader needs that one's vote.
+	outwaited := all && restarted(append(slices.Clone(others), self)) < majority
+	return verdict{start: outwaited || waited > doubt, absent: absent}
+}
+
+// restarted counts the nodes that may have forgotten a renewal that is still trusted.
+func restarted(seats []record.Seat) (n int) {
+	for _, s := range seats {
+		if s.Uptime < record.Lease*11/10 {
+			n++
+		}
+	}
+	return n
 }

@@ -42,12 +42,41 @@ func TestWhoMayStartFromDisk(t *testing.T) {
 	} {
 		var start []uint64
 		for i, s := range c.seats {
-			if s.ID != 0 && !s.Running && mayResume(s, slices.Delete(slices.Clone(c.seats), i, i+1), c.waited).start {
+			if s.ID != 0 && !s.Running && mayResume(s, slices.Delete(slices.Clone(c.seats), i, i+1), false, c.waited).start {
 				start = append(start, s.ID)
 			}
 		}
 		if !slices.Equal(start, c.start) {
 			t.Errorf("%s: %v start, want %v", c.name, start, c.start)
+		}
+	}
+}
+
+func TestABareMajorityThatHasHeardFromAllWaitsOnlyForLeases(t *testing.T) {
+	const young, old = record.Lease, 2 * record.Lease
+	for _, c := range []struct {
+		name        string
+		disks, lost []time.Duration // the uptimes of the voters' nodes, its own first
+		all, start  bool
+	}{
+		{"only it has restarted", []time.Duration{young, old}, []time.Duration{old}, true, true},
+		{"only the empty one has", []time.Duration{old, old}, []time.Duration{young}, true, true},
+		{"those two may have taken a renewal", []time.Duration{young, old}, []time.Duration{young}, true, false},
+		{"or the two with disks", []time.Duration{young, young}, []time.Duration{old}, true, false},
+		{"a silent node may have a longer log", []time.Duration{old, old}, []time.Duration{old}, false, false},
+		{"two of five", []time.Duration{young, old, old}, []time.Duration{young, old}, true, true},
+		{"three of five", []time.Duration{young, old, old}, []time.Duration{young, young}, true, false},
+	} {
+		voters := []uint64{1, 2, 3, 4, 5}[:len(c.disks)+len(c.lost)]
+		var seats []record.Seat
+		for i, up := range c.disks {
+			seats = append(seats, record.Seat{ID: voters[i], Term: 2, Index: 9, Voters: voters, Uptime: up})
+		}
+		for _, up := range c.lost {
+			seats = append(seats, record.Seat{Uptime: up})
+		}
+		if v := mayResume(seats[0], seats[1:], c.all, time.Second); v.start != c.start || len(v.absent) != len(c.lost) {
+			t.Errorf("%s: got %+v", c.name, v)
 		}
 	}
 }

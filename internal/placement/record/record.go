@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowlock/internal/wire"
 )
+
+// Lease is how long an incarnation outlives its last renewal.
+const Lease = 3 * time.Second
 
 // A Cluster is fixed when it is founded.
 type Cluster struct {
@@ -100,6 +104,8 @@ type Seat struct {
 	Index   uint64   `json:"index,omitempty"`
 	Voters  []uint64 `json:"voters,omitempty"`  // as far as it knows
 	Removed bool     `json:"removed,omitempty"` // the log on its disk has its own removal
+
+	Uptime time.Duration `json:"uptime,omitempty"` // of the node's process, which has forgotten nothing in that time
 }
 
 // Votes reports whether the member runs, and is no longer a learner.
