@@ -106,6 +106,15 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 	}
 }
 
+// answerTime is how long a call may be out before it is taken for one that waits. An owner that is behind gets longer,
+// or it would be sent forks and probes for every call that it has not come to yet.
+func (s *shard) answerTime(now clock.Time) time.Duration {
+	if s.bound && now < s.link.window.strained {
+		return TickEvery/2 + min(2*s.link.roundTrips.queued, scoutAfter)
+	}
+	return TickEvery / 2
+}
+
 // tendWaits looks after a transaction that owes a probe, or that has several calls out. Such a one can close
 // a cycle with no new wait, by gaining a lock. Calls that are merely on their way cost no message.
 func (h *Holder) tendWaits(t *Txn) {
@@ -114,7 +123,7 @@ func (h *Holder) tendWaits(t *Txn) {
 		for _, r := range st.requests {
 			switch {
 			case !r.waits():
-			case h.now.Sub(r.since) < TickEvery/2:
+			case h.now.Sub(r.since) < st.shard.answerTime(h.now):
 				young++
 			default:
 				old++

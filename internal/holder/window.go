@@ -23,7 +23,8 @@ const (
 	strainAfter = 50 * time.Millisecond
 	strainLasts = time.Second
 	// Round trips this long are too few to shrink the window gently.
-	farBehind = 50 * time.Millisecond
+	farBehind   = 50 * time.Millisecond
+	longestRest = 400 * time.Millisecond
 	// Nor does it stay open while first calls have been unread this much longer than is usual. See review.
 	longOverdue = 60 * time.Millisecond
 	// A reply this old shrinks the window whatever the owner says: the client may be the one that is behind.
@@ -41,6 +42,8 @@ type window struct {
 	size, most    int
 	unreadSince   clock.Time // nothing that is unread left before this
 	overdue       bool
+	resting       bool
+	restUntil     clock.Time // see resize
 	pressed       bool       // it has lacked room since mark
 	keptUp        clock.Time // when the owner last did not say that it was behind
 	strained      clock.Time // until when it is
@@ -59,7 +62,7 @@ func (w *window) unread() int { return w.before.all + w.after.all }
 func (w *window) limit() int { return min(cmp.Or(w.size, usualWindow), cmp.Or(w.most, mostWindow)) }
 
 func (w *window) full() bool {
-	return w.unread() >= w.limit() || w.unread() >= leastGentle && w.overdue
+	return w.resting || w.unread() >= w.limit() || w.unread() >= leastGentle && w.overdue
 }
 
 // review shuts the window while an owner has not read what is long overdue. One that is stalled cannot say that it is
@@ -69,6 +72,7 @@ func (w *window) review(r *roundTrips, now clock.Time) {
 	if now >= w.strained && r.slow >= leastSlow {
 		usual += r.queued // the route has become slower
 	}
+	w.resting = now < w.restUntil
 	w.overdue = w.unread() > 0 && now.Sub(w.unreadSince) > longOverdue+2*usual
 }
 
@@ -97,13 +101,13 @@ func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	} else if now.Sub(min(w.keptUp, echo)) >= strainAfter {
 		// The queue grows by several times the time that it takes to react, so this does not wait for the round trip's end.
 		w.strained = now.Add(strainLasts)
-		w.resize(behind, now.Sub(echo), true)
+		w.resize(behind, now.Sub(echo), now)
 	}
 	if echo < w.mark {
 		return
 	}
 	if w.before.all > 0 || w.after.all > 0 && echo >= w.latest {
-		w.resize(behind, now.Sub(echo), now < w.strained)
+		w.resize(behind, now.Sub(echo), now)
 	}
 	w.before, w.after, w.mark = w.after, firstCalls{}, w.latest
 	if echo >= w.latest {
@@ -112,8 +116,11 @@ func (w *window) echoed(echo clock.Time, behind bool, now clock.Time) {
 	w.pressed = !w.roomForBacklog()
 }
 
-func (w *window) resize(behind bool, roundTrip time.Duration, strained bool) {
-	switch size, old := w.limit(), roundTrip > tooOld; {
+func (w *window) resize(behind bool, roundTrip time.Duration, now clock.Time) {
+	switch size, old, strained := w.limit(), roundTrip > tooOld, now < w.strained; {
+	case behind && strained && roundTrip > farBehind && size == leastWindow:
+		// One call from each client is still too many, and what they wait in the queue comes out of every lease.
+		w.restUntil = now.Add(min(2*(roundTrip-farBehind), longestRest))
 	case behind && strained && roundTrip > farBehind:
 		w.size = max(min(size, w.unread())/2, leastWindow)
 	case behind && strained:
@@ -136,7 +143,7 @@ func (w *window) forget(s *shard) {
 // An owner that is behind is first given the time to answer: with a window of one, each call would cost it another.
 func (h *Holder) askForEcho(l *Link) {
 	w := &l.window
-	if w.asked != 0 || h.now < w.strained && h.now.Sub(w.latest) < 2*l.roundTrips.queued {
+	if w.asked != 0 || w.resting || h.now < w.strained && h.now.Sub(w.latest) < 2*l.roundTrips.queued {
 		return
 	}
 	if len(w.backlogs) > 0 && !w.roomForBacklog() || w.gate.holders.oldest() != nil || w.gate.again.oldest() != nil {

@@ -89,7 +89,7 @@ func TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner(t *testing.T) {
 			case "slow, other":
 				transact = func(t *txn) { o.lockAtOnce(t, o.slow, o.other) }
 			case "other, then slow twice":
-				capacity = 4.0 / 9 // six messages instead of four, and a fork and probes since the first grant finds a slow call out
+				capacity = 4.0 / 6 // six messages instead of four
 				transact = func(t *txn) { t.lock(o.other, keyspace.Shared, 0, func(error) { o.lockAtOnce(t, o.slow, o.slow) }) }
 			}
 			idle := o.begin(o.Clients[0])
