@@ -42,11 +42,11 @@
 //
 // # No wake-up is missed
 //
-// Each waiting call stands in exactly one line: that of a held claim, that of an earlier call, or Work's. Suppose
-// that Work has nothing to do. We show that no call can be granted. At its last look a call c found an obstacle o in
+// Each waiting call stands in exactly one line: that of a held claim, that of an earlier call, the herd, or Work's. Suppose
+// that there is no herd, and Work has nothing to do. We show that no call can be granted. At its last look a call c found an obstacle o in
 // conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
-//   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line. The one exception is an exclusive
+//   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the herd. The one exception is an exclusive
 //     range that a wider one replaces: its line moves to the wider range, which is an obstacle to them all.
 //   - o, an earlier call, stopped reserving the key. Only reserve and withdraw change a reservation, and both wake
 //     the call's followers.

@@ -64,6 +64,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	case o.claim.call != nil:
 		c.behind = o.claim.call
 		c.behind.followers.join(c)
+		s.hurry(c.behind)
 	default:
 		o.claim.parked.join(c)
 	}

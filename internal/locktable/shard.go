@@ -33,6 +33,7 @@ type Shard struct {
 	contended  roster[*table] // those with waiting calls
 
 	due, backlog line     // calls to look at again
+	herd         line     // likewise, but not yet
 	dropped      []*claim // still in their indexes
 	unordered    roster[*index]
 

@@ -51,12 +51,14 @@ type Owner struct {
 
 	shards []*shard // by number; nil where the node has no state
 	busy   []*shard // those with deferred work
+	herds  []*shard // those that are letting one go
 	routes []*wire.Route
 
-	clients   map[uint64]*client
-	roster    []*client // the same, in an order that a replay repeats
-	nextRound clock.Time
-	nextReap  clock.Time
+	clients      map[uint64]*client
+	roster       []*client // the same, in an order that a replay repeats
+	nextRound    clock.Time
+	nextReap     clock.Time
+	nextHerdStep clock.Time
 
 	flow flow
 
@@ -139,6 +141,9 @@ func (o *Owner) Due() clock.Time {
 		// Waits that fall due close together share one wake-up.
 		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
 	}
+	if len(o.herds) > 0 {
+		due = min(due, o.nextHerdStep)
+	}
 	return o.resumeAt(due)
 }
 
@@ -147,6 +152,9 @@ func (o *Owner) Tick(now clock.Time) {
 	o.begin(now)
 	if now >= o.nextReap || now >= o.nextRound {
 		o.reap()
+	}
+	if len(o.herds) > 0 && now >= o.nextHerdStep {
+		o.tendHerds()
 	}
 	o.resume()
 	o.nudgeForNewWaits()
@@ -171,7 +179,10 @@ func (o *Owner) Work(now clock.Time) {
 }
 
 func (o *Owner) work(s *shard) {
-	if o.serves(s) && s.locks.Work() {
+	if !o.serves(s) {
+		return
+	}
+	if o.letHerdGo(s); s.locks.Work() {
 		o.schedule(s)
 	}
 }

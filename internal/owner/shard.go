@@ -21,6 +21,7 @@ type shard struct {
 	records []*record
 	busy    bool
 	waiting int
+	pace    pace
 	calls   uint64
 }
 

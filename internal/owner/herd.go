@@ -1,0 +1,62 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// The calls that have piled up behind a settlement are granted over a while. All at once, they and whatever their
+// transactions do next would stand in front of everybody else, on every link and at every owner that they go on to.
+const (
+	// They go this many times as fast as they came, but all within longestSpread. A cycle of queue order
+	// can be hidden among them for that long, and must still be found in 2 s.
+	herdSpeedup   = 4
+	longestSpread = time.Second
+
+	longestWakeGap = 125 * time.Microsecond // so few, so far apart, disturb nobody
+	herdStep       = time.Millisecond       // the longest time between two steps, if no request brings one
+	// Making up for a longer stall would only cause the next.
+	mostOverdue = 4 * time.Millisecond
+)
+
+// A pace is how a shard's herd is let go.
+type pace struct {
+	gap  time.Duration // between two calls; 0 while there is no herd
+	next clock.Time    // when the next is due
+}
+
+// gatherHerd must come just before rec is released.
+func (o *Owner) gatherHerd(rec *record) {
+	s, spread := rec.shard, min(o.now.Sub(rec.began)/herdSpeedup, longestSpread)
+	if s.waiting < 2 || spread < herdStep || !s.locks.Gather(rec.locks) {
+		return
+	}
+	gap := max(min(spread/time.Duration(s.waiting), longestWakeGap), 1)
+	if s.pace.gap == 0 {
+		s.pace, o.herds = pace{gap, o.now}, append(o.herds, s)
+	}
+	s.pace.gap = min(s.pace.gap, gap)
+}
+
+func (o *Owner) letHerdGo(s *shard) {
+	if p := &s.pace; p.gap > 0 && o.now >= p.next {
+		p.next = max(p.next, o.now.Add(-mostOverdue))
+		n := o.now.Sub(p.next)/p.gap + 1
+		p.next = p.next.Add(n * p.gap)
+		s.locks.LetGo(int(n))
+	}
+}
+
+// tendHerds takes the steps that no request has brought.
+func (o *Owner) tendHerds() {
+	herds := o.herds[:0]
+	for _, s := range o.herds {
+		if o.work(s); s.locks.HasHerd() {
+			herds = append(herds, s)
+		} else {
+			s.pace = pace{}
+		}
+	}
+	o.herds, o.nextHerdStep = herds, o.now.Add(herdStep)
+}
