@@ -46,8 +46,8 @@ func (c *client) newCaller(id string, network *network) (*caller, error) {
 	return a, err
 }
 
-// work runs random transactions on the Go clients' tables. The first workers instead take turns with the other
-// processes to idle on a key in each shard, so that every fault finds a holder with a waiter behind it.
+// work runs random transactions on the Go clients' tables. The first workers instead idle on keys that all
+// processes want, so that a fault of any client or node finds holders with waiters behind them.
 func (a *caller) work(i int, dice *rand.Rand) {
 	t := &apiTxn{caller: a, node: a.nodes[dice.IntN(len(a.nodes))]}
 	began, failed := t.post("Begin", object{"leaseMs": a.lease / ms}, long)
@@ -62,7 +62,7 @@ func (a *caller) work(i int, dice *rand.Rand) {
 		time.Sleep(20 * ms)
 		return
 	}
-	if t.ask("lock", rowlock.Table(2000+i), true, of(1), long).Err == "" {
+	if t.ask("lock", rowlock.Table(2000+dice.IntN(3*shards)), true, of(1), long).Err == "" {
 		time.Sleep(ordinaryLease + queued)
 		t.validate()
 	}

@@ -187,7 +187,9 @@ func (j *court) judgeErrors(calls []*event) {
 	var touched keys
 	released := never
 	for _, e := range calls {
-		j.outcomes[cmp.Or(e.Err, "ok")]++
+		if j.outcomes[cmp.Or(e.Err, "ok")]++; e.Via != "" {
+			j.outcomes["(of all those, through the API)"]++
+		}
 		if e.Keys != 0 {
 			if touched |= of(int(e.Table % shards)); e.Table.IsSharded() {
 				touched = ^keys(0)
