@@ -70,7 +70,8 @@
 // its confirmation use just the links that renew the leases of the cycle's own locks and calls: if they cannot
 // get round, one of those leases runs out, and that ends the cycle.
 //
-// That holds while the allowances last. When one does not, or the ring is long, a sweep follows within half a second,
+// That holds while the allowances last, and a client that is starved of CPU has less.
+// When one runs out, or the ring is long, a sweep follows within half a second,
 // and sweeps go on until one finds nothing. Each leaves no cycle among the edges that it gathered and saw again.
 // What no sweep can see (members on owners that cannot reach its leader) is left to the probes
 // that can be afforded, shortest first. A large tangle or a long ring of that kind can outlast the 2 s.

@@ -115,6 +115,7 @@ func (h *Holder) Tick(now clock.Time) {
 	if gap := now.Sub(h.ticked); gap > renewEvery {
 		h.excusePause(gap - TickEvery)
 	}
+	h.probing.noteTick(now.Sub(h.ticked))
 	h.ticked = now
 
 	var missing []uint32
@@ -129,13 +130,14 @@ func (h *Holder) Tick(now clock.Time) {
 		h.lookup(missing)
 	}
 
-	h.startRounds()
+	h.startRounds(1)
 	watched := h.watched
 	h.watched = nil
 	for _, t := range watched {
 		t.watched = false
 		h.tendTxn(t)
 	}
+	h.probing.ticking = !h.Idle()
 }
 
 // excusePause keeps the client from blaming its own pause on the nodes. Leases are not excused.

@@ -16,6 +16,24 @@ type probing struct {
 	nudged   []*Txn             // those whose periodic start waits its turn
 	lag      time.Duration      // of the last reply
 	crowded  clock.Time         // when an owner was last told that some had to give way
+	late     time.Duration      // by how much ticks have lately been overdue
+	ticking  bool               // the next one is due in TickEvery
+}
+
+// noteTick learns whether the client is starved of CPU. Its replies may not show that: while it does not run, it sends nothing to echo.
+func (p *probing) noteTick(gap time.Duration) {
+	if p.ticking {
+		p.late += (min(max(gap-TickEvery, 0), 2*TickEvery) - p.late) / 8
+	} else {
+		p.late = 0
+	}
+}
+
+// surcharge is what a starved client takes from its rounds for each periodic probe that it sends or passes on.
+// A long chain keeps thousands a second going, for nothing, and the grants that would end it would queue behind them.
+func (p *probing) surcharge() time.Duration {
+	const usual = 2 * time.Millisecond
+	return max(p.late-usual, 0) / 2
 }
 
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
@@ -39,27 +57,28 @@ func (h *Holder) startProbe(t *Txn, fresh bool) {
 		if !t.inLine {
 			t.inLine, h.probing.nudged = true, append(h.probing.nudged, t)
 		}
-		h.startRounds()
+		h.startRounds(0)
 	case h.admits(t, &wire.Probe{}):
 		h.sendProbe(t, t.tracker.Start(self, true, h.now), &h.probing.relaying)
 	}
 }
 
-func (h *Holder) startRounds() {
-	for p := &h.probing; len(p.nudged) > 0 && p.rounds.Allows(h.now); {
+// startRounds starts what is allowed, and at least so many, lest others' probes use it all up for good.
+func (h *Holder) startRounds(least int) {
+	for p := &h.probing; len(p.nudged) > 0 && (least > 0 || p.rounds.Allows(h.now)); least-- {
 		t := p.nudged[0]
 		t.inLine, p.nudged[0], p.nudged = false, nil, p.nudged[1:]
 		if self := h.member(t); self != nil {
 			h.sendProbe(t, t.tracker.Start(self, false, h.now), &p.rounds)
-			if len(p.nudged) > mostNudged {
+			if time.Duration(len(p.nudged))*(deadlock.MessageCost+p.surcharge()) > longestLine {
 				h.complain(t)
 			}
 		}
 	}
 }
 
-// mostNudged is a quarter of a second's periodic starts.
-const mostNudged = int(time.Second / 4 / deadlock.MessageCost)
+// Periodic starts that must wait for longer than this call for a sweep.
+const longestLine = time.Second / 4
 
 func (h *Holder) admits(t *Txn, p *wire.Probe) bool {
 	admitted := h.probing.relaying.Admits(p, h.now)
@@ -100,7 +119,7 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
-			payer.Spend(deadlock.CostWhenBehind(h.probing.lag), h.now)
+			h.probing.pay(p, payer, h.now)
 			h.sendFor(st, out)
 		}
 	}
@@ -113,6 +132,13 @@ func (s *shard) answerTime(now clock.Time) time.Duration {
 		return TickEvery/2 + min(2*s.link.roundTrips.queued, scoutAfter)
 	}
 	return TickEvery / 2
+}
+
+func (p *probing) pay(probe *wire.Probe, payer *deadlock.Allowance, now clock.Time) {
+	payer.Spend(deadlock.CostWhenBehind(max(p.lag, p.late)), now)
+	if !probe.Fresh && probe.Confirmation == nil && p.rounds.Allows(now.Add(longestLine)) {
+		p.rounds.Spend(p.surcharge(), now)
+	}
 }
 
 // tendWaits looks after a transaction that owes a probe, or that has several calls out. Such a one can close
