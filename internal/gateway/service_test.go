@@ -56,8 +56,8 @@ func TestCallersMeetTheSameLocksAsGoClients(t *testing.T) {
 	}
 }
 
+// It is not parallel: it keeps this process busy, and on a small machine the tests beside it would run out of time.
 func TestFailuresHaveStandardCodesAndCostNoLock(t *testing.T) {
-	t.Parallel()
 	locks, c, table := sharedLocks(t), native(t, shared), newTable()
 	txn := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, LockTimeoutMs: 1000}))(t).Txn
 	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
@@ -167,8 +167,8 @@ func TestTheVictimIsToldTheCycleAndItsRetryWins(t *testing.T) {
 	}
 }
 
+// It is not parallel: it keeps this process busy, and on a small machine the tests beside it would run out of time.
 func TestACallerThatFillsItsShareCanStillRenewAndRelease(t *testing.T) {
-	t.Parallel()
 	const memory = 32 << 20 // room for about 220 waiting calls
 	_, locks := serve(t, gateway.Config{Memory: memory})
 	table, holder, waiter := newTable(), begin(t, locks, minute), begin(t, locks, minute)
