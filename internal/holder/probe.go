@@ -29,11 +29,24 @@ func (p *probing) noteTick(gap time.Duration) {
 	}
 }
 
-// surcharge is what a starved client takes from its rounds for each periodic probe that it sends or passes on.
-// A long chain keeps thousands a second going, for nothing, and the grants that would end it would queue behind them.
-func (p *probing) surcharge() time.Duration {
-	const usual = 2 * time.Millisecond
-	return max(p.late-usual, 0) / 2
+// Ticks that are later than usualLate show a starved client, and replies later than buried that probes are piling up there.
+const usualLate, buried = 2 * time.Millisecond, 50 * time.Millisecond
+
+// surcharge is what a starved client pays for the messages that a search of its own will bring back to it.
+func (p *probing) surcharge() time.Duration { return max(p.late-usualLate, 0) / 2 }
+
+func (p *probing) pay(probe *wire.Probe, payer *deadlock.Allowance, now clock.Time) {
+	if payer.Spend(deadlock.CostWhenBehind(max(p.lag, p.late)), now); probe.Confirmation != nil {
+		return
+	}
+	// In a tangle, each comes back many times over.
+	if p.lag > buried {
+		payer.Spend(p.surcharge(), now)
+	}
+	// A long chain keeps thousands of periodic ones going, and the grants that would end it queue behind them.
+	if !probe.Fresh && p.rounds.Allows(now.Add(longestLine)) {
+		p.rounds.Spend(p.surcharge(), now)
+	}
 }
 
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
@@ -132,13 +145,6 @@ func (s *shard) answerTime(now clock.Time) time.Duration {
 		return TickEvery/2 + min(2*s.link.roundTrips.queued, scoutAfter)
 	}
 	return TickEvery / 2
-}
-
-func (p *probing) pay(probe *wire.Probe, payer *deadlock.Allowance, now clock.Time) {
-	payer.Spend(deadlock.CostWhenBehind(max(p.lag, p.late)), now)
-	if !probe.Fresh && probe.Confirmation == nil && p.rounds.Allows(now.Add(longestLine)) {
-		p.rounds.Spend(p.surcharge(), now)
-	}
 }
 
 // tendWaits looks after a transaction that owes a probe, or that has several calls out. Such a one can close
