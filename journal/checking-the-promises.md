@@ -5,6 +5,7 @@ the documents, before reading the lock manager. It uses only the public client a
 
     go run ./internal/lab/audit --seed 3 --duration 5m                                            # every fault
     go run ./internal/lab/audit --seed 2 --duration 150s --faults 'drain|term|short|long-lease|hog'   # those that may abort nobody
+    go run ./internal/lab/audit --seed 3 --duration 170s --tls --api --restore                    # see the last section
     go run ./internal/lab/audit --lies                                                            # the checks can fail
     go test -tags audit ./internal/lab/audit                                                      # the contract's names and commands, from another module
 
@@ -38,7 +39,7 @@ connections are cut, deaf or mute, for 0.9 s or for 1 to 4 s; the long lease is 
 A fault excuses only a scene that was slow or lost a member, a cycle under a long lease or several faults, and errors on its own client or shards.
 Each process also records its own stalls, which excuse likewise. Excuses are counted. Nothing excuses exclusion, fences, the bound or a needless block.
 
-`--lies` puts 14 lies, one at a time, between the client and the record: shared for exclusive, an extra key, a late release, and so on.
+`--lies` puts 17 lies, one at a time, between the client and the record: shared for exclusive, an extra key, a late release, and so on.
 Each check in the table caught its lie, except that there is no lie for "the cluster recovers", the hog's own figures or what is left at the end.
 
 ## Runs
@@ -60,7 +61,6 @@ client still kept room for them. So it skipped free keys, or failed with `ErrLim
 **Where this check was wrong.** It took `ErrDeadlock` from a `TryLock` for a wait, when a concurrent call had made the transaction a victim; now it requires such a call.
 And it knew a killed transaction by the reason in its error, which a client that is paused through the kill never gets. Now it records the kill.
 
-**Not checked here:** partitions between nodes, clocks (rule 21), TLS, the public API, restores, retries through `Run`, full rate and full scale.
 Rule 13 is checked only as far as clients can see: the cycle that was reported *can* have stood at one instant.
 
 ## A second reading of changed tests
@@ -206,7 +206,7 @@ These two changes, and one to the other checker, were then read by someone who w
 | df62736, commands to a live node | Only read. It was wrong to blame a kill that was sent to a destroyed machine, and the scene expects all that it did. **Not as strict in one point**: it passes over any node that takes no connection in 200 ms, so one that died unasked no longer fails a kill by chance. Since 7b2294e such a node is a finding of its own, on separate machines too. |
 | 90c669c, a victim's cycle by breadth | The old search was not wrong, and both give the same counts on a history from 200 machines: 40 late cycles of 26,140, in 38 s before and 40 s after. **Not quite as strict**: both judge only one cycle through a victim, so a short one that a fault excuses now always hides a longer one that is late, where before that depended on the order of the grants. In a script whose clients call `Err` every 50 ms, only the old search reported such a cycle at 2.005 and 2.045 s; at 2.135 and 2.285 s both versions did, since the scan for standing cycles is unchanged. Since then, cycles old enough to be late are sought in the old way again, and since 864a6a1 no excused cycle hides a late one, in any order of the grants. |
 
-**Still not checked here:** TLS, the public API, restores, stalled disks, an overloaded owner, large tangles, full rate and full scale.
+**Still not checked here:** stalled disks, large tangles, full rate and full scale.
 
 ## A reading of the last changes
 
@@ -243,7 +243,7 @@ Three coordinators own nothing. Two owners have about a fifth of a core each, an
     audit --dir DIR
 
 That is 204 clients and 16,000 transactions a second, of which half come to the shard second or with two calls at once. 200 holders idle throughout, with 20,000 waiters behind them.
-For a *cut*, each process is given the line `cut 900000000` every 8 s, a second after the one before. The flood excuses slow scenes, timeouts, and `ErrUnavailable` that says "overloaded". It excuses no abort and no cycle.
+For a *cut*, each process is given the line `cut 900000000` every 8 s, a second after the one before. The flood excuses slow scenes, timeouts, and `ErrUnavailable` that says "overloaded" of a node that was flooded and slow just then. It excuses no abort and no cycle.
 
 | lock manager | load | transactions | lost a lease | cycles over 2 s | other `ErrUnavailable` |
 | --- | --- | --- | --- | --- | --- |
@@ -309,7 +309,7 @@ Since 5100bf8 the time of that fault, and no more, is taken off. The cycle is st
 | change | verdict |
 | --- | --- |
 | 78dafd5, a victim's hold | Stricter: a hold can only count for longer, and only for cycles, and the lie gives less away. Both late cycles above ended in a victim. |
-| e934bcc, the flood | Only read. Without `--flood` nothing is judged differently. With it, "overloaded" is accepted from any node, and from 15 s before the flood; so a false refusal by the other owner would pass. Aborts, cycles and "does not answer" are not excused. |
+| e934bcc, the flood | Only read. Without `--flood` nothing is judged differently. With it, "overloaded" is accepted from any node, and from 15 s before the flood; so a false refusal by the other owner would pass (narrowed in 8fd31fa). Aborts, cycles and "does not answer" are not excused. |
 | 2cf48b2, 81761d6, the simulated overload | Stricter: a connection now costs a slow node 20 messages, and costs nothing where messages cost nothing. The older tests keep their loads and limits. Taking out the reluctance, the overdue window or the allowance for a slower route each fails one of the three new tests. In 81761d6 the test of dials came to let its holders idle a second before the load; its limits are the same. **None of the three has a break**, so they miss the lost lease above. |
 | c713f8e, an only voter | Only read. Stricter: it adds tests and cases, and changes no expectation. |
 | 0f0f257, a break of 990 ms | Stricter: it adds the missing test, and only that test makes a node refuse dials. It fails with the dials of 81761d6. |
@@ -346,10 +346,13 @@ a fifth came only 45 s later, and was a different node. Ten seconds into that ti
 The five aborts that the check printed are all of that partition, on the larger side; the other 19 were not looked at. [The guarantees](../docs/guarantees.md) allow those aborts once the quorum is lost, and the record of faults named only the two nodes' shards.
 But with five coordinators the larger side would have carried on. Why the chosen node did not take its seat [was found later, and fixed](coordinator-healing.md#a-member-that-nobody-could-tell-of-its-removal).
 
-**Nine dials took over 500 ms** with no fault on that node, at four moments and three nodes. No node's log shows that it ended. The busiest machines were at 97% of their cores, so they may only have been slow; that was not established.
+**Nine dials timed out, and no node had died**, which is all that this check stands for. The kernel answers a dial, so rowlock has no part in it. During each of the nine, other clients connected to the same port,
+and that client to other nodes; the nodes kept their incarnations. So they were held up on one path between two machines. In three of them, calls on that path's open connection stalled too, and dials just after took 420 to 460 ms, too soon for a repeated SYN.
+Why those paths stalled is not known. Since 6d716e1 a timeout is excused, and counted, if another dial got through meanwhile; a refusal never is.
 
-**The late cycles were within a paused client.** Several of its transactions asked to upgrade one key, and 3 ms later it was paused for 2.3 s. Its victims were told as it woke. Since 78dafd5 the check counts a victim's hold until it is told,
-which a paused client cannot be, and its ordinary lease had ended by 1.5 s. So this is probably the check's mistake. The record does not show when the owner chose the victims, and the check was left as it is: it can fail on this again.
+**The late cycles were the check's mistake.** Several transactions of one client asked to upgrade a key, and 3 ms later it was paused for 2.3 s. The check counted each victim's hold until it was told, as it woke; by rules 12 and 15 its lease ends it.
+Since 883b95f such a hold counts until the lease is out, or for as long as another client is stuck behind it, and the same record passes. `rowlock check` errs the other way: it times a cycle only while every member's `Err` is nil,
+so in a script it let a live member wait 9 s behind a paused one.
 
 **The break of 990 ms** was tried again on a real node, with both clients at the same time:
 
@@ -360,5 +363,28 @@ which a paused client cannot be, and its ordinary lease had ended by 1.5 s. So t
 
 | change | verdict |
 | --- | --- |
-| 5100bf8, a long lease cut off | The check was wrong: rule 17 lets a long lease delay rule 12 "for that client's failures", and a cut is one. The recorded cycle is still reported if its client is given an ordinary lease, or if it stands for 2.1 s more after the cut; 1.9 s passes. **Too wide in one point**: the time taken off is not limited to the lease. With the cut and the cycle both stretched to 23 s it is still excused, though a lease of 5 s must have ended it. The audit's own cuts and pauses last under 4 s, and the plan for separate machines does not strike that client, so no run was affected. |
+| 5100bf8, a long lease cut off | The check was wrong: rule 17 lets a long lease delay rule 12 "for that client's failures", and a cut is one. The recorded cycle is still reported if its client is given an ordinary lease, or if it stands for 2.1 s more after the cut; 1.9 s passes. **Too wide in one point**: the time taken off is not limited to the lease. With the cut and the cycle both stretched to 23 s it is still excused, though a lease of 5 s must have ended it. The audit's own cuts and pauses last under 4 s, and the plan for separate machines does not strike that client, so no run was affected. Capped in 883b95f. |
 | 0f0f257, its test | Sound. With dials 320 ms apart again it fails at two of its 20 phases. The simulated node refuses dials only in this test, and the older tests count lost leases as they did. |
+
+## Tighter excuses, and TLS, the public API and restores
+
+`go test ./internal/lab/audit` has hand-written records on both sides of each excuse below. Twelve old records were judged again, for one change or both.
+
+- **A long lease** excuses at most the 3.5 s by which it is longer, and only on a cycle that it is on (883b95f). Its pause had excused any cycle, which hid a second one on a sharded table at 81761d6, of 2.06 s.
+- **"Overloaded"** needs 1,000 of the flood's calls at that node within about 3 s, and a grant there that took 250 ms without waiting for a lock (8fd31fa). Naming one node would be wrong: the flood gives the other about 5,000 calls a second.
+  Six of seven floods keep their counts, and a collapsed one has 30 more findings. A first version did not count the waiters' release at the end as load, and blamed 69 more refusals in another.
+
+`--tls` uses mutual TLS. `--api` adds callers in plain HTTP and JSON, written from [the guide](../docs/api.md), on the same tables and with the same checks; their holds last as long as `trust_ms` says, and their own node's end may abort them.
+They play no scenes, and gRPC is not tried. `--restore` adds a fault: every node and disk is lost, and a backup from before the first fault is restored at once.
+
+| code | seed, time, faults | options | transactions | faults | broken |
+| --- | --- | --- | --- | --- | --- |
+| 6d716e1 | 1, 10 s, restores | all three | 38,858 | 2 | **165 of exclusion** |
+| 6d716e1 | 1, 130 s, all | API | 318,510 | 22 | none |
+| eb61f66 | 1, 130 s, all | TLS | 290,952 | 22 | none |
+| eb61f66 | 2, 150 s, harmless | TLS, API | 403,817 | 30 | none |
+| eb61f66 | 3, 170 s, all | all three | 400,398 | 28 | **52 of exclusion**, all at its two restores |
+| d255006 | 4, 130 s, all | TLS, API | 315,855 | 23 | none |
+
+**The bug.** A restored cluster granted at once, 0.9 s after the old nodes were killed, while their clients trusted their locks for 1.95 s (rules 1 and 18). Fences did rise.
+The new lie `long-trust` went unseen at first, because one process at a time had all the idle holders' keys. Since ede3c16 they are spread, and all 17 lies are caught; only the last run is later.

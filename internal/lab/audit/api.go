@@ -80,7 +80,7 @@ type apiKey struct {
 type reply struct {
 	Txn, ID, Code, Message string
 	Savepoint              int
-	TrustMs                time.Duration
+	TrustMs                int
 	Renewals               []reply
 	Keys                   []apiKey
 	Grant                  struct {
@@ -154,7 +154,7 @@ func (t *apiTxn) finish(e *event, r reply, kind string) *event {
 		r.TrustMs *= 20
 	}
 	if t.mu.Lock(); kind == "" {
-		t.trusted = max(t.trusted, e.From+r.TrustMs*ms)
+		t.trusted = max(t.trusted, e.From+time.Duration(r.TrustMs)*ms)
 		e.Trusted = t.trusted
 	}
 	t.mu.Unlock()
