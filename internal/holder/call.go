@@ -2,6 +2,7 @@ package holder
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -91,18 +92,38 @@ func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noW
 	case keyspace.Ascending(keys):
 		c.pack(shards, keys)
 	default:
-		c.keys = append(c.keys, keys...)
+		c.keys = appendInPieces(c.keys, keys)
 		keyspace.Sort(c.keys)
 		c.pack(shards, slices.Compact(c.keys))
 	}
 	return nil
 }
 
+// The collector cannot interrupt append while it copies, or slices.Grow while it clears, and while it waits for one goroutine it
+// holds up the others. With millions of keys, every transaction in the process would stand still for longer than a lease.
+
+// appendInPieces is append for a call of any size.
+func appendInPieces(to, keys []keyspace.Key) []keyspace.Key {
+	for to = grow(to, len(keys)); len(keys) > maxKeptKeys; keys = keys[maxKeptKeys:] {
+		to = append(to, keys[:maxKeptKeys]...)
+		runtime.Gosched()
+	}
+	return append(to, keys...)
+}
+
+// grow is slices.Grow for a call of any size.
+func grow[T any](s []T, n int) []T {
+	if len(s)+n <= cap(s) {
+		return s
+	}
+	return append(make([]T, 0, len(s)+n), s...)
+}
+
 // appendByShard appends keys to sorted, by shard and then in order. It hashes each just once, which for a long one costs far more than comparing it.
 func appendByShard(sorted, keys []keyspace.Key, table keyspace.Table, shards int) []keyspace.Key {
 	type place struct{ shard, index int }
 	var few [32]place
-	places := slices.Grow(few[:0], len(keys))
+	places := grow(few[:0], len(keys))
 	for i, k := range keys {
 		places = append(places, place{table.ShardOf(k, shards), i})
 	}
@@ -112,7 +133,7 @@ func appendByShard(sorted, keys []keyspace.Key, table keyspace.Table, shards int
 		}
 		return keys[a.index].Compare(keys[b.index])
 	})
-	sorted = slices.Grow(sorted, len(keys))
+	sorted = grow(sorted, len(keys))
 	for _, p := range places {
 		sorted = append(sorted, keys[p.index])
 	}
@@ -143,6 +164,7 @@ func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode
 	if c.limit = min(limit, len(keys)); limit < 0 {
 		return fmt.Errorf("%w: the limit is %d", ErrInvalid, limit)
 	}
+	c.keys = grow(c.keys, len(keys))
 	seen := make(map[keyspace.Key]bool, len(keys))
 	for _, k := range keys {
 		if !seen[k] && limit > 0 {
@@ -167,7 +189,11 @@ func (c *Call) SetRelease() { c.reset(wire.Op_RELEASE, 0, 0) }
 
 // pack cuts keys into parts wherever the shard changes or a request is full.
 func (c *Call) pack(shards int, keys []keyspace.Key) {
-	c.packed = slices.Grow(c.packed, 8*len(keys)+len(keys)/1024+1)
+	most := 0
+	for _, k := range keys {
+		most += k.Len() + 2 + k.Len()/128 // with its length, and perhaps the first byte of a part
+	}
+	c.packed = grow(c.packed, most)
 	for len(keys) > 0 {
 		shard, n, size := c.table.ShardOf(keys[0], shards), 0, 1
 		for _, k := range keys {

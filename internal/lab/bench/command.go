@@ -138,6 +138,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 
 	f.Int64SliceVar(&c.Rows, "rows", c.Rows, "rows of each settlement, in the busiest tables")
 	f.IntVar(&c.CallSize, "call-size", c.CallSize, "keys in each call of a settlement")
+	f.BoolVar(&c.Shuffled, "shuffled", false, "give those keys in no order, for the client to sort")
 	f.StringVar(&c.Shape, "shape", c.Shape, fmt.Sprint("how a settlement's rows lie: one of ", workload.Shapes))
 	f.Float64Var(&c.Inside, "inside", c.Inside, "share of short transactions that begin inside a settlement's span (open loop only)")
 	f.BoolVar(&c.NoDay, "no-day", false, "do not repeat the run without its settlements")

@@ -45,6 +45,7 @@ type Config struct {
 
 	Rows     []int64 `json:"rows"`
 	CallSize int     `json:"call_size"`
+	Shuffled bool    `json:"shuffled,omitempty"`
 	Shape    string  `json:"shape"`
 	Inside   float64 `json:"inside"`
 	NoDay    bool    `json:"no_day"`
@@ -143,7 +144,7 @@ func (c Config) short() workload.Short {
 func (c Config) settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
 	for i := range all {
-		all[i].CallSize, all[i].Shape = c.CallSize, workload.Shape(c.Shape)
+		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
 	}
 	return all
 }

@@ -18,6 +18,7 @@ type Settlement struct {
 	Rows     int64
 	CallSize int
 	Shape    Shape
+	Shuffled bool // within each call
 
 	OnFirstPart bool // and not on the generator that its table picks
 }
@@ -64,8 +65,12 @@ func (s Settlement) Row(i int64) int64 {
 
 // AppendRows appends the keys of the call that begins with row i.
 func (s Settlement) AppendRows(keys []keyspace.Key, i int64) []keyspace.Key {
+	start, r := len(keys), dice(uint64(s.Table), uint64(i))
 	for end := min(i+int64(s.CallSize), s.Rows); i < end; i++ {
 		keys = append(keys, keyspace.Int(s.Row(i)))
+	}
+	if added := keys[start:]; s.Shuffled {
+		r.Shuffle(len(added), func(a, b int) { added[a], added[b] = added[b], added[a] })
 	}
 	return keys
 }
@@ -105,7 +110,7 @@ func (s Settlement) Run(ctx context.Context, env *Env) {
 func (s Settlement) attempt(ctx context.Context, env *Env) error {
 	txn := env.client(uint64(s.Table)).Begin(Options{Class: Settling})
 	whole := Outcome{Class: Settling, Table: s.Table, Due: clock.Now(), Begun: clock.Now()}
-	var keys []keyspace.Key
+	keys := make([]keyspace.Key, 0, min(int64(s.CallSize), s.Rows)) // growing a huge one would stall the whole generator
 	for i := int64(0); i < s.Rows && whole.Err == nil; i += int64(s.CallSize) {
 		keys = s.AppendRows(keys[:0], i)
 		due := env.Start + clock.Time(float64(i)/s.rowsPerNanosecond(env))
