@@ -386,5 +386,5 @@ They play no scenes, and gRPC is not tried. `--restore` adds a fault: every node
 | eb61f66 | 3, 170 s, all | all three | 400,398 | 28 | **52 of exclusion**, all at its two restores |
 | d255006 | 4, 130 s, all | TLS, API | 315,855 | 23 | none |
 
-**The bug.** A restored cluster granted at once, 0.9 s after the old nodes were killed, while their clients trusted their locks for 1.95 s (rules 1 and 18). Fences did rise.
+**The bug.** A restored cluster granted at once, 0.9 s after the old nodes were killed, while their clients trusted their locks for 1.95 s (rules 1 and 18). Fences did rise. A restored cluster now waits out a node's lease before it places a shard.
 The new lie `long-trust` went unseen at first, because one process at a time had all the idle holders' keys. Since ede3c16 they are spread, and all 17 lies are caught; only the last run is later.

@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/lab/local/localtest"
 	"rowlock/internal/node"
 	"rowlock/internal/placement/etcdtest"
+	"rowlock/internal/wire"
 )
 
 func TestACoordinatorWithAnOldOrEmptyDiskCatchesUp(t *testing.T) {
@@ -154,7 +155,11 @@ func TestARestoredClusterKeepsSettingsAndFencesRise(t *testing.T) {
 	backup, err = backup.Skip(10, 0)
 	c.must(err)
 	c.must(node.Restore(filepath.Join(dir, "n0"), backup))
+	restored := time.Now()
 	c = start(t, local.Config{Dir: dir})
+	if took := time.Since(restored); took < wire.MaxTrust {
+		t.Errorf("it served after %v, when clients of the old cluster could still trust their locks", took)
+	}
 	c.wantBudget(0, "7", 70)
 	c.fencesRose(fences)
 	if shards := c.status().Shards; shards != 4 {

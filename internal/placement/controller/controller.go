@@ -26,6 +26,7 @@ type controller struct {
 	cluster record.Cluster
 	log     *slog.Logger
 
+	began    clock.Time
 	last     clock.Time // the round before
 	joined   int64      // the newest member's revision
 	quiet    clock.Time // when members last came or went
@@ -50,7 +51,7 @@ func Run(in *placement.Incarnation, s *store.Store, cluster record.Cluster, log 
 		}
 		log.Info("this node is now the controller")
 		now := clock.Now()
-		c := &controller{in: in, store: s, cluster: cluster, log: log, last: now, quiet: now, moved: now,
+		c := &controller{in: in, store: s, cluster: cluster, log: log, began: now, last: now, quiet: now, moved: now,
 			shards: make([]history, cluster.Shards), shunned: map[string]clock.Time{}, missing: map[string]clock.Time{}}
 		for in.Controls() && ctx.Err() == nil {
 			began := clock.Now()
@@ -107,6 +108,10 @@ func (c *controller) round(ctx context.Context) error {
 	}
 	r := c.observe(census, m)
 	if m.HighestEpoch() == 0 && r.nodes < c.cluster.Expect {
+		return nil
+	}
+	// The cluster that this one was restored from may have stopped a moment ago, and its clients do not know yet.
+	if m.HighestEpoch() == 0 && c.cluster.Floor != 0 && r.now.Sub(c.began) < placement.Lease {
 		return nil
 	}
 	if changes := append(c.seat(r), c.place(r)...); len(changes) > 0 {
