@@ -1,4 +1,6 @@
-//go:build unix
+//go:build unix && !race
+
+// A world runs on one goroutine, so the race detector has nothing to find in these floods, and makes them take minutes.
 
 package world
 
