@@ -168,7 +168,7 @@ func BenchmarkCrowdBehindRange(b *testing.B) {
 		for i := range int64(1000) {
 			widen.time(func() { r.want(Granted, r.lock(settlement, keyspace.Exclusive, ascending(keys, -1<<29+i*2000)...)) })
 			widen.drain(r)
-			blockers.time(func() { r.Blockers(func(*Txn) {}) })
+			blockers.time(func() { r.blockers(func(*Txn) {}) })
 		}
 		start := time.Now()
 		wake.time(func() { r.Release(settlement) })
@@ -185,7 +185,7 @@ func BenchmarkCrowdBehindRange(b *testing.B) {
 	wake.report(b, "wake")
 }
 
-// Blockers is at its worst when neither side is small: 5,000 calls wait among 20,000 holders.
+// A Listing is at its worst when neither side is small: 5,000 calls wait among 20,000 holders.
 func BenchmarkBlockers(b *testing.B) {
 	r := newRig(b, 10_000, 1<<32)
 	for i := range 20_000 {
@@ -194,7 +194,11 @@ func BenchmarkBlockers(b *testing.B) {
 			r.open(Waiting, sorted(append(r.scattered(2, keyspace.Int), keys[0]))...)
 		}
 	}
+	var each steps
 	for b.Loop() {
-		r.Blockers(func(*Txn) {})
+		for l := r.ListBlockers(); !l.Done(); {
+			each.time(func() { l.Step(func(*Txn) {}) })
+		}
 	}
+	each.report(b, "step")
 }

@@ -143,7 +143,7 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 			res := r.lock(txn, keyspace.Mode(1+i%2), ascending(make([]keyspace.Key, 1+r.rand.IntN(80)), from)...)
 			r.Edges(txn, func(e Edge) { fmt.Fprintln(&log, e.Blocker.Data, e.Keys) })
 			if i%50 == 0 {
-				r.Blockers(func(t *Txn) { fmt.Fprintln(&log, t.Data) })
+				r.blockers(func(t *Txn) { fmt.Fprintln(&log, t.Data) })
 			}
 			if len(txns) > 300 {
 				r.Release(txns[0])
@@ -157,5 +157,49 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 		t.Error("two runs differ")
 	} else if !strings.Contains(first, OverMemory.String()) {
 		t.Error("memory never ran out")
+	}
+}
+
+// Tables come and go around the one that a Listing is in, and so do its holders and waiters.
+func TestAListingInSlicesFindsEveryLastingBlockerOnce(t *testing.T) {
+	for _, waitersEach := range []int{1, 5} { // fewer keys wanted than held, and more
+		r := newRig(t, 10_000, 1<<30)
+		found, passing := map[*Txn]int{}, [][2]*Txn{}
+		churn := func() {
+			if i := r.rand.IntN(20); i < len(passing) {
+				r.finish(passing[i][1])
+				r.finish(passing[i][0])
+				passing = slices.Delete(passing, i, i+1)
+			}
+			r.calls++
+			pair, request := [2]*Txn{r.Begin(), r.Begin()}, Request{Table: keyspace.Table(1 + r.calls%2*r.calls), Mode: keyspace.Exclusive, Keys: r.scattered(1, keyspace.Int)}
+			r.want(Granted, r.Lock(pair[0], &request))
+			r.want(Waiting, r.Lock(pair[1], &request))
+			passing = append(passing, pair)
+		}
+		for i := range 2000 {
+			keys := r.scattered(3, keyspace.Int)
+			found[r.open(Granted, keys...)] = 0
+			for range waitersEach {
+				r.open(Waiting, keys[0])
+			}
+			if i%100 == 0 {
+				churn()
+			}
+		}
+		steps := 0
+		for l := r.ListBlockers(); !l.Done(); steps++ {
+			l.Step(func(t *Txn) {
+				if n, lasting := found[t]; lasting {
+					found[t] = n + 1
+				}
+			})
+			churn()
+		}
+		for _, n := range found {
+			if n != 1 || steps < 20 {
+				t.Fatalf("a blocker was found %d times, in %d steps", n, steps)
+			}
+		}
 	}
 }

@@ -92,3 +92,9 @@ func liveHeap() int64 {
 	runtime.ReadMemStats(&m)
 	return int64(m.HeapAlloc)
 }
+
+func (s *Shard) blockers(yield func(*Txn)) {
+	for l := s.ListBlockers(); !l.Done(); {
+		l.Step(yield)
+	}
+}

@@ -194,7 +194,7 @@ func (w *world) edges() map[sighting]Edge {
 // checkEdges: hard edges are exactly the conflicts, every waiting call has an edge, and Blockers covers them all.
 func (w *world) checkEdges() {
 	edges, blockers := w.edges(), map[*mtxn]int{}
-	w.shard.Blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
+	w.shard.blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
 	inTheWay := map[*mtxn]bool{}
 	for _, c := range w.waiting {
 		need, found := w.verdict(c).need, false

@@ -62,6 +62,7 @@ type Txn struct {
 	entries  int // held and asked for, in all tables: its size, when memory is short
 	locked   int64
 	seen     uint64 // the last search that reported it
+	listed   uint64 // the last Listing that did
 	waiting  int32
 	shed     uint32 // how often it has let go of locks
 	slot     slot

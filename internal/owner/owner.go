@@ -174,7 +174,9 @@ func (o *Owner) Work(now clock.Time) {
 	if len(o.busy) > 0 {
 		s := o.busy[0]
 		o.busy, s.busy = o.busy[1:], false
-		o.work(s)
+		if o.work(s); o.serves(s) && o.listBlockers(s) {
+			o.schedule(s)
+		}
 	}
 }
 

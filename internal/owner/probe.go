@@ -72,12 +72,21 @@ func (o *Owner) nudgeBlockers() {
 		return
 	}
 	for _, s := range o.shards {
-		if o.serves(s) && s.waiting > 0 {
-			s.locks.Blockers(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, bookmark{recordOf(t).id(), s}) })
+		if o.serves(s) && s.waiting > 0 && o.afford(s.listing.Done()) {
+			s.listing = s.locks.ListBlockers()
+			o.listBlockers(s)
 			o.schedule(s)
 		}
 	}
 	o.resume()
+}
+
+// listBlockers does one slice of the round's search, if any is left, and reports whether there is more.
+func (o *Owner) listBlockers(s *shard) (more bool) {
+	if !s.listing.Done() {
+		s.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, bookmark{recordOf(t).id(), s}) })
+	}
+	return !s.listing.Done()
 }
 
 func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {

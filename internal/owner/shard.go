@@ -22,6 +22,7 @@ type shard struct {
 	busy    bool
 	waiting int
 	pace    pace
+	listing locktable.Listing // of this round's blockers
 	calls   uint64
 }
 
@@ -93,6 +94,7 @@ func (o *Owner) Drop(number int, now clock.Time) {
 		o.forget(s.records[len(s.records)-1])
 	}
 	s.locks.Close()
+	s.listing = locktable.Listing{}
 }
 
 func (o *Owner) stopServing(s *shard) {
