@@ -63,15 +63,18 @@ type Owner struct {
 	flow flow
 
 	allowances
-	probeCost  time.Duration
-	relay      *deadlock.Relay
-	newWaits   []newWait  // oldest first
-	unnudged   []bookmark // the rest of this round's blockers
-	postponed  postponedProbes
-	wantsSweep bool
-	killed     []killing
-	deadlocks  []Deadlock // the most recent
-	counts     Counts
+	probeCost   time.Duration
+	relay       *deadlock.Relay
+	newWaits    []newWait         // oldest first
+	unlisted    []*shard          // those whose blockers this round has yet to find
+	listing     locktable.Listing // of the first
+	nextListing clock.Time
+	unnudged    []bookmark // the rest of this round's blockers
+	postponed   postponedProbes
+	wantsSweep  bool
+	killed      []killing
+	deadlocks   []Deadlock // the most recent
+	counts      Counts
 
 	contention contention
 
@@ -144,6 +147,9 @@ func (o *Owner) Due() clock.Time {
 	if len(o.herds) > 0 {
 		due = min(due, o.nextHerdStep)
 	}
+	if len(o.unlisted) > 0 {
+		due = min(due, o.nextListing)
+	}
 	return o.resumeAt(due)
 }
 
@@ -155,6 +161,9 @@ func (o *Owner) Tick(now clock.Time) {
 	}
 	if len(o.herds) > 0 && now >= o.nextHerdStep {
 		o.tendHerds()
+	}
+	if len(o.unlisted) > 0 && now >= o.nextListing {
+		o.listBlockers()
 	}
 	o.resume()
 	o.nudgeForNewWaits()
@@ -174,9 +183,7 @@ func (o *Owner) Work(now clock.Time) {
 	if len(o.busy) > 0 {
 		s := o.busy[0]
 		o.busy, s.busy = o.busy[1:], false
-		if o.work(s); o.serves(s) && o.listBlockers(s) {
-			o.schedule(s)
-		}
+		o.work(s)
 	}
 }
 

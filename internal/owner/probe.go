@@ -68,25 +68,41 @@ func (o *Owner) nudgeOne(rec *record) {
 // nudgeBlockers is the round that makes up for lost probes, and finds the cycles that no new wait closed.
 // One that has too many blockers to finish in time goes on, in place of the next.
 func (o *Owner) nudgeBlockers() {
-	if o.relay.Forget(); !o.afford(len(o.unnudged) == 0) {
+	if o.relay.Forget(); !o.afford(len(o.unlisted) == 0 && len(o.unnudged) == 0) {
 		return
 	}
 	for _, s := range o.shards {
-		if o.serves(s) && s.waiting > 0 && o.afford(s.listing.Done()) {
-			s.listing = s.locks.ListBlockers()
-			o.listBlockers(s)
+		if o.serves(s) && s.waiting > 0 {
+			o.unlisted = append(o.unlisted, s)
 			o.schedule(s)
 		}
 	}
+	o.listBlockers()
 	o.resume()
 }
 
-// listBlockers does one slice of the round's search, if any is left, and reports whether there is more.
-func (o *Owner) listBlockers(s *shard) (more bool) {
-	if !s.listing.Done() {
-		s.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, bookmark{recordOf(t).id(), s}) })
+// The search rests after so many slices. Giving up the mutex between them was not enough: requests were late all the same.
+const (
+	slicesAtOnce = 8
+	listingRest  = time.Millisecond
+)
+
+func (o *Owner) listBlockers() {
+	for n := 0; n < slicesAtOnce && len(o.unlisted) > 0; {
+		s := o.unlisted[0]
+		if o.serves(s) {
+			if o.listing.Done() {
+				o.listing = s.locks.ListBlockers()
+			}
+			o.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, bookmark{recordOf(t).id(), s}) })
+		}
+		if !o.serves(s) || o.listing.Done() {
+			o.unlisted, o.listing = o.unlisted[1:], locktable.Listing{}
+		} else {
+			n++
+		}
 	}
-	return !s.listing.Done()
+	o.nextListing = o.now.Add(listingRest)
 }
 
 func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {

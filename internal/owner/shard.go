@@ -22,7 +22,6 @@ type shard struct {
 	busy    bool
 	waiting int
 	pace    pace
-	listing locktable.Listing // of this round's blockers
 	calls   uint64
 }
 
@@ -94,7 +93,6 @@ func (o *Owner) Drop(number int, now clock.Time) {
 		o.forget(s.records[len(s.records)-1])
 	}
 	s.locks.Close()
-	s.listing = locktable.Listing{}
 }
 
 func (o *Owner) stopServing(s *shard) {
