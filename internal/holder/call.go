@@ -37,11 +37,12 @@ type Call struct {
 	next   int            // the part that is out
 	keys   []keyspace.Key // scratch space for sorting; SetAvailable leaves its candidates here
 
-	txn      *Txn // nil once finished
-	requests []*request
-	census   *census // set while its keys are being counted
-	scouts   []*scout
-	scouted  bool // they have been sent
+	txn       *Txn // nil once finished
+	requests  []*request
+	census    *census // set while its keys are being counted
+	scouts    []*scout
+	scouted   bool   // they have been planned
+	unscouted []part // those whose scouts have yet to leave
 }
 
 // A part is as many of a call's keys in one shard as fit a request.

@@ -81,8 +81,9 @@ type Holder struct {
 	unused  []*stake
 	lastID  uint64
 
-	probing probing
-	ease    ease
+	probing  probing
+	scouting scouting
+	ease     ease
 
 	// Scratch space, so that a request allocates nothing.
 	out wire.Request
@@ -137,6 +138,7 @@ func (h *Holder) Tick(now clock.Time) {
 		t.watched = false
 		h.tendTxn(t)
 	}
+	h.sendScouts()
 	h.probing.ticking = !h.Idle()
 }
 

@@ -278,7 +278,7 @@ func (h *Holder) finish(c *Call, err error) {
 			t.tracker.Rest()
 		}
 	}
-	c.Err, c.txn, c.census, t.idleSince = err, nil, nil, 0
+	c.Err, c.txn, c.census, c.unscouted, t.idleSince = err, nil, nil, nil, 0
 	h.env.Finished(c)
 	h.startCensus(t)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/wire"
 )
 
@@ -11,6 +12,22 @@ import (
 // a later one. Once it has waited this long it sends scouts there. A scout waits for the holders of its keys, so probes
 // and sweeps see it, but it reserves nothing and is never granted. So the order that keeps single calls apart still holds.
 const scoutAfter = 250 * time.Millisecond
+
+// One call can have a scout for every shard, and all who stand behind one holder fall due together. So scouts leave a few
+// at a time, and only so many are out, since a new connection or a common deadline moves them all at once.
+const (
+	scoutsPerTick = 512
+	keysPerScout  = 64 // so many keys count as another
+	strainedCost  = 16 // at an owner that is behind
+	// Only transactions that are known to block someone may go beyond the first.
+	usualScouts, mostScouts = 4096, 32768
+)
+
+// scouting has the transactions whose scouts wait their turn.
+type scouting struct {
+	urgent, others []*Txn
+	out            int
+}
 
 // hasShardsAhead reports whether c may yet wait at a shard that knows nothing of it.
 func (c *Call) hasShardsAhead() bool {
@@ -22,20 +39,69 @@ func (t *Txn) mayWaitTwice() bool {
 	return len(t.calls) > 1 || len(t.calls) == 1 && len(t.calls[0].scouts) > 0
 }
 
-func (h *Holder) sendScouts(t *Txn) {
+// planScouts puts t in line once a call of it has waited long enough.
+func (h *Holder) planScouts(t *Txn) {
 	for _, c := range t.calls {
 		switch {
 		case !c.hasShardsAhead() || len(c.requests) > 0 && c.requests[0].alone: // nobody waits for what it holds
 		case len(c.requests) == 0 || !c.requests[0].waits() || c.Waited+h.now.Sub(c.requests[0].since) < scoutAfter:
 			h.watch(t)
 		default:
-			c.scouted = true
-			for _, p := range c.parts[c.next:] {
-				if p.shard != c.parts[c.next].shard {
-					h.scout(c, p)
-				}
+			c.scouted, c.unscouted = true, c.parts[c.next:]
+			h.scouting.others = append(h.scouting.others, t)
+		}
+	}
+}
+
+// hurryScouts is for a transaction that blocks someone. A cycle with any edge that an owner knows has such a member.
+func (h *Holder) hurryScouts(t *Txn) {
+	if !t.urgent && t.owesScouts() != nil {
+		t.urgent, h.scouting.urgent = true, append(h.scouting.urgent, t)
+	}
+}
+
+// owesScouts returns a call whose unscouted parts begin with one that is still ahead of it, or nil.
+func (t *Txn) owesScouts() *Call {
+	for _, c := range t.calls {
+		withdrawn := len(c.requests) > 0 && c.requests[0].op == wire.Op_WITHDRAW
+		for ; len(c.unscouted) > 0; c.unscouted = c.unscouted[1:] {
+			if !withdrawn && c.unscouted[0].shard > c.parts[c.next].shard {
+				return c
 			}
-			t.changed = true
+		}
+	}
+	return nil
+}
+
+// sendScouts sends one tick's worth.
+func (h *Holder) sendScouts() {
+	for s, turns := &h.scouting, scoutsPerTick; turns > 0; turns-- {
+		line, urgent := &s.others, len(s.urgent) > 0 && s.out < mostScouts
+		if urgent {
+			line = &s.urgent
+		} else if len(s.others) == 0 {
+			return
+		}
+		t := (*line)[0]
+		c := t.owesScouts()
+		if c == nil {
+			(*line)[0], *line, t.urgent = nil, (*line)[1:], t.urgent && !urgent
+			continue
+		}
+		p := c.unscouted[0]
+		to := &h.shards[p.shard]
+		strained := to.bound && h.now < to.link.window.strained
+		if !urgent && (strained || s.out >= usualScouts) {
+			*line = append((*line)[1:], t)
+			continue
+		}
+		if turns -= p.keys / keysPerScout; strained {
+			turns -= strainedCost
+		}
+		c.unscouted, t.changed = c.unscouted[1:], true
+		h.scout(c, p)
+		if h.watch(t); turns <= 1 {
+			*line = append((*line)[1:], t) // or a huge call would hold up all the others
 		}
 	}
 }
@@ -52,6 +118,7 @@ func (h *Holder) scout(c *Call, p part) {
 	// Nobody queues behind it, so its owner needs no FORK.
 	s.request = request{stake: h.stake(c.txn, &h.shards[p.shard]), scout: s, op: wire.Op_SCOUT, since: h.now, forked: true}
 	c.scouts = append(c.scouts, s)
+	h.scouting.out++
 	h.ask(&s.request)
 }
 
@@ -72,6 +139,7 @@ func (h *Holder) recallScouts(c *Call, upTo int) {
 		default:
 			s.remove()
 		}
+		h.scouting.out--
 		return true
 	})
 }
@@ -81,7 +149,16 @@ func (h *Holder) scoutAnswered(s *scout, reply *wire.Reply) {
 	c := s.of
 	s.remove()
 	c.scouts = slices.DeleteFunc(c.scouts, func(o *scout) bool { return o == s })
+	h.scouting.out--
 	if reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe) {
 		h.scout(c, s.part)
 	}
+}
+
+// onTheMove reports whether t has scouts out for a call that has just come to a shard. Telling them all its weight
+// at each would cost the square of its shards. Meanwhile it may outgrow a verdict.
+func (t *Txn) onTheMove(now clock.Time) bool {
+	return slices.ContainsFunc(t.calls, func(c *Call) bool {
+		return len(c.scouts) > 0 && (len(c.requests) == 0 || now.Sub(c.requests[0].since) < scoutAfter)
+	})
 }

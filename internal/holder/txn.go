@@ -38,6 +38,7 @@ type Txn struct {
 	changed bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker *deadlock.Tracker
 	inLine  bool // it is in probing.nudged
+	urgent  bool // it is in scouting.urgent
 	pin     *pin
 	forked  clock.Time // when owners were last sent a FORK
 
@@ -282,7 +283,7 @@ func (h *Holder) tendTxn(t *Txn) {
 	switch {
 	case t.err == nil:
 		h.startCensus(t)
-		h.sendScouts(t)
+		h.planScouts(t)
 		h.tendWaits(t)
 	case t.releasing:
 	case h.now >= t.releaseAt:

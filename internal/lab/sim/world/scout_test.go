@@ -1,0 +1,72 @@
+//go:build unix
+
+package world
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/holder"
+	"rowlock/internal/keyspace"
+)
+
+var spread = keyspace.Sharded(1)
+
+// keyIn returns a key of the sharded table in that shard, from the given one on.
+func keyIn(shard int, from int64) keyspace.Key {
+	for ; spread.ShardOf(keyspace.Int(from), 64) != shard; from++ {
+	}
+	return keyspace.Int(from)
+}
+
+func (t *txn) lockSpread(mode keyspace.Mode, then func(error), keys ...keyspace.Key) {
+	c := new(holder.Call)
+	t.start(c, c.SetLock(64, spread, mode, false, keys), then)
+}
+
+// newJam has that many transactions, which hold a lock, wait in shard 0 to read a key in every shard.
+// Then all owners become slow.
+func newJam(clients, calls int) (o *overload, bystander *txn) {
+	o = newCrowd(clients)
+	var keys []keyspace.Key
+	for shard := range 64 {
+		keys = append(keys, keyIn(shard, 0))
+	}
+	bystander = o.begin(o.Clients[0])
+	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys[0])
+	o.run(10 * time.Millisecond)
+	for i := range calls {
+		t := o.begin(o.Clients[i%clients])
+		t.lock(o.other, keyspace.Shared, 0, func(error) {
+			t.lockSpread(keyspace.Shared, func(err error) { o.conclude(t, err) }, keys...)
+		})
+	}
+	o.run(100 * time.Millisecond)
+	for _, n := range o.Nodes {
+		n.Cost = 200 * time.Microsecond
+	}
+	return o, bystander
+}
+
+func TestScoutsDoNotBuryTheOwners(t *testing.T) {
+	for _, clients := range []int{1, 16} {
+		o, bystander := newJam(clients, 3000)
+		o.run(4 * time.Second)
+		if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
+			t.Errorf("with %d clients: %v; the idle holder: %v", clients, o, err)
+		}
+	}
+}
+
+func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
+	o, _ := newJam(1, 3000)
+	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	o.take(b, o.other, 1)
+	o.run(time.Second)
+	a.lock(o.other, keyspace.Exclusive, 1, func(error) {})
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 0), keyIn(63, 1e6))
+	if o.run(2 * time.Second); a.lost() || !b.lost() {
+		t.Errorf("A lost: %t, B lost: %t; %v", a.lost(), b.lost(), o)
+	}
+}
