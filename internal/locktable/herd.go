@@ -1,5 +1,11 @@
 package locktable
 
+import (
+	"slices"
+
+	"rowlock/internal/keyspace"
+)
+
 // A herd is the calls that waited for a large transaction which has gone. Work leaves them alone until the owner,
 // which has a clock, lets them go. Meanwhile they keep their ages and their reservations.
 
@@ -19,6 +25,9 @@ func (s *Shard) Gather(t *Txn) (some bool) {
 			}
 		}
 	}
+	if some {
+		s.gathered++
+	}
 	return some
 }
 
@@ -32,9 +41,26 @@ func (s *Shard) LetGo(n int) {
 	}
 }
 
-// hurry wakes a call that another has queued behind, if it may be in the herd. A needless look does no harm.
+// hurry wakes a call that another has queued behind, if it may be in the herd. That costs it one needless look at most.
 func (s *Shard) hurry(c *call) {
-	if s.HasHerd() && c.behind == nil {
+	if s.HasHerd() && c.behind == nil && c.gathered != s.gathered {
 		s.wake(c)
+	}
+}
+
+// Hurry must come before a request that cannot wait. It looks at the calls in its way that the herd may be holding back,
+// since they may reserve what rule 10 no longer lets them. Config.Done may be told, and Work must follow.
+func (s *Shard) Hurry(t *Txn, r *Request) {
+	defer s.reconcile()
+	h, mode, keys := s.holding(t, r.Table), r.Mode, slices.Clone(r.Keys)
+	for h != nil && len(keys) > 0 {
+		o := s.newcomer(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
+		if o.claim == nil || o.claim.call == nil || o.claim.call.gathered == s.gathered {
+			keys = keys[1:]
+			continue
+		}
+		for s.wake(o.claim.call); s.due.first() != nil; {
+			s.look(s.due.first())
+		}
 	}
 }

@@ -25,6 +25,8 @@ type world struct {
 	keys    []keyspace.Key // ascending: the model's key i is keys[i]
 	txns    []*mtxn
 	waiting []*mcall // oldest first
+	scouts  []*mcall
+	rare    bool // it has scouts if the table is sharded, and herds if not
 	calls   uint64
 	dice    uint64
 	quiet   bool // Work has nothing to do
@@ -57,6 +59,18 @@ func TestAgreesWithTheModel(t *testing.T) {
 				rapid.Check(t, func(t *rapid.T) { newWorld(t, size.keys, size.budget).run() })
 			}
 		})
+	}
+}
+
+func TestScoutsAndHerdsAgreeWithTheModel(t *testing.T) {
+	for _, table := range []keyspace.Table{7, keyspace.Sharded(7)} {
+		for range 3 {
+			rapid.Check(t, func(t *rapid.T) {
+				w := newWorld(t, 12, 8)
+				w.table, w.rare = table, true
+				w.run()
+			})
+		}
 	}
 }
 
@@ -102,6 +116,8 @@ func (w *world) run() {
 		w.dice = w.config.Seed + uint64(dice)<<32
 		t := w.txns[w.number(len(w.txns))]
 		switch n := w.number(40); {
+		case n < 6 && w.rare && w.table.IsSharded():
+			w.scout(t)
 		case n < 26:
 			w.lock(t)
 		case n < 28:
@@ -122,7 +138,10 @@ func (w *world) run() {
 		default:
 			w.move()
 		}
-		if w.quiet = false; !w.oneIn(5) {
+		if w.quiet = false; w.shard.HasHerd() && !w.oneIn(4) {
+			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
+			}
+		} else if !w.oneIn(5) {
 			w.work()
 			w.checkQueue()
 			w.checkEdges()
@@ -139,9 +158,32 @@ func (w *world) run() {
 }
 
 func (w *world) work() {
-	for w.shard.Work() {
+	for w.shard.LetGo(math.MaxInt); w.shard.Work(); {
 	}
 	w.quiet = true
+}
+
+// scout sends one, or withdraws one that t has.
+func (w *world) scout(t *mtxn) {
+	if i := slices.IndexFunc(w.scouts, func(c *mcall) bool { return c.txn == t }); i >= 0 && w.oneIn(2) {
+		w.withdraw(w.scouts[i])
+		return
+	}
+	c, r := w.newCall(t)
+	r.Scout = true
+	w.Logf("txn %d call %d scouts %v", t.name, c.id, c.asked)
+	if res := w.shard.Lock(t.real, &r); res.Status == Waiting {
+		w.scouts = append(w.scouts, c)
+	} else {
+		w.refused(c, res)
+	}
+	clear(r.Keys)
+}
+
+func (w *world) refused(scout *mcall, r Result) {
+	if r.Status != OverLimit || !w.verdict(scout).overLimit {
+		w.Fatalf("scout %d was answered: %+v", scout.id, r)
+	}
 }
 
 func (w *world) newCall(t *mtxn) (*mcall, Request) {
@@ -165,6 +207,9 @@ func (w *world) lock(t *mtxn) {
 	c, r := w.newCall(t)
 	r.NoWait = w.oneIn(10)
 	w.Logf("txn %d call %d asks %v, nowait %v", t.name, c.id, c.asked, r.NoWait)
+	if r.NoWait && w.shard.HasHerd() {
+		w.shard.Hurry(t.real, &r)
+	}
 	w.noteFolded(c)
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
@@ -178,7 +223,7 @@ func (w *world) lock(t *mtxn) {
 	}
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
-		c.among = len(w.waiting)
+		c.among = len(w.waiting) + len(w.scouts)
 		return
 	}
 	w.answered(c, res)
@@ -222,6 +267,11 @@ func (w *world) lockAvailable(t *mtxn) {
 
 func (w *world) done(real *Txn, id uint64, r Result) {
 	t := real.Data.(*mtxn)
+	if i := slices.IndexFunc(w.scouts, func(c *mcall) bool { return c.id == id }); i >= 0 {
+		w.refused(w.scouts[i], r)
+		w.forget(w.scouts[i])
+		return
+	}
 	c := t.calls[slices.IndexFunc(t.calls, func(c *mcall) bool { return c.id == id })]
 	w.answered(c, r)
 	w.forget(c)
@@ -248,6 +298,10 @@ func (w *world) answered(c *mcall, r Result) {
 }
 
 func (w *world) forget(c *mcall) {
+	if slices.Contains(w.scouts, c) {
+		w.scouts = without(w.scouts, c)
+		return
+	}
 	c.txn.calls, w.waiting = without(c.txn.calls, c), without(w.waiting, c)
 }
 
@@ -260,8 +314,8 @@ func (w *world) withdraw(c *mcall) {
 
 func (w *world) rollback(t *mtxn, level uint32) {
 	w.Logf("txn %d rolls back to %d", t.name, level)
-	for _, c := range slices.Clone(t.calls) {
-		if c.level > level {
+	for _, c := range slices.Concat(t.calls, w.scouts) {
+		if c.txn == t && c.level > level {
 			w.withdraw(c)
 		}
 	}
@@ -274,6 +328,10 @@ func (w *world) release(t *mtxn) {
 	w.Logf("txn %d releases", t.name)
 	for len(t.calls) > 0 {
 		w.forget(t.calls[0])
+	}
+	w.scouts = slices.DeleteFunc(w.scouts, func(c *mcall) bool { return c.txn == t })
+	if w.rare {
+		w.shard.Gather(t.real)
 	}
 	w.shard.Release(t.real)
 	t.held = nil

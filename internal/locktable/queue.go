@@ -28,6 +28,7 @@ type call struct {
 	behind    *call // the call that it is parked on, if it is not parked on a held claim
 	followers line  // the calls that are parked on it
 	shrunk    uint32
+	gathered  uint32 // the shard's, at the last look
 	yields    uint16 // see Excuse
 	passes    bool   // it ignores reservations
 	stale     bool   // need is out of date until the next look
@@ -58,7 +59,7 @@ func (s *Shard) look(c *call) {
 
 // park makes c wait for its obstacle, and brings its claims up to date.
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
-	switch c.behind, c.stale = nil, false; {
+	switch c.behind, c.stale, c.gathered = nil, false, s.gathered; {
 	case o.claim == nil:
 		s.wake(c)
 	case o.claim.call != nil:

@@ -203,3 +203,24 @@ func TestAListingInSlicesFindsEveryLastingBlockerOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
+	r, keys := newRig(t, 10_000, 1<<30), ascending(make([]keyspace.Key, 1000), 0)
+	settlement := r.Begin()
+	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -1))
+	r.open(Waiting, keyspace.Int(-1))
+	r.open(Granted, keys[0])
+	r.open(Waiting, keys...)
+	r.Gather(settlement)
+	r.finish(settlement)
+	looks := 0
+	for _, k := range keys[1:] {
+		if r.open(Waiting, k); r.nextDue() != nil {
+			looks++
+		}
+		r.drain()
+	}
+	if looks > 1 {
+		t.Errorf("it was looked at %d times", looks)
+	}
+}

@@ -191,18 +191,18 @@ func (w *world) edges() map[sighting]Edge {
 	}
 }
 
-// checkEdges: hard edges are exactly the conflicts, every waiting call has an edge, and Blockers covers them all.
+// checkEdges: hard edges are exactly the conflicts, every waiting call but a scout has an edge, and Blockers covers them all.
 func (w *world) checkEdges() {
 	edges, blockers := w.edges(), map[*mtxn]int{}
 	w.shard.blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
 	inTheWay := map[*mtxn]bool{}
-	for _, c := range w.waiting {
-		need, found := w.verdict(c).need, false
+	for i, c := range slices.Concat(w.waiting, w.scouts) {
+		need, found, scout := w.verdict(c).need, false, i >= len(w.waiting)
 		for _, t := range w.txns {
 			s := sighting{c.id, t}
 			e, ok := edges[s]
 			hard := t != c.txn && t.held.conflict(need)
-			if hard != (ok && !e.Soft) || ok && blockers[t] != 1 {
+			if hard != (ok && !e.Soft) || scout && e.Soft || ok && blockers[t] != 1 {
 				w.Fatalf("call %d and txn %d: conflict %v, edge %v %+v, blocker %d times", c.id, t.name, hard, ok, e, blockers[t])
 			}
 			if at := (mlocks{w.mlock(e.Keys, keyspace.Exclusive, 0, 0)}); hard && !(at.conflict(need) && at.conflict(t.held)) {
@@ -211,7 +211,9 @@ func (w *world) checkEdges() {
 			found, inTheWay[t] = found || ok, inTheWay[t] || hard
 			w.checkStamp(s, hard, e.Stamp)
 		}
-		if !found {
+		if scout {
+			continue
+		} else if !found {
 			w.Fatalf("call %d has no edge", c.id)
 		}
 		for _, o := range w.ahead(c) {

@@ -19,7 +19,7 @@ type Config struct {
 	Memory *Memory
 	Limits func(keyspace.Table) Limits
 	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
-	// Done is told, from Work, that a waiting call was granted or has failed. It must not re-enter the shard.
+	// Done is told, from Work or Hurry, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
 }
 
@@ -34,6 +34,7 @@ type Shard struct {
 
 	due, backlog line     // calls to look at again
 	herd         line     // likewise, but not yet
+	gathered     uint32   // how often calls have joined it
 	dropped      []*claim // still in their indexes
 	unordered    roster[*index]
 

@@ -38,6 +38,10 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
 	}
 	rec.lastCall, rec.lastID = o.now, max(rec.lastID, r.Id)
+	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasHerd() {
+		s.locks.Hurry(rec.locks, req)
+		req, _ = o.parse(s, r) // a grant uses the same scratch space
+	}
 	switch r.Op {
 	case wire.Op_COUNT:
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)

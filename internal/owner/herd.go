@@ -26,7 +26,8 @@ type pace struct {
 	next clock.Time    // when the next is due
 }
 
-// gatherHerd must come just before rec is released.
+// gatherHerd must come just before rec is released. It is not for a dead client's:
+// those who wait may be on a cycle through it, and its lease has left little of the 2 s.
 func (o *Owner) gatherHerd(rec *record) {
 	s, spread := rec.shard, min(o.now.Sub(rec.began)/herdSpeedup, longestSpread)
 	if s.waiting < 2 || spread < herdStep || !s.locks.Gather(rec.locks) {

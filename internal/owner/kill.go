@@ -52,6 +52,7 @@ func (o *Owner) enforceKills() {
 		if o.now >= k.due {
 			for _, rec := range records {
 				o.schedule(rec.shard)
+				o.gatherHerd(rec)
 				o.release(rec)
 			}
 		}

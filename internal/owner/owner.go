@@ -249,6 +249,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.amend(l, rec, r)
 	case wire.Op_RELEASE:
 		if rec != nil {
+			o.gatherHerd(rec)
 			o.release(rec)
 		}
 		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))

@@ -85,7 +85,6 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 }
 
 func (o *Owner) release(rec *record) {
-	o.gatherHerd(rec)
 	rec.shard.locks.Release(rec.locks)
 	o.forget(rec)
 }

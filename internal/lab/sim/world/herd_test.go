@@ -89,3 +89,37 @@ func TestANewcomerHurriesTheOneOfAHerdThatItQueuesBehind(t *testing.T) {
 		t.Errorf("%d done, in %v", h.done, h.slowest)
 	}
 }
+
+// Its lease has taken 1.5 of the 2 s in which a cycle through a dead member must end.
+func TestTheHerdBehindADeadClientGoesAtOnce(t *testing.T) {
+	h := newHerd(8000, 8*time.Second)
+	waiter, granted := h.begin(h.Clients[1]), false
+	waiter.lock(h.slow, keyspace.Exclusive, 1e6, func(err error) { granted = err == nil })
+	h.Crash(&h.settlement.client.Process, true)
+	if h.run(2 * time.Second); !granted {
+		t.Error("the last waiter has not been granted")
+	}
+}
+
+// The waiter was confined to a range that has gone, and another blocks it now.
+func TestOneOfAHerdDoesNotKeepAFreeKeyFromThoseWhoCannotWait(t *testing.T) {
+	for _, skipping := range []bool{false, true} {
+		h := newHerd(8000, 8*time.Second)
+		table, free, far := keyspace.Table(h.slow), keyspace.Int(1e6), keyspace.Int(2e6)
+		both, second, try := new(holder.Call), new(holder.Call), new(holder.Call)
+		h.begin(h.Clients[1]).start(both, both.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{free, far}), func(error) {})
+		h.run(5 * time.Millisecond)
+		h.begin(h.Clients[2]).start(second, second.SetRange(64, table, keyspace.Exclusive, far, far), func(err error) { must(0, err) })
+		h.run(5 * time.Millisecond)
+		h.settlement.release()
+		h.run(5 * time.Millisecond)
+		invalid, got := try.SetLock(64, table, keyspace.Exclusive, true, []keyspace.Key{free}), false
+		if skipping {
+			invalid = try.SetAvailable(64, table, keyspace.Exclusive, 1, []keyspace.Key{free})
+		}
+		h.begin(h.Clients[3]).start(try, invalid, func(err error) { got = err == nil && skipping == (len(try.Picked) == 1) })
+		if h.run(5 * time.Millisecond); !got {
+			t.Errorf("skipping: %t; it did not get the key: %v", skipping, try.Err)
+		}
+	}
+}
