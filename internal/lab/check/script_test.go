@@ -59,12 +59,16 @@ func TestScripts(t *testing.T) {
 }
 
 func judge(t *testing.T, script string, sides int) *Report {
+	settings := history.Settings{Default: history.Limits{Budget: 3}}
+	if first, rest, _ := strings.Cut(script, "\n"); strings.HasPrefix(first, "lease ") {
+		settings.Lease, script = milliseconds(t, strings.Fields(first)[1]), rest
+	}
 	events := parse(t, script)
 	fill := func([]*history.Event) (some []*history.Event, _ error) {
 		some, events = events, nil
 		return some, nil
 	}
-	report, err := run(t.Context(), fill, Config{Settings: history.Settings{Default: history.Limits{Budget: 3}}}, sides)
+	report, err := run(t.Context(), fill, Config{Settings: settings}, sides)
 	if errors.Is(err, errBothSides) {
 		return judge(t, script, 1)
 	}
@@ -105,6 +109,12 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Mode = keyspace.Shared
 	case word == "x":
 		e.Mode = keyspace.Exclusive
+	case word == "sharded":
+		e.Table = keyspace.Sharded(1)
+	case name == "times":
+		e.Keys = slices.Repeat(e.Keys, int(number(t, value)))
+	case name == "client":
+		e.Txn.Client = uint64(number(t, value))
 	case word == "waited":
 		e.Waited = time.Millisecond
 	case name == "fence":

@@ -86,15 +86,18 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 }
 
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
-// A call holds nothing while it waits, so a cycle of queue order alone is no cycle here.
+// A call holds nothing while it waits, so a cycle of queue order alone is no cycle here. But on a sharded table it
+// holds its keys in the shards that it has passed, and the clients cannot tell which those are.
 func (cl *claim) possiblyHeldDuring(k *call) bool {
 	switch {
 	case cl == nil:
 		return true
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
+	case cl.call == k:
+		return k.table.id.IsSharded() && len(k.ask.Keys) > 1
 	}
-	return cl.call != k && cl.asked <= k.possiblyWaiting().to
+	return cl.asked <= k.possiblyWaiting().to
 }
 
 func (c *Checker) countVictim(k *call, ring []*call) {
