@@ -58,16 +58,32 @@ func (tb *table) noteServed(k service) {
 	}
 }
 
+// passing returns the grants of the calls that could have passed k over, or nil.
+func (k *call) passing() *grants {
+	switch s := k.table.served[k.txn.id.Client]; {
+	case s == nil:
+		return nil
+	case k.first:
+		return &s.first
+	default:
+		return &s.all
+	}
+}
+
 func (k *call) passedOver() bool {
-	s := k.table.served[k.txn.id.Client]
-	if s == nil {
-		return false
+	g := k.passing()
+	return g != nil && !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= k.asked })
+}
+
+// servedAfter is the latest time since which such calls were asked and granted, in that many separate ticks.
+func (k *call) servedAfter(ticks int) clock.Time {
+	g := k.passing()
+	if g == nil {
+		return 0
 	}
-	g := &s.all
-	if k.first {
-		g = &s.first
-	}
-	return !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= k.asked })
+	asked := g.asked
+	slices.Sort(asked[:])
+	return asked[stuckTicks-ticks]
 }
 
 func (k *call) toldOfConflict() bool {

@@ -63,12 +63,13 @@ type Checker struct {
 	stuck  []*txn // those that have lately counted on their locks while a call was open
 	fences fenceCache
 	stalls stalls
+	pulses pulses
 
-	agenda   agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
-	retired  []*txn                            // those whose waits are still remembered, oldest first
-	searches int
-	nextScan clock.Time
-	blind    []period // when a source whose last calls were lost may have been in anyone's way
+	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
+	retired                []*txn                            // those whose waits are still remembered, oldest first
+	searches               int
+	nextScan, nextStranded clock.Time
+	blind                  []period // when a source whose last calls were lost may have been in anyone's way
 
 	warmer  warmer
 	scratch struct {
@@ -86,6 +87,7 @@ func New(config Config) *Checker {
 	return &Checker{
 		config: config,
 		report: newReport(),
+		pulses: pulses{},
 		txns:   running{pages: map[history.TxnID]*page{}},
 		tables: map[keyspace.Table]*table{},
 	}
@@ -101,8 +103,11 @@ func (c *Checker) Add(e *history.Event) {
 	case e.Kind == history.Stall || e.Kind == history.Unstall:
 		c.stalls.note(e)
 	case e.Kind == history.End:
+		c.pulses.note(e)
 		c.endSource(e)
-	case t == nil: // a tick, or a transaction that asked for nothing
+	case e.Kind == history.Tick:
+		c.pulses.note(e)
+	case t == nil: // a transaction that asked for nothing
 	case e.Kind == history.Answer:
 		c.answer(t, e)
 	case e.Kind == history.Checked || e.Kind == history.Verified:
@@ -148,6 +153,7 @@ func (c *Checker) advance(now clock.Time) {
 	if c.now = now; now >= c.nextScan && now != never {
 		c.nextScan = now.Add(scanEvery)
 		c.findStandingCycles()
+		c.findStranded()
 		c.forgetWaits()
 	}
 }

@@ -95,6 +95,9 @@ func (c *Checker) overtaken(first, second *call, span keyspace.Range) {
 	t, at := first.txn, max(first.answer.At.Latest, second.answer.At.Latest)
 	if t.overtake == nil && (t.release == nil || at < t.release.At.Earliest) {
 		c.report.Verdicts[LossReported].Evidence++
+		if c.silentSince(c.pulses[t.source]) < c.now.Add(-defaultLease/2) { // not merely a late tick
+			c.report.Reaped++
+		}
 	}
 	if t.overtake == nil || at < t.overtake.at {
 		t.overtake = &overtake{at: at, span: span, proof: [4]*history.Event{first.ask, first.answer, second.ask, second.answer}}

@@ -55,6 +55,7 @@ type Report struct {
 	ClockSlack                  time.Duration // the widest bounds on an event's time
 	CutShort                    int           // sources whose last calls may be missing
 	Unjudged                    int           // waits and victims that missing calls could explain
+	Reaped                      int           // transactions of paused or dead clients whose lock was seen to go to another
 
 	Excused        int // cycles that were seen standing over 2 s, within what faults allowed
 	LongestExcused time.Duration
@@ -73,7 +74,7 @@ func newReport() Report {
 		Broken:       {Promise: "a deadlock is broken within 2 s", Unit: "certain cycles"},
 		RealVictim:   {Promise: "a victim was on a real cycle", Unit: "victims"},
 		OneVictim:    {Promise: "a lone ring has one victim", Unit: "lone rings"},
-		Freed:        {Promise: "nothing blocks after its release", Unit: "other calls granted at once"},
+		Freed:        {Promise: "nothing blocks after its release or its lease", Unit: "other calls granted at once"},
 		LossReported: {Promise: "a lost lock is always reported", Unit: "holders known to have lost a lock"},
 		Fences:       {Promise: "fences rise", Unit: "pairs of conflicting grants"},
 	}}
@@ -99,6 +100,7 @@ func (r *Report) add(o *Report) {
 	r.Waits += o.Waits
 	r.PeakTransactions += o.PeakTransactions
 	r.Unjudged += o.Unjudged
+	r.Reaped += o.Reaped
 	r.Excused += o.Excused
 	r.ExclusionAcross += o.ExclusionAcross
 	r.MostEntries, r.LongestCycle = max(r.MostEntries, o.MostEntries), max(r.LongestCycle, o.LongestCycle)
@@ -167,6 +169,9 @@ func (r *Report) String() string {
 		r.Events, r.Transactions, r.Waits, r.MostEntries, round(r.LongestCycle), r.ClockSlack.Round(time.Microsecond))
 	if r.CutShort+r.Unjudged > 0 {
 		fmt.Fprintf(&b, "%d files were cut short; %d waits and victims could not be judged\n", r.CutShort, r.Unjudged)
+	}
+	if r.Reaped > 0 {
+		fmt.Fprintf(&b, "%d holders lost a lock to another while their client was paused or dead\n", r.Reaped)
 	}
 	if r.Excused > 0 {
 		fmt.Fprintf(&b, "%d cycles were excused for standing over 2 s, the longest for %v. %s\n", r.Excused, round(r.LongestExcused), r.Excuse)

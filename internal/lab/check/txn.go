@@ -46,7 +46,7 @@ type call struct {
 	asked       clock.Time // at the earliest
 	dequeued    clock.Time // at the latest, if its owner's answer shows it
 	judged      clock.Time // when its wait is, or was
-	search      int        // the last search for a victim's cycle that came by
+	search      int        // the last search for a victim's cycle, or for a stranded call's queue, that came by
 	mode        keyspace.Mode
 	isGranted   bool
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
@@ -54,6 +54,7 @@ type call struct {
 	waits       bool   // it is in txn.waits
 	reported    bool   // as part of a cycle that stood too long
 	excused     bool   // as part of one that stood over 2 s
+	stranded    bool   // and reported
 	id          uint32 // in the keyIndex
 	ringVictim  *call  // of the lone ring that it waited in
 

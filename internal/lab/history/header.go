@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"time"
 
 	"rowlock/internal/keyspace"
 )
@@ -16,6 +17,7 @@ type Header struct {
 type Settings struct {
 	Default Limits
 	Tables  map[keyspace.Table]Limits
+	Lease   time.Duration `json:",omitempty"` // the longest that a client asked for, if not the default
 }
 
 // Limits are one table's. Zero means the contract's default.

@@ -11,8 +11,8 @@ import (
 	"rowlock/internal/clock"
 )
 
-// tickEvery is how often a Writer measures its clock, and tells a reader that follows it that time has passed.
-const tickEvery = 100 * time.Millisecond
+// TickEvery is how often a Writer measures its clock, and tells a reader that follows it that time has passed.
+const TickEvery = 100 * time.Millisecond
 
 // A Writer stamps events and appends them to one file. It is safe for concurrent use.
 type Writer struct {
@@ -76,7 +76,7 @@ func (w *Writer) addSince(e *Event, called clock.Time) {
 }
 
 func (w *Writer) tick() {
-	ticker := time.NewTicker(tickEvery)
+	ticker := time.NewTicker(TickEvery)
 	defer ticker.Stop()
 	for {
 		select {
