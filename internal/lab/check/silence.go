@@ -36,10 +36,10 @@ func (ps pulses) note(e *history.Event) {
 	}
 }
 
-// silentSince returns never unless the process is known to be paused or dead.
+// silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.
 func (c *Checker) silentSince(p *pulse) clock.Time {
 	switch {
-	case p == nil || p.until >= c.now:
+	case p == nil:
 		return never
 	case p.dead:
 		return p.until
