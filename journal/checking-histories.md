@@ -19,6 +19,7 @@ count of how often it could have been broken, so that "held" and "not tested" lo
 | the smallest range | an end that was never asked for exclusive; a granted key left out; a range at or under the budget |
 | not blocked outside a range, or after a release | a call that was queued, refused or passed over with no possible hold in its way, or only calls that were themselves behind a range |
 | broken within 2 s | a cycle of certain holds and unanswered calls that stood longer |
+| a dead client loses its locks (filed with "after a release") | a call that still waited [2 s after its holder fell silent](#stuck-behind-the-dead), with nothing else in its way |
 | a real victim | no cycle of possible holds through it during its wait. The cycle that its error names is not read |
 | one victim | a second, on a ring with no other possible edge |
 | a lost lock is reported | nil from `Err`, or a grant, after an abort; nil from the `Release` of one that had lost a lock and was no victim |
@@ -68,6 +69,31 @@ The simulator's planted bugs, each built into the real binary and run with `rowl
 To build one: `go test -tags planted -run BuildWithABug ./internal/lab/sim -bug conflicts-ignored -binary $PWD/planted`.
 
 Two clusters that do not know of each other, recorded against a remote clock, are caught in `go test`.
+
+## Stuck behind the dead
+
+A cycle counts only while every member's `Err` is nil, so a call that waited 9 s for a paused or dead member passed. We could have let silent members into the search for cycles.
+But the lease must free a waiter that is on no cycle too, so the checker judges the wait instead. A call that has waited 2 s for a lock of a silent client is a violation if:
+
+- **The lease has ended.** The client's file has ended, or has no ticks while a fault of its own is in force. Time under a node's fault does not count, since it may hold back a renewal or a move,
+  and such faults add 1.5 s once. A large holder's waiters get a second more. A longer lease is read from the header.
+- **Nothing else is in the way** of the call, or of any waiting call that it may be queued behind.
+- **The owner is there.** Each of those calls' clients has since been granted later calls in that table, in three separate ticks.
+
+| planted bug | faults | violations | before |
+| --- | --- | --- | --- |
+| `never-reaped` | 30 of all kinds, 1,000 txn/s | 28 | none; only the final locking of every table failed |
+| `never-reaped` | 40 pauses of clients, up to 2.7 s | 1 | the whole run passed |
+| `never-reaped` | 15 pauses, up to 2.2 s | **missed** | passed |
+| reaped 2 s late | 8 kills of clients, 2,000 txn/s | 43, one of them after 2.1 s | the whole run passed |
+
+We first asked for five ticks, and missed the second row: there a client is granted under three first calls a second in each table. Nine runs of the real code (seeds 1 to 9, 1,000 to 20,000 txn/s, 332 faults) had no violation,
+and in them 2,191 holders lost a lock while silent. In the fastest, where a client was dead nearly all the time, the search took 2.5% of the checker's CPU. It keeps one record for each process.
+
+It does not judge a holder that is only cut off, a sharded table (a grant there does not show which owners answer), or a wait over 20 s after a death. In a backlog it looks less often: every 2 s among 100,000 transactions.
+
+**Sharded calls.** The checker has always taken a call to wait for the holders of all its keys, as [scouts](scouts.md) now make true. Writing the scripts for that showed a false alarm: a waiting call holds its keys in the shards that it
+has passed, and a victim of such a cycle was rejected. The clients cannot tell which shards those are, so the checker would now also accept a victim among calls that merely want the same keys. `rowlock chaos` uses no sharded table.
 
 ## What it found
 

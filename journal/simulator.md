@@ -69,6 +69,7 @@ Each is a few substituted lines in `internal/lab/sim/testdata/planted`, compiled
 | fences that start again | fences rise | 210 of 500 |
 | the oldest as victim | the victim is the weakest | 62 of 500 |
 | a planned move that aborts | nothing fails without a fault | 103 of 500 |
+| a silent client that is never reaped | every call ends once the faults stop | 42 of 500 |
 
 The first try at "no confirmation" removed only the owners' checks, and 500 seeds caught nothing: the clients check too, as the confirmation passes.
 
