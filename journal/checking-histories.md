@@ -87,7 +87,7 @@ But the lease must free a waiter that is on no cycle too, so the checker judges 
 | `never-reaped` | 15 pauses, up to 2.2 s | **missed** | passed |
 | reaped 2 s late | 8 kills of clients, 2,000 txn/s | 43, one of them after 2.1 s | the whole run passed |
 
-We first asked for five ticks, and missed the second row: there a client is granted under three first calls a second in each table. Nine runs of the real code (seeds 1 to 9, 1,000 to 20,000 txn/s, 332 faults) had no violation,
+We first asked for five ticks, and missed the second row. A quiet table gives that proof slowly, and the short transactions use only 8 of the 64. Nine runs of the real code (seeds 1 to 9, 1,000 to 20,000 txn/s, 332 faults) had no violation,
 and in them 2,191 holders lost a lock while silent. In the fastest, where a client was dead nearly all the time, the search took 2.5% of the checker's CPU. It keeps one record for each process.
 
 It does not judge a holder that is only cut off, a sharded table (a grant there does not show which owners answer), or a wait over 20 s after a death. In a backlog it looks less often: every 2 s among 100,000 transactions.
