@@ -46,6 +46,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [exact-keys](exact-keys.md) | a hash table, an ordered tree, and sorted runs |
 | [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
 | [hot-keys](hot-keys.md) | who goes first |
+| [herds](herds.md) | a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | one covering range, or several |
 | [lock-memory](lock-memory.md) | whom to refuse |
 | [sharded-limit](sharded-limit.md) | guess high, and count only when refused |

@@ -71,6 +71,24 @@ A reader found four holes in the gate, each now a test in `gate_test.go`. The wo
 **A wrong guess:** that the dials were the cause. They kept the collapse going, but it began with what clients sent to an owner that was stalled, and so could not say that it was behind.
 Dials 320 ms apart went too far: a break of 990 ms could then cost a lease. Shutting the window on lateness alone refused 3,452 of 24,000 calls on a route that had only become slower, so 16 slow round trips in a row make a new usual.
 
+## Breaks in the middle of that flood
+
+The same check, with each of four client processes cut off for 0.9 s, four times. That leaves 570 ms of the lease for the owner's delay before the break, the next dial, and two passes through its queue. One run each, on 14 cores of a busy machine:
+
+| | live transactions that lost their lease | cycles over 2 s | longest in the owner's queue, but for a herd's waking |
+| --- | --- | --- | --- |
+| 514c8c7, four runs | 348, 0, 739, 18 | 4, 0, 0, 0 | 375 ms in the last |
+| the collector started early (58b56a0) | 146 | 0 | 448 ms |
+| and a window of one that rests (379ff0b) | 1 | 0 | 385 ms |
+
+**The collector.** One cycle made the polling thread mark for 220 ms, and we took that for the cause of a stall of 1.2 s. Cycles now start at a quarter of the way to Go's own goal, and assists fell to 27 ms at most.
+**But the stall stayed**: it was 20,000 waiters woken at once, which had set off that cycle. See [herds.md](herds.md).
+
+**The window.** With 200 clients even one call from each kept such an owner 300 ms behind. A window of one now stays shut for twice the time by which a round trip passed 50 ms.
+The first version kept asking for echoes meanwhile, and the simulated owner did 0.72 to 0.81 of its capacity; without that, 0.81 to 0.88, against 0.83 to 0.90 with no rest.
+
+**Forks.** A transaction with several calls out took any that was 10 ms old for a waiting one, and sent forks and probes. It now allows an owner that is behind twice its queue, and such transactions get 0.97 of the owner's capacity, not 0.63.
+
 ## The rate under overload: still missed
 
 In a profile the owner's own work took as long for half the transactions, and its system calls took less. It has ten times the lock memory in use, so we think that it misses its cache; that was not measured directly.
@@ -91,10 +109,12 @@ The generator also stalls for 0.1 to 0.3 s at a time, collecting the stacks of t
 | at most about 128, but only once overloaded (1417408) | 100 | 95 | 106 |
 
 Only the last is in the history; the others were a few lines behind a switch. A fixed window meets the target or nearly, but allows a link 128 calls a round trip, which is 12,800 a second at 10 ms, and holds back a burst that a healthy owner could take.
-Narrowing it late gained a tenth, where the peak itself varies by more, and was removed in 27d23b8. The harm seems to be done in the first second.
+Narrowing it late gained a tenth, where the peak itself varies by more, and was removed in 27d23b8.
+
+**A wrong guess:** that the harm was done in the first second, so that a window should start narrow. Starting at 2,048, 512 and 128 kept 0.60, 0.59 and 0.75 of the peak in one round, 0.87, 1.12 and 0.86 in the next, and 0.61, 0.61 and 0.45 in the third.
+The generator was 60 to 180 ms late in all of them.
 
 ## What still stands
 
 - An owner that is starved of CPU *and* flooded may still stall for longer than a lease: that check has passed once. Its clients are then told, but lose their locks.
-- A transaction with several calls out takes any that is 10 ms old for a waiting one, and sends forks and probes. At an overloaded owner those were over a third of all messages.
 - A transaction that has locked 1,000 keys is never held back.
