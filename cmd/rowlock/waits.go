@@ -28,7 +28,7 @@ func printWaits(w io.Writer, waits api.Waits) {
 	if len(waits.Links) > 0 {
 		fmt.Fprintln(w, "TXN\tLABEL\tBLOCKS\tAGE\tSTATE")
 	}
-	var open []api.Link // the links above the present one
+	var open []api.ChainEntry // the links above the present one
 	closeTo := func(depth int) {
 		for ; len(open) > depth; open = open[:len(open)-1] {
 			if l := open[len(open)-1]; l.Omitted > 0 {
@@ -50,7 +50,7 @@ func printWaits(w io.Writer, waits api.Waits) {
 
 func indent(depth int) string { return strings.Repeat("  ", min(depth, 12)) }
 
-func state(l api.Link) string {
+func state(l api.ChainEntry) string {
 	switch {
 	case l.Repeat:
 		return fmt.Sprintf("waited %s for %s; also listed above", elapsed(l.Wait.WaitedMs), awaited(*l.Wait))

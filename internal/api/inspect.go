@@ -93,13 +93,13 @@ type Locks struct {
 // Waits is the blocking chains, the one that holds up the most calls first.
 type Waits struct {
 	Coverage
-	Links        []Link `json:"links"` // each root, and then depth first those who wait for it
-	TotalWaiting int    `json:"total_waiting"`
-	MoreChains   int    `json:"more_chains"` // known, but past the limit
+	Links        []ChainEntry `json:"links"` // each root, and then depth first those who wait for it
+	TotalWaiting int          `json:"total_waiting"`
+	MoreChains   int          `json:"more_chains"` // known, but past the limit
 }
 
-// A Link is one transaction's place in a chain.
-type Link struct {
+// A ChainEntry is one transaction's place in a chain.
+type ChainEntry struct {
 	Depth   int   `json:"depth"` // 0 for a root
 	Txn     Txn   `json:"txn"`
 	Wait    *Wait `json:"wait"`    // for the link above it; nil for a root

@@ -149,8 +149,8 @@ func (g graph) roots() (roots []*vertex) {
 }
 
 // list returns at most limit links, and how many chains did not fit.
-func (g graph) list(limit int, unsure func(root *vertex) bool) (links []api.Link, more int) {
-	links = []api.Link{}
+func (g graph) list(limit int, unsure func(root *vertex) bool) (links []api.ChainEntry, more int) {
+	links = []api.ChainEntry{}
 	roots := g.roots()
 	for i, v := range roots {
 		left := limit - len(links)
@@ -159,12 +159,12 @@ func (g graph) list(limit int, unsure func(root *vertex) bool) (links []api.Link
 		}
 		// The worst chain must not crowd out the next ones.
 		end := limit - min(shownWaits*(len(roots)-i-1), (left-1)/2)
-		links = g.descend(links, api.Link{Cycle: v.waiting, Unsure: unsure(v)}, v, end)
+		links = g.descend(links, api.ChainEntry{Cycle: v.waiting, Unsure: unsure(v)}, v, end)
 	}
 	return links, 0
 }
 
-func (g graph) descend(links []api.Link, link api.Link, v *vertex, end int) []api.Link {
+func (g graph) descend(links []api.ChainEntry, link api.ChainEntry, v *vertex, end int) []api.ChainEntry {
 	link.Txn, link.Behind, link.Repeat = v.txn, v.behind, v.listed
 	at := len(links)
 	if links = append(links, link); v.listed {
@@ -177,7 +177,7 @@ func (g graph) descend(links []api.Link, link api.Link, v *vertex, end int) []ap
 	links[at].Omitted = v.direct()
 	for i := 0; i < len(v.waits) && len(links) < end; i++ {
 		links[at].Omitted--
-		links = g.descend(links, api.Link{Depth: link.Depth + 1, Wait: &v.waits[i]}, g[v.waits[i].Waiter.ID], end)
+		links = g.descend(links, api.ChainEntry{Depth: link.Depth + 1, Wait: &v.waits[i]}, g[v.waits[i].Waiter.ID], end)
 	}
 	return links
 }

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/placement/record"
 )
 
-// As in package placement.
 const (
-	nodeLease  = 3 * time.Second
-	renewEvery = 400 * time.Millisecond
+	nodeLease  = record.Lease
+	renewEvery = 400 * time.Millisecond // as in package placement, which needs etcd
 )
 
 // etcd stands for the coordinators and their controller: a store that is always right, and not always there.
