@@ -12,6 +12,7 @@ import (
 const (
 	ordinaryLease = 1500 * ms
 	cycleBound    = 2 * time.Second
+	leastListed   = 20 // of a cycle that is too long to be listed whole
 )
 
 func leaseOf(long bool) time.Duration {
@@ -168,5 +169,6 @@ func possible(victim *claim, byTxn map[string][]*claim) bool {
 			return false
 		}
 	}
-	return len(victim.Cycle) >= 2 && victim.Cycle[0][0] == victim.Txn && from <= to
+	whole := victim.Unlisted == 0 || victim.Unlisted > 0 && len(victim.Cycle) >= leastListed
+	return whole && len(victim.Cycle) >= 2 && victim.Cycle[0][0] == victim.Txn && from <= to
 }

@@ -143,10 +143,28 @@ func TestWhenANodeIsTakenForDead(t *testing.T) {
 		{"broken", "only before and after", []*event{timeout, dial("a", 99, 101, ""), dial("a", 300, 700, "")}},
 		{"broken", "only to another node", []*event{timeout, dial("b", 300, 301, "")}},
 		{"broken", "nobody does", []*event{timeout, dial("a", 50, 550, "i/o timeout")}},
+		{"broken", "it was refused late", []*event{dial("a", 100, 600, "connection refused"), dial("a", 300, 301, "")}},
 		{"broken", "it was refused", []*event{dial("a", 100, 400, "connection refused"), dial("a", 300, 301, "")}},
 	} {
 		if got := verdict(t, "no node dies unasked", c.dials...); got != c.want {
 			t.Errorf("%s: %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAShortCycleMustBeListedWhole(t *testing.T) {
+	for unlisted, want := range []string{"held", "broken"} {
+		victim := member("a-1", 0, 20, "deadlock")
+		victim[1].Cycle, victim[1].Unlisted = [][2]string{{"a-1", "b-1"}, {"b-1", "a-1"}}, unlisted
+		other := member("b-1", 1, 30, "")
+		if unlisted > 0 { // B waits for a third, who waits for nobody
+			victim[1].Cycle[1][1], other[1].Keys, other[1].Got = "c-1", of(2), of(2)
+			third := *other[0]
+			third.Txn, third.Keys, third.Got = "c-1", of(2), of(2)
+			other = append(other, &third)
+		}
+		if got := verdict(t, "victim on a real cycle", append(victim, other...)...); got != want {
+			t.Errorf("with %d unlisted: %s, want %s", unlisted, got, want)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -38,7 +39,9 @@ func (r *recorder) watchNodes(addrs []string) (stop func()) {
 func (j *court) judgeNodes(dials []*event) {
 	for _, e := range dials {
 		up := e.Err == "" || during(j.faults, e.From, e.To, func(f *event) bool { return slices.Contains(f.Down, e.Note) })
-		gotThrough := func(o *event) bool { return o.Note == e.Note && o.Err == "" && e.From < o.From && o.To < e.To }
+		gotThrough := func(o *event) bool {
+			return strings.HasSuffix(e.Err, "timeout") && o.Note == e.Note && o.Err == "" && e.From < o.From && o.To < e.To
+		}
 		timedOut := e.To-e.From >= 500*ms
 		j.excusable("no node dies unasked", up, !up && timedOut && (j.stalled(e.From, e.To, 300*ms) || slices.ContainsFunc(dials, gotThrough)), e)
 	}
