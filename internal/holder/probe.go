@@ -177,13 +177,15 @@ func (h *Holder) tendWaits(t *Txn) {
 // awaits elsewhere, and what it weighs now. A weight that keeps changing is sent once a tick.
 func (h *Holder) fork(t *Txn) {
 	weight, soon := h.weight(t), h.now.Sub(t.forked) < TickEvery/2
-	moving := t.onTheMove(h.now)
+	scoutsToo := t.reweighsScouts(h.now)
 	for _, st := range t.stakes {
 		switch {
 		case slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && !r.forked }):
 		case !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.locked != weight }):
 			continue
-		case soon || moving && !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.scout == nil }):
+		case !scoutsToo && !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.scout == nil }):
+			continue
+		case soon:
 			h.watch(t)
 			continue
 		}

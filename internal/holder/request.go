@@ -103,10 +103,10 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		r.admit()
 	}
 	h.ask(r)
-	if t.mayWaitTwice() {
+	if len(t.calls) > 1 {
 		t.changed = true
 		h.watch(t)
-	} else if !r.alone && c.hasShardsAhead() {
+	} else if len(c.scouts) > 0 || !r.alone && c.hasShardsAhead() {
 		h.watch(t)
 	}
 }
@@ -127,7 +127,7 @@ func (h *Holder) resend(r *request) {
 		r.call.next = r.call.firstPart()
 	}
 	h.sendRequest(r)
-	if t := r.stake.txn; r.waits() && t.mayWaitTwice() {
+	if t := r.stake.txn; r.waits() && t.mayWaitTwice() && r.scout == nil {
 		r.forked, t.changed = false, true
 		h.watch(t)
 	}

@@ -16,11 +16,11 @@ const scoutAfter = 250 * time.Millisecond
 // One call can have a scout for every shard, and all who stand behind one holder fall due together. So scouts leave a few
 // at a time, and only so many are out, since a new connection or a common deadline moves them all at once.
 const (
-	scoutsPerTick = 512
+	scoutsPerTick = 256
 	keysPerScout  = 64 // so many keys count as another
 	strainedCost  = 16 // at an owner that is behind
 	// Only transactions that are known to block someone may go beyond the first.
-	usualScouts, mostScouts = 4096, 32768
+	usualScouts, mostScouts = 1024, 8192
 )
 
 // scouting has the transactions whose scouts wait their turn.
@@ -55,6 +55,10 @@ func (h *Holder) planScouts(t *Txn) {
 
 // hurryScouts is for a transaction that blocks someone. A cycle with any edge that an owner knows has such a member.
 func (h *Holder) hurryScouts(t *Txn) {
+	if slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.scouts) > 0 }) {
+		t.blocking = h.now.Add(nudgeGap)
+		h.watch(t)
+	}
 	if !t.urgent && t.owesScouts() != nil {
 		t.urgent, h.scouting.urgent = true, append(h.scouting.urgent, t)
 	}
@@ -90,15 +94,15 @@ func (h *Holder) sendScouts() {
 		}
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
-		strained := to.bound && h.now < to.link.window.strained
-		if !urgent && (strained || s.out >= usualScouts) {
+		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
+		if !urgent && (strained || s.out >= usualScouts && len(c.scouts) == 0) {
 			*line = append((*line)[1:], t)
 			continue
 		}
 		if turns -= p.keys / keysPerScout; strained {
 			turns -= strainedCost
 		}
-		c.unscouted, t.changed = c.unscouted[1:], true
+		c.unscouted = c.unscouted[1:]
 		h.scout(c, p)
 		if h.watch(t); turns <= 1 {
 			*line = append((*line)[1:], t) // or a huge call would hold up all the others
@@ -134,7 +138,7 @@ func (h *Holder) recallScouts(c *Call, upTo int) {
 		switch {
 		case s.part.shard > upTo:
 			return false
-		case s.sent:
+		case s.sent && s.stake.txn.err != errReleased: // or its release follows at once
 			h.withdraw(&s.request)
 		default:
 			s.remove()
@@ -155,10 +159,10 @@ func (h *Holder) scoutAnswered(s *scout, reply *wire.Reply) {
 	}
 }
 
-// onTheMove reports whether t has scouts out for a call that has just come to a shard. Telling them all its weight
-// at each would cost the square of its shards. Meanwhile it may outgrow a verdict.
-func (t *Txn) onTheMove(now clock.Time) bool {
-	return slices.ContainsFunc(t.calls, func(c *Call) bool {
+// reweighsScouts reports whether t is to tell its scouts' owners what it weighs now. At each shard that its call comes to,
+// that would cost the square of their number. So it waits until it blocks someone and stands still, as on a cycle.
+func (t *Txn) reweighsScouts(now clock.Time) bool {
+	return now < t.blocking && !slices.ContainsFunc(t.calls, func(c *Call) bool {
 		return len(c.scouts) > 0 && (len(c.requests) == 0 || now.Sub(c.requests[0].since) < scoutAfter)
 	})
 }

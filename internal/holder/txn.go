@@ -34,13 +34,14 @@ type Txn struct {
 
 	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
 
-	watched bool
-	changed bool // it gained a lock or a call while another call was out, which can close a cycle
-	tracker *deadlock.Tracker
-	inLine  bool // it is in probing.nudged
-	urgent  bool // it is in scouting.urgent
-	pin     *pin
-	forked  clock.Time // when owners were last sent a FORK
+	watched  bool
+	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
+	tracker  *deadlock.Tracker
+	inLine   bool       // it is in probing.nudged
+	urgent   bool       // it is in scouting.urgent
+	blocking clock.Time // until when it is taken to block someone, if it has scouts
+	pin      *pin
+	forked   clock.Time // when owners were last sent a FORK
 
 	// Most transactions' lists fit here.
 	stakeList [3]*stake

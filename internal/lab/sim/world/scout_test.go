@@ -58,6 +58,18 @@ func TestScoutsDoNotBuryTheOwners(t *testing.T) {
 	}
 }
 
+func TestScoutsThatAreAllTakenBackAtOnceCostNoLease(t *testing.T) {
+	o, bystander := newJam(16, 3000)
+	for _, n := range o.Nodes {
+		n.Cost /= 2
+	}
+	o.run(3 * time.Second)
+	bystander.release()
+	if o.run(3 * time.Second); o.aborted > 0 {
+		t.Error(o)
+	}
+}
+
 func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
 	o, _ := newJam(1, 3000)
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
