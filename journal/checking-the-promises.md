@@ -229,8 +229,7 @@ Each promise was broken in at least 99, and **no history lost a verdict**, if th
 | 398db8d, fc83e8c, 4ac328f, the window's test | It follows the new sizes. Its bound on growth went from 4 times to 16, and back to 4. It no longer reached the least size; a test for that is added (482a344). |
 | 607794b, ec1b42c, ec6fb86 | Only read. New signatures, and one test moved with its assertion. |
 
-**So three failures on a starved machine are not cured:** a thousand hand-overs that took over 10 s, a client that lost its lease while it sent megabytes of keys, and a cluster that did not form beside another's traffic. Their causes were not established.
-On four cores and under a load of 21 on 32, the ring took 0.4 s, the chain 1.6 s and the large calls 2.4 s, once each. The restored fault test was not run in this reading.
+The three failures were later traced to their causes: see [a starved machine](a-starved-machine.md), which also says what is not cured.
 
 ## An overloaded owner
 
