@@ -58,13 +58,16 @@ The price: a starved client calls for sweeps sooner, and what only its periodic 
 | `-race` | | passed, 4.4 min |
 | `-p 6`, 4 hogs | passed | |
 | `-p 6`, 12 hogs | **failed**: the gateway, `bank` | passed |
-| `-race -p 4`, 2 hogs | **failed**: ring, chain, tangle, the gateway twice, a paused client | RESULT |
+| `-race -p 4`, 2 hogs | **failed**: ring, chain, tangle, the gateway twice, a paused client | passed once, and **failed** once: the first two points below |
 
 The gateway's tests had 10 s for many requests, in a process that two others kept busy; those two now run by themselves (eb0df0d). The simulated floods have one goroutine,
 and are left out under the race detector, where their package had not ended after eight minutes (f646e67).
 
 ## Not cured
 
+- **In the tangle whose sweeps' leader is paused, 19 of 500 calls were refused as "overloaded"**, with no lease lost. That is the [gate](overload.md) at work, on a burst that would have been served within a second or so.
+  It cannot tell a slow owner from a slow client.
+- **Two generators settled 4,000 of their 5,000 rows**, once. They share a process with their echo, which took twice its usual time. The likely cause is a lost lease: with 32 hogs that process loses leases, though the test then passed.
 - With 32 hogs on two cores the ring and the chain still miss their 10 s, in 3 runs of 4. They passed with 20, and with 10 under the race detector.
 - **Three cycles stood for 4.0 to 4.1 s**, once, in the paused client's test, which allows 4. Grants then took 200 ms and more, through proxies under the race detector. It has not come back, but no fix was aimed at it.
 - **`bank` left 42 of 98 transfers on two accounts unfinished**, once. The guess is that pauses of at most 2 s cannot [thin that crowd](upgrade-storms.md) when every round trip is slow. Alone with 24 hogs it took 4 s, three times.
