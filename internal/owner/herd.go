@@ -30,6 +30,9 @@ type pace struct {
 // those who wait may be on a cycle through it, and its lease has left little of the 2 s.
 func (o *Owner) gatherHerd(rec *record) {
 	s, spread := rec.shard, min(o.now.Sub(rec.began)/herdSpeedup, longestSpread)
+	if s.locks.HasHerd() && spread < longestSpread/herdSpeedup {
+		return // its few waiters could only keep their time by hurrying all those ahead of them
+	}
 	if s.waiting < 2 || spread < herdStep || !s.locks.Gather(rec.locks) {
 		return
 	}

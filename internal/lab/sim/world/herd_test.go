@@ -123,3 +123,20 @@ func TestOneOfAHerdDoesNotKeepAFreeKeyFromThoseWhoCannotWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortRangeThatEndsMeanwhileDoesNotStampedeAHerd(t *testing.T) {
+	h := newHerd(20_000, 8*time.Second)
+	for i := range 2000 {
+		h.After(h.Between(0, 200*time.Millisecond), func() { h.timed(-1 - i) })
+	}
+	h.settlement.release()
+	short, c := h.begin(h.Clients[1]), new(holder.Call)
+	short.start(c, c.SetRange(64, keyspace.Table(h.slow), keyspace.Exclusive, keyspace.Int(2e6), keyspace.Int(3e6)), func(error) {})
+	h.run(5 * time.Millisecond)
+	h.timed(2e6)
+	h.run(5 * time.Millisecond)
+	short.release()
+	if h.run(time.Second); h.done != 2001 || h.slowest > 10*time.Millisecond {
+		t.Errorf("%d done, the slowest in %v", h.done, h.slowest)
+	}
+}
