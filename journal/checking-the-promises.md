@@ -387,3 +387,19 @@ They play no scenes, and gRPC is not tried. `--restore` adds a fault: every node
 
 **The bug.** A restored cluster granted at once, 0.9 s after the old nodes were killed, while their clients trusted their locks for 1.95 s (rules 1 and 18). Fences did rise. A restored cluster now waits out a node's lease before it places a shard.
 The new lie `long-trust` went unseen at first, because one process at a time had all the idle holders' keys. Since ede3c16 they are spread, and all 17 lies are caught; only the last run is later.
+
+## A reading of those changes
+
+By someone who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| 883b95f, a silent client's holds | Only read. Looser only where rules 12 and 15 let a lease end the cycle, and another client that is stuck still counts; stricter for long leases. As before, "several" and a stall of the audit's own excuse a cycle of any length. |
+| 8fd31fa, "overloaded" | Only read. Stricter. Which shards a node has is learnt from its refusals, so one that named the flooded node for another's shard would pass. |
+| 6d716e1, a dial that timed out | Sound for timeouts. **Too wide in one point**: it went by the 500 ms and not by the error, so a late refusal was excused too. Tightened in 3f8c9c5. |
+| eb61f66, TLS, the API and restores | Go clients are judged as before, and nothing excuses exclusion. **Too wide in one point**: an API victim that said its cycle was longer than listed need not close it, so a chain of two passed as a cycle. Since 3f8c9c5 only a list of 20 or more may be cut short. |
+| ede3c16, the idle API holders | Only read. It changes that option's load, but so as to catch a lie, and not after a failure. No check changed. |
+| 514c8c7, scouts in the simulator | As strict: a scout's edge excuses no missed wake-up. With scouts that are never taken back, 12,000 seeds give 90 violations. It reads waits off the owners, so it cannot see a scout that is never sent, nor [too many](scouts.md#too-many-at-once). |
+| 379ff0b, two calls at once | Stricter: the owner must do 0.53 of its capacity, not 0.36, under the same load. |
+| eb0df0d, two of the gateway's tests | Only read. Neither is a fault test, and their loads, limits and expectations are the same. Their neighbours no longer run under their load. |
+| 2691a6f, the proxy | Only read. As strict: a connection is missed only by readings that began after it was seen, and a socket's number is not soon used again. |

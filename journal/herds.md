@@ -29,6 +29,13 @@ Three seconds would be gentler still. But a call that has not been looked at has
 A transaction with no range and under 1,000 keys is not paced, for it may be handing over a hot key. Past that it is (0be594a): behind 9,000 exact keys the p99.9 went from 20 ms (one run) to 2.1 to 2.6 (three).
 A sharded table's settlement has few keys in each shard, and is not paced.
 
+**Four faults that a second reader found,** each now with a test (the first three since cd058df):
+
+- A dead client's waiters were paced too, after its lease had taken 1.5 s, so one on a cycle through it waited for over 2 s. They now go at once.
+- A call of the herd kept its window while another range had come to block it, so `TryLock` and `LockAvailable` were denied a free key (rule 10). They now have it looked at first.
+- A large waiting call was looked at again for each newcomer behind it: 999 times for 999, and now once.
+- A range held for 10 ms in the same shard lent the herd its own pace, and bystanders waited 261 ms. Beside a herd, the waiters of whoever ran for under a second now go at once.
+
 ## What else a crowd of waiters costs
 
 Four times a second an owner lists who blocks anyone. With 16,000 waiting in a table, each holding 8 keys there, that was milliseconds under the mutex. Bystanders' p99 in ms, on 8 busy cores, with the generator changed to make such waiters:
