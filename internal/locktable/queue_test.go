@@ -224,3 +224,20 @@ func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
 		t.Errorf("it was looked at %d times", looks)
 	}
 }
+
+func TestAScoutThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	txn := r.Begin()
+	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(1)}, Scout: true}))
+	r.want(Granted, r.Lock(txn, &Request{ID: 2, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(2)}}))
+	_, state := r.Export()
+	var status Status
+	var err error
+	r.config.Done = func(_ *Txn, _ uint64, res Result) { status = res.Status }
+	if r.Shard, _, err = Import(r.config, state); err != nil {
+		t.Fatal(err)
+	}
+	if r.drain(); status != OverLimit {
+		t.Error("it was not refused")
+	}
+}

@@ -256,7 +256,9 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		c.stops = stops
 	}
 	if s.enqueue(c); c.scout {
-		s.post(c, &a, p)
+		if s.post(c, &a, p); p.limit != 0 {
+			s.wake(c) // to be refused
+		}
 	} else {
 		s.park(c, &a, p, c.obstacle(p.need))
 	}
