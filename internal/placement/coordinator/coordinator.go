@@ -8,6 +8,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -186,10 +187,10 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
+const stepLimit = 1500 * time.Millisecond
+
 // step takes the next step towards what the roster says, and reports whether none is left.
 func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
-	defer cancel()
 	k.stopIfRemoved(ctx)
 	seat, wanted := k.Seat(), roster.Has(k.cfg.Self.Addr)
 	retiring := slices.Contains(roster.Retiring, k.cfg.Self)
@@ -198,6 +199,10 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 		return true, nil
 	case !seat.Running:
 		return k.rejoin(ctx, roster)
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepLimit)
+	defer cancel()
+	switch {
 	case len(k.suspect) > 0:
 		if err = k.cfg.Store.Remove(ctx, k.suspect[0]); err == nil {
 			k.suspect = k.suspect[1:]
@@ -213,17 +218,13 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 
 // rejoin is the step of a node whose member is not running.
 func (k *Keeper) rejoin(ctx context.Context, roster record.Roster) (settled bool, err error) {
-	patience := 300 * time.Millisecond
-	if k.lonely == 0 {
-		k.lonely, patience = clock.Now(), 600*time.Millisecond // time for other coordinators to greet this node
-	}
-	ask, cancel := context.WithTimeout(ctx, patience)
-	members, err := k.cfg.Store.Members(ask)
-	cancel()
-	if err != nil {
-		return false, k.resume(context.WithoutCancel(ctx))
+	members, err := k.seekQuorum(ctx)
+	if err != nil || k.running() != nil {
+		return false, err
 	}
 	k.lonely = 0
+	ctx, cancel := context.WithTimeout(ctx, stepLimit)
+	defer cancel()
 	// The disk is kept for as long as its member counts towards a quorum.
 	if i := slices.IndexFunc(members, func(m store.Member) bool { return m.Peer == k.cfg.Self.Peer }); i >= 0 {
 		k.cfg.Log.Info("a quorum lives without this node: giving up its old etcd member")
@@ -233,6 +234,27 @@ func (k *Keeper) rejoin(ctx context.Context, roster record.Roster) (settled bool
 		return err == nil, err
 	}
 	return false, k.join(ctx, members)
+}
+
+// seekQuorum returns etcd's members if a quorum answers. Meanwhile it may start this node's member from its disk.
+// The two go on side by side, since a silent node holds up each.
+func (k *Keeper) seekQuorum(ctx context.Context) (members []store.Member, err error) {
+	k.lonely = cmp.Or(k.lonely, clock.Now())
+	ctx, cancel := context.WithTimeout(ctx, stepLimit)
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		defer cancel()
+		members, err = k.cfg.Store.Members(ctx)
+	})
+	why := store.ErrNoQuorum
+	for why != nil && clock.Sleep(ctx, 100*time.Millisecond) == nil {
+		why = k.resume(ctx)
+	}
+	cancel()
+	if asking.Wait(); err != nil {
+		return nil, why
+	}
+	return members, nil
 }
 
 // join starts a new member, as a learner.
@@ -263,12 +285,15 @@ func (k *Keeper) resume(ctx context.Context) error {
 	waited := clock.Now().Sub(k.lonely)
 	v := mayResume(seat, others, all, waited)
 	if lost := lostPartner(seat, others); lost != 0 && all && waited > doubt {
-		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")
 		v = verdict{start: true, lost: lost}
 	}
 	// This may be a copy from before others voted, and they may be serving out of reach.
-	if !v.start || seat.Alone() && (!all || len(others) == 0 && waited < listen) {
+	unsure := seat.Alone() && (!all || len(others) == 0 && waited < listen)
+	if !v.start || unsure || waited < greeted || ctx.Err() != nil {
 		return errors.New("no quorum, and it may not start from its disk yet")
+	}
+	if v.lost != 0 {
+		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")
 	}
 	k.cfg.Log.Warn("no quorum without this node: starting etcd from its disk", "absent_voters", len(v.absent))
 	k.cfg.Resuming()

@@ -15,6 +15,8 @@ const (
 	// stuck is how long the others wait for the freshest majority, which can fail to be a quorum
 	// if the members were changing when they stopped.
 	stuck = 20 * time.Second
+	// greeted is how long any member waits, so that other coordinators have time to greet its node.
+	greeted = 600 * time.Millisecond
 	// listen is how long the only voter waits, if it knows of nobody, for a greeting from a cluster that has outgrown its disk.
 	listen = 1500 * time.Millisecond
 )
