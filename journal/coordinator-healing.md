@@ -20,7 +20,7 @@ Somebody must use a disk. The coordinators tell each other where their logs end,
 - If one more than a majority report (all of three, four of five), **only the freshest majority start**. A leader needs all their votes, which raft gives only to
   the freshest log, and that has every committed entry even if one disk went back. The others then join as learners.
 - A bare majority cannot prove that. Waiting for ever would be safe, but then a power cut that kills one machine of three stops the ledger until someone
-  wakes up. We wait 6 s, longer than any lease, then start, and remove the absent voters before they can return with a different history.
+  wakes up. We wait 6 s, longer than any lease, then start, and remove the absent voters before they can return with a different history. If every node has answered, [the wait is shorter](#what-the-six-seconds-are-for).
 
 In that last case an old disk *and* the loss of the only other copy can still forget changes. Three things limit the harm. A node opens a shard only after one
 of its own renewals follows the record in the log, and a renewal fails if etcd has forgotten the one before: so whoever acted on a forgotten record drops everything.
@@ -147,11 +147,45 @@ Seeds 4, 6 and 10 add `terminate-node,drain-node`. "Kills" are the first four ki
 | all | 3 | 0.7 s | 6 | **stopped for good**, as above, and was ended without a verdict; passed with ec1b42c |
 | all | 3, 4 | 0.7 s | 3, 5 | **a minute without healing**, before and after ec1b42c |
 | kills | 3 | 1.5 s | 7 | **the same** |
-| kills | 7 | 0.7 s | 9 | **the same**, three times. In the second, beside the test suite, the harness itself stood still for two minutes; why is not known |
+| kills | 7 | 0.7 s | 9 | **the same**, three times. In the second, beside the test suite, the harness itself stood still for two minutes ([probably on the disk](#what-the-six-seconds-are-for)) |
 | kills | 7 | 1.8 s | 13 | **four cycles stood just over 2 s** while the test suite ran on the same cores; passed without it |
 
 "A minute without healing" is the harness's limit for a node that lost its disk to be ready again. Each of those clusters healed when the faults eased, one only after the 20 s that members wait when the freshest majority is no quorum.
 Once a quorum is lost and a disk is empty, the rest are a bare majority and wait 6 s, and every kill starts that wait again. With seeds 3 and 5 the two were never both up and in touch for 6 s of that minute; with seed 7 twice, for about 7 s.
-The wait protects leases, so we kept it, and those runs still fail.
+We first kept the wait as it was; [the next section](#what-the-six-seconds-are-for) shortens it.
 
 Seeds 7 and 9 also found a mistake in the harness. It could not copy the folder of a node that was killed before it had made one, left the node down, and reported that it had ended by itself.
+
+## What the six seconds are for
+
+The wait did two jobs. It gave a silent voter time to report a longer log. And it outlasted any lease whose renewal the bare majority might have forgotten. Once *every* node of the roster has answered, no longer log will come, and only the second job is left.
+
+A renewal that is still trusted was sent in the last 3 s, and a majority of the voters took it. A disk is lost or swapped only between processes. So if fewer than a majority of the nodes have started in the last 3.3 s, one that took the renewal
+has run ever since and still has it. That one has answered, and a leader of a bare majority needs its vote. Each seat now says how long its process has run, and an empty node counts too.
+
+1. *Wait 3 s, not 6.* Every kill would still start it again, and a silent voter would get less time.
+2. *Pass on how long others have been without a quorum.* That proves nothing: the node that says so may have been cut off from a quorum.
+3. *Start etcd at once, and let only the granting wait.* Every renewal would need to know of the start, and the 3 s would come after the quorum is back, instead of passing while it is away.
+4. *Count the nodes that have just started.* Chosen (e273e6e), and the only one built. With a silent node, and for one of two voters going on alone, the 6 s remain.
+
+With that alone seeds 3 and 5 still failed, and no longer for any wait: they had two voters, both needed, and missed gaps between faults by tenths of a second. So two more delays went.
+A learner that [missed its own announcement](#the-six-second-rejoin) is now known by listing itself, after 40 ms at most and not 300 (`-bench Rejoin`, 60 times each: the median went from 0.67 to 0.62 s, the worst from 1.7 to 0.95 s).
+And a node asks for a quorum and for the seats side by side, so that a silent node delays its start to 0.6 s and not 1.1 (a2e49c3). The runs are too few to show that this last one helps.
+
+The same seeds and faults as above, four at a time on eight cores. Seed 7 has 200 faults. No node crashed, and no lock, fence or loss was wrong.
+
+| runs that passed | seed 3 | 5 | 7 | 9 | 1, 4 and 6 |
+| --- | --- | --- | --- | --- | --- |
+| the count of started nodes alone | **0 of 1** | **0 of 1** | 1 of 1 | 1 of 1 | |
+| e273e6e | 1 of 1 | **0 of 1** | 1 of 1 | 1 of 1 | |
+| e273e6e, under the trial limit below; no node took over a minute | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 |
+| a2e49c3 | **2 of 3** | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 |
+
+**Seed 3 still fails at times, and seed 5 may.** Their faults overlap so much that the verdict is partly luck. In a timed run of seed 3 the three nodes were never all up and in touch for more than 1.04 s, and from the 5th second to the 69th
+for no more than 0.6 s. An election waits 0.5 to 1 s, and a node without a disk needs both others. The run that failed did so in that minute.
+
+We tried another limit: the minute counts only if the node and a majority once had 3 s of peace, and 30 s of peace is the limit in any case. But under it the *old* system passed seed 3, with nodes that took 66 and 96 s. It is less strict, so the minute stays.
+In that one round the old system failed seed 5, and passed 7 and 9: those two did not always fail.
+
+**The harness that stood still.** Its timeline took 20 s and more for a line, while it went on reading its clients. Each line takes the lock of the cluster of processes, and a node's start holds that lock over an `exec` and two `fsync`s.
+The test suite was using the same disk, so we infer that the disk stalled. It was not reproduced, and nothing was changed.
