@@ -256,11 +256,12 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		c.stops = stops
 	}
 	if s.enqueue(c); c.scout {
-		if s.post(c, &a, p); p.limit != 0 {
-			s.wake(c) // to be refused
-		}
+		s.post(c, &a, p)
 	} else {
 		s.park(c, &a, p, c.obstacle(p.need))
+	}
+	if p.limit != 0 {
+		s.outdate(c) // it has no need worked out, and is to be refused
 	}
 	return nil
 }
