@@ -27,16 +27,18 @@ The new request made this version 2 of the protocol.
 **A wrong guess:** that this cost was small. All who stand behind one holder fall due together, and their scouts left in one tick, past the window and the gate. On a real node with three cores, one client made
 20,000 calls of 64 keys behind one holder. Without scouts nothing failed. With them the idle holder **lost its lease**, and 6,890 calls were refused.
 
-Now a client sends 256 a tick, and none to an owner that is behind, and begins no more calls' scouts once 1,024 are out. A transaction that is nudged goes first, also to such an owner, and may go on to 8,192: a cycle with any edge that an owner knows has such a member.
+Now a client sends at most 256 a tick, and none to an owner that is behind, and begins no more calls' scouts once 1,024 are out. A transaction that is nudged goes first, also to such an owner, and may go on to 8,192: a cycle with any edge that an owner knows has such a member.
 The same run then failed nothing. A first version (5222bfd) allowed four times as many, and told each scout's owner of every grant by a probe. It lost leases when the calls moved on, or were released together.
 
 In simulation, 3,000 such calls at 16 owners where a message costs 100 µs; transactions aborted once the holder lets go:
 
-| clients | no scouts | 5222bfd | 73a801b |
-| --- | --- | --- | --- |
-| 1 | 0 | 0 | 0 |
-| 16 | 0 | 3,000 | 0 |
-| 200 | 0 | 3, and an idle holder | **2,834** |
+| clients | no scouts | 5222bfd | 73a801b | with the owner's cap |
+| --- | --- | --- | --- | --- |
+| 16 | 0 | 3,000 | 0 | 0 |
+| 200 | 0 | 3, and an idle holder | **2,834** | **2** |
 
-**The last row is not cured**, since the caps are each client's own. Making a call stop at the gate though its scout had been there did not help (2,169), and was not kept. An owner's own cap was not built.
-A real node is far faster: with 200 clients and 20,000 such calls it lost no lease in two runs, and refused 14,134 and 15,062 calls as overloaded, against 18,316 and 18,678 without scouts.
+No cap of a client's own can know of 199 others. Making a call stop at the gate though its scout had been there did not help (2,169). So an owner now keeps only 256 scouts of transactions that block nobody; with 1,024 there were 11 to 256 aborts, by variant.
+A refused scout leaves nothing behind, and its client tries again after a second. Refusals alone made it worse at first, since each freed room for another: such scouts now leave at 8 a tick.
+The two that remain went away when the clients had connected beforehand; there a new connection costs an owner 2 ms.
+
+A real node is far faster: at 73a801b, with 200 clients and 20,000 such calls it lost no lease in two runs, and refused 14,134 and 15,062 calls as overloaded, against 18,316 and 18,678 without scouts.

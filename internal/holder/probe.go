@@ -180,7 +180,7 @@ func (h *Holder) fork(t *Txn) {
 	scoutsToo := t.reweighsScouts(h.now)
 	for _, st := range t.stakes {
 		switch {
-		case slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && !r.forked }):
+		case len(t.calls) > 1 && slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && !r.forked }):
 		case !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.locked != weight }):
 			continue
 		case !scoutsToo && !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.scout == nil }):

@@ -127,7 +127,7 @@ func (h *Holder) resend(r *request) {
 		r.call.next = r.call.firstPart()
 	}
 	h.sendRequest(r)
-	if t := r.stake.txn; r.waits() && t.mayWaitTwice() && r.scout == nil {
+	if t := r.stake.txn; r.waits() && len(t.calls) > 1 && r.scout == nil {
 		r.forked, t.changed = false, true
 		h.watch(t)
 	}
@@ -278,7 +278,7 @@ func (h *Holder) finish(c *Call, err error) {
 			t.tracker.Rest()
 		}
 	}
-	c.Err, c.txn, c.census, c.unscouted, t.idleSince = err, nil, nil, nil, 0
+	c.Err, c.txn, c.census, c.unscouted, c.refused, t.idleSince = err, nil, nil, nil, nil, 0
 	h.env.Finished(c)
 	h.startCensus(t)
 }

@@ -17,8 +17,11 @@ const scoutAfter = 250 * time.Millisecond
 // at a time, and only so many are out, since a new connection or a common deadline moves them all at once.
 const (
 	scoutsPerTick = 256
-	keysPerScout  = 64 // so many keys count as another
-	strainedCost  = 16 // at an owner that is behind
+	// Hundreds of clients may begin at once, so those that are not urgent go more slowly, and stop for a while when one is refused.
+	calmPerTick  = 8
+	refusalPause = time.Second
+	keysPerScout = 64 // so many keys count as another
+	strainedCost = 16 // at an owner that is behind
 	// Only transactions that are known to block someone may go beyond the first.
 	usualScouts, mostScouts = 1024, 8192
 )
@@ -27,16 +30,12 @@ const (
 type scouting struct {
 	urgent, others []*Txn
 	out            int
+	refused        clock.Time // when one last was
 }
 
 // hasShardsAhead reports whether c may yet wait at a shard that knows nothing of it.
 func (c *Call) hasShardsAhead() bool {
 	return c.op == wire.Op_LOCK && !c.noWait && !c.scouted && c.next < len(c.parts) && c.parts[c.next].shard != c.parts[len(c.parts)-1].shard
-}
-
-// mayWaitTwice reports whether t can be waiting in several places.
-func (t *Txn) mayWaitTwice() bool {
-	return len(t.calls) > 1 || len(t.calls) == 1 && len(t.calls[0].scouts) > 0
 }
 
 // planScouts puts t in line once a call of it has waited long enough.
@@ -67,6 +66,9 @@ func (h *Holder) hurryScouts(t *Txn) {
 // owesScouts returns a call whose unscouted parts begin with one that is still ahead of it, or nil.
 func (t *Txn) owesScouts() *Call {
 	for _, c := range t.calls {
+		if len(c.unscouted) == 0 {
+			c.unscouted, c.refused = c.refused, nil
+		}
 		withdrawn := len(c.requests) > 0 && c.requests[0].op == wire.Op_WITHDRAW
 		for ; len(c.unscouted) > 0; c.unscouted = c.unscouted[1:] {
 			if !withdrawn && c.unscouted[0].shard > c.parts[c.next].shard {
@@ -79,7 +81,7 @@ func (t *Txn) owesScouts() *Call {
 
 // sendScouts sends one tick's worth.
 func (h *Holder) sendScouts() {
-	for s, turns := &h.scouting, scoutsPerTick; turns > 0; turns-- {
+	for s, turns, calm := &h.scouting, scoutsPerTick, calmPerTick; turns > 0; turns-- {
 		line, urgent := &s.others, len(s.urgent) > 0 && s.out < mostScouts
 		if urgent {
 			line = &s.urgent
@@ -95,6 +97,9 @@ func (h *Holder) sendScouts() {
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
 		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
+		if !urgent && (calm == 0 || h.now.Sub(s.refused) < refusalPause) {
+			return
+		}
 		if !urgent && (strained || s.out >= usualScouts && len(c.scouts) == 0) {
 			*line = append((*line)[1:], t)
 			continue
@@ -102,7 +107,9 @@ func (h *Holder) sendScouts() {
 		if turns -= p.keys / keysPerScout; strained {
 			turns -= strainedCost
 		}
-		c.unscouted = c.unscouted[1:]
+		if c.unscouted = c.unscouted[1:]; !urgent {
+			calm--
+		}
 		h.scout(c, p)
 		if h.watch(t); turns <= 1 {
 			*line = append((*line)[1:], t) // or a huge call would hold up all the others
@@ -129,7 +136,7 @@ func (h *Holder) scout(c *Call, p part) {
 func (s *scout) fillIn(out *wire.Request) {
 	c := s.of
 	out.Table, out.Mode, out.Level, out.Label = uint64(c.table), uint32(c.mode), c.level, c.txn.Label
-	out.Keys = c.packed[s.part.start:s.part.end]
+	out.Keys, out.Blocks = c.packed[s.part.start:s.part.end], c.txn.urgent
 }
 
 // recallScouts takes back those of c up to the given shard.
@@ -148,14 +155,23 @@ func (h *Holder) recallScouts(c *Call, upTo int) {
 	})
 }
 
-// scoutAnswered handles a verdict or a refusal. What an owner refuses a scout it will refuse the call, or else the call waits there itself.
+// scoutAnswered handles a verdict or a refusal. If the keys pass a limit, the call will be told so itself.
 func (h *Holder) scoutAnswered(s *scout, reply *wire.Reply) {
 	c := s.of
 	s.remove()
 	c.scouts = slices.DeleteFunc(c.scouts, func(o *scout) bool { return o == s })
 	h.scouting.out--
-	if reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe) {
+	switch st := s.stake; {
+	case reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe):
 		h.scout(c, s.part)
+	case reply.Status == wire.Status_OVER_MEMORY:
+		c.refused, h.scouting.refused = append(c.refused, s.part), h.now
+		if len(c.refused) == 1 {
+			h.scouting.others = append(h.scouting.others, c.txn)
+		}
+		if reply.Tenure == 0 && st.tenure == 0 && len(st.requests) == 0 {
+			h.removeStake(st) // nothing is there to release, and the call must stop at that gate like any other
+		}
 	}
 }
 

@@ -18,6 +18,14 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		o.send(l, reply)
 		return
 	}
+	if o.refusesScout(rec, r) {
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
+		if rec != nil {
+			reply.Tenure = rec.tenure
+		}
+		o.send(l, reply)
+		return
+	}
 	s.calls++
 	o.counts.Calls++
 	if rec == nil && len(l.client.records) >= o.config.MaxTxns {
@@ -102,7 +110,8 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link, w.scout = l, req.Scout // asked again after a reconnect or a move: it keeps its place
+		o.markScout(w, req.Scout)
+		w.link = l // asked again after a reconnect or a move: it keeps its place
 		w.weigh(r)
 		o.seekCycles(rec, r)
 		return
@@ -119,7 +128,8 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.send(l, o.outcome(rec, req.ID, req.Table, result))
 		return
 	}
-	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l, scout: req.Scout})
+	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
+	o.markScout(&rec.waiting[len(rec.waiting)-1], req.Scout)
 	rec.shard.waiting++
 	rec.branched = false
 	if !req.Scout {
@@ -257,7 +267,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
 		o.counts.Refused++
 	case locktable.OverMemory:
-		reply.Status = wire.Status_OVER_MEMORY
+		reply.Status, reply.Tenure = wire.Status_OVER_MEMORY, rec.tenure
 		o.counts.Refused++
 	default:
 		reply.Status, reply.Text = wire.Status_INVALID, "a part of the call is out of order"

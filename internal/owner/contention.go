@@ -73,7 +73,11 @@ func (o *Owner) noteWait(rec *record, call uint64, table keyspace.Table) {
 
 // noteWaited takes what stopWaiting returned.
 func (o *Owner) noteWaited(rec *record, w waitingCall) {
-	if w.since == 0 || w.scout {
+	if w.scout {
+		o.scouts--
+		return
+	}
+	if w.since == 0 {
 		return
 	}
 	rec.lastCall = o.now

@@ -63,6 +63,7 @@ type Owner struct {
 	flow flow
 
 	allowances
+	scouts      int
 	probeCost   time.Duration
 	relay       *deadlock.Relay
 	newWaits    []newWait         // oldest first

@@ -92,6 +92,9 @@ func (o *Owner) release(rec *record) {
 func (o *Owner) forget(rec *record) {
 	s := rec.shard
 	s.waiting -= len(rec.waiting)
+	for i := range rec.waiting {
+		o.markScout(&rec.waiting[i], false)
+	}
 	last := len(s.records) - 1
 	s.records[rec.index], s.records[last].index = s.records[last], rec.index
 	s.records = slices.Delete(s.records, last, last+1)

@@ -296,8 +296,10 @@ type Request struct {
 	Locked   int64 `protobuf:"varint,28,opt,name=locked,proto3" json:"locked,omitempty"`
 	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
 	// The transaction holds locks in this shard.
-	Holds bool   `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
-	Hello *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
+	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
+	// SCOUT: the transaction is known to block someone.
+	Blocks bool   `protobuf:"varint,31,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Hello  *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
 	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -498,6 +500,13 @@ func (x *Request) GetHolds() bool {
 	return false
 }
 
+func (x *Request) GetBlocks() bool {
+	if x != nil {
+		return x.Blocks
+	}
+	return false
+}
+
 func (x *Request) GetHello() *Hello {
 	if x != nil {
 		return x.Hello
@@ -607,6 +616,7 @@ type Reply struct {
 	Status  Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
 	Fence   int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Names the owner's record of the transaction. A different one means that its locks were lost in between.
+	// With OVER_MEMORY, none means that there is no record.
 	Tenure int64 `protobuf:"fixed64,8,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// Entries retained in the table; for COUNT, the count; for OVER_LIMIT, the limit.
 	Entries uint64 `protobuf:"varint,9,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -1048,7 +1058,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xa3\x05\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xbb\x05\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1073,7 +1083,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bpriority\x18\x1b \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
 	"\x04born\x18\x1d \x01(\x10R\x04born\x12\x14\n" +
-	"\x05holds\x18\x1e \x01(\bR\x05holds\x12)\n" +
+	"\x05holds\x18\x1e \x01(\bR\x05holds\x12\x16\n" +
+	"\x06blocks\x18\x1f \x01(\bR\x06blocks\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +

@@ -59,19 +59,38 @@ func TestScoutsDoNotBuryTheOwners(t *testing.T) {
 }
 
 func TestScoutsThatAreAllTakenBackAtOnceCostNoLease(t *testing.T) {
-	o, bystander := newJam(16, 3000)
-	for _, n := range o.Nodes {
-		n.Cost /= 2
-	}
-	o.run(3 * time.Second)
-	bystander.release()
-	if o.run(3 * time.Second); o.aborted > 0 {
-		t.Error(o)
+	for _, clients := range []int{16, 200} {
+		o, bystander := newJam(clients, 3000)
+		for _, n := range o.Nodes {
+			n.Cost /= 2
+		}
+		o.run(3 * time.Second)
+		bystander.release()
+		if o.run(3 * time.Second); o.aborted > 0 {
+			t.Errorf("with %d clients: %v", clients, o)
+		}
 	}
 }
 
 func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
 	o, _ := newJam(1, 3000)
+	o.wantCycleAheadBroken(t)
+}
+
+func TestAnOwnerThatIsFullOfScoutsHasRoomForThoseWhoBlockSomeone(t *testing.T) {
+	o, _ := newJam(200, 3000)
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+	o.run(4 * time.Second)
+	last := o.Nodes[63%len(o.Nodes)]
+	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 256 {
+		t.Errorf("the owner of the last shard has %d scouts", scouts)
+	}
+	o.wantCycleAheadBroken(t)
+}
+
+func (o *overload) wantCycleAheadBroken(t *testing.T) {
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
 	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
 	o.take(b, o.other, 1)
