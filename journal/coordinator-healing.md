@@ -20,7 +20,7 @@ Somebody must use a disk. The coordinators tell each other where their logs end,
 - If one more than a majority report (all of three, four of five), **only the freshest majority start**. A leader needs all their votes, which raft gives only to
   the freshest log, and that has every committed entry even if one disk went back. The others then join as learners.
 - A bare majority cannot prove that. Waiting for ever would be safe, but then a power cut that kills one machine of three stops the ledger until someone
-  wakes up. We wait 6 s, longer than any lease, then start, and remove the absent voters before they can return with a different history. If every node has answered, [the wait is shorter](#what-the-six-seconds-are-for).
+  wakes up. We wait 6 s, longer than any lease, then start, and remove the absent voters before they can return with a different history. If every node has answered, [the wait is shorter](#what-the-six-seconds-are-for). If two may be silent, [it has no end](#an-old-disk-and-a-replaced-voter).
 
 In that last case an old disk *and* the loss of the only other copy can still forget changes. Three things limit the harm. A node opens a shard only after one
 of its own renewals follows the record in the log, and a renewal fails if etcd has forgotten the one before: so whoever acted on a forgotten record drops everything.
@@ -34,6 +34,19 @@ for 1.5 s before it founds. That fails if it is cut off, or starts first. With `
 which a cluster's own nodes never do. Use `--expect` in production. Without it, the old cluster's nodes still refuse the new one.
 
 A restore founds a new cluster 10,000 epochs past the backup, or past a given fence, and writes that epoch back into the backup so that a second restore goes further.
+
+## An old disk and a replaced voter
+
+The independent check made two clusters with one old disk and one partition, and two clients held one key. Of four nodes, n2 is cut off and n3 takes its seat. n0 comes back beside n2 with a disk from before that.
+The two are a bare majority of the voters that they remember, and started after 6 s, while n1 and n3 were a majority of the present ones. **The wrong guess** was that a silent minority has no quorum: after a replacement it has.
+No wait cures that, since the two see just what they would after a power cut.
+
+1. *Never start while a voter is silent.* Always safe. But a cluster of three with one node dead would stop for good when another restarts.
+2. *Replace a voter only with a majority of all nodes as witnesses, and start only with one more than that.* The best in a large cluster, but every node would have to keep the list of all on disk.
+3. *Start with a silent voter only if the silent nodes cannot be two.* Chosen, and the only one built. Three voters keep the owners of shards on disk, and tell each other. More than four nodes count as too many to know.
+
+The price: with five coordinators, two that are silent and a third that restarts leave no quorum until one of the two answers. A node that neither disk knows of can still make a second quorum; [the guarantees](../docs/guarantees.md#what-they-assume) say so.
+`TestAnOldDiskAndAReplacedVoterStartNoSecondCluster` failed first. The same reader found that a member which gives up its disk forgets as much as a restart, which [the count of started nodes](#what-the-six-seconds-are-for) now allows for.
 
 ## A disk that names one voter
 

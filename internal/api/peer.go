@@ -18,6 +18,7 @@ type Hello struct {
 	Addr    string        `json:"addr"`
 	Leaving bool          `json:"leaving,omitempty"`
 	Roster  record.Roster `json:"roster"`
+	Owners  []string      `json:"owners,omitempty"` // some of those with shards, in a cluster whose roster may not name all
 	Seat    record.Seat   `json:"seat"`
 }
 

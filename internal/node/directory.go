@@ -26,7 +26,7 @@ type identity struct {
 	TLS     bool          `json:"tls,omitempty"`
 	Founder string        `json:"founder,omitempty"`
 	Roster  record.Roster `json:"roster"`
-	Owners  []string      `json:"owners,omitempty"` // the addrs of those with shards, while the roster is one node
+	Owners  []string      `json:"owners,omitempty"` // the addrs of those with shards, while the roster is at most three
 }
 
 const (
@@ -130,13 +130,15 @@ func (d *directory) setRoster(r record.Roster) {
 // setOwners remembers the other nodes of a cluster too small for the roster to name them.
 func (d *directory) setOwners(m *placement.Map) {
 	var owners []string
-	if len(m.Roster.All()) == 1 {
+	if len(m.Roster.Nodes) <= 3 {
 		for _, s := range m.Shards {
 			if s.Owner.Addr != "" && !slices.Contains(owners, s.Owner.Addr) {
 				owners = append(owners, s.Owner.Addr)
 			}
 		}
-		slices.Sort(owners)
+		if slices.Sort(owners); len(m.Roster.All()) > 1 {
+			owners = owners[:min(len(owners), fewNodes+1)]
+		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -165,7 +167,7 @@ func (d *directory) roster() (record.Roster, <-chan struct{}) {
 
 func (d *directory) hello() api.Hello {
 	id := d.identity()
-	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Leaving: d.leaving(), Roster: id.Roster, Seat: d.seat()}
+	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Leaving: d.leaving(), Roster: id.Roster, Owners: id.Owners, Seat: d.seat()}
 }
 
 // heard learns from another node's greeting, or its answer to ours.
@@ -259,6 +261,35 @@ func (d *directory) survey(ctx context.Context) (seats []record.Seat, all bool) 
 		d.cfg.Log.Warn("this disk names one voter, and may be old: waiting to hear from the other nodes", "silent", silent, "expect", d.cfg.Expect)
 	}
 	return seats, all
+}
+
+// A cluster of at most so many nodes has three voters, and its owners are likely to be all the nodes that there are.
+const fewNodes = 4
+
+// mayBeSplit reports whether two nodes or more may be out of reach. Those can be a majority of three voters.
+func (d *directory) mayBeSplit(ctx context.Context) bool {
+	id := d.identity()
+	nodes := append(slices.Clone(id.Owners), d.cfg.Advertise.Addr)
+	for _, n := range id.Roster.All() {
+		nodes = append(nodes, n.Addr)
+	}
+	answers, _ := d.greet(ctx, d.known())
+	for _, h := range answers { // this disk may be the old one
+		nodes = append(append(nodes, h.Addr), h.Owners...)
+	}
+	if nodes = slices.Compact(slices.Sorted(slices.Values(nodes))); len(nodes) > fewNodes {
+		return true
+	}
+	heard := map[string]bool{d.cfg.Advertise.Addr: true}
+	for _, h := range answers {
+		heard[h.Addr] = true
+	}
+	nodes = slices.DeleteFunc(nodes, func(addr string) bool { return heard[addr] })
+	if len(nodes) > 1 {
+		answers, _ = d.greet(ctx, nodes)
+		return len(nodes)-len(answers) > 1
+	}
+	return false
 }
 
 // awaited says which nodes a survey must hear from, and how many others at least. They are those of the roster.

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"testing"
 	"time"
 
@@ -179,4 +181,53 @@ func TestWithAnExternalEtcdOneNodeOfThreeIsEnough(t *testing.T) {
 	if s := c.status(); len(s.Nodes) != 1 || s.Nodes[0].Coordinator {
 		t.Errorf("the status is %+v", s)
 	}
+}
+
+// n2 is replaced by n3 and never hears of it. With n0's old disk it is a majority of the voters that both remember,
+// and they cannot tell whether n1 and n3 are down, or are a majority of the present ones beyond a partition.
+func TestAnOldDiskAndAReplacedVoterStartNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 4})
+	c.status()
+	c.must(c.Signal(0, syscall.SIGSTOP)) // a restart would give it a new member, of which n2 would hear
+	time.Sleep(100 * time.Millisecond)
+	dir, old := c.Nodes()[0].Dir, filepath.Join(t.TempDir(), "old")
+	c.must(os.CopyFS(old, os.DirFS(dir)))
+	c.must(c.Signal(0, syscall.SIGCONT))
+	c.must(c.Kill(2))
+	c.eventually("n3 votes", func() bool { return c.seat(3).Votes() })
+	c.status()
+	c.setBudget("7", 70)
+	fences := c.fences(4)
+	for _, i := range []int{0, 1, 3} {
+		c.must(c.Kill(i))
+	}
+	c.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(old)), c.StartNode(0), c.StartNode(2)))
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if c.seat(0).Running || c.seat(2).Running {
+			t.Fatal("etcd runs on the old voters")
+		}
+	}
+	c.must(errors.Join(c.StartNode(1), c.StartNode(3)))
+	c.status()
+	c.wantBudget(0, "7", 70)
+	c.fencesRose(fences)
+}
+
+// One silent node is no majority of anything.
+func TestFourNodesStartAgainWithoutOneOfTheirVoters(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 4})
+	fences := c.fences(4)
+	gone := index(c.find(func(n api.NodeStatus) bool { return n.Coordinator && n.Name != "n0" }).Name)
+	for i := range 4 {
+		c.must(c.Kill(i))
+	}
+	for i := range 4 {
+		if i != gone {
+			c.must(c.StartNode(i))
+		}
+	}
+	c.status()
+	c.fencesRose(fences)
 }

@@ -84,7 +84,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n.keeper = coordinator.New(coordinator.Config{
 		Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
-		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Resuming: n.resuming, Log: n.log,
+		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, MayBeSplit: n.directory.mayBeSplit,
+		Resuming: n.resuming, Log: n.log,
 	})
 	n.network.relayEtcd(n.keeper)
 	n.directory.seat, n.directory.leaving = n.keeper.Seat, n.draining

@@ -41,6 +41,8 @@ type Config struct {
 	Roster func() (record.Roster, <-chan struct{})
 	// Survey asks the other nodes that may be coordinators for their seats, and reports whether all answered that could know better than this one.
 	Survey func(context.Context) (seats []record.Seat, all bool)
+	// MayBeSplit reports whether the nodes that do not answer could be a quorum of later voters.
+	MayBeSplit func(context.Context) bool
 	// Resuming is called before a member starts from a disk, which may have forgotten something.
 	Resuming func()
 	Log      *slog.Logger
@@ -49,7 +51,6 @@ type Config struct {
 // A Keeper keeps a node's etcd member in step with the roster.
 type Keeper struct {
 	cfg        Config
-	born       clock.Time
 	lonely     clock.Time // since when it has found no quorum
 	leaderless clock.Time // since when its running member has known no leader
 	suspect    []uint64   // voters to remove as soon as there is one
@@ -62,7 +63,8 @@ type Keeper struct {
 	mu      sync.Mutex
 	etcd    *embed.Etcd
 	disk    record.Seat
-	joining bool // the running member is new, and not yet known to vote
+	born    clock.Time // since when it has forgotten nothing
+	joining bool       // the running member is new, and not yet known to vote
 }
 
 // New looks at the disk, and starts nothing.
@@ -124,6 +126,9 @@ func (k *Keeper) Found(clusterID string) error {
 func (k *Keeper) wipe() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.disk.ID != 0 {
+		k.born = clock.Now() // it forgets as much as a process that loses its disk
+	}
 	k.disk = record.Seat{}
 	return wipeDisk(k.cfg.Dir)
 }
@@ -291,6 +296,9 @@ func (k *Keeper) resume(ctx context.Context) error {
 	unsure := seat.Alone() && (!all || len(others) == 0 && waited < listen)
 	if !v.start || unsure || waited < greeted || ctx.Err() != nil {
 		return errors.New("no quorum, and it may not start from its disk yet")
+	}
+	if v.unproven && !all && k.cfg.MayBeSplit(ctx) {
+		return errors.New("no quorum, and the nodes that are silent may have one: start the missing coordinators at their addresses, if need be with empty folders")
 	}
 	if v.lost != 0 {
 		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")

@@ -25,7 +25,9 @@ const (
 type verdict struct {
 	start  bool
 	absent []uint64 // the voters to remove afterwards, because they may know more than those that start
-	lost   uint64   // a voter to remove beforehand: see lostPartner
+	// If one disk is old, the voters may have been replaced without any of these knowing. It then must not start while silent nodes could be a quorum.
+	unproven bool
+	lost     uint64 // a voter to remove beforehand: see lostPartner
 }
 
 // mayResume decides for a member that has found no quorum for waited, given the other nodes' seats,
@@ -57,9 +59,11 @@ func mayResume(self record.Seat, others []record.Seat, all bool, waited time.Dur
 		}
 	}
 	majority := len(voters)/2 + 1
+	// A change of voters was on a majority of disks. Two of those are present, so one that has not gone back, unless:
+	unproven := len(present)+majority-len(voters) < 2
 	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
 		old := func(s record.Seat) bool { return !s.Running && s.Index+100 < seats[0].Index }
-		return verdict{start: waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority}
+		return verdict{start: waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority, unproven: unproven}
 	}
 	if len(present) >= min(majority+1, len(voters)) {
 		return verdict{start: true}
@@ -70,7 +74,7 @@ func mayResume(self record.Seat, others []record.Seat, all bool, waited time.Dur
 	// If all have answered, no further log will come, and only leases are left to wait for. A majority took each renewal.
 	// So unless that many nodes have just restarted, one that took it still has it, and a leader needs that one's vote.
 	outwaited := all && restarted(append(slices.Clone(others), self)) < majority
-	return verdict{start: outwaited || waited > doubt, absent: absent}
+	return verdict{start: outwaited || waited > doubt, absent: absent, unproven: unproven}
 }
 
 // restarted counts the nodes that may have forgotten a renewal that is still trusted.
