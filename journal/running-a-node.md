@@ -64,3 +64,20 @@ share their system calls, which gains little ([performance.md](../docs/performan
   an atomic, and every other step goes on a lock-free stack that whoever has the turn runs. That last change came from a dump that showed all eight readers waiting for the mutex.
   **It did not cure the collapse that prompted it**, which was the window's ([backlogs.md](backlogs.md)). It stayed because it is one mechanism where there had been two.
 - *A caller that polls its own connection for the reply* would save the last wake-up, but only where the round trip is shorter than one, which is loopback. Not built.
+
+## The client's wake-ups: nothing gained
+
+On 32 cores a client that is alone has a p50 of 1 ms in `night`, and the same traffic over four clients 0.73. With `GOMAXPROCS=8` the four had 0.40 and a p99 of 2.1 ms, not 2.8; with the collector off, 2.5.
+So much of the headline is Go's scheduler waking idle virtual cores. 40af650 has six ways to spare a wake-up, behind switches. Three rounds of 3 s at 40,000 a second; the p99 in ms, and the generator's µs a transaction:
+
+| | one client | | four | |
+| --- | --- | --- | --- | --- |
+| as it is (**kept**) | 3.0, 3.5, 3.4 | 101 | 3.1, 3.1, 3.1 | 232 |
+| no yield before a write | 3.6, 5.4, 3.0 | 106 | 2.9, 2.7, 2.8 | 235 |
+| write before waking the callers | 5.4, 3.9, 3.8 | 101 | 3.2, 2.7, 3.0 | 229 |
+| write again, not hand over, if more was queued | 3.8, 3.9, 5.0 | 99 | 3.6, 3.0, 3.0 | 224 |
+| spin for the turn | 3.3, 3.5, 3.2 | 117 | 3.3, 2.9, 3.6 | 237 |
+| look for a reply for 30 µs before sleeping | 3.9, 2.9, 3.4 | 111 | 2.9, 2.6, 2.7 | 296 |
+| for 120 µs | 2.7, 2.6, 3.3 | 124 | 2.7, 2.7, 2.6 | 381 |
+
+Only the last helps both, by an eighth to a fifth, and it costs the database a quarter to two thirds more CPU. We had expected the hand-over of a link's writing to matter most.

@@ -15,8 +15,6 @@ import (
 	"rowlock/internal/wire"
 )
 
-var noYield, flushFirst, spinTurn = transport.Knob("A"), transport.Knob("B"), transport.Knob("D")
-
 // dialTimeout ends one attempt. The holder starts others meanwhile.
 const dialTimeout = 3 * time.Second
 
@@ -51,7 +49,7 @@ func (c *conn) flush(mayYield bool) {
 	} else if linger := time.Duration(c.linger.Load()); linger > 0 && clock.Now() < clock.Time(c.lingerUntil.Load()) {
 		time.AfterFunc(linger, c.stream.Flush)
 	} else {
-		if mayYield && !noYield && c.busy.Load() {
+		if mayYield && c.busy.Load() {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
 			runtime.Gosched()
 		}

@@ -18,7 +18,6 @@ func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
 	defer c.Free()
 	c.step = f
 	d.submit(c, false)
- if spinTurn { for began := clock.Now(); len(c.done) == 0 && clock.Now().Sub(began) < 40000; {} }
 	<-c.done
 }
 
@@ -46,7 +45,6 @@ func (d *Driver) takeTurn(mayYield bool) {
 		go d.takeTurn(false)
 	}
 
-	if flushFirst { for _, c := range dirty { c.flush(false) }; dirty = nil }
 	// Wake-ups and system calls were put off until now.
 	for _, c := range finished {
 		c.done <- struct{}{}

@@ -74,9 +74,7 @@ func (c *Conn) Flush() {
 		return
 	}
 	c.writing = true
-	more := c.write()
- for i := 0; inline && more && i < 2; i++ { c.mu.Lock(); more = c.write() }
-	if more {
+	if c.write() {
 		// Others queued more meanwhile. On a busy link that never ends, and the caller has work of its own.
 		go func() {
 			for c.mu.Lock(); c.write(); c.mu.Lock() {

@@ -36,8 +36,6 @@ func (s *socket) Read(b []byte) (int, error) {
 	if s.file != nil {
 		return s.file.read(b)
 	}
-	if (spin || spin2) && s.direct != nil {
- if n := s.spinRead(b); n > 0 { return n, nil } }
 	return s.Conn.Read(b)
 }
 
