@@ -62,7 +62,7 @@ handed on while its holder had 1.8 s of trust left.
 
 ## A client that misses a kill
 
-At first that second wait was made by cutting the client off for 2.55 s. [The audit](checking-the-promises.md#the-last-check) showed what that costs an honest client that was only mute at the wrong moment:
+At first that second wait was made by cutting the client off for 2.55 s. [The audit](checking-the-promises.md#the-first-check-on-separate-machines) showed what that costs an honest client that was only mute at the wrong moment:
 its other transactions failed after the fault was over. Under a long lease they also kept their locks meanwhile, and no probe could reach them, so their cycles stood.
 
 | option | |
