@@ -271,6 +271,7 @@ func (c *conductor) strike(e *event, kind string, s status) error {
 	case "restore":
 		return c.restore(e)
 	case "several":
+		e.Struck = []string{p.id, c.clients[(which+1)%clients].id}
 		go func() { _ = c.clients[(which+1)%clients].disturb("deaf", d) }()
 		go func() { _ = pause(p.Process.Pid, d) }()
 		defer func() { e.Shards = ^keys(0) }()

@@ -220,7 +220,7 @@ func (j *court) judgeErrors(calls []*event) {
 		j.check("no abort without a cause", true)
 	} else {
 		caused := during(j.faults, from, abort.To, func(f *event) bool {
-			return f.Shards&touched != 0 || f.Client == abort.client() || f.ends(abort)
+			return f.Shards&touched != 0 || f.Client == abort.client() || slices.Contains(f.Struck, abort.client()) || f.ends(abort)
 		})
 		j.excusable("no abort without a cause", caused, j.stalled(from, abort.To, 300*ms), calls[0], abort)
 	}

@@ -70,6 +70,7 @@ type event struct {
 	Unlisted int           `json:",omitempty"` // how many more waits the cycle had
 	Note     string        `json:",omitempty"`
 	Shards   keys          `json:",omitempty"` // where a fault may abort
+	Struck   []string      `json:",omitempty"` // the clients that a fault of several kinds pauses or deafens
 	Client   string        `json:",omitempty"` // whom a fault may abort, or who calls through the public API
 	Via      string        `json:",omitempty"` // the node that such a call goes through, or that a fault pauses
 	Down     []string      `json:",omitempty"` // the addresses of the nodes that a fault ends or cuts off
