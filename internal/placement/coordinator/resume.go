@@ -59,14 +59,15 @@ func mayResume(self record.Seat, others []record.Seat, all bool, waited time.Dur
 		}
 	}
 	majority := len(voters)/2 + 1
-	// A change of voters was on a majority of disks. Two of those are present, so one that has not gone back, unless:
-	unproven := len(present)+majority-len(voters) < 2
+	// A change of voters was on a majority of disks. If two of those are present, one has not gone back.
+	// An even number of voters may be one more, for a log can end in a removal that was never committed.
+	unproven := len(present) < len(voters)/2+2
 	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
 		old := func(s record.Seat) bool { return !s.Running && s.Index+100 < seats[0].Index }
 		return verdict{start: waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority, unproven: unproven}
 	}
 	if len(present) >= min(majority+1, len(voters)) {
-		return verdict{start: true}
+		return verdict{start: true, unproven: unproven}
 	}
 	absent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
 		return slices.ContainsFunc(present, func(s record.Seat) bool { return s.ID == id })
