@@ -43,7 +43,7 @@ type Call struct {
 	scouts    []*scout
 	scouted   bool   // they have been planned
 	unscouted []part // those whose scouts have yet to leave
-	refused   []part // those whose scouts found no room, and go again after those
+	refused   []part // those whose scouts were turned away
 }
 
 // A part is as many of a call's keys in one shard as fit a request.

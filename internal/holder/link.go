@@ -281,6 +281,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.answer(t, l, r)
 	case wire.Kind_NUDGE:
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
+		t.blocking = h.now.Add(nudgeGap)
 		h.hurryScouts(t)
 		h.startProbe(t, r.Fresh)
 	case wire.Kind_PROBED:

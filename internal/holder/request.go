@@ -163,7 +163,7 @@ func (h *Holder) sendRequest(r *request) {
 			r.fillInSums(out)
 		}
 	} else if r.op == wire.Op_SCOUT {
-		r.scout.fillIn(out)
+		r.scout.fillIn(out, h.now)
 		h.weigh(t, out)
 		r.locked, out.Holds = out.Locked, st.belief == held
 	}

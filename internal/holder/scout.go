@@ -13,24 +13,26 @@ import (
 // and sweeps see it, but it reserves nothing and is never granted. So the order that keeps single calls apart still holds.
 const scoutAfter = 250 * time.Millisecond
 
+// Only the scouts of a transaction that blocks someone stay there. The owner turns any other away, and nudges the holders
+// that it met. So the last call to join a cycle sets off a nudge, which brings out the next member's scouts, and so on round.
+//
 // One call can have a scout for every shard, and all who stand behind one holder fall due together. So scouts leave a few
 // at a time, and only so many are out, since a new connection or a common deadline moves them all at once.
 const (
 	scoutsPerTick = 256
-	// Hundreds of clients may begin at once, so those that are not urgent go more slowly, and stop for a while when one is refused.
-	calmPerTick  = 8
-	refusalPause = time.Second
-	keysPerScout = 64 // so many keys count as another
-	strainedCost = 16 // at an owner that is behind
-	// Only transactions that are known to block someone may go beyond the first.
-	usualScouts, mostScouts = 1024, 8192
+	calmPerTick   = 32 // of those that will be turned away
+	keysPerScout  = 64 // so many keys count as another
+	strainedCost  = 16 // at an owner that is behind
+	mostScouts    = 8192
+	// One transaction's scouts go again this often, in case a nudge was lost.
+	repeatEvery = 250 * time.Millisecond
 )
 
 // scouting has the transactions whose scouts wait their turn.
 type scouting struct {
-	urgent, others []*Txn
-	out            int
-	refused        clock.Time // when one last was
+	urgent, others, refused []*Txn
+	out                     int
+	nextRepeat              clock.Time
 }
 
 // hasShardsAhead reports whether c may yet wait at a shard that knows nothing of it.
@@ -47,28 +49,45 @@ func (h *Holder) planScouts(t *Txn) {
 			h.watch(t)
 		default:
 			c.scouted, c.unscouted = true, c.parts[c.next:]
-			h.scouting.others = append(h.scouting.others, t)
+			if h.scouting.others = append(h.scouting.others, t); h.now < t.blocking {
+				h.hurryScouts(t)
+			}
 		}
 	}
 }
 
-// hurryScouts is for a transaction that blocks someone. A cycle with any edge that an owner knows has such a member.
+// hurryScouts is for a transaction that blocks someone.
 func (h *Holder) hurryScouts(t *Txn) {
 	if slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.scouts) > 0 }) {
-		t.blocking = h.now.Add(nudgeGap)
 		h.watch(t)
 	}
-	if !t.urgent && t.owesScouts() != nil {
+	if t.retryScouts(); !t.urgent && t.owesScouts() != nil {
 		t.urgent, h.scouting.urgent = true, append(h.scouting.urgent, t)
+	}
+}
+
+func (t *Txn) retryScouts() {
+	for _, c := range t.calls {
+		if len(c.refused) > 0 {
+			c.unscouted, c.refused = append(c.refused, c.unscouted...), nil
+		}
+	}
+}
+
+// repeatScouts puts the next transaction in line whose scouts were turned away.
+func (h *Holder) repeatScouts() {
+	for s := &h.scouting; len(s.others) == 0 && len(s.refused) > 0 && h.now >= s.nextRepeat; {
+		t := s.refused[0]
+		s.refused[0], s.refused, t.refused = nil, s.refused[1:], false
+		if t.retryScouts(); t.owesScouts() != nil {
+			s.others, s.nextRepeat = append(s.others, t), h.now.Add(repeatEvery)
+		}
 	}
 }
 
 // owesScouts returns a call whose unscouted parts begin with one that is still ahead of it, or nil.
 func (t *Txn) owesScouts() *Call {
 	for _, c := range t.calls {
-		if len(c.unscouted) == 0 {
-			c.unscouted, c.refused = c.refused, nil
-		}
 		withdrawn := len(c.requests) > 0 && c.requests[0].op == wire.Op_WITHDRAW
 		for ; len(c.unscouted) > 0; c.unscouted = c.unscouted[1:] {
 			if !withdrawn && c.unscouted[0].shard > c.parts[c.next].shard {
@@ -81,6 +100,7 @@ func (t *Txn) owesScouts() *Call {
 
 // sendScouts sends one tick's worth.
 func (h *Holder) sendScouts() {
+	h.repeatScouts()
 	for s, turns, calm := &h.scouting, scoutsPerTick, calmPerTick; turns > 0; turns-- {
 		line, urgent := &s.others, len(s.urgent) > 0 && s.out < mostScouts
 		if urgent {
@@ -97,10 +117,10 @@ func (h *Holder) sendScouts() {
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
 		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
-		if !urgent && (calm == 0 || h.now.Sub(s.refused) < refusalPause) {
+		if !urgent && (calm == 0 || s.out >= mostScouts) {
 			return
 		}
-		if !urgent && (strained || s.out >= usualScouts && len(c.scouts) == 0) {
+		if !urgent && strained {
 			*line = append((*line)[1:], t)
 			continue
 		}
@@ -120,8 +140,9 @@ func (h *Holder) sendScouts() {
 // A scout is a request for one part of a call.
 type scout struct {
 	request
-	of   *Call
-	part part
+	of    *Call
+	part  part
+	stays bool // as it last asked to
 }
 
 func (h *Holder) scout(c *Call, p part) {
@@ -133,10 +154,11 @@ func (h *Holder) scout(c *Call, p part) {
 	h.ask(&s.request)
 }
 
-func (s *scout) fillIn(out *wire.Request) {
+func (s *scout) fillIn(out *wire.Request, now clock.Time) {
 	c := s.of
+	s.stays = now < c.txn.blocking
 	out.Table, out.Mode, out.Level, out.Label = uint64(c.table), uint32(c.mode), c.level, c.txn.Label
-	out.Keys, out.Blocks = c.packed[s.part.start:s.part.end], c.txn.urgent
+	out.Keys, out.Blocks = c.packed[s.part.start:s.part.end], s.stays
 }
 
 // recallScouts takes back those of c up to the given shard.
@@ -165,9 +187,11 @@ func (h *Holder) scoutAnswered(s *scout, reply *wire.Reply) {
 	case reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe):
 		h.scout(c, s.part)
 	case reply.Status == wire.Status_OVER_MEMORY:
-		c.refused, h.scouting.refused = append(c.refused, s.part), h.now
-		if len(c.refused) == 1 {
-			h.scouting.others = append(h.scouting.others, c.txn)
+		t := c.txn
+		if c.refused = append(c.refused, s.part); !s.stays && h.now < t.blocking {
+			h.hurryScouts(t) // the nudge came while this one was on its way
+		} else if !t.refused {
+			t.refused, h.scouting.refused = true, append(h.scouting.refused, t)
 		}
 		if reply.Tenure == 0 && st.tenure == 0 && len(st.requests) == 0 {
 			h.removeStake(st) // nothing is there to release, and the call must stop at that gate like any other

@@ -39,7 +39,8 @@ type Txn struct {
 	tracker  *deadlock.Tracker
 	inLine   bool       // it is in probing.nudged
 	urgent   bool       // it is in scouting.urgent
-	blocking clock.Time // until when it is taken to block someone, if it has scouts
+	blocking clock.Time // until when it is taken to block someone
+	refused  bool       // it is in scouting.refused
 	pin      *pin
 	forked   clock.Time // when owners were last sent a FORK
 

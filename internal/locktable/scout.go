@@ -1,5 +1,7 @@
 package locktable
 
+import "rowlock/internal/keyspace"
+
 // A scout stands for a call that waits in another shard and will come here afterwards. It has edges to the holders
 // of its keys, whoever they are when it is asked, and nothing else of a call: it reserves nothing, stands in no line,
 // and is never granted. It stays until it is withdrawn.
@@ -23,4 +25,16 @@ func (s *Shard) post(c *call, a *ask, p *plan) {
 	c.link.leave()
 	c.stale = false
 	s.want(c, a, p)
+}
+
+// Holders yields those who hold keys of r in conflict with it, perhaps twice, until yield returns false. yield must not re-enter the shard.
+func (s *Shard) Holders(r *Request, yield func(*Txn) bool) {
+	if tb, p := s.tables[r.Table], keysPiece(r.Keys, r.Mode); tb != nil {
+		tb.held.conflicts(&p, others(nil), func(held *claim, _ keyspace.Range) step {
+			if yield(held.holding.txn) {
+				return next
+			}
+			return stop
+		})
+	}
 }

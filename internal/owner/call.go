@@ -18,12 +18,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		o.send(l, reply)
 		return
 	}
-	if o.refusesScout(rec, r) {
-		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
-		if rec != nil {
-			reply.Tenure = rec.tenure
-		}
-		o.send(l, reply)
+	if o.turnsAway(l, s, rec, req, r) {
 		return
 	}
 	s.calls++

@@ -1,18 +1,32 @@
 package owner
 
-import "rowlock/internal/wire"
+import (
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
 
 // Scouts cost nothing while they stand, but calls that waited together move on together, and then each brings a withdrawal
 // and probes that no window holds back. A client cannot know how many others have some here, so the node has its own cap.
-// Only transactions that are known to block someone may go beyond the first.
-const usualScouts, mostScouts = 256, 8192
+const mostScouts = 8192
 
-// refusesScout reports whether r is a new one for which there is no room.
-func (o *Owner) refusesScout(rec *record, r *wire.Request) bool {
-	if r.Op != wire.Op_SCOUT || rec != nil && rec.waitingCall(r.Id) != nil {
+// turnsAway deals with a new scout that is not to stay, and reports whether r is one.
+// If its transaction blocks nobody it is on no cycle yet, but may be as soon as those who block it send theirs.
+func (o *Owner) turnsAway(l *Link, s *shard, rec *record, req *locktable.Request, r *wire.Request) bool {
+	if !req.Scout || r.Blocks && o.scouts < mostScouts || rec != nil && rec.waitingCall(r.Id) != nil {
 		return false
 	}
-	return o.scouts >= mostScouts || o.scouts >= usualScouts && !r.Blocks
+	s.locks.Holders(req, func(t *locktable.Txn) bool {
+		if holder := recordOf(t); holder != rec {
+			o.nudge(holder, false, &o.rounds)
+		}
+		return o.rounds.Allows(o.now)
+	})
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
+	if rec != nil {
+		reply.Tenure = rec.tenure
+	}
+	o.send(l, reply)
+	return true
 }
 
 func (o *Owner) markScout(w *waitingCall, scout bool) {

@@ -297,7 +297,7 @@ type Request struct {
 	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
 	// The transaction holds locks in this shard.
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
-	// SCOUT: the transaction is known to block someone.
+	// SCOUT: the transaction is known to block someone. Otherwise the scout only has its keys' holders nudged, and is refused.
 	Blocks bool   `protobuf:"varint,31,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	Hello  *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.

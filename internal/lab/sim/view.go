@@ -104,6 +104,11 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	case m.Kind == wire.Kind_NUDGE || m.Kind == wire.Kind_PROBED:
 		// A confirmation that ends is answered, to a client that was waiting when it sent that.
 		answers := m.Kind == wire.Kind_NUDGE && n.Request.Txn == m.Txn && n.Request.Probe.GetConfirmation() != nil
+		// A scout that is turned away has those nudged who are in its way.
+		if q := &n.Request; m.Kind == wire.Kind_NUDGE && q.Op == wire.Op_SCOUT && q.Txn != m.Txn {
+			keys, _ := keyspace.Unpack(nil, q.Keys)
+			answers = answers || t.has[placeOf(keyspace.Table(q.Table))].conflicts(claimOf(setOf(keys), keyspace.Mode(q.Mode)))
+		}
 		if !answers && t.involved != r.version+1 {
 			r.probed = append(r.probed, t)
 		}

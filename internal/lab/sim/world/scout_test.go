@@ -77,14 +77,14 @@ func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
 	o.wantCycleAheadBroken(t)
 }
 
-func TestAnOwnerThatIsFullOfScoutsHasRoomForThoseWhoBlockSomeone(t *testing.T) {
+func TestOnlyTheScoutsOfThoseWhoBlockSomeoneStay(t *testing.T) {
 	o, _ := newJam(200, 3000)
 	for _, n := range o.Nodes {
 		n.Cost = 0
 	}
 	o.run(4 * time.Second)
 	last := o.Nodes[63%len(o.Nodes)]
-	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 256 {
+	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 0 {
 		t.Errorf("the owner of the last shard has %d scouts", scouts)
 	}
 	o.wantCycleAheadBroken(t)
@@ -102,41 +102,24 @@ func (o *overload) wantCycleAheadBroken(t *testing.T) {
 	}
 }
 
-// Neither member blocks anyone as far as the owners know, so their scouts are refused until the jam's are gone.
-func TestARefusedScoutFindsItsCycleOnceThereIsRoom(t *testing.T) {
-	for _, dead := range []bool{false, true} {
-		o, bystander := newJam(20, 200)
+// Neither member blocks anyone as far as the owners know, and their client has other calls in the jam.
+func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
+	for _, jam := range []struct{ clients, calls int }{{1, 0}, {1, 20}, {1, 100}, {8, 70}, {20, 200}} {
+		o, _ := newJam(jam.clients, jam.calls)
 		for _, n := range o.Nodes {
 			n.Cost = 0
 		}
-		late := o.AddClient(holder.DefaultLease)
-		o.run(3 * time.Second)
-		a, b := o.plantCycleAhead(late)
-		if o.run(time.Second); a.lost() || b.lost() {
-			t.Fatal("there was room for their scouts")
-		}
-		if dead {
-			for _, c := range o.Clients[:20] {
-				o.Crash(&c.Process, true)
-			}
-			o.run(holder.DefaultLease)
-		} else {
-			bystander.release()
-		}
-		if o.run(2 * time.Second); a.lost() == b.lost() {
-			t.Errorf("the jam's clients dead: %t; A lost: %t, B lost: %t", dead, a.lost(), b.lost())
+		o.run(5 * time.Second)
+		c := o.Clients[0]
+		a, b := o.begin(c), o.begin(c)
+		o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
+		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
+		o.run(100 * time.Millisecond)
+		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
+		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
+		if o.run(time.Second); a.lost() || !b.lost() {
+			t.Errorf("%+v: A lost: %t, B lost: %t", jam, a.lost(), b.lost())
 		}
 	}
-}
-
-// plantCycleAhead has two transactions wait in the first shard, for a third, and want each other's key in the last.
-func (o *overload) plantCycleAhead(c *Client) (a, b *txn) {
-	a, b = o.begin(c), o.begin(c)
-	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
-	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
-	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
-	o.run(100 * time.Millisecond)
-	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
-	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
-	return a, b
 }
