@@ -46,7 +46,8 @@ No wait cures that, since the two see just what they would after a power cut.
 3. *Start with a silent voter only if the silent nodes cannot be two.* Chosen, and the only one built. Three voters keep the owners of shards on disk, and tell each other. More than four nodes count as too many to know.
 
 The price: with five coordinators, two that are silent and a third that restarts leave no quorum until one of the two answers. A node that neither disk knows of can still make a second quorum; [the guarantees](../docs/guarantees.md#what-they-assume) say so.
-The check showed that too, with a cluster of three whose replacement joined after the cut: **that double hold is not cured**, and only option 1 would.
+The check showed that too, with a cluster of three whose replacement joined after the cut: **that double hold is narrowed, and not cured.**
+The logs must now also end within 100 entries of each other, as after a power cut, so the copy has to be from within some ten seconds of the cut. Only option 1 would close that, and we judged a cluster of three that cannot restart with one node down the greater harm.
 A log can also end in a removal that was never committed, so an even number of voters counts as one more.
 `TestAnOldDiskAndAReplacedVoterStartNoSecondCluster` failed first. The same reader found that a member which gives up its disk forgets as much as a restart, which [the count of started nodes](#what-the-six-seconds-are-for) now allows for.
 

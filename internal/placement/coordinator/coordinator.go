@@ -297,7 +297,7 @@ func (k *Keeper) resume(ctx context.Context) error {
 	if !v.start || unsure || waited < greeted || ctx.Err() != nil {
 		return errors.New("no quorum, and it may not start from its disk yet")
 	}
-	if v.unproven && !all && k.cfg.MayBeSplit(ctx) {
+	if v.unproven && !all && (v.apart || k.cfg.MayBeSplit(ctx)) {
 		return errors.New("no quorum, and the nodes that are silent may have one: start the missing coordinators at their addresses, if need be with empty folders")
 	}
 	if v.lost != 0 {

@@ -21,12 +21,16 @@ const (
 	listen = 1500 * time.Millisecond
 )
 
+// farBehind is about ten seconds of a small cluster's log.
+const farBehind = 100
+
 // A verdict says whether a member may start from its disk.
 type verdict struct {
 	start  bool
 	absent []uint64 // the voters to remove afterwards, because they may know more than those that start
 	// If one disk is old, the voters may have been replaced without any of these knowing. It then must not start while silent nodes could be a quorum.
 	unproven bool
+	apart    bool   // their logs do not end together, as they would after a common stop. It then waits for every node.
 	lost     uint64 // a voter to remove beforehand: see lostPartner
 }
 
@@ -62,20 +66,25 @@ func mayResume(self record.Seat, others []record.Seat, all bool, waited time.Dur
 	// A change of voters was on a majority of disks. If two of those are present, one has not gone back.
 	// An even number of voters may be one more, for a log can end in a removal that was never committed.
 	unproven := len(present) < len(voters)/2+2
+	behind := func(s record.Seat) bool { return s.Index+farBehind < seats[0].Index }
+	v := verdict{unproven: unproven, apart: slices.ContainsFunc(present, behind)}
 	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
-		old := func(s record.Seat) bool { return !s.Running && s.Index+100 < seats[0].Index }
-		return verdict{start: waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority, unproven: unproven}
+		old := func(s record.Seat) bool { return !s.Running && behind(s) }
+		v.start = waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority
+		return v
 	}
 	if len(present) >= min(majority+1, len(voters)) {
-		return verdict{start: true, unproven: unproven}
+		v.start = true
+		return v
 	}
-	absent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+	v.absent = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
 		return slices.ContainsFunc(present, func(s record.Seat) bool { return s.ID == id })
 	})
 	// If all have answered, no further log will come, and only leases are left to wait for. A majority took each renewal.
 	// So unless that many nodes have just restarted, one that took it still has it, and a leader needs that one's vote.
 	outwaited := all && restarted(append(slices.Clone(others), self)) < majority
-	return verdict{start: outwaited || waited > doubt, absent: absent, unproven: unproven}
+	v.start = outwaited || waited > doubt
+	return v
 }
 
 // restarted counts the nodes that may have forgotten a renewal that is still trusted.
