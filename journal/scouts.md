@@ -48,7 +48,7 @@ A real node is far faster: at 73a801b, with 200 clients and 20,000 such calls it
 **The cap was wrong too.** The independent check filled it with six calls of 64 keys on an idle node. Two transactions whose edges both lay ahead then stood deadlocked for as long as it watched.
 
 But the scout of a transaction that blocks nobody is on no cycle. Its only use is to tell those in its way that they block someone. So the owner now nudges them, and turns it away with nothing kept.
-A nudged transaction sends scouts that stay, which nudge the next member, and so on round. The last call to join a cycle always sets that off; in case a nudge is lost, a client sends four calls' scouts again each second.
+A nudged transaction sends scouts that stay, which nudge the next member, and so on round. The last call to join a cycle sets that off. **So must a grant**, which we missed at first: with 20 other calls waiting, such a cycle stood for 4.6 s. In case a nudge is lost, a client sends four calls' scouts again each second.
 
 Such a cycle is now broken within a second beside jams of up to 200 calls (`TestAJamHidesNoCycleWhoseEdgesAllLieAhead`), and the run of 200 clients above aborts nobody. The cap of 256 and the pause after a refusal are gone.
 `Release` still waits for the failover of a shard that has a standing scout of the transaction.

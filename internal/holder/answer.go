@@ -175,6 +175,7 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 	}
 	if len(t.calls) > 1 { // a cycle that closes through scouts alone is left to the next wait, or the next round
 		t.changed = true
+		h.scoutAgain(t)
 		h.tendWaits(t)
 	}
 }

@@ -66,6 +66,15 @@ func (h *Holder) hurryScouts(t *Txn) {
 	}
 }
 
+// scoutAgain follows a grant to one of several calls. Another's scout may have found those keys free, and that can close a cycle.
+func (h *Holder) scoutAgain(t *Txn) {
+	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.refused) > 0 }) {
+		return
+	}
+	t.retryScouts()
+	h.scouting.others = append(h.scouting.others, t)
+}
+
 func (t *Txn) retryScouts() {
 	for _, c := range t.calls {
 		if len(c.refused) > 0 {

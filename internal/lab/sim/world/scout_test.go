@@ -123,3 +123,50 @@ func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
 		}
 	}
 }
+
+// Both wait in the first shard, and their scouts find the last one free. Then each is granted the key that the other wants there.
+func TestAGrantThatClosesACycleAheadSendsTheScoutsAgain(t *testing.T) {
+	o, _ := newJam(1, 20)
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+	c := o.Clients[0]
+	a, b := o.begin(c), o.begin(c)
+	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
+	o.take(a, o.other, 1)
+	o.take(b, o.other, 2)
+	o.run(100 * time.Millisecond)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
+	o.run(2 * time.Second)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
+	if o.run(500 * time.Millisecond); a.lost() || !b.lost() {
+		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
+	}
+}
+
+// All the jam's calls block a writer, so their scouts stay. An owner keeps only so many, and has room again when they go.
+func TestAnOwnersRoomForScoutsFillsAndEmpties(t *testing.T) {
+	o, bystander := newJam(24, 2400)
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+	o.run(4 * time.Second)
+	last := o.Nodes[63%len(o.Nodes)]
+	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 8192 {
+		t.Errorf("the owner of the last shard has %d scouts", scouts)
+	}
+	bystander.release()
+	o.run(3 * time.Second)
+	o.begin(o.Clients[0]).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 0))
+	o.wantCycleAheadBroken(t)
+}
+
+func TestScoutsGoAgainInCaseTheirNudgeWasLost(t *testing.T) {
+	o, _ := newJam(1, 1)
+	if o.run(3 * time.Second); o.scouts < 3*63 {
+		t.Errorf("%d were sent in 3 s", o.scouts)
+	}
+}
