@@ -70,24 +70,45 @@ The faults are written by hand, and must list in `Down` the nodes that they end 
 Our plan, for seven nodes of two cores: power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off; a machine replaced; and four stepped clocks.
 A second cluster on the same machines is recorded for `rowlock check`.
 
-## The latest round, at f4d79a8
+## The latest round, at a79604c
 
-Each command was run once. Those on one machine had eight cores, beside a soak on the others. **One run failed, and reading found two bugs that no run reaches.**
+Each command was run once. Those on one machine had eight cores, beside a soak on the others. **One run failed. Rule 12 can still be missed on a sharded table, and one double hold remains.** Later commits, e06d641 among them, are not covered.
 
 | seed, time, faults | transactions | faults | broken | excused |
 | --- | --- | --- | --- | --- |
-| 3, 5 min, all | 649,947 | 54 | none | 282 of 36,274 scenes |
-| 41, 4 min, all, crowds | 1,212,361 | 44 | none | 304 of 42,727 scenes |
-| 2, 150 s, harmless | 400,361 | 34 | none | 24 of 21,636 scenes; 5 waits on cycles with the long lease |
-| 17, 3 min, all; TLS, API, one restore | 426,421 | 31 | **one abort without a cause** | 178 of 21,673 scenes; 6 waits on cycles |
-| 5, 270 s, separate machines, crowds | 1,317,029 | 11 | none | 251 of 46,551 scenes; 10 timeouts of calls that never wait |
-| `rowlock check`, on the second cluster there | 1,031,348 | the same | none; the longest cycle stood for 0.13 s | |
-| 3, 5 min, all, at e1c03e0 | 682,057 | 55 | none | 257 of 37,051 scenes |
+| 3, 5 min, all | 683,761 | 55 | none | 283 of 36,795 scenes |
+| 41, 4 min, all, crowds | 1,303,326 | 44 | none | 316 of 43,918 scenes |
+| 2, 150 s, harmless | 417,724 | 35 | none | 25 of 22,028 scenes |
+| 17, 3 min, all; TLS, API, restores | 446,007 | 31 | none | 159 of 21,809 scenes |
+| 5, 270 s, separate machines, crowds | 963,276 | 11 | **one victim kept its locks for 1.048 s** | 241 of 38,191 scenes; 18 timeouts of calls that never wait; 1 dial |
+| `rowlock check`, on the second cluster there | 1,303,260 | the same | none; the longest cycle stood for 0.6 s | |
 
-Exclusion, fences and the bound held in all, the slowest failover took 3.2 s, and no node ended by itself. `--lies` caught all 17.
+Exclusion, fences and the bound held in all, the slowest failover took 4.0 s, and no node ended by itself. `--lies` caught all 17.
 
-**The abort is probably the check's mistake.** The fault "several" made an API caller deaf for 3 s, just as it began a transaction, whose lease then ran out, as [the guide](../docs/api.md) says.
-That fault is recorded as striking every shard, but no client, and this transaction had touched no shard. The run was neither excused nor repeated.
+**The victim** was one of 849, between faults. Its client lets go after 0.9 s, which leaves 0.1 s for the trip. The machines were over 90% busy, and just then a `TryLock` took up to 297 ms at that owner, and under 9 at the others.
+Nothing unsafe follows, but rule 15 allows a second. The run was neither excused nor repeated.
+
+**Scouts.** With c593aa0, [six waiting calls](#a-few-waiting-calls-hide-a-deadlock) hide nothing: 0.29 s. Simulated rings of 2 to 60, whose edges all lie ahead and which a call closes, are broken in 0.45 s at most.
+Three ways were left to hide such a cycle, on idle nodes. The other calls are of the same client, and have a key in each of 64 shards.
+
+| how | it stood for |
+| --- | --- |
+| Its edges come from grants to concurrent calls, after the scouts were turned away. Nobody is nudged, and a client repeats only four calls' scouts a second | on a real node, 0.24 s alone and **5.2 s** beside 20 calls; simulated, 2.2 s beside 10 |
+| One writer waits for a lock that the others share, so their scouts stay. The cap of 8,192 is 131 such calls | on a real node, 0.28 s beside 100, and **all the 14 s that were tried** beside 140 |
+| The others come at once, and 1,600 scouts a second are 25 such calls | simulated, **2.15 s** behind 60, and 6.9 s behind 200 |
+
+**Old disks,** on real nodes. [The first history](#one-old-disk-two-clusters) is safe. So is the one where D joins after the cut, if A's copy is from 30 s before the cut or 30 s after it. **With a copy from the moment of the cut, two clients still held one key,** as the guarantees say.
+No way was found, by reading, to leave a cluster stuck whose coordinators all answer. With one of three away for 20 s, another restarted and served within 8 s. That one and the stale one alone waited, as they should, and with all three back the cluster was ready in 4 s.
+
+| change | verdict |
+| --- | --- |
+| 1474bdd, the clients that "several" strikes | The alarm at f4d79a8 was false: that caller got no answer for 3 s, while two other clients did. As strict as for either fault alone: it excuses only those two clients, only then, and adds only transactions that touched no shard. |
+| c593aa0, nudges in the simulator's oracle | Only read. As strict as the design allows: it passes a nudge only while that scout is handled, and only to a holder in conflict with its keys. |
+| c593aa0, the test of a refused scout | Stricter on rule 12, and it fails without the nudge. **Less strict otherwise:** the scouts' tests pass with no repeats, with either leak in the owner's count, and with no cap at the owner. |
+
+## The round at f4d79a8
+
+One run failed, by [the check's mistake](#mistakes-of-this-check), and reading found two bugs that no run reaches.
 
 ### One old disk, two clusters
 
@@ -116,7 +137,7 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | 3f8c9c5, dials and listed cycles | Only read. Stricter on both counts. |
 | cd058df, scouts and herds in the model | Only read. The old test makes the same draws and checks; the new one only adds. While a herd is waiting it accepts any `ErrConflict`, so only an example test guards the mended `TryLock`. |
 | f646e67, ce419cf, floods left out under the race detector | As strict: a simulated world starts no goroutine, and `.ci/run` still runs them without it. |
-| f4d79a8, the owner's cap on scouts | Stricter: it only adds. The case of 200 clients has 2,769 aborts on the code before, and none at eight different times of release. **Three planted bugs passed the scouts' tests**: a refused scout that is never sent again, and two leaks in the owner's count. `TestARefusedScoutFindsItsCycleOnceThereIsRoom` now catches each. Two more still pass them: no slower pace, and a stake that is dropped although the owner has a record. |
+| f4d79a8, the owner's cap on scouts | Stricter: it only adds. The case of 200 clients has 2,769 aborts on the code before, and none at eight different times of release. **Three planted bugs passed the scouts' tests**: a refused scout that is never sent again, and two leaks in the owner's count. A test in 6ab86d9 caught each, until c593aa0 replaced it. Two more passed them: no slower pace, and a stake that is dropped although the owner has a record. |
 
 ## What it has found
 
@@ -133,8 +154,10 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | A deadlock through a shard that a call had yet to reach stood for as long as a bystander held: 2.2 and 2.06 s in a run, 5.007 s on purpose | 81761d6 | [514c8c7](scouts.md) |
 | A chosen coordinator did not take its seat, so a partition split four evenly: 24 aborts | 0f0f257 | [1e54bdc](coordinator-healing.md#a-member-that-nobody-could-tell-of-its-removal) |
 | **Double holds:** a restored cluster granted 0.9 s after the old one was killed, whose clients trusted their locks for 1.95 s: 165 and 52 | 6d716e1 | 70128f5 |
-| **Double holds:** [one old disk and a partition made two clusters](#one-old-disk-two-clusters) | f4d79a8, by reading | e1c03e0, **in part** |
-| [Six waiting calls hide a deadlock](#a-few-waiting-calls-hide-a-deadlock) whose edges all lie ahead | f4d79a8, by reading | **open** |
+| **Double holds:** [one old disk and a partition made two clusters](#one-old-disk-two-clusters) | f4d79a8, by reading | e1c03e0, 2675569 and a79604c, **in part** |
+| [Six waiting calls hide a deadlock](#a-few-waiting-calls-hide-a-deadlock) whose edges all lie ahead | f4d79a8, by reading | c593aa0, **in part**: 140 that block someone, or a burst of 60, still do |
+| [Such a cycle, closed by grants](#the-latest-round-at-a79604c), stood for 5.2 s beside 20 waiting calls | a79604c, by reading | e06d641 is meant to; **not checked here** |
+| At a busy owner, a victim kept its locks for 1.048 s | a79604c | **open** |
 
 ### Mistakes of this check
 
@@ -153,7 +176,7 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | *Too wide.* Under a flood it accepted "overloaded" from any node. A collapsed run has 30 more findings without that; a first cure blamed 69 wrongly in another | 8fd31fa |
 | *Blind.* The lie `long-trust` went unseen, since one process at a time had all the idle holders' keys | ede3c16 |
 | *Too wide.* An API victim that said its cycle was longer than listed need not close it | 3f8c9c5 |
-| *Probably a false alarm.* The fault "several" names no client, so it explains no abort of a transaction that touched no shard: 1 | **open** |
+| *False alarm.* The fault "several" named no client, so it explained no abort of a transaction that touched no shard: 1 | 1474bdd |
 
 ## Earlier rounds
 
@@ -185,6 +208,9 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | eb61f66 | 1, all, TLS; 2, harmless, TLS and API | 290,952; 403,817 | 22; 30 | none |
 | eb61f66 | 3, 170 s, all; TLS, API, restores | 400,398 | 28 | **52 of exclusion**, all at its two restores |
 | d255006 | 4, 130 s, all; TLS, API | 315,855 | 23 | none |
+| f4d79a8 | 2, harmless; 3, all; 41, crowds; 5, separate machines | 400,361; 649,947; 1,212,361; 1,317,029 | 34; 54; 44; 11 | none |
+| f4d79a8 | 17, 3 min, all; TLS, API, one restore | 426,421 | 31 | **one abort without a cause**: the check's mistake |
+| e1c03e0 | 3, 5 min, all | 682,057 | 55 | none |
 
 ### The first check on separate machines
 
