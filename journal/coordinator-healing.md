@@ -47,7 +47,7 @@ No wait cures that, since the two see just what they would after a power cut.
 
 The price: with five coordinators, two that are silent and a third that restarts leave no quorum until one of the two answers. A node that neither disk knows of can still make a second quorum; [the guarantees](../docs/guarantees.md#what-they-assume) say so.
 The check showed that too, with a cluster of three whose replacement joined after the cut: **that double hold is narrowed, and not cured.**
-The logs must now also end within 100 entries of each other, as after a power cut, so the copy has to be from within some ten seconds of the cut. Only option 1 would close that, and we judged a cluster of three that cannot restart with one node down the greater harm.
+The logs must now also end within 100 entries of each other, as after a power cut, so the copy has to be from within some ten seconds of the cut. Only option 1 would close that. It needs a way for an operator to say that a node is gone, or a cluster of three could not restart with one node down; that is not built yet.
 A log can also end in a removal that was never committed, so an even number of voters counts as one more.
 `TestAnOldDiskAndAReplacedVoterStartNoSecondCluster` failed first. The same reader found that a member which gives up its disk forgets as much as a restart, which [the count of started nodes](#what-the-six-seconds-are-for) now allows for.
 
@@ -196,6 +196,7 @@ The same seeds and faults as above, four at a time on eight cores. Seed 7 has 20
 | e273e6e | 1 of 1 | **0 of 1** | 1 of 1 | 1 of 1 | |
 | e273e6e, under the trial limit below; no node took over a minute | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 |
 | a2e49c3 | **2 of 3** | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 |
+| e06d641, which [waits for silent nodes](#an-old-disk-and-a-replaced-voter) | **0 of 1** | | | 1 of 1 | 2 of 2 |
 
 **Seed 3 still fails at times, and seed 5 may.** Their faults overlap so much that the verdict is partly luck. In a timed run of seed 3 the three nodes were never all up and in touch for more than 1.04 s, and from the 5th second to the 69th
 for no more than 0.6 s. An election waits 0.5 to 1 s, and a node without a disk needs both others. The run that failed did so in that minute.

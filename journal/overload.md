@@ -80,6 +80,9 @@ The same check, with each of four client processes cut off for 0.9 s, four times
 | 514c8c7, four runs | 348, 0, 739, 18 | 4, 0, 0, 0 | 375 ms in the last |
 | the collector started early (58b56a0) | 146 | 0 | 448 ms |
 | and a window of one that rests (379ff0b) | 1 | 0 | 385 ms |
+| e06d641, on 16 cores, with other fault runs on the rest | **1,288** | 0 | not measured |
+
+So **this check still fails**, and single runs differ too much to show that either change helped. In every run, thousands of calls also failed as "does not answer". Without the breaks, e06d641 passed.
 
 **The collector.** One cycle made the polling thread mark for 220 ms, and we took that for the cause of a stall of 1.2 s. Cycles now start at a quarter of the way to Go's own goal, and assists fell to 27 ms at most.
 **But the stall stayed**: it was 20,000 waiters woken at once, which had set off that cycle. See [herds.md](herds.md).
@@ -116,5 +119,5 @@ The generator was 60 to 180 ms late in all of them.
 
 ## What still stands
 
-- An owner that is starved of CPU *and* flooded may still stall for longer than a lease: that check has passed once. Its clients are then told, but lose their locks.
+- An owner that is starved of CPU *and* flooded may still stall for longer than a lease: that check has passed twice, and fails if connections break too. Its clients are then told, but lose their locks.
 - A transaction that has locked 1,000 keys is never held back.
