@@ -31,7 +31,7 @@ A *scene* is a script with one right outcome, played again and again among the r
 
 **What the README and [the guarantees](../docs/guarantees.md) promise, and this check does not cover:**
 
-- *Disks.* Its old disks are a second old, and never meet a partition or a replaced coordinator; [that hid a bug](#one-old-disk-two-clusters). An only voter's old disk is left to `TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster`.
+- *Disks.* Its old disks are a second old, and never meet a partition, a replaced coordinator or a replaced machine that comes back; [that hid a bug](#one-old-disk-two-clusters). An only voter's old disk is left to `TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster`.
 - *Times.* A failover is held to 6 s, not 3 to 4. A dead client's locks may block for 18 s, not 1.55; `rowlock check` times that. Nothing here times the 1.25 s until `ErrUnavailable`, a move's standstill, or the second over which [a herd](herds.md) is let go.
 - *Faults.* Stalled disks, a new node joining, a shard too heavy to move, a hostile client.
 - *Size.* Full rate and full scale, settlements, rings of over seven, tangles and so sweeps, and enough [scouts](scouts.md#too-many-at-once) to reach their caps. `rowlock chaos`, `rowlock demo` and the simulator have those.
@@ -70,9 +70,31 @@ The faults are written by hand, and must list in `Down` the nodes that they end 
 Our plan, for seven nodes of two cores: power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off; a machine replaced; and four stepped clocks.
 A second cluster on the same machines is recorded for `rowlock check`.
 
-## The latest round, at a79604c
+## The latest round, at e06d641
 
-Each command was run once. Those on one machine had eight cores, beside a soak on the others. **One run failed. Rule 12 can still be missed on a sharded table, and one double hold remains.** Later commits, e06d641 among them, are not covered.
+Each command was run once, those on one machine on eight cores. **Every run passed, but rule 12 can still be missed on a sharded table.** The harmless faults alone, `--lies` and the old disks were not run again.
+
+| seed, time, faults | transactions | faults | broken | excused |
+| --- | --- | --- | --- | --- |
+| 3, 5 min, all | 684,095 | 56 | none | 308 of 37,544 scenes; 2 waits on cycles |
+| 41, 4 min, all, crowds | 1,311,369 | 45 | none | 339 of 44,839 scenes |
+| 17, 3 min, all; TLS, API, one restore | 460,685 | 31 | none | 179 of 22,050 scenes; 4 waits on cycles |
+| 5, 270 s, separate machines, crowds | 1,203,368 | 11 | none | 213 of 44,276 scenes; 8 timeouts of calls that never wait |
+| `rowlock check`, on the second cluster there | 1,165,953 | the same | none; the longest cycle stood for 0.19 s | |
+
+The slowest failover took 3.2 s, and no node ended by itself. No victim was late, but nothing was changed for that, so the last round's stays open.
+
+**Scouts.** Of [the three ways to hide a cycle](#the-round-at-a79604c), the first is mended: 0.03 s on a real node beside 20 calls, where it was 5.2. The other two are as they were, and the guarantees state them.
+
+**A fourth is new, and is not stated there.** Scouts go again only after a grant to a transaction with several calls. Let A be granted a key that B wants ahead, and then B's *only* call be granted, at one shard, the key that A wants there, and wait again at the next.
+On a real node that cycle stood for 0.16 s alone, and **5.1 s** beside 20 waiting calls. Simulated, it stood for 2.1 s beside 10 and 4.45 s beside 20. With `scoutAgain` after every grant both were 0.1 s; what that costs under load was not measured.
+
+**The tests of e06d641** only add. They fail without its fix, with no repeats, with no cap at the owner, and with a leak in its count when a scout is withdrawn.
+**They still pass with a leak when a transaction is forgotten** (`Owner.forget`), which hides a cycle after 9,600 scouts of released transactions.
+
+## The round at a79604c
+
+Each command was run once. Those on one machine had eight cores, beside a soak on the others. **One run failed. Rule 12 can still be missed on a sharded table, and one double hold remains.**
 
 | seed, time, faults | transactions | faults | broken | excused |
 | --- | --- | --- | --- | --- |
@@ -156,7 +178,8 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | **Double holds:** a restored cluster granted 0.9 s after the old one was killed, whose clients trusted their locks for 1.95 s: 165 and 52 | 6d716e1 | 70128f5 |
 | **Double holds:** [one old disk and a partition made two clusters](#one-old-disk-two-clusters) | f4d79a8, by reading | e1c03e0, 2675569 and a79604c, **in part** |
 | [Six waiting calls hide a deadlock](#a-few-waiting-calls-hide-a-deadlock) whose edges all lie ahead | f4d79a8, by reading | c593aa0, **in part**: 140 that block someone, or a burst of 60, still do |
-| [Such a cycle, closed by grants](#the-latest-round-at-a79604c), stood for 5.2 s beside 20 waiting calls | a79604c, by reading | e06d641 is meant to; **not checked here** |
+| [Such a cycle, closed by grants](#the-round-at-a79604c), stood for 5.2 s beside 20 waiting calls | a79604c, by reading | e06d641 |
+| [The same, closed by a grant to part of a single call](#the-latest-round-at-e06d641): 5.1 s | e06d641, by reading | **open** |
 | At a busy owner, a victim kept its locks for 1.048 s | a79604c | **open** |
 
 ### Mistakes of this check
