@@ -173,9 +173,9 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 	for c.next++; c.continues(c.next); {
 		c.next++
 	}
+	h.scoutAgain(t)
 	if len(t.calls) > 1 { // a cycle that closes through scouts alone is left to the next wait, or the next round
 		t.changed = true
-		h.scoutAgain(t)
 		h.tendWaits(t)
 	}
 }

@@ -66,7 +66,7 @@ func (h *Holder) hurryScouts(t *Txn) {
 	}
 }
 
-// scoutAgain follows a grant to one of several calls. Another's scout may have found those keys free, and that can close a cycle.
+// scoutAgain follows a grant, be it of one part. Another transaction's scout may have found those keys free, and that can close a cycle.
 func (h *Holder) scoutAgain(t *Txn) {
 	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.refused) > 0 }) {
 		return

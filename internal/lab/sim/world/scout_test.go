@@ -170,3 +170,60 @@ func TestScoutsGoAgainInCaseTheirNudgeWasLost(t *testing.T) {
 		t.Errorf("%d were sent in 3 s", o.scouts)
 	}
 }
+
+// B wants A's key in the last shard. It is then granted one that A's scout had found free, and waits again on its way.
+func TestSoDoesAGrantOfOnePartOfACall(t *testing.T) {
+	o, _ := newJam(1, 20)
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+	o.run(5 * time.Second)
+	c := o.Clients[0]
+	a, b, brief := o.begin(c), o.begin(c), o.begin(c)
+	lock := func(t *txn, shards ...int) {
+		var keys []keyspace.Key
+		for _, shard := range shards {
+			keys = append(keys, keyIn(shard, 1e6))
+		}
+		t.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	}
+	lock(o.begin(c), 0, 11)
+	lock(brief, 1)
+	lock(a, 5)
+	lock(b, 6)
+	o.run(100 * time.Millisecond)
+	lock(a, 0, 10)
+	lock(b, 1, 10, 11, 63)
+	o.run(500 * time.Millisecond)
+	lock(a, 63)
+	o.run(100 * time.Millisecond)
+	brief.release()
+	if o.run(500 * time.Millisecond); a.lost() == b.lost() {
+		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
+	}
+}
+
+func TestAReleaseFreesTheRoomOfItsScouts(t *testing.T) {
+	o, _ := newJam(1, 0)
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+	keys := []keyspace.Key{keyIn(0, 0), keyIn(15, 0), keyIn(31, 0), keyIn(47, 0), keyIn(63, 0)} // the last four have one owner
+	for range 4 {
+		var all []*txn
+		for range 600 {
+			x := o.begin(o.Clients[0])
+			x.lock(o.other, keyspace.Shared, 0, func(error) { x.lockSpread(keyspace.Shared, func(error) {}, keys...) })
+			all = append(all, x)
+		}
+		o.run(100 * time.Millisecond)
+		writer := o.begin(o.Clients[0])
+		writer.lock(o.other, keyspace.Exclusive, 0, func(error) {})
+		o.run(2 * time.Second)
+		for _, x := range append(all, writer) {
+			x.release()
+		}
+		o.run(500 * time.Millisecond)
+	}
+	o.wantCycleAheadBroken(t)
+}
