@@ -179,7 +179,7 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | **Double holds:** [one old disk and a partition made two clusters](#one-old-disk-two-clusters) | f4d79a8, by reading | e1c03e0, 2675569 and a79604c, **in part** |
 | [Six waiting calls hide a deadlock](#a-few-waiting-calls-hide-a-deadlock) whose edges all lie ahead | f4d79a8, by reading | c593aa0, **in part**: 140 that block someone, or a burst of 60, still do |
 | [Such a cycle, closed by grants](#the-round-at-a79604c), stood for 5.2 s beside 20 waiting calls | a79604c, by reading | e06d641 |
-| [The same, closed by a grant to part of a single call](#the-latest-round-at-e06d641): 5.1 s | e06d641, by reading | fixed in the commit after 3ff247b |
+| [The same, closed by a grant to part of a single call](#the-latest-round-at-e06d641): 5.1 s | e06d641, by reading | 82a5912 |
 | At a busy owner, a victim kept its locks for 1.048 s | a79604c | **open** |
 
 ### Mistakes of this check
