@@ -86,11 +86,15 @@ The slowest failover took 3.2 s, and no node ended by itself. No victim was late
 
 **Scouts.** Of [the three ways to hide a cycle](#the-round-at-a79604c), the first is mended: 0.03 s on a real node beside 20 calls, where it was 5.2. The other two are as they were, and the guarantees state them.
 
-**A fourth is new, and is not stated there.** Scouts go again only after a grant to a transaction with several calls. Let A be granted a key that B wants ahead, and then B's *only* call be granted, at one shard, the key that A wants there, and wait again at the next.
+**A fourth was new, and 82a5912 mends it.** Scouts went again only after a grant to a transaction with several calls. Let A be granted a key that B wants ahead, and then B's *only* call be granted, at one shard, the key that A wants there, and wait again at the next.
 On a real node that cycle stood for 0.16 s alone, and **5.1 s** beside 20 waiting calls. Simulated, it stood for 2.1 s beside 10 and 4.45 s beside 20. With `scoutAgain` after every grant both were 0.1 s; what that costs under load was not measured.
 
 **The tests of e06d641** only add. They fail without its fix, with no repeats, with no cap at the owner, and with a leak in its count when a scout is withdrawn.
-**They still pass with a leak when a transaction is forgotten** (`Owner.forget`), which hides a cycle after 9,600 scouts of released transactions.
+They passed with a leak planted where a transaction is forgotten (`Owner.forget`), which hides a cycle after 9,600 scouts of released transactions. 82a5912 adds a test for that.
+
+**Repeated after the last fix, 82a5912,** once each, and nothing was broken. Seed 41 with crowds: 1,330,989 transactions and 45 faults; 334 of 45,133 scenes and 9 waits on cycles were excused, and the slowest failover took 3.3 s.
+Seed 2, harmless: 426,437 transactions and 36 faults; 25 of 22,516 scenes and 7 waits on cycles were excused. The other runs above were not repeated.
+On a real node the fourth case now stood for 0.05 s alone and 0.06 s beside 20 calls. The commit's two tests only add: one fails without the fix, and the other with that leak.
 
 ## The round at a79604c
 
