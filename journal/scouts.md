@@ -52,3 +52,5 @@ A nudged transaction sends scouts that stay, which nudge the next member, and so
 
 Such a cycle is now broken within a second beside jams of up to 200 calls (`TestAJamHidesNoCycleWhoseEdgesAllLieAhead`), and the run of 200 clients above aborts nobody. The cap of 256 and the pause after a refusal are gone.
 `Release` still waits for the failover of a shard that has a standing scout of the transaction.
+
+Such a nudge also started a probe, at a holder that waited for nothing. The simulator caught that in 5 of 140,000 seeds at 82a5912, after passing the 15,000 tried before; it now starts none.

@@ -282,8 +282,9 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	case wire.Kind_NUDGE:
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
 		t.blocking = h.now.Add(nudgeGap)
-		h.hurryScouts(t)
-		h.startProbe(t, r.Fresh)
+		if h.hurryScouts(t); !r.Ahead {
+			h.startProbe(t, r.Fresh)
+		}
 	case wire.Kind_PROBED:
 		h.relayProbe(t, r.Probe)
 	}

@@ -17,7 +17,9 @@ func (o *Owner) turnsAway(l *Link, s *shard, rec *record, req *locktable.Request
 	}
 	s.locks.Holders(req, func(t *locktable.Txn) bool {
 		if holder := recordOf(t); holder != rec {
-			o.nudge(holder, false, &o.rounds)
+			nudge := o.newReply(wire.Kind_NUDGE)
+			nudge.Ahead = true
+			o.sendProbe(holder, nudge, &o.rounds)
 		}
 		return o.rounds.Allows(o.now)
 	})

@@ -631,6 +631,8 @@ type Reply struct {
 	Retained []*Retained `protobuf:"bytes,14,rep,name=retained,proto3" json:"retained,omitempty"`
 	// NUDGE: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// NUDGE: it is only in the way of a scout that was turned away. It should send its own, and no probe.
+	Ahead bool `protobuf:"varint,23,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// NUDGE: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
 	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
 	// The request that is echoed stood long in the node's queue.
@@ -776,6 +778,13 @@ func (x *Reply) GetRetained() []*Retained {
 func (x *Reply) GetFresh() bool {
 	if x != nil {
 		return x.Fresh
+	}
+	return false
+}
+
+func (x *Reply) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
 	}
 	return false
 }
@@ -1097,7 +1106,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xae\x05\n" +
+	"wantRoutes\"\xc4\x05\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1114,7 +1123,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\twaited_ns\x18\f \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +
-	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\"\n" +
+	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\x14\n" +
+	"\x05ahead\x18\x17 \x01(\bR\x05ahead\x12\"\n" +
 	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
 	"\x06behind\x18\x16 \x01(\bR\x06behind\x12\x12\n" +
 	"\x04text\x18\x10 \x01(\tR\x04text\x12/\n" +
