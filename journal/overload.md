@@ -84,8 +84,10 @@ The same check, with each of four client processes cut off for 0.9 s, four times
 
 So **this check still fails**, and single runs differ too much to show that either change helped. In every run, thousands of calls also failed as "does not answer". Without the breaks, e06d641 passed.
 
-**The collector.** One cycle made the polling thread mark for 220 ms, and we took that for the cause of a stall of 1.2 s. Cycles now start at a quarter of the way to Go's own goal, and assists fell to 27 ms at most.
+**The collector.** One cycle made the polling thread mark for 220 ms, and we took that for the cause of a stall of 1.2 s. 58b56a0 started cycles at a quarter of the way to Go's own goal, and assists fell to 27 ms at most.
 **But the stall stayed**: it was 20,000 waiters woken at once, which had set off that cycle. See [herds.md](herds.md).
+It also had a price that we had not measured. It looked at the heap every 250 ms when calm, so a sudden burst ran on to the far goal: one call of 8 million keys grew an owner by 1 to 39 MiB in twelve runs, against 2 at most without it.
+`TestASettlementRetainsOnlyTheBudget` caught that about one time in six. With no gain shown, it is removed.
 
 **The window.** With 200 clients even one call from each kept such an owner 300 ms behind. A window of one now stays shut for twice the time by which a round trip passed 50 ms.
 The first version kept asking for echoes meanwhile, and the simulated owner did 0.72 to 0.81 of its capacity; without that, 0.81 to 0.88, against 0.83 to 0.90 with no rest.

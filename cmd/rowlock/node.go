@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/collector"
 	"rowlock/internal/node"
 	"rowlock/internal/owner"
 	"rowlock/internal/room"
@@ -43,7 +42,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 				cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			}
 			cfg.Version = root.Version
-			go collector.Run(cmd.Context(), cfg.LockMemory)
+			node.TuneGC(cfg.LockMemory)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -12,7 +15,6 @@ import (
 
 	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/collector"
 	"rowlock/internal/server"
 )
 
@@ -25,7 +27,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 
 func (n *node) stats() api.Stats {
 	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Seat().Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{},
-		LiveHeap: collector.LiveHeap(), Goroutines: runtime.NumGoroutine()}
+		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
 	moves, longest := n.moves.read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
 	if a := n.agent.Load(); a != nil {
@@ -65,4 +67,27 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 		n.loads.Store(&loads)
 		before, then = after, now
 	}
+}
+
+func liveHeap() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+// TuneGC suits this process's garbage collector to a node, unless GOGC or GOMEMLIMIT says otherwise.
+// Go's default lets the heap double: a small one is then collected too often, and a large one wastes gigabytes.
+func TuneGC(lockMemory int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(lockMemory + lockMemory/4 + 512<<20)
+	}
+	if os.Getenv("GOGC") == "" {
+		retune(0)
+	}
+}
+
+// retune runs after each collection. It allows 16 MiB of garbage, or 40% of the heap if that is more.
+func retune(int) {
+	debug.SetGCPercent(int(min(max(100*(16<<20)/max(liveHeap(), 1), 40), 400)))
+	runtime.AddCleanup(new([32]byte), retune, 0)
 }
