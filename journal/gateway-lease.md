@@ -18,6 +18,7 @@ Only the last was built. The **lease** (1.5 s) says when the node gives up on a 
 0.88 s) says how long the caller may rely on its locks, counted from when it sent the request. A lapse of trust is
 not fatal, so a second's outage still loses nothing. Because trust is shorter than the 0.9 s for which any aborted
 transaction keeps its locks, no abort needs to reach the caller in time.
+Both have since become 80 ms shorter, because at a busy owner a victim's release took 148 ms, and so passed the second of rule 15.
 
 ## Every rule is needed
 

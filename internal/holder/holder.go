@@ -35,8 +35,9 @@ const (
 	// After this long without a shard, a transaction that holds locks elsewhere stops waiting for it.
 	// It is past the second that a broken connection may take, and short of the lease.
 	giveUpAfter = 1250 * time.Millisecond
-	// An aborted transaction keeps its locks this long, to undo its work. The contract allows a second.
-	undoGrace = 900 * time.Millisecond
+	// An aborted transaction keeps its locks this long, to undo its work. The contract allows a second,
+	// and the release must fit in that too: at a busy owner one has taken 150 ms.
+	undoGrace = 820 * time.Millisecond
 )
 
 // Env is what a Holder acts on. None of its methods may block or call the Holder.
