@@ -54,3 +54,32 @@ Such a cycle is now broken within a second beside jams of up to 200 calls (`Test
 `Release` still waits for the failover of a shard that has a standing scout of the transaction.
 
 Such a nudge also started a probe, at a holder that waited for nothing. The simulator caught that in 5 of 140,000 seeds at 82a5912, after passing the 15,000 tried before; it now starts none.
+
+## Caps that hid a cycle for good
+
+A client still sent only 1,600 a second of the scouts that are turned away, and it and each owner kept 8,192 of the others. Whoever came after those found no room, for as long as the jam lasted.
+
+| option | why not, or why |
+| --- | --- |
+| Fail the calls that cannot be scouted in time | Rule 12 would always hold. But a holder that stalls for 3 s would then fail innocent calls, which is far more common than such a cycle. Not built. |
+| Keep only the scouts that meet a holder, always | A key that was free can be taken later, so every blocker would have to scout again four times a second. Standing is cheaper while there is room. Not built. |
+| **Pace by answers, and let scouts take turns** | **Chosen.** |
+
+A client now sends twice as many each tick as were promptly turned away in the last, from 32 to 1,024, and has no cap of its own. An owner with 8,192 keeps only those that meet a holder, and at 32,768 each puts out the oldest.
+Seconds until a cycle whose edges all lie ahead is broken, on one real node with one client, five cores, one run each. The jam's calls have 64 shards; "never" is 14 s or more.
+
+| the jam | before (e483cff) | a call's scouts together | in turn, in every line that a call had joined | **now** | now, if the cycle's calls have 64 shards too |
+| --- | --- | --- | --- | --- | --- |
+| 200 that came just before | 7.8 | 0.6 | 0.3 | 0.3 | 0.6 |
+| 1,000 | never | 1.6 | 0.4 | 0.4 | 1.7 |
+| 140 that block a writer | never | 0.3 | 0.3 | 0.3 | 0.3 |
+| 2,000 | never | 1.9 | never | 0.3 | 0.3 |
+| 2,000, whose scouts all meet a holder | never | 3.2 | never | 0.3 | 1.9 |
+| 20,000 | never | never | never | 0.7 | **never** |
+
+Cancelling the whole jam at once took at most 0.4 s, and cost no lease.
+
+**Wrong guesses.** That taking turns could only help: each nudge refilled a transaction before it had left the urgent line, which then never emptied, and starved the other. And that a scout which had been put out could wait for its
+slow repeat: two members' scouts then never stood at the same time. A nudge for a new wait now makes them urgent again.
+
+What is left is a rate. The last jam needs 1.3 million scouts.

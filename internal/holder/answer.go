@@ -36,7 +36,7 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 	case wire.Op_WITHDRAW:
 		h.withdrawn(r, reply)
 	case wire.Op_SCOUT:
-		h.scoutAnswered(r.scout, reply)
+		h.scoutAnswered(r.scout, l, reply)
 	case wire.Op_COUNT:
 		r.remove()
 		if reply.Status != wire.Status_OK {

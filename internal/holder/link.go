@@ -282,7 +282,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	case wire.Kind_NUDGE:
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
 		t.blocking = h.now.Add(nudgeGap)
-		if h.hurryScouts(t); !r.Ahead {
+		if h.hurryScouts(t, r.Fresh || r.Ahead); !r.Ahead {
 			h.startProbe(t, r.Fresh)
 		}
 	case wire.Kind_PROBED:

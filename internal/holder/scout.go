@@ -17,22 +17,52 @@ const scoutAfter = 250 * time.Millisecond
 // that it met. So the last call to join a cycle sets off a nudge, which brings out the next member's scouts, and so on round.
 //
 // One call can have a scout for every shard, and all who stand behind one holder fall due together. So scouts leave a few
-// at a time, and only so many are out, since a new connection or a common deadline moves them all at once.
+// at a time: each tick, twice as many as were promptly turned away in the last.
 const (
-	scoutsPerTick = 256
-	calmPerTick   = 32 // of those that will be turned away
-	keysPerScout  = 64 // so many keys count as another
-	strainedCost  = 16 // at an owner that is behind
-	mostScouts    = 8192
+	leastPerTick, mostPerTick = 32, 1024
+	urgentPerTick             = 256 // those that stay are not answered, so they get at least this
+	mostRepeats               = 256 // these can go on for as long as a jam lasts
+	keysPerScout              = 64  // so many keys count as another
+	strainedCost              = 16  // at an owner that is behind
 	// One transaction's scouts go again this often, in case a nudge was lost.
 	repeatEvery = 250 * time.Millisecond
 )
 
-// scouting has the transactions whose scouts wait their turn.
+// A scoutLine has transactions whose scouts wait their turn.
+type scoutLine int
+
+const (
+	urgent    scoutLine = iota // they block someone
+	calm                       // they do not
+	repeating                  // theirs have been already
+	resting                    // theirs were turned away, and they go on to repeat one at a time
+)
+
 type scouting struct {
-	urgent, others, refused []*Txn
-	out                     int
-	nextRepeat              clock.Time
+	lines      [resting + 1][]*Txn
+	prompt     int // answers since the last tick
+	nextRepeat clock.Time
+}
+
+type txnScouting struct {
+	line       scoutLine // the one that sends its scouts: in any other it only has yet to be dropped
+	inLine     [resting + 1]bool
+	crowdedOut bool // an owner had no room for one, so periodic nudges make them no more urgent
+}
+
+func (s *scouting) join(line scoutLine, t *Txn) {
+	if line != resting {
+		t.scouting.line = line
+	}
+	if !t.scouting.inLine[line] {
+		t.scouting.inLine[line], s.lines[line] = true, append(s.lines[line], t)
+	}
+}
+
+func (s *scouting) leave(line scoutLine) *Txn {
+	t := s.lines[line][0]
+	t.scouting.inLine[line], s.lines[line][0], s.lines[line] = false, nil, s.lines[line][1:]
+	return t
 }
 
 // hasShardsAhead reports whether c may yet wait at a shard that knows nothing of it.
@@ -48,48 +78,67 @@ func (h *Holder) planScouts(t *Txn) {
 		case len(c.requests) == 0 || !c.requests[0].waits() || c.Waited+h.now.Sub(c.requests[0].since) < scoutAfter:
 			h.watch(t)
 		default:
-			c.scouted, c.unscouted = true, c.parts[c.next:]
-			if h.scouting.others = append(h.scouting.others, t); h.now < t.blocking {
-				h.hurryScouts(t)
-			}
+			c.scouted, c.unscouted, t.scouting.crowdedOut = true, c.parts[c.next:], false
+			h.lineUp(t)
 		}
 	}
 }
 
-// hurryScouts is for a transaction that blocks someone.
-func (h *Holder) hurryScouts(t *Txn) {
+// lineUp has all the scouts of t go that are not out.
+func (h *Holder) lineUp(t *Txn) {
+	switch t.retryScouts(); {
+	case t.owesScouts() == nil:
+	case h.now < t.blocking:
+		h.scouting.join(urgent, t)
+	default:
+		h.scouting.join(calm, t)
+	}
+}
+
+// repeat has those that were turned away go again, once all have been.
+func (h *Holder) repeat(t *Txn) (some bool) {
+	if t.owesScouts() != nil {
+		return false
+	}
+	if t.retryScouts(); t.owesScouts() == nil {
+		return false
+	}
+	h.scouting.join(repeating, t)
+	return true
+}
+
+// hurryScouts is for a transaction that blocks someone, perhaps newly.
+func (h *Holder) hurryScouts(t *Txn, newly bool) {
 	if slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.scouts) > 0 }) {
 		h.watch(t)
 	}
-	if t.retryScouts(); !t.urgent && t.owesScouts() != nil {
-		t.urgent, h.scouting.urgent = true, append(h.scouting.urgent, t)
+	if t.scouting.crowdedOut && !newly {
+		h.repeat(t)
+	} else {
+		h.lineUp(t)
 	}
 }
 
 // scoutAgain follows a grant, be it of one part. Another transaction's scout may have found those keys free, and that can close a cycle.
 func (h *Holder) scoutAgain(t *Txn) {
-	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.refused) > 0 }) {
-		return
+	if slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.refused) > 0 }) {
+		h.lineUp(t)
 	}
-	t.retryScouts()
-	h.scouting.others = append(h.scouting.others, t)
 }
 
 func (t *Txn) retryScouts() {
 	for _, c := range t.calls {
 		if len(c.refused) > 0 {
-			c.unscouted, c.refused = append(c.refused, c.unscouted...), nil
+			c.unscouted, c.refused = append(slices.Clip(c.unscouted), c.refused...), nil
 		}
 	}
 }
 
 // repeatScouts puts the next transaction in line whose scouts were turned away.
 func (h *Holder) repeatScouts() {
-	for s := &h.scouting; len(s.others) == 0 && len(s.refused) > 0 && h.now >= s.nextRepeat; {
-		t := s.refused[0]
-		s.refused[0], s.refused, t.refused = nil, s.refused[1:], false
-		if t.retryScouts(); t.owesScouts() != nil {
-			s.others, s.nextRepeat = append(s.others, t), h.now.Add(repeatEvery)
+	for s := &h.scouting; len(s.lines[resting]) > 0 && h.now >= s.nextRepeat; {
+		if h.repeat(s.leave(resting)) {
+			s.nextRepeat = h.now.Add(repeatEvery)
 		}
 	}
 }
@@ -110,39 +159,35 @@ func (t *Txn) owesScouts() *Call {
 // sendScouts sends one tick's worth.
 func (h *Holder) sendScouts() {
 	h.repeatScouts()
-	for s, turns, calm := &h.scouting, scoutsPerTick, calmPerTick; turns > 0; turns-- {
-		line, urgent := &s.others, len(s.urgent) > 0 && s.out < mostScouts
-		if urgent {
-			line = &s.urgent
-		} else if len(s.others) == 0 {
-			return
-		}
-		t := (*line)[0]
+	s := &h.scouting
+	pace := min(max(2*s.prompt, leastPerTick), mostPerTick)
+	s.prompt = 0
+	h.sendLine(urgent, max(pace, urgentPerTick))
+	h.sendLine(calm, pace)
+	h.sendLine(repeating, min(pace, mostRepeats))
+}
+
+// sendLine sends one scout of each transaction in turn, so that wide calls do not hold up narrow ones.
+func (h *Holder) sendLine(line scoutLine, turns int) {
+	for s := &h.scouting; turns > 0 && len(s.lines[line]) > 0; {
+		t := s.leave(line)
 		c := t.owesScouts()
-		if c == nil {
-			(*line)[0], *line, t.urgent = nil, (*line)[1:], t.urgent && !urgent
+		if c == nil || t.scouting.line != line {
 			continue
 		}
+		s.join(line, t)
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
 		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
-		if !urgent && (calm == 0 || s.out >= mostScouts) {
-			return
-		}
-		if !urgent && strained {
-			*line = append((*line)[1:], t)
+		if turns--; strained && line != urgent {
 			continue
 		}
 		if turns -= p.keys / keysPerScout; strained {
 			turns -= strainedCost
 		}
-		if c.unscouted = c.unscouted[1:]; !urgent {
-			calm--
-		}
+		c.unscouted = c.unscouted[1:]
 		h.scout(c, p)
-		if h.watch(t); turns <= 1 {
-			*line = append((*line)[1:], t) // or a huge call would hold up all the others
-		}
+		h.watch(t)
 	}
 }
 
@@ -159,7 +204,6 @@ func (h *Holder) scout(c *Call, p part) {
 	// Nobody queues behind it, so its owner needs no FORK.
 	s.request = request{stake: h.stake(c.txn, &h.shards[p.shard]), scout: s, op: wire.Op_SCOUT, since: h.now, forked: true}
 	c.scouts = append(c.scouts, s)
-	h.scouting.out++
 	h.ask(&s.request)
 }
 
@@ -181,26 +225,28 @@ func (h *Holder) recallScouts(c *Call, upTo int) {
 		default:
 			s.remove()
 		}
-		h.scouting.out--
 		return true
 	})
 }
 
 // scoutAnswered handles a verdict or a refusal. If the keys pass a limit, the call will be told so itself.
-func (h *Holder) scoutAnswered(s *scout, reply *wire.Reply) {
+func (h *Holder) scoutAnswered(s *scout, l *Link, reply *wire.Reply) {
 	c := s.of
 	s.remove()
 	c.scouts = slices.DeleteFunc(c.scouts, func(o *scout) bool { return o == s })
-	h.scouting.out--
 	switch st := s.stake; {
 	case reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe):
 		h.scout(c, s.part)
-	case reply.Status == wire.Status_OVER_MEMORY:
+	case reply.Status == wire.Status_TURNED_AWAY || reply.Status == wire.Status_OVER_MEMORY:
+		if h.now.Sub(clock.Time(reply.Echo)) < l.roundTrips.floor.Least()+TickEvery/2 {
+			h.scouting.prompt++
+		}
 		t := c.txn
+		t.scouting.crowdedOut = t.scouting.crowdedOut || s.stays
 		if c.refused = append(c.refused, s.part); !s.stays && h.now < t.blocking {
-			h.hurryScouts(t) // the nudge came while this one was on its way
-		} else if !t.refused {
-			t.refused, h.scouting.refused = true, append(h.scouting.refused, t)
+			h.hurryScouts(t, true) // the nudge came while this one was on its way
+		} else {
+			h.scouting.join(resting, t)
 		}
 		if reply.Tenure == 0 && st.tenure == 0 && len(st.requests) == 0 {
 			h.removeStake(st) // nothing is there to release, and the call must stop at that gate like any other

@@ -38,9 +38,8 @@ type Txn struct {
 	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker  *deadlock.Tracker
 	inLine   bool       // it is in probing.nudged
-	urgent   bool       // it is in scouting.urgent
 	blocking clock.Time // until when it is taken to block someone
-	refused  bool       // it is in scouting.refused
+	scouting txnScouting
 	pin      *pin
 	forked   clock.Time // when owners were last sent a FORK
 

@@ -48,9 +48,9 @@ func (s *Shard) hurry(c *call) {
 	}
 }
 
-// Hurry must come before a request that cannot wait. It looks at the calls in its way that the herd may be holding back,
+// MakeWay must come before a request that cannot wait. It looks at the calls in its way that the herd may be holding back,
 // since they may reserve what rule 10 no longer lets them. Config.Done may be told, and Work must follow.
-func (s *Shard) Hurry(t *Txn, r *Request) {
+func (s *Shard) MakeWay(t *Txn, r *Request) {
 	defer s.reconcile()
 	h, mode, keys := s.holding(t, r.Table), r.Mode, slices.Clone(r.Keys)
 	for h != nil && len(keys) > 0 {

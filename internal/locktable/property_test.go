@@ -208,7 +208,7 @@ func (w *world) lock(t *mtxn) {
 	r.NoWait = w.oneIn(10)
 	w.Logf("txn %d call %d asks %v, nowait %v", t.name, c.id, c.asked, r.NoWait)
 	if r.NoWait && w.shard.HasHerd() {
-		w.shard.Hurry(t.real, &r)
+		w.shard.MakeWay(t.real, &r)
 	}
 	w.noteFolded(c)
 	keys, res := r.Keys, Result{Status: Staged}

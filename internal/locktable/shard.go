@@ -19,7 +19,7 @@ type Config struct {
 	Memory *Memory
 	Limits func(keyspace.Table) Limits
 	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
-	// Done is told, from Work or Hurry, that a waiting call was granted or has failed. It must not re-enter the shard.
+	// Done is told, from Work or MakeWay, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
 }
 

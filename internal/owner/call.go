@@ -39,10 +39,11 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		}
 		rec = o.newRecord(l.client, s, r.Txn, locks)
 		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
+		rec.onlyScouted = true
 	}
-	rec.lastCall, rec.lastID = o.now, max(rec.lastID, r.Id)
+	rec.lastCall, rec.lastID, rec.onlyScouted = o.now, max(rec.lastID, r.Id), rec.onlyScouted && req.Scout
 	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasHerd() {
-		s.locks.Hurry(rec.locks, req)
+		s.locks.MakeWay(rec.locks, req)
 		req, _ = o.parse(s, r) // a grant uses the same scratch space
 	}
 	switch r.Op {
@@ -105,10 +106,8 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		o.markScout(w, req.Scout)
 		w.link = l // asked again after a reconnect or a move: it keeps its place
-		w.weigh(r)
-		o.seekCycles(rec, r)
+		o.stand(rec, w, r)
 		return
 	}
 	if r.Total > 0 && r.Part == 0 {
@@ -124,7 +123,6 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		return
 	}
 	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
-	o.markScout(&rec.waiting[len(rec.waiting)-1], req.Scout)
 	rec.shard.waiting++
 	rec.branched = false
 	if !req.Scout {
@@ -134,13 +132,15 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	rec.waiting[len(rec.waiting)-1].weigh(r)
-	o.seekCycles(rec, r)
+	o.stand(rec, &rec.waiting[len(rec.waiting)-1], r)
 }
 
-// seekCycles follows a call that waits, also when it is asked again: while its link was down it could not be chosen,
+// stand seeks the cycles of a call that waits, also when it is asked again: while its link was down it could not be chosen,
 // so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
-func (o *Owner) seekCycles(rec *record, r *wire.Request) {
+func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
+	if w.weigh(r); r.Op == wire.Op_SCOUT {
+		o.postScout(rec, w)
+	}
 	if r.Holds {
 		o.breakPairs(rec)
 	}
@@ -152,8 +152,7 @@ func (o *Owner) seekCycles(rec *record, r *wire.Request) {
 // waitEnded is how a lock table reports a call that has waited.
 func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) {
 	rec := recordOf(t)
-	w := rec.stopWaiting(id)
-	o.noteWaited(rec, w)
+	w := o.stopWaiting(rec, id)
 	reply := o.outcome(rec, id, w.table, result)
 	reply.WaitedNs = int64(o.now.Sub(w.since))
 	o.send(w.link, reply)
@@ -215,7 +214,7 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 		reply.Tenure = rec.tenure
 		switch r.Op {
 		case wire.Op_WITHDRAW:
-			o.noteWaited(rec, rec.withdraw(r.Id))
+			o.withdraw(rec, r.Id)
 			reply.Retained = retained(rec)
 		case wire.Op_ROLLBACK:
 			// Done again after later calls, it would free their locks too.

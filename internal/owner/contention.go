@@ -71,17 +71,8 @@ func (o *Owner) noteWait(rec *record, call uint64, table keyspace.Table) {
 	}
 }
 
-// noteWaited takes what stopWaiting returned.
-func (o *Owner) noteWaited(rec *record, w waitingCall) {
-	if w.scout {
-		o.scouts--
-		return
-	}
-	if w.since == 0 {
-		return
-	}
-	rec.lastCall = o.now
-	waited, t := o.now.Sub(w.since), &o.contention.times
+func (o *Owner) noteWaited(waited time.Duration) {
+	t := &o.contention.times
 	t.Counts[min(bits.Len64(uint64(max(0, waited-1)/WaitBound(0))), WaitBuckets)]++
 	t.Sum += waited
 }

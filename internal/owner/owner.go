@@ -14,6 +14,7 @@ package owner
 
 import (
 	"cmp"
+	"container/list"
 	"fmt"
 	"time"
 
@@ -63,7 +64,7 @@ type Owner struct {
 	flow flow
 
 	allowances
-	scouts      int
+	scouts      list.List // of posts, the oldest first
 	probeCost   time.Duration
 	relay       *deadlock.Relay
 	newWaits    []newWait         // oldest first

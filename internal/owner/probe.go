@@ -197,7 +197,7 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 		reply := o.newAnswer(victim.txn, call, wire.Status_DEADLOCK)
 		reply.Probe = proof
 		o.send(l, reply) // first, so that the simulator can see the cycle as it stands
-		o.noteWaited(victim, victim.withdraw(call))
+		o.withdraw(victim, call)
 		o.remember(deadlock.ErrorOf(proof))
 	}
 }

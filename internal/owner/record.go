@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"container/list"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -22,6 +23,7 @@ type record struct {
 	label  string
 	// When last looked at, it had many blockers; and several, with no place in a queue that could be excused.
 	wide, branched bool
+	onlyScouted    bool // its client has been granted nothing here, and knows so
 
 	began, lastCall, nudged clock.Time
 
@@ -39,7 +41,7 @@ type waitingCall struct {
 	id    uint64
 	table keyspace.Table
 	since clock.Time
-	scout bool // its call waits elsewhere, and is counted there
+	scout *list.Element // in Owner.scouts, if it is one: its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
 	link *Link
 
@@ -93,7 +95,7 @@ func (o *Owner) forget(rec *record) {
 	s := rec.shard
 	s.waiting -= len(rec.waiting)
 	for i := range rec.waiting {
-		o.markScout(&rec.waiting[i], false)
+		o.unpostScout(&rec.waiting[i])
 	}
 	last := len(s.records) - 1
 	s.records[rec.index], s.records[last].index = s.records[last], rec.index
@@ -118,18 +120,25 @@ func (rec *record) waitingCall(id uint64) *waitingCall {
 }
 
 // stopWaiting returns what was known of the call, and nothing if it was not waiting.
-func (rec *record) stopWaiting(id uint64) (w waitingCall) {
-	if i := slices.IndexFunc(rec.waiting, func(w waitingCall) bool { return w.id == id }); i >= 0 {
-		w = rec.waiting[i]
-		rec.waiting = slices.Delete(rec.waiting, i, i+1)
-		rec.shard.waiting--
+func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
+	i := slices.IndexFunc(rec.waiting, func(w waitingCall) bool { return w.id == id })
+	if i < 0 {
+		return waitingCall{}
+	}
+	w := rec.waiting[i]
+	rec.waiting = slices.Delete(rec.waiting, i, i+1)
+	if rec.shard.waiting--; w.scout != nil {
+		o.unpostScout(&w)
+	} else {
+		rec.lastCall = o.now
+		o.noteWaited(o.now.Sub(w.since))
 	}
 	return w
 }
 
-func (rec *record) withdraw(id uint64) waitingCall {
+func (o *Owner) withdraw(rec *record, id uint64) waitingCall {
 	rec.shard.locks.Withdraw(rec.locks, id)
-	return rec.stopWaiting(id)
+	return o.stopWaiting(rec, id)
 }
 
 func (rec *record) fork(r *wire.Request) {

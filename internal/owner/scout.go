@@ -6,36 +6,75 @@ import (
 )
 
 // Scouts cost nothing while they stand, but calls that waited together move on together, and then each brings a withdrawal
-// and probes that no window holds back. A client cannot know how many others have some here, so the node has its own cap.
-const mostScouts = 8192
+// and probes that no window holds back. A client cannot know how many others have some here, so the node has the cap.
+const (
+	roomForAll = 8192 // past this, only those stay that meet a holder
+	mostScouts = 4 * roomForAll
+)
+
+// A post says where a scout stands.
+type post struct {
+	record *record
+	call   uint64
+}
 
 // turnsAway deals with a new scout that is not to stay, and reports whether r is one.
 // If its transaction blocks nobody it is on no cycle yet, but may be as soon as those who block it send theirs.
 func (o *Owner) turnsAway(l *Link, s *shard, rec *record, req *locktable.Request, r *wire.Request) bool {
-	if !req.Scout || r.Blocks && o.scouts < mostScouts || rec != nil && rec.waitingCall(r.Id) != nil {
+	if !req.Scout || r.Blocks && o.scouts.Len() < roomForAll || rec != nil && rec.waitingCall(r.Id) != nil {
 		return false
 	}
+	stays := false
 	s.locks.Holders(req, func(t *locktable.Txn) bool {
-		if holder := recordOf(t); holder != rec {
+		if holder := recordOf(t); holder != rec && r.Blocks {
+			stays = true
+		} else if holder != rec {
 			nudge := o.newReply(wire.Kind_NUDGE)
 			nudge.Ahead = true
 			o.sendProbe(holder, nudge, &o.rounds)
 		}
-		return o.rounds.Allows(o.now)
+		return !stays && (r.Blocks || o.rounds.Allows(o.now))
 	})
-	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
+	if !stays {
+		o.turnAway(l, rec, r.Txn, r.Id)
+	}
+	return !stays
+}
+
+func (o *Owner) turnAway(l *Link, rec *record, txn, call uint64) {
+	reply := o.newAnswer(txn, call, wire.Status_TURNED_AWAY)
 	if rec != nil {
 		reply.Tenure = rec.tenure
 	}
 	o.send(l, reply)
-	return true
 }
 
-func (o *Owner) markScout(w *waitingCall, scout bool) {
-	if scout && !w.scout {
-		o.scouts++
-	} else if w.scout && !scout {
-		o.scouts--
+// postScout counts one that has come to stand. When there are too many they take turns, so that no cycle is hidden for good.
+func (o *Owner) postScout(rec *record, w *waitingCall) {
+	if w.scout != nil {
+		return
 	}
-	w.scout = scout
+	if w.scout = o.scouts.PushBack(post{rec, w.id}); o.scouts.Len() <= mostScouts {
+		return
+	}
+	oldest := o.scouts.Front().Value.(post)
+	rec, txn, s := oldest.record, oldest.record.txn, oldest.record.shard
+	if !o.serves(s) { // its state must not change, and it is counted again when its client asks again
+		o.unpostScout(rec.waitingCall(oldest.call))
+		return
+	}
+	l := o.withdraw(rec, oldest.call).link
+	if rec.onlyScouted && len(rec.waiting) == 0 {
+		o.release(rec)
+		rec = nil
+	}
+	o.schedule(s)
+	o.turnAway(l, rec, txn, oldest.call)
+}
+
+func (o *Owner) unpostScout(w *waitingCall) {
+	if w.scout != nil {
+		o.scouts.Remove(w.scout)
+		w.scout = nil
+	}
 }

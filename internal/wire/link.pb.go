@@ -53,7 +53,7 @@ const (
 	// Not answered.
 	Op_PROBE Op = 13
 	// Says that a LOCK on a sharded table, which waits elsewhere, will ask for these keys. It waits for their holders
-	// without reserving or ever taking them, until it is withdrawn. Answered only if it is refused, or a victim's.
+	// without reserving or ever taking them, until it is withdrawn. Answered only if it does not stay, or is a victim's.
 	Op_SCOUT Op = 14
 )
 
@@ -208,6 +208,8 @@ const (
 	Status_OVER_MEMORY Status = 5
 	Status_DEADLOCK    Status = 6
 	Status_INVALID     Status = 7
+	// A SCOUT does not stand here, or no longer does.
+	Status_TURNED_AWAY Status = 8
 )
 
 // Enum value maps for Status.
@@ -221,6 +223,7 @@ var (
 		5: "OVER_MEMORY",
 		6: "DEADLOCK",
 		7: "INVALID",
+		8: "TURNED_AWAY",
 	}
 	Status_value = map[string]int32{
 		"OK":          0,
@@ -231,6 +234,7 @@ var (
 		"OVER_MEMORY": 5,
 		"DEADLOCK":    6,
 		"INVALID":     7,
+		"TURNED_AWAY": 8,
 	}
 )
 
@@ -297,7 +301,7 @@ type Request struct {
 	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
 	// The transaction holds locks in this shard.
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
-	// SCOUT: the transaction is known to block someone. Otherwise the scout only has its keys' holders nudged, and is refused.
+	// SCOUT: the transaction is known to block someone. Otherwise the scout only has its keys' holders nudged, and is turned away.
 	Blocks bool   `protobuf:"varint,31,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	Hello  *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
@@ -616,7 +620,7 @@ type Reply struct {
 	Status  Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
 	Fence   int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Names the owner's record of the transaction. A different one means that its locks were lost in between.
-	// With OVER_MEMORY, none means that there is no record.
+	// With OVER_MEMORY or TURNED_AWAY, none means that there is no record.
 	Tenure int64 `protobuf:"fixed64,8,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// Entries retained in the table; for COUNT, the count; for OVER_LIMIT, the limit.
 	Entries uint64 `protobuf:"varint,9,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -1178,7 +1182,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05NUDGE\x10\a\x12\n" +
 	"\n" +
 	"\x06PROBED\x10\b\x12\b\n" +
-	"\x04KILL\x10\t*u\n" +
+	"\x04KILL\x10\t*\x86\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -1189,7 +1193,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"OVER_LIMIT\x10\x04\x12\x0f\n" +
 	"\vOVER_MEMORY\x10\x05\x12\f\n" +
 	"\bDEADLOCK\x10\x06\x12\v\n" +
-	"\aINVALID\x10\aB\x17Z\x15rowlock/internal/wireb\x06proto3"
+	"\aINVALID\x10\a\x12\x0f\n" +
+	"\vTURNED_AWAY\x10\bB\x17Z\x15rowlock/internal/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_link_proto_rawDescOnce sync.Once

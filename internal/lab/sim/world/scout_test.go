@@ -19,6 +19,11 @@ func keyIn(shard int, from int64) keyspace.Key {
 	return keyspace.Int(from)
 }
 
+// keysOfOneOwner returns a key in the first shard, and one in each shard of the last shard's owner.
+func keysOfOneOwner() []keyspace.Key {
+	return []keyspace.Key{keyIn(0, 0), keyIn(15, 0), keyIn(31, 0), keyIn(47, 0), keyIn(63, 0)}
+}
+
 func (t *txn) lockSpread(mode keyspace.Mode, then func(error), keys ...keyspace.Key) {
 	c := new(holder.Call)
 	t.start(c, c.SetLock(64, spread, mode, false, keys), then)
@@ -27,11 +32,15 @@ func (t *txn) lockSpread(mode keyspace.Mode, then func(error), keys ...keyspace.
 // newJam has that many transactions, which hold a lock, wait in shard 0 to read a key in every shard.
 // Then all owners become slow.
 func newJam(clients, calls int) (o *overload, bystander *txn) {
-	o = newCrowd(clients)
 	var keys []keyspace.Key
 	for shard := range 64 {
 		keys = append(keys, keyIn(shard, 0))
 	}
+	return newJamOn(keys, clients, calls)
+}
+
+func newJamOn(keys []keyspace.Key, clients, calls int) (o *overload, bystander *txn) {
+	o = newCrowd(clients)
 	bystander = o.begin(o.Clients[0])
 	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys[0])
 	o.run(10 * time.Millisecond)
@@ -79,9 +88,7 @@ func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
 
 func TestOnlyTheScoutsOfThoseWhoBlockSomeoneStay(t *testing.T) {
 	o, _ := newJam(200, 3000)
-	for _, n := range o.Nodes {
-		n.Cost = 0
-	}
+	o.makeOwnersFast()
 	o.run(4 * time.Second)
 	last := o.Nodes[63%len(o.Nodes)]
 	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 0 {
@@ -106,20 +113,11 @@ func (o *overload) wantCycleAheadBroken(t *testing.T) {
 func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
 	for _, jam := range []struct{ clients, calls int }{{1, 0}, {1, 20}, {1, 100}, {8, 70}, {20, 200}} {
 		o, _ := newJam(jam.clients, jam.calls)
-		for _, n := range o.Nodes {
-			n.Cost = 0
-		}
+		o.makeOwnersFast()
 		o.run(5 * time.Second)
-		c := o.Clients[0]
-		a, b := o.begin(c), o.begin(c)
-		o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
-		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
-		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
-		o.run(100 * time.Millisecond)
-		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
-		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
-		if o.run(time.Second); a.lost() || !b.lost() {
-			t.Errorf("%+v: A lost: %t, B lost: %t", jam, a.lost(), b.lost())
+		broken := o.plantCycleAhead()
+		if o.run(time.Second); !broken() {
+			t.Errorf("%+v: B alone should have lost", jam)
 		}
 	}
 }
@@ -127,9 +125,7 @@ func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
 // Both wait in the first shard, and their scouts find the last one free. Then each is granted the key that the other wants there.
 func TestAGrantThatClosesACycleAheadSendsTheScoutsAgain(t *testing.T) {
 	o, _ := newJam(1, 20)
-	for _, n := range o.Nodes {
-		n.Cost = 0
-	}
+	o.makeOwnersFast()
 	c := o.Clients[0]
 	a, b := o.begin(c), o.begin(c)
 	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
@@ -149,9 +145,7 @@ func TestAGrantThatClosesACycleAheadSendsTheScoutsAgain(t *testing.T) {
 // All the jam's calls block a writer, so their scouts stay. An owner keeps only so many, and has room again when they go.
 func TestAnOwnersRoomForScoutsFillsAndEmpties(t *testing.T) {
 	o, bystander := newJam(24, 2400)
-	for _, n := range o.Nodes {
-		n.Cost = 0
-	}
+	o.makeOwnersFast()
 	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
 	o.run(4 * time.Second)
 	last := o.Nodes[63%len(o.Nodes)]
@@ -174,9 +168,7 @@ func TestScoutsGoAgainInCaseTheirNudgeWasLost(t *testing.T) {
 // B wants A's key in the last shard. It is then granted one that A's scout had found free, and waits again on its way.
 func TestSoDoesAGrantOfOnePartOfACall(t *testing.T) {
 	o, _ := newJam(1, 20)
-	for _, n := range o.Nodes {
-		n.Cost = 0
-	}
+	o.makeOwnersFast()
 	o.run(5 * time.Second)
 	c := o.Clients[0]
 	a, b, brief := o.begin(c), o.begin(c), o.begin(c)
@@ -205,10 +197,8 @@ func TestSoDoesAGrantOfOnePartOfACall(t *testing.T) {
 
 func TestAReleaseFreesTheRoomOfItsScouts(t *testing.T) {
 	o, _ := newJam(1, 0)
-	for _, n := range o.Nodes {
-		n.Cost = 0
-	}
-	keys := []keyspace.Key{keyIn(0, 0), keyIn(15, 0), keyIn(31, 0), keyIn(47, 0), keyIn(63, 0)} // the last four have one owner
+	o.makeOwnersFast()
+	keys := keysOfOneOwner()
 	for range 4 {
 		var all []*txn
 		for range 600 {
@@ -226,4 +216,59 @@ func TestAReleaseFreesTheRoomOfItsScouts(t *testing.T) {
 		o.run(500 * time.Millisecond)
 	}
 	o.wantCycleAheadBroken(t)
+}
+
+// plantCycleAhead has two transactions wait in the first shard, each to ask for the other's key in the last, after the others given.
+func (o *overload) plantCycleAhead(others ...keyspace.Key) (broken func() bool) {
+	c := o.Clients[0]
+	a, b := o.begin(c), o.begin(c)
+	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
+	o.run(100 * time.Millisecond)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 1e6), keyIn(63, 2e6))...)
+	b.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 2e6), keyIn(63, 1e6))...)
+	return func() bool { return !a.lost() && b.lost() }
+}
+
+func (o *overload) makeOwnersFast() {
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+}
+
+func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
+	for _, burst := range []struct{ calls, shardsBetween int }{{1000, 62}, {10_000, 0}} {
+		o, _ := newJam(1, burst.calls)
+		o.makeOwnersFast()
+		var between []keyspace.Key
+		for shard := range burst.shardsBetween {
+			between = append(between, keyIn(1+shard, 3e6))
+		}
+		broken := o.plantCycleAhead(between...)
+		if o.run(2 * time.Second); !broken() {
+			t.Errorf("%+v: the cycle stands", burst)
+		}
+	}
+}
+
+// All of the jam block a writer. Their scouts find free keys, or else a holder; either way they are more than an owner keeps.
+func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		keys := keysOfOneOwner()
+		o, bystander := newJamOn(keys, 8, 9000)
+		if o.makeOwnersFast(); held {
+			bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+		}
+		o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+		o.run(3 * time.Second)
+		last := o.Nodes[63%len(o.Nodes)]
+		if scouts, want := last.Owner.Stats(last.Clock()).Waiters, map[bool]int{false: 8192, true: 32768}[held]; scouts != want {
+			t.Errorf("the owner of the last shard has %d scouts, not %d", scouts, want)
+		}
+		broken := o.plantCycleAhead()
+		if o.run(time.Second); !broken() || o.aborted+o.refused > 0 {
+			t.Errorf("held: %t, broken: %t; %v", held, broken(), o)
+		}
+	}
 }
