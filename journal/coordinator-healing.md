@@ -20,7 +20,7 @@ Somebody must use a disk. The coordinators tell each other where their logs end,
 - If one more than a majority report (all of three, four of five), **only the freshest majority start**. A leader needs all their votes, which raft gives only to
   the freshest log, and that has every committed entry even if one disk went back. The others then join as learners.
 - A bare majority cannot prove that. Waiting for ever would be safe, but then a power cut that kills one machine of three stops the ledger until someone
-  wakes up. We wait 6 s, longer than any lease, then start, and remove the absent voters before they can return with a different history. If every node has answered, [the wait is shorter](#what-the-six-seconds-are-for). If two may be silent, [it has no end](#an-old-disk-and-a-replaced-voter).
+  wakes up. We wait 6 s, longer than any lease, then start, and remove the absent voters before they can return with a different history. If every node has answered, [the wait is shorter](#what-the-six-seconds-are-for). If two may be silent, [it has no end](heirs.md).
 
 In that last case an old disk *and* the loss of the only other copy can still forget changes. Three things limit the harm. A node opens a shard only after one
 of its own renewals follows the record in the log, and a renewal fails if etcd has forgotten the one before: so whoever acted on a forgotten record drops everything.
@@ -43,11 +43,10 @@ No wait cures that, since the two see just what they would after a power cut.
 
 1. *Never start while a voter is silent.* Always safe. But a cluster of three with one node dead would stop for good when another restarts.
 2. *Replace a voter only with a majority of all nodes as witnesses, and start only with one more than that.* The best in a large cluster, but every node would have to keep the list of all on disk.
-3. *Start with a silent voter only if the silent nodes cannot be two.* Chosen, and the only one built. Three voters keep the owners of shards on disk, and tell each other. More than four nodes count as too many to know.
+3. *Start with a silent voter only if the silent nodes cannot be two.* Chosen at first (e1c03e0). Three voters kept the owners of shards on disk, and told each other. More than four nodes counted as too many to know.
 
-The price: with five coordinators, two that are silent and a third that restarts leave no quorum until one of the two answers. A node that neither disk knows of can still make a second quorum; [the guarantees](../docs/guarantees.md#what-they-assume) say so.
-The check showed that too, with a cluster of three whose replacement joined after the cut: **that double hold is narrowed, and not cured.**
-The logs must now also end within 100 entries of each other, as after a power cut, so the copy has to be from within some ten seconds of the cut. Only option 1 would close that. It needs a way for an operator to say that a node is gone, or a cluster of three could not restart with one node down; that is not built yet.
+A node that neither disk knew of could still make a second quorum, and the check showed that too, with a cluster of three whose replacement joined after the cut.
+Requiring that the logs end within 100 entries of each other narrowed that, and did not cure it. Both guesses have given way to [a rule with a proof](heirs.md).
 A log can also end in a removal that was never committed, so an even number of voters counts as one more.
 `TestAnOldDiskAndAReplacedVoterStartNoSecondCluster` failed first. The same reader found that a member which gives up its disk forgets as much as a restart, which [the count of started nodes](#what-the-six-seconds-are-for) now allows for.
 

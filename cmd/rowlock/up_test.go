@@ -144,6 +144,8 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 		"owner --addr LIVE --table x":                               "is not a table",
 		"table --addr LIVE 7 --policy wide":                         "single-range or keep-gaps",
 		"drain --addr LIVE":                                         "no other node can take its shards",
+		"forget --addr LIVE n0":                                     "n0 is not gone",
+		"forget --addr LIVE n9":                                     "waits for no node",
 		"restore --dir NEW " + filepath.Join(live.Dir, "node.json"): "not a rowlock backup",
 	} {
 		localtest.WantMistake(t, strings.NewReplacer("NEW", t.TempDir(), "FREE", free.Addr, "LIVE", live.Addr).Replace(line), want)

@@ -101,6 +101,17 @@ func (c Client) Drain(ctx context.Context, addr string, d Drain) error {
 	return err
 }
 
+// A Forget is an operator's word that some nodes, by name or address, will never return with their data folders.
+type Forget struct {
+	Nodes []string `json:"nodes"`
+}
+
+// Forget returns once the cluster has a quorum, and waits for those nodes in nothing.
+func (c Client) Forget(ctx context.Context, addr string, f Forget) error {
+	_, err := post[struct{}](ctx, c, addr, "/v1/forget", f)
+	return err
+}
+
 // Backup returns what a new cluster needs to take this one's place.
 func (c Client) Backup(ctx context.Context, addr string) (record.Backup, error) {
 	return get[record.Backup](ctx, c, addr, "/v1/backup")

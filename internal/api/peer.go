@@ -14,12 +14,12 @@ import (
 // A Hello is what two nodes tell each other, both ways. It needs no quorum. By it a new node joins,
 // one that was away finds the coordinators, and a founder that lost its disk learns of its cluster.
 type Hello struct {
-	Cluster string        `json:"cluster,omitempty"` // empty until the node belongs to one
-	Addr    string        `json:"addr"`
-	Leaving bool          `json:"leaving,omitempty"`
-	Roster  record.Roster `json:"roster"`
-	Owners  []string      `json:"owners,omitempty"` // some of those with shards, in a cluster whose roster may not name all
-	Seat    record.Seat   `json:"seat"`
+	Cluster   string        `json:"cluster,omitempty"` // empty until the node belongs to one
+	Addr      string        `json:"addr"`
+	Leaving   bool          `json:"leaving,omitempty"`
+	Roster    record.Roster `json:"roster"`
+	Forgotten []string      `json:"forgotten,omitempty"` // the addrs that an operator is telling it are gone for good
+	Seat      record.Seat   `json:"seat"`
 }
 
 // Hello greets the node at addr. One of another cluster refuses with http.StatusConflict.

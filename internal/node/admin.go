@@ -26,6 +26,10 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("GET /v1/backup", answer(n.getBackup))
 	mux.Handle("POST /v1/tables", accept(n.setTable))
 	mux.Handle("POST /v1/drain", accept(n.drain))
+	mux.HandleFunc("POST /v1/forget", func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusProcessing) // a node that has not joined closes a connection that stays unanswered
+		accept(n.forget)(w, r)
+	})
 	n.inspectionRoutes(mux)
 	n.sweepRoutes(mux)
 	// These are for other nodes.

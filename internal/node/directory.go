@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/api"
@@ -26,7 +27,7 @@ type identity struct {
 	TLS     bool          `json:"tls,omitempty"`
 	Founder string        `json:"founder,omitempty"`
 	Roster  record.Roster `json:"roster"`
-	Owners  []string      `json:"owners,omitempty"` // the addrs of those with shards, while the roster is at most three
+	Owners  []string      `json:"owners,omitempty"` // the addrs of those with shards, while the roster is one node
 }
 
 const (
@@ -48,10 +49,12 @@ type directory struct {
 	met     map[string]bool // the first few nodes that this process has heard from
 	current record.Roster   // as read from etcd by this process; id's may be hearsay
 	changed chan struct{}
+	gone    []string  // the addrs that an operator is telling it to forget
 	warned  time.Time // when survey last said whom it lacks
 
 	saving sync.Mutex
 	saved  string
+	onDisk atomic.Int64 // the revision of the roster in its folder
 }
 
 func openDirectory(cfg Config, peers api.Client, s *store.Store) (*directory, error) {
@@ -89,13 +92,16 @@ func (d *directory) save() error {
 	d.saving.Lock()
 	defer d.saving.Unlock()
 	id := d.identity()
-	if id.Cluster == "" || fmt.Sprint(id) == d.saved {
+	if id.Cluster == "" {
 		return nil
 	}
-	if err := folder.Write(filepath.Join(d.cfg.Dir, identityFile), id); err != nil {
-		return err
+	if fmt.Sprint(id) != d.saved {
+		if err := folder.Write(filepath.Join(d.cfg.Dir, identityFile), id); err != nil {
+			return err
+		}
 	}
 	d.saved = fmt.Sprint(id)
+	d.onDisk.Store(id.Roster.Revision)
 	return nil
 }
 
@@ -130,15 +136,13 @@ func (d *directory) setRoster(r record.Roster) {
 // setOwners remembers the other nodes of a cluster too small for the roster to name them.
 func (d *directory) setOwners(m *placement.Map) {
 	var owners []string
-	if len(m.Roster.Nodes) <= 3 {
+	if len(m.Roster.All()) == 1 {
 		for _, s := range m.Shards {
 			if s.Owner.Addr != "" && !slices.Contains(owners, s.Owner.Addr) {
 				owners = append(owners, s.Owner.Addr)
 			}
 		}
-		if slices.Sort(owners); len(m.Roster.All()) > 1 {
-			owners = owners[:min(len(owners), fewNodes+1)]
-		}
+		slices.Sort(owners)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -167,7 +171,7 @@ func (d *directory) roster() (record.Roster, <-chan struct{}) {
 
 func (d *directory) hello() api.Hello {
 	id := d.identity()
-	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Leaving: d.leaving(), Roster: id.Roster, Owners: id.Owners, Seat: d.seat()}
+	return api.Hello{Cluster: id.Cluster, Addr: d.cfg.Advertise.Addr, Leaving: d.leaving(), Roster: id.Roster, Forgotten: d.forgotten(), Seat: d.seat()}
 }
 
 // heard learns from another node's greeting, or its answer to ours.
@@ -235,27 +239,35 @@ func (d *directory) greet(ctx context.Context, addrs []string) (answers map[stri
 func (d *directory) known() []string {
 	id := d.identity()
 	addrs := slices.Concat(d.cfg.Join, id.Owners, []string{id.Founder})
-	for _, n := range id.Roster.All() {
+	for _, n := range id.Roster.Circle() {
 		addrs = append(addrs, n.Addr)
 	}
 	return addrs
 }
 
 // survey returns the seat of each node that may be a coordinator, and whether all answered that could know better than this one.
+// A node that an operator is forgetting counts as one with an empty disk.
 func (d *directory) survey(ctx context.Context) (seats []record.Seat, all bool) {
 	answers, _ := d.greet(ctx, d.known())
-	heard := map[string]bool{d.cfg.Advertise.Addr: true}
-	for _, h := range answers {
-		if !heard[h.Addr] { // a node can be known by two names
-			seats, heard[h.Addr] = append(seats, h.Seat), true
+	heard, gone := map[string]bool{d.cfg.Advertise.Addr: true}, d.forgotten()
+	hear := func(addr string, s record.Seat) {
+		if s.Addr = addr; !heard[addr] { // a node can be known by two names
+			seats, heard[addr] = append(seats, s), true
 		}
+	}
+	for _, h := range answers {
+		hear(h.Addr, h.Seat)
+		gone = append(gone, h.Forgotten...)
+	}
+	for _, addr := range gone {
+		hear(addr, record.Seat{})
 	}
 	seat := d.seat()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	addrs, expected := d.awaited()
 	silent := slices.DeleteFunc(addrs, func(addr string) bool { return heard[addr] || answers[addr].Cluster != "" })
-	all = len(silent) == 0 && len(d.met) >= expected
+	all = len(silent) == 0 && len(d.met)+len(d.gone) >= expected
 	if !all && seat.Alone() && !seat.Running && time.Since(d.warned) > 10*time.Second {
 		d.warned = time.Now()
 		d.cfg.Log.Warn("this disk names one voter, and may be old: waiting to hear from the other nodes", "silent", silent, "expect", d.cfg.Expect)
@@ -263,33 +275,18 @@ func (d *directory) survey(ctx context.Context) (seats []record.Seat, all bool) 
 	return seats, all
 }
 
-// A cluster of at most so many nodes has three voters, and its owners are likely to be all the nodes that there are.
-const fewNodes = 4
-
-// mayBeSplit reports whether two nodes or more may be out of reach. Those can be a majority of three voters.
-func (d *directory) mayBeSplit(ctx context.Context) bool {
-	id := d.identity()
-	nodes := append(slices.Clone(id.Owners), d.cfg.Advertise.Addr)
-	for _, n := range id.Roster.All() {
-		nodes = append(nodes, n.Addr)
-	}
-	answers, _ := d.greet(ctx, d.known())
-	for _, h := range answers { // this disk may be the old one
-		nodes = append(append(nodes, h.Addr), h.Owners...)
-	}
-	if nodes = slices.Compact(slices.Sorted(slices.Values(nodes))); len(nodes) > fewNodes {
-		return true
-	}
+// silent names the other nodes of the roster's circle that have no seat in a survey.
+func (d *directory) silent(seats []record.Seat) (names []string) {
 	heard := map[string]bool{d.cfg.Advertise.Addr: true}
-	for _, h := range answers {
-		heard[h.Addr] = true
+	for _, s := range seats {
+		heard[s.Addr] = true
 	}
-	nodes = slices.DeleteFunc(nodes, func(addr string) bool { return heard[addr] })
-	if len(nodes) > 1 {
-		answers, _ = d.greet(ctx, nodes)
-		return len(nodes)-len(answers) > 1
+	for _, n := range d.identity().Roster.Circle() {
+		if !heard[n.Addr] {
+			names, heard[n.Addr] = append(names, n.Name), true
+		}
 	}
-	return false
+	return names
 }
 
 // awaited says which nodes a survey must hear from, and how many others at least. They are those of the roster.

@@ -84,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n.keeper = coordinator.New(coordinator.Config{
 		Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
-		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, MayBeSplit: n.directory.mayBeSplit,
+		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Silent: n.directory.silent,
 		Resuming: n.resuming, Log: n.log,
 	})
 	n.network.relayEtcd(n.keeper)
@@ -230,7 +230,7 @@ func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
 
 func (n *node) member() record.Member {
 	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Volunteer: n.cfg.Coordinator,
-		Votes: n.keeper.Votes(), Draining: n.draining(), Floor: n.floor.Load()}
+		Votes: n.keeper.Votes(), Draining: n.draining(), Floor: n.floor.Load(), Saved: n.directory.onDisk.Load(), Forgotten: n.directory.forgotten()}
 	if loads := n.loads.Load(); loads != nil {
 		m.Loads = *loads
 	}

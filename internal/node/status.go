@@ -58,9 +58,22 @@ func (n *node) status(ctx context.Context) (api.Status, error) {
 	if err != nil {
 		problems = []string{fmt.Sprintf("%v: nodes grant nothing once their leases run out, and resume when a majority of the %d coordinators is back",
 			err, len(m.Roster.Nodes)+len(m.Roster.External))}
+		if silent := silentAmong(s, m.Roster.Circle()); len(silent) > 1 {
+			problems = append(problems, fmt.Sprintf("a bare majority also waits for all but one of %s, which could be a quorum elsewhere: "+
+				"start them, or run \"rowlock forget\" for those that are gone for good", strings.Join(silent, ", ")))
+		}
 	}
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s, nil
+}
+
+func silentAmong(s api.Status, among []record.Node) (names []string) {
+	for _, n := range s.Nodes {
+		if n.Stats == nil && record.Among(among, n.Addr) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // listNodes lists the members, and those that the map names although they are not, or not known to be.
@@ -77,7 +90,11 @@ func (n *node) listNodes(m *placement.Map, census placement.Census) []api.NodeSt
 		s := add(member.Node)
 		s.Capacity, s.Draining, s.Controller = member.Capacity, member.Draining, member.ID == census.Controller
 	}
-	for _, coordinator := range append(m.Roster.All(), n.self) {
+	coordinators := m.Roster.All()
+	if len(census.Members) == 0 {
+		coordinators = m.Roster.Circle() // without a quorum, heirs are waited for too
+	}
+	for _, coordinator := range append(coordinators, n.self) {
 		add(coordinator)
 	}
 	for i, shard := range m.Shards {
@@ -152,5 +169,6 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 	note(len(unjoined) > 0, "not joined: %s", strings.Join(unjoined, ", "))
 	note(len(unseated) > 0, "coordinators that do not vote: %s", strings.Join(unseated, ", "))
 	note(len(m.Roster.Retiring) > 0, "a coordinator is being replaced")
+	note(len(m.Roster.Nominees) > 0, "%s", cmp.Or(m.Roster.Plea(census.Members), "the coordinators are recording who may replace them"))
 	return problems
 }

@@ -36,6 +36,7 @@ type controller struct {
 	shunned  map[string]clock.Time // by ID: until when, after a move to it failed
 	missing  map[string]clock.Time // by addr: since when a coordinator has had no lease
 	unseated map[string]clock.Time // by ID: since when a chosen coordinator has not voted
+	plea     string                // what it last asked of the operator
 	pruned   clock.Time            // when etcd's members were last looked at
 }
 

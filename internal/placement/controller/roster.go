@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,22 +28,30 @@ func (c *controller) seat(r round) []placement.Change {
 	}
 	live := c.candidates(r)
 	missing := map[string]clock.Time{}
-	for _, n := range r.Roster.All() {
-		if !slices.ContainsFunc(r.members, func(m record.Member) bool { return m.Addr == n.Addr }) {
+	for _, n := range r.Roster.Circle() {
+		if !r.alive(n.Addr) {
 			missing[n.Addr] = cmp.Or(c.missing[n.Addr], r.now)
 		}
 	}
 	c.missing = missing
-	roster := choose(r.Roster, live, c.gone)
-	if slices.Equal(roster.Nodes, r.Roster.Nodes) {
+	roster := nominate(choose(r.agree(), live, c.gone), live, c.gone)
+	if plea := roster.Plea(r.members); plea != c.plea {
+		if c.plea = plea; plea != "" {
+			c.log.Warn("a coordinator's replacement waits for an operator", "why", plea)
+		}
+	}
+	if fmt.Sprint(roster) == fmt.Sprint(r.Roster) {
 		return nil
 	}
-	var names []string
-	for _, n := range roster.Nodes {
-		names = append(names, n.Name)
-	}
-	c.log.Info("choosing coordinators", "nodes", names)
+	c.log.Info("choosing coordinators", "nodes", names(roster.Nodes), "heirs", names(roster.Heirs), "nominees", names(roster.Nominees))
 	return []placement.Change{placement.SetRoster(roster)}
+}
+
+func names(nodes []record.Node) (list []string) {
+	for _, n := range nodes {
+		list = append(list, n.Name)
+	}
+	return list
 }
 
 // candidates lists the fit members. One that was chosen and has not taken its seat counts as draining.
@@ -69,7 +78,7 @@ func (c *controller) gone(addr string) bool {
 
 // choose replaces the coordinators that are gone or draining, where it can, and grows the roster
 // to three or five once there are that many nodes. Larger nodes are chosen first. Volunteers
-// come before all others, who then serve only to make up three.
+// come before all others, who then serve only to make up three. Only a roster of one takes in others than its heirs.
 func choose(old record.Roster, live []record.Member, gone func(addr string) bool) record.Roster {
 	byAddr := map[string]record.Member{}
 	var spares []record.Member
@@ -81,7 +90,7 @@ func choose(old record.Roster, live []record.Member, gone func(addr string) bool
 		if m.Volunteer {
 			volunteers++
 		}
-		if staying++; !old.Has(m.Addr) {
+		if staying++; !old.Has(m.Addr) && (len(old.Nodes) == 1 || record.Among(old.Heirs, m.Addr)) {
 			spares = append(spares, m)
 		}
 	}
@@ -90,7 +99,8 @@ func choose(old record.Roster, live []record.Member, gone func(addr string) bool
 	if volunteers > 0 {
 		want = min(want, max(3, (volunteers-1)|1))
 	}
-	roster, size := record.Roster{Revision: old.Revision}, len(old.Nodes)
+	roster, size := old, len(old.Nodes)
+	roster.Nodes = nil
 	for _, n := range old.Nodes {
 		m, alive := byAddr[n.Addr]
 		leaves, yields := m.Draining || gone(n.Addr), alive && !m.Volunteer && volunteers > 0

@@ -36,6 +36,7 @@ func TestChoosingCoordinators(t *testing.T) {
 		}
 		var live []record.Member
 		for _, r := range c.live {
+			old.Heirs = append(old.Heirs, node(r))
 			live = append(live, record.Member{Node: node(r), Capacity: float64(1 + strings.Count(c.large, string(r))),
 				Volunteer: strings.ContainsRune(c.volunteers, r), Draining: strings.ContainsRune(c.draining, r)})
 		}

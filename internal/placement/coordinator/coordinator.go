@@ -4,7 +4,7 @@
 // its disk is the one that it left. So a member's identity lasts for one process. A coordinator
 // that comes back and finds a quorum removes its old member, wipes its disk, and joins as a new
 // learner, which neither votes nor answers until it has caught up. Only when there is no quorum
-// without it does it start from its disk, and then by the rule of mayResume.
+// without it does it start from its disk, and then by the rules of mayResume and maySplit.
 package coordinator
 
 import (
@@ -41,8 +41,8 @@ type Config struct {
 	Roster func() (record.Roster, <-chan struct{})
 	// Survey asks the other nodes that may be coordinators for their seats, and reports whether all answered that could know better than this one.
 	Survey func(context.Context) (seats []record.Seat, all bool)
-	// MayBeSplit reports whether the nodes that do not answer could be a quorum of later voters.
-	MayBeSplit func(context.Context) bool
+	// Silent names the other nodes of the newest known roster's circle that have no seat in a survey.
+	Silent func([]record.Seat) []string
 	// Resuming is called before a member starts from a disk, which may have forgotten something.
 	Resuming func()
 	Log      *slog.Logger
@@ -216,7 +216,7 @@ func (k *Keeper) step(ctx context.Context, roster record.Roster) (settled bool, 
 	case !wanted && len(roster.Nodes) > 0:
 		return false, k.retire(ctx, roster, seat)
 	case !seat.Votes():
-		return false, k.promote(ctx, seat.ID)
+		return false, k.promote(ctx, seat.ID, len(roster.Nodes))
 	}
 	return true, nil
 }
@@ -297,8 +297,8 @@ func (k *Keeper) resume(ctx context.Context) error {
 	if !v.start || unsure || waited < greeted || ctx.Err() != nil {
 		return errors.New("no quorum, and it may not start from its disk yet")
 	}
-	if v.unproven && !all && (v.apart || k.cfg.MayBeSplit(ctx)) {
-		return errors.New("no quorum, and the nodes that are silent may have one: start the missing coordinators at their addresses, if need be with empty folders")
+	if silent := k.cfg.Silent(others); v.voters != nil && maySplit(seat, others, v.voters, len(silent)) {
+		return fmt.Errorf("no quorum here, but there may be one out of reach: start the silent nodes %v, or run \"rowlock forget\" for those that are gone for good", silent)
 	}
 	if v.lost != 0 {
 		k.cfg.Log.Warn("the other of two voters has lost its disk: going on without it")

@@ -57,9 +57,9 @@ func keepers(t *testing.T, n int) (ks []*Keeper) {
 		k := New(Config{
 			Dir: filepath.Join(t.TempDir(), "etcd"), Self: record.Node{Addr: ports.Addr, Etcd: ports.Etcd, Peer: ports.Peer},
 			ListenEtcd: ports.Etcd, ListenPeer: ports.Peer, Store: s, Log: slog.New(slog.DiscardHandler),
-			Survey:     func(context.Context) ([]record.Seat, bool) { return nil, false },
-			MayBeSplit: func(context.Context) bool { return false },
-			Resuming:   func() {},
+			Survey:   func(context.Context) ([]record.Seat, bool) { return nil, false },
+			Silent:   func([]record.Seat) []string { return nil },
+			Resuming: func() {},
 		})
 		t.Cleanup(func() {
 			halt(k)

@@ -8,13 +8,24 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 )
 
-// promote is the step of a running member that does not vote.
-func (k *Keeper) promote(ctx context.Context, id uint64) error {
+// firstSnapshot is a little more than the entries after which etcd has a snapshot. A leader without one panics when
+// a voter claims a longer log, as one can that returns just after the others have started from an old disk.
+const firstSnapshot = 110
+
+// promote is the step of a running member that does not vote, in a roster of so many seats.
+func (k *Keeper) promote(ctx context.Context, id uint64, seats int) error {
 	if err := k.awaitReady(ctx); err != nil {
 		return err
 	}
 	if err := k.cfg.Store.Promote(ctx, id); err != nil {
 		return err
+	}
+	// The last to be seated does this, for those that join a longer log need a snapshot, which is slower.
+	seat := runningSeat(k.running())
+	if others := count(seat.Voters, func(v uint64) bool { return v != id }); seats > 2 && others >= seats-1 && seat.Index < firstSnapshot {
+		if err := k.cfg.Store.Pad(ctx, firstSnapshot-int(seat.Index)); err != nil {
+			return err
+		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

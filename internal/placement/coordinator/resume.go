@@ -28,10 +28,8 @@ const farBehind = 100
 type verdict struct {
 	start  bool
 	absent []uint64 // the voters to remove afterwards, because they may know more than those that start
-	// If one disk is old, the voters may have been replaced without any of these knowing. It then must not start while silent nodes could be a quorum.
-	unproven bool
-	apart    bool   // their logs do not end together, as they would after a common stop. It then waits for every node.
-	lost     uint64 // a voter to remove beforehand: see lostPartner
+	voters []uint64 // by the freshest log, unless one voter goes on alone
+	lost   uint64   // a voter to remove beforehand: see lostPartner
 }
 
 // mayResume decides for a member that has found no quorum for waited, given the other nodes' seats,
@@ -63,13 +61,9 @@ func mayResume(self record.Seat, others []record.Seat, all bool, waited time.Dur
 		}
 	}
 	majority := len(voters)/2 + 1
-	// A change of voters was on a majority of disks. If two of those are present, one has not gone back.
-	// An even number of voters may be one more, for a log can end in a removal that was never committed.
-	unproven := len(present) < len(voters)/2+2
-	behind := func(s record.Seat) bool { return s.Index+farBehind < seats[0].Index }
-	v := verdict{unproven: unproven, apart: slices.ContainsFunc(present, behind)}
+	v := verdict{voters: voters}
 	if !slices.Contains(voters, self.ID) || len(present) < majority || rank >= majority {
-		old := func(s record.Seat) bool { return !s.Running && behind(s) }
+		old := func(s record.Seat) bool { return !s.Running && s.Index+farBehind < seats[0].Index }
 		v.start = waited > stuck && !old(self) && len(slices.DeleteFunc(slices.Clone(seats), old)) >= majority
 		return v
 	}

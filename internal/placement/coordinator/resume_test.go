@@ -80,27 +80,3 @@ func TestABareMajorityThatHasHeardFromAllWaitsOnlyForLeases(t *testing.T) {
 		}
 	}
 }
-
-func TestWhenThosePresentCannotKnowWhoVotes(t *testing.T) {
-	for _, c := range []struct {
-		name            string
-		voters          int
-		indexes         []uint64
-		unproven, apart bool
-	}{
-		{"all three", 3, []uint64{900, 10, 900}, false, true},
-		{"two of three that stopped together", 3, []uint64{900, 890}, true, false},
-		{"or one of them is old, or was replaced", 3, []uint64{900, 10}, true, true},
-		{"two may be three, less a removal that was never committed", 2, []uint64{900, 900}, true, false},
-		{"as four may be five", 4, []uint64{9, 9, 9}, true, false},
-		{"four of five", 5, []uint64{9, 9, 9, 9}, false, false},
-	} {
-		var seats []record.Seat
-		for i, index := range c.indexes {
-			seats = append(seats, record.Seat{ID: uint64(i + 1), Term: 2, Index: index, Voters: []uint64{1, 2, 3, 4, 5}[:c.voters]})
-		}
-		if v := mayResume(seats[0], seats[1:], false, time.Hour); v.unproven != c.unproven || v.apart != c.apart {
-			t.Errorf("%s: got %+v", c.name, v)
-		}
-	}
-}

@@ -44,8 +44,10 @@ type Member struct {
 	Volunteer bool            `json:"volunteer,omitempty"` // its operator wants it to be a coordinator
 	Votes     bool            `json:"votes,omitempty"`     // as a coordinator, by its own word
 	Draining  bool            `json:"draining,omitempty"`
-	Floor     uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
-	Loads     map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
+	Saved     int64           `json:"saved,omitempty"`     // the revision of the roster on its disk
+	Forgotten []string        `json:"forgotten,omitempty"` // the addrs that an operator is telling it are gone for good
+	Floor     uint64          `json:"floor,omitempty"`     // it has reason to think that epochs up to this were used and forgotten
+	Loads     map[int]float64 `json:"loads,omitempty"`     // calls a second, by shard
 
 	Revision int64 `json:"-"` // of its last renewal
 	Joined   int64 `json:"-"` // the revision of its first
@@ -71,33 +73,9 @@ type Shard struct {
 	Revision int64 `json:"-"`
 }
 
-// A Roster says where etcd is.
-type Roster struct {
-	Nodes    []Node   `json:"nodes,omitempty"`    // they should be coordinators
-	Retiring []Node   `json:"retiring,omitempty"` // they should not, but may still be
-	External []string `json:"external,omitempty"` // the addresses of an etcd that no node embeds
-	Revision int64    `json:"revision,omitempty"`
-}
-
-// Has reports whether the node at addr should be a coordinator.
-func (r Roster) Has(addr string) bool {
-	return slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Addr == addr })
-}
-
-// All lists every node that may be a coordinator.
-func (r Roster) All() []Node { return slices.Concat(r.Nodes, r.Retiring) }
-
-// Endpoints lists every address at which etcd may answer.
-func (r Roster) Endpoints() []string {
-	addrs := slices.Clone(r.External)
-	for _, n := range r.All() {
-		addrs = append(addrs, n.Etcd)
-	}
-	return addrs
-}
-
 // A Seat is what a node has of an etcd member: one that runs, one on its disk, or nothing.
 type Seat struct {
+	Addr    string   `json:"-"` // of the node that answered with it
 	ID      uint64   `json:"id,omitempty"`
 	Running bool     `json:"running,omitempty"`
 	Term    uint64   `json:"term,omitempty"` // of the last entry in its log

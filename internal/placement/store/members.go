@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 )
 
@@ -70,8 +71,19 @@ func (s *Store) Promote(ctx context.Context, id uint64) error {
 		return err
 	}
 	// A member heeds the change once it knows it to be committed, which reaches its disk only with the next entry.
-	_, err = s.Do(ctx, clientv3.OpDelete("/rowlock/nothing"))
-	return err
+	return s.Pad(ctx, 1)
+}
+
+// Pad adds to etcd's log so many entries that change nothing.
+func (s *Store) Pad(ctx context.Context, entries int) error {
+	var writes errgroup.Group
+	for range entries {
+		writes.Go(func() error {
+			_, err := s.Do(ctx, clientv3.OpDelete("/rowlock/nothing"))
+			return err
+		})
+	}
+	return writes.Wait()
 }
 
 // Remove takes a member out for good. etcd never accepts its ID again.
