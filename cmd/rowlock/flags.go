@@ -10,7 +10,6 @@ import (
 
 	"rowlock/internal/api"
 	"rowlock/internal/keyspace"
-	"rowlock/internal/node"
 )
 
 const defaultAddr = "127.0.0.1:7400"
@@ -18,7 +17,7 @@ const defaultAddr = "127.0.0.1:7400"
 // clusterFlags adds the flags that describe a new cluster. Those left out stay zero.
 func clusterFlags(cmd *cobra.Command, shards, budget, exactLimit *int) {
 	f := cmd.Flags()
-	f.IntVar(shards, "shards", 0, fmt.Sprintf("a new cluster's number of shards (default %d)", node.DefaultShards))
+	f.IntVar(shards, "shards", 0, fmt.Sprintf("a new cluster's number of shards (default %d)", keyspace.DefaultShards))
 	f.IntVar(budget, "budget", 0, fmt.Sprintf("a new cluster's budget: the keys that a transaction keeps exact in one table (default %d)", keyspace.DefaultBudget))
 	f.IntVar(exactLimit, "exact-limit", 0, "a new cluster's cap on keys that cannot be coarsened (default: the budget)")
 }

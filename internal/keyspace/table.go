@@ -2,8 +2,8 @@ package keyspace
 
 import "strconv"
 
-// MaxShards is the most shards that a cluster can have.
-const MaxShards = 4096
+// A cluster has DefaultShards unless it is created with another number, of at most MaxShards.
+const DefaultShards, MaxShards = 64, 4096
 
 // DefaultBudget applies where neither the table nor the cluster sets one.
 const DefaultBudget = 10_000

@@ -13,11 +13,8 @@ import (
 	"rowlock/internal/placement/record"
 )
 
-// Defaults for what a Config leaves out.
-const (
-	DefaultShards     = 64
-	DefaultLockMemory = 2 << 30
-)
+// DefaultLockMemory applies if a Config leaves that out.
+const DefaultLockMemory = 2 << 30
 
 // Ports are a node's four addresses, each as host:port.
 type Ports struct {

@@ -12,6 +12,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/folder"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
 )
@@ -66,7 +67,7 @@ func (n *node) discover(ctx context.Context) error {
 
 // found creates a cluster. In an external etcd that holds one already, it changes nothing.
 func (n *node) found(ctx context.Context) error {
-	from := record.Backup{Shards: cmp.Or(n.cfg.Shards, DefaultShards), Tables: record.Tables{record.Default: n.cfg.Defaults}}
+	from := record.Backup{Shards: cmp.Or(n.cfg.Shards, keyspace.DefaultShards), Tables: record.Tables{record.Default: n.cfg.Defaults}}
 	if _, err := folder.Read(filepath.Join(n.cfg.Dir, restoreFile), &from); err != nil {
 		return err
 	}

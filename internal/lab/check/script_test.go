@@ -62,6 +62,8 @@ func judge(t *testing.T, script string, sides int) *Report {
 	settings := history.Settings{Default: history.Limits{Budget: 3}}
 	if first, rest, _ := strings.Cut(script, "\n"); strings.HasPrefix(first, "lease ") {
 		settings.Lease, script = milliseconds(t, strings.Fields(first)[1]), rest
+	} else if strings.HasPrefix(first, "shards ") {
+		settings.Shards, script = int(number(t, strings.Fields(first)[1])), rest
 	}
 	events := parse(t, script)
 	fill := func([]*history.Event) (some []*history.Event, _ error) {

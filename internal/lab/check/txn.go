@@ -47,6 +47,7 @@ type call struct {
 	dequeued    clock.Time // at the latest, if its owner's answer shows it
 	judged      clock.Time // when its wait is, or was
 	search      int        // the last search for a victim's cycle, or for a stranded call's queue, that came by
+	from        int        // the lowest shard at which that search for a cycle has taken it to wait
 	mode        keyspace.Mode
 	isGranted   bool
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/history"
 )
 
@@ -30,9 +31,9 @@ func (c *Checker) judgeVictim(k *call) {
 		c.report.Verdicts[RealVictim].Evidence++
 		// A crowd can make millions of possible edges, and those to holders are usually enough to close the cycle.
 		if !certain {
-			certain, _ = c.explore(t, wait, false, (*call).likelyBlockers)
+			certain, _ = c.seekCycle(t, wait, false, (*call).likelyBlockers)
 		}
-		closes, ring := c.explore(t, wait, certain, (*call).blockers)
+		closes, ring := c.seekCycle(t, wait, certain, (*call).blockers)
 		if !closes {
 			proof := []*history.Event{k.ask, k.answer}
 			for b := range k.blockers {
@@ -46,15 +47,38 @@ func (c *Checker) judgeVictim(k *call) {
 	})
 }
 
-// explore follows every possible edge from a victim during its wait. It reports whether one leads back, if that is not known,
-// and if there was never more than one way to go, the calls of that lone ring.
-func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
+// seekCycle explores from each shard at which a sharded call of the victim may have stood, until a cycle closes.
+func (c *Checker) seekCycle(victim *txn, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
+	stops := []int{0}
+	for _, k := range victim.waits {
+		if k.table.id.IsSharded() {
+			for _, key := range k.ask.Keys {
+				stops = append(stops, k.table.shardOf(key))
+			}
+		}
+	}
+	slices.Sort(stops)
+	for _, at := range slices.Compact(stops) {
+		if closes, ring = c.explore(victim, at, wait, known, edges); closes {
+			break
+		}
+	}
+	return closes, ring
+}
+
+// explore follows every possible edge from a victim during its wait, taking its sharded calls to have come to shard at.
+// It reports whether one leads back, if that is not known, and if there was never more than one way to go, the calls of that lone ring.
+func (c *Checker) explore(victim *txn, at int, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
 	closes = known
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if k.search != search && k.possiblyWaiting().overlaps(wait) && holding.possiblyHeldDuring(k) && k.firstBlocker() != nil {
-				k.search, ring = search, append(ring, k)
+			from, possible := at, true
+			if holding != nil {
+				from, possible = holding.possiblyHeldDuring(k)
+			}
+			if possible && (k.search != search || from < k.from) && k.possiblyWaiting().overlaps(wait) && k.firstBlocker() != nil {
+				k.search, k.from, ring = search, from, append(ring, k)
 			}
 		}
 	}
@@ -64,13 +88,17 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 		k, before := ring[i], len(ring)
 		var first *txn
 		for b := range func(yield func(*claim) bool) { edges(k, yield) } {
-			if !wait.overlaps(period{b.asked, b.txn.gone}) {
+			switch {
+			case !wait.overlaps(period{b.asked, b.txn.gone}):
 				continue
-			}
-			if b.txn != victim {
+			case k.table.id.IsSharded() && k.table.shardOf(b.span.Lo) < k.from: // it has that key already
+			case b.txn != victim:
 				visit(b.txn, b)
-			} else if slices.ContainsFunc(ring[:own], b.possiblyHeldDuring) {
-				closes = true
+			default:
+				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool {
+					from, possible := b.possiblyHeldDuring(k)
+					return possible && from <= at
+				})
 			}
 			first = cmp.Or(first, b.txn)
 			if lone = lone && b.txn == first; closes && !lone {
@@ -87,17 +115,18 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, so a cycle of queue order alone is no cycle here. But on a sharded table it
-// holds its keys in the shards that it has passed, and the clients cannot tell which those are.
-func (cl *claim) possiblyHeldDuring(k *call) bool {
+// asks the shards in rising order and holds its keys in those that it has passed, so it then waits only from the next on.
+func (cl *claim) possiblyHeldDuring(k *call) (from int, possible bool) {
 	switch {
-	case cl == nil:
-		return true
 	case cl.kind == reach: // it stands for the reach of earlier calls too
-		return cl.call != k || k.overlapped
-	case cl.call == k:
-		return k.table.id.IsSharded() && len(k.ask.Keys) > 1
+		return 0, cl.call != k || k.overlapped
+	case cl.call != k:
+		return 0, cl.asked <= k.possiblyWaiting().to
+	case !k.table.id.IsSharded():
+		return 0, false
 	}
-	return cl.asked <= k.possiblyWaiting().to
+	from = k.table.shardOf(cl.span.Lo) + 1
+	return from, slices.ContainsFunc(k.ask.Keys, func(key keyspace.Key) bool { return k.table.shardOf(key) >= from })
 }
 
 func (c *Checker) countVictim(k *call, ring []*call) {

@@ -18,6 +18,7 @@ type Settings struct {
 	Default Limits
 	Tables  map[keyspace.Table]Limits
 	Lease   time.Duration `json:",omitempty"` // the longest that a client asked for, if not the default
+	Shards  int           `json:",omitempty"` // needed only if a sharded table is used, and it is not the default
 }
 
 // Limits are one table's. Zero means the contract's default.
