@@ -33,7 +33,8 @@ func (r *run) startClient(c *client) error {
 	path := filepath.Join(r.historyDir(), fmt.Sprintf("%s.%d%s", c.name, c.starts, history.Suffix))
 	cmd := exec.Command(r.Binary, "chaos", "record", "--prepared", "--out", path, "--addr", strings.Join(r.cluster.Seeds(), ","),
 		fmt.Sprint("--seed=", r.Seed+c.starts), fmt.Sprint("--part=", c.part), fmt.Sprint("--parts=", r.Clients),
-		fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--budget=", r.Budget), fmt.Sprint("--duration=", time.Until(r.end)))
+		fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--budget=", r.Budget), fmt.Sprint("--shards=", r.trafficShards()),
+		fmt.Sprint("--duration=", time.Until(r.end)))
 	stderr := new(bytes.Buffer)
 	cmd.Stdout, cmd.Stderr, cmd.Env = &progressReader{run: r, client: c.name}, stderr, append(os.Environ(), r.Env...)
 	started, ended := make(chan error), make(chan struct{})

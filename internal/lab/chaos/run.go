@@ -31,6 +31,7 @@ type Config struct {
 
 	Nodes, Clients, Shards, Budget int
 	Rate                           float64
+	Sharded                        bool // adds traffic on sharded tables
 
 	Faults int
 	Gap    time.Duration // the mean time between faults
@@ -64,6 +65,14 @@ type run struct {
 
 func nodeName(i int) string { return "n" + strconv.Itoa(i) }
 
+// trafficShards is each client's Traffic.Shards.
+func (c Config) trafficShards() int {
+	if !c.Sharded {
+		return 0
+	}
+	return c.Shards
+}
+
 func (r *run) historyDir() string { return filepath.Join(r.Dir, "history") }
 
 // Run returns an error only if the run could not be made. What it found is in the Result.
@@ -87,7 +96,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	defer r.cluster.Stop()
 	r.result.Before = r.survey(r.admin.StatsAfterGC)
 
-	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), settings(r.Budget), history.ThisMachine()); err != nil {
+	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), shardedSettings(r.Budget, r.trafficShards()), history.ThisMachine()); err != nil {
 		return nil, err
 	}
 	verdict, err := r.startChecker()

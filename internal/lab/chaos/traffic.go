@@ -34,6 +34,7 @@ type Traffic struct {
 	Duration    time.Duration
 	Budget      int // the cluster's
 	Tables      int // of the short transactions
+	Shards      int // the cluster's, to add traffic on sharded tables; or zero for none
 	// With hundreds of parts, a set of traps for each would be a far heavier load than Rate says.
 	NoTraps    bool // this part runs no relay, handover or tangle
 	OneSettler bool // part 0 runs both settlements, and not one each with part 1
@@ -78,10 +79,16 @@ func settings(budget int) history.Settings {
 	return s
 }
 
+func shardedSettings(budget, shards int) history.Settings {
+	s := settings(budget)
+	s.Shards = shards
+	return s
+}
+
 // Record runs the traffic, writes its history, and prints a Progress as a line of JSON each second.
 func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 	end := clock.Now().Add(t.Duration)
-	out, err := history.Create(t.Path, settings(t.Budget), t.Reference)
+	out, err := history.Create(t.Path, shardedSettings(t.Budget, t.Shards), t.Reference)
 	if err != nil {
 		return err
 	}
@@ -98,6 +105,9 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 		recorder := history.NewRecorder(client, out)
 		defer recorder.Close()
 		env.Clients, shards = append(env.Clients, recorder), client.Shards()
+	}
+	if t.Shards != 0 && t.Shards != shards {
+		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
 	}
 	done := make(chan struct{})
 	go func() {
@@ -159,10 +169,18 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 		workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
 		workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
 	}
-	if t.NoTraps {
-		return load
+	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
+	if !t.NoTraps {
+		load = append(load, relay{shards}, handover{lanes: 2}, tangle{callers})
 	}
-	return append(load, relay{shards}, handover{lanes: 2}, tangle{callers: 4 + int(t.Rate/1000)/max(t.Parts, 1)})
+	if t.Shards != 0 {
+		spread := workload.Day(t.Rate/20, t.Tables)
+		spread.Sharded = true
+		if load = append(load, spread); !t.NoTraps {
+			load = append(load, shardedTangle{2 * callers})
+		}
+	}
+	return load
 }
 
 type tally struct {

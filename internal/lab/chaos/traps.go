@@ -80,18 +80,31 @@ const (
 func (w tangle) Run(ctx context.Context, env *workload.Env) {
 	repeat(ctx, env, w.callers, func(_ int, r *rand.Rand, txn *history.Txn) {
 		tables := [2]keyspace.Table{firstTangled + keyspace.Table(r.IntN(tangledTables)), firstTangled + keyspace.Table(r.IntN(tangledTables))}
-		near := r.Int64N(tangledKeys)
-		for range 1 + r.IntN(4) {
-			var calls sync.WaitGroup
-			for range 1 + r.IntN(4)/2 {
-				own := rand.New(rand.NewPCG(r.Uint64(), 0))
-				calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near) })
-			}
-			calls.Wait()
-			time.Sleep(between(r, time.Millisecond, 30*time.Millisecond))
-		}
-		_ = txn.Validate(ctx)
+		tangledTxn(ctx, r, txn, tables, r.Int64N(tangledKeys), 30*time.Millisecond)
 	})
+}
+
+// A shardedTangle does the same to a few keys of sharded tables. It holds them for long enough that calls send scouts.
+type shardedTangle struct{ callers int }
+
+func (w shardedTangle) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.callers, func(_ int, r *rand.Rand, txn *history.Txn) {
+		table := func() keyspace.Table { return keyspace.Sharded(firstTangled + r.Uint64N(4)) }
+		tangledTxn(ctx, r, txn, [2]keyspace.Table{table(), table()}, 0, 500*time.Millisecond)
+	})
+}
+
+func tangledTxn(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]keyspace.Table, near int64, longestHold time.Duration) {
+	for range 1 + r.IntN(4) {
+		var calls sync.WaitGroup
+		for range 1 + r.IntN(4)/2 {
+			own := rand.New(rand.NewPCG(r.Uint64(), 0))
+			calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near) })
+		}
+		calls.Wait()
+		time.Sleep(between(r, time.Millisecond, longestHold))
+	}
+	_ = txn.Validate(ctx)
 }
 
 func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keyspace.Table, near int64) {
@@ -108,11 +121,11 @@ func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keys
 	for i := range keys {
 		keys[i] = keyspace.Int(near + r.Int64N(60))
 	}
-	switch r.IntN(12) {
-	case 0:
+	switch kind := r.IntN(12); {
+	case kind == 0 && !table.IsSharded():
 		_, _ = txn.LockRange(ctx, table, mode, keyspace.Range{
 			Lo: slices.MinFunc(keys, keyspace.Key.Compare), Hi: slices.MaxFunc(keys, keyspace.Key.Compare)})
-	case 1, 2:
+	case kind <= 2:
 		_, _ = txn.TryLock(ctx, table, mode, keys)
 	default:
 		_, _ = txn.Lock(ctx, table, mode, keys)
