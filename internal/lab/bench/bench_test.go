@@ -42,13 +42,15 @@ func TestWorkloadsOnACluster(t *testing.T) {
 		{"night --rate 1000 --rows 80000,30000 --inside 0.05", map[string][2]bench.Number{
 			"rows_settled": {110_000, 110_000}, "entries_retained": {2, 502}, "blocked_by_gap_percent": {0.1, 5}, "day_failed": {0, 0}}},
 		{"rings --rate 500 --ring-size 2-40", map[string][2]bench.Number{"rings_with_one_victim": {5, 40}}},
-		{"bank --rate 0 --transfers 100 --accounts 2", map[string][2]bench.Number{"transfer_deadlocks": {1, 1e6}}},
+		// On a fast machine transfers deadlock only if two queue behind a third. This seed has five such bursts, and seed 1 only one.
+		{"bank --rate 0 --transfers 100 --accounts 2 --seed 1250909", map[string][2]bench.Number{"transfer_deadlocks": {1, 1e6}}},
 		{"herd --rate 100 --herd 1000", map[string][2]bench.Number{"herd_stall_us": {1, 15e6}}},
 		{"hot --callers 8 --sharded --tables 1 --open 100", map[string][2]bench.Number{"txn_per_s": {1, 1e7}}},
 		{"bulk --rows 100000 --call-size 10", map[string][2]bench.Number{"entries_retained": {500, 502}}},
 	} {
-		t.Run(strings.Fields(c.args)[0], func(t *testing.T) {
-			out, result, err := run(t, bench.Rowlock(""), c.args+flags)
+		workload, own, _ := strings.Cut(c.args, " ")
+		t.Run(workload, func(t *testing.T) {
+			out, result, err := run(t, bench.Rowlock(""), workload+flags+" "+own)
 			if err != nil || !regexp.MustCompile(`\nheadline: [a-z0-9_]+ [0-9.]+\n$`).MatchString(out) {
 				t.Fatalf("%v\n%s", err, out)
 			}
