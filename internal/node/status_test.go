@@ -1,0 +1,22 @@
+package node
+
+import (
+	"testing"
+
+	"rowlock/internal/api"
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/record"
+)
+
+func TestARemovedCoordinatorIsNotTakenAtItsWord(t *testing.T) {
+	m := &placement.Map{Roster: record.Roster{Nodes: []record.Node{{Addr: "chosen"}}, Retiring: []record.Node{{Addr: "retiring"}}}}
+	for _, c := range []struct {
+		addr         string
+		quorum, want bool
+	}{{"chosen", true, true}, {"retiring", true, true}, {"removed", true, false}, {"unknown to an old roster", false, true}} {
+		s := api.Status{Quorum: c.quorum, Nodes: []api.NodeStatus{{Addr: c.addr, Coordinator: true, Stats: &api.Stats{Coordinator: true}}}}
+		if judge(&s, m, placement.Census{}); s.Nodes[0].Coordinator != c.want {
+			t.Errorf("%s: it is shown as a coordinator: %v", c.addr, !c.want)
+		}
+	}
+}
