@@ -146,9 +146,9 @@ func (h *Holder) repeatScouts() {
 // owesScouts returns a call whose unscouted parts begin with one that is still ahead of it, or nil.
 func (t *Txn) owesScouts() *Call {
 	for _, c := range t.calls {
-		withdrawn := len(c.requests) > 0 && c.requests[0].op == wire.Op_WITHDRAW
+		ending := c.next == len(c.parts) || len(c.requests) > 0 && c.requests[0].op == wire.Op_WITHDRAW
 		for ; len(c.unscouted) > 0; c.unscouted = c.unscouted[1:] {
-			if !withdrawn && c.unscouted[0].shard > c.parts[c.next].shard {
+			if !ending && c.unscouted[0].shard > c.parts[c.next].shard {
 				return c
 			}
 		}

@@ -272,3 +272,22 @@ func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
 		}
 	}
 }
+
+// The wide call runs through its last shards between two ticks, with scouts still to send. Just then one of the other call is turned away.
+func TestACallCanEndWhileItOwesScouts(t *testing.T) {
+	o, bystander := newJam(1, 0)
+	o.makeOwnersFast()
+	x := o.begin(o.Clients[0])
+	o.take(x, o.other, 1)
+	o.begin(o.Clients[0]).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(4, 0))
+	granted := false
+	x.lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, keyIn(0, 0), keyIn(1, 0), keyIn(3, 0))
+	o.run(100 * time.Millisecond)
+	x.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(4, 0), keyIn(5, 0))
+	o.run(207 * time.Millisecond)
+	o.Pause(&o.Nodes[5].Process, 102*time.Millisecond)
+	o.After(100*time.Millisecond, bystander.release)
+	if o.run(time.Second); !granted {
+		t.Error("the wide call was not granted")
+	}
+}
