@@ -165,14 +165,15 @@ func (c *Cluster) Running(i int) bool {
 	return c.nodes[i].os != nil
 }
 
-// Signal sends sig to node i. SIGTERM makes it hand over its shards and end.
+// Signal sends sig to node i. SIGTERM makes it hand over its shards and end. After SIGSTOP it answers nothing more.
 func (c *Cluster) Signal(i int, sig os.Signal) error {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.nodes[i].os == nil {
-		return fmt.Errorf("node %s is not running", c.nodes[i].Name)
+	process, name := c.nodes[i].os, c.nodes[i].Name
+	c.mu.Unlock()
+	if process == nil {
+		return fmt.Errorf("node %s is not running", name)
 	}
-	return c.nodes[i].os.Signal(sig)
+	return signalChild(process, sig)
 }
 
 // Ended returns a channel that is closed once the latest process of node i has ended.

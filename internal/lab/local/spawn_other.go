@@ -2,7 +2,10 @@
 
 package local
 
-import "os/exec"
+import (
+	"os"
+	"os/exec"
+)
 
 // RunChild runs cmd to its end, and calls started once it has begun or failed to.
 // Only Linux can make a child die with a parent that is killed.
@@ -13,3 +16,5 @@ func RunChild(cmd *exec.Cmd, started func(error)) {
 		cmd.Wait()
 	}
 }
+
+func signalChild(p *os.Process, sig os.Signal) error { return p.Signal(sig) }
