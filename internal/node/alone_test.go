@@ -31,8 +31,7 @@ func TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster(t *testing.T) {
 	c.status()
 	c.must(c.admin.Drain(t.Context(), c.addr(0), api.Drain{}))
 	c.eventually("n0 has left etcd", func() bool { return c.seat(0).ID == 0 })
-	c.setBudget("7", 70)
-	fences := c.fences(2)
+	wantKept := c.makeHistory(2)
 	c.must(c.Kill(0))
 	c.must(c.Kill(1))
 	goBack()
@@ -44,9 +43,7 @@ func TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster(t *testing.T) {
 		}
 	}
 	c.must(c.StartNode(1))
-	c.status()
-	c.wantBudget(0, "7", 70)
-	c.fencesRose(fences)
+	wantKept()
 }
 
 func TestEveryStartFromADiskSkipsEpochs(t *testing.T) {

@@ -208,3 +208,17 @@ func (c cluster) wantBudget(via int, table string, want int) {
 		c.Errorf("n%d has the settings %v, want a budget of %d for table %s", via, tables, want, table)
 	}
 }
+
+// makeHistory changes a setting, and takes a fence in each of the first n tables.
+// The function that it returns waits until the cluster is ready, and checks that it has forgotten neither.
+func (c cluster) makeHistory(n int) (wantKept func()) {
+	c.Helper()
+	c.setBudget("7", 70)
+	fences := c.fences(n)
+	return func() {
+		c.Helper()
+		c.status()
+		c.wantBudget(0, "7", 70)
+		c.fencesRose(fences)
+	}
+}

@@ -197,8 +197,7 @@ func TestAnOldDiskAndAReplacedVoterStartNoSecondCluster(t *testing.T) {
 	c.must(c.Kill(2))
 	c.eventually("n3 votes", func() bool { return c.seat(3).Votes() })
 	c.status()
-	c.setBudget("7", 70)
-	fences := c.fences(4)
+	wantKept := c.makeHistory(4)
 	for _, i := range []int{0, 1, 3} {
 		c.must(c.Kill(i))
 	}
@@ -209,9 +208,7 @@ func TestAnOldDiskAndAReplacedVoterStartNoSecondCluster(t *testing.T) {
 		}
 	}
 	c.must(errors.Join(c.StartNode(1), c.StartNode(3)))
-	c.status()
-	c.wantBudget(0, "7", 70)
-	c.fencesRose(fences)
+	wantKept()
 }
 
 // One silent node is no majority of anything.
