@@ -93,7 +93,26 @@ and in them 2,191 holders lost a lock while silent. In the fastest, where a clie
 It does not judge a holder that is only cut off, a sharded table (a grant there does not show which owners answer), or a wait over 20 s after a death. In a backlog it looks less often: every 2 s among 100,000 transactions.
 
 **Sharded calls.** The checker has always taken a call to wait for the holders of all its keys, as [scouts](scouts.md) now make true. Writing the scripts for that showed a false alarm: a waiting call holds its keys in the shards that it
-has passed, and a victim of such a cycle was rejected. The clients cannot tell which shards those are, so the checker would now also accept a victim among calls that merely want the same keys. `rowlock chaos` uses no sharded table.
+has passed, and a victim of such a cycle was rejected. The first cure (d81e532) let a waiting call hold any of its keys, and so accepted a victim among calls that merely want the same ones.
+
+The clients cannot tell where a call stands, but they know the order. The history now has the number of shards, and a call that is taken to hold a key waits only at later shards.
+We compared it with trying every position of every call, on 20,000 random states of two to five transactions:
+
+| | accepted, of 4,253 victims that can have been on a cycle | of the 15,747 others |
+| --- | --- | --- |
+| d81e532 | all | 5,968 |
+| now | all | 24 |
+
+We had expected none. Those 24 stand beside a cycle of others: the search goes round it, and takes one call to stand at two shards. To rule that out it would have to try every path.
+One of the first cure's scripts had its two shards in the wrong order, which nothing had noticed.
+
+`rowlock chaos --sharded` adds short transactions and a tangle on sharded tables, with holds long enough for scouts. Three runs on five nodes passed, before scouts were paced by their answers (8d4aaec):
+
+| `--seed` | `--shards` | `--rate` | faults | victims, on all tables | the longest cycle |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 16 | 1,000 | 31 | 2,939 | 1.06 s |
+| 2 | 64 | 2,000 | 101 | 63,782 | 1.26 s |
+| 3 | 4 | 2,000 | 101 | 7,872 | 1.60 s |
 
 ## What it found
 
