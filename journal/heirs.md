@@ -34,10 +34,13 @@ The proof is by hand, and takes raft as given. It leaves out a node that joins b
 - **A node that joins while one of three coordinators is silent cannot replace it.** The other two serve meanwhile. `rowlock forget` stands in for the missing consent, and a replacement at the same address needs nothing. A roster of four or five drops the silent one first, and needs no word.
 - **Three of five, or two of three with a silent heir, wait** for an answer, an empty node at the address, or `rowlock forget`. Without a quorum that word travels in greetings, and counts as an empty disk. It lasts only as long as the command, since the address may be used again.
 - A restart in the fraction of a second after an heir has joined as a learner, and before the dead voter is removed, waits in the same way.
-- A cluster is not `ready` until its nominees are heirs, so that a kill straight after `rowlock up` heals by itself.
+- A cluster is not `ready` until its nominees are heirs, so that a kill straight after `rowlock up` heals by itself. On a busy machine four nodes came up in 0.9 to 1.1 s, against 0.3 to 0.8 before (three runs each).
 - Folders from before this change have no heirs, and are read as they are. A copy from that time is outside the proof.
 
 Some waits are gone: a cluster of three resumes however long one of the two was away, and a large one with three coordinators resumes beside a silent one.
+
+Six [storms](coordinator-healing.md#storms) passed with it (b7dc036), of six that were run, three at a time on seven cores: 150 faults with seed 5 on four nodes (twice), 4 on five and 10 on seven; 300 with seeds 1 and 9 on seven.
+Their nodes always return, so they show that the rule heals, and not that it is safe.
 
 ## What the test found
 
