@@ -138,7 +138,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 // stand seeks the cycles of a call that waits, also when it is asked again: while its link was down it could not be chosen,
 // so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
 func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
-	if w.weigh(r); r.Op == wire.Op_SCOUT {
+	if rec.weigh(w, r); r.Op == wire.Op_SCOUT {
 		o.postScout(rec, w)
 	}
 	if r.Holds {

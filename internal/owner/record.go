@@ -17,6 +17,7 @@ type record struct {
 	txn    uint64
 	shard  *shard
 	index  int // in shard.records
+	place  int // in shard.weighed, from 1; or 0
 	locks  *locktable.Txn
 	tenure int64
 	lastID uint64 // of the latest call; a client's ids rise
@@ -49,8 +50,12 @@ type waitingCall struct {
 	weighed                bool // those three are known
 }
 
-func (w *waitingCall) weigh(r *wire.Request) {
+func (rec *record) weigh(w *waitingCall, r *wire.Request) {
 	w.weighed, w.priority, w.locked, w.born = r.Weighed, r.Priority, r.Locked, r.Born
+	if s := rec.shard; w.weighed && rec.place == 0 {
+		s.weighed = append(s.weighed, rec)
+		rec.place = len(s.weighed)
+	}
 }
 
 // ranked reports whether the call can be chosen from here: its weight is known, and its client can be told.
@@ -100,6 +105,10 @@ func (o *Owner) forget(rec *record) {
 	last := len(s.records) - 1
 	s.records[rec.index], s.records[last].index = s.records[last], rec.index
 	s.records = slices.Delete(s.records, last, last+1)
+	if last := len(s.weighed) - 1; rec.place > 0 {
+		s.weighed[rec.place-1], s.weighed[last].place = s.weighed[last], rec.place
+		s.weighed = slices.Delete(s.weighed, last, last+1)
+	}
 	delete(rec.client.records, recordKey{rec.txn, s.number})
 	if rec.picksCharged > 0 {
 		o.config.Memory.Free(rec.picksCharged)
@@ -144,6 +153,6 @@ func (o *Owner) withdraw(rec *record, id uint64) waitingCall {
 func (rec *record) fork(r *wire.Request) {
 	rec.locks.Fork()
 	for i := range rec.waiting {
-		rec.waiting[i].weigh(r)
+		rec.weigh(&rec.waiting[i], r)
 	}
 }

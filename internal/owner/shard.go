@@ -19,6 +19,7 @@ type shard struct {
 
 	locks   *locktable.Shard
 	records []*record
+	weighed []*record // those that have had a waiting call that could be a victim: all that a sweep need look at
 	busy    bool
 	waiting int
 	pace    pace

@@ -86,15 +86,15 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 			return false
 		}
 		s := o.shards[(j.turn+uint64(j.shard))%uint64(len(o.shards))]
-		if !o.serves(s) || s.waiting == 0 {
+		if !o.serves(s) || s.waiting == 0 || len(s.weighed) == 0 {
 			j.shard, j.left = j.shard+1, 0
 			continue
 		}
-		if j.left == 0 || j.left > len(s.records) {
-			j.left = len(s.records)
+		if j.left == 0 || j.left > len(s.weighed) {
+			j.left = len(s.weighed)
 		}
 		j.left--
-		rec := s.records[j.left]
+		rec := s.weighed[j.left]
 		if j.left == 0 {
 			j.shard++
 		}
