@@ -1,9 +1,10 @@
 package server
 
 import (
+	"bufio"
+	"fmt"
+	"os"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/owner"
@@ -28,20 +29,22 @@ func (s *Server) watchLoad() {
 			return
 		case <-s.delayed:
 		}
-		wasIdle, wasAll := coreSeconds()
+		wasIdle, wasAll := coreTimes()
 		time.Sleep(loadSample)
-		if idle, all := coreSeconds(); all > wasAll && idle-wasIdle <= leastIdle*(all-wasAll) {
+		if idle, all := coreTimes(); all > wasAll && idle-wasIdle <= leastIdle*(all-wasAll) {
 			s.saturatedUntil.Store(int64(clock.Now().Add(3 * loadSample)))
 		}
 	}
 }
 
-func coreSeconds() (idle, all float64) {
-	fs, err := procfs.NewDefaultFS()
+// coreTimes reads only the first line, which has the sums. Parsing the rest made a fifth of a flooded node's garbage.
+func coreTimes() (idle, all float64) {
+	f, err := os.Open("/proc/stat")
 	if err != nil {
 		return 0, 0
 	}
-	stat, _ := fs.Stat() // all zero if it fails
-	t := stat.CPUTotal
-	return t.Idle + t.Iowait, t.Idle + t.Iowait + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
+	defer f.Close()
+	var user, nice, system, iowait, irq, softIRQ, steal float64
+	_, _ = fmt.Fscanf(bufio.NewReaderSize(f, 256), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &iowait, &irq, &softIRQ, &steal)
+	return idle + iowait, idle + iowait + user + nice + system + irq + softIRQ + steal
 }
