@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -92,7 +93,9 @@ func (s *Server) serve(conn *transport.Conn) {
 	if err == nil {
 		defer place.Leave()
 	}
+	s.newcomers.Add(1)
 	s.With(func(*owner.Owner, clock.Time) {
+		s.newcomers.Add(-1)
 		switch {
 		case err != nil:
 			err = refusal(err.Error())
@@ -134,15 +137,26 @@ func (l *link) read() error {
 		return err
 	}
 	_ = l.conn.Stream().SetReadDeadline(time.Time{})
-	if err := l.handle(hello); err != nil && err != errCongested {
+	l.server.newcomers.Add(1)
+	err = l.handle(hello)
+	if l.server.newcomers.Add(-1); err != nil && err != errCongested {
 		return err
 	}
 	for {
 		l.conn.AwaitBacklog()
-		if err := l.server.poller.Each(l.conn, l.handle); err != errCongested {
+		if err := l.server.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
 			return err
 		}
 	}
+}
+
+// giveWayAndHandle lets new connections have the mutex first, since a client that is back after a break has little of
+// its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with the mutex held.
+func (l *link) giveWayAndHandle(message []byte) error {
+	if l.server.newcomers.Load() > 0 {
+		runtime.Gosched()
+	}
+	return l.handle(message)
 }
 
 // handle takes one message, and those that arrived with it.

@@ -65,6 +65,7 @@ type Server struct {
 
 	footprint         int // of one link
 	strangers, linked *room.Room
+	newcomers         atomic.Int32 // links that want the mutex and have not been welcomed
 
 	mu     sync.Mutex
 	owner  *owner.Owner
