@@ -12,10 +12,11 @@ import (
 // Whoever has no range and fewer keys than this may be passing on a hot key, and that must not wait.
 const leastHerdKeys = 1000
 
-// Gather moves the calls that wait for t into the herd, if t is large, and reports whether there were any. Release must follow.
-func (s *Shard) Gather(t *Txn) (some bool) {
+// Gather moves the calls that wait for t into the herd, if t is large or evenIfSmall is set, and reports whether there
+// were any. Release must follow.
+func (s *Shard) Gather(t *Txn, evenIfSmall bool) (some bool) {
 	for _, h := range t.holdings {
-		if h.tally.entries() == h.tally.keys && h.tally.keys < leastHerdKeys {
+		if !evenIfSmall && h.tally.entries() == h.tally.keys && h.tally.keys < leastHerdKeys {
 			continue
 		}
 		for _, m := range h.claims {

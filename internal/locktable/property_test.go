@@ -331,7 +331,7 @@ func (w *world) release(t *mtxn) {
 	}
 	w.scouts = slices.DeleteFunc(w.scouts, func(c *mcall) bool { return c.txn == t })
 	if w.rare {
-		w.shard.Gather(t.real)
+		w.shard.Gather(t.real, t.name%2 == 0)
 	}
 	w.shard.Release(t.real)
 	t.held = nil

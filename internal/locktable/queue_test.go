@@ -211,7 +211,7 @@ func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
 	r.open(Waiting, keyspace.Int(-1))
 	r.open(Granted, keys[0])
 	r.open(Waiting, keys...)
-	r.Gather(settlement)
+	r.Gather(settlement, false)
 	r.finish(settlement)
 	looks := 0
 	for _, k := range keys[1:] {

@@ -31,8 +31,7 @@ type Link struct {
 	heard  clock.Time    // when that request arrived
 	lease  time.Duration // what it earned
 
-	unanswered int // requests since the last reply
-	way        clock.Floor
+	unanswered int           // requests since the last reply
 	queued     time.Duration // what the latest request spent in queues
 	behind     bool
 }
@@ -47,6 +46,7 @@ type client struct {
 	generation uint64
 	lease      time.Duration
 	expires    clock.Time
+	way        clock.Floor // kept here, or a connection that began in a queue would take that for the usual
 	records    map[recordKey]*record
 }
 

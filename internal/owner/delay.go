@@ -13,6 +13,7 @@ import (
 const (
 	standingQueue = 5 * time.Millisecond  // enough if it has had no rest from reading for as long
 	longQueue     = 15 * time.Millisecond // enough if its machine has none, which can be busy with packets alone
+	swampedQueue  = 50 * time.Millisecond // then herds have to wait too, for as long
 )
 
 // Nor would it help a node that is starved by other work and has little to do. So the queue must be this many requests long.
@@ -35,6 +36,20 @@ func (f *flow) during(d time.Duration, now clock.Time) int {
 	return int(d / max(f.gap, 1))
 }
 
+// swamped is the last queue that was over swampedQueue.
+type swamped struct {
+	queue time.Duration
+	until clock.Time
+}
+
+// swampedBy returns how long requests are queued, or 0 unless that is long and the node is short of time.
+func (o *Owner) swampedBy() time.Duration {
+	if o.now < o.swamped.until {
+		return o.swamped.queue
+	}
+	return 0
+}
+
 // A Load says how short of time the node is.
 type Load struct {
 	Reading   time.Duration // for how long it has always had more to read
@@ -44,9 +59,15 @@ type Load struct {
 // NoteDelay is told of a request that has just been read, and reports whether it matters if the machine is saturated.
 // It needs no common clock: what the two differ by beyond the least so far was spent on the way.
 func (o *Owner) NoteDelay(l *Link, r *wire.Request, load Load, now clock.Time) (long bool) {
-	l.queued = l.way.Excess(now.Sub(clock.Time(r.Sent)), now)
+	if l.client == nil {
+		return false
+	}
+	l.queued = l.client.way.Excess(now.Sub(clock.Time(r.Sent)), now)
 	short := l.queued > standingQueue && load.Reading > standingQueue || l.queued > longQueue && load.Saturated
 	l.behind = o.flow.during(l.queued, now) >= leastQueue && short
+	if short && l.queued > swampedQueue {
+		o.swamped = swamped{min(l.queued, time.Second), now.Add(swampedQueue)} // a client can claim any delay
+	}
 	if o.probeCost = deadlock.MessageCost; l.behind {
 		o.probeCost = deadlock.CostWhenBehind(l.queued)
 	}

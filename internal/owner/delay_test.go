@@ -21,7 +21,7 @@ func TestANodeIsBehindOnlyIfFewerRequestsWouldHelp(t *testing.T) {
 		"the route has become slower":    {ms / 100, 100 * ms, Load{}, false},
 		"it is starved, and nearly idle": {2 * ms, 100 * ms, Load{Reading: time.Second, Saturated: true}, false},
 	} {
-		o, l, now := new(Owner), new(Link), clock.Time(time.Hour)
+		o, l, now := new(Owner), &Link{client: new(client)}, clock.Time(time.Hour)
 		for _, delay := range []time.Duration{0, c.delay} {
 			for end := now.Add(200 * ms); now < end; now = now.Add(c.gap) {
 				o.flow.count++

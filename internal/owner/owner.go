@@ -61,7 +61,8 @@ type Owner struct {
 	nextReap     clock.Time
 	nextHerdStep clock.Time
 
-	flow flow
+	flow    flow
+	swamped swamped
 
 	allowances
 	scouts      list.List // of posts, the oldest first

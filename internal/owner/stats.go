@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
@@ -28,6 +29,7 @@ type Stats struct {
 	Memory, PeakMemory     int64
 	Txns, Waiters, Clients int
 	Shards                 []ShardStats // those that it serves
+	Swamped                bool         // in the last few seconds
 }
 
 // ShardStats describe one shard. Calls are counted from when it came to this node.
@@ -42,6 +44,7 @@ type ShardStats struct {
 func (o *Owner) Stats(now clock.Time) Stats {
 	o.begin(now)
 	stats := Stats{Counts: o.counts, Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Clients: len(o.clients)}
+	stats.Swamped = now.Sub(o.swamped.until) < 5*time.Second
 	for _, s := range o.shards {
 		if s == nil {
 			continue
