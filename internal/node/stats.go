@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -58,7 +59,9 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
 	for clock.Sleep(ctx, time.Second) == nil {
 		loads, after, now := map[int]float64{}, map[int]server.ShardStats{}, time.Now()
-		for _, s := range srv.Stats().Shards {
+		stats := srv.Stats()
+		swamped.Store(stats.Swamped)
+		for _, s := range stats.Shards {
 			after[s.Shard] = s
 			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
 				loads[s.Shard] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
@@ -86,8 +89,16 @@ func TuneGC(lockMemory int64) {
 	}
 }
 
+// swamped is, like the collector, the whole process's.
+var swamped atomic.Bool
+
 // retune runs after each collection. It allows 16 MiB of garbage, or 40% of the heap if that is more.
+// A swamped node allows far more: while it collects, it gets through half as many requests, and leases are at stake.
 func retune(int) {
-	debug.SetGCPercent(int(min(max(100*(16<<20)/max(liveHeap(), 1), 40), 400)))
+	garbage, live := int64(16<<20), max(liveHeap(), 1)
+	if swamped.Load() && live > 32<<20 { // a smaller heap is soon collected
+		garbage = 256 << 20
+	}
+	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))
 	runtime.AddCleanup(new([32]byte), retune, 0)
 }
