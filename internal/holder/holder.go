@@ -188,7 +188,7 @@ func (h *Holder) Hangup(now clock.Time) {
 		for _, st := range s.stakes {
 			st.believe(lost)
 			if st.txn.err == errReleased {
-				st.txn.err = s.unavailable()
+				st.txn.err = s.away()
 			}
 			st.txn.lostLocks = true
 			h.finishReleases(st.txn)

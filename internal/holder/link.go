@@ -41,6 +41,7 @@ type Link struct {
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
+	broke     clock.Time    // when the last connection failed that had been welcomed
 	attempts  int           // since the last welcome
 	replaced  [2]clock.Time // when the last two silent connections were replaced
 }
@@ -57,6 +58,12 @@ func (h *Holder) link(addr string) *Link {
 
 func (l *Link) silent(now clock.Time) bool {
 	return l.owedSince != 0 && now.Sub(l.owedSince) > l.patience(now)
+}
+
+// behind reports whether a shard that has been away for too long was kept so by its owner's queue: that has lately said
+// that it is behind, and either it answers, if slowly, or its connection has not been broken for so long.
+func (l *Link) behind(now clock.Time) bool {
+	return now.Sub(l.window.strained) < troubleRemembered && (!l.needsDial(now) || now.Sub(l.broke) < giveUpAfter)
 }
 
 // patience is longer with an owner that says it is behind, to which a new connection would only bring everything again.
@@ -99,6 +106,8 @@ func (l *Link) needsDial(now clock.Time) bool {
 const (
 	// A silent node is dialled when an answer has been due for so long. The later of the two can still save the lease.
 	firstDial, lastDial = 2 * silentAfter, time.Second
+	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
+	lastChance = 750 * time.Millisecond
 	// For this long, a strain or a replaced connection makes a client reluctant to dial.
 	troubleRemembered = 5 * time.Second
 )
@@ -154,8 +163,13 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 
 // DialFailed reports an attempt that came to nothing.
 func (h *Holder) DialFailed(addr string, err error) {
-	if l := h.link(addr); !l.welcomed {
+	l := h.link(addr)
+	if !l.welcomed {
 		l.trouble = err
+	}
+	// Dials that fail do not pile up as slow ones do, and a busy owner may need all that is left of the lease to answer.
+	if down := h.now.Sub(l.broke); l.conn == nil && lastChance < down && down < DefaultLease {
+		l.nextDial = min(l.nextDial, h.now.Add(2*TickEvery))
 	}
 }
 
@@ -178,7 +192,9 @@ func (h *Holder) Disconnected(l *Link, conn Conn, err error, now clock.Time) {
 }
 
 func (h *Holder) drop(l *Link, why error) {
-	l.trouble = why
+	if l.trouble = why; l.welcomed {
+		l.broke = h.now
+	}
 	needed := slices.ContainsFunc(l.shards, (*shard).inUse)
 	if h.hangup(l); needed {
 		h.dial(l)
@@ -209,7 +225,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	if r.Sent = int64(l.sent); l.timed <= l.echo {
 		l.timed = l.sent
 	}
-	if unheard := h.now.Sub(max(l.owedSince, l.heard)); l.owedSince != 0 && unheard > TickEvery {
+	if unheard := l.unheard(h.now); unheard > TickEvery {
 		r.UnheardNs = int64(unheard)
 	}
 	switch r.Op {
@@ -220,6 +236,18 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	}
 	l.conn.Send(r)
 	r.Keys = nil // or the scratch request would keep a huge call's keys alive
+}
+
+// unheard is taken off the lease. An owner that is behind reads each link in turn, and the wait for that would then count twice.
+// So it is given as long as passes anyway before an idle link can tell that it is deaf.
+func (l *Link) unheard(now clock.Time) time.Duration {
+	switch {
+	case l.owedSince == 0:
+		return 0
+	case now < l.window.strained:
+		return now.Sub(max(l.owedSince, l.heard.Add(renewEvery)))
+	}
+	return now.Sub(max(l.owedSince, l.heard))
 }
 
 // renew sends nothing on a link whose replies keep the lease fresh by themselves.

@@ -75,7 +75,16 @@ func (s *shard) stillWanted(now clock.Time) bool {
 	return s.wanted
 }
 
-func (s *shard) unavailable() error {
+// unavailable is the error for a shard that is hopeless.
+func (s *shard) unavailable(now clock.Time) error {
+	// A node that has welcomed the client and does not serve the shard is not at fault.
+	if l := s.link; l != nil && (s.bound || !l.welcomed) && l.behind(now) {
+		return s.overload()
+	}
+	return s.away()
+}
+
+func (s *shard) away() error {
 	switch {
 	case s.link == nil:
 		return fmt.Errorf("%w: shard %d has no owner yet", ErrUnavailable, s.number)
@@ -107,7 +116,7 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	if s.hopeless(h.now) {
 		// Had the lease not been renewed, it would by now have ended those that hold locks only here.
-		err, pastLease := s.unavailable(), s.bound && s.downFor(h.now) >= h.config.Lease
+		err, pastLease := s.unavailable(h.now), s.bound && s.downFor(h.now) >= h.config.Lease
 		for _, st := range s.awaited() {
 			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, pastLease) })
 		}
@@ -127,7 +136,7 @@ func (s *shard) awaited() (stakes []*stake) {
 
 func (h *Holder) noteDown(s *shard) {
 	if s.downSince == 0 && s.wanted {
-		if s.downSince = h.now; s.bound && s.link.owedSince != 0 {
+		if s.downSince = h.now; s.bound && s.link.silent(h.now) {
 			// An idle link may have been silent for long, but nobody has tried another connection yet.
 			s.downSince = max(s.link.owedSince, h.now.Add(-silentAfter-TickEvery))
 		}

@@ -26,6 +26,7 @@ type overload struct {
 	rings            []time.Duration // from the closing call until a call has failed
 	slowest          time.Duration   // from its beginning to the answer at the slow owner
 	openRings        int
+	onRefusal        func(error)
 }
 
 const overloadLasts = 6 * time.Second
@@ -87,7 +88,9 @@ func (o *overload) conclude(t *txn, err error) {
 	case err == nil:
 		o.done++
 	case errors.Is(err, holder.ErrUnavailable):
-		o.refused++
+		if o.refused++; o.onRefusal != nil {
+			o.onRefusal(err)
+		}
 	default:
 		o.aborted++
 	}
