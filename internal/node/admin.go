@@ -155,6 +155,12 @@ func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error
 
 func (n *node) hello(_ context.Context, h api.Hello) (api.Hello, error) {
 	err := n.directory.heard(h)
+	if err == nil {
+		n.keeper.Greeted(h.Seat)
+	}
+	if err == nil {
+		n.keeper.Greeted(h.Seat)
+	}
 	return n.directory.hello(), err
 }
 

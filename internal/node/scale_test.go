@@ -199,6 +199,34 @@ func BenchmarkRejoin(b *testing.B) {
 	reportTimes(b, seconds)
 }
 
+// BenchmarkResume reports how long it takes until all three coordinators vote, when so many of them, the leader first, are killed and started again.
+func BenchmarkResume(b *testing.B) {
+	for _, killed := range []int{1, 2, 3} {
+		b.Run(itoa(killed), func(b *testing.B) {
+			c := start(b, local.Config{Nodes: 3, Shards: 3})
+			var seconds []float64
+			for b.Loop() {
+				leader := index(c.find(leads).Name)
+				for i := range killed {
+					c.must(c.Kill((leader + i) % 3))
+				}
+				began := time.Now()
+				for i := range killed {
+					c.must(c.StartNode((leader + i) % 3))
+				}
+				for i := range 3 {
+					c.eventually("it votes", func() bool {
+						s, err := c.admin.Stats(b.Context(), c.addr(i))
+						return err == nil && s.Coordinator && s.LeaseMs > 0
+					})
+				}
+				seconds = append(seconds, time.Since(began).Seconds())
+			}
+			reportTimes(b, seconds)
+		})
+	}
+}
+
 func reportTimes(b *testing.B, seconds []float64) {
 	slices.Sort(seconds)
 	b.ReportMetric(0, "ns/op")

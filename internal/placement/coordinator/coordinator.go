@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"rowlock/internal/certs"
@@ -54,11 +53,12 @@ type Keeper struct {
 	lonely     clock.Time // since when it has found no quorum
 	leaderless clock.Time // since when its running member has known no leader
 	suspect    []uint64   // voters to remove as soon as there is one
-	restarted  types.ID   // the last member that had to announce itself again
 	bundle     string     // the CAs that the running member started with
 	outdated   clock.Time // since when there have been others
+	unheard    announcement
 	watchdog   watchdog
 	votes      atomic.Bool
+	canvassing atomic.Bool
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
@@ -153,6 +153,7 @@ func (k *Keeper) start(token string, joining bool) error {
 // Run keeps the member until ctx ends, and then stops it.
 func (k *Keeper) Run(ctx context.Context) {
 	go k.watchdog.run(ctx, k.cfg.Log)
+	go k.awaitVoters(ctx)
 	for ctx.Err() == nil {
 		k.watchdog.busy()
 		roster, changed := k.cfg.Roster()
@@ -272,6 +273,7 @@ func (k *Keeper) join(ctx context.Context, members []store.Member) error {
 	if err != nil {
 		return err
 	}
+	k.unheard = announcement{}
 	if err = newDisk(k.cfg.Dir, member, cluster); err == nil {
 		err = k.start("", true)
 	}
@@ -294,7 +296,8 @@ func (k *Keeper) resume(ctx context.Context) error {
 	}
 	// This may be a copy from before others voted, and they may be serving out of reach.
 	unsure := seat.Alone() && (!all || len(others) == 0 && waited < listen)
-	if !v.start || unsure || waited < greeted || ctx.Err() != nil {
+	early := waited < greeted && !(all && unanimous(seat, others))
+	if !v.start || unsure || early || ctx.Err() != nil {
 		return errors.New("no quorum, and it may not start from its disk yet")
 	}
 	if silent := k.cfg.Silent(others); v.voters != nil && maySplit(seat, others, v.voters, len(silent)) {
@@ -314,6 +317,7 @@ func (k *Keeper) resume(ctx context.Context) error {
 		return err
 	}
 	k.suspect, k.lonely = v.absent, 0
+	go k.canvass(k.running())
 	return nil
 }
 

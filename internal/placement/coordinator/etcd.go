@@ -76,26 +76,21 @@ func quietLogger(log *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level)).Named("etcd")
 }
 
-// stopEtcd stops the member at once. Close alone would wait seconds for watches to end.
+// stopEtcd stops the member and frees its disk and its ports, at once. Close alone would wait seconds for watches to end.
 func stopEtcd(e *embed.Etcd) {
 	e.Server.HardStop()
 	for _, l := range e.Clients {
 		l.Close()
 	}
-	closed := make(chan struct{})
-	go func() {
-		e.Close()
-		close(closed)
-	}()
-	select {
-	case <-closed:
-	case <-time.After(100 * time.Millisecond):
+	for _, l := range e.Peers {
+		l.Close()
 	}
+	go e.Close()
 }
 
 func runningSeat(e *embed.Etcd) record.Seat {
 	s := e.Server
-	seat := record.Seat{ID: uint64(s.MemberID()), Running: true, Term: s.Term(), Index: s.CommittedIndex()}
+	seat := record.Seat{ID: uint64(s.MemberID()), Running: true, Term: s.Term(), Index: s.CommittedIndex(), Leaderless: s.Lead() == 0}
 	for _, m := range s.Cluster().Members() {
 		if !m.IsLearner {
 			seat.Voters = append(seat.Voters, uint64(m.ID))

@@ -87,24 +87,35 @@ func seat(t *testing.T, k *Keeper) {
 	})
 }
 
-// delayMembers relays k's peer port. After freeze, the list of members that it gives is as old as that call.
-func delayMembers(t *testing.T, k *Keeper) (freeze func()) {
-	var frozen atomic.Pointer[httptest.ResponseRecorder]
+// relayPeer relays k's peer port, but for the requests that intercept answers.
+func relayPeer(t *testing.T, k *Keeper, intercept func(http.ResponseWriter, *http.Request) bool) http.Handler {
 	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: k.cfg.ListenPeer})
 	relay.FlushInterval, relay.ErrorLog = -1, log.New(io.Discard, "", 0)
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if old := frozen.Load(); old != nil && r.URL.Path == "/members" {
-			w.Header().Set("X-Etcd-Cluster-ID", old.Header().Get("X-Etcd-Cluster-ID"))
-			w.Write(old.Body.Bytes())
-			return
+		if !intercept(w, r) {
+			relay.ServeHTTP(w, r)
 		}
-		relay.ServeHTTP(w, r)
 	})}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go server.Serve(l)
 	t.Cleanup(func() { server.Close() })
 	k.cfg.Self.Peer = l.Addr().String()
+	return relay
+}
+
+// delayMembers relays k's peer port. After freeze, the list of members that it gives is as old as that call.
+func delayMembers(t *testing.T, k *Keeper) (freeze func()) {
+	var frozen atomic.Pointer[httptest.ResponseRecorder]
+	relay := relayPeer(t, k, func(w http.ResponseWriter, r *http.Request) bool {
+		old := frozen.Load()
+		if old == nil || r.URL.Path != "/members" {
+			return false
+		}
+		w.Header().Set("X-Etcd-Cluster-ID", old.Header().Get("X-Etcd-Cluster-ID"))
+		w.Write(old.Body.Bytes())
+		return true
+	})
 	return func() {
 		answer := httptest.NewRecorder()
 		relay.ServeHTTP(answer, httptest.NewRequest("GET", "/members", nil))

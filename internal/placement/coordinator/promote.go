@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+
+	"rowlock/internal/clock"
 )
 
 // firstSnapshot is a little more than the entries after which etcd has a snapshot. A leader without one panics when
@@ -36,35 +39,55 @@ func (k *Keeper) promote(ctx context.Context, id uint64, seats int) error {
 	return nil
 }
 
-// awaitReady returns nil once the member has applied its own announcement. If that came as part of a snapshot,
-// the member lists itself and yet waits, and etcd would repeat the announcement only after 6 s. So a new member
-// is then restarted, once. Its disk is safe: it has never voted, and this process has only just written it.
+// awaitReady returns nil once the member has applied its own announcement. That can come as part of a snapshot, or be lost
+// with a leader, and etcd would repeat it only after 6 s. So a new member that has caught up and yet waits is restarted.
+// Its disk is safe: it has never voted, and this process has only just written it.
 func (k *Keeper) awaitReady(ctx context.Context) error {
-	const look = 20 * time.Millisecond
-	for range 15 {
+	for range 30 {
 		e := k.running()
-		missed := k.joining && k.restarted != e.Server.MemberID() && listsItself(e)
 		select {
 		case <-e.Server.ReadyNotify():
 			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(look):
+		default:
 		}
-		if missed {
+		if k.joining && k.unheard.overdue(e) {
 			k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
-			k.restarted = e.Server.MemberID()
 			stopEtcd(e)
 			if err := k.start("", true); err != nil {
 				k.readDisk()
 				return err
 			}
 		}
+		select {
+		case <-k.running().Server.ReadyNotify():
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return errors.New("still catching up")
 }
 
-func listsItself(e *embed.Etcd) bool {
-	m := e.Server.Cluster().Member(e.Server.MemberID())
-	return m != nil && len(m.ClientURLs) > 0
+// An announcement is one that a new member waits for.
+type announcement struct {
+	since    clock.Time // when the member had caught up, and had a leader
+	restarts int
+}
+
+// overdue reports whether to make it again. Each restart doubles the wait, or a slow cluster would never have the time to answer.
+func (a *announcement) overdue(e *embed.Etcd) bool {
+	self := e.Server.Cluster().Member(e.Server.MemberID())
+	if self == nil || e.Server.Lead() == 0 {
+		a.since = 0
+		return false
+	}
+	wait := 100 * time.Millisecond << a.restarts
+	if a.restarts == 0 && len(self.ClientURLs) > 0 {
+		wait = 10 * time.Millisecond // it is in the snapshot
+	}
+	if a.since = cmp.Or(a.since, clock.Now()); clock.Now().Sub(a.since) < wait {
+		return false
+	}
+	*a = announcement{restarts: a.restarts + 1}
+	return true
 }

@@ -15,7 +15,7 @@ const (
 	// stuck is how long the others wait for the freshest majority, which can fail to be a quorum
 	// if the members were changing when they stopped.
 	stuck = 20 * time.Second
-	// greeted is how long any member waits, so that other coordinators have time to greet its node.
+	// greeted is how long a member waits, unless the voters are unanimous, so that other coordinators have time to greet its node.
 	greeted = 600 * time.Millisecond
 	// listen is how long the only voter waits, if it knows of nobody, for a greeting from a cluster that has outgrown its disk.
 	listen = 1500 * time.Millisecond
@@ -89,4 +89,17 @@ func restarted(seats []record.Seat) (n int) {
 		}
 	}
 	return n
+}
+
+// unanimous reports whether every voter has answered, and no seat knows of other voters. Those would have been
+// chosen by a majority of these, so one that has not gone back would know, and there is nobody else to be greeted by.
+func unanimous(self record.Seat, others []record.Seat) bool {
+	voters, ids := slices.Sorted(slices.Values(self.Voters)), []uint64{self.ID}
+	for _, s := range others {
+		if len(s.Voters) > 0 && !slices.Equal(slices.Sorted(slices.Values(s.Voters)), voters) {
+			return false
+		}
+		ids = append(ids, s.ID)
+	}
+	return len(voters) > 1 && !slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(ids, id) })
 }

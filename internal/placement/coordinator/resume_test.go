@@ -80,3 +80,23 @@ func TestABareMajorityThatHasHeardFromAllWaitsOnlyForLeases(t *testing.T) {
 		}
 	}
 }
+
+func TestWhenAMemberNeedNotWaitToBeGreeted(t *testing.T) {
+	seat := func(id uint64, voters ...uint64) record.Seat { return record.Seat{ID: id, Voters: voters} }
+	for _, c := range []struct {
+		name  string
+		seats []record.Seat // its own first
+		want  bool
+	}{
+		{"all three", []record.Seat{seat(1, 1, 2, 3), seat(2, 3, 2, 1), seat(3, 1, 2, 3)}, true},
+		{"both of two, and their new learner", []record.Seat{seat(1, 1, 2), seat(2, 1, 2), seat(4)}, true},
+		{"the one that lost its disk may have known more", []record.Seat{seat(1, 1, 2, 3), seat(2, 1, 2, 3), {}}, false},
+		{"a removal that the others have not seen", []record.Seat{seat(1, 1, 2), seat(2, 1, 2), seat(3, 1, 2, 3)}, false},
+		{"one knows of a later voter", []record.Seat{seat(1, 1, 2), seat(2, 1, 2, 4)}, false},
+		{"an only voter has no witness", []record.Seat{seat(1, 1)}, false},
+	} {
+		if got := unanimous(c.seats[0], c.seats[1:]); got != c.want {
+			t.Errorf("%s: got %v", c.name, got)
+		}
+	}
+}

@@ -83,6 +83,8 @@ type Seat struct {
 	Voters  []uint64 `json:"voters,omitempty"`  // as far as it knows
 	Removed bool     `json:"removed,omitempty"` // the log on its disk has its own removal
 
+	Leaderless bool `json:"leaderless,omitempty"` // it runs, and knows of no leader
+
 	Uptime time.Duration `json:"uptime,omitempty"` // of the node's process, which has forgotten nothing in that time
 }
 
