@@ -42,6 +42,7 @@ type Link struct {
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
 	broke     clock.Time    // when the last connection failed that had been welcomed
+	nextScout clock.Time    // see sparesScout
 	attempts  int           // since the last welcome
 	replaced  [2]clock.Time // when the last two silent connections were replaced
 }

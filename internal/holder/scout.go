@@ -24,6 +24,8 @@ const (
 	mostRepeats               = 256 // these can go on for as long as a jam lasts
 	keysPerScout              = 64  // so many keys count as another
 	strainedCost              = 16  // at an owner that is behind
+	// Such an owner gets one this often of transactions that block nobody.
+	strainedGap = 100 * time.Millisecond
 	// One transaction's scouts go again this often, in case a nudge was lost.
 	repeatEvery = 250 * time.Millisecond
 )
@@ -179,7 +181,7 @@ func (h *Holder) sendLine(line scoutLine, turns int) {
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
 		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
-		if turns--; strained && line != urgent {
+		if turns--; strained && line != urgent && (line != calm || !to.link.sparesScout(h.now)) {
 			continue
 		}
 		if turns -= p.keys / keysPerScout; strained {
@@ -189,6 +191,15 @@ func (h *Holder) sendLine(line scoutLine, turns int) {
 		h.scout(c, p)
 		h.watch(t)
 	}
+}
+
+// sparesScout lets a few through to an owner that is behind. Without any, nobody on a cycle that lies all ahead would be nudged.
+func (l *Link) sparesScout(now clock.Time) bool {
+	if now < l.nextScout || l.silent(now) {
+		return false
+	}
+	l.nextScout = now.Add(strainedGap)
+	return true
 }
 
 // A scout is a request for one part of a call.

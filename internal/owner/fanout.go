@@ -17,6 +17,7 @@ type allowances struct {
 	branching deadlock.Allowance // for waiters with several blockers, which multiply every probe that reaches them
 	following deadlock.Allowance // for those with one, and for confirmations
 	rounds    deadlock.Allowance // for periodic nudges
+	ahead     deadlock.Allowance // for the nudges of a scout that is turned away, past its first
 }
 
 const (

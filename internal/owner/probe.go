@@ -116,6 +116,11 @@ func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
 
 func (o *Owner) sendProbe(to *record, reply *wire.Reply, payer *deadlock.Allowance) {
 	payer.Spend(o.probeCost, o.now)
+	o.tell(to, reply)
+}
+
+// tell sends what may be dropped.
+func (o *Owner) tell(to *record, reply *wire.Reply) {
 	if l := to.client.link; l != nil && o.afford(!l.conn.Congested()) {
 		reply.Txn = to.txn
 		o.counts.Probes++

@@ -24,21 +24,43 @@ func (o *Owner) turnsAway(l *Link, s *shard, rec *record, req *locktable.Request
 	if !req.Scout || r.Blocks && o.scouts.Len() < roomForAll || rec != nil && rec.waitingCall(r.Id) != nil {
 		return false
 	}
-	stays := false
-	s.locks.Holders(req, func(t *locktable.Txn) bool {
-		if holder := recordOf(t); holder != rec && r.Blocks {
-			stays = true
-		} else if holder != rec {
-			nudge := o.newReply(wire.Kind_NUDGE)
-			nudge.Ahead = true
-			o.sendProbe(holder, nudge, &o.rounds)
-		}
-		return !stays && (r.Blocks || o.rounds.Allows(o.now))
-	})
-	if !stays {
-		o.turnAway(l, rec, r.Txn, r.Id)
+	switch {
+	case !r.Blocks:
+		o.nudgeHolders(s, rec, req)
+	case meetsHolder(s, rec, req):
+		return false
 	}
-	return !stays
+	o.turnAway(l, rec, r.Txn, r.Id)
+	return true
+}
+
+func meetsHolder(s *shard, rec *record, req *locktable.Request) (met bool) {
+	s.locks.Holders(req, func(t *locktable.Txn) bool {
+		met = recordOf(t) != rec
+		return !met
+	})
+	return met
+}
+
+// nudgeHolders charges nothing for the first. Clients pace that one, and a debt run up by a burst would outlast it.
+func (o *Owner) nudgeHolders(s *shard, rec *record, req *locktable.Request) {
+	first := true
+	s.locks.Holders(req, func(t *locktable.Txn) bool {
+		if recordOf(t) == rec {
+			return true
+		}
+		if !first {
+			if !o.ahead.Allows(o.now) {
+				return false
+			}
+			o.ahead.Spend(o.probeCost, o.now)
+		}
+		nudge := o.newReply(wire.Kind_NUDGE)
+		nudge.Ahead = true
+		o.tell(recordOf(t), nudge)
+		first = false
+		return true
+	})
 }
 
 func (o *Owner) turnAway(l *Link, rec *record, txn, call uint64) {

@@ -19,6 +19,13 @@ func keyIn(shard int, from int64) keyspace.Key {
 	return keyspace.Int(from)
 }
 
+func keysInEveryShard() (keys []keyspace.Key) {
+	for shard := range 64 {
+		keys = append(keys, keyIn(shard, 0))
+	}
+	return keys
+}
+
 // keysOfOneOwner returns a key in the first shard, and one in each shard of the last shard's owner.
 func keysOfOneOwner() []keyspace.Key {
 	return []keyspace.Key{keyIn(0, 0), keyIn(15, 0), keyIn(31, 0), keyIn(47, 0), keyIn(63, 0)}
@@ -32,11 +39,7 @@ func (t *txn) lockSpread(mode keyspace.Mode, then func(error), keys ...keyspace.
 // newJam has that many transactions, which hold a lock, wait in shard 0 to read a key in every shard.
 // Then all owners become slow.
 func newJam(clients, calls int) (o *overload, bystander *txn) {
-	var keys []keyspace.Key
-	for shard := range 64 {
-		keys = append(keys, keyIn(shard, 0))
-	}
-	return newJamOn(keys, clients, calls)
+	return newJamOn(keysInEveryShard(), clients, calls)
 }
 
 func newJamOn(keys []keyspace.Key, clients, calls int) (o *overload, bystander *txn) {
@@ -44,17 +47,21 @@ func newJamOn(keys []keyspace.Key, clients, calls int) (o *overload, bystander *
 	bystander = o.begin(o.Clients[0])
 	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys[0])
 	o.run(10 * time.Millisecond)
-	for i := range calls {
-		t := o.begin(o.Clients[i%clients])
-		t.lock(o.other, keyspace.Shared, 0, func(error) {
-			t.lockSpread(keyspace.Shared, func(err error) { o.conclude(t, err) }, keys...)
-		})
-	}
+	o.jam(keys, calls)
 	o.run(100 * time.Millisecond)
 	for _, n := range o.Nodes {
 		n.Cost = 200 * time.Microsecond
 	}
 	return o, bystander
+}
+
+func (o *overload) jam(keys []keyspace.Key, calls int) {
+	for i := range calls {
+		t := o.begin(o.Clients[i%len(o.Clients)])
+		t.lock(o.other, keyspace.Shared, 0, func(error) {
+			t.lockSpread(keyspace.Shared, func(err error) { o.conclude(t, err) }, keys...)
+		})
+	}
 }
 
 func TestScoutsDoNotBuryTheOwners(t *testing.T) {
@@ -220,15 +227,20 @@ func TestAReleaseFreesTheRoomOfItsScouts(t *testing.T) {
 
 // plantCycleAhead has two transactions wait in the first shard, each to ask for the other's key in the last, after the others given.
 func (o *overload) plantCycleAhead(others ...keyspace.Key) (broken func() bool) {
+	a, b := o.prepareCycleAhead()
+	a.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 1e6), keyIn(63, 2e6))...)
+	b.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 2e6), keyIn(63, 1e6))...)
+	return func() bool { return !a.lost() && b.lost() }
+}
+
+func (o *overload) prepareCycleAhead() (a, b *txn) {
 	c := o.Clients[0]
-	a, b := o.begin(c), o.begin(c)
+	a, b = o.begin(c), o.begin(c)
 	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
 	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
 	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
 	o.run(100 * time.Millisecond)
-	a.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 1e6), keyIn(63, 2e6))...)
-	b.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 2e6), keyIn(63, 1e6))...)
-	return func() bool { return !a.lost() && b.lost() }
+	return a, b
 }
 
 func (o *overload) makeOwnersFast() {
@@ -289,5 +301,46 @@ func TestACallCanEndWhileItOwesScouts(t *testing.T) {
 	o.After(100*time.Millisecond, bystander.release)
 	if o.run(time.Second); !granted {
 		t.Error("the wide call was not granted")
+	}
+}
+
+// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each scout of the jam has a holder nudged too.
+func TestNudgesForScoutsLeaveThePeriodicOnesTheirTime(t *testing.T) {
+	keys := keysInEveryShard()
+	o, bystander := newJam(1, 0)
+	o.makeOwnersFast()
+	for shard := range keys {
+		o.Move(shard, o.Nodes[0], func(_, _ *Node) {})
+	}
+	o.run(2 * time.Second)
+	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
+	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	o.take(a, o.other, 1)
+	o.run(100 * time.Millisecond)
+	b.lock(o.other, keyspace.Exclusive, 1, func(error) {})
+	o.jam(keys, 2000)
+	o.run(2 * time.Second)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keys[0], keyIn(63, 1e6))
+	if o.run(time.Second); a.lost() || !b.lost() {
+		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
+	}
+}
+
+func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
+	for _, clients := range []int{4, 200} {
+		o := newCrowd(clients)
+		a, b := o.prepareCycleAhead()
+		last := o.Nodes[63%len(o.Nodes)]
+		o.slow, last.Cost = o.tableAt(last), 100*time.Microsecond
+		for range 2 * 2500 * 4 {
+			o.After(o.Between(0, 4*time.Second), func() { o.transact(o.anyClient(), false) })
+		}
+		o.run(2 * time.Second)
+		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
+		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
+		if o.run(time.Second); a.lost() || !b.lost() || o.aborted > 0 {
+			t.Errorf("with %d clients, A lost: %t, B lost: %t; %v", clients, a.lost(), b.lost(), o)
+		}
 	}
 }
