@@ -7,10 +7,8 @@ import (
 
 // Scouts cost nothing while they stand, but calls that waited together move on together, and then each brings a withdrawal
 // and probes that no window holds back. A client cannot know how many others have some here, so the node has the cap.
-const (
-	roomForAll = 8192 // past this, only those stay that meet a holder
-	mostScouts = 4 * roomForAll
-)
+// With that many, only those stay that meet a holder.
+const mostScouts = 8192
 
 // A post says where a scout stands.
 type post struct {
@@ -21,7 +19,7 @@ type post struct {
 // turnsAway deals with a new scout that is not to stay, and reports whether r is one.
 // If its transaction blocks nobody it is on no cycle yet, but may be as soon as those who block it send theirs.
 func (o *Owner) turnsAway(l *Link, s *shard, rec *record, req *locktable.Request, r *wire.Request) bool {
-	if !req.Scout || r.Blocks && o.scouts.Len() < roomForAll || rec != nil && rec.waitingCall(r.Id) != nil {
+	if !req.Scout || r.Blocks && o.scouts.Len() < mostScouts || rec != nil && rec.waitingCall(r.Id) != nil {
 		return false
 	}
 	switch {

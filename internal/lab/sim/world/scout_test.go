@@ -275,8 +275,8 @@ func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
 		o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
 		o.run(3 * time.Second)
 		last := o.Nodes[63%len(o.Nodes)]
-		if scouts, want := last.Owner.Stats(last.Clock()).Waiters, map[bool]int{false: 8192, true: 32768}[held]; scouts != want {
-			t.Errorf("the owner of the last shard has %d scouts, not %d", scouts, want)
+		if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 8192 {
+			t.Errorf("the owner of the last shard has %d scouts", scouts)
 		}
 		broken := o.plantCycleAhead()
 		if o.run(time.Second); !broken() || o.aborted+o.refused > 0 {
@@ -342,5 +342,21 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 		if o.run(time.Second); a.lost() || !b.lost() || o.aborted > 0 {
 			t.Errorf("with %d clients, A lost: %t, B lost: %t; %v", clients, a.lost(), b.lost(), o)
 		}
+	}
+}
+
+// Those that stand all go again on a new connection, and no window holds them back.
+func TestNoMoreScoutsStandThanCanBeSentAgainWithinALease(t *testing.T) {
+	keys := keysOfOneOwner()
+	o, bystander := newJamOn(keys, 1, 6000)
+	o.makeOwnersFast()
+	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+	o.run(3 * time.Second)
+	o.Nodes[63%len(o.Nodes)].Cost = 80 * time.Microsecond
+	o.sever(o.Clients[0])
+	o.run(2 * time.Second)
+	if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
+		t.Errorf("%v; the idle holder: %v", o, err)
 	}
 }
