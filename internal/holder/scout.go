@@ -181,7 +181,7 @@ func (h *Holder) sendLine(line scoutLine, turns int) {
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
 		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
-		if turns--; strained && line != urgent && (line != calm || !to.link.sparesScout(h.now)) {
+		if turns--; strained && (line == repeating || c.mayBeMoving() || line == calm && !to.link.sparesScout(h.now)) {
 			continue
 		}
 		if turns -= p.keys / keysPerScout; strained {
@@ -191,6 +191,15 @@ func (h *Holder) sendLine(line scoutLine, turns int) {
 		h.scout(c, p)
 		h.watch(t)
 	}
+}
+
+// mayBeMoving is false once an owner has read the request of c and not answered. At one that is behind, its age says nothing.
+func (c *Call) mayBeMoving() bool {
+	if len(c.requests) == 0 {
+		return true
+	}
+	r := c.requests[0]
+	return r.stake.shard.bound && (!r.sent || r.stake.shard.link.echo < r.since)
 }
 
 // sparesScout lets a few through to an owner that is behind. Without any, nobody on a cycle that lies all ahead would be nudged.
@@ -269,6 +278,6 @@ func (h *Holder) scoutAnswered(s *scout, l *Link, reply *wire.Reply) {
 // that would cost the square of their number. So it waits until it blocks someone and stands still, as on a cycle.
 func (t *Txn) reweighsScouts(now clock.Time) bool {
 	return now < t.blocking && !slices.ContainsFunc(t.calls, func(c *Call) bool {
-		return len(c.scouts) > 0 && (len(c.requests) == 0 || now.Sub(c.requests[0].since) < scoutAfter)
+		return len(c.scouts) > 0 && (c.mayBeMoving() || now.Sub(c.requests[0].since) < scoutAfter)
 	})
 }

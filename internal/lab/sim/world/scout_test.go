@@ -304,17 +304,37 @@ func TestACallCanEndWhileItOwesScouts(t *testing.T) {
 	}
 }
 
-// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each scout of the jam has a holder nudged too.
-func TestNudgesForScoutsLeaveThePeriodicOnesTheirTime(t *testing.T) {
-	keys := keysInEveryShard()
-	o, bystander := newJam(1, 0)
-	o.makeOwnersFast()
+// newLoneOwner gives the first node every shard, and a bystander a key in each.
+func newLoneOwner(clients int) (o *overload, keys []keyspace.Key, bystander *txn) {
+	o, keys = newCrowd(clients), keysInEveryShard()
 	for shard := range keys {
 		o.Move(shard, o.Nodes[0], func(_, _ *Node) {})
 	}
 	o.run(2 * time.Second)
-	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
+	bystander = o.begin(o.Clients[0])
 	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	o.run(200 * time.Millisecond)
+	return o, keys, bystander
+}
+
+// Each grant has a call's scouts go again, and changes its weight. In a long queue, every call looks as if it waited.
+func TestCallsThatMoveOnDoNotBuryTheirOwnerInScouts(t *testing.T) {
+	o, keys, bystander := newLoneOwner(16)
+	o.jam(keys, 600)
+	o.run(100 * time.Millisecond)
+	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+	o.run(time.Second)
+	o.Nodes[0].Cost = 25 * time.Microsecond
+	bystander.release()
+	if o.run(3 * time.Second); o.aborted > 0 {
+		t.Error(o)
+	}
+}
+
+// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each scout of the jam has a holder nudged too.
+func TestNudgesForScoutsLeaveThePeriodicOnesTheirTime(t *testing.T) {
+	o, keys, _ := newLoneOwner(1)
+	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
 	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
 	o.take(a, o.other, 1)
 	o.run(100 * time.Millisecond)
@@ -358,5 +378,20 @@ func TestNoMoreScoutsStandThanCanBeSentAgainWithinALease(t *testing.T) {
 	o.run(2 * time.Second)
 	if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
 		t.Errorf("%v; the idle holder: %v", o, err)
+	}
+}
+
+func TestAnOwnerThatIsBehindGetsFewScouts(t *testing.T) {
+	o, keys, _ := newLoneOwner(4)
+	o.jam(keys, 200)
+	o.run(100 * time.Millisecond)
+	o.slow, o.Nodes[0].Cost = 0, 100*time.Microsecond
+	for range 2 * 2500 * 2 {
+		o.After(o.Between(0, 2*time.Second), func() { o.transact(o.anyClient(), false) })
+	}
+	o.run(time.Second)
+	o.scouts = 0
+	if o.run(time.Second); o.scouts > 4*10 {
+		t.Errorf("it got %d in a second", o.scouts)
 	}
 }
