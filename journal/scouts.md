@@ -18,7 +18,7 @@ Scouts add no false cycle. The call cannot end without the key, so the edge is r
 That misses a cycle whose edges all lie ahead, in which nobody blocks anyone yet (`TestACycleThroughShardsThatItsCallsHaveNotReachedIsBroken`).
 
 **Cost.** A call that waits that long sends a scout and a withdrawal to each later shard, and its release goes there too. Each scout counts as a waiter in `rowlock status`. Other calls pay nothing.
-The new request made this version 2 of the protocol.
+The new request made this version 2 of the protocol, and a status of their own for those turned away made it 3.
 
 **Result.** In 150,000 simulator seeds, 2,085 of 531,000 victims were chosen at a scout, and no promise was broken.
 
@@ -65,7 +65,7 @@ A client still sent only 1,600 a second of the scouts that are turned away, and 
 | Keep only the scouts that meet a holder, always | A key that was free can be taken later, so every blocker would have to scout again four times a second. Standing is cheaper while there is room. Not built. |
 | **Pace by answers, and let scouts take turns** | **Chosen.** |
 
-A client now sends twice as many each tick as were promptly turned away in the last, from 32 to 1,024, and has no cap of its own. An owner with 8,192 keeps only those that meet a holder, and at 32,768 each puts out the oldest.
+A client now sends twice as many each tick as were promptly turned away in the last, from 32 to 1,024, and has no cap of its own. An owner with 8,192 keeps only those that meet a holder, and each puts out the oldest (at 8d4aaec, where this was measured, only from 32,768).
 Seconds until a cycle whose edges all lie ahead is broken, on one real node with one client, five cores, one run each. The jam's calls have 64 shards; "never" is 14 s or more.
 
 | the jam | before (e483cff) | a call's scouts together | in turn, in every line that a call had joined | **now** | now, if the cycle's calls have 64 shards too |
@@ -83,3 +83,16 @@ Cancelling the whole jam at once took at most 0.4 s, and cost no lease.
 slow repeat: two members' scouts then never stood at the same time. A nudge for a new wait now makes them urgent again.
 
 What is left is a rate. The last jam needs 1.3 million scouts.
+
+## With every shard on one owner
+
+The tests' jams were spread over 16 owners, and mostly found their keys free. A review of 8d4aaec simulated one owner, and a holder in every shard.
+
+| what it found | why | now |
+| --- | --- | --- |
+| Beside 900 calls of one client, or one call each of 100, a cycle with one edge ahead stood for the 6 s tried | Scouts' nudges ran the allowance for periodic ones into a debt with no bound | 0.3 s. A scout's first nudge is free, and the rest have their own allowance. |
+| At an overloaded owner, a cycle all ahead stood until the flood ended, 9 s later | That owner got no scouts of those who block nobody | 0.4 to 0.6 s. It gets ten a second from each client. |
+| At 50 µs a message, a broken connection aborted all of one client's 600 calls; before 8d4aaec, none | 32,768 scouts went again at once | None. The cap is 8,192, and a ring of 8 beside 400 calls of 100 clients takes 1.5 s instead of 0.6. |
+| At 25 µs, the holder's release aborted 592 of 16 clients' 600, and 234 with the lower cap | Each grant sent a call's scouts and weight again, since it looked as if it waited | None; at 50 µs 40, and at 100 µs 463. A call stands still only once its owner has read it. |
+
+With caps of one and two, the simulator also made the client panic in one of 60,000 seeds. That needed no full owner, only a second call (`TestACallCanEndWhileItOwesScouts`).
