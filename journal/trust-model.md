@@ -30,6 +30,7 @@ transactions. The certificate is looked at once, in the handshake. A lock pays o
 of unfinished handshakes, and its TLS listener stops for good at the first failed `accept`, which a flood can cause. So the node ends TLS
 itself, and passes nodes' connections to a Unix socket. etcd still *dials* its peers with the bundle that it started with, so a
 new bundle restarts each member in turn. That path was there already, for a coordinator that comes back.
+Turns 2 s apart were not enough: once, the first member took 6 s to return, the other two then both found all voting, and stopped together. That cost the quorum and a shard. Now each says that it means to stop before it asks the others.
 
 **A full room evicts.** A plain cap on connections gives the node to whoever fills it first. A newcomer takes the place of the oldest idle
 connection, which costs that one a redial and no lock. The rooms are shares of the limit on open files. With them made endless,

@@ -59,6 +59,7 @@ type Keeper struct {
 	watchdog   watchdog
 	votes      atomic.Bool
 	canvassing atomic.Bool
+	renewing   atomic.Bool
 
 	mu      sync.Mutex
 	etcd    *embed.Etcd
@@ -83,6 +84,7 @@ func (k *Keeper) readDisk() {
 	defer k.mu.Unlock()
 	k.etcd, k.disk = nil, disk
 	k.votes.Store(false)
+	k.renewing.Store(false)
 }
 
 func (k *Keeper) running() *embed.Etcd {
@@ -102,7 +104,7 @@ func (k *Keeper) Seat() record.Seat {
 	} else if k.etcd != nil {
 		seat = runningSeat(k.etcd)
 	}
-	seat.Uptime = clock.Now().Sub(k.born)
+	seat.Uptime, seat.Renewing = clock.Now().Sub(k.born), k.renewing.Load()
 	return seat
 }
 

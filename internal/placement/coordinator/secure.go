@@ -85,9 +85,14 @@ func (k *Keeper) followBundle(ctx context.Context, roster record.Roster) {
 	k.readDisk()
 }
 
-// spare reports whether every coordinator votes, or whether there is no quorum to keep.
+// spare reports whether every coordinator votes and no other means to stop, or whether there is no quorum to keep.
+// Turns do not keep two apart that have both waited for a third. So each says that it means to before it asks.
 func (k *Keeper) spare(ctx context.Context, roster record.Roster) bool {
+	k.renewing.Store(true)
 	others, _ := k.cfg.Survey(ctx)
+	others = slices.DeleteFunc(others, func(s record.Seat) bool { return s.Renewing })
 	voting := slices.DeleteFunc(append(others, k.Seat()), func(s record.Seat) bool { return !s.Votes() })
-	return len(voting) >= len(roster.Nodes) || k.running().Server.Leader() == 0 && clock.Now().Sub(k.outdated) > stuck
+	spare := len(voting) >= len(roster.Nodes) || k.running().Server.Leader() == 0 && clock.Now().Sub(k.outdated) > stuck
+	k.renewing.Store(spare)
+	return spare
 }

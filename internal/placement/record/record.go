@@ -84,6 +84,7 @@ type Seat struct {
 	Removed bool     `json:"removed,omitempty"` // the log on its disk has its own removal
 
 	Leaderless bool `json:"leaderless,omitempty"` // it runs, and knows of no leader
+	Renewing   bool `json:"renewing,omitempty"`   // it means to stop, for a new CA bundle
 
 	Uptime time.Duration `json:"uptime,omitempty"` // of the node's process, which has forgotten nothing in that time
 }
