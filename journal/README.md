@@ -60,6 +60,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
 | [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |
 | [coordinator-healing](coordinator-healing.md) | never trust a disk while there is a choice |
+| [short-gaps](short-gaps.md) | call an election when a voter returns, so that healing fits between faults |
 | [heirs](heirs.md) | coordinators agree beforehand who may replace them |
 | [many-nodes](many-nodes.md) | renewals share a transaction, and nobody rereads the map |
 | [planned-moves](planned-moves.md) | freeze, stage, swap |

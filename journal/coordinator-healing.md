@@ -90,7 +90,7 @@ A restarted coordinator sometimes went 6 s without a vote. We guessed that its f
 The leader also sends it a snapshot, and if the announcement commits first it arrives inside the snapshot and is never applied as an entry. etcd repeats it after 6 s, a time that cannot be set.
 In each stuck member that we looked at, its own name was already in its list of members.
 
-Giving up that member and joining again could lose the same race. So a learner that has caught up and is still not ready is restarted, once, from its disk: it has never voted, and this process wrote all of it.
+Giving up that member and joining again could lose the same race. So a learner that has caught up and is still not ready is restarted ([at first only once](short-gaps.md#a-lost-announcement)) from its disk: it has never voted, and this process wrote all of it.
 
 | 90 kills and restarts on a busy machine, until it votes (`-bench Rejoin` does the same) | over 6 s | worst |
 | --- | --- | --- |
@@ -197,8 +197,8 @@ The same seeds and faults as above, four at a time on eight cores. Seed 7 has 20
 | a2e49c3 | **2 of 3** | 3 of 3 | 3 of 3 | 3 of 3 | 3 of 3 |
 | e06d641, which [waits for silent nodes](#an-old-disk-and-a-replaced-voter) | **0 of 1** | | | 1 of 1 | 2 of 2 |
 
-**Seed 3 still fails at times, and seed 5 may.** Their faults overlap so much that the verdict is partly luck. In a timed run of seed 3 the three nodes were never all up and in touch for more than 1.04 s, and from the 5th second to the 69th
-for no more than 0.6 s. An election waits 0.5 to 1 s, and a node without a disk needs both others. The run that failed did so in that minute.
+**Seed 3 still failed at times**, until [healing was made to fit such gaps](short-gaps.md). Its faults overlap so much that the verdict was partly luck. In a timed run of seed 3 the three nodes were never all up and in touch for more than 1.04 s, and from the 5th second to the 69th
+for no more than 0.6 s. An election waited 0.5 to 1 s, and a node without a disk needs both others. The run that failed did so in that minute.
 
 We tried another limit: the minute counts only if the node and a majority once had 3 s of peace, and 30 s of peace is the limit in any case. But under it the *old* system passed seed 3, with nodes that took 66 and 96 s. It is less strict, so the minute stays.
 In that one round the old system failed seed 5, and passed 7 and 9: those two did not always fail.
