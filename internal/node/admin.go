@@ -158,9 +158,6 @@ func (n *node) hello(_ context.Context, h api.Hello) (api.Hello, error) {
 	if err == nil {
 		n.keeper.Greeted(h.Seat)
 	}
-	if err == nil {
-		n.keeper.Greeted(h.Seat)
-	}
 	return n.directory.hello(), err
 }
 
