@@ -133,6 +133,25 @@ func (d *directory) setRoster(r record.Roster) {
 	d.announce()
 }
 
+// refute drops a roster that this node has only heard of, if a quorum has an earlier one. etcd has then gone back to an old disk.
+// The forgotten roster would go round in greetings for ever, and hide the true one's heirs.
+func (d *directory) refute(read func() (*placement.Map, error)) {
+	d.mu.Lock()
+	heard, current := d.id.Roster.Revision, d.current.Revision
+	d.mu.Unlock()
+	if heard == current {
+		return
+	}
+	m, err := read()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil && m.Roster.Revision < heard && d.id.Roster.Revision == heard && d.current.Revision == m.Roster.Revision {
+		d.id.Roster = m.Roster
+		d.point()
+		d.announce()
+	}
+}
+
 // setOwners remembers the other nodes of a cluster too small for the roster to name them.
 func (d *directory) setOwners(m *placement.Map) {
 	var owners []string

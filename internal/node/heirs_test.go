@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,7 +21,10 @@ func (c cluster) latecomer() (addr string, process *os.Process) {
 	ports, claim, err := local.Reserve()
 	c.must(err)
 	cmd := exec.Command(localtest.Binary(c), "node", "--name", "late", "--dir", c.TempDir(), "--listen", ports.Addr, "--join", strings.Join(c.Seeds(), ","))
-	cmd.Stderr = c.Output()
+	log, err := os.Create(c.latecomersLog())
+	c.must(err)
+	defer log.Close()
+	cmd.Stderr = log
 	c.must(cmd.Start())
 	c.Cleanup(func() {
 		cmd.Process.Kill()
@@ -28,6 +32,10 @@ func (c cluster) latecomer() (addr string, process *os.Process) {
 		claim.Close()
 	})
 	return ports.Addr, cmd.Process
+}
+
+func (c cluster) latecomersLog() string {
+	return filepath.Join(filepath.Dir(c.Nodes()[0].Log), "late.log")
 }
 
 func (c cluster) votes(addr string) bool {
@@ -78,6 +86,32 @@ func TestAnOldDiskAndALatecomerMakeNoSecondCluster(t *testing.T) {
 	c.fencesRose(fences)
 }
 
+// After a start from an old disk, a node that returns can tell of a roster that etcd has forgotten, with a higher revision than its own.
+func TestARosterThatEtcdHasForgottenDoesNotStayOnDisks(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	greet := func(i int, h api.Hello) api.Hello {
+		c.eventually("a node answers", func() bool {
+			answer, err := c.admin.Hello(t.Context(), c.addr(i), h)
+			if err == nil {
+				h = answer
+			}
+			return err == nil
+		})
+		return h
+	}
+	forgotten := greet(0, api.Hello{Addr: c.addr(0)})
+	forgotten.Roster.Revision += 1_000_000
+	for i := range 3 {
+		greet(i, forgotten)
+	}
+	c.eventually("every node has etcd's roster", func() bool {
+		return !slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool {
+			return greet(i, api.Hello{Addr: c.addr(i)}).Roster.Revision == forgotten.Roster.Revision
+		})
+	})
+}
+
 func TestALatecomerReplacesACoordinatorThatIsForgotten(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
@@ -87,7 +121,8 @@ func TestALatecomerReplacesACoordinatorThatIsForgotten(t *testing.T) {
 	c.eventually("a log does", func() bool {
 		n0, _ := os.ReadFile(c.Nodes()[0].Log)
 		n1, _ := os.ReadFile(c.Nodes()[1].Log)
-		return strings.Contains(string(n0)+string(n1), "rowlock forget n2")
+		late, _ := os.ReadFile(c.latecomersLog()) // after a stall it may be the controller
+		return strings.Contains(string(n0)+string(n1)+string(late), "rowlock forget n2")
 	})
 	c.forget(1, "n2")
 	if c.status(); !c.votes(addr) {

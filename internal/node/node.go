@@ -241,6 +241,13 @@ func (n *node) member() record.Member {
 // Coordinators also keep greeting the founder, which may have lost its disk.
 func (n *node) keepInTouch(ctx context.Context) {
 	for round := 1; clock.Sleep(ctx, knockEvery) == nil; round++ {
+		if a := n.agent.Load(); a != nil && a.in.Left() > 0 {
+			n.directory.refute(func() (*placement.Map, error) {
+				ctx, cancel := context.WithTimeout(ctx, knockEvery)
+				defer cancel()
+				return a.in.View.Refresh(ctx)
+			})
+		}
 		var addrs []string
 		if id := n.directory.identity(); id.Roster.Has(n.self.Addr) {
 			addrs = append(addrs, id.Founder)
