@@ -173,6 +173,12 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 	note(len(unjoined) > 0, "not joined: %s", strings.Join(unjoined, ", "))
 	note(len(unseated) > 0, "coordinators that do not vote: %s", strings.Join(unseated, ", "))
 	note(len(m.Roster.Retiring) > 0, "a coordinator is being replaced")
-	note(len(m.Roster.Nominees) > 0, "%s", cmp.Or(m.Roster.Plea(census.Members), "the coordinators are recording who may replace them"))
+	note(awaitsHeirs(m.Roster, census.Members), "%s", cmp.Or(m.Roster.Plea(census.Members), "the coordinators are recording who may replace them"))
 	return problems
+}
+
+// awaitsHeirs reports whether a roster has nominees, or has no heir and a spare so new that the controller has not seen it.
+func awaitsHeirs(r record.Roster, members []record.Member) bool {
+	unseen := func(m record.Member) bool { return m.Joined > r.Revision && !m.Draining && !r.Has(m.Addr) }
+	return len(r.Nominees) > 0 || len(r.Nodes) > 1 && len(r.Heirs) == 0 && slices.ContainsFunc(members, unseen)
 }

@@ -41,6 +41,10 @@ func nominate(roster record.Roster, live []record.Member, gone func(addr string)
 	spares := slices.DeleteFunc(slices.Clone(live), func(m record.Member) bool { return m.Draining || roster.Has(m.Addr) })
 	slices.SortFunc(spares, byClaim)
 	var best []record.Node
+	// One that is only late stays, or a stall would make the cluster look ready without an heir.
+	late := slices.DeleteFunc(slices.Clone(roster.Nominees), func(n record.Node) bool {
+		return gone(n.Addr) || slices.ContainsFunc(live, func(m record.Member) bool { return m.Addr == n.Addr })
+	})
 	roster.Nominees = nil
 	for _, m := range spares[:min(heirs, len(spares))] {
 		if best = append(best, m.Node); !record.Among(roster.Heirs, m.Addr) {
@@ -48,6 +52,7 @@ func nominate(roster record.Roster, live []record.Member, gone func(addr string)
 		}
 	}
 	outdone := len(best) == heirs && len(roster.Nominees) == 0
+	roster.Nominees = append(roster.Nominees, late...)
 	roster.Heirs = slices.DeleteFunc(slices.Clone(roster.Heirs), func(n record.Node) bool {
 		return roster.Has(n.Addr) || gone(n.Addr) || outdone && !record.Among(best, n.Addr)
 	})

@@ -116,7 +116,10 @@ func choose(old record.Roster, live []record.Member, gone func(addr string) bool
 		}
 	}
 	for ; len(roster.Nodes) < want && len(spares) > 0; spares = spares[1:] {
-		roster.Nodes = append(roster.Nodes, spares[0].Node)
+		// A fourth or fifth seat waits for the volunteer who is not yet an heir.
+		if spares[0].Volunteer || volunteers == 0 || len(roster.Nodes) < 3 {
+			roster.Nodes = append(roster.Nodes, spares[0].Node)
+		}
 	}
 	roster.Retiring = slices.DeleteFunc(old.All(), func(n record.Node) bool { return roster.Has(n.Addr) })
 	return roster
