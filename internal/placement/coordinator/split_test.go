@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"rowlock/internal/placement/record"
 )
@@ -46,6 +48,9 @@ func TestWhenAStartCouldMakeASecondQuorum(t *testing.T) {
 		{"majorities one change apart overlap", []record.Seat{disk('a', 9, "abc"), disk('b', 10, "abcd"), disk('d', 10, "abcd")}, "abcd", 1, false},
 		{"also after a removal", []record.Seat{disk('a', 9, "abcd"), disk('b', 10, "abc"), disk('c', 10, "abc")}, "abc", 1, false},
 	} {
+		if v := mayResume(c.seats[0], c.seats[1:], false, time.Hour); !slices.Equal(v.voters, ids(c.voters)) {
+			t.Errorf("%s: the verdict has the voters %v", c.name, v.voters)
+		}
 		if split := maySplit(c.seats[0], c.seats[1:], ids(c.voters), c.silent); split != c.split {
 			t.Errorf("%s: got %v", c.name, split)
 		}
