@@ -42,6 +42,29 @@ Some waits are gone: a cluster of three resumes however long one of the two was 
 Six [storms](coordinator-healing.md#storms) passed with it (b7dc036), of six that were run, three at a time on seven cores: 150 faults with seed 5 on four nodes (twice), 4 on five and 10 on seven; 300 with seeds 1 and 9 on seven.
 Their nodes always return, so they show that the rule heals, and not that it is safe.
 
+## What a second reader found
+
+The same faults were put to real processes before the change (e483cff) and after it (760937c), once each, on a busy machine: kills, pauses, rolling restarts, drains and full stops, on 1 to 20 nodes.
+Four healed by themselves before, and now ask for `rowlock forget`. The status said so each time.
+
+| fault | now |
+| --- | --- |
+| Of four nodes, a coordinator and the heir are down for 9 s. The heir returns. | two serve, and the third seat stays empty |
+| Three chosen coordinators among eight nodes. One is lost with both heirs. | the same |
+| Four nodes get SIGTERM one after another, and the last does not return. It had taken the first one's seat. | the same |
+| The heir of four nodes dies. Three seconds later all stop, and two coordinators return. | nothing is granted |
+
+An heir that is gone could be kept while a coordinator is silent, which would cure the first. But it would then be a second silent node, and a restart would stop the cluster. It is dropped.
+
+**A true `rowlock forget` can make a second cluster,** which the guarantees had denied. C is cut off, its heir D takes the seat, D dies, and E takes it. A returns beside C with an old disk, and they wait for B and D.
+Once D is forgotten they start, with B and E out of reach: 1 run of 1. That is an old disk and an empty one, so the proof stands, and the documents were corrected.
+
+Three faults were mended.
+
+- A roster that etcd had forgotten, after a start from an old disk, could go round in greetings because its revision was higher. On a disk it hid the true one. A node now checks what it has only heard against a quorum. This was found by reading: in six runs of the real schedule the next change of roster wiped it out.
+- A cluster could be `ready` without an heir: before the controller had seen a new spare, or while a nominee's renewal was late.
+- With five chosen coordinators, the seat of one that had returned went to each heir in turn, for a moment, before it got it back.
+
 ## What the test found
 
 It wakes B the moment that A and C have a quorum. In its first run both then panicked: `need non-empty snapshot`. B had not been removed yet, and answered the new leader with a commit index past the end of the leader's log.

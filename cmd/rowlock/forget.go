@@ -18,7 +18,7 @@ func init() {
 		Long: `Promise that these nodes, by name or address, are stopped and will never start with their data folders again.
 A node that joined after a coordinator fell silent may then replace it, and a bare majority that waits for them starts.
 Use it only when "rowlock status" or the log asks for it. If the promise is false, two clusters may grant the same locks.
-Without a quorum, --addr must be one of the coordinators that are left.`,
+Without a quorum, --addr must be one of the coordinators that are left, and first make sure that no other part of the cluster serves.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {

@@ -50,7 +50,7 @@ func (r Roster) Plea(members []Member) string {
 	}
 	for _, n := range r.Nodes {
 		if !slices.Contains(r.Forgotten, n.Addr) && !slices.ContainsFunc(members, func(m Member) bool { return m.Addr == n.Addr }) {
-			return fmt.Sprintf("%s cannot replace %s, whose disk does not know of it and so could help start a second cluster: "+
+			return fmt.Sprintf("%s cannot replace %s, whose disk may not know of it and so could help start a second cluster: "+
 				"start %[2]s, or if its data folder will never return, run \"rowlock forget %[2]s\"", r.Nominees[0].Name, n.Name)
 		}
 	}
