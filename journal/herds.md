@@ -27,7 +27,7 @@ Three seconds would be gentler still. But a call that has not been looked at has
 
 **What it costs.** The oldest waits no longer than before, and the youngest up to a second longer. Few waiters go at 8,000 a second, so 400 take 50 ms. A newcomer that queues behind one of them wakes it.
 A transaction with no range and under 1,000 keys is not paced, for it may be handing over a hot key. Past that it is (0be594a): behind 9,000 exact keys the p99.9 went from 20 ms (one run) to 2.1 to 2.6 (three).
-A sharded table's settlement has few keys in each shard, and is not paced.
+A sharded table's settlement has few keys in each shard, and is not paced. [An owner that is swamped](overload.md#where-the-lease-went) paces small transactions too, and takes longer than a second if it must.
 
 **Four faults that a second reader found,** each now with a test (the first three since cd058df):
 

@@ -82,7 +82,7 @@ The same check, with each of four client processes cut off for 0.9 s, four times
 | and a window of one that rests (379ff0b) | 1 | 0 | 385 ms |
 | e06d641, on 16 cores, with other fault runs on the rest | **1,288** | 0 | not measured |
 
-So **this check still fails**, and single runs differ too much to show that either change helped. In every run, thousands of calls also failed as "does not answer". Without the breaks, e06d641 passed.
+So **this check still failed** ([until later](#where-the-lease-went)), and single runs differ too much to show that either change helped. In every run, thousands of calls also failed as "does not answer". Without the breaks, e06d641 passed.
 
 **The collector.** One cycle made the polling thread mark for 220 ms, and we took that for the cause of a stall of 1.2 s. 58b56a0 started cycles at a quarter of the way to Go's own goal, and assists fell to 27 ms at most.
 **But the stall stayed**: it was 20,000 waiters woken at once, which had set off that cycle. See [herds.md](herds.md).
@@ -93,6 +93,62 @@ It also had a price that we had not measured. It looked at the heap every 250 ms
 The first version kept asking for echoes meanwhile, and the simulated owner did 0.72 to 0.81 of its capacity; without that, 0.81 to 0.88, against 0.83 to 0.90 with no rest.
 
 **Forks.** A transaction with several calls out took any that was 10 ms old for a waiting one, and sent forks and probes. It now allows an owner that is behind twice its queue, and such transactions get 0.97 of the owner's capacity, not 0.63.
+
+## Where the lease went
+
+We logged each of the check's 816 reconnections, and profiled the owner. Medians in ms, in the first and the last run that logged them:
+
+| | lease left at the break | until the dial that worked | that dial | HELLO | lease left at the welcome | the least left |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 1,401 | about 1,000 | 39 | 40 | 318 | 25 |
+| after | 1,406 | about 915 | 24 | 19 | 449 | 243 |
+
+**A wrong guess:** that HELLO stood in the owner's queue, and a renewal after it. The welcome itself renews the lease, and a new connection has its own goroutine. That waited up to 0.1 s for the *mutex*,
+since a poller that never rests is mostly preempted with it held. And the breaks were only one of three causes:
+
+1. **The way back was slow.** The poller now yields to new connections (86b4ceb). A dial that fails is repeated after 40 ms once the break is 0.75 s old.
+   A client counted the wait for a busy owner's reply as deafness, and took it off its lease, so the queue was paid twice. It is now allowed the 0.2 s that an idle link has anyway (1c79f53).
+   The owner also took a new connection's first delay for the usual one, and so did not tell that client that it was behind (955873b).
+2. **The check's last second, with no break near.** 200 holders of one key each release together. None was large enough to be [paced](herds.md), so 20,000 releases came back, and the queue was 1.1 s.
+   While its queue is over 50 ms an owner now paces these too, at 256 calls in the time that a request is queued. Pacing them over the usual second left a queue of 0.8 to 0.9 s: that is more than this owner can do.
+3. **The collector.** A cycle came every 6 s, took 1 to 2 s, and took the queue from 0.08 s to between 0.2 and 0.98. If a break began then, the lease was already short. A swamped node with over 32 MiB of heap now allows up to 256 MiB of garbage (9ad47a4).
+   That left one cycle in the flood, not six, and the heap reached 147 MB, not 90. **It makes them rarer, not harmless.** A fifth of the garbage came from parsing the machine's times, and an eighth of the CPU went to sweeps over waiters that hold nothing (9c24743, 4c61a17).
+
+**"Does not answer."** A client gives up on a shard after 1.25 s. It counted from the last request before the break, and now from the break, unless the owner had been silent. It counts until the owner has read all that was sent again.
+If an owner that is behind uses up the rest, the error now says "overloaded". That is only a truer name: those calls still fail.
+
+Every run, in order, on 8 cores of a busy machine. Each row adds to the one above; those between the hashes are drafts, with logging.
+
+| | transactions that lost their lease | waits on a cycle over 2 s | other `ErrUnavailable` |
+| --- | --- | --- | --- |
+| 7c7c94e, with logging; the second under a profiler | 0, **69** | 0, **2** | **3,212**, **6,516** |
+| 760937c, the same but for other work; run later, between the last six | **14** | **2** | **4,673** |
+| count from the break | 0 | 0 | **3,564** |
+| quicker dials, the mutex, "overloaded", small holders paced | 0 | **2** | 0 |
+| the usual delay kept | 0, 0 | 0, **4** | 0, 0 |
+| a swamped owner's herd at 4,000 a second | 0, **132** | **2**, 0 | 0, **576** |
+| that by its queue, cheaper sweeps, the allowance for deafness; under a profiler, with tests on the clients' cores | **403** | 0 | **2,095** |
+| the machine's times; under a profiler | 0 | 0 | **80** |
+| the collector; "overloaded" of an owner that answers slowly | 0, 0 | 0, 0 | 0, **8** |
+| **1c79f53**: and of one that was slow before the break. Six runs | 0 in all | 0 in all | 0 in all |
+| 1c79f53, without breaks | 0 | 0 | 0 |
+
+    go test ./internal/lab/sim/world -run 'InAFlood|SmallHolders' -v
+
+| simulated, 200 clients and 20,000 waiters | before | after |
+| --- | --- | --- |
+| half are cut off for 0.9 s in a flood: idle holders that lose their locks; calls told "does not answer" | 1; 3,257 | 0; 0 |
+| the same for 0.999 s, which **still fails**, and so is not among the tests | 37; 3,903 | **6**; 0 |
+| the 200 holders release together: idle holders that lose their locks | 198 | 0 |
+
+Those six had 1.14 to 1.20 s of lease left at the break, and fifty dials and HELLOs took the owner 0.16 s. In the simulator a HELLO has no priority.
+
+**Tried in the simulator, and not kept.** Renewing up to 0.1 s earlier at an owner that is behind saved none of the six, and took its rate from 0.81 to 0.88 of capacity down to 0.68 to 0.76.
+Refusing at the gate after 0.3 s, not 0.5, would leave a cycle more time for a break. But it cost two leases in `TestScoutsThatAreAllTakenBackAtOnceCostNoLease`, which has only 89 ms to spare as it is.
+
+**Not built.** Doubt in place of an abort: rules 17 and 18 give that only to a longer lease. HELLO with the greeting: it would save about 20 ms, and the greeting is what shows that a new connection is worth having.
+
+**What it costs when calm:** nothing that three runs of `night --inside 0.1` each, in turn, could show. Bystanders' p99 was 1.5, 2.4 and 3.9 ms before and 2.1, 1.7 and 2.3 after; the servers' CPU for a transaction 80, 92 and 99 µs, and 92, 81 and 90.
 
 ## The rate under overload: still missed
 
@@ -121,5 +177,6 @@ The generator was 60 to 180 ms late in all of them.
 
 ## What still stands
 
-- An owner that is starved of CPU *and* flooded may still stall for longer than a lease: that check has passed twice, and fails if connections break too. Its clients are then told, but lose their locks.
+- An owner that is starved of CPU *and* flooded passes that check, with breaks too, but has little to spare. A break that begins while its collector runs, or lasts the full second, can still cost leases. Its clients are then told.
+- A cycle that has waited half a second at the gate and then meets a break can pass 2 s. Since sweeps became cheaper, the longest in the runs that logged it was 1.94 s.
 - A transaction that has locked 1,000 keys is never held back.
