@@ -28,6 +28,7 @@ The test is as it was.
 **Why that is safe.** Raft's safety does not depend on when a timer runs out, and reads go through a quorum, not a leader's lease. The call is a pre-vote, which members with a leader ignore.
 Who may start, and so who can win, is unchanged. The price, by reasoning only: where an election takes over 0.2 s, the calls can delay it by 0.6 s.
 etcd has no method for this, so we pass raft its own local messages. `TestRaftHeedsATimerThatRunsOutEarly` fails if raft drops them.
+That went wrong once: a call just after a start, between etcd replaying its log and telling raft so, made raft panic, in one of some 50 runs of a test. A call now waits until raft has applied all that is committed.
 
 ## The wait for a greeting
 

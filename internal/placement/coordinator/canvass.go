@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"expvar"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -59,9 +60,20 @@ func (k *Keeper) canvass(e *embed.Etcd) {
 	defer k.canvassing.Store(false)
 	for pause := 10 * time.Millisecond; pause < 200*time.Millisecond; pause *= 2 {
 		if time.Sleep(pause + rand.N(pause)); e.Server.Lead() == 0 {
-			tell(e, raftpb.MsgHup)
+			callElection(e)
 		}
 	}
+}
+
+// callElection reports whether it could. Raft first scans the entries that it takes to be unapplied, and panics if etcd has
+// just replayed and dropped them. etcd's own timer never fires in that moment. Only expvar shows it, for a process's latest member.
+func callElection(e *embed.Etcd) bool {
+	s, _ := expvar.Get("raft.status").(expvar.Func)().(raft.Status)
+	if s.ID != uint64(e.Server.MemberID()) || s.Applied < s.GetCommit() {
+		return false
+	}
+	tell(e, raftpb.MsgHup)
+	return true
 }
 
 // tell passes raft a message that it takes only from within the process. That fails only if e has stopped.

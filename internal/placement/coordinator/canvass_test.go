@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -36,4 +37,27 @@ func TestRaftHeedsATimerThatRunsOutEarly(t *testing.T) {
 		tell(ks[2].running(), raftpb.MsgHup)
 		return ks[1].Leads() || ks[2].Leads()
 	})
+}
+
+// It is not parallel, so that its member is the latest of the process.
+func TestAnElectionCalledDuringTheReplayOfTheLogCausesNoPanic(t *testing.T) {
+	ks := keepers(t, 2)
+	k := ks[0]
+	must(t, k.Found("test"))
+	seat(t, ks[1])
+	eventually(t, "the log is long enough for etcd to drop its start", func() bool { return k.cfg.Store.Pad(t.Context(), firstSnapshot) == nil })
+	halt(ks[1])
+	for range 20 {
+		halt(k)
+		must(t, k.start("", false))
+		e := k.running()
+		for end, called := time.Now().Add(time.Minute), false; !called || e.Server.AppliedIndex() == 0; {
+			if called = callElection(e); time.Now().After(end) {
+				t.Fatal("no election was ever called")
+			}
+		}
+		for range 100 {
+			callElection(e)
+		}
+	}
 }
