@@ -82,4 +82,5 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins and many runs: four found, two of them defects of the system |
 | [checking-the-promises](checking-the-promises.md) | an independent check |

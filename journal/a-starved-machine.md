@@ -66,7 +66,8 @@ and are left out under the race detector, where their package had not ended afte
 ## Not cured
 
 - **In the tangle whose sweeps' leader is paused, 19 of 500 calls were refused as "overloaded"**, with no lease lost. That is the [gate](overload.md) at work, on a burst that would have been served within a second or so.
-  It cannot tell a slow owner from a slow client.
+  It cannot tell a slow owner from a slow client. With 10 hogs it came back in 1 run of 19: the owner had said that it was behind, the window had shrunk to 1 or 2, and the client's ticks were 29 ms late.
+  The owner's last word was that it kept up, but the window grows by one a round trip, and those were the client's own slow ones. To wait on in that case might cure it; it would also change a flood, and was not tried.
 - **Two generators settled 4,000 of their 5,000 rows**, once. They share a process with their echo, which took twice its usual time. The likely cause is a lost lease: with 32 hogs that process loses leases, though the test then passed.
 - With 32 hogs on two cores the ring and the chain still miss their 10 s, in 3 runs of 4. They passed with 20, and with 10 under the race detector.
 - **Three cycles stood for 4.0 to 4.1 s**, once, in the paused client's test, which allows 4. Grants then took 200 ms and more, through proxies under the race detector. It has not come back, but no fix was aimed at it.

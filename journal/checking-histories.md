@@ -106,13 +106,14 @@ We compared it with trying every position of every call, on 20,000 random states
 We had expected none. Those 24 stand beside a cycle of others: the search goes round it, and takes one call to stand at two shards. To rule that out it would have to try every path.
 One of the first cure's scripts had its two shards in the wrong order, which nothing had noticed.
 
-`rowlock chaos --sharded` adds short transactions and a tangle on sharded tables, with holds long enough for scouts. Three runs on five nodes passed, before scouts were paced by their answers (8d4aaec):
+`rowlock chaos --sharded` adds short transactions and a tangle on sharded tables, with holds long enough for scouts. Four runs on five nodes passed, the first three before scouts were paced by their answers (8d4aaec):
 
 | `--seed` | `--shards` | `--rate` | faults | victims, on all tables | the longest cycle |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 16 | 1,000 | 31 | 2,939 | 1.06 s |
 | 2 | 64 | 2,000 | 101 | 63,782 | 1.26 s |
 | 3 | 4 | 2,000 | 101 | 7,872 | 1.60 s |
+| 4 | 64 | 1,000 | 103 | 70,772 | 1.07 s |
 
 ## What it found
 
