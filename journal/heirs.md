@@ -54,6 +54,9 @@ Four healed by themselves before, and now ask for `rowlock forget`. The status s
 | Four nodes get SIGTERM one after another, and the last does not return. It had taken the first one's seat. | the same |
 | The heir of four nodes dies. Three seconds later all stop, and two coordinators return. | nothing is granted |
 
+And no new heir is agreed while a coordinator is silent. With one of ten nodes' coordinators killed every 5 s, the two heirs ran out, and the quorum was lost at the fourth kill and at the fifth (two runs), against the seventh before (one run).
+With each kill after the cluster was ready again, it outlived all seven.
+
 An heir that is gone could be kept while a coordinator is silent, which would cure the first. But it would then be a second silent node, and a restart would stop the cluster. It is dropped.
 
 **A true `rowlock forget` can make a second cluster,** which the guarantees had denied. C is cut off, its heir D takes the seat, D dies, and E takes it. A returns beside C with an old disk, and they wait for B and D.
