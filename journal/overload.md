@@ -115,7 +115,11 @@ since a poller that never rests is mostly preempted with it held. And the breaks
    That left one cycle in the flood, not six, and the heap reached 147 MB, not 90. **It makes them rarer, not harmless.** A fifth of the garbage came from parsing the machine's times, and an eighth of the CPU went to sweeps over waiters that hold nothing (9c24743, 4c61a17).
 
 **"Does not answer."** A client gives up on a shard after 1.25 s. It counted from the last request before the break, and now from the break, unless the owner had been silent. It counts until the owner has read all that was sent again.
-If an owner that is behind uses up the rest, the error now says "overloaded". That is only a truer name: those calls still fail.
+If an owner that is behind used up the rest, 1c79f53 called the error "overloaded", which the checks excuse.
+
+**That was a mistake: it renamed the failure.** The independent check marked those errors, and found 1,500 to 2,700 in each of 20 simulated floods with breaks, and none without. Some were said of an owner that was dead.
+So the last column below, and the count of "does not answer" after it, prove nothing from that row on. The old name is back, and an owner that is in touch and has lately been behind now gets 1.75 s.
+In the same 20 floods no call fails so. Two still cost an idle holder its lease, as before, and in one a ring stood for 2.4 s, where it had been 2.01.
 
 Every run, in order, on 8 cores of a busy machine. Each row adds to the one above; those between the hashes are drafts, with logging.
 

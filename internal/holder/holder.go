@@ -35,6 +35,8 @@ const (
 	// After this long without a shard, a transaction that holds locks elsewhere stops waiting for it.
 	// It is past the second that a broken connection may take, and short of the lease.
 	giveUpAfter = 1250 * time.Millisecond
+	// Or this long, if its owner is catching up. That is short of the 2 s that a cycle may last.
+	giveUpAtLast = 1750 * time.Millisecond
 	// An aborted transaction keeps its locks this long, to undo its work. The contract allows a second,
 	// and the release must fit in that too: at a busy owner one has taken 150 ms.
 	undoGrace = 820 * time.Millisecond
@@ -188,7 +190,7 @@ func (h *Holder) Hangup(now clock.Time) {
 		for _, st := range s.stakes {
 			st.believe(lost)
 			if st.txn.err == errReleased {
-				st.txn.err = s.away()
+				st.txn.err = s.unavailable()
 			}
 			st.txn.lostLocks = true
 			h.finishReleases(st.txn)

@@ -61,12 +61,6 @@ func (l *Link) silent(now clock.Time) bool {
 	return l.owedSince != 0 && now.Sub(l.owedSince) > l.patience(now)
 }
 
-// behind reports whether a shard that has been away for too long was kept so by its owner's queue: that has lately said
-// that it is behind, and either it answers, if slowly, or its connection has not been broken for so long.
-func (l *Link) behind(now clock.Time) bool {
-	return now.Sub(l.window.strained) < troubleRemembered && (!l.needsDial(now) || now.Sub(l.broke) < giveUpAfter)
-}
-
 // patience is longer with an owner that says it is behind, to which a new connection would only bring everything again.
 func (l *Link) patience(now clock.Time) time.Duration {
 	if now < l.window.strained {

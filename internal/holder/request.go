@@ -81,7 +81,7 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	t, s := c.txn, &h.shards[shard]
 	if s.hopeless(h.now) && t.holdsBeside(s) {
 		h.want(s)
-		h.abandon(c, s.unavailable(h.now))
+		h.abandon(c, s.unavailable())
 		return
 	}
 	if s.gateIsJammed(h.now) && t.stopsFor(s) {

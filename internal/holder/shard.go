@@ -49,7 +49,16 @@ func (s *shard) downFor(now clock.Time) time.Duration {
 	return now.Sub(s.downSince)
 }
 
-func (s *shard) hopeless(now clock.Time) bool { return s.downFor(now) >= giveUpAfter }
+// hopeless gives more time to an owner that is behind and in touch: after a break, its queue can use up all that was left.
+func (s *shard) hopeless(now clock.Time) bool {
+	down := s.downFor(now)
+	if down < giveUpAfter {
+		return false
+	}
+	l := s.link
+	catchingUp := l != nil && (s.bound || !l.welcomed) && !l.needsDial(now) && now.Sub(l.window.strained) < troubleRemembered
+	return !catchingUp || down >= giveUpAtLast
+}
 
 func (s *shard) inUse() bool { return len(s.stakes) > 0 || s.backlog.line.Len() > 0 }
 
@@ -75,16 +84,7 @@ func (s *shard) stillWanted(now clock.Time) bool {
 	return s.wanted
 }
 
-// unavailable is the error for a shard that is hopeless.
-func (s *shard) unavailable(now clock.Time) error {
-	// A node that has welcomed the client and does not serve the shard is not at fault.
-	if l := s.link; l != nil && (s.bound || !l.welcomed) && l.behind(now) {
-		return s.overload()
-	}
-	return s.away()
-}
-
-func (s *shard) away() error {
+func (s *shard) unavailable() error {
 	switch {
 	case s.link == nil:
 		return fmt.Errorf("%w: shard %d has no owner yet", ErrUnavailable, s.number)
@@ -116,7 +116,7 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	if s.hopeless(h.now) {
 		// Had the lease not been renewed, it would by now have ended those that hold locks only here.
-		err, pastLease := s.unavailable(h.now), s.bound && s.downFor(h.now) >= h.config.Lease
+		err, pastLease := s.unavailable(), s.bound && s.downFor(h.now) >= h.config.Lease
 		for _, st := range s.awaited() {
 			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, pastLease) })
 		}
