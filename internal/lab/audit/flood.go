@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -196,4 +197,16 @@ func (f floodLevels) explains(e *event) bool {
 		}
 	}
 	return calls >= 1000 && slow
+}
+
+// mayBeRefused reports whether e, one of a transaction's calls, is of the kind that an overload may turn away: it asks for
+// locks in a shard where the transaction has none. Any other was given up, whatever its error says.
+func mayBeRefused(e *event, calls []*event) bool {
+	if e.Keys == 0 {
+		return false
+	}
+	return e.Table.IsSharded() || !slices.ContainsFunc(calls, func(o *event) bool {
+		undone := func(r *event) bool { return r.Op == "rollback" && r.Max < o.N && o.N < r.N && r.From < e.To }
+		return o.Got != 0 && o.To < e.From && !o.Table.IsSharded() && o.Table%shards == e.Table%shards && !slices.ContainsFunc(calls, undone)
+	})
 }

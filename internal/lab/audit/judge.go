@@ -207,7 +207,7 @@ func (j *court) judgeErrors(calls []*event) {
 		if e.Err == "unavailable" {
 			caused := during(j.faults, e.From, e.To, func(f *event) bool {
 				return f.Shards != 0 || f.Client == e.client() || f.ends(e) || f.Note == "pause-long-lease" ||
-					f.Note == "overload" && j.flood.explains(e)
+					f.Note == "overload" && j.flood.explains(e) && mayBeRefused(e, calls)
 			})
 			j.excusable("unavailable for a reason", caused, j.stalled(e.From, e.To, 300*ms), e)
 		}

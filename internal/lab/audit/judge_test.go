@@ -128,6 +128,27 @@ func TestWhenANodeMayBeCalledOverloaded(t *testing.T) {
 			t.Errorf("%q at %v: %s, want %s", refusal.Note, refusal.From, got, c.want)
 		}
 	}
+	grant := func(shard rowlock.Table) *event {
+		return &event{Op: "lock", Txn: "a-1", Table: shard, Keys: 4, Got: 4, Fences: []int64{1}, From: ms, To: 2 * ms}
+	}
+	for _, c := range []struct {
+		want, name, op string
+		keys           keys
+		before         []*event
+	}{
+		{"held", "holds locks elsewhere", "lock", 2, []*event{grant(1)}},
+		{"broken", "holds locks there", "lock", 2, []*event{grant(0)}},
+		{"held", "has given them up", "lock", 2, []*event{grant(0), {Op: "rollback", Txn: "a-1", From: 3 * ms, To: 4 * ms}}},
+		{"broken", "only validates", "validate", 0, []*event{grant(0)}},
+	} {
+		const says = "the node at n0:1 is overloaded"
+		newcomer := &event{Op: "lock", Txn: "a-2", Keys: 2, From: 20 * time.Second, To: 20*time.Second + ms, Err: "unavailable", Note: says}
+		refusal := *newcomer
+		refusal.Txn, refusal.Op, refusal.Keys = "a-1", c.op, c.keys
+		if got := verdict(t, "unavailable for a reason", slices.Concat(flood, c.before, []*event{newcomer, &refusal})...); got != c.want {
+			t.Errorf("a transaction that %s: %s, want %s", c.name, got, c.want)
+		}
+	}
 }
 
 func TestWhenANodeIsTakenForDead(t *testing.T) {
