@@ -19,22 +19,23 @@ A *scene* is a script with one right outcome, played again and again among the r
 | a node keeps to its lock memory, and serves short transactions | 11 | the fault "hog"; limit for a reason |
 | a cycle is broken in 2 s, also through a shard that a call has yet to reach, with one victim, who was on it and is its weakest | 12 to 14 | cycle broken in 2 s; victim on a real cycle; scenes victim and outgrow† |
 | `Run` releases and retries, gets a crowd through, and keeps a retry's age and keys | 14 | scenes upgraders† and retry† |
-| a victim, or a killed transaction, has up to a second to undo | 15 | scenes grace and kill |
+| a victim, or a killed transaction, has up to a second to undo (it gets 0.82 s) | 15 | scenes grace and kill |
 | nothing blocks after `Release`, even one that timed out or raced a call | 16 | blocked for a reason; scene release; nothing is left at the end |
 | idling, a break under a second, a pause within a long lease, a drain or SIGTERM abort nobody; nor does another shard's loss | 17, 18 | no abort without a cause; unavailable for a reason; scene lease |
 | a lost shard aborts its holders for good, and comes back | 18 | abort is final; failover in 6 s; the cluster recovers; no node dies unasked |
 | fences rise, for each key of a sharded table and across a restore too | 20 | fences rise |
 | all of it holds through partitions, power loss and stepped wall clocks | 18, 21 | the same record, made on separate machines |
-| an overloaded owner costs refusals, not leases | 12, 17 | the same record, [under a flood](#an-overloaded-owner) |
+| an overloaded owner costs refusals, not leases, through short breaks too; only a call that comes to its shard anew is refused | 12, 17 | the same record, [under a flood](#an-overloaded-owner) |
 | `TryLock`, `LockAvailable`, `RollbackTo` | | never waits; scenes skip locked and savepoint |
 | the signatures, the command lines, `cluster.json`, a client without server code, a million unordered keys in a call | | `TestAnOutsideProgram` |
 
 **What the README and [the guarantees](../docs/guarantees.md) promise, and this check does not cover:**
 
 - *Disks.* Its old disks are a second old, and never meet a partition, a replaced coordinator or a replaced machine that comes back; [that hid a bug](#one-old-disk-two-clusters). An only voter's old disk is left to `TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster`.
-- *Times.* A failover is held to 6 s, not 3 to 4. A dead client's locks may block for 18 s, not 1.55; `rowlock check` times that. Nothing here times the 1.25 s until `ErrUnavailable`, a move's standstill, or the second over which [a herd](herds.md) is let go.
+- *Coordinators.* [Heirs](heirs.md), `rowlock forget` and how soon an election follows a return are left to `internal/node`'s tests and the storms. Here every node comes back, and only the recovery is seen.
+- *Times.* A failover is held to 6 s, not 3 to 4. A dead client's locks may block for 18 s, not 1.55; `rowlock check` times that. Nothing here times the 1.25 or 1.75 s until `ErrUnavailable`, a move's standstill, or the second over which [a herd](herds.md) is let go.
 - *Faults.* Stalled disks, a new node joining, a shard too heavy to move, a hostile client.
-- *Size.* Full rate and full scale, settlements, rings of over seven, tangles and so sweeps, and enough [scouts](scouts.md#too-many-at-once) to reach their caps. `rowlock chaos`, `rowlock demo` and the simulator have those.
+- *Size.* Full rate and full scale, settlements, rings of over seven, tangles and so sweeps, and enough [scouts](scouts.md#too-many-at-once) to reach their caps or take turns. `rowlock chaos`, `rowlock demo` and the simulator have those.
 - *Features.* gRPC; that `keep-gaps` leaves the widest gaps open; `waits`, the console and the metrics; fences in storage, which is the ledger's test.
 - *Rule 13* only as far as clients can see: the cycle that was reported *can* have stood at one instant.
 
@@ -70,7 +71,51 @@ The faults are written by hand, and must list in `Down` the nodes that they end 
 Our plan, for seven nodes of two cores: power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off; a machine replaced; and four stepped clocks.
 A second cluster on the same machines is recorded for `rowlock check`.
 
-## The latest round, at e06d641
+## The latest round, from f521f47
+
+Each command was run once for each commit, those on one machine on seven cores, and the floods on 14. **The flood with breaks failed at both commits that were tried. Every other run passed.**
+
+| code, seed, time, faults | transactions | faults | broken | excused |
+| --- | --- | --- | --- | --- |
+| f521f47: 3, 5 min, all | 684,628 | 56 | none | 280 of 37,605 scenes; 3 waits on cycles |
+| 41, 4 min, all, crowds | 1,318,783 | 45 | none | 342 of 45,150 scenes; 4 waits on cycles |
+| 2, 150 s, harmless | 421,705 | 36 | none | 22 of 22,352 scenes; 5 waits on cycles |
+| 17, 3 min, all; TLS, API, one restore | 454,224 | 31 | none | 155 of 21,963 scenes |
+| 1010, 3 min, all; API | 502,980 | 34 | none | 154 of 22,790 scenes; 10 waits on cycles |
+| 5, 270 s, separate machines, crowds | 1,160,239 | 11 | none | 221 of 43,416 scenes; 1 dial |
+| `rowlock check`, on the second cluster there | 1,258,381 | the same | none; the longest cycle stood for 0.25 s | |
+| 7796915: 3, 5 min, all | 685,176 | 56 | none | 303 of 37,653 scenes; 6 waits on cycles |
+| 41, 4 min, all, crowds | 1,334,465 | 45 | none | 352 of 45,249 scenes; 7 waits on cycles |
+| cb35076: 2, 150 s, harmless | 416,786 | 36 | none | 27 of 22,477 scenes; 4 waits on cycles |
+| 17, 3 min, all; TLS, API, restores | 457,407 | 31 | none | 149 of 22,094 scenes; 3 waits on cycles |
+
+`--lies` caught all 17. The slowest failover on one machine took 3.4 s, no node ended by itself, and no victim was late between faults.
+
+| [the flood](#an-overloaded-owner) | transactions | lost a lease | waits on a cycle over 2 s | other `ErrUnavailable` |
+| --- | --- | --- | --- | --- |
+| f521f47, with cuts | 705,845 | **36**, of 5 clients | 0 | **54**, called "overloaded" |
+| the same, with those errors marked in order to count them | 706,606 | 0 | 0 | 0 |
+| 7796915, no cuts | 709,296 | 0 | 0 | 0 |
+| cb35076, with cuts | 701,248 | **50**, of 4 clients | **9**; 2.06 to 2.28 s in those looked at | **43** |
+
+Exclusion, fences and the bound held, and all who lost a lease were told. The losses came at the end of a break. But for one that was not traced, a `Validate` took up to 0.4 s at that owner just before, where under 0.09 is usual.
+That is past the 0.25 s that the guarantees work out, but rule 17 has no such condition. Why the owner slowed was not measured. The clean run between them cancels neither.
+
+**"Overloaded" hid what a break costs.** 1c79f53 gave that name to a shard that was given up at a busy owner, and this check excused it: those 54 were calls of `Validate` and `RollbackTo`.
+With the text marked, `TestABreakInAFloodLosesNothing` had 2,351 such failures where it counted none, and a like flood without breaks had none. In the simulator it was also said of an owner that had been dead for over a second, and of one that had been idle for three.
+cb35076 took the name back. With seeds 1 to 20 that test failed three times at f521f47: two lost a lease, and one had a ring of 2.01 s. **So its pass depends on its seed.**
+
+| change | verdict |
+| --- | --- |
+| 258acc6, 8,192 scouts and not 32,768 | As strict: an exact count, and the same second for the cycle. With the cap at 32,768 it fails, and so does the new test of a lease. |
+| fc06838, 8d4aaec, e727e9f, the scouts' helpers; 28a52c9, `relayPeer`; 8c67743 | Only read. The same loads and checks. |
+| 955873b, the tests of the lock table and of delay; 1c79f53, `onRefusal` | Only read. The same draws and checks; half the model's small holders now leave a herd too. |
+| 1c79f53, `TestABreakInAFloodLosesNothing` | **Weaker than its name,** as above: it goes by an error's text. |
+| 951deeb, victims on sharded tables | Only read. Stricter; its scripts changed a key that was in the wrong shard. |
+| f23fb16, another seed for the bank's benchmark | Only read. No fault test, and the same bounds: the seed only makes sure that there is a deadlock to count. |
+| b7dc036, e483cff | Only read. Each deleted a test together with the rule that it tested. |
+
+## The round at e06d641
 
 Each command was run once, those on one machine on eight cores. **Every run passed, but rule 12 can still be missed on a sharded table.** The harmless faults alone, `--lies` and the old disks were not run again.
 
@@ -183,8 +228,10 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | **Double holds:** [one old disk and a partition made two clusters](#one-old-disk-two-clusters) | f4d79a8, by reading | e1c03e0, 2675569 and a79604c, **in part** |
 | [Six waiting calls hide a deadlock](#a-few-waiting-calls-hide-a-deadlock) whose edges all lie ahead | f4d79a8, by reading | c593aa0, **in part**: 140 that block someone, or a burst of 60, still do |
 | [Such a cycle, closed by grants](#the-round-at-a79604c), stood for 5.2 s beside 20 waiting calls | a79604c, by reading | e06d641 |
-| [The same, closed by a grant to part of a single call](#the-latest-round-at-e06d641): 5.1 s | e06d641, by reading | 82a5912 |
-| At a busy owner, a victim kept its locks for 1.048 s | a79604c | **open** |
+| [The same, closed by a grant to part of a single call](#the-round-at-e06d641): 5.1 s | e06d641, by reading | 82a5912 |
+| At a busy owner, a victim kept its locks for 1.048 s | a79604c | 34610ca, for an owner that is under 0.16 s behind |
+| Calls that a break had failed were called "overloaded" | f521f47 | cb35076 |
+| [At a starved and flooded owner](#the-latest-round-from-f521f47), a break of 0.9 s costs leases, and a cycle stands for 2.3 s | 27d23b8, and again at cb35076 | **open** |
 
 ### Mistakes of this check
 
@@ -204,6 +251,7 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | *Blind.* The lie `long-trust` went unseen, since one process at a time had all the idle holders' keys | ede3c16 |
 | *Too wide.* An API victim that said its cycle was longer than listed need not close it | 3f8c9c5 |
 | *False alarm.* The fault "several" named no client, so it explained no abort of a transaction that touched no shard: 1 | 1474bdd |
+| *Too wide.* Under a flood it accepted "overloaded" for any call, even a `Validate`: 54 | `mayBeRefused` |
 
 ## Earlier rounds
 
@@ -255,7 +303,7 @@ Three coordinators own nothing. Two owners have about a fifth of a core each, an
     audit --dir DIR
 
 That is 204 clients and 16,000 transactions a second, of which half come to the shard second or with two calls at once. 200 holders idle throughout, with 20,000 waiters behind them, and 2,000 rings take their first locks beforehand.
-For a *cut*, each process is given the line `cut 900000000` every 8 s, a second after the one before. The flood excuses slow scenes, timeouts, and "overloaded" of a node that was flooded and slow just then. It excuses no abort and no cycle.
+For a *cut*, each process is given the line `cut 900000000` every 8 s, a second after the one before. The flood excuses slow scenes, timeouts, and "overloaded" of a node that was flooded and slow just then, said to a call for locks in a shard where its transaction has none. It excuses no abort and no cycle.
 
 | code | load | transactions | lost a lease | cycles over 2 s | other `ErrUnavailable` |
 | --- | --- | --- | --- | --- | --- |
