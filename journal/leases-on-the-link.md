@@ -27,3 +27,25 @@ Only 3 was built; the others lose on paper.
   its bystanders waiting past 2 s.
 
 The bugs that the simulator found in all this are in [simulator.md](simulator.md).
+
+## Giving back the time in the queue
+
+**Problem.** The owner counts a lease from when it read the request, and the client from when it sent it. At [a flooded owner](overload.md#where-the-lease-went) those are up to 0.4 s apart, so clients gave up locks
+during a break of 0.9 s that the owner would have kept for them. The independent check saw that in both of its runs.
+
+1. *A longer lease.* The contract sets it, and rule 12 rests on it.
+2. *Doubt in place of an abort.* `Done` must close before anyone else is granted the locks.
+3. *Read renewals first.* They are in the same sockets as the calls, and the delay is one pass over 200 of those.
+4. *Let the owner say how long the request had certainly been under way.* Chosen, and the only one built.
+
+It needs no common clock. Each request shows that the client's clock has reached its stamp, and from then on that clock runs at least 98% as fast as the owner's, which leases assume anyway. So the owner knows the least that it can read now (`clock.Reckoning`).
+If that is past a request's stamp, the client may count from there. The owner frees nothing later than before.
+
+It does use up slack: a client whose clock has stopped for a while would be reckoned too far ahead. So only an owner that is behind says it, it is at most 0.3 s, and the client never counts from later than the reply's arrival.
+
+| idle holders that lost their locks, of 2,000 cut off in 20 simulated floods | before | after |
+| --- | --- | --- |
+| for 0.9 s | 2 | 0 |
+| for 0.999 s | 33 | 0 |
+
+With every owner giving it back, 100,000 simulator seeds broke no promise. With the 2% left out as well, 40 did.

@@ -154,6 +154,16 @@ Refusing at the gate after 0.3 s, not 0.5, would leave a cycle more time for a b
 
 **What it costs when calm:** nothing that three runs of `night --inside 0.1` each, in turn, could show. Bystanders' p99 was 1.5, 2.4 and 3.9 ms before and 2.1, 1.7 and 2.3 after; the servers' CPU for a transaction 80, 92 and 99 µs, and 92, 81 and 90.
 
+## After the independent check: better, and still failing
+
+| the check with breaks, on 14 cores | transactions that lost their lease | waits on a cycle over 2 s | calls given up |
+| --- | --- | --- | --- |
+| f521f47; cb35076. Both independent | **36**; **50** | 0; **9** | **54**; **43** |
+| with [the time in the queue given back](leases-on-the-link.md#giving-back-the-time-in-the-queue), four runs, the simulator on the other cores for the first ones | 0, **24**, 0, 0 | 0, **2**, **2**, 0 | 0, **126**, 0, 0 |
+
+The simulated break of 0.999 s now passes, and is a test. In the real run that lost leases, the calls were given up with the break's own error, so those clients had not been welcomed back 0.35 s after it ended.
+We think that the owner was collecting, but did not measure it. The cycles stood for 2.02 and 2.10 s. Four runs cannot show that this check fails less often than it did.
+
 ## The rate under overload: still missed
 
 In a profile the owner's own work took as long for half the transactions, and its system calls took less. It has ten times the lock memory in use, so we think that it misses its cache; that was not measured directly.

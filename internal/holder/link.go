@@ -339,7 +339,7 @@ func (h *Holder) welcome(r *wire.Reply) error {
 	return nil
 }
 
-// extendTrust counts the lease from when the request that it answers was sent.
+// extendTrust counts the lease from when the request that it answers was sent, or had certainly not yet been read.
 func (h *Holder) extendTrust(l *Link, r *wire.Reply) {
 	if h.now >= l.trusted {
 		// A renewal that comes too late cannot vouch for the time in between.
@@ -347,9 +347,9 @@ func (h *Holder) extendTrust(l *Link, r *wire.Reply) {
 			h.checkTrust(s)
 		}
 	}
-	sent := min(clock.Time(r.Echo), h.now)
-	l.renewed = max(l.renewed, sent)
-	l.trusted = max(l.trusted, sent.Add(clock.Discount(time.Duration(r.LeaseNs))))
+	l.renewed = max(l.renewed, min(clock.Time(r.Echo), h.now))
+	began := min(clock.Time(r.Echo+r.QueuedNs), h.now)
+	l.trusted = max(l.trusted, began.Add(clock.Discount(time.Duration(r.LeaseNs))))
 }
 
 // lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind.

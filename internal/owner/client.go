@@ -30,6 +30,7 @@ type Link struct {
 	echo   int64         // the client's clock in its latest request
 	heard  clock.Time    // when that request arrived
 	lease  time.Duration // what it earned
+	refund time.Duration // how long it was certainly under way
 
 	unanswered int           // requests since the last reply
 	queued     time.Duration // what the latest request spent in queues
@@ -47,6 +48,7 @@ type client struct {
 	lease      time.Duration
 	expires    clock.Time
 	way        clock.Floor // kept here, or a connection that began in a queue would take that for the usual
+	itsClock   clock.Reckoning
 	records    map[recordKey]*record
 }
 
@@ -94,7 +96,12 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 func (o *Owner) renew(l *Link, r *wire.Request) {
 	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
+	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)
 }
+
+// A client counts its lease from when it sent a request, so a queue here would come out of the time that it has for a break.
+// An owner that is behind gives that back, up to this much. Any other leaves it as slack.
+const mostRefund = 300 * time.Millisecond
 
 // Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
 func (o *Owner) Disconnect(l *Link) {
@@ -131,6 +138,9 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
 	if o.ignoresKill(l.client) {
 		r.LeaseNs = 0
+	}
+	if r.QueuedNs = 0; l.behind && r.LeaseNs > 0 {
+		r.QueuedNs = int64(l.refund)
 	}
 	l.conn.Send(r)
 }

@@ -612,7 +612,7 @@ func (x *Hello) GetWantRoutes() bool {
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=rowlock.wire.Kind" json:"kind,omitempty"`
-	// The client may trust its locks in the shards last announced until echo + lease_ns on its own clock.
+	// The client may trust its locks in the shards last announced until echo + queued_ns + lease_ns on its own clock.
 	Echo    int64  `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
 	LeaseNs int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	Id      uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
@@ -640,11 +640,13 @@ type Reply struct {
 	// NUDGE: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
 	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
 	// The request that is echoed stood long in the node's queue.
-	Behind  bool      `protobuf:"varint,22,opt,name=behind,proto3" json:"behind,omitempty"`
-	Text    string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
-	Cluster *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Serving []*Served `protobuf:"bytes,18,rep,name=serving,proto3" json:"serving,omitempty"`
-	Routes  []*Route  `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
+	Behind bool `protobuf:"varint,22,opt,name=behind,proto3" json:"behind,omitempty"`
+	// With behind: for at least this long. The lease began when it was read.
+	QueuedNs int64     `protobuf:"varint,24,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
+	Text     string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
+	Cluster  *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Serving  []*Served `protobuf:"bytes,18,rep,name=serving,proto3" json:"serving,omitempty"`
+	Routes   []*Route  `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
 	// PROBED, and the one that proved a DEADLOCK.
 	Probe         *Probe `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -805,6 +807,13 @@ func (x *Reply) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *Reply) GetQueuedNs() int64 {
+	if x != nil {
+		return x.QueuedNs
+	}
+	return 0
 }
 
 func (x *Reply) GetText() string {
@@ -1110,7 +1119,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xc4\x05\n" +
+	"wantRoutes\"\xe1\x05\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1130,7 +1139,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05ahead\x18\x17 \x01(\bR\x05ahead\x12\"\n" +
 	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
-	"\x06behind\x18\x16 \x01(\bR\x06behind\x12\x12\n" +
+	"\x06behind\x18\x16 \x01(\bR\x06behind\x12\x1b\n" +
+	"\tqueued_ns\x18\x18 \x01(\x03R\bqueuedNs\x12\x12\n" +
 	"\x04text\x18\x10 \x01(\tR\x04text\x12/\n" +
 	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12.\n" +
 	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12+\n" +

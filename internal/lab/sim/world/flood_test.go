@@ -39,7 +39,12 @@ func (o *overload) cut(clients []*Client, n *Node, length time.Duration) {
 }
 
 // Rule 17 at an owner that is flooded: a call may be refused because of the flood, but nothing is put down to the break.
-func TestABreakInAFloodLosesNothing(t *testing.T) {
+func TestABreakInAFloodLosesNothing(t *testing.T) { breakInAFlood(t, 900*time.Millisecond) }
+
+// The lease then has no room for the owner's queue as well.
+func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Millisecond) }
+
+func breakInAFlood(t *testing.T, length time.Duration) {
 	o := newCrowd(200)
 	node, idle, blamed := o.Nodes[1], o.holdIdly(), 0
 	o.holdUp(100)
@@ -57,7 +62,7 @@ func TestABreakInAFloodLosesNothing(t *testing.T) {
 	}
 	for clients := range slices.Chunk(o.Clients[:100], 50) {
 		o.run(2 * time.Second)
-		o.cut(clients, node, 900*time.Millisecond)
+		o.cut(clients, node, length)
 	}
 	o.run(overloadLasts)
 	lost := idle()

@@ -85,7 +85,7 @@ func (w *World) showReply(c *Client, r *wire.Reply) string {
 	}
 	l.add(r.Text != "", "%q", r.Text)
 	w.showProbe(&l, r.Probe)
-	l.add(r.Txn == 0 && r.Echo != 0, "(trust %v)", time.Duration(r.Echo+r.LeaseNs-int64(c.Clock())).Round(time.Millisecond))
+	l.add(r.Txn == 0 && r.Echo != 0, "(trust %v)", time.Duration(r.Echo+r.QueuedNs+r.LeaseNs-int64(c.Clock())).Round(time.Millisecond))
 	return strings.Join(l, " ")
 }
 
