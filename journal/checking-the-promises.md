@@ -35,6 +35,7 @@ A *scene* is a script with one right outcome, played again and again among the r
 - *Coordinators.* [Heirs](heirs.md), `rowlock forget` and how soon an election follows a return are left to `internal/node`'s tests and the storms. Here every node comes back, and only the recovery is seen.
 - *Times.* A failover is held to 6 s, not 3 to 4. A dead client's locks may block for 18 s, not 1.55; `rowlock check` times that. Nothing here times the 1.25 or 1.75 s until `ErrUnavailable`, a move's standstill, or the second over which [a herd](herds.md) is let go.
 - *Faults.* Stalled disks, a new node joining, a shard too heavy to move, a hostile client.
+- *Clock rates.* All its clocks run alike, and no node fails in its flood. So a lease [that an owner gave back](leases-on-the-link.md#giving-back-the-time-in-the-queue) meets drift only in the simulator.
 - *Size.* Full rate and full scale, settlements, rings of over seven, tangles and so sweeps, and enough [scouts](scouts.md#too-many-at-once) to reach their caps or take turns. `rowlock chaos`, `rowlock demo` and the simulator have those.
 - *Features.* gRPC; that `keep-gaps` leaves the widest gaps open; `waits`, the console and the metrics; fences in storage, which is the ledger's test.
 - *Rule 13* only as far as clients can see: the cycle that was reported *can* have stood at one instant.
@@ -71,7 +72,46 @@ The faults are written by hand, and must list in `Down` the nodes that they end 
 Our plan, for seven nodes of two cores: power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off; a machine replaced; and four stepped clocks.
 A second cluster on the same machines is recorded for `rowlock check`.
 
-## The latest round, from f521f47
+## The last check, at 3a3f95b
+
+Each command was run once, those on one machine on six cores, and the floods on 12. **Every run passed. But the flood with breaks [has failed two runs of four](overload.md#after-the-independent-check-better-and-still-failing) with this code, and one pass does not close that.**
+
+| seed, time, faults | transactions | faults | broken | excused |
+| --- | --- | --- | --- | --- |
+| 3, 5 min, all | 692,739 | 56 | none | 285 of 37,661 scenes |
+| 41, 4 min, all, crowds | 1,300,419 | 45 | none | 336 of 44,911 scenes; 5 waits on cycles |
+| 2, 150 s, harmless | 419,095 | 35 | none | 23 of 22,059 scenes |
+| 17, 3 min, all; TLS, API, one restore | 439,178 | 31 | none | 150 of 21,784 scenes; 2 waits on cycles |
+| 5, 270 s, 14 separate machines, crowds | 1,221,809 | 11 | none | 259 of 44,386 scenes; 8 timeouts of calls that never wait |
+| `rowlock check`, on the second cluster there | 1,062,696 | the same | none; the longest cycle stood for 0.17 s | |
+| the flood, without cuts; with them | 707,089; 703,040 | | none | only scenes |
+
+`--lies` caught all 17. The slowest failover on one machine took 3.1 s, and no node ended by itself.
+
+**The lease that is given back** was read for a breach, and none was found: the client never counts from later than the owner read its request, which is where reaping, kills, moves and the node's own lease count from.
+That needs the owner to read its clock after the request has left the socket, which only the poller's "one read a turn" ensures. And a client whose machine was suspended is reckoned ahead for 50 times as long, as the guarantees now say.
+
+**Rule 12 still fails in the simulated flood,** with other seeds than the tests' own. Seeds 1 to 40, each with both lengths of break:
+
+| | breaks of 0.9 s | of 0.999 s |
+| --- | --- | --- |
+| idle holders that lost their locks, with `mostRefund` at 0; as it is | 3; 0 | 62; 0 |
+| seeds with a ring of over 2 s | **1**: seed 2, 2.41 s | **1**: seed 2, 2.46 s |
+
+That ring had stood for 0.77 s when the break began, and takes as long without the refund. Three more seeds failed only because the test ends while a ring is 0.12 s old or less; run on, each is broken in time.
+**Those two tests say little about rings:** the flood refuses their first locks, so only 6 and 4 of 50 close during it. With 200 that took their first locks beforehand, in seeds 1 to 20, one of 8,000 stood for 2.03 s.
+
+| change | verdict |
+| --- | --- |
+| 3a3f95b, `flood_test.go` | As strict, and adds a test, which fails with `mostRefund` at 0. |
+| 951deeb, victims on sharded tables | Only read. Stricter: it only takes edges and cycles away from a victim's defence. |
+| f23fb16, the bank's seed | Only read. No fault test, and the same bounds. The other workloads get the same flags. |
+| 6451acd, waiting for SIGSTOP; 8c67743 | Only read. The same checks, and a pause is no shorter. |
+| 65359b5, a third log | Only read. It accepts one more node's log, as the documents do; the text and the time are the same. |
+
+From a fresh clone on two cores, the demo, the README's program, replacing a coordinator and both cases of `rowlock forget` worked. A bare majority's log asked for that only after 36 s, and the cluster is not `ready` afterwards without a spare; operations.md now says both.
+
+## The round from f521f47
 
 Each command was run once for each commit, those on one machine on seven cores, and the floods on 14. **The flood with breaks failed at both commits that were tried. Every other run passed.**
 
@@ -231,7 +271,7 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | [The same, closed by a grant to part of a single call](#the-round-at-e06d641): 5.1 s | e06d641, by reading | 82a5912 |
 | At a busy owner, a victim kept its locks for 1.048 s | a79604c | 34610ca, for an owner that is under 0.16 s behind |
 | Calls that a break had failed were called "overloaded" | f521f47 | cb35076 |
-| [At a starved and flooded owner](#the-latest-round-from-f521f47), a break of 0.9 s costs leases, and a cycle stands for 2.3 s | 27d23b8, and again at cb35076 | **open** |
+| [At a starved and flooded owner](#the-round-from-f521f47), a break of 0.9 s costs leases, and a cycle stands for 2.3 s | 27d23b8, and again at cb35076 | **open**, also after 3a3f95b |
 
 ### Mistakes of this check
 
