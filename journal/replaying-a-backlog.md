@@ -29,6 +29,18 @@ a34806e has 4 and 5. On 32 cores that ran nothing else, with 8 nodes and 40,000 
 **A wrong guess:** that slower is always gentler. A longer replay keeps tens of thousands of goroutines alive for longer, and the slices of 20 to 35 ms that remain come about as often as the client's collector runs.
 Those slices appeared with the collector off too, so it is not their only cause.
 
+## A replay that got used to itself
+
+When the lost node had the busiest table (`--leader`), the ratio was 1.4 to 3.6, and 4.4 to 10 on a slower host. The timeline showed a ramp: the p99 rose from 15 ms to over 100 for as long as the replay lasted.
+The "usual" time was a mean of the last 260,000 calls, under two seconds at this load. So it followed the replay's own cost upwards, and the replay sped up. It now stands still during one. Four rounds, in turn, on 32 idle cores:
+
+| | the leader killed | an owner killed | paused |
+| --- | --- | --- | --- |
+| 3a3f95b | **3.1, 2.2, 3.6**, 2.0 | 1.3, 1.1, 1.2, 2.0 | 1.4, 1.2, 1.3, 1.4 |
+| the usual time stands still (**kept**) | 1.8, 2.0, 1.3, 1.9 | 1.2, 1.0, 1.8, 1.4 | 1.4, 1.2, 1.9, 1.2 |
+
+The slower host was not tried again. The replay presumably lasts longer; that was not measured.
+
 ## What it costs
 
 A call that arrives just after the shard is back stands in line for 0.75 to 2 s, and the line lasts one to six seconds, where a flood was over in about two. On a slower machine the margin is gone: with a fixed speedup of 3,

@@ -124,7 +124,7 @@ func (h *Holder) beginNext(w *window) bool {
 			w.after.late++
 			b.gone++
 			if h.begin(first.txn); b.line.Len() > 0 {
-				b.pace(first.since, h.ease.speedup(), h.now)
+				b.pace(first.since, h.ease.speedup(h.now), h.now)
 			}
 			return true
 		}

@@ -197,8 +197,10 @@ var errDrained error = &net.OpError{Op: "read", Err: unix.EAGAIN}
 
 // A file is a socket taken out of the Go runtime's hands, which would otherwise wake a thread for each message too.
 type file struct {
-	fd       int
-	readable bool // one read a turn: it is fair, and saves the read that finds nothing
+	fd int
+	// One read a turn. It is fair, and saves the read that finds nothing. Leases rest on it too:
+	// Next must return no message that was sent after its caller read the clock.
+	readable bool
 }
 
 // detach reports whether s is now a file.
