@@ -148,7 +148,7 @@ cb35076 took the name back. With seeds 1 to 20 that test failed three times at f
 | change | verdict |
 | --- | --- |
 | 258acc6, 8,192 scouts and not 32,768 | As strict: an exact count, and the same second for the cycle. With the cap at 32,768 it fails, and so does the new test of a lease. |
-| fc06838, 8d4aaec, e727e9f, the scouts' helpers; 28a52c9, `relayPeer`; 8c67743 | Only read. The same loads and checks. |
+| fc06838, 8d4aaec, e727e9f, the scouts' test fixtures; 28a52c9, `relayPeer`; 8c67743 | Only read. The same loads and checks. |
 | 955873b, the tests of the lock table and of delay; 1c79f53, `onRefusal` | Only read. The same draws and checks; half the model's small holders now leave a herd too. |
 | 1c79f53, `TestABreakInAFloodLosesNothing` | **Weaker than its name,** as above: it goes by an error's text. |
 | 951deeb, victims on sharded tables | Only read. Stricter; its scripts changed a key that was in the wrong shard. |
