@@ -72,7 +72,32 @@ The faults are written by hand, and must list in `Down` the nodes that they end 
 Our plan, for seven nodes of two cores: power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off; a machine replaced; and four stepped clocks.
 A second cluster on the same machines is recorded for `rowlock check`.
 
-## The last check, at 3a3f95b
+## The last check, at 6cba69c
+
+Each command was run once, those on one machine on eight cores, and the floods on 16, while other tests ran on that machine. **Two runs failed and one gave no verdict. The flood with breaks is the system's failure; the other two are this check's.**
+The one fix since 3a3f95b only sets a replay's pace, still between 1.5 and 4 times, and changes no checker.
+
+| seed, time, faults | transactions | faults | broken | excused |
+| --- | --- | --- | --- | --- |
+| 3, 5 min, all | 671,266 | 56 | none | 282 of 37,482 scenes |
+| 41, 4 min, all, crowds | 1,322,773 | 45 | **the judge never ended**; none with its search cut short | 310 of 45,213 scenes; 9 waits on cycles, and 24 not searched to the end |
+| 2, 150 s, harmless | 413,609 | 35 | none | 21 of 22,312 scenes |
+| 17, 3 min, all; TLS, API, one restore | 407,664 | 30 | **exclusion, 2**: a false alarm | 161 of 21,057 scenes |
+| 5, 270 s, 14 separate machines, crowds | 1,454,527 | 11 | none; the slowest failover took 3.3 s | 226 of 48,844 scenes; 42 dials |
+| `rowlock check`, on the second cluster there | 1,017,930 | the same | none; the longest cycle stood for 0.10 s | |
+| the flood, without cuts | 703,098 | | none | only scenes |
+| the flood, with cuts | 695,806 | | **3 lost their leases; cycles of 2.03 and 2.43 s; 162 other `ErrUnavailable`** | only scenes |
+
+**The flood with breaks** has now failed three runs of six since 3a3f95b. The three were idle holders of one client, and were told. Exclusion, fences and the bound held. Where the time went was not traced.
+
+**Seed 17.** A caller of the API was deaf for 0.9 s, and was a victim meanwhile. Its keys went to two others 32 ms *after* its trust had ended, as [api.md](../docs/api.md) allows. It then got the deadlock twice, and released.
+A victim's `Release` succeeds, and the check reads its missing `trust_ms` as trust until it was sent. Without that one figure the same record passes.
+But api.md said at this commit that "any later success means that the locks were held without a break", which is false of a victim's `Release`.
+
+**Seed 41.** A shard was lost just as 24 upgraders all waited for each other there, and they were aborted 3.1 s later. None of the cycles that the judge tried counts as late, so it goes on to try every order of the 24. It was stopped after 7 minutes.
+The same record was then judged with that search ended after 0.1 s, only where several faults at once excuse any cycle. That cut short those 24 and no others.
+
+## The check at 3a3f95b
 
 Each command was run once, those on one machine on six cores, and the floods on 12. **Every run passed. But the flood with breaks [has failed two runs of four](overload.md#after-the-independent-check-better-and-still-failing) with this code, and one pass does not close that.**
 
@@ -281,6 +306,8 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | *False alarm.* It knew a kill by the reason in the error, which a paused client never gets | 4eafe77; too wide until 2ebd132 |
 | *False alarm.* It missed that `Run` releases when a scene ends inside it: 7 and 2 of exclusion | 9b90eda |
 | *False alarm.* It sent commands to a destroyed machine, we infer: 6 kills did not happen | df62736 |
+| *False alarm.* It takes a victim's `Release` through the API for proof that it held until then: 2 of exclusion | **open** at 6cba69c |
+| *No verdict.* Its search for late cycles does not end among 24 that all wait for each other at a lost shard | **open** at 6cba69c |
 | *Blind.* No record showed a node that crashed, since its shards failed over | 7b2294e |
 | *Blind.* It could not see a late cycle that ended in a victim, and its lie hid that. **Runs before 27d23b8 say little about rule 12** | 78dafd5 |
 | *False alarm.* A long lease may delay a cycle when it is cut off, not only when paused: one of 3.1 s | 5100bf8 |
