@@ -306,8 +306,8 @@ With 16 simulated nodes it takes 70 such calls, or 20 in one client, and the cyc
 | *False alarm.* It knew a kill by the reason in the error, which a paused client never gets | 4eafe77; too wide until 2ebd132 |
 | *False alarm.* It missed that `Run` releases when a scene ends inside it: 7 and 2 of exclusion | 9b90eda |
 | *False alarm.* It sent commands to a destroyed machine, we infer: 6 kills did not happen | df62736 |
-| *False alarm.* It takes a victim's `Release` through the API for proof that it held until then: 2 of exclusion | **open** at 6cba69c |
-| *No verdict.* Its search for late cycles does not end among 24 that all wait for each other at a lost shard | **open** at 6cba69c |
+| *False alarm.* It takes a victim's `Release` through the API for proof that it held until then: 2 of exclusion | a victim that has been told gets no trust from it |
+| *No verdict.* Its search for late cycles does not end among 24 that all wait for each other at a lost shard | it skips the holds that would clear any cycle through them |
 | *Blind.* No record showed a node that crashed, since its shards failed over | 7b2294e |
 | *Blind.* It could not see a late cycle that ended in a victim, and its lie hid that. **Runs before 27d23b8 say little about rule 12** | 78dafd5 |
 | *False alarm.* A long lease may delay a cycle when it is cut off, not only when paused: one of 3.1 s | 5100bf8 |

@@ -160,9 +160,10 @@ Refusing at the gate after 0.3 s, not 0.5, would leave a cycle more time for a b
 | --- | --- | --- | --- |
 | f521f47; cb35076. Both independent | **36**; **50** | 0; **9** | **54**; **43** |
 | with [the time in the queue given back](leases-on-the-link.md#giving-back-the-time-in-the-queue), four runs, the simulator on the other cores for the first ones | 0, **24**, 0, 0 | 0, **2**, **2**, 0 | 0, **126**, 0, 0 |
+| that, independently, at 3a3f95b and at 6cba69c | 0, **3** | 0, **those of two cycles** | 0, **162** |
 
-The simulated break of 0.999 s now passes, and is a test. In the real run that lost leases, the calls were given up with the break's own error, so those clients had not been welcomed back 0.35 s after it ended.
-We think that the owner was collecting, but did not measure it. The cycles stood for 2.02 and 2.10 s. Four runs cannot show that this check fails less often than it did.
+The simulated break of 0.999 s now passes, and is a test. In the run that lost 24, the calls were given up with the break's own error, so those clients had not been welcomed back 0.35 s after it ended.
+We think that the owner was collecting, but did not measure it. The cycles stood for 2.02 and 2.10 s. So few runs cannot show that this check fails less often than it did.
 
 ## The rate under overload: still missed
 

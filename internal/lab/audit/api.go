@@ -108,6 +108,7 @@ type apiTxn struct {
 
 	mu      sync.Mutex
 	trusted time.Duration
+	victim  bool // it has been told so
 }
 
 var kindsOfCode = map[string]string{"aborted": "aborted", "unavailable": "unavailable", "failed_precondition": "conflict",
@@ -153,8 +154,11 @@ func (t *apiTxn) finish(e *event, r reply, kind string) *event {
 	if t.recorder.lie == "long-trust" {
 		r.TrustMs *= 20
 	}
-	if t.mu.Lock(); kind == "" {
-		t.trusted = max(t.trusted, e.From+time.Duration(r.TrustMs)*ms)
+	t.mu.Lock()
+	if t.victim = t.victim || kind == "deadlock"; kind == "" {
+		if !t.victim || e.Op != "release" { // which succeeds for a victim however late it comes
+			t.trusted = max(t.trusted, e.From+time.Duration(r.TrustMs)*ms)
+		}
 		e.Trusted = t.trusted
 	}
 	t.mu.Unlock()

@@ -81,6 +81,10 @@ func (g graph) follow(w *claim, c cycle, yield func(cycle) bool) (more bool) {
 		if c.to-c.from <= cycleBound || !h.blocks(w) {
 			continue
 		}
+		// endOf would clear every cycle through such a hold, and a knot at a lost shard has too many to try.
+		if h.kept-c.from <= cycleBound && g.silencing(h) == nil {
+			continue
+		}
 		if c.steps = append(c.steps, step{w, h}); h.Txn == c.steps[0].wait.Txn {
 			if !yield(c) {
 				return false
@@ -108,18 +112,24 @@ func (g graph) endOf(c cycle) time.Duration {
 	end := c.to
 	for _, s := range c.steps {
 		h, client := s.hold, s.hold.client()
-		lasts := leaseOf(g.longLeases[client])
-		heard := max(h.kept, h.lost)
-		i := slices.IndexFunc(g.faults, func(f *event) bool {
-			return g.silences(f, client) && f.From+lasts < min(f.To, heard) && heard < f.To+300*ms
-		})
-		if i < 0 {
+		if f := g.silencing(h); f == nil {
 			end = min(end, h.kept)
 		} else {
-			end = min(end, max(h.held, g.faults[i].From+lasts, g.stuckBehind(c, client)))
+			end = min(end, max(h.held, f.From+leaseOf(g.longLeases[client]), g.stuckBehind(c, client)))
 		}
 	}
 	return end
+}
+
+// silencing returns the fault, longer than a lease, at whose end the client of h heard that h was over; or nil.
+func (g graph) silencing(h *claim) *event {
+	client, heard := h.client(), max(h.kept, h.lost)
+	for _, f := range g.faults {
+		if g.silences(f, client) && f.From+leaseOf(g.longLeases[client]) < min(f.To, heard) && heard < f.To+300*ms {
+			return f
+		}
+	}
+	return nil
 }
 
 // stuckBehind is the last instant at which a call of another client had been behind that one's holds on c for over the bound.
