@@ -97,6 +97,15 @@ But api.md said at this commit that "any later success means that the locks were
 **Seed 41.** A shard was lost just as 24 upgraders all waited for each other there, and they were aborted 3.1 s later. None of the cycles that the judge tried counts as late, so it goes on to try every order of the 24. It was stopped after 7 minutes.
 The same record was then judged with that search ended after 0.1 s, only where several faults at once excuse any cycle. That cut short those 24 and no others.
 
+**Both were mended in 13798f4, which a second reader checked.** With it, once each: seed 17 as above broke nothing (457,170 transactions, 31 faults; excused: 148 of 22,111 scenes and 11 waits on cycles), and `--lies` caught all 17.
+
+- **The search is as strict.** It skips only holds that ended too soon for any cycle through them to be late. The flood's record shows the same 6 late waits, and seed 41's is now judged to the end in 52 s, with nothing broken.
+- **The exclusion was a false alarm.** The victim's trust had ended, its `Validate` failed, and `Release` promises nothing about the past (rule 16; no shard was lost, so rule 18 does not apply).
+  Of that record's 1,178 victims that were told through the API and released, the change would shorten only this one's hold. The record itself still fails, since the figure is written into it.
+- **But rule 15's "its client always knows before anyone else is granted them" does not reach a caller of the API.** This one heard 78 ms after the grant, with its lease still running.
+  It has only api.md's "stops trusting first", [by design](gateway-lease.md), and that was kept. `locks.proto` still had the false sentence about any success at 13798f4.
+  A victim that never hears of it still gets trust from its `Release`, so the false alarm can come back.
+
 ## The check at 3a3f95b
 
 Each command was run once, those on one machine on six cores, and the floods on 12. **Every run passed. But the flood with breaks [has failed two runs of four](overload.md#after-the-independent-check-better-and-still-failing) with this code, and one pass does not close that.**
