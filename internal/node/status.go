@@ -138,7 +138,7 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 	var unseated, unjoined []string
 	for i, n := range s.Nodes {
 		// A member that etcd has removed can be the last to hear of it.
-		if s.Quorum && !slices.ContainsFunc(m.Roster.All(), func(c record.Node) bool { return c.Addr == n.Addr }) {
+		if s.Quorum && !record.Among(m.Roster.All(), n.Addr) {
 			s.Nodes[i].Coordinator, s.Nodes[i].Leader = false, false
 		}
 		if m.Roster.Has(n.Addr) && !n.Coordinator {

@@ -17,7 +17,7 @@ func (r round) agree() record.Roster {
 	for _, n := range roster.Nodes {
 		told := func(m record.Member) bool { return slices.Contains(m.Forgotten, n.Addr) }
 		saved := func(m record.Member) bool { return m.Addr == n.Addr && m.Saved == roster.Revision }
-		if !r.alive(n.Addr) && (slices.Contains(r.Roster.Forgotten, n.Addr) || slices.ContainsFunc(r.members, told)) {
+		if !record.Alive(r.members, n.Addr) && (slices.Contains(r.Roster.Forgotten, n.Addr) || slices.ContainsFunc(r.members, told)) {
 			roster.Forgotten = append(roster.Forgotten, n.Addr)
 		} else if !slices.ContainsFunc(r.members, saved) {
 			agreed = false
@@ -27,10 +27,6 @@ func (r round) agree() record.Roster {
 		roster.Heirs, roster.Nominees = slices.Concat(roster.Heirs, roster.Nominees), nil
 	}
 	return roster
-}
-
-func (r round) alive(addr string) bool {
-	return slices.ContainsFunc(r.members, func(m record.Member) bool { return m.Addr == addr })
 }
 
 // nominate names the best spares that are not yet heirs. An heir stays one until it is seated, is gone, or better ones are agreed.
@@ -43,7 +39,7 @@ func nominate(roster record.Roster, live []record.Member, gone func(addr string)
 	var best []record.Node
 	// One that is only late stays, or a stall would make the cluster look ready without an heir.
 	late := slices.DeleteFunc(slices.Clone(roster.Nominees), func(n record.Node) bool {
-		return gone(n.Addr) || slices.ContainsFunc(live, func(m record.Member) bool { return m.Addr == n.Addr })
+		return gone(n.Addr) || record.Alive(live, n.Addr)
 	})
 	roster.Nominees = nil
 	for _, m := range spares[:min(heirs, len(spares))] {

@@ -41,7 +41,7 @@ func TestOnlyANodeThatEveryCoordinatorKnowsOfIsTakenIn(t *testing.T) {
 			r.members = append(r.members, record.Member{Node: record.Node{Name: name, Addr: name}, Volunteer: strings.Contains(c.volunteers, name),
 				Saved: int64(7 - strings.Count(c.unsaved, name)), Forgotten: strings.Split(c.told, "")})
 		}
-		gone := func(addr string) bool { return !r.alive(addr) }
+		gone := func(addr string) bool { return !record.Alive(r.members, addr) }
 		fit := slices.DeleteFunc(slices.Clone(r.members), func(m record.Member) bool { return m.Name == c.late })
 		next := nominate(choose(r.agree(), fit, gone), fit, gone)
 		if got := strings.Join([]string{letters(next.Nodes), letters(next.Heirs), letters(next.Nominees), strings.Join(next.Forgotten, "")}, "/"); got != c.want {

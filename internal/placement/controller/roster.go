@@ -29,7 +29,7 @@ func (c *controller) seat(r round) []placement.Change {
 	live := c.candidates(r)
 	missing := map[string]clock.Time{}
 	for _, n := range r.Roster.Circle() {
-		if !r.alive(n.Addr) {
+		if !record.Alive(r.members, n.Addr) {
 			missing[n.Addr] = cmp.Or(c.missing[n.Addr], r.now)
 		}
 	}

@@ -24,6 +24,11 @@ func Among(nodes []Node, addr string) bool {
 	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Addr == addr })
 }
 
+// Alive reports whether one of members is at addr.
+func Alive(members []Member, addr string) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.Addr == addr })
+}
+
 // Has reports whether the node at addr should be a coordinator.
 func (r Roster) Has(addr string) bool { return Among(r.Nodes, addr) }
 
@@ -49,7 +54,7 @@ func (r Roster) Plea(members []Member) string {
 		return ""
 	}
 	for _, n := range r.Nodes {
-		if !slices.Contains(r.Forgotten, n.Addr) && !slices.ContainsFunc(members, func(m Member) bool { return m.Addr == n.Addr }) {
+		if !slices.Contains(r.Forgotten, n.Addr) && !Alive(members, n.Addr) {
 			return fmt.Sprintf("%s cannot replace %s, whose disk may not know of it and so could help start a second cluster: "+
 				"start %[2]s, or if its data folder will never return, run \"rowlock forget %[2]s\"", r.Nominees[0].Name, n.Name)
 		}
