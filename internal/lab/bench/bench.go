@@ -6,6 +6,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -38,6 +39,9 @@ func Run(ctx context.Context, c Config, start Starter) (*Result, error) {
 		return nil, err
 	}
 	defer sys.Stop()
+	if c.RoundTrip > 0 && sys.Cluster == nil {
+		return nil, errors.New("--round-trip is only for rowlock")
+	}
 	if c.KeepAwake {
 		servers, _ := cores.Parse(c.ServerCores) // startPinned has checked it
 		stop, err := append(cores.Union(servers), cores.Allowed()...).KeepAwake()
@@ -87,20 +91,20 @@ func (r runner) traffic(ctx context.Context) (*Result, error) {
 		}
 	}
 	warmEnd := start.Add(-50 * time.Millisecond)
-	r.drive(ctx, r.short(), &workload.Env{Clients: r.clients, Seed: ^r.Seed, Start: max(clock.Now(), warmEnd.Add(-r.Warmup)), End: warmEnd})
+	r.drive(ctx, r.warmUp(), &workload.Env{Clients: r.clients, Seed: ^r.Seed, Start: max(clock.Now(), warmEnd.Add(-r.Warmup)), End: warmEnd})
 	if r.StartAt.IsZero() {
 		start = max(start, clock.Now().Add(50*time.Millisecond)) // an overloaded warm-up ends late
 	}
 
-	result := r.measure(ctx, start)
-	if len(r.Rows) > 0 && !r.NoDay && ctx.Err() == nil {
-		r.Rows, start = nil, start.Add(r.Duration+dayGap)
+	result, err := r.measure(ctx, start)
+	if err == nil && len(r.Rows) > 0 && !r.NoDay && ctx.Err() == nil {
+		r.Config, start = r.day(), start.Add(r.Duration+dayGap)
 		if r.StartAt.IsZero() {
 			start = clock.Now().Add(100 * time.Millisecond)
 		}
-		result.Day = r.measure(ctx, start)
+		result.Day, err = r.measure(ctx, start)
 	}
-	return result, nil
+	return result, err
 }
 
 func (r runner) drive(ctx context.Context, w workload.Workload, env *workload.Env) {
@@ -115,15 +119,38 @@ func (r runner) newResult(start clock.Time) *Result {
 		MaxEntries: r.sys.MaxEntries, Started: time.Now().Add(start.Sub(clock.Now())).UTC()}
 }
 
-func (r runner) measure(ctx context.Context, start clock.Time) *Result {
-	result, checker := r.newResult(start), exclusion.New()
-	meter := &Meter{Start: start, End: start.Add(r.Duration)}
-	env := &workload.Env{Seed: r.Seed, Start: meter.Start, End: meter.End, Report: meter.Report}
+func (r runner) measure(ctx context.Context, start clock.Time) (*Result, error) {
+	checker, meter := exclusion.New(), &Meter{Detailed: presetNamed(r.Workload).isRough()}
+	env := &workload.Env{Seed: r.Seed, Report: meter.Report}
 	for _, c := range r.clients {
 		env.Clients = append(env.Clients, checker.Wrap(c))
 	}
-	var sampler sync.WaitGroup
-	sampler.Go(func() {
+	// Unlike the traffic, an obstacle begins before the run, so it is told to give up by a timer of its own.
+	stallCtx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	d := &disturbance{runner: r, env: env}
+	defer d.close()
+	if r.isDisturbed() {
+		if err := d.prepare(stallCtx, checker); err != nil {
+			return nil, fmt.Errorf("preparing the stall: %w", err)
+		}
+		if r.StartAt.IsZero() {
+			start = max(start, clock.Now().Add(50*time.Millisecond))
+		}
+		env.LullStart, env.LullEnd = start.Add(d.End-r.Lull), start.Add(d.End)
+	}
+	env.Start, env.End = start, start.Add(r.Duration)
+	meter.Start, meter.End = env.Start, env.End
+	defer time.AfterFunc(env.End.Sub(clock.Now())+grace, giveUp).Stop()
+
+	result := r.newResult(start)
+	var background sync.WaitGroup
+	var stallErr error
+	if r.isDisturbed() {
+		result.Stall = &d.Stall
+		background.Go(func() { stallErr = d.run(stallCtx) })
+	}
+	background.Go(func() {
 		for i := range samples {
 			select {
 			case <-time.After(start.Add(r.Duration * time.Duration(i) / samples).Sub(clock.Now())):
@@ -132,12 +159,15 @@ func (r runner) measure(ctx context.Context, start clock.Time) *Result {
 			}
 		}
 	})
-	r.drive(ctx, r.Traffic(), env)
-	sampler.Wait()
+	r.drive(ctx, r.trafficBehind(d.obstacle), env)
+	background.Wait()
 	r.sample(ctx, result, false)
 	result.Elapsed, result.Tallies = clock.Now().Sub(start), meter.Tallies()
 	result.Conflicts, result.FirstConflict = checker.Violations()
-	return result
+	if stallErr != nil {
+		result.Stall.Failure = stallErr.Error()
+	}
+	return result, nil
 }
 
 // sample notes everyone's usage. Only the first generator asks the servers, since they are shared.
@@ -163,7 +193,7 @@ func (r runner) leaveOpen(ctx context.Context) error {
 				for i := range keys {
 					keys[i] = keyspace.Int(firstKey + int64(n*keysEach+i))
 				}
-				_, err = r.clients[n/r.Of%len(r.clients)].Begin(workload.Options{}).Lock(ctx, keyspace.Table(n%r.Tables), keyspace.Exclusive, keys)
+				_, err = r.clients[n/r.Of%len(r.clients)].Begin(workload.Options{}).Lock(ctx, r.short().Table(n%r.Tables), keyspace.Exclusive, keys)
 			}
 			errs <- err
 		}()

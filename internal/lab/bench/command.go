@@ -39,6 +39,9 @@ It exits non-zero on a wrong answer. A workload only sets defaults, so its parts
 			if cmd.Flags().Changed("callers") && !cmd.Flags().Changed("rate") {
 				c.Rate = 0
 			}
+			if cmd.Flags().Changed("stall") && !cmd.Flags().Changed("duration") {
+				c.Duration += c.StallFor - Defaults(p.name).StallFor
+			}
 			if profile != "" {
 				f, err := os.Create(profile)
 				if err != nil {
@@ -55,6 +58,9 @@ It exits non-zero on a wrong answer. A workload only sets defaults, so its parts
 		c.clusterFlags(cmd.Flags())
 		c.generatorFlags(cmd.Flags())
 		c.workloadFlags(cmd.Flags())
+		if p.isRough() {
+			c.roughFlags(cmd.Flags(), p.short.Pattern)
+		}
 		parent.AddCommand(cmd)
 	}
 	parent.AddCommand(&cobra.Command{
@@ -104,6 +110,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.BoolVar(&c.TLS, "tls", false, "start the cluster with mutual TLS")
 	f.StringVar(&c.Certs, "certs", "", "the `folder` of an admin's certificate for the cluster at --addr")
 	f.IntVar(&c.Consoles, "consoles", 0, "make the requests of this many open consoles, each at another node")
+	f.DurationVar(&c.RoundTrip, "round-trip", 0, "reach the nodes through a proxy that adds this to a round trip, and up to as much again")
 	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
 	f.StringVar(&c.ServerCores, "server-cores", "", "pin the nodes to these `cores`: 0-3 to share them, 0-1/2-3 to deal them out")
 	f.StringVar(&c.GeneratorCores, "generator-cores", "", "pin this process to these `cores`")
@@ -133,7 +140,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Keys, "keys", 0, "the most keys in one short transaction (default 30)")
 	f.BoolVar(&c.Sharded, "sharded", false, "make those tables sharded")
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
-	f.DurationVar(&c.LockTimeout, "lock-timeout", 0, "fail a short transaction's call after this long")
+	f.DurationVar(&c.LockTimeout, "lock-timeout", c.LockTimeout, "fail a short transaction's call after this long")
 	f.IntVar(&c.Open, "open", 0, "idle transactions that hold 15 keys each throughout")
 
 	f.Int64SliceVar(&c.Rows, "rows", c.Rows, "rows of each settlement, in the busiest tables")
@@ -141,7 +148,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.BoolVar(&c.Shuffled, "shuffled", false, "give those keys in no order, for the client to sort")
 	f.StringVar(&c.Shape, "shape", c.Shape, fmt.Sprint("how a settlement's rows lie: one of ", workload.Shapes))
 	f.Float64Var(&c.Inside, "inside", c.Inside, "share of short transactions that begin inside a settlement's span (open loop only)")
-	f.BoolVar(&c.NoDay, "no-day", false, "do not repeat the run without its settlements")
+	f.BoolVar(&c.NoDay, "no-day", c.NoDay, "do not repeat the run without its settlements, or a convoy without its waiters")
 	f.IntVar(&c.Herd, "herd", c.Herd, "calls that wait behind one range")
 
 	f.Float64Var(&c.Rings, "rings", c.Rings, "planted deadlocks a second")
@@ -155,4 +162,25 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Stagger, "stagger", c.Stagger, "a ring closes up to this long after its other waits; 0 forms it all at once")
 	f.Float64Var(&c.Transfers, "transfers", c.Transfers, "bank transfers a second")
 	f.IntVar(&c.Accounts, "accounts", c.Accounts, "accounts that transfers draw from")
+}
+
+func (c *Config) roughFlags(f *pflag.FlagSet, pattern workload.Pattern) {
+	f.StringVar(&c.ByBegin, "by-begin", c.ByBegin, "which short transactions run once by Begin, and not through Run: all, waiters or none")
+	f.IntVar(&c.OneIn, "one-in", c.OneIn, "with --rows, one transaction in `N` needs a settled row as its last step; 0 for none")
+	f.BoolVar(&c.Private, "private", false, "begin each transaction with a lock that nobody else wants")
+	f.StringVar(&c.Fault, "fault", c.Fault, "kill, pause or cut off an owner (kill, pause, cut), hold the hottest keys (idle), or leave it to you (outside)")
+	f.DurationVar(&c.FaultAt, "fault-at", c.FaultAt, "when the fault or the waiting begins; 0 for halfway")
+	f.DurationVar(&c.StallFor, "stall", c.StallFor, "how long it lasts, unless an owner is killed; the default --duration changes by as much")
+	switch pattern {
+	case workload.SkewedCalls:
+		f.IntVar(&c.HotTables, "hot-tables", c.HotTables, "tables that share about 15% of the calls; 0 spreads them evenly")
+	case workload.PostingCalls:
+		f.StringVar(&c.Obstacle, "obstacle", c.Obstacle,
+			"what is waited for: a settlement, an idle transaction, a paused client, or a shard that --fault takes away (settlement, idle, paused, shard)")
+		f.IntVar(&c.Chain, "chain", 0, "transactions that may not yield, in a chain between the obstacle and its waiters")
+		f.StringVar(&c.WaitingCall, "waiting-call", c.WaitingCall, fmt.Sprint("what a waiter asks for: one of ", workload.CallKinds))
+		f.DurationVar(&c.Lull, "lull", 0, "begin nothing for this long before the release, to see what the waiters alone cost")
+	case "":
+		f.BoolVar(&c.AnyOrder, "any-order", c.AnyOrder, "lock the tables in any order")
+	}
 }

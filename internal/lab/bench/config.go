@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,6 +59,21 @@ type Config struct {
 	Accounts  int           `json:"accounts"`
 	Herd      int           `json:"herd"`
 	Open      int           `json:"open"`
+
+	HotTables int           `json:"hot_tables,omitempty"`
+	AnyOrder  bool          `json:"any_order,omitempty"`
+	Private   bool          `json:"private,omitempty"`
+	ByBegin   string        `json:"by_begin,omitempty"`
+	OneIn     int           `json:"one_in,omitempty"`
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+
+	Fault       string        `json:"fault,omitempty"`
+	FaultAt     time.Duration `json:"fault_at_ns,omitempty"`
+	StallFor    time.Duration `json:"stall_ns,omitempty"` // --stall
+	Obstacle    string        `json:"obstacle,omitempty"`
+	Chain       int           `json:"chain,omitempty"`
+	WaitingCall string        `json:"waiting_call,omitempty"`
+	Lull        time.Duration `json:"lull_ns,omitempty"`
 }
 
 // A preset is a named workload: a kind of short transaction, and defaults for the flags.
@@ -81,7 +97,37 @@ var presets = []preset{
 	{"hot", "As many transactions as it will take, on keys drawn from Zipf 0.99", "txn_per_s", workload.Hot(64), func(*Config) {}},
 	{"bulk", "One transaction that locks many rows as fast as it can, alone", "lock_s", workload.Short{Tables: 1},
 		func(c *Config) { c.Rows, c.Warmup = []int64{8_000_000}, 0 }},
+
+	{"skewed", "One or two calls for keys from a steep Zipf, with no retry: a short fault can leave a jam",
+		"after_p99_us", workload.Skewed(3000), jamDefaults},
+	{"deep", "Five small calls on eight small tables, in any order, with no retry: many callers can jam",
+		"after_p99_us", workload.Deep(1000), jamDefaults},
+	{"convoy", "Postings, of which a few wait for a settlement while they hold their accounts, then the same without those few",
+		"during_p99_us", workload.Postings(20_000), func(c *Config) {
+			c.Rows, c.Obstacle, c.WaitingCall, c.OneIn, c.ByBegin = []int64{8_000_000}, heldSettlement, string(workload.OneKey), 1000, beginNone
+			c.FaultAt, c.StallFor, c.Duration = 5*time.Second, 25*time.Second, 40*time.Second
+		}},
+	{"rough-night", "A night through Run, with tables in any order, waiters that hold daytime keys, and an owner killed halfway",
+		"elsewhere_p99_us", day, func(c *Config) {
+			c.Rows, c.Inside, c.OneIn, c.NoDay = []int64{8_000_000, 3_000_000}, 0, 1000, true
+			c.AnyOrder, c.ByBegin, c.Fault = true, beginNone, killOwner
+		}},
 }
+
+func jamDefaults(c *Config) {
+	c.Nodes, c.Inside, c.OneIn, c.NoDay = 7, 0, 1000, true
+	c.FaultAt, c.Duration = 5*time.Second, 40*time.Second
+}
+
+// The values of --by-begin. The short transactions that it does not name go through Run.
+const (
+	beginAll     = "all"
+	beginWaiters = "waiters"
+	beginNone    = "none"
+)
+
+// isRough reports whether the workload is meant to go wrong. Such a one has more flags, and a result with a timeline.
+func (p preset) isRough() bool { return p.short.Pattern != "" || p.name == "rough-night" }
 
 func presetNamed(name string) preset {
 	if i := slices.IndexFunc(presets, func(p preset) bool { return p.name == name }); i >= 0 {
@@ -96,6 +142,7 @@ func Defaults(name string) Config {
 	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: keyspace.DefaultBudget, LockMemory: 2 << 30,
 		Duration: 30 * time.Second, Warmup: 2 * time.Second, Clients: 4, Of: 1,
 		Rate: p.short.Rate, Callers: p.short.Callers, Tables: p.short.Tables, Hold: p.short.Hold,
+		LockTimeout: p.short.LockTimeout, HotTables: p.short.HotTables, ByBegin: beginAll, StallFor: 3 * time.Second,
 		CallSize: 1000, Shape: string(workload.Spaced), Inside: 0.001,
 		RingMin: 2, RingMax: 8, Stagger: 10 * time.Millisecond, Accounts: 1000}
 	p.defaults(&c)
@@ -127,14 +174,101 @@ func (c Config) Validate() error {
 		return errors.New("--generator must be I/N, with I from 0 to N-1")
 	case c.Of > 1 && (c.StartAt.IsZero() || c.Seed == 0 || len(c.Addr) == 0):
 		return errors.New("several generators need the same --addr, --seed and --start-at")
+	case !slices.Contains([]string{beginAll, beginWaiters, beginNone}, c.ByBegin):
+		return errors.New("--by-begin must be all, waiters or none")
+	case min(c.HotTables, c.OneIn, c.Chain) < 0 || min(c.RoundTrip, c.FaultAt, c.StallFor, c.Lull) < 0:
+		return errors.New("rates, counts and times cannot be negative")
+	case c.HotTables >= c.Tables:
+		return errors.New("--hot-tables must be fewer than --tables")
+	}
+	return cmp.Or(c.validateFault(), c.validateObstacle())
+}
+
+func (c Config) validateFault() error {
+	pattern := presetNamed(c.Workload).short.Pattern
+	switch {
+	case !c.isDisturbed():
+	case c.Fault != "" && !slices.Contains(faults, c.Fault):
+		return fmt.Errorf("--fault must be one of %v", faults)
+	case c.faultAt() < time.Second:
+		return errors.New("--fault-at must leave a second before it, to compare with")
+	case c.faultAt() >= c.Duration || c.Fault != killOwner && c.faultAt()+c.StallFor >= c.Duration:
+		return errors.New("--duration must outlast --fault-at and --stall")
+	case (c.Fault == killOwner || c.Fault == pauseOwner) && len(c.Addr) > 0:
+		return errors.New("only an owner that the run started can be killed or paused: with --addr, do it yourself and give --fault outside")
+	case c.Fault == cutOwner && c.Of > 1:
+		return errors.New("--fault cut is for one generator")
+	case c.Fault == idleHolder && pattern != workload.SkewedCalls && pattern != workload.DeepCalls:
+		return errors.New("--fault idle is for skewed and deep")
 	}
 	return nil
+}
+
+func (c Config) validateObstacle() error {
+	switch {
+	case presetNamed(c.Workload).short.Pattern != workload.PostingCalls:
+	case !slices.Contains(obstacles, c.Obstacle):
+		return fmt.Errorf("--obstacle must be one of %v", obstacles)
+	case !slices.Contains(workload.CallKinds, workload.CallKind(c.WaitingCall)):
+		return fmt.Errorf("--waiting-call must be one of %v", workload.CallKinds)
+	case len(c.Rows) != 1 || !c.StartAt.IsZero():
+		return errors.New("a convoy takes one number for --rows, and no --start-at")
+	case c.Lull > c.StallFor || c.Lull > 0 && c.Rate == 0:
+		return errors.New("--lull must be part of --stall, in an open loop")
+	case c.Obstacle != shardAway && c.Fault != "":
+		return errors.New("a convoy takes --fault only with --obstacle shard")
+	case c.Obstacle == shardAway && (c.Fault == "" || c.Fault == outsideFault || c.Chain > 0 || c.Sharded):
+		return errors.New("--obstacle shard needs --fault cut, kill or pause, and takes neither --chain nor --sharded")
+	}
+	return nil
+}
+
+func (c Config) isDisturbed() bool { return c.Fault != "" || c.Obstacle != "" }
+
+func (c Config) holdsObstacle() bool { return c.Obstacle != "" && c.Obstacle != shardAway }
+
+func (c Config) faultAt() time.Duration { return cmp.Or(c.FaultAt, c.Duration/2) }
+
+// day returns the run that c is compared with.
+func (c Config) day() Config {
+	if c.Obstacle != "" {
+		c.OneIn = 0
+	} else {
+		c.Rows, c.Fault = nil, ""
+	}
+	if c.Fault == killOwner { // it is dead already
+		c.Fault = outsideFault
+	}
+	return c
+}
+
+// obstacle returns nil unless c is a convoy.
+func (c Config) obstacle() *workload.Obstacle {
+	if c.Obstacle == "" {
+		return nil
+	}
+	o := &workload.Obstacle{Held: c.settlements()[0], Chain: c.Chain, WaitingCall: workload.CallKind(c.WaitingCall),
+		From: c.faultAt(), Until: c.faultAt() + c.StallFor}
+	if c.Obstacle == idleTxn || c.Obstacle == pausedClient {
+		o.Held.Rows = workload.FewRows
+	}
+	return o
+}
+
+// warmUp returns the traffic that precedes the run. A jam has no place in it, since it would last into the run.
+func (c Config) warmUp() workload.Short {
+	s := c.short()
+	if s.Pattern != "" {
+		s.Callers = min(s.Callers, 100)
+	}
+	return s
 }
 
 func (c Config) short() workload.Short {
 	s := presetNamed(c.Workload).short
 	s.Rate, s.Callers, s.Tables, s.Sharded, s.Hold, s.LockTimeout = c.Rate, c.Callers, c.Tables, c.Sharded, c.Hold, c.LockTimeout
-	s.MaxKeys = c.Keys
+	s.MaxKeys, s.HotTables, s.AnyOrder, s.PrivateFirst, s.OneIn = c.Keys, c.HotTables, c.AnyOrder, c.Private, c.OneIn
+	s.Retry, s.RetryWaiters = c.ByBegin != beginAll, c.ByBegin == beginNone
 	if c.Rate > 0 { // in a closed loop every caller would soon be stuck behind a settlement
 		s.Inside = c.Inside
 	}
@@ -145,14 +279,23 @@ func (c Config) settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
 	for i := range all {
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
+		if c.Obstacle != "" {
+			all[i].Table = workload.JournalTable
+		}
 	}
 	return all
 }
 
-// Traffic returns all that c runs.
-func (c Config) Traffic() workload.Workload {
+// Traffic returns all that c runs, but for a fault or an obstacle.
+func (c Config) Traffic() workload.Workload { return c.trafficBehind(nil) }
+
+func (c Config) trafficBehind(obstacle *workload.Obstacle) workload.Workload {
+	short, settlements := c.short(), c.settlements()
+	if obstacle != nil {
+		short.Obstacle, settlements = obstacle, nil // the obstacle holds its rows
+	}
 	return workload.Together{
-		c.short().With(c.settlements()...),
+		short.With(settlements...),
 		workload.Rings{Rate: c.Rings, MinSize: c.RingMin, MaxSize: c.RingMax, Stagger: c.Stagger, Insist: true},
 		workload.Bank{Rate: c.Transfers, Accounts: c.Accounts},
 		workload.Herd{Waiters: c.Herd},

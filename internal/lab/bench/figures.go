@@ -55,14 +55,23 @@ func (r *Result) Figures() []Figure {
 		r.bulkFigures(&fs)
 	} else {
 		r.shortFigures(&fs)
+		if len(r.Ticks) > 0 {
+			r.troubleFigures(&fs)
+		}
+		r.yieldFigures(&fs)
 		r.settlementFigures(&fs)
 		r.deadlockFigures(&fs)
 		r.usageFigures(&fs)
 	}
 	if r.Day != nil {
-		for _, name := range []string{"bystander_p50_us", "bystander_p99_us", "bystander_p999_us", "worst_second_p99_us", "failed", "server_cpu_per_txn_us"} {
+		prefix := "day_"
+		if r.Config.Obstacle != "" {
+			prefix = "no_waiters_"
+		}
+		for _, name := range []string{"bystander_p50_us", "bystander_p99_us", "bystander_p999_us", "worst_second_p99_us", "failed", "server_cpu_per_txn_us",
+			"during_p50_us", "during_p99_us", "during_server_cores", "during_client_cores"} {
 			if value, ok := r.Day.Figure(name); ok {
-				fs.add("day_"+name, float64(value))
+				fs.add(prefix+name, float64(value))
 			}
 		}
 	}
@@ -81,7 +90,7 @@ func (r *Result) Figure(name string) (Number, bool) {
 
 // shortTxns sums f over the short transactions.
 func (r *Result) shortTxns(f func(*Tally) int64) float64 {
-	return float64(f(r.tally(workload.Bystander)) + f(r.tally(workload.WantedRow)) + f(r.tally(workload.WantedGap)))
+	return float64(f(r.tally(workload.Bystander)) + f(r.tally(workload.WantedRow)) + f(r.tally(workload.WantedGap)) + f(r.tally(workload.Waiter)))
 }
 
 func begun(t *Tally) int64 { return t.Acquire.Count() }
@@ -110,6 +119,13 @@ func (r *Result) shortFigures(fs *figures) {
 	}
 	if r.Config.Herd > 0 {
 		fs.add("herd_stall_us", worst(r.Seconds[min(int(workload.HerdRelease*r.Config.Duration.Seconds()), len(r.Seconds)):], 1))
+	}
+}
+
+func (r *Result) yieldFigures(fs *figures) {
+	transfers := r.tally(workload.Transfer)
+	if txns := r.shortTxns(begun) + float64(begun(transfers)); txns > 0 {
+		fs.add("yields_per_1000", 1000*(r.shortTxns(func(t *Tally) int64 { return t.Yields })+float64(transfers.Yields))/txns)
 	}
 }
 

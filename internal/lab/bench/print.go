@@ -15,6 +15,9 @@ import (
 func (r *Result) Print(w io.Writer) {
 	c := r.Config
 	fmt.Fprintf(w, "%s on %s: seed %d, %d of %d generators, %d clients each\n\n", c.Workload, r.System, c.Seed, len(r.Generators), c.Of, c.Clients)
+	if len(r.Ticks) > 0 {
+		r.printSeconds(w)
+	}
 	if len(r.Classes) > 0 {
 		r.printClasses(w)
 	}
@@ -28,6 +31,9 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintln(w, "VIOLATION:", violation)
 	}
 	name := presetNamed(c.Workload).headline
+	if _, ok := r.Figure(name); !ok {
+		name = "bystander_p99_us" // the flags have taken away what the workload is about
+	}
 	if c.Rate == 0 && c.Callers > 0 {
 		name = "txn_per_s" // a closed loop's latency follows from its callers
 	} else if c.Rate == 0 && c.Herd > 0 {
@@ -36,6 +42,26 @@ func (r *Result) Print(w io.Writer) {
 	if value, ok := r.Figure(name); ok {
 		fmt.Fprintln(w, "headline:", name, value)
 	}
+}
+
+// printSeconds has the times to acquire of the bystanders that were due in each second, and counts those that ended in it.
+func (r *Result) printSeconds(w io.Writer) {
+	if s := r.Stall; s != nil {
+		fmt.Fprintf(w, "the stall lasted from %.2f to %.2f s\n", s.Start.Seconds(), s.End.Seconds())
+		if s.Victim != "" {
+			fmt.Fprintf(w, "%s lost shards %v\n", s.Victim, s.LostShards)
+		}
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "second\tdue\tp50\tp99\tcompleted\tfailed\topen at its end\t")
+	var sum Flow
+	for i, h := range r.Seconds {
+		f := r.flow(time.Duration(i)*time.Second, time.Duration(i+1)*time.Second)
+		sum.add(f)
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%d\t%d\t%d\t\n", i, f.Due, Latency(h.Micros(0.5)), Latency(h.Micros(0.99)), f.Completed, f.Failed, sum.open())
+	}
+	table.Flush()
+	fmt.Fprintln(w)
 }
 
 func (r *Result) printClasses(w io.Writer) {

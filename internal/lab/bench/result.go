@@ -29,8 +29,9 @@ type Result struct {
 	Server []Usage `json:"server"` // at the start, and after each fifth of the run; for bulk, before and after locking
 	Client []Usage `json:"client"` // the generator: the client library, the workload and the check
 	Tallies
-	Bulk *Bulk   `json:"bulk,omitempty"`
-	Day  *Result `json:"day,omitempty"` // the same without settlements
+	Stall *Stall  `json:"stall,omitempty"`
+	Bulk  *Bulk   `json:"bulk,omitempty"`
+	Day   *Result `json:"day,omitempty"` // the same without settlements; of a convoy, the same without waiters
 }
 
 // Violations describes the promises that the system broke.
@@ -48,6 +49,11 @@ func (r *Result) Violations() (all []string) {
 		if victims != 1 {
 			all = append(all, fmt.Sprintf("%d rings had %d victims each", rings, victims))
 		}
+	}
+	if r.Stall != nil && r.Stall.Failure != "" {
+		all = append(all, "the stall did not go as planned: "+r.Stall.Failure)
+	} else if first := r.tally(workload.Waiter).FirstAcquired; r.Config.holdsObstacle() && first > 0 && first < r.Stall.End {
+		all = append(all, fmt.Sprintf("a waiter was granted its rows %v before the obstacle was released", r.Stall.End-first))
 	}
 	if r.Day != nil {
 		all = append(all, r.Day.Violations()...)
@@ -75,7 +81,7 @@ func (r *Result) Merge(o *Result) error {
 	r.Elapsed = max(r.Elapsed, o.Elapsed)
 	r.Conflicts, r.FirstConflict = r.Conflicts+o.Conflicts, cmp.Or(r.FirstConflict, o.FirstConflict)
 	if len(r.Server) == 0 {
-		r.Server = o.Server
+		r.Server, r.Stall = o.Server, o.Stall // both are the first generator's to measure
 	}
 	for i, u := range o.Client {
 		r.Client[i].Add(u)

@@ -19,7 +19,7 @@ func Rowlock(binary string) Starter {
 	return func(ctx context.Context, c Config) (*System, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(c.Nodes)*time.Second)
 		defer cancel()
-		sys, seeds := &System{Name: "rowlock", Stop: func() {}}, c.Addr
+		sys, seeds := &System{Name: "rowlock", Stop: func() {}, Cluster: &Cluster{}}, c.Addr
 		if len(seeds) == 0 {
 			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
 				LockMemory: c.LockMemory, TLS: c.TLS})
@@ -27,17 +27,50 @@ func Rowlock(binary string) Starter {
 				return nil, err
 			}
 			seeds, sys.Stop, c.Certs = cluster.Seeds(), stop, cluster.Certs("admin")
+			sys.Cluster.local = cluster
 			for _, n := range cluster.Nodes() {
 				sys.PIDs = append(sys.PIDs, n.PID)
 			}
 		}
-		sys.Connect = Dial(seeds, rowlock.WithCerts(c.Certs))
+		sys.Cluster.seeds, sys.Cluster.certs = seeds, c.Certs
+		if c.RoundTrip > 0 || c.Fault == cutOwner {
+			network, stop := newNetwork(c.RoundTrip), sys.Stop
+			sys.Cluster.network, sys.Stop = network, func() {
+				network.Close()
+				stop()
+			}
+		}
+		sys.Connect = sys.Cluster.dial(sys.Cluster.network)
 		if err := survey(ctx, c, seeds, sys); err != nil {
 			sys.Stop()
 			return nil, err
 		}
 		return sys, nil
 	}
+}
+
+// A Cluster is what it takes to cause faults in rowlock.
+type Cluster struct {
+	seeds   []string
+	certs   string
+	status  api.Status     // before the run; only the first generator has it
+	local   *local.Cluster // nil unless the run started it
+	network *network       // nil unless the run needs one
+}
+
+// dial returns System.Connect for clients that reach the cluster through a network, or directly if that is nil.
+func (c *Cluster) dial(through *network, opts ...rowlock.Option) func(context.Context) (Conn, error) {
+	if through != nil {
+		opts = append(opts, rowlock.WithDialer(through.dial))
+	}
+	return Dial(c.seeds, append(opts, rowlock.WithCerts(c.certs))...)
+}
+
+func (c *Cluster) addrs() (addrs []string) {
+	for _, n := range c.status.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
 }
 
 // startCluster starts a cluster in a temporary folder, which stop removes.
@@ -78,6 +111,7 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	if err != nil {
 		return err
 	}
+	sys.Cluster.status = status
 	for _, s := range c.settlements() {
 		if c.Policy != "" {
 			if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: s.Table.String(), Policy: &c.Policy}); err != nil {

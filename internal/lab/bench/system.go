@@ -21,8 +21,9 @@ type System struct {
 	Usage        func(ctx context.Context, afterGC bool) Usage // of all its servers
 	PIDs         []int                                         // the servers to pin, each to cores of its own
 	Stop         func()
-	MaxEntries   int  // the most that it promises to retain for a transaction in a table; zero for no promise
-	LocksNothing bool // it is checked like any other, but expected to fail
+	Cluster      *Cluster // nil unless the system is rowlock
+	MaxEntries   int      // the most that it promises to retain for a transaction in a table; zero for no promise
+	LocksNothing bool     // it is checked like any other, but expected to fail
 }
 
 // A Conn is a client that must be closed.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -23,12 +24,25 @@ type Tally struct {
 	Entries int              `json:"entries"`          // the most retained
 	Victims map[int]int64    `json:"victims"`          // of those that succeeded, how many had each number of victims
 	Errors  map[string]int64 `json:"errors,omitempty"` // the first few messages
+
+	Failures    map[workload.Cause]int64 `json:"failures"`
+	Retries     map[workload.Cause]int64 `json:"retries"` // calls of the function after the first
+	Yields      int64                    `json:"yields"`
+	LongestCall time.Duration            `json:"longest_call_ns"`
+
+	// Of waiters that succeeded, from the start of the run.
+	FirstAcquired time.Duration `json:"first_acquired_ns,omitempty"`
+	LastReleased  time.Duration `json:"last_released_ns,omitempty"`
 }
 
 // Tallies are all the outcomes of a run.
 type Tallies struct {
 	Classes map[workload.Class]*Tally `json:"classes"`
 	Seconds []Histogram               `json:"seconds"` // bystanders, by the second in which they were due
+
+	// These are kept only if the Meter is Detailed.
+	Elsewhere []Histogram `json:"elsewhere,omitempty"` // as Seconds, of those that need no shard that is lost at any time in the run
+	Ticks     []Flow      `json:"ticks,omitempty"`
 }
 
 // Of returns the tally of a class.
@@ -37,16 +51,17 @@ func (ts *Tallies) Of(class workload.Class) *Tally {
 		ts.Classes = map[workload.Class]*Tally{}
 	}
 	if ts.Classes[class] == nil {
-		ts.Classes[class] = &Tally{Victims: map[int]int64{}}
+		ts.Classes[class] = &Tally{Victims: map[int]int64{}, Failures: map[workload.Cause]int64{}, Retries: map[workload.Cause]int64{}}
 	}
 	return ts.Classes[class]
 }
 
-func (ts *Tallies) second(i int) *Histogram {
-	for len(ts.Seconds) <= i {
-		ts.Seconds = append(ts.Seconds, Histogram{})
+// element returns element i of a series, which it lengthens if need be.
+func element[T any](series *[]T, i int) *T {
+	if short := i + 1 - len(*series); short > 0 {
+		*series = append(*series, make([]T, short)...)
 	}
-	return &ts.Seconds[i]
+	return &(*series)[i]
 }
 
 func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
@@ -57,20 +72,52 @@ func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
 	if o.Waited {
 		t.Waited++
 	}
+	t.Yields, t.LongestCall = t.Yields+int64(o.Yields), max(t.LongestCall, o.LongestCall)
+	addCounts(t.Retries, o.Retries)
 	if failed {
+		t.Failures[workload.CauseOf(o.Err)]++
 		t.addError(fmt.Sprintf("%.120s", o.Err), 1)
 	} else if o.Released <= end {
 		t.InTime++
 	}
 	switch o.Class {
 	case workload.Bystander:
-		ts.second(int(o.Due.Sub(start)/time.Second)).Record(took, failed)
+		element(&ts.Seconds, int(o.Due.Sub(start)/time.Second)).Record(took, failed)
+	case workload.Waiter:
+		if !failed {
+			t.widen(o.Acquired.Sub(start), o.Released.Sub(start))
+		}
 	case workload.Settling:
 		t.Release.Record(o.Released.Sub(o.Acquired), failed)
 	case workload.Ring, workload.Transfer:
 		if !failed {
 			t.Victims[o.Victims]++
 		}
+	}
+}
+
+// addDetail notes when a bystander came and went.
+func (ts *Tallies) addDetail(o *workload.Outcome, start clock.Time) {
+	due, ended := o.Due.Sub(start), Flow{Completed: 1}
+	if o.Err != nil {
+		ended = Flow{Failed: 1}
+	}
+	element(&ts.Ticks, int(due/tick)).Due++
+	element(&ts.Ticks, int(o.Released.Sub(start)/tick)).add(ended)
+	if !o.NeedsLost {
+		element(&ts.Elsewhere, int(due/time.Second)).Record(o.Acquired.Sub(o.Due), o.Err != nil)
+	}
+}
+
+// widen takes one more time into FirstAcquired and LastReleased. Zero stands for none.
+func (t *Tally) widen(acquired, released time.Duration) {
+	t.FirstAcquired = min(cmp.Or(t.FirstAcquired, acquired), cmp.Or(acquired, t.FirstAcquired))
+	t.LastReleased = max(t.LastReleased, released)
+}
+
+func addCounts[K comparable](sums, counts map[K]int64) {
+	for k, n := range counts {
+		sums[k] += n
 	}
 }
 
@@ -92,15 +139,23 @@ func (ts *Tallies) merge(other Tallies) {
 		t.Release.Merge(o.Release)
 		t.InTime, t.Waited, t.Calls, t.Keys = t.InTime+o.InTime, t.Waited+o.Waited, t.Calls+o.Calls, t.Keys+o.Keys
 		t.Entries = max(t.Entries, o.Entries)
-		for victims, n := range o.Victims {
-			t.Victims[victims] += n
-		}
+		t.Yields, t.LongestCall = t.Yields+o.Yields, max(t.LongestCall, o.LongestCall)
+		t.widen(o.FirstAcquired, o.LastReleased)
+		addCounts(t.Victims, o.Victims)
+		addCounts(t.Failures, o.Failures)
+		addCounts(t.Retries, o.Retries)
 		for text, n := range o.Errors {
 			t.addError(text, n)
 		}
 	}
 	for i, h := range other.Seconds {
-		ts.second(i).Merge(h)
+		element(&ts.Seconds, i).Merge(h)
+	}
+	for i, h := range other.Elsewhere {
+		element(&ts.Elsewhere, i).Merge(h)
+	}
+	for i, f := range other.Ticks {
+		element(&ts.Ticks, i).add(f)
 	}
 }
 
@@ -108,6 +163,7 @@ func (ts *Tallies) merge(other Tallies) {
 // a million transactions a second do not all queue for one lock.
 type Meter struct {
 	Start, End clock.Time
+	Detailed   bool
 
 	batches [32]batch
 	mu      sync.Mutex
@@ -134,7 +190,11 @@ func (m *Meter) flush(b *batch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := range b.outcomes {
-		m.tallies.add(&b.outcomes[i], m.Start, m.End)
+		o := &b.outcomes[i]
+		m.tallies.add(o, m.Start, m.End)
+		if m.Detailed && o.Class == workload.Bystander {
+			m.tallies.addDetail(o, m.Start)
+		}
 	}
 	b.outcomes = b.outcomes[:0]
 }

@@ -40,6 +40,9 @@ func (e *Env) openLoop(ctx context.Context, class Class, rate float64, run job) 
 	gaps, meanGap := dice(e.stream(class), math.MaxUint64), float64(time.Second)*float64(e.parts())/rate
 	for n, next := uint64(0), e.Start; ; n++ {
 		next += clock.Time(gaps.ExpFloat64() * meanGap)
+		if e.LullStart <= next && next < e.LullEnd {
+			next += e.LullEnd - e.LullStart
+		}
 		if next >= e.End || !alarm.await(ctx, next) {
 			break
 		}

@@ -31,7 +31,7 @@ func (w Bank) Run(ctx context.Context, env *Env) {
 		for to == from {
 			to = accounts.draw(r)
 		}
-		o.Err = Retry(ctx, env.client(n), Options{Class: Transfer}, func(txn Txn) error {
+		o.Err = o.retry(ctx, env.client(n), Options{Class: Transfer}, func(txn Txn) error {
 			err := transfer(ctx, txn, from, to, &o)
 			if errors.Is(err, rowlock.ErrDeadlock) {
 				o.Victims++

@@ -33,6 +33,9 @@ type Options struct {
 	LockTimeout time.Duration // for each call; zero for none
 	Ring        uint64        // for a member of a planted ring, the ring's id: unique for a seed, and never zero
 	RingSize    int
+	// RangeCall, if not zero, is which call to Lock, counted from 1, asks for the whole range from its first key to its last.
+	// A service without ranges locks only those keys.
+	RangeCall int
 }
 
 // A Grant is what a service says about a call that it granted. Peers leave it empty.

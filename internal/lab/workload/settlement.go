@@ -79,10 +79,19 @@ func (s Settlement) rowsPerNanosecond(env *Env) float64 {
 	return float64(s.Rows) / (0.9 * float64(env.End-env.Start))
 }
 
+// lastDue returns the last row that is due to be settled at time t. It goes by the schedule, which every generator knows.
+func (s Settlement) lastDue(env *Env, t clock.Time) int64 {
+	return min(int64(float64(t-env.Start)*s.rowsPerNanosecond(env)), s.Rows-1)
+}
+
+// settledRow draws one of the rows that are due to be settled at time t.
+func (s Settlement) settledRow(r *rand.Rand, env *Env, t clock.Time) call {
+	return call{s.Table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(s.Row(r.Int64N(s.lastDue(env, t) + 1)))}}
+}
+
 // inside draws a key from the part of the span that is due to be settled at time t.
-// It goes by the schedule, which every generator knows.
 func (s Settlement) inside(r *rand.Rand, env *Env, t clock.Time) (call, Class) {
-	last := min(int64(float64(t-env.Start)*s.rowsPerNanosecond(env)), s.Rows-1)
+	last := s.lastDue(env, t)
 	key := s.Row(0) + r.Int64N(s.Row(last)-s.Row(0)+1)
 	class := WantedGap
 	if i := sort.Search(int(last), func(i int) bool { return s.Row(int64(i)) >= key }); s.Row(int64(i)) == key {

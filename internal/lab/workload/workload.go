@@ -30,6 +30,10 @@ type Env struct {
 	// Rates are for all of them together. Zero Parts means one.
 	Part, Parts int
 	Report      func(Outcome) // called from many goroutines; may be nil
+
+	LullStart, LullEnd clock.Time // open loops begin nothing in between
+	// Lost, if set, says whether a key is in a shard that a fault takes away at some time in the run.
+	Lost func(keyspace.Table, keyspace.Key) bool
 }
 
 // A Class is a kind of transaction. Outcomes are reported apart for each.
@@ -40,6 +44,8 @@ const (
 	Bystander  Class = "bystander"  // a short transaction that wants nothing in a settlement's span
 	WantedRow  Class = "wanted-row" // one that begins with a settled row
 	WantedGap  Class = "wanted-gap" // one that begins with a gap between settled rows
+	Waiter     Class = "waiter"     // one whose last step needs a settled row, or a row of an Obstacle
+	Chained    Class = "chained"    // one of an Obstacle's chain
 	Settling   Class = "settlement" // one attempt at a whole settlement
 	SettleCall Class = "settlement-call"
 	Ring       Class = "ring" // one outcome for all of a ring's members
@@ -61,6 +67,11 @@ type Outcome struct {
 	Victims  int   // of a ring, its members that were aborted; of a transfer, its attempts
 	Told     error // of a ring, the error that a victim got
 	Err      error
+
+	LongestCall time.Duration   // of a short transaction, granted or not
+	NeedsLost   bool            // it wants a key of which Env.Lost is true
+	Yields      int             // attempts that yielded
+	Retries     map[Cause]int64 // attempts after the first, by what ended the one before
 }
 
 // Together runs workloads at the same time.
