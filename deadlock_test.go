@@ -102,7 +102,7 @@ func TestTheVictimIsToldTheCycleAndKeepsItsLocksForAMoment(t *testing.T) {
 	}
 	wantOutcome(t, winning, nil) // though it never calls Release
 	wantErr(t, b.Err(), rowlock.ErrDeadlock)
-	release(t, b)
+	wantErr(t, b.Release(soon(t)), rowlock.ErrAborted) // it had lost its locks by then
 }
 
 func TestPriorityComesBeforeSize(t *testing.T) {

@@ -2,7 +2,6 @@ package rowlock_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"syscall"
@@ -112,20 +111,77 @@ func TestACutOffClientKnowsBeforeItsLocksGoToAnother(t *testing.T) {
 
 func TestALongLeaseIsInDoubtUntilTheOwnerSpeaks(t *testing.T) {
 	t.Parallel()
-	for lease, want := range map[time.Duration]error{time.Minute: nil, 2 * time.Second: rowlock.ErrAborted} {
+	var cable cable
+	c, table := dial(t, shared, cable.option(), rowlock.WithLease(time.Minute)), newTable()
+	validating, locking, releasing := c.Begin(), c.Begin(), c.Begin()
+	for key, txn := range []*rowlock.Txn{validating, locking, releasing} {
+		lock(t, txn, table, x, int64(key))
+	}
+	lock(t, locking, newTable(), x, 1)
+	cable.set(true)
+	time.Sleep(3 * time.Second)
+	wantErr(t, validating.Err(), rowlock.ErrUnavailable)
+
+	outcomes := make(chan error, 3)
+	go func() { outcomes <- validating.Validate(soon(t)) }()
+	go func() { outcomes <- releasing.Release(soon(t)) }()
+	go func() {
+		_, err := locking.Lock(soon(t), table, x, rowlock.Int(9))
+		outcomes <- err
+	}()
+	select {
+	case err := <-outcomes:
+		t.Fatalf("a call did not wait for the owner's answer: %v", err)
+	case <-time.After(500 * time.Millisecond):
+	}
+	cable.set(false)
+	for range cap(outcomes) {
+		wantErr(t, <-outcomes, nil)
+	}
+	wantErr(t, validating.Err(), nil)
+	other := dial(t, shared)
+	wantHeld(t, other, table, 0, 1, 9)
+	wantFree(t, other, table, 2)
+}
+
+func TestALostLockIsReportedUnderEveryLease(t *testing.T) {
+	t.Parallel()
+	for _, lease := range []time.Duration{500 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		t.Run(lease.String(), func(t *testing.T) {
 			t.Parallel()
 			var cable cable
-			txn, table := dial(t, shared, cable.option(), rowlock.WithLease(lease)).Begin(), newTable()
-			lock(t, txn, table, x, 1)
-			cable.set(true)
-			time.Sleep(3 * time.Second)
-			wantErr(t, txn.Err(), rowlock.ErrUnavailable)
-			cable.set(false)
-			eventually(t, "the owner's word", func() bool { return !errors.Is(txn.Err(), rowlock.ErrUnavailable) })
-			wantErr(t, txn.Validate(soon(t)), want)
+			c, table := dial(t, shared, cable.option(), rowlock.WithLease(lease)), newTable()
+			err := c.Run(t.Context(), func(_ context.Context, txn *rowlock.Txn) error {
+				lock(t, txn, table, x, 1)
+				cable.set(true)
+				lock(t, dial(t, shared).Begin(), table, x, 1)
+				select {
+				case <-txn.Done():
+				default:
+					t.Error("another has the lock, and Done is open")
+				}
+				cable.set(false)
+				return nil
+			})
+			wantErr(t, err, rowlock.ErrAborted)
 		})
 	}
+}
+
+// The client's lease is far from over, so only the shard's next owner can tell it that the lock has gone.
+func TestAReleaseInDoubtReportsALostLock(t *testing.T) {
+	t.Parallel()
+	var cable cable
+	cluster := localtest.Start(t, local.Config{Nodes: 4, Shards: 8})
+	txn, table := dial(t, cluster, cable.option(), rowlock.WithLease(time.Minute)).Begin(), tableOn(t, cluster, "n3", true)
+	lock(t, txn, table, x, 1)
+	cable.set(true)
+	wantErr(t, cluster.Signal(3, syscall.SIGSTOP), nil)
+	lock(t, dial(t, cluster).Begin(), table, x, 1)
+	wantErr(t, txn.Err(), rowlock.ErrUnavailable)
+	time.AfterFunc(100*time.Millisecond, func() { cable.set(false) })
+	wantErr(t, txn.Release(soon(t)), rowlock.ErrAborted)
+	wantErr(t, txn.Err(), rowlock.ErrAborted)
 }
 
 func TestAReleaseThatTimesOutCarriesOn(t *testing.T) {

@@ -24,7 +24,7 @@ type options struct {
 
 // WithLease sets how long owners keep the locks of a client that has gone silent: 1.5 s by default, and from
 // 0.5 s to an hour. A longer lease rides out the client's own pauses, and makes others wait longer when it dies.
-// After a silence of over 2 s, Txn.Err is ErrUnavailable until the owners have said that the locks were kept.
+// Whatever the lease, no owner is trusted for over 2 s of silence. After that a transaction is in doubt: see Txn.Err.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
 // WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.

@@ -146,8 +146,11 @@ func ended(state *holder.Txn) {
 }
 
 // Err returns nil while every lock granted so far is still held. It does no I/O but it reads the clock,
-// so it is right at once after a pause. It is ErrAborted for good once a lock may have been lost,
-// and ErrInvalid after Release. See WithLease for when it is ErrUnavailable.
+// so it is right at once after a pause. It is ErrAborted for good once a lock has been lost, and ErrInvalid after Release.
+//
+// It is ErrUnavailable while the transaction is in doubt: an owner has been silent, and has yet to say whether it kept
+// the locks. That is no reason to give up. Call Validate, which waits for the answer, as lock calls and Release do.
+// If the doubt outlasts the client's lease, the transaction is aborted.
 func (t *Txn) Err() error {
 	if t.state.Safe(clock.Now()) {
 		return nil
@@ -185,8 +188,8 @@ func (t *Txn) Validate(ctx context.Context) error {
 }
 
 // Release ends the transaction. Once it has returned nil, nothing of the transaction blocks anyone.
-// If ctx ends first, releasing goes on in the background. It returns ErrAborted if the transaction had been
-// aborted, other than as a deadlock's victim. Calling it again is harmless.
+// If ctx ends first, releasing goes on in the background. It returns ErrAborted if the transaction had been aborted
+// or had lost a lock. Only a deadlock's victim that still has its locks gets nil. Calling it again is harmless.
 func (t *Txn) Release(ctx context.Context) error {
 	call := driver.NewCall()
 	defer call.Free()

@@ -122,7 +122,7 @@ func (g service) Savepoint(ctx context.Context, r *pb.SavepointRequest) (*pb.Sav
 	if err == nil {
 		err = s.txn.Err()
 	}
-	if err != nil {
+	if err != nil && !inDoubt(err) {
 		return nil, status(err)
 	}
 	number, err := s.savepoint()
@@ -164,7 +164,7 @@ func (g service) Validate(ctx context.Context, r *pb.ValidateRequest) (*pb.Valid
 	} else if err := s.txn.Validate(ctx); err != nil {
 		return nil, status(s.explain(err))
 	}
-	trust, _, err := s.promise(arrivalOf(ctx).at)
+	trust, err := s.promiseAll(arrivalOf(ctx).at)
 	return &pb.ValidateResponse{TrustMs: trust}, status(err)
 }
 

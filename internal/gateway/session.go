@@ -128,7 +128,9 @@ func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error
 		return 0, false, fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing)
 	}
 	until, err := s.txn.HeldUntil()
-	if err != nil {
+	if inDoubt(err) {
+		return 0, false, nil
+	} else if err != nil {
 		return 0, false, err
 	}
 	if s.expires.Before(until) {
@@ -139,6 +141,11 @@ func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error
 		s.promised = until
 	}
 	return uint32(trust.Milliseconds()), covered, nil
+}
+
+// inDoubt reports whether the error of Txn.Err says only that an owner has yet to answer. The transaction lives on.
+func inDoubt(err error) bool {
+	return errors.Is(err, rowlock.ErrUnavailable) && !errors.Is(err, rowlock.ErrAborted)
 }
 
 // promiseAll is promise after a grant. The new lock may be in a shard whose lease ends before

@@ -86,7 +86,9 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		h.resend(r)
 		return false
 	case st.belief == doubted:
-		st.believe(held)
+		t := st.txn
+		h.endDoubt(st)
+		return t.err == nil
 	}
 	return true
 }

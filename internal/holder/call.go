@@ -39,6 +39,7 @@ type Call struct {
 
 	txn       *Txn // nil once finished
 	requests  []*request
+	answered  bool    // it has succeeded, and only doubt can hold it up
 	census    *census // set while its keys are being counted
 	scouts    []*scout
 	scouted   bool   // they have been planned
@@ -233,11 +234,19 @@ func (c *Call) firstPart() int {
 }
 
 // givesUpOn reports whether c should fail, now that the shard of st has been away for long.
+// Where the transaction has locks it waits for as long as its lease: there is nothing else that it could do without them.
 func (c *Call) givesUpOn(st *stake, pastLease bool) bool {
 	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st }) {
 		return false
 	}
-	return !c.locks() || st.txn.holdsBeside(st.shard) || pastLease && st.belief == held
+	if st.hasLocks() {
+		return pastLease
+	}
+	return !c.locks() || st.txn.holdsBeside(st.shard)
+}
+
+func (t *Txn) holdsIn(s *shard) bool {
+	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.hasLocks() })
 }
 
 func (t *Txn) holdsBeside(s *shard) bool {

@@ -175,7 +175,7 @@ func (h *Holder) Close(now clock.Time) {
 		}
 		for _, st := range slices.Clone(s.stakes) {
 			h.abort(st.txn, ErrClosed)
-			h.releaseAll(st.txn)
+			h.takeLocks(st.txn)
 		}
 	}
 }

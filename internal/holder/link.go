@@ -32,6 +32,7 @@ type Link struct {
 
 	shards  []*shard   // those announced on this connection
 	trusted clock.Time // until when locks in them are safe
+	leased  clock.Time // when the client's lease on them ends
 
 	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
@@ -206,7 +207,7 @@ func (h *Holder) hangup(l *Link) {
 	l.conn.Close()
 	// An owner that seemed silent may only be behind, and a wide window would bury it again.
 	l.window = window{size: l.window.size, most: l.window.most, strained: l.window.strained}
-	l.conn, l.welcomed, l.trusted, l.owedSince = nil, false, 0, 0
+	l.conn, l.welcomed, l.trusted, l.leased, l.owedSince = nil, false, 0, 0, 0
 }
 
 // newRequest returns scratch space that is valid until the next call.
@@ -350,6 +351,9 @@ func (h *Holder) extendTrust(l *Link, r *wire.Reply) {
 	l.renewed = max(l.renewed, min(clock.Time(r.Echo), h.now))
 	began := min(clock.Time(r.Echo+r.QueuedNs), h.now)
 	l.trusted = max(l.trusted, began.Add(clock.Discount(time.Duration(r.LeaseNs))))
+	if r.LeaseNs > 0 {
+		l.leased = max(l.leased, began.Add(clock.Discount(h.config.Lease)))
+	}
 }
 
 // lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind.

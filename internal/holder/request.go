@@ -71,7 +71,7 @@ func (t *Txn) addCall(c *Call) {
 // nextPart asks for the parts from c.next that are granted together, or finishes c if there are none.
 func (h *Holder) nextPart(c *Call) {
 	if c.next == len(c.parts) || c.op == wire.Op_LOCK_AVAILABLE && len(c.Picked) >= c.limit {
-		h.finish(c, nil)
+		h.finishIfAnswered(c)
 		return
 	}
 	h.askShard(c, c.parts[c.next].shard, c.op)
@@ -79,7 +79,7 @@ func (h *Holder) nextPart(c *Call) {
 
 func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	t, s := c.txn, &h.shards[shard]
-	if s.hopeless(h.now) && t.holdsBeside(s) {
+	if s.hopeless(h.now) && t.holdsBeside(s) && !t.holdsIn(s) {
 		h.want(s)
 		h.abandon(c, s.unavailable())
 		return
@@ -197,6 +197,8 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	h.now = now
 	switch h.recallScouts(c, len(h.shards)); {
 	case c.txn == nil:
+	case c.answered && c.locks():
+		h.finish(c, nil) // the grant has won the race
 	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
 		h.letIn(c.requests[0].stake) // it may have been granted while its connection was down
 		h.withdraw(c.requests[0])
@@ -242,17 +244,6 @@ func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
 		if c := t.calls[i]; which(c) {
 			h.abandon(c, err)
 		}
-	}
-}
-
-func (h *Holder) finishIfAnswered(c *Call) {
-	if len(c.requests) > 0 {
-		return
-	}
-	// Reading the clock can abort the transaction, which finishes c.
-	t := c.txn
-	if err := h.Err(t, h.now); slices.Contains(t.calls, c) {
-		h.finish(c, err)
 	}
 }
 

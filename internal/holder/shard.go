@@ -19,12 +19,15 @@ type shard struct {
 	bound  bool  // link has announced the epoch on its present connection
 
 	trusted   clock.Time // what earlier connections promised
+	leased    clock.Time // and how far they renewed the client's lease
+	doubtEnds clock.Time // when the stakes that are in doubt are given up
 	downSince clock.Time // 0 while all is well
 	resent    clock.Time // when the last request left that was sent again on binding
 
 	backlog   backlog
 	stakes    []*stake
 	believers int // stakes that hold locks and have no doubt of it
+	doubters  int
 	lastUse   clock.Time
 	wanted    bool
 }
@@ -34,6 +37,13 @@ func (s *shard) trustedUntil() clock.Time {
 		return max(s.trusted, s.link.trusted)
 	}
 	return s.trusted
+}
+
+func (s *shard) leasedUntil() clock.Time {
+	if s.bound {
+		return max(s.leased, s.link.leased)
+	}
+	return s.leased
 }
 
 // well is false until the owner has read all that it was sent again. A new connection alone proves nothing:
@@ -115,8 +125,8 @@ func (h *Holder) tend(s *shard) bool {
 		h.dial(s.link)
 	}
 	if s.hopeless(h.now) {
-		// Had the lease not been renewed, it would by now have ended those that hold locks only here.
-		err, pastLease := s.unavailable(), s.bound && s.downFor(h.now) >= h.config.Lease
+		// Had the lease not been renewed, it would by now have ended those that hold locks here.
+		err, pastLease := s.unavailable(), s.downFor(h.now) >= h.config.Lease
 		for _, st := range s.awaited() {
 			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, pastLease) })
 		}
@@ -143,24 +153,6 @@ func (h *Holder) noteDown(s *shard) {
 	}
 }
 
-// checkTrust must come before anything that relies on a lock in s, and before the trust in s is extended.
-func (h *Holder) checkTrust(s *shard) {
-	if s.believers == 0 || h.now < s.trustedUntil() {
-		return
-	}
-	cause := fmt.Errorf("its lease on shard %d ran out", s.number)
-	for _, st := range slices.Clone(s.stakes) {
-		switch {
-		case st.belief != held:
-		case h.config.Lease > DefaultLease:
-			st.believe(doubted)
-			h.ask(&request{stake: st, op: wire.Op_CHECK})
-		default:
-			h.lose(st, cause)
-		}
-	}
-}
-
 // route takes in hearsay about where shards are. An older epoch is never news. The same one can be:
 // the owner may have been found through a seed, whose address need not always lead to the same node.
 func (h *Holder) route(routes []*wire.Route) {
@@ -182,7 +174,7 @@ func (h *Holder) route(routes []*wire.Route) {
 func (h *Holder) unbind(s *shard) {
 	if s.bound {
 		h.noteDown(s)
-		s.trusted, s.bound = s.trustedUntil(), false
+		s.trusted, s.leased, s.bound = s.trustedUntil(), s.leasedUntil(), false
 		s.link.shards = slices.DeleteFunc(s.link.shards, func(o *shard) bool { return o == s })
 		s.link.window.forget(s)
 	}
@@ -216,7 +208,7 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 func (h *Holder) startAfresh(s *shard) {
 	cause := fmt.Errorf("shard %d lost its state", s.number)
 	for _, st := range slices.Clone(s.stakes) {
-		if st.belief == held || st.belief == doubted {
+		if st.hasLocks() {
 			h.lose(st, cause)
 		}
 	}
@@ -227,7 +219,7 @@ func (h *Holder) startAfresh(s *shard) {
 		}
 	}
 	h.takeBack(s)
-	s.trusted = 0
+	s.trusted, s.leased = 0, 0
 }
 
 func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {

@@ -80,20 +80,28 @@ type belief uint8
 const (
 	none      belief = iota // it has been told of none
 	held                    // they are safe while the shard is trusted
-	doubted                 // the trust ran out under a long lease, and the owner has been asked
+	doubted                 // the trust ran out before the lease, and the owner has been asked
 	releasing               // it has no more use for them
 	lost                    // as releasing, but nobody waits for the confirmation
 )
 
 func (st *stake) believe(b belief) {
-	if st.belief == held {
-		st.shard.believers--
-	}
-	if st.belief = b; b == held {
-		st.shard.believers++
-	}
+	st.shard.count(st.belief, -1)
+	st.shard.count(b, +1)
+	st.belief = b
 	st.txn.noteSafety()
 }
+
+func (s *shard) count(b belief, n int) {
+	switch b {
+	case held:
+		s.believers += n
+	case doubted:
+		s.doubters += n
+	}
+}
+
+func (st *stake) hasLocks() bool { return st.belief == held || st.belief == doubted }
 
 func (h *Holder) stake(t *Txn, s *shard) *stake {
 	for _, st := range t.stakes {
@@ -160,10 +168,8 @@ func (h *Holder) Err(t *Txn, now clock.Time) error {
 	if err := h.ended(t); err != nil {
 		return err
 	}
-	for _, st := range t.stakes {
-		if st.belief == doubted {
-			return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, st.shard.number)
-		}
+	if st := t.doubt(); st != nil {
+		return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, st.shard.number)
 	}
 	return nil
 }
@@ -189,13 +195,18 @@ func (t *Txn) Trusted(now clock.Time) bool {
 
 // ended returns why t can make no more calls.
 func (h *Holder) ended(t *Txn) error {
-	for i := 0; t.err == nil && i < len(t.stakes); i++ {
+	for i := 0; t.keptLocks() && i < len(t.stakes); i++ {
 		h.checkTrust(t.stakes[i].shard)
 	}
 	if h.closed {
 		h.abort(t, ErrClosed)
 	}
 	return t.err
+}
+
+// keptLocks reports whether, for all that is known, t has lost nothing. A deadlock's victim keeps its locks for a while.
+func (t *Txn) keptLocks() bool {
+	return t.err == nil || t.err == errReleased || errors.Is(t.err, deadlock.Err) && !t.lostLocks
 }
 
 // abort ends t but leaves it its locks for a moment, to undo its work.
@@ -219,10 +230,23 @@ func (h *Holder) abort(t *Txn, cause error) {
 
 // lose aborts a transaction that can no longer rely on a stake. The owner may have the locks yet, so they are released.
 func (h *Holder) lose(st *stake, cause error) {
-	h.abort(st.txn, cause)
+	t := st.txn
+	if t.err == errReleased {
+		t.err = fmt.Errorf("%w: %w", ErrAborted, cause) // its release was waiting for the end of a doubt
+	}
+	h.abort(t, cause)
+	t.lostLocks = true
 	h.release(st)
 	st.believe(lost)
-	st.txn.lostLocks = true
+	h.finishReleases(t)
+}
+
+// takeLocks releases a transaction that has not asked for that.
+func (h *Holder) takeLocks(t *Txn) {
+	if !t.releasing {
+		t.lostLocks = true
+		h.releaseAll(t)
+	}
 }
 
 func (h *Holder) startRelease(c *Call) {
@@ -251,6 +275,9 @@ func (h *Holder) release(st *stake) {
 	if st.belief >= releasing {
 		return
 	}
+	if st.belief == doubted && st.txn.keptLocks() {
+		return // once the record has gone, the owner could no longer say whether the locks had lasted
+	}
 	if st.believe(releasing); !st.asked {
 		h.removeStake(st)
 		return
@@ -266,7 +293,7 @@ func (h *Holder) finishReleases(t *Txn) {
 		return
 	}
 	err := t.err
-	if err == errReleased || errors.Is(err, deadlock.Err) && !t.lostLocks {
+	if t.keptLocks() {
 		err = nil
 	}
 	for len(t.calls) > 0 {
@@ -288,7 +315,7 @@ func (h *Holder) tendTxn(t *Txn) {
 		h.tendWaits(t)
 	case t.releasing:
 	case h.now >= t.releaseAt:
-		h.releaseAll(t)
+		h.takeLocks(t)
 	default:
 		h.watch(t)
 	}
