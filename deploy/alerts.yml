@@ -90,6 +90,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: RowlockEpochsRunningOut
+        # Half of the 1,048,575 that a shard has.
+        expr: min(rowlock_epochs_left) < 524288
+        labels: {severity: ticket}
+        annotations:
+          summary: A shard can get a new owner only {{ $value }} more times.
+
       - alert: RowlockCertificateExpiring
         expr: (rowlock_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: ticket}

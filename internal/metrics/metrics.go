@@ -18,6 +18,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/owner"
 	"rowlock/internal/server"
+	"rowlock/internal/wire"
 )
 
 // A Node is what the lock server does not know about its node.
@@ -28,6 +29,7 @@ type Node struct {
 	LeaseLeft     time.Duration
 	Shards, Owned int // in the cluster, and of those this node's
 	Moves         uint64
+	HighestEpoch  uint64    // of any shard in the cluster
 	CertExpires   time.Time // zero without TLS
 
 	Quorum, Ready, Draining bool
@@ -59,6 +61,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge("coordinators", "The coordinators that the cluster should have; 0 with an external etcd.", float64(n.Coordinators))
 	out.gauge("lease_left_seconds", "What is left of the node's lease. At 0 it grants nothing.", n.LeaseLeft.Seconds())
 	out.gauge("cluster_shards", "The shards of the whole cluster.", float64(n.Shards))
+	out.gauge("epochs_left", "How many more times the shard with the highest epoch can get a new owner.", float64(wire.MaxEpoch-n.HighestEpoch))
 	out.gauge("owned_shards", "The shards that this node should serve.", float64(n.Owned))
 	out.gauge("lock_memory_limit_bytes", "The most memory that the node spends on locks.", float64(n.LockMemory))
 	out.counter("moves_total", "Shards that the node has handed over with their locks.", n.Moves)

@@ -75,7 +75,7 @@ func TestMetrics(t *testing.T) {
 	} {
 		await("rowlock_" + line)
 	}
-	for _, name := range []string{"longest_wait_seconds", "lease_left_seconds", "lock_memory_bytes"} {
+	for _, name := range []string{"longest_wait_seconds", "lease_left_seconds", "lock_memory_bytes", "epochs_left"} {
 		if !regexp.MustCompile(`\nrowlock_` + name + ` [0.]*[1-9]`).MatchString(page) {
 			t.Errorf("rowlock_%s is not above 0", name)
 		}

@@ -82,6 +82,7 @@ func (n *node) metrics() metrics.Node {
 	if a := n.agent.Load(); a != nil {
 		m, _ := a.in.View.Map()
 		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(a.in.ID)), len(m.Roster.Nodes)
+		out.HighestEpoch = m.HighestEpoch()
 		// Only a quorum renews a lease, so this needs no call to etcd.
 		out.LeaseLeft = a.in.Left()
 		out.Quorum = out.LeaseLeft > placement.Lease/3

@@ -168,6 +168,9 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 		}
 	}
 	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
+	if shard := outOfEpochs(m, census); shard >= 0 {
+		problems = append(problems, fmt.Sprintf("shard %d: %v", shard, record.ErrOutOfEpochs))
+	}
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(unjoined) > 0, "not joined: %s", strings.Join(unjoined, ", "))
@@ -175,6 +178,16 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 	note(len(m.Roster.Retiring) > 0, "a coordinator is being replaced")
 	note(awaitsHeirs(m.Roster, census.Members), "%s", cmp.Or(m.Roster.Plea(census.Members), "the coordinators are recording who may replace them"))
 	return problems
+}
+
+// outOfEpochs returns the first shard that has lost its owner and can have no other, or -1.
+func outOfEpochs(m *placement.Map, census placement.Census) int {
+	var floor uint64
+	alive := map[string]bool{}
+	for _, member := range census.Members {
+		floor, alive[member.ID] = max(floor, member.Floor), true
+	}
+	return slices.IndexFunc(m.Shards, func(s record.Shard) bool { return !alive[s.Owner.ID] && s.OutOfEpochs(floor) })
 }
 
 // awaitsHeirs reports whether a roster has nominees, or has no heir and a spare so new that the controller has not seen it.

@@ -16,13 +16,14 @@ import (
 type Change struct {
 	when []clientv3.Cmp
 	then clientv3.Op
+	err  error // why it cannot be made
 }
 
 func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
 	if s.Epoch > wire.MaxEpoch {
-		panic(fmt.Sprintf("shard %d has used every epoch that fits in a fence", shard))
+		return Change{err: fmt.Errorf("shard %d: %w", shard, record.ErrOutOfEpochs)}
 	}
-	return Change{append(when, unchanged(shardKey(shard), old.Revision)), put(shardKey(shard), s)}
+	return Change{when: append(when, unchanged(shardKey(shard), old.Revision)), then: put(shardKey(shard), s)}
 }
 
 // Assign gives a shard, empty, to a live owner, provided that the old owner's incarnation has ended.
@@ -47,7 +48,7 @@ func HandOver(shard int, old record.Shard, to record.Owner) Change {
 
 // SetRoster replaces the roster that has r's revision.
 func SetRoster(r record.Roster) Change {
-	return Change{[]clientv3.Cmp{unchanged(rosterKey, r.Revision)}, put(rosterKey, r)}
+	return Change{when: []clientv3.Cmp{unchanged(rosterKey, r.Revision)}, then: put(rosterKey, r)}
 }
 
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.
@@ -56,6 +57,9 @@ func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {
 	for batch := range slices.Chunk(changes, 100) { // etcd takes 128 operations at once
 		ops := []clientv3.Op{clientv3.OpPut(versionKey, "")}
 		for _, c := range batch {
+			if c.err != nil {
+				return c.err
+			}
 			ops = append(ops, clientv3.OpTxn(c.when, []clientv3.Op{c.then}, nil))
 		}
 		resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{in.alive()}, ops)
@@ -90,7 +94,7 @@ func (in *Incarnation) Expire(ctx context.Context, members []record.Member) (end
 	for _, m := range members {
 		if m.Revision <= stale {
 			key := memberPrefix + m.ID
-			ended, changes = append(ended, m), append(changes, Change{[]clientv3.Cmp{unchanged(key, m.Revision)}, clientv3.OpDelete(key)})
+			ended, changes = append(ended, m), append(changes, Change{when: []clientv3.Cmp{unchanged(key, m.Revision)}, then: clientv3.OpDelete(key)})
 		}
 	}
 	if len(changes) == 0 {

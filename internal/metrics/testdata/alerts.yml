@@ -37,3 +37,13 @@ tests:
       - expr: ALERTS
         eval_time: 5m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockNoQuorum",alertstate="firing",severity="page"}', value: 1}]
+
+  - name: a shard uses up half of its epochs
+    interval: 1m
+    input_series:
+      - {series: 'rowlock_epochs_left{instance="a"}', values: 524290-1x5}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 3m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockEpochsRunningOut",alertstate="firing",severity="ticket"}', value: 1}]

@@ -32,7 +32,7 @@ type Node struct {
 type Shard struct {
 	Owner  int
 	Load   float64
-	Pinned bool // it may not move just now
+	Pinned bool // it may not move, or be given an owner, just now
 }
 
 // Nobody owns a shard that is new, or whose owner is gone.
@@ -122,7 +122,7 @@ func Place(nodes []Node, shards []Shard) []Move {
 	p := newPlan(nodes, shards)
 	for _, i := range p.busiestFirst() {
 		s := p.shards[i]
-		if s.Owner != Nobody && (s.Pinned || !nodes[s.Owner].Leaving) {
+		if s.Pinned || s.Owner != Nobody && !nodes[s.Owner].Leaving {
 			continue
 		}
 		if to := p.best(s.Load); to != Nobody {

@@ -8,6 +8,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/balance"
+	"rowlock/internal/placement/record"
 )
 
 const (
@@ -22,15 +23,17 @@ type history struct {
 	target   string // the ID to which a move was proposed
 	failures int
 	pinned   clock.Time
+	reported bool // as out of epochs
 }
 
 // place returns the most urgent changes: owners for orphans and for the shards of draining
 // nodes; else moves that even out counts; else moves that relieve busy nodes.
 func (c *controller) place(r round) []placement.Change {
 	c.reviewMoves(r)
+	c.reportOutOfEpochs(r)
 	nodes, shards := c.model(r)
 	moves := balance.Place(nodes, shards)
-	if len(moves) == 0 && slices.ContainsFunc(shards, orphan) {
+	if len(moves) == 0 && slices.ContainsFunc(shards, func(s balance.Shard) bool { return orphan(s) && !s.Pinned }) {
 		// A node that would rather not is better than none.
 		for i := range nodes {
 			nodes[i].Leaving, nodes[i].Closed = false, !r.fit[i]
@@ -84,6 +87,15 @@ func (c *controller) reviewMoves(r round) {
 	}
 }
 
+func (c *controller) reportOutOfEpochs(r round) {
+	for i, s := range r.Shards {
+		if h := &c.shards[i]; s.OutOfEpochs(r.floor) && !h.reported {
+			h.reported = true
+			c.log.Error("a shard cannot be placed again", "shard", i, "epoch", s.Epoch, "why", record.ErrOutOfEpochs)
+		}
+	}
+}
+
 func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 	nodes := make([]balance.Node, len(r.members))
 	for i, m := range r.members {
@@ -93,10 +105,10 @@ func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 	for i, s := range r.Shards {
 		owner, alive := r.index[s.Owner.ID]
 		if !alive {
-			shards[i] = balance.Shard{Owner: balance.Nobody, Load: c.shards[i].load}
+			shards[i] = balance.Shard{Owner: balance.Nobody, Load: c.shards[i].load, Pinned: s.OutOfEpochs(r.floor)}
 			continue
 		}
-		pinned := !r.fit[owner] || s.Next.ID != "" || r.now < c.shards[i].pinned
+		pinned := !r.fit[owner] || s.Next.ID != "" || r.now < c.shards[i].pinned || s.OutOfEpochs(r.floor)
 		if next, ok := r.index[s.Next.ID]; ok {
 			owner = next // count a move under way as done
 		}

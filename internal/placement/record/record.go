@@ -73,6 +73,13 @@ type Shard struct {
 	Revision int64 `json:"-"`
 }
 
+// ErrOutOfEpochs is what an operator is told of a shard that is OutOfEpochs.
+var ErrOutOfEpochs = errors.New("it has run out of epochs, so it cannot move, and nobody serves it once its owner is lost; " +
+	"see RowlockEpochsRunningOut in docs/troubleshooting.md")
+
+// OutOfEpochs reports whether the fences of the shard's next epoch, which must also be above floor, would not fit an int64.
+func (s Shard) OutOfEpochs(floor uint64) bool { return max(s.Epoch, floor) >= wire.MaxEpoch }
+
 // A Seat is what a node has of an etcd member: one that runs, one on its disk, or nothing.
 type Seat struct {
 	Addr    string   `json:"-"` // of the node that answered with it
