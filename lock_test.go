@@ -184,3 +184,30 @@ func TestImpatientCallersStillExcludeEachOther(t *testing.T) {
 	}
 	wantFree(t, c, table, 1)
 }
+
+func TestATransactionsTablesInOneShardAreLimited(t *testing.T) {
+	t.Parallel()
+	const limit = 4096
+	c := dial(t, shared, rowlock.WithLease(patience))
+	nth := func(n int) rowlock.Table { return rowlock.Table(1<<40 + n*c.Shards()) }
+	txn := c.Begin()
+	for n := range limit {
+		lock(t, txn, nth(n), rowlock.Exclusive, 1)
+	}
+	if _, err := txn.Lock(soon(t), nth(limit), rowlock.Exclusive, rowlock.Int(1)); !errors.Is(err, rowlock.ErrLimit) || !strings.Contains(err.Error(), "4096 tables") {
+		t.Fatalf("one table too many: %v", err)
+	}
+
+	// It lives on, in the tables that it has and in other shards, and the refused call has left nothing.
+	lock(t, txn, nth(0), rowlock.Exclusive, 2)
+	lock(t, txn, nth(limit)+1, rowlock.Exclusive, 1)
+	other := c.Begin()
+	lock(t, other, nth(limit), rowlock.Exclusive, 1)
+	// The answer to a rollback lists every table in which something is left.
+	sp := txn.Savepoint()
+	lock(t, txn, nth(0), rowlock.Exclusive, 3)
+	if err := txn.RollbackTo(soon(t), sp); err != nil {
+		t.Fatal(err)
+	}
+	release(t, txn, other)
+}

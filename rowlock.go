@@ -111,7 +111,8 @@ var (
 	ErrDeadlock = deadlock.Err
 	// ErrAborted means that the transaction has lost locks, or is about to. It must not commit.
 	ErrAborted = holder.ErrAborted
-	// ErrLimit means that a call would pass a table's exact limit or a node's lock memory. It changed nothing.
+	// ErrLimit means that a call would pass a table's exact limit, a node's lock memory, or the 4,096 tables that a
+	// transaction may use in one shard. It changed nothing.
 	ErrLimit = holder.ErrLimit
 	// ErrConflict means that TryLock would have had to wait.
 	ErrConflict = holder.ErrConflict

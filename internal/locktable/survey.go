@@ -11,6 +11,9 @@ import (
 // Tables returns how many tables t has used.
 func (t *Txn) Tables() int { return len(t.holdings) }
 
+// Uses reports whether table is one of them.
+func (t *Txn) Uses(table keyspace.Table) bool { return t.find(table) != nil }
+
 // TableAt returns one of those tables. Each keeps its position until t is released.
 func (t *Txn) TableAt(i int) keyspace.Table { return t.holdings[i].table.id }
 

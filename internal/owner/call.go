@@ -23,10 +23,10 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	}
 	s.calls++
 	o.counts.Calls++
-	if rec == nil && len(l.client.records) >= o.config.MaxTxns {
+	if limit := o.limitPassed(l.client, rec, req.Table); limit != "" {
 		o.counts.Refused++
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
-		reply.Text = fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", len(l.client.records))
+		reply.Text = limit
 		o.send(l, reply)
 		return
 	}
@@ -60,6 +60,18 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	default:
 		o.lock(l, rec, req, r)
 	}
+}
+
+// limitPassed words the limit on one caller that a call in table would pass, if any. rec is nil for a transaction's first call here.
+func (o *Owner) limitPassed(c *client, rec *record, table keyspace.Table) string {
+	switch {
+	case rec == nil && len(c.records) >= o.config.MaxTxns:
+		return fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", len(c.records))
+	case rec != nil && rec.locks.Tables() >= wire.MaxTables && !rec.locks.Uses(table):
+		return fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
+			"split the work, or put several tables' keys into one", wire.MaxTables, table, rec.shard.number)
+	}
+	return ""
 }
 
 // parse checks what a client can get wrong, or says what that was.

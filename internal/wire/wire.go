@@ -21,6 +21,10 @@ const (
 	TokenLen    = 16
 )
 
+// MaxTables is how many tables one transaction may use in one shard. Some replies list them all,
+// so it bounds both the size of those and the time that an owner spends on one.
+const MaxTables = 4096
+
 // The lease that a client may ask for, and the longest that it trusts one reply whatever it asked.
 const (
 	MinLease = 500 * time.Millisecond
