@@ -59,6 +59,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Failures** | |
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
 | [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |
+| [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [coordinator-healing](coordinator-healing.md) | never trust a disk while there is a choice |
 | [short-gaps](short-gaps.md) | call an election when a voter returns, so that healing fits between faults |
 | [heirs](heirs.md) | coordinators agree beforehand who may replace them |

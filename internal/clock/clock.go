@@ -9,11 +9,10 @@ import (
 // Time is an instant on one process's monotonic clock. It means nothing to another process.
 type Time int64
 
-var start = time.Now()
-
-// Now reads the clock. Setting the wall clock does not move it.
+// Now reads the clock. Setting the wall clock does not move it. On Linux and macOS it counts the time for which the
+// machine was suspended, as a lease must: the lease ran out at the other end meanwhile.
 // It is never zero, so that the zero Time can mean "not yet".
-func Now() Time { return Time(time.Since(start)) + Time(time.Hour) }
+func Now() Time { return Time(time.Hour + elapsed()) }
 
 // Add returns t+d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
