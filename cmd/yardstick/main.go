@@ -1,4 +1,4 @@
-// Command yardstick measures rowlock against a bare echo, Redis, PostgreSQL and an earlier rowlock.
+// Command yardstick measures rowlock against a bare echo, Redis, PostgreSQL's advisory and row locks, and an earlier rowlock.
 package main
 
 import (
@@ -26,7 +26,8 @@ import (
 
 var self, _ = os.Executable() // if it is unknown, running it fails
 
-var peers = map[string]bench.Starter{"echo": peer.Echo(self, "serve-echo"), "redis": peer.Redis, "postgres": peer.Postgres}
+var peers = map[string]bench.Starter{"echo": peer.Echo(self, "serve-echo"), "redis": peer.Redis,
+	"postgres-advisory": peer.PostgresAdvisory, "postgres-rows": peer.PostgresRows}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -77,7 +78,7 @@ func compareCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&rowlock, "rowlock", "", "the `binary` to measure (default: build it from this source tree)")
 	f.StringVar(&baseline, "baseline", "", "an earlier rowlock `binary` to run beside it")
-	f.StringSliceVar(&skip, "skip", nil, "`systems` to leave out, such as postgres")
+	f.StringSliceVar(&skip, "skip", nil, "`systems` to leave out, such as postgres-advisory")
 	f.IntVar(&c.Rounds, "rounds", 3, "runs of each system")
 	f.DurationVar(&c.Duration, "duration", 10*time.Second, "length of each run")
 	f.StringVar(&c.ServerCores, "server-cores", servers, "as for rowlock bench")

@@ -22,7 +22,7 @@ type Bulk struct {
 // bulk locks a settlement's rows unpaced and alone. Instead of noting millions of keys it checks
 // from outside: some rows and gaps are held, the keys next to the span are free, and after release all are.
 func (r runner) bulk(ctx context.Context) (*Result, error) {
-	s, result, b := r.settlements()[0], r.newResult(clock.Now()), &Bulk{}
+	s, result, b := r.Settlements()[0], r.newResult(clock.Now()), &Bulk{}
 	result.Bulk = b
 	first, last := s.Row(0), s.Row(s.Rows-1)
 	r.probe(ctx, result, false, first) // also connects, which is no part of the cost

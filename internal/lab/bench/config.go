@@ -141,7 +141,8 @@ func (c Config) short() workload.Short {
 	return s
 }
 
-func (c Config) settlements() []workload.Settlement {
+// Settlements returns the large transactions that c runs.
+func (c Config) Settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
 	for i := range all {
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
@@ -152,7 +153,7 @@ func (c Config) settlements() []workload.Settlement {
 // Traffic returns all that c runs.
 func (c Config) Traffic() workload.Workload {
 	return workload.Together{
-		c.short().With(c.settlements()...),
+		c.short().With(c.Settlements()...),
 		workload.Rings{Rate: c.Rings, MinSize: c.RingMin, MaxSize: c.RingMax, Stagger: c.Stagger, Insist: true},
 		workload.Bank{Rate: c.Transfers, Accounts: c.Accounts},
 		workload.Herd{Waiters: c.Herd},

@@ -201,6 +201,9 @@ func (r *Result) bulkFigures(fs *figures) {
 		fs.add("server_peak_rss_mib", float64(last.PeakRSS)/mib)
 		fs.add("server_rss_growth_mib", growth(first, last)/mib)
 		fs.add("rss_per_key_bytes", growth(first, last)/rows)
+		if last.LiveHeap > 0 {
+			fs.add("server_heap_growth_kib", float64(last.LiveHeap-first.LiveHeap)/1024)
+		}
 		fs.add("heap_per_key_bytes", float64(last.LiveHeap-first.LiveHeap)/rows)
 	}
 	if first, last, ok := span(r.Client); ok {

@@ -78,7 +78,7 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	if err != nil {
 		return err
 	}
-	for _, s := range c.settlements() {
+	for _, s := range c.Settlements() {
 		if c.Policy != "" {
 			if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: s.Table.String(), Policy: &c.Policy}); err != nil {
 				return err
@@ -86,7 +86,7 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 		}
 	}
 	tables, err := admin.Tables(ctx, seeds[0])
-	for _, s := range c.settlements() {
+	for _, s := range c.Settlements() {
 		sys.MaxEntries = max(sys.MaxEntries, tables.Of(s.Table.String()).ExactLimit+2)
 	}
 	sys.Usage = func(ctx context.Context, afterGC bool) Usage { return nodesUsage(ctx, admin, status.Nodes, afterGC) }

@@ -1,5 +1,5 @@
-// Package peer starts and drives what rowlock is measured against: PostgreSQL's advisory locks,
-// Redis with Lua scripts, and the bare echo. The rowlock binary does not import it.
+// Package peer starts and drives what rowlock is measured against: PostgreSQL's advisory locks and its real row
+// locks, Redis with Lua scripts, and the bare echo. The rowlock binary does not import it.
 package peer
 
 import (

@@ -3,7 +3,6 @@ package peer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,44 +10,24 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/procfs"
-
-	"rowlock"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/lab/bench"
-	"rowlock/internal/lab/workload"
 )
 
-// Postgres starts PostgreSQL, with a pooled connection for each caller and a lock table that fits the run.
-// Nothing is written, so nothing waits for a disk.
-func Postgres(ctx context.Context, c bench.Config) (*bench.System, error) {
-	if err := supported(c); err != nil {
+// startPool starts PostgreSQL as the benchmarks run it: it waits for no disk, and keeps no statistics.
+func startPool(ctx context.Context, g *group, conns int, flags ...string) (*pgxpool.Pool, error) {
+	url, err := startPostgres(ctx, g, append(flags,
+		"--fsync=off", "--synchronous_commit=off", "--autovacuum=off", "--jit=off", "--track_activities=off", "--track_counts=off",
+		"--update_process_title=off", fmt.Sprint("--max_connections=", conns+16))...)
+	if err != nil {
 		return nil, err
 	}
-	return run(func(g *group) (*bench.System, error) {
-		conns, locks := cmp.Or(c.Callers, 64), int64(0)
-		for _, rows := range c.Rows {
-			locks += rows
-		}
-		url, err := startPostgres(ctx, g,
-			"--fsync=off", "--synchronous_commit=off", "--autovacuum=off", "--jit=off", "--track_activities=off", "--track_counts=off",
-			"--update_process_title=off", "--plan_cache_mode=force_generic_plan",
-			fmt.Sprint("--max_connections=", conns+16), fmt.Sprint("--max_locks_per_transaction=", 64+locks/int64(conns)))
-		if err != nil {
-			return nil, err
-		}
-		pool, err := pgxpool.New(context.WithoutCancel(ctx), fmt.Sprint(url, "&pool_max_conns=", conns))
-		if err != nil {
-			return nil, err
-		}
+	pool, err := pgxpool.New(context.WithoutCancel(ctx), fmt.Sprint(url, "&pool_max_conns=", conns))
+	if err == nil {
 		g.undos = append(g.undos, pool.Reset) // Close would wait for transactions left open
-		return &bench.System{Name: "postgres",
-			Connect: func(context.Context) (bench.Conn, error) { return postgres{pool}, nil },
-			Usage:   func(context.Context, bool) bench.Usage { return bench.ProcessUsage(family(g.pids[0])...) }}, nil
-	})
+	}
+	return pool, err
 }
 
 // ScratchPostgres starts an empty PostgreSQL with the given flags. stop ends it and removes its files.
@@ -117,72 +96,4 @@ func family(parent int) []int {
 		}
 	}
 	return pids
-}
-
-type postgres struct{ pool *pgxpool.Pool }
-
-func (postgres) Close() error { return nil }
-
-func (p postgres) Begin(o workload.Options) workload.Txn {
-	if o.Class == workload.Settling {
-		return &postgresTxn{pool: p.pool, queries: sessionLocks}
-	}
-	return &postgresTxn{pool: p.pool, queries: transactionLocks}
-}
-
-type queries struct{ exclusive, shared, release string }
-
-// After each statement that took more than 15 transaction locks, PostgreSQL scans all that the session
-// holds. That is quadratic for a settlement, which therefore takes session locks.
-var (
-	transactionLocks = &queries{
-		"select count(pg_advisory_xact_lock(k)) from unnest($1::bigint[]) k",
-		"select count(pg_advisory_xact_lock_shared(k)) from unnest($1::bigint[]) k",
-		"commit"}
-	sessionLocks = &queries{
-		"select count(pg_advisory_lock(k)) from unnest($1::bigint[]) k",
-		"select count(pg_advisory_lock_shared(k)) from unnest($1::bigint[]) k",
-		"commit; select pg_advisory_unlock_all()"}
-)
-
-// A postgresTxn takes one round trip for each call and one to release, as rowlock's does.
-type postgresTxn struct {
-	unleased
-	*queries
-	pool *pgxpool.Pool
-	conn *pgxpool.Conn
-}
-
-func (t *postgresTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (_ workload.Grant, err error) {
-	var batch pgx.Batch
-	if t.conn == nil {
-		if t.conn, err = t.pool.Acquire(ctx); err != nil {
-			return workload.Grant{}, err
-		}
-		batch.Queue("begin")
-	}
-	ids := make([]int64, len(keys))
-	for i, k := range keys {
-		n, _ := k.Int()
-		ids[i] = int64(table)<<48 + n // no workload's keys are that far from zero
-	}
-	query := t.exclusive
-	if mode == keyspace.Shared {
-		query = t.shared
-	}
-	batch.Queue(query, ids)
-	err = t.conn.SendBatch(ctx, &batch).Close()
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == "40P01" {
-		err = rowlock.ErrDeadlock
-	}
-	return workload.Grant{}, err
-}
-
-func (t *postgresTxn) Release(ctx context.Context) error {
-	if t.conn == nil {
-		return nil
-	}
-	defer t.conn.Release()
-	_, err := t.conn.Exec(ctx, t.release)
-	return err
 }

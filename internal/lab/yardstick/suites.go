@@ -52,18 +52,18 @@ var Suites = []Suite{
 		{what: "failed transactions", figure: "night/rowlock/failed"},
 	}},
 	{"uniform", []trial{
-		{name: "uniform", systems: "rowlock baseline echo redis postgres", args: "uniform", shown: throughput, callers: []int{32, 128, 512, 2048}},
+		{name: "uniform", systems: "rowlock baseline echo redis postgres-advisory", args: "uniform", shown: throughput, callers: []int{32, 128, 512, 2048}},
 	}, []target{
 		{what: "txn/s over Redis's", figure: "uniform/rowlock/txn_per_s", over: "uniform/redis/txn_per_s", atLeast: 4},
 		{what: "server CPU over Redis's", figure: "uniform/rowlock/server_cpu_per_txn_us", over: "uniform/redis/server_cpu_per_txn_us", atMost: 0.25},
 	}},
 	{"hot", []trial{
-		{name: "hot", systems: "rowlock baseline redis postgres", args: "hot", shown: throughput, callers: []int{8, 32, 128, 512}},
-		{name: "hot-same-load", systems: "rowlock redis postgres", args: "hot", shown: latency, load: 0.5, loadOf: "hot/redis hot/postgres"},
+		{name: "hot", systems: "rowlock baseline redis postgres-advisory", args: "hot", shown: throughput, callers: []int{8, 32, 128, 512}},
+		{name: "hot-same-load", systems: "rowlock redis postgres-advisory", args: "hot", shown: latency, load: 0.5, loadOf: "hot/redis hot/postgres-advisory"},
 	}, []target{
-		{what: "txn/s over the best peer's", figure: "hot/rowlock/txn_per_s", over: "hot/redis/txn_per_s hot/postgres/txn_per_s", atLeast: 1.5},
+		{what: "txn/s over the best peer's", figure: "hot/rowlock/txn_per_s", over: "hot/redis/txn_per_s hot/postgres-advisory/txn_per_s", atLeast: 1.5},
 		{what: "p99 over the best peer's, at half of its peak", figure: "hot-same-load/rowlock/bystander_p99_us",
-			over: "hot-same-load/redis/bystander_p99_us hot-same-load/postgres/bystander_p99_us", atMost: 1},
+			over: "hot-same-load/redis/bystander_p99_us hot-same-load/postgres-advisory/bystander_p99_us", atMost: 1},
 	}},
 	{"one-table", []trial{
 		{name: "one-table", systems: "rowlock echo", args: "night --no-day --nodes 1 --tables 1 --clients 200", shown: throughput, callers: []int{100, 200, 800, 3200}},
@@ -81,10 +81,10 @@ var Suites = []Suite{
 		{what: "failed transactions", figure: "thin/rowlock/failed"},
 	}},
 	{"bulk", []trial{
-		{name: "bulk", systems: "rowlock baseline redis postgres", args: "bulk --nodes 1", shown: bulk},
+		{name: "bulk", systems: "rowlock baseline redis postgres-advisory", args: "bulk --nodes 1", shown: bulk},
 	}, []target{
-		{what: "time to lock over the best peer's", figure: "bulk/rowlock/lock_s", over: "bulk/redis/lock_s bulk/postgres/lock_s", atMost: 0.1},
-		{what: "time to release over the best peer's", figure: "bulk/rowlock/release_us", over: "bulk/redis/release_us bulk/postgres/release_us", atMost: 0.001},
+		{what: "time to lock over the best lock service's", figure: "bulk/rowlock/lock_s", over: "bulk/redis/lock_s bulk/postgres-advisory/lock_s", atMost: 0.1},
+		{what: "time to release over the best lock service's", figure: "bulk/rowlock/release_us", over: "bulk/redis/release_us bulk/postgres-advisory/release_us", atMost: 0.001},
 	}},
 	{"memory", []trial{
 		{name: "8M", systems: "rowlock", args: "bulk --nodes 1", shown: bulk + " peak_lock_memory_mib server_peak_rss_mib"},
@@ -131,6 +131,11 @@ var Suites = []Suite{
 		{what: "CPU for 50,000 waiters, % of a core", figure: "herd-alone/rowlock/herd_cpu_percent", atMost: 5},
 		{what: "slowest ring beside them, µs", figure: "herd/rowlock/ring_max_us", atMost: 2e6},
 	}},
+	// PostgreSQL's real row locks are no lock service, so there is no target to beat. They show when none is needed.
+	{"real-rows", []trial{
+		{name: "calls-of-1000", systems: "rowlock postgres-rows postgres-advisory", args: "bulk --nodes 1", shown: bulk + " server_heap_growth_kib"},
+		{name: "one-call", systems: "rowlock postgres-rows", args: "bulk --nodes 1 --call-size 8000000", shown: bulk + " server_heap_growth_kib"},
+	}, nil},
 	{"call-sizes", []trial{
 		{name: "8M-by-10", systems: "rowlock", args: "bulk --nodes 1 --call-size 10", shown: bulk},
 		{name: "8M-at-once", systems: "rowlock", args: "bulk --nodes 1 --call-size 8000000", shown: bulk},
