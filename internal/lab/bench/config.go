@@ -247,7 +247,7 @@ func (c Config) obstacle() *workload.Obstacle {
 	if c.Obstacle == "" {
 		return nil
 	}
-	o := &workload.Obstacle{Held: c.settlements()[0], Chain: c.Chain, WaitingCall: workload.CallKind(c.WaitingCall),
+	o := &workload.Obstacle{Held: c.Settlements()[0], Chain: c.Chain, WaitingCall: workload.CallKind(c.WaitingCall),
 		From: c.faultAt(), Until: c.faultAt() + c.StallFor}
 	if c.Obstacle == idleTxn || c.Obstacle == pausedClient {
 		o.Held.Rows = workload.FewRows
@@ -275,7 +275,8 @@ func (c Config) short() workload.Short {
 	return s
 }
 
-func (c Config) settlements() []workload.Settlement {
+// Settlements returns the large transactions that c runs.
+func (c Config) Settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
 	for i := range all {
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
@@ -290,7 +291,7 @@ func (c Config) settlements() []workload.Settlement {
 func (c Config) Traffic() workload.Workload { return c.trafficBehind(nil) }
 
 func (c Config) trafficBehind(obstacle *workload.Obstacle) workload.Workload {
-	short, settlements := c.short(), c.settlements()
+	short, settlements := c.short(), c.Settlements()
 	if obstacle != nil {
 		short.Obstacle, settlements = obstacle, nil // the obstacle holds its rows
 	}

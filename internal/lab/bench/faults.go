@@ -210,7 +210,7 @@ func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
 func (d *disturbance) pickVictim() (api.NodeStatus, keyspace.Table, error) {
 	status := d.sys.Cluster.status
 	var spared []int
-	for _, s := range d.settlements() {
+	for _, s := range d.Settlements() {
 		spared = append(spared, s.Table.Shard(status.Shards))
 	}
 	for t := keyspace.Table(0); d.obstacle != nil && t < workload.JournalTable; t++ {
