@@ -44,6 +44,12 @@ var plots = []struct {
 			name, rows := r.trial()
 			c.add(name, rows, r.number("peak_lock_memory_mib"))
 		}},
+	{"callers", chart{title: "Completed rate against callers, before and after", x: axis{label: "callers", log: true}, y: axis{label: "thousands of transactions a second"}},
+		func(c *chart, r row) {
+			workload, callers := r.trial()
+			when := map[string]string{"baseline": "before", "rowlock": "after"}[r["system"]]
+			c.add(workload+", "+when, callers, r.number("second_half_txn_per_s")/1000)
+		}},
 	{"failover", chart{title: "Bystanders while an owner is killed", x: axis{label: "seconds after the kill"}, y: axis{label: "ms to acquire", log: true}},
 		func(c *chart, r row) {
 			c.add("p99", r.number("begun_at_s"), r.number("p99_ms"))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"rowlock/internal/lab/echo"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/lab/proxy"
 )
 
 // run runs the bench command, and returns what it printed and the result that it saved.
@@ -67,6 +69,42 @@ func TestWorkloadsOnACluster(t *testing.T) {
 	}
 }
 
+// These say nothing of how well the cluster copes, which is for the benchmark to show.
+func TestRoughWorkloadsOnClustersOfTheirOwn(t *testing.T) {
+	const convoy = "convoy --rate 300 --one-in 10 --rows 20000 --no-day "
+	for args, want := range map[string]string{ // figures that must be above zero, and finite
+		"skewed --rate 300 --fault idle --private --rows 20000 --one-in 10": "stall_s waiters longest_call_us",
+		"skewed --callers 20 --fault cut --sharded --round-trip 2ms":        "stall_s txn_per_s elsewhere_percent",
+		"deep --rate 100 --fault pause --open 100":                          "stall_s pile",
+		"rough-night --rate 300 --rows 20000,10000 --one-in 10":             "stall_s waiters elsewhere_percent rows_settled",
+		convoy + "--waiting-call range --no-day=false":                      "waiters waiters_done_s no_waiters_during_p50_us",
+		convoy + "--obstacle idle --chain 2 --by-begin all --lull 200ms":    "waiters waiters_done_s",
+		convoy + "--obstacle paused --waiting-call keys --by-begin waiters": "waiters waiters_done_s",
+		convoy + "--obstacle shard --fault cut":                             "waiters waiter_p99_us stall_s",
+	} {
+		t.Run(args, func(t *testing.T) {
+			if !proxy.Supported {
+				t.Skip("the proxy works only on Linux")
+			}
+			out, result, err := run(t, bench.Rowlock(localtest.Binary(t)), args+" --nodes 4 --fault-at 1s --stall 1s --duration 2500ms --warmup 0 --seed 1")
+			if err != nil || !strings.Contains(out, "\nheadline: ") {
+				t.Fatalf("%v\n%s", err, out)
+			}
+			for name := range strings.FieldsSeq(want) {
+				if got, _ := result.Figure(name); got <= 0 || math.IsInf(float64(got), 0) {
+					t.Errorf("%s is %v\n%s", name, got, out)
+				}
+			}
+			if _, ok := result.Figure("yields_per_1000"); !ok {
+				t.Errorf("yields were not counted\n%s", out)
+			}
+			if p50, _ := result.Figure("bystander_p50_us"); float64(p50) < float64(result.Config.RoundTrip.Microseconds()) {
+				t.Errorf("a median of %v µs is less than the round trip", p50)
+			}
+		})
+	}
+}
+
 // impostor starts an echo, which locks nothing, and passes it off as a lock service.
 func impostor(t *testing.T) bench.Starter {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -90,8 +128,16 @@ func TestAServerThatLocksNothingIsCaught(t *testing.T) {
 		"rings --rate 0":      "had 0 victims",
 		"day --rate 1 --nope": "unknown flag",
 		"day --generator 2/2": "from 0 to N-1",
+
+		"skewed --callers 200": "exclusion was broken",
+		"deep --callers 200":   "exclusion was broken",
+		"rough-night --fault= --callers 200 --tables 1 --rows 1000 --hold 20ms": "exclusion was broken",
+		"rough-night --duration 2s": "only an owner of rowlock",
+		"convoy --stall 1m":         "must outlast",
+		"convoy --rate 1000 --one-in 5 --rows 1000 --no-day --fault-at 1s --stall 2s --duration 3100ms": "before the obstacle was released",
 	} {
-		if out, _, err := run(t, start, args+" --duration 500ms --warmup 0 --seed 1"); err == nil || !strings.Contains(err.Error(), want) {
+		workload, own, _ := strings.Cut(args, " ")
+		if out, _, err := run(t, start, workload+" --duration 500ms --warmup 0 --seed 1 "+own); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s returned %v, want %q\n%s", args, err, want, out)
 		}
 	}

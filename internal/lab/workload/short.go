@@ -83,7 +83,7 @@ func (s Short) With(settlements ...Settlement) Workload {
 
 // Run implements Workload.
 func (s Short) Run(ctx context.Context, env *Env) {
-	g := &shortGenerator{Short: s, env: env, stream: env.stream(Bystander), tables: newZipf(int64(s.Tables), s.TableSkew), keys: newZipf(DaytimeKeys, s.KeySkew)}
+	g := s.newGenerator(env)
 	var waiters sync.WaitGroup
 	defer waiters.Wait()
 	run := func(own context.Context, n uint64, due clock.Time) {
@@ -108,6 +108,10 @@ type shortGenerator struct {
 	env          *Env
 	stream       uint64
 	tables, keys zipf
+}
+
+func (s Short) newGenerator(env *Env) *shortGenerator {
+	return &shortGenerator{s, env, env.stream(Bystander), newZipf(int64(s.Tables), s.TableSkew), newZipf(DaytimeKeys, s.KeySkew)}
 }
 
 type call struct {

@@ -154,6 +154,12 @@ var Suites = []Suite{
 	{"rows", slices.Concat(
 		series("coarsened", "rowlock", "bulk --nodes 1 --rows", "peak_lock_memory_mib server_rss_growth_mib", 1000, 10_000, 100_000, 1e6, 8e6, 100e6),
 		series("exact", "rowlock", "bulk --nodes 1 --budget 8000000 --rows", "peak_lock_memory_mib server_rss_growth_mib", 1000, 10_000, 100_000, 1e6, 8e6)), nil},
+	callersSuite(),
+	{"rough-night", []trial{
+		{name: "night", systems: "rowlock baseline", args: "night --no-day", shown: "bystander_p99_us worst_second_p99_us yields_per_1000 failed"},
+		{name: "rough-night", systems: "rowlock baseline", args: "rough-night",
+			shown: "elsewhere_p99_us elsewhere_worst_second_p99_us elsewhere_failed elsewhere_percent bystander_p99_us worst_second_p99_us stall_s yields_per_1000 failed"},
+	}, nil},
 }
 
 // Standard is how many of Suites run when none is named.
@@ -165,6 +171,24 @@ func series(name, systems, args, shown string, values ...int) (trials []trial) {
 		trials = append(trials, trial{name: fmt.Sprint(name, "-", v), systems: systems, args: fmt.Sprint(args, " ", v), shown: shown})
 	}
 	return trials
+}
+
+// callersSuite adds callers to traffic that can jam. The rate must never fall a fifth below its best so far.
+// It is taken over the second half of a run, since a jam takes time to form.
+func callersSuite() Suite {
+	const rate = "/rowlock/second_half_txn_per_s"
+	s := Suite{Name: "callers"}
+	for _, workload := range []string{"skewed", "deep"} {
+		trials := series(workload, "rowlock baseline", workload+" --callers", "second_half_txn_per_s txn_per_s longest_call_us failed",
+			100, 300, 1000, 3000, 10_000, 100_000)
+		fewer := trials[0].name + rate
+		for _, t := range trials[1:] {
+			s.targets = append(s.targets, target{what: t.name + ": txn/s over the best with fewer callers", figure: t.name + rate, over: fewer, atLeast: 0.8})
+			fewer += " " + t.name + rate
+		}
+		s.trials = append(s.trials, trials...)
+	}
+	return s
 }
 
 // shardedSuite finds where sharding a table starts to pay. Its keys are drawn evenly, since no sharding helps a hot key.
