@@ -34,6 +34,7 @@ func Run(ctx context.Context, c Config, start Starter) (*Result, error) {
 	for c.Seed == 0 {
 		c.Seed = uint64(rand.Uint32())
 	}
+	c = c.withCluster()
 	sys, err := startPinned(ctx, c, start)
 	if err != nil {
 		return nil, err
@@ -62,6 +63,8 @@ func Run(ctx context.Context, c Config, start Starter) (*Result, error) {
 	run := r.traffic
 	if c.Workload == "bulk" {
 		run = r.bulk
+	} else if c.Workload == "large-step" {
+		run = r.largeStep
 	}
 	result, err := run(ctx)
 	if err == nil {

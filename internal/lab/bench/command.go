@@ -162,6 +162,11 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Stagger, "stagger", c.Stagger, "a ring closes up to this long after its other waits; 0 forms it all at once")
 	f.Float64Var(&c.Transfers, "transfers", c.Transfers, "bank transfers a second")
 	f.IntVar(&c.Accounts, "accounts", c.Accounts, "accounts that transfers draw from")
+
+	if c.Workload == "large-step" {
+		f.StringVar(&c.Case, "case", c.Case, fmt.Sprint("the large request: one of ", stepCaseNames()))
+		f.Float64Var(&c.Scale, "scale", c.Scale, "multiply the case's holders, calls, keys and clients by this")
+	}
 }
 
 func (c *Config) roughFlags(f *pflag.FlagSet, pattern workload.Pattern) {

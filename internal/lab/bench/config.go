@@ -74,6 +74,9 @@ type Config struct {
 	Chain       int           `json:"chain,omitempty"`
 	WaitingCall string        `json:"waiting_call,omitempty"`
 	Lull        time.Duration `json:"lull_ns,omitempty"`
+
+	Case  string  `json:"case,omitempty"`
+	Scale float64 `json:"scale,omitempty"`
 }
 
 // A preset is a named workload: a kind of short transaction, and defaults for the flags.
@@ -111,6 +114,10 @@ var presets = []preset{
 		"elsewhere_p99_us", day, func(c *Config) {
 			c.Rows, c.Inside, c.OneIn, c.NoDay = []int64{8_000_000, 3_000_000}, 0, 1000, true
 			c.AnyOrder, c.ByBegin, c.Fault = true, beginNone, killOwner
+		}},
+	{"large-step", "How long unrelated calls wait beside one very large request", "longest_wait_us", workload.Short{Tables: 1},
+		func(c *Config) {
+			c.Case, c.Scale, c.Nodes, c.Clients, c.Duration = stepCases[0].name, 1, 1, 2, 5*time.Second
 		}},
 }
 
@@ -168,6 +175,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("--shape must be one of %v", workload.Shapes)
 	case len(c.Rows) > 0 && slices.Min(c.Rows) < 1 || c.Workload == "bulk" && len(c.Rows) != 1:
 		return errors.New("--rows must be positive, and one number for bulk")
+	case c.Workload == "large-step" && (!slices.Contains(stepCaseNames(), c.Case) || c.Scale <= 0 || c.Of > 1):
+		return fmt.Errorf("large-step needs one generator, a positive --scale, and a --case of %v", stepCaseNames())
 	case c.Herd > 0 && len(c.Rows) > 0:
 		return errors.New("--herd and --rows want the same keys: give one")
 	case c.Generator < 0 || c.Generator >= c.Of:

@@ -53,6 +53,8 @@ func (r *Result) Figures() []Figure {
 	var fs figures
 	if r.Bulk != nil {
 		r.bulkFigures(&fs)
+	} else if r.LargeStep != nil {
+		r.largeStepFigures(&fs)
 	} else {
 		r.shortFigures(&fs)
 		if len(r.Ticks) > 0 {

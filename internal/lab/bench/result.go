@@ -32,6 +32,8 @@ type Result struct {
 	Stall *Stall  `json:"stall,omitempty"`
 	Bulk  *Bulk   `json:"bulk,omitempty"`
 	Day   *Result `json:"day,omitempty"` // the same without settlements; of a convoy, the same without waiters
+
+	LargeStep *LargeStep `json:"large_step,omitempty"`
 }
 
 // Violations describes the promises that the system broke.
@@ -54,6 +56,9 @@ func (r *Result) Violations() (all []string) {
 		all = append(all, "the stall did not go as planned: "+r.Stall.Failure)
 	} else if first := r.tally(workload.Waiter).FirstAcquired; r.Config.holdsObstacle() && first > 0 && first < r.Stall.End {
 		all = append(all, fmt.Sprintf("a waiter was granted its rows %v before the obstacle was released", r.Stall.End-first))
+	}
+	if r.LargeStep != nil && r.LargeStep.Aborted > 0 {
+		all = append(all, fmt.Sprintf("%d transactions were aborted, and nothing had failed where they held locks", r.LargeStep.Aborted))
 	}
 	if r.Day != nil {
 		all = append(all, r.Day.Violations()...)
