@@ -126,7 +126,7 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 	switch {
 	case reply.Status == wire.Status_WITHDRAWN:
 		r.remove()
-		r.stake.setEntries(reply.Retained)
+		r.stake.updateEntries(r.reserve.table, reply.Retained)
 		if c != nil {
 			h.cutShort(c, ErrWithdrawn)
 		}

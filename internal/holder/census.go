@@ -139,7 +139,7 @@ func (h *Holder) nextQuestion(c *Call) {
 
 func (h *Holder) counted(r *request, reply *wire.Reply) {
 	c, n, shard := r.call, r.call.census, int(r.stake.shard.number)
-	r.stake.setEntries(reply.Retained)
+	r.stake.updateEntries(c.table, reply.Retained)
 	if entries := r.stake.entries[c.table]; shard != n.shard {
 		n.shard, n.entries, n.total = shard, entries, n.total+entries
 	} else if entries != n.entries {

@@ -275,7 +275,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	}
 	if r.Kind == wire.Kind_WELCOME || r.Kind == wire.Kind_SERVING {
 		// Before the lease is read: it does not cover the shards that have just left.
-		h.unbindMissing(l, r.Serving)
+		h.unbindLeavers(l, r)
 	}
 	h.extendTrust(l, r)
 	switch r.Kind {

@@ -162,6 +162,8 @@ func (h *Holder) sendRequest(r *request) {
 		if c.table.IsSharded() {
 			r.fillInSums(out)
 		}
+	} else if r.op == wire.Op_WITHDRAW {
+		out.Table = uint64(r.reserve.table)
 	} else if r.op == wire.Op_SCOUT {
 		r.scout.fillIn(out, h.now)
 		h.weigh(t, out)

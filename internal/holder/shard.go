@@ -17,6 +17,7 @@ type shard struct {
 	origin uint64
 	link   *Link // the owner of that epoch, or nil
 	bound  bool  // link has announced the epoch on its present connection
+	place  int   // in link.shards, if so
 
 	trusted   clock.Time // what earlier connections promised
 	leased    clock.Time // and how far they renewed the client's lease
@@ -175,8 +176,26 @@ func (h *Holder) unbind(s *shard) {
 	if s.bound {
 		h.noteDown(s)
 		s.trusted, s.leased, s.bound = s.trustedUntil(), s.leasedUntil(), false
-		s.link.shards = slices.DeleteFunc(s.link.shards, func(o *shard) bool { return o == s })
+		shards, last := s.link.shards, len(s.link.shards)-1
+		shards[s.place], shards[last].place = shards[last], s.place
+		s.link.shards = shards[:last]
 		s.link.window.forget(s)
+	}
+}
+
+// unbindLeavers unbinds the shards that an announcement says have left l, or have begun another epoch there.
+func (h *Holder) unbindLeavers(l *Link, r *wire.Reply) {
+	if !r.OnlyChanges {
+		h.unbindMissing(l, r.Serving)
+		return
+	}
+	for _, a := range r.Serving {
+		if int(a.Shard) >= len(h.shards) {
+			continue
+		}
+		if s := &h.shards[a.Shard]; s.link == l && s.epoch != a.Epoch {
+			h.unbind(s)
+		}
 	}
 }
 
@@ -194,7 +213,7 @@ func (h *Holder) unbindMissing(l *Link, served []*wire.Served) {
 
 func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 	for _, a := range served {
-		if int(a.Shard) >= len(h.shards) {
+		if int(a.Shard) >= len(h.shards) || a.Epoch == 0 {
 			continue
 		}
 		// A node that goes by two addresses has fenced the older connection.
@@ -229,7 +248,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 		h.startAfresh(s)
 	}
 	s.epoch, s.origin, s.link, s.bound = a.Epoch, a.Origin, l, true
-	l.shards = append(l.shards, s)
+	s.place, l.shards = len(l.shards), append(l.shards, s)
 	if s.resent = 0; h.resendAll(s) {
 		l.renewed = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply

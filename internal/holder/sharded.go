@@ -89,8 +89,18 @@ func (st *stake) noteEntries(table keyspace.Table, entries int) (total int) {
 	return total
 }
 
+// updateEntries takes in an answer about one table. It has no figure if the owner has no record of the transaction.
+func (st *stake) updateEntries(table keyspace.Table, retained []*wire.Retained) {
+	delete(st.entries, table)
+	st.addEntries(retained)
+}
+
 func (st *stake) setEntries(retained []*wire.Retained) {
 	clear(st.entries)
+	st.addEntries(retained)
+}
+
+func (st *stake) addEntries(retained []*wire.Retained) {
 	for _, r := range retained {
 		if table := keyspace.Table(r.Table); table.IsSharded() {
 			st.noteEntries(table, int(r.Entries))

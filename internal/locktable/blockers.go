@@ -13,8 +13,10 @@ type Listing struct {
 
 	table       *table // the one that it is in, if any
 	pass        pass
-	mode, claim int // the next to look at
-	patience    int // for how many more holders ofWaiters may meet
+	mode, claim int    // the next to look at
+	search      search // for the holders of that one
+	call        int    // the next to look at, of the fork that it is at
+	patience    int    // for how many more holders ofWaiters may meet
 	keys        []keyspace.Key
 }
 
@@ -48,24 +50,24 @@ func (l *Listing) Step(yield func(*Txn)) {
 		}
 	}
 	l.tables, l.forks = min(l.tables, len(s.contended)), min(l.forks, len(s.forks))
-	effort := listingEffort
-	for effort > 0 && l.tables > 0 {
-		effort -= l.next(s.contended[l.tables-1].value, once)
+	left := listingEffort
+	for left > 0 && l.tables > 0 {
+		left -= l.next(s.contended[l.tables-1].value, once)
 	}
-	for ; effort > 0 && l.forks > 0; l.forks-- {
+	for ; left > 0 && l.forks > 0; left -= 4 {
 		t := s.forks[l.forks-1].value
-		for _, c := range t.calls {
-			if effort -= 4; c.followers.first() != nil {
-				once(t)
-			}
+		if l.call >= len(t.calls) {
+			l.forks, l.call = l.forks-1, 0
+		} else if l.call++; t.calls[l.call-1].followers.first() != nil {
+			once(t)
 		}
 	}
 }
 
-func (l *Listing) begin(p pass) { l.pass, l.mode, l.claim = p, 0, 0 }
+func (l *Listing) begin(p pass) { l.pass, l.mode, l.claim, l.search = p, 0, 0, search{} }
 
 // next looks at one claim of tb, or moves on, and returns the effort.
-func (l *Listing) next(tb *table, yield func(*Txn)) (effort int) {
+func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 	if l.table != tb {
 		l.table, l.patience = tb, tb.held.size()
 		if l.begin(ofWaiters); tb.wanted.size() > tb.held.size() {
@@ -82,8 +84,11 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (effort int) {
 		l.begin(amongRanges)
 	case l.claim < len(claims):
 		c := claims[l.claim]
-		if l.claim++; c != nil && c.holding != nil {
-			return l.look(c, yield)
+		if c != nil && c.holding != nil && l.pass == ofWaiters {
+			return l.findHolders(c, yield)
+		}
+		if l.claim, l.search = l.claim+1, (search{}); c != nil && c.holding != nil {
+			return l.lookForWaiters(c, yield)
 		}
 	case l.mode == 0:
 		l.mode, l.claim = 1, 0
@@ -95,22 +100,31 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (effort int) {
 	return 1
 }
 
-func (l *Listing) look(c *claim, yield func(*Txn)) (effort int) {
-	p := piece{keys: c.keys, span: c.span, mode: c.mode, kind: c.kind}
-	switch {
-	case l.pass == ofWaiters:
-		l.table.held.conflicts(&p, others(c.holding), func(held *claim, _ keyspace.Range) step {
-			l.patience, effort = l.patience-1, effort+2
+// findHolders goes on with the search for those who hold what a claim wants.
+func (l *Listing) findHolders(wanted *claim, yield func(*Txn)) (spent int) {
+	slice := effort(l.shard.slice())
+	left, need := slice, []piece{{keys: wanted.keys, span: wanted.span, mode: wanted.mode, kind: wanted.kind}}
+	over := l.search.run(&l.table.held, need, &left, func(held *claim, _ keyspace.Range) {
+		if held.holding != wanted.holding {
+			l.patience--
 			yield(held.holding.txn)
-			return next
-		})
-	case (c.kind != exactKeys) != (l.pass == amongRanges) || c.holding.txn.listed == l.mark:
-		return 2
-	default:
-		l.keys = sorted(c.appendKeys(l.keys[:0]))
-		if p.keys = l.keys; !l.table.wanted.conflicts(&p, others(c.holding), func(*claim, keyspace.Range) step { return stop }) {
-			yield(c.holding.txn)
 		}
+	})
+	if over {
+		l.claim, l.search = l.claim+1, search{}
 	}
-	return effort + 8 + 6*len(p.keys)
+	return 8 + 4*int(slice-left)
+}
+
+// lookForWaiters yields the transaction of a held claim if anyone wants what that has.
+func (l *Listing) lookForWaiters(c *claim, yield func(*Txn)) (spent int) {
+	if (c.kind != exactKeys) != (l.pass == amongRanges) || c.holding.txn.listed == l.mark {
+		return 2
+	}
+	l.keys = sorted(c.appendKeys(l.keys[:0]))
+	p := piece{keys: l.keys, span: c.span, mode: c.mode, kind: c.kind}
+	if !l.table.wanted.conflicts(&p, others(c.holding), func(*claim, keyspace.Range) step { return stop }) {
+		yield(c.holding.txn)
+	}
+	return 8 + 6*len(p.keys)
 }

@@ -65,8 +65,8 @@
 //
 // # No cycle is hidden
 //
-// [Shard.Edges] reads a call's blockers off the held claims, so it misses no holder however late it came. A call with
+// A [Walk] reads a call's blockers off the held claims, so it misses no holder however late it came. A call with
 // no such edge is parked on an earlier call. Ages fall along that chain, so it ends, at a call that has such edges,
-// and Edges reports those as soft. If they lead back to the call's own transaction, the cycle is one of queue order
+// and the walk reports those as soft. If they lead back to the call's own transaction, the cycle is one of queue order
 // alone, and the call passes.
 package locktable

@@ -180,31 +180,39 @@ func (t *keyHash) meet(claims []*claim, p *piece, f filter, visit visitor) bool 
 	if !t.overlaps(p.span) {
 		return true
 	}
-	offer := func(b bucket, r keyspace.Range) bool {
-		c := claims[b.id]
-		if !f.passes(c) {
-			return true
-		}
-		k := c.key(int(b.at - 1))
-		return !r.Contains(k) || visit(c, only(k)) != stop
-	}
 	if p.kind == exactKeys {
 		for _, k := range p.keys {
 			word, _ := wordOf(k)
 			seg, at := t.find(word)
-			if b := t.segments[seg].buckets[at]; b.at != 0 && !offer(b, only(k)) {
+			if b := t.segments[seg].buckets[at]; b.at != 0 && !b.meet(claims, only(k), f, visit) {
 				return false
 			}
 		}
 		return true
 	}
-	lo, hi := head(p.span.Lo), head(p.span.Hi)
 	for _, seg := range t.segments {
-		for _, b := range seg.buckets {
-			if (b.word-lo <= hi-lo && b.at != 0 || b.long) && !offer(b, p.span) {
-				return false
-			}
+		if !seg.meetRange(claims, p.span, f, visit) {
+			return false
 		}
 	}
 	return true
+}
+
+func (seg *segment) meetRange(claims []*claim, r keyspace.Range, f filter, visit visitor) bool {
+	lo, hi := head(r.Lo), head(r.Hi)
+	for _, b := range seg.buckets {
+		if (b.word-lo <= hi-lo && b.at != 0 || b.long) && !b.meet(claims, r, f, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+func (b bucket) meet(claims []*claim, r keyspace.Range, f filter, visit visitor) bool {
+	c := claims[b.id]
+	if !f.passes(c) {
+		return true
+	}
+	k := c.key(int(b.at - 1))
+	return !r.Contains(k) || visit(c, only(k)) != stop
 }

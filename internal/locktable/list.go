@@ -1,7 +1,5 @@
 package locktable
 
-import "slices"
-
 // A link is a call's place in a line. A waiting call stands in exactly one.
 type link struct {
 	prev, next *link
@@ -92,13 +90,6 @@ func pop[S ~[]T, T any](s S) S {
 		return append(S(nil), s[:n]...)
 	}
 	return s[:n]
-}
-
-// without removes v from s and keeps the order.
-func without[T comparable](s []T, v T) []T {
-	i := slices.Index(s, v)
-	copy(s[i:], s[i+1:])
-	return pop(s)
 }
 
 // emptied returns s with no elements, and lets go of its array unless that is small.

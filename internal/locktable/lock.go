@@ -100,7 +100,8 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	if r.More || continues {
 		if !continues {
 			c = &call{ask: a, id: r.ID, holding: h}
-			c.keys, t.calls = nil, append(t.calls, c)
+			c.keys = nil
+			t.addCall(c)
 		}
 		if res := s.stage(c, r.Keys); res.Status != Staged || r.More {
 			return res

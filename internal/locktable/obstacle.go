@@ -118,7 +118,7 @@ func (c *call) findCallAhead(need []piece, o *obstacle) {
 }
 
 // holdsUp reports whether w waits for the transaction of c anyway, so that queueing behind w would close a cycle.
-// It looks only a few calls ahead; Edges finds the longer cycles.
+// It looks only a few calls ahead; a Walk finds the longer cycles.
 func (c *call) holdsUp(w *call) bool {
 	h := c.holding
 	if len(h.claims) == 0 && len(h.txn.calls) == 0 {

@@ -86,6 +86,7 @@ func newWorld(t *rapid.T, keys, budget int) *world {
 		w.table = keyspace.Sharded(7)
 	}
 	w.config = Config{Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return w.limits }, Done: w.done, Seed: w.dice}
+	w.config.Slice = w.number(4) // 0 is the usual one, which nothing here fills
 	w.shard = NewShard(w.config)
 	if w.oneIn(3) {
 		w.shard.crowd = w.number(3) // so that a handful of calls make one

@@ -202,6 +202,9 @@ func (s *Shard) confine(h *holding, p *piece, age uint64) {
 
 // replan wakes the waiting calls of a holding that has changed.
 func (s *Shard) replan(h *holding) {
+	if h.txn.ending {
+		return // they are all about to be withdrawn
+	}
 	for _, c := range h.txn.calls {
 		if c.holding == h {
 			s.outdate(c)
@@ -212,7 +215,7 @@ func (s *Shard) replan(h *holding) {
 // replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
 // Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
 func (s *Shard) replanAfterGain(h *holding) {
-	if h.txn.waiting == 0 {
+	if h.txn.waiting == 0 || h.txn.ending {
 		return
 	}
 	room := s.config.Limits(h.table.id).Budget - h.tally.counted()
@@ -261,7 +264,7 @@ func (s *Shard) withdraw(c *call) {
 		}
 	}
 	s.resize(c, 0, 0)
-	h.txn.calls = without(h.txn.calls, c)
+	h.txn.removeCall(c)
 	c.holding, c.behind = nil, nil
 }
 
@@ -270,7 +273,7 @@ func (s *Shard) enqueue(c *call) {
 	h := c.holding
 	c.age = s.tick()
 	s.youngest = c.age
-	h.txn.calls = append(h.txn.calls, c)
+	h.txn.addCall(c)
 	if h.txn.waiting++; h.txn.waiting > 1 {
 		s.forks.add(h.txn, &h.txn.forkSlot)
 	}

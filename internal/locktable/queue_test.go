@@ -117,7 +117,7 @@ func TestWideningWakesNobodyInside(t *testing.T) {
 	waiter := r.open(Waiting, keyspace.Int(-1), keyspace.Int(5))
 	var stamps []uint32
 	for i := range int64(3) {
-		r.Edges(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+		r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
 		r.want(Granted, r.lock(settlement, keyspace.Exclusive, ascending(keys, 100*(i+1))...))
 		if r.nextDue() != nil {
 			t.Fatal("a call was woken")
@@ -141,7 +141,7 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 			}
 			txn, from := txns[r.rand.IntN(len(txns))], r.rand.Int64N(100_000)
 			res := r.lock(txn, keyspace.Mode(1+i%2), ascending(make([]keyspace.Key, 1+r.rand.IntN(80)), from)...)
-			r.Edges(txn, func(e Edge) { fmt.Fprintln(&log, e.Blocker.Data, e.Keys) })
+			r.edgesOfEachCall(txn, func(e Edge) { fmt.Fprintln(&log, e.Blocker.Data, e.Keys) })
 			if i%50 == 0 {
 				r.blockers(func(t *Txn) { fmt.Fprintln(&log, t.Data) })
 			}

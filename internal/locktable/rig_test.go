@@ -93,6 +93,22 @@ func liveHeap() int64 {
 	return int64(m.HeapAlloc)
 }
 
+// edges takes a whole Walk.
+func (s *Shard) edges(t *Txn, w Walk, yield func(Edge)) {
+	for !w.Done() {
+		for _, e := range w.Step(t, nil) {
+			yield(e)
+		}
+	}
+}
+
+// edgesOfEachCall yields a holder for every call that it blocks.
+func (s *Shard) edgesOfEachCall(t *Txn, yield func(Edge)) {
+	for _, c := range t.calls {
+		s.edges(t, Walk{Call: c.id}, yield)
+	}
+}
+
 func (s *Shard) blockers(yield func(*Txn)) {
 	for l := s.ListBlockers(); !l.Done(); {
 		l.Step(yield)

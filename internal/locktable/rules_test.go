@@ -3,6 +3,7 @@
 package locktable
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -173,7 +174,7 @@ func (w *world) edges() map[sighting]Edge {
 	for {
 		edges := map[sighting]Edge{}
 		for _, t := range w.txns {
-			w.shard.Edges(t.real, func(e Edge) {
+			w.shard.edgesOfEachCall(t.real, func(e Edge) {
 				s := sighting{e.Call, e.Blocker.Data.(*mtxn)}
 				if _, twice := edges[s]; twice || s.blocker == t {
 					w.Fatalf("edge %+v is repeated, or leads to its own transaction", e)
@@ -195,6 +196,7 @@ func (w *world) edges() map[sighting]Edge {
 func (w *world) checkEdges() {
 	edges, blockers := w.edges(), map[*mtxn]int{}
 	w.shard.blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
+	w.checkPairs(edges)
 	inTheWay := map[*mtxn]bool{}
 	for i, c := range slices.Concat(w.waiting, w.scouts) {
 		need, found, scout := w.verdict(c).need, false, i >= len(w.waiting)
@@ -235,5 +237,35 @@ func (w *world) checkStamp(s sighting, hard bool, stamp uint32) {
 	}
 	if w.lapsed[s] = seen && !hard; hard {
 		w.stamps[s] = stamp
+	}
+}
+
+func without[T comparable](s []T, v T) []T {
+	return slices.DeleteFunc(s, func(o T) bool { return o == v })
+}
+
+// checkPairs: a walk over all the calls of a transaction has one hard edge to each of its blockers, and every soft edge.
+func (w *world) checkPairs(edges map[sighting]Edge) {
+	for _, t := range w.txns {
+		got, want := map[sighting]int{}, map[sighting]int{}
+		pair := func(e Edge) sighting {
+			if e.Soft {
+				return sighting{e.Call, e.Blocker.Data.(*mtxn)}
+			}
+			return sighting{0, e.Blocker.Data.(*mtxn)}
+		}
+		for _, e := range edges {
+			if t.real.call(e.Call) != nil {
+				want[pair(e)] = 1
+			}
+		}
+		w.shard.edges(t.real, Walk{}, func(e Edge) {
+			if got[pair(e)]++; e != edges[sighting{e.Call, e.Blocker.Data.(*mtxn)}] {
+				w.Fatalf("a walk over that call alone did not find %+v", e)
+			}
+		})
+		if !maps.Equal(got, want) {
+			w.Fatalf("txn %d has the edges %v, want %v", t.name, got, want)
+		}
 	}
 }

@@ -186,7 +186,7 @@ func (s *script) show() {
 func (s *script) edges() {
 	for _, a := range s.actors {
 		var lines []string
-		s.Edges(a.Txn, func(e Edge) {
+		s.edgesOfEachCall(a.Txn, func(e Edge) {
 			how := map[bool]string{false: "waits for", true: "queues for"}[e.Soft]
 			lines = append(lines, fmt.Sprintf("%s%d %s %s at %v", a.name, e.Call, how, nameOf(e.Blocker), e.Keys))
 		})

@@ -1,7 +1,9 @@
 package locktable
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync"
 
 	"rowlock/internal/keyspace"
@@ -19,6 +21,7 @@ type Config struct {
 	Memory *Memory
 	Limits func(keyspace.Table) Limits
 	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
+	Slice  int    // unless 0, in place of DefaultSlice
 	// Done is told, from Work or MakeWay, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
 }
@@ -56,19 +59,21 @@ type Shard struct {
 type Txn struct {
 	Data any // the owner's
 
-	shard    *Shard
-	holdings []*holding
-	byTable  map[keyspace.Table]*holding // only if there are many
-	calls    []*call
-	entries  int // held and asked for, in all tables: its size, when memory is short
-	locked   int64
-	seen     uint64 // the last search that reported it
-	listed   uint64 // the last Listing that did
-	waiting  int32
-	shed     uint32 // how often it has let go of locks
-	slot     slot
-	forkSlot slot
-	forked   bool
+	shard     *Shard
+	holdings  []*holding
+	byTable   map[keyspace.Table]*holding // only if there are many
+	calls     []*call                     // by id
+	entries   int                         // held and asked for, in all tables: its size, when memory is short
+	locked    int64
+	seen      uint64 // the last Walk that reported a hard edge to it
+	seenAhead uint64 // the last that reported a soft one
+	listed    uint64 // the last Listing that found it
+	waiting   int32
+	shed      uint32 // how often it has let go of locks
+	slot      slot
+	forkSlot  slot
+	forked    bool
+	ending    bool // see Dismantle
 }
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}
@@ -95,13 +100,32 @@ func (s *Shard) Begin() *Txn {
 	return t
 }
 
+// DefaultSlice is how many claims or calls a Walk, or Dismantle, looks at in one step. That takes some tens of microseconds.
+const DefaultSlice = 256
+
+func (s *Shard) slice() int { return cmp.Or(s.config.Slice, DefaultSlice) }
+
+// findCall returns where the call with that id is among those of t, or would be.
+func (t *Txn) findCall(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(t.calls, id, func(c *call, id uint64) int { return cmp.Compare(c.id, id) })
+}
+
 func (t *Txn) call(id uint64) *call {
-	for _, c := range t.calls {
-		if c.id == id {
-			return c
-		}
+	if i, found := t.findCall(id); found {
+		return t.calls[i]
 	}
 	return nil
+}
+
+func (t *Txn) addCall(c *call) {
+	i, _ := t.findCall(c.id)
+	t.calls = slices.Insert(t.calls, i, c)
+}
+
+func (t *Txn) removeCall(c *call) {
+	i, _ := t.findCall(c.id)
+	copy(t.calls[i:], t.calls[i+1:])
+	t.calls = pop(t.calls)
 }
 
 // Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.
@@ -130,6 +154,33 @@ func (s *Shard) Rollback(t *Txn, level uint32) {
 		}
 	}
 	s.reconcile()
+}
+
+// Dismantle takes one slice of its calls and locks from a transaction that is too large to release in one step,
+// and reports whether it still is. Once it has reported that, t must only be dismantled further or released.
+// withdrawn is told of each call that it ends.
+func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
+	if !t.ending && t.entries+len(t.calls)+len(t.holdings) <= s.slice() {
+		return false
+	}
+	t.ending = true
+	for n := s.slice(); n > 0 && len(t.holdings) > 0; n-- {
+		switch h := t.holdings[len(t.holdings)-1]; {
+		case len(t.calls) > 0:
+			c := t.calls[len(t.calls)-1]
+			s.withdraw(c)
+			withdrawn(c.id)
+		case len(h.claims) > 0:
+			s.letGo(h, h.claims[len(h.claims)-1].value)
+			t.shed++
+		default:
+			delete(t.byTable, h.table.id)
+			t.holdings = pop(t.holdings)
+			s.freeHolding(h)
+		}
+	}
+	s.reconcile()
+	return len(t.holdings) > 0
 }
 
 // Release ends t and withdraws its calls. From then on nothing of it blocks anyone; Work frees its memory.

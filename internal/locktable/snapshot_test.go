@@ -43,7 +43,7 @@ func FuzzImport(f *testing.F) {
 			r.Shard = s
 			for _, txn := range txns {
 				r.drain()
-				r.Edges(txn, func(Edge) {})
+				r.edgesOfEachCall(txn, func(Edge) {})
 				r.Rollback(txn, 0)
 				r.finish(txn)
 			}

@@ -63,7 +63,7 @@ type Block struct {
 // shownConflicts bounds the search for a call's blockers: a range may meet every key of a table.
 const shownConflicts = 16
 
-// Blocks appends to buf why a call waits, for at most so many blockers. Unlike Edges it never lets a call pass.
+// Blocks appends to buf why a call waits, for at most so many blockers. Unlike a Walk it never lets a call pass.
 // It finds nothing for a call that is about to be granted.
 func (t *Txn) Blocks(buf []Block, call uint64, most int) []Block {
 	c := t.call(call)

@@ -49,7 +49,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	switch r.Op {
 	case wire.Op_COUNT:
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
-		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys)), retained(rec)
+		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys)), retainedIn(rec, req.Table)
 		o.send(l, reply)
 	case wire.Op_LOCK_AVAILABLE:
 		if r.Total > 0 {
@@ -134,7 +134,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.send(l, o.outcome(rec, req.ID, req.Table, result))
 		return
 	}
-	rec.waiting = append(rec.waiting, waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
+	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
 	rec.shard.waiting++
 	rec.branched = false
 	if !req.Scout {
@@ -144,17 +144,17 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	o.stand(rec, &rec.waiting[len(rec.waiting)-1], r)
+	o.stand(rec, w, r)
 }
 
 // stand seeks the cycles of a call that waits, also when it is asked again: while its link was down it could not be chosen,
 // so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
 func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
-	if rec.weigh(w, r); r.Op == wire.Op_SCOUT {
+	if rec.weigh(r); r.Op == wire.Op_SCOUT {
 		o.postScout(rec, w)
 	}
 	if r.Holds {
-		o.breakPairs(rec)
+		o.breakPairs(rec, &locktable.Walk{})
 	}
 	if !r.Alone {
 		o.newWaits = append(o.newWaits, newWait{rec, r.Id, o.now})
@@ -227,7 +227,7 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 		switch r.Op {
 		case wire.Op_WITHDRAW:
 			o.withdraw(rec, r.Id)
-			reply.Retained = retained(rec)
+			reply.Retained = retainedIn(rec, keyspace.Table(r.Table))
 		case wire.Op_ROLLBACK:
 			// Done again after later calls, it would free their locks too.
 			if r.Id > rec.lastID {
@@ -237,6 +237,14 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 		}
 	}
 	o.send(l, reply)
+}
+
+// retainedIn says what rec has in a table, if that is sharded: only then does its client keep count.
+func retainedIn(rec *record, table keyspace.Table) []*wire.Retained {
+	if !table.IsSharded() {
+		return nil
+	}
+	return []*wire.Retained{{Table: uint64(table), Entries: uint64(rec.locks.Entries(table))}}
 }
 
 func retained(rec *record) (tables []*wire.Retained) {

@@ -1,9 +1,6 @@
 package owner
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -32,6 +29,7 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
+	told       uint64        // how many changes of shards it has been told of
 	unanswered int           // requests since the last reply
 	queued     time.Duration // what the latest request spent in queues
 	behind     bool
@@ -50,6 +48,7 @@ type client struct {
 	way        clock.Floor // kept here, or a connection that began in a queue would take that for the usual
 	itsClock   clock.Reckoning
 	records    map[recordKey]*record
+	list       []*record // the same, in an order that a replay repeats
 }
 
 func (o *Owner) client(id uint64) *client {
@@ -80,7 +79,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 
 	reply := o.newReply(wire.Kind_WELCOME)
 	reply.Cluster = &wire.Cluster{Id: o.config.Cluster, Shards: uint32(o.config.Shards)}
-	reply.Serving = o.served()
+	reply.Serving, l.told = o.served(), o.announcing.changes
 	if o.lapsed {
 		reply.Text = noLease
 	}
@@ -134,6 +133,9 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	if l == nil || l.closed {
 		return
 	}
+	if l.told != o.announcing.changes {
+		o.tellChanges(l)
+	}
 	r.Echo, r.Behind, l.unanswered = l.echo, l.behind, 0
 	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
 	if o.ignoresKill(l.client) {
@@ -143,35 +145,4 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 		r.QueuedNs = int64(l.refund)
 	}
 	l.conn.Send(r)
-}
-
-// reap frees the locks of clients whose lease has ended, and forgets those that have nothing here.
-func (o *Owner) reap() {
-	o.nextReap = o.now.Add(round)
-	o.roster = slices.DeleteFunc(o.roster, func(c *client) bool {
-		switch {
-		case len(c.records) == 0:
-		case o.now < c.expires:
-			o.nextReap = min(o.nextReap, c.expires)
-		default:
-			// Its waiting calls go too, and only a new connection makes it ask again.
-			o.refuse(c.link, "the client's lease ran out")
-			for _, rec := range c.sortedRecords() {
-				o.schedule(rec.shard)
-				o.release(rec)
-				o.counts.Reaped++
-			}
-		}
-		gone := c.link == nil && len(c.records) == 0
-		if gone {
-			delete(o.clients, c.id)
-		}
-		return gone
-	})
-}
-
-func (c *client) sortedRecords() []*record {
-	return slices.SortedFunc(maps.Values(c.records), func(a, b *record) int {
-		return cmp.Or(cmp.Compare(a.txn, b.txn), cmp.Compare(a.shard.number, b.shard.number))
-	})
 }

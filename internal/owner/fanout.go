@@ -47,17 +47,18 @@ func (o *Owner) giveWay() {
 	}
 }
 
-// ration returns the edges of rec that p is to cross now, and what pays for them.
-func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.Allowance) {
+// ration returns the edges of rec that p is to cross now, what pays for them, and whether p is to go on with the walk.
+func (o *Owner) ration(rec *record, walk *locktable.Walk, p *wire.Probe) (_ []locktable.Edge, _ *deadlock.Allowance, more bool) {
 	branches, follows := o.branching.Allows(o.now), o.following.Admits(p, o.now)
 	if origin := o.find(deadlock.IDOf(p.Origin), rec.shard); origin != nil && follows && (!branches || rec.wide) {
 		// That is a cycle. Once it is broken, another probe looks for the next.
 		if e, found := rec.locks.EdgeTo(origin.locks, 0); found {
-			return append(o.edges[:0], e), &o.following
+			return append(o.edges[:0], e), &o.following, false
 		}
 	}
+	before := *walk
 	if branches || !rec.wide && !rec.branched {
-		edges := o.edgesOf(rec)
+		edges := o.edgesOf(rec, walk)
 		if !branches || !follows {
 			var asked, excused uint64 // a call's edges come together
 			edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool {
@@ -69,15 +70,15 @@ func (o *Owner) ration(rec *record, p *wire.Probe) ([]locktable.Edge, *deadlock.
 				return e.Call == excused
 			})
 		}
-		if len(edges) == 0 || len(edges) == 1 && follows {
-			return edges, &o.following
-		} else if branches && (len(edges) > 1 || !p.Fresh) {
-			return edges, &o.branching
+		if walk.Done() && (len(edges) == 0 || len(edges) == 1 && follows) {
+			return edges, &o.following, false
+		} else if branches && (len(edges) > 1 || !p.Fresh || !walk.Done()) {
+			return edges, &o.branching, !walk.Done()
 		}
 	}
 	o.wantsSweep = true
-	o.postpone(rec, p)
-	return nil, nil
+	o.postpone(rec, before.Afresh(), p)
+	return nil, nil, false
 }
 
 // excuse lets a call pass those ahead of it without asking whether it is on a cycle. Most of a tangle is made of
@@ -98,6 +99,8 @@ type bookmark struct {
 	shard *shard
 }
 
+func (rec *record) bookmark() bookmark { return bookmark{rec.id(), rec.shard} }
+
 func (o *Owner) reopen(b bookmark) *record {
 	if rec := o.find(b.txn, b.shard); rec != nil && rec.shard == b.shard && o.serves(rec.shard) {
 		return rec
@@ -107,6 +110,7 @@ func (o *Owner) reopen(b bookmark) *record {
 
 type postponed struct {
 	waiter bookmark
+	walk   locktable.Walk // as far as the probe has got with its edges
 	probe  *wire.Probe
 }
 
@@ -123,23 +127,26 @@ func (q *postponedProbes) shortest() *[]postponed {
 	return nil
 }
 
-func (o *Owner) postpone(rec *record, p *wire.Probe) {
+func (o *Owner) postpone(rec *record, walk locktable.Walk, p *wire.Probe) {
 	if q := &o.postponed[min(int(p.Length), len(o.postponed)-1)]; !p.Fresh && len(*q) < maxPostponed {
-		*q = append(*q, postponed{bookmark{rec.id(), rec.shard}, p})
+		*q = append(*q, postponed{rec.bookmark(), walk, p})
 	}
 }
 
-// resume does as much of what had to wait its turn as is allowed.
+// resume does one slice of what had to wait its turn, if that is allowed.
 func (o *Owner) resume() {
-	for q := o.postponed.shortest(); q != nil && o.branching.Allows(o.now); q = o.postponed.shortest() {
+	effort := o.config.Slice
+	for q := o.postponed.shortest(); effort > 0 && q != nil && o.branching.Allows(o.now); q = o.postponed.shortest() {
+		effort -= 8
 		next := (*q)[0]
 		*q = (*q)[1:]
 		if rec := o.reopen(next.waiter); rec != nil {
-			o.search(rec, next.probe)
+			o.search(rec, &next.walk, next.probe)
 			o.work(rec.shard)
 		}
 	}
-	for ; len(o.unnudged) > 0 && o.rounds.Allows(o.now); o.unnudged = o.unnudged[1:] {
+	for effort = o.config.Slice; effort > 0 && len(o.unnudged) > 0 && o.rounds.Allows(o.now); o.unnudged = o.unnudged[1:] {
+		effort--
 		if rec := o.reopen(o.unnudged[0]); rec != nil {
 			o.nudge(rec, false, &o.rounds)
 		}

@@ -53,7 +53,7 @@ func (o *Owner) enforceKills() {
 			for _, rec := range records {
 				o.schedule(rec.shard)
 				o.gatherHerd(rec)
-				o.release(rec)
+				o.end(rec)
 			}
 		}
 	}

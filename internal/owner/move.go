@@ -21,6 +21,11 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 		return nil, fmt.Errorf("shard %d is not here", number)
 	}
 	o.stopServing(s)
+	for i := len(s.records) - 1; i >= 0; i-- {
+		if s.records[i].ending != nil {
+			o.release(s.records[i]) // the next owner would take what is left of it for the whole
+		}
+	}
 	txns, state := s.locks.Export()
 	snapshot := &wire.Snapshot{
 		Version: wire.Version, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin, LockTable: state,
@@ -83,7 +88,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
 	o.chargePicks(rec)
 	rec.began = o.now.Add(-time.Duration(saved.AgeNs))
 	for _, w := range saved.Waiting {
-		rec.waiting = append(rec.waiting, waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})
+		rec.addWaiting(waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})
 	}
 	s.waiting += len(rec.waiting)
 }

@@ -2,7 +2,7 @@
 // lock tables, and keeps the leases and epochs that make their answers safe to believe.
 //
 // It does no I/O and reads no clock. An event and the time go in, and replies come out through Conn.
-// One event is handled at a time.
+// One event is handled at a time, and none for long (see task).
 //
 // Three rules keep a client from believing in a lock that is gone:
 //
@@ -39,6 +39,8 @@ type Config struct {
 	IdleLimit time.Duration
 	// MaxTxns is how many transactions one client may have here, each counted once for each of its shards. 0 is the default.
 	MaxTxns int
+	// Slice is about how many claims, calls or clients one step of a task deals with. 0 is the default; the simulator narrows it.
+	Slice int
 }
 
 // An Owner is all the lock state of one node.
@@ -51,7 +53,6 @@ type Owner struct {
 	lapsed   bool
 
 	shards []*shard // by number; nil where the node has no state
-	busy   []*shard // those with deferred work
 	herds  []*shard // those that are letting one go
 	routes []*wire.Route
 
@@ -60,6 +61,11 @@ type Owner struct {
 	nextRound    clock.Time
 	nextReap     clock.Time
 	nextHerdStep clock.Time
+
+	tasks      []*task // in the order of their turns
+	announcing announcing
+	reaping    reaping
+	reading    reading
 
 	flow    flow
 	swamped swamped
@@ -97,7 +103,8 @@ const DefaultMaxTxns = 1_000_000
 // New returns an Owner with no lease and no shards.
 func New(config Config) *Owner {
 	config.MaxTxns = cmp.Or(config.MaxTxns, DefaultMaxTxns)
-	return &Owner{
+	config.Slice = cmp.Or(config.Slice, locktable.DefaultSlice)
+	o := &Owner{
 		config: config,
 		limits: func(keyspace.Table) locktable.Limits {
 			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
@@ -109,6 +116,9 @@ func New(config Config) *Owner {
 		clients:   map[uint64]*client{},
 		relay:     deadlock.NewRelay(config.Secret),
 	}
+	o.announcing.changed = make([]uint32, config.Shards)
+	o.announcing.slice, o.reaping.slice, o.reading.slice = o.announceSlice, o.reapSlice, o.readSlice
+	return o
 }
 
 // SetLimits changes the budgets and exact limits of tables.
@@ -123,7 +133,7 @@ func (o *Owner) SetLease(until, now clock.Time) {
 		for _, s := range o.shards {
 			o.schedule(s)
 		}
-		o.announce()
+		o.announceAll()
 	}
 }
 
@@ -177,35 +187,6 @@ func (o *Owner) Tick(now clock.Time) {
 	}
 }
 
-// Busy reports whether Work has something to do.
-func (o *Owner) Busy() bool { return len(o.busy) > 0 }
-
-// Work does one short slice of what was put off so as not to hold up other requests, such as a mass wake-up.
-func (o *Owner) Work(now clock.Time) {
-	o.begin(now)
-	if len(o.busy) > 0 {
-		s := o.busy[0]
-		o.busy, s.busy = o.busy[1:], false
-		o.work(s)
-	}
-}
-
-func (o *Owner) work(s *shard) {
-	if !o.serves(s) {
-		return
-	}
-	if o.letHerdGo(s); s.locks.Work() {
-		o.schedule(s)
-	}
-}
-
-func (o *Owner) schedule(s *shard) {
-	if s != nil && !s.busy {
-		s.busy = true
-		o.busy = append(o.busy, s)
-	}
-}
-
 // Receive handles one request.
 func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 	if o.begin(now); l.closed {
@@ -245,17 +226,18 @@ const mostUnanswered = 64
 
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	rec := l.client.records[recordKey{r.Txn, s.number}]
+	if rec != nil && rec.ending != nil && r.Op != wire.Op_RELEASE {
+		// It was being reaped or killed, and its client has come back. What is left of it must not be taken for the whole.
+		o.release(rec)
+		rec = nil
+	}
 	switch r.Op {
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT, wire.Op_SCOUT:
 		o.call(l, s, rec, r)
 	case wire.Op_WITHDRAW, wire.Op_ROLLBACK, wire.Op_CHECK:
 		o.amend(l, rec, r)
 	case wire.Op_RELEASE:
-		if rec != nil {
-			o.gatherHerd(rec)
-			o.release(rec)
-		}
-		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))
+		o.answerRelease(l, rec, r)
 	case wire.Op_FORK:
 		if rec != nil {
 			rec.fork(r)

@@ -20,42 +20,51 @@ type newWait struct {
 	since  clock.Time
 }
 
-// maxNudgingWaits bounds one Tick's work when very many calls begin to wait at once.
-const maxNudgingWaits = 256
-
+// nudgeForNewWaits does one slice. When very many calls begin to wait at once, Tick is due again straight away.
 func (o *Owner) nudgeForNewWaits() {
-	for range maxNudgingWaits {
-		if len(o.newWaits) == 0 || o.now.Sub(o.newWaits[0].since) < probeDelay {
-			return
-		}
+	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
-		if w.record.waitingCall(w.call) != nil {
-			o.nudgeBlockersOf(w.record)
+		if w.record.waitingCall(w.call) != nil && !o.nudgeBlockersOf(w.record, w.call) {
+			return
 		}
 	}
 }
 
-func (o *Owner) nudgeBlockersOf(rec *record) {
+// nudgeBlockersOf reports whether that took much less than a slice.
+func (o *Owner) nudgeBlockersOf(rec *record, call uint64) (quick bool) {
 	if !o.serves(rec.shard) {
-		return
+		return true
 	}
 	defer o.work(rec.shard) // reading the edges can let a call pass
 	branches := o.branching.Allows(o.now)
-	if branches || !rec.wide && !rec.branched {
-		edges := o.edgesOf(rec)
-		if len(edges) == 1 {
-			o.nudgeOne(recordOf(edges[0].Blocker))
-			return
-		}
-		if len(edges) == 0 || branches {
-			for _, e := range edges {
-				o.nudge(recordOf(e.Blocker), true, &o.branching)
-			}
-			return
-		}
+	if !branches && (rec.wide || rec.branched) {
+		o.wantsSweep = true
+		return true
 	}
-	o.wantsSweep = true
+	walk := locktable.Walk{Call: call}
+	switch edges := o.edgesOf(rec, &walk); {
+	case len(edges) == 1 && walk.Done():
+		o.nudgeOne(recordOf(edges[0].Blocker))
+	case len(edges) == 0 && walk.Done():
+	case o.afford(branches):
+		o.nudgeAll(rec, &walk, edges)
+	}
+	return !rec.wide
+}
+
+// nudgeAll nudges the blockers that a walk has found, and those that it finds for as long as that is allowed.
+func (o *Owner) nudgeAll(rec *record, walk *locktable.Walk, edges []locktable.Edge) {
+	for _, e := range edges {
+		o.nudge(recordOf(e.Blocker), true, &o.branching)
+	}
+	if !walk.Done() {
+		o.readLater(rec, *walk, func(rec *record, walk *locktable.Walk) {
+			if o.afford(o.branching.Allows(o.now)) {
+				o.nudgeAll(rec, walk, o.edgesOf(rec, walk))
+			}
+		})
+	}
 }
 
 // nudgeOne sets off a fresh probe, if that is allowed.
@@ -94,7 +103,7 @@ func (o *Owner) listBlockers() {
 			if o.listing.Done() {
 				o.listing = s.locks.ListBlockers()
 			}
-			o.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, bookmark{recordOf(t).id(), s}) })
+			o.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, recordOf(t).bookmark()) })
 		}
 		if !o.serves(s) || o.listing.Done() {
 			o.unlisted, o.listing = o.unlisted[1:], locktable.Listing{}
@@ -143,42 +152,67 @@ func (o *Owner) probe(rec *record, p *wire.Probe) {
 	switch {
 	case p.Crowded:
 	case p.Confirmation == nil:
-		o.search(rec, p)
-	case o.afford(o.following.Admits(p, o.now)) && !o.confirm(rec, p):
-		// The search took only the first way that it found to rec. Another may be part of a cycle that still stands.
-		o.nudgeOne(rec)
+		o.search(rec, &locktable.Walk{}, p)
+	case o.afford(o.following.Admits(p, o.now)):
+		o.confirm(rec, p)
 	}
 }
 
-func (o *Owner) search(rec *record, p *wire.Probe) {
-	edges, payer := o.ration(rec, p)
+// search sends p across one slice of the edges of rec.
+func (o *Owner) search(rec *record, walk *locktable.Walk, p *wire.Probe) {
+	edges, payer, more := o.ration(rec, walk, p)
 	for _, e := range edges {
-		if next := o.relay.Cross(p, describe(rec, e), len(edges) > 1); next != nil {
+		if next := o.relay.Cross(p, describe(rec, e), len(edges) > 1 || rec.wide); next != nil {
 			o.forwardProbe(recordOf(e.Blocker), next, payer)
 		}
 	}
+	if more {
+		o.readLater(rec, *walk, func(rec *record, walk *locktable.Walk) { o.search(rec, walk, p) })
+	}
 }
 
-func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
+// confirm passes a confirmation on, or acts on it, if its edge still stands.
+func (o *Owner) confirm(holder *record, p *wire.Probe) {
 	waiter := o.find(deadlock.IDOf(p.Hop.GetWaiter()), holder.shard)
 	if waiter == nil || p.Hop.Call == 0 {
-		return false
+		o.searchAfresh(holder)
+	} else if e, found := waiter.locks.EdgeTo(holder.locks, p.Hop.Call); found {
+		o.confirmEdge(waiter, e, p)
+	} else if p.Soft {
+		o.confirmSoft(waiter, &locktable.Walk{Call: p.Hop.Call}, holder, p)
+	} else {
+		o.searchAfresh(holder)
 	}
-	call := p.Hop.Call
-	e, found := waiter.locks.EdgeTo(holder.locks, call)
-	if !found && p.Soft {
-		edges := o.edgesOf(waiter)
-		if i := slices.IndexFunc(edges, func(e locktable.Edge) bool { return e.Call == call && e.Blocker == holder.locks }); i >= 0 {
-			e, found = edges[i], true
-		}
+}
+
+// searchAfresh follows a confirmation that has ended. Its search took only the first way that it found to holder,
+// and another may be part of a cycle that still stands.
+func (o *Owner) searchAfresh(holder *record) { o.nudgeOne(holder) }
+
+// confirmSoft looks for holder among the soft edges of one call.
+func (o *Owner) confirmSoft(waiter *record, walk *locktable.Walk, holder *record, p *wire.Probe) {
+	edges := o.edgesOf(waiter, walk)
+	if i := slices.IndexFunc(edges, func(e locktable.Edge) bool { return e.Blocker == holder.locks }); i >= 0 {
+		o.confirmEdge(waiter, edges[i], p)
+	} else if walk.Done() {
+		o.searchAfresh(holder)
+	} else {
+		sought, c := holder.bookmark(), p.Confirmation
+		c.Seal, c.Story = slices.Clone(c.Seal), slices.Clone(c.Story) // the request's bytes are borrowed
+		o.readLater(waiter, *walk, func(waiter *record, walk *locktable.Walk) {
+			if holder := o.reopen(sought); holder != nil {
+				o.confirmSoft(waiter, walk, holder, p)
+			}
+		})
 	}
-	if !found {
-		return false
-	}
+}
+
+func (o *Owner) confirmEdge(waiter *record, e locktable.Edge, p *wire.Probe) {
+	holder, call := recordOf(e.Blocker), e.Call
 	switch o.relay.Confirm(p, describe(waiter, e)) {
 	case deadlock.Forward:
 		o.forwardProbe(waiter, p, &o.following)
-		return true
+		return
 	case deadlock.Pass:
 		if e.Soft {
 			o.pass(waiter, call)
@@ -186,7 +220,7 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	case deadlock.Abort:
 		o.abort(waiter, call, p)
 	}
-	return false
+	o.searchAfresh(holder)
 }
 
 func (o *Owner) pass(rec *record, call uint64) {
@@ -209,7 +243,7 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 
 // breakPairs breaks the cycles of two that a new wait of rec closes inside its shard, with no probe.
 // Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
-func (o *Owner) breakPairs(rec *record) {
+func (o *Owner) breakPairs(rec *record, walk *locktable.Walk) {
 	if !rec.ranked() {
 		return
 	}
@@ -218,7 +252,7 @@ func (o *Owner) breakPairs(rec *record) {
 		proof *wire.Probe
 	}
 	var losers []loser
-	for _, there := range o.readEdges(rec) {
+	for _, there := range o.readEdges(rec, walk) {
 		other := recordOf(there.Blocker)
 		if !other.ranked() || there.Soft {
 			continue
@@ -236,23 +270,9 @@ func (o *Owner) breakPairs(rec *record) {
 	for _, l := range losers {
 		o.abort(o.find(deadlock.IDOf(l.proof.Target.Id), rec.shard), l.edge.Call, l.proof)
 	}
-}
-
-// readEdges returns scratch space that is valid until the next call.
-func (o *Owner) readEdges(rec *record) []locktable.Edge {
-	o.edges = o.edges[:0]
-	rec.shard.locks.Edges(rec.locks, func(e locktable.Edge) { o.edges = append(o.edges, e) })
-	return o.edges
-}
-
-// edgesOf is readEdges at the expense of branching, while that has anything left.
-func (o *Owner) edgesOf(rec *record) []locktable.Edge {
-	n := len(o.readEdges(rec))
-	rec.branched = n > 1 && !slices.ContainsFunc(o.edges, func(e locktable.Edge) bool { return e.Soft })
-	if rec.wide = n > manyEdges; n > 1 && o.branching.Allows(o.now) {
-		o.branching.Spend(edgeCost*time.Duration(min(n, manyEdges)+max(0, n-manyEdges)/10), o.now)
+	if !walk.Done() {
+		o.readLater(rec, *walk, o.breakPairs)
 	}
-	return o.edges
 }
 
 func describe(rec *record, e locktable.Edge) deadlock.Edge {

@@ -3,6 +3,7 @@ package owner
 import (
 	"container/list"
 	"slices"
+	"sort"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
@@ -17,6 +18,7 @@ type record struct {
 	txn    uint64
 	shard  *shard
 	index  int // in shard.records
+	listed int // in client.list
 	place  int // in shard.weighed, from 1; or 0
 	locks  *locktable.Txn
 	tenure int64
@@ -28,7 +30,11 @@ type record struct {
 
 	began, lastCall, nudged clock.Time
 
-	waiting      []waitingCall
+	weight weight
+	edges  int     // how many the last sweep read
+	ending *ending // set while it is being released
+
+	waiting      []waitingCall // by id
 	picks        []*wire.Picks
 	picksCharged int64
 }
@@ -45,30 +51,37 @@ type waitingCall struct {
 	scout *list.Element // in Owner.scouts, if it is one: its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
 	link *Link
-
-	priority, locked, born int64
-	weighed                bool // those three are known
 }
 
-func (rec *record) weigh(w *waitingCall, r *wire.Request) {
-	w.weighed, w.priority, w.locked, w.born = r.Weighed, r.Priority, r.Locked, r.Born
-	if s := rec.shard; w.weighed && rec.place == 0 {
+// A weight is what ranks a transaction as a victim, as its client last showed it.
+type weight struct {
+	known                  bool
+	priority, locked, born int64
+}
+
+func (rec *record) weigh(r *wire.Request) {
+	if !r.Weighed {
+		return
+	}
+	rec.weight = weight{true, r.Priority, r.Locked, r.Born}
+	if s := rec.shard; rec.place == 0 {
 		s.weighed = append(s.weighed, rec)
 		rec.place = len(s.weighed)
 	}
 }
 
-// ranked reports whether the call can be chosen from here: its weight is known, and its client can be told.
-func (w *waitingCall) ranked() bool { return w != nil && w.weighed && w.link != nil && !w.link.closed }
+// mayChoose reports whether a call can be chosen from here: it waits, its weight is known, and its client can be told.
+func (rec *record) mayChoose(call uint64) bool {
+	w := rec.waitingCall(call)
+	return w != nil && rec.weight.known && w.link != nil && !w.link.closed
+}
 
-// ranked reports whether rec has just one call waiting, which is ranked.
-func (rec *record) ranked() bool { return len(rec.waiting) == 1 && rec.waiting[0].ranked() }
+// ranked reports whether rec has just one call waiting, which can be chosen.
+func (rec *record) ranked() bool { return len(rec.waiting) == 1 && rec.mayChoose(rec.waiting[0].id) }
 
-// member describes a record that is ranked.
-func (rec *record) member() *wire.Member { return rec.waiting[0].member(rec.id()) }
-
-func (w *waitingCall) member(id deadlock.TxnID) *wire.Member {
-	return &wire.Member{Id: id.Wire(), Priority: w.priority, Locked: w.locked, Born: w.born}
+// member describes a record whose weight is known.
+func (rec *record) member() *wire.Member {
+	return &wire.Member{Id: rec.id().Wire(), Priority: rec.weight.priority, Locked: rec.weight.locked, Born: rec.weight.born}
 }
 
 func (rec *record) id() deadlock.TxnID { return deadlock.TxnID{Client: rec.client.id, Seq: rec.txn} }
@@ -84,16 +97,11 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 	} else {
 		rec = new(record)
 	}
-	*rec = record{client: c, txn: txn, shard: s, index: len(s.records), locks: locks, began: o.now, lastCall: o.now}
+	*rec = record{client: c, txn: txn, shard: s, index: len(s.records), listed: len(c.list), locks: locks, began: o.now, lastCall: o.now}
 	locks.Data = rec
-	s.records = append(s.records, rec)
+	s.records, c.list = append(s.records, rec), append(c.list, rec)
 	c.records[recordKey{txn, s.number}] = rec
 	return rec
-}
-
-func (o *Owner) release(rec *record) {
-	rec.shard.locks.Release(rec.locks)
-	o.forget(rec)
 }
 
 func (o *Owner) forget(rec *record) {
@@ -109,7 +117,10 @@ func (o *Owner) forget(rec *record) {
 		s.weighed[rec.place-1], s.weighed[last].place = s.weighed[last], rec.place
 		s.weighed = slices.Delete(s.weighed, last, last+1)
 	}
-	delete(rec.client.records, recordKey{rec.txn, s.number})
+	c, last := rec.client, len(rec.client.list)-1
+	c.list[rec.listed], c.list[last].listed = c.list[last], rec.listed
+	c.list[last], c.list = nil, c.list[:last]
+	delete(c.records, recordKey{rec.txn, s.number})
 	if rec.picksCharged > 0 {
 		o.config.Memory.Free(rec.picksCharged)
 	}
@@ -119,19 +130,29 @@ func (o *Owner) forget(rec *record) {
 	}
 }
 
+// findCall returns where a call is among those that wait, or would be.
+func (rec *record) findCall(id uint64) (at int, found bool) {
+	at = sort.Search(len(rec.waiting), func(i int) bool { return rec.waiting[i].id >= id })
+	return at, at < len(rec.waiting) && rec.waiting[at].id == id
+}
+
 func (rec *record) waitingCall(id uint64) *waitingCall {
-	for i := range rec.waiting {
-		if rec.waiting[i].id == id {
-			return &rec.waiting[i]
-		}
+	if i, found := rec.findCall(id); found {
+		return &rec.waiting[i]
 	}
 	return nil
 }
 
+func (rec *record) addWaiting(w waitingCall) *waitingCall {
+	i, _ := rec.findCall(w.id)
+	rec.waiting = slices.Insert(rec.waiting, i, w)
+	return &rec.waiting[i]
+}
+
 // stopWaiting returns what was known of the call, and nothing if it was not waiting.
 func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
-	i := slices.IndexFunc(rec.waiting, func(w waitingCall) bool { return w.id == id })
-	if i < 0 {
+	i, found := rec.findCall(id)
+	if !found {
 		return waitingCall{}
 	}
 	w := rec.waiting[i]
@@ -152,7 +173,5 @@ func (o *Owner) withdraw(rec *record, id uint64) waitingCall {
 
 func (rec *record) fork(r *wire.Request) {
 	rec.locks.Fork()
-	for i := range rec.waiting {
-		rec.weigh(&rec.waiting[i], r)
-	}
+	rec.weigh(r)
 }

@@ -20,7 +20,7 @@ type shard struct {
 	locks   *locktable.Shard
 	records []*record
 	weighed []*record // those that have had a waiting call that could be a victim: all that a sweep need look at
-	busy    bool
+	task    task      // for what the lock table has put off
 	waiting int
 	pace    pace
 	calls   uint64
@@ -53,7 +53,7 @@ func (o *Owner) serves(s *shard) bool { return s != nil && s.serving && !o.lapse
 
 func (o *Owner) tableConfig() locktable.Config {
 	return locktable.Config{
-		Memory: o.config.Memory, Seed: o.config.Seed, Done: o.waitEnded,
+		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Done: o.waitEnded,
 		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
 	}
 }
@@ -77,7 +77,7 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 	}
 	s.epoch, s.fence, s.serving = epoch, int64(epoch)<<wire.FenceCountBits, true
 	o.schedule(s)
-	o.announce()
+	o.announce(number)
 	return nil
 }
 
@@ -99,51 +99,24 @@ func (o *Owner) Drop(number int, now clock.Time) {
 func (o *Owner) stopServing(s *shard) {
 	if s.serving {
 		s.serving = false
-		o.announce()
+		o.announce(s.number)
 	}
 }
 
-func (o *Owner) served() (list []*wire.Served) {
-	for _, s := range o.shards {
-		if o.serves(s) {
-			list = append(list, &wire.Served{Shard: uint32(s.number), Epoch: s.epoch, Origin: s.origin})
-		}
-	}
-	return list
-}
-
-func (o *Owner) announce() {
-	if len(o.roster) > 0 {
-		reply := o.newReply(wire.Kind_SERVING)
-		reply.Serving = o.served()
-		o.broadcast(reply)
-	}
-}
-
-func (o *Owner) broadcast(reply *wire.Reply) {
-	for _, c := range o.roster {
-		o.send(c.link, reply)
-	}
-}
-
-// SetRoutes notes where shards are, for clients that ask. Those of shards that have just left are sent at once.
+// SetRoutes notes where shards are, for clients that ask. Those of shards that have just left are announced.
 func (o *Owner) SetRoutes(routes []*wire.Route, now clock.Time) {
 	o.begin(now)
-	var left []*wire.Route
+	var left []int
 	for _, r := range routes {
 		if int(r.Shard) >= len(o.routes) || r.Epoch <= o.routes[r.Shard].GetEpoch() || r.Addr == "" {
 			continue
 		}
 		o.routes[r.Shard] = r
 		if s := o.shards[r.Shard]; s != nil && s.epoch < r.Epoch {
-			left = append(left, r)
+			left = append(left, s.number)
 		}
 	}
-	if len(left) > 0 {
-		reply := o.newReply(wire.Kind_ROUTES)
-		reply.Routes = left
-		o.broadcast(reply)
-	}
+	o.announce(left...)
 }
 
 func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {

@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"slices"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
 	"rowlock/internal/locktable"
@@ -34,9 +32,14 @@ type SweepJob struct {
 	crowded           bool // branching had run out when it began
 	shard, left       int  // as in a Survey
 	delivered, passed int
+
+	// The waiter whose edges are being read, if its shard is not nil.
+	waiter bookmark
+	walk   locktable.Walk
+	read   int // how many so far
 }
 
-// Sweep takes one step, which deals with at most one transaction, and reports whether there are more.
+// Sweep takes one step, which deals with at most one transaction and one slice of its edges, and reports whether there are more.
 func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 	o.begin(now)
 	switch r := j.Request; {
@@ -81,6 +84,10 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 		j.crowded = !o.branching.Allows(o.now)
 		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
 	}
+	if j.waiter.shard != nil {
+		o.report(j, o.reopen(j.waiter))
+		return true
+	}
 	for range skippedAtOnce {
 		if j.shard == len(o.shards) || j.gathered >= maxGathered {
 			return false
@@ -99,6 +106,7 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 			j.shard++
 		}
 		if len(rec.waiting) > 0 {
+			j.waiter, j.walk, j.read = rec.bookmark(), locktable.Walk{}, 0
 			o.report(j, rec)
 			break
 		}
@@ -106,40 +114,50 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 	return true
 }
 
+// report adds one slice of the edges of the job's waiter, which is nil if it has gone.
 func (o *Owner) report(j *SweepJob, rec *record) {
-	if !slices.ContainsFunc(rec.waiting, func(w waitingCall) bool { return w.ranked() }) {
+	if rec == nil {
+		j.waiter = bookmark{}
 		return
 	}
-	defer o.work(rec.shard) // reading the edges can let a call pass
-	for edges := o.readEdges(rec); len(edges) > 0; {
-		n := 1
-		for n < len(edges) && edges[n].Call == edges[0].Call {
-			n++
-		}
-		if call := rec.waitingCall(edges[0].Call); call.ranked() {
-			if j.add(rec, call, edges[:n]); j.crowded && n > 1 && !edges[0].Soft {
-				o.giveWay()
-			}
-		}
-		edges = edges[n:]
+	edges := o.readEdges(rec, &j.walk)
+	if rec.edges = max(rec.edges, j.read+len(edges)); j.walk.Done() {
+		rec.edges, j.waiter = j.read+len(edges), bookmark{}
 	}
+	// If it has more than its share, each sweep takes the next so many, round and round.
+	share := uint64(j.share * len(rec.waiting))
+	for _, e := range edges {
+		all := uint64(rec.edges)
+		first := (j.turn + rec.txn) * share % all
+		if (uint64(j.read)+all-first)%all < share && rec.mayChoose(e.Call) {
+			j.add(rec, e)
+		}
+		j.read++
+	}
+	if j.crowded && len(edges) > 1 && !edges[0].Soft {
+		o.giveWay()
+	}
+	o.work(rec.shard) // reading the edges can let a call pass
 }
 
-// add reports one call, whose edges are all hard or all soft.
-func (j *SweepJob) add(rec *record, call *waitingCall, edges []locktable.Edge) {
-	w := &wire.Waiter{Member: call.member(rec.id()), Call: call.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: edges[0].Soft}
-	first := (j.turn + rec.txn) * uint64(j.share)
-	for i := range uint64(min(len(edges), j.share)) {
-		e := edges[(first+i)%uint64(len(edges))]
-		holder := recordOf(e.Blocker).id()
-		w.HolderClients, w.HolderSeqs, w.Stamps = append(w.HolderClients, holder.Client), append(w.HolderSeqs, holder.Seq), append(w.Stamps, e.Stamp)
+// add reports one edge, with the others of its call if it follows them.
+func (j *SweepJob) add(rec *record, e locktable.Edge) {
+	var w *wire.Waiter
+	if n := len(j.Reply.Waiters); n > 0 {
+		w = j.Reply.Waiters[n-1]
 	}
-	j.Reply.Waiters, j.gathered = append(j.Reply.Waiters, w), j.gathered+len(w.Stamps)
+	if w == nil || w.Call != e.Call || deadlock.IDOf(w.Member.Id) != rec.id() {
+		w = &wire.Waiter{Member: rec.member(), Call: e.Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: e.Soft}
+		j.Reply.Waiters = append(j.Reply.Waiters, w)
+	}
+	holder := recordOf(e.Blocker).id()
+	w.HolderClients, w.HolderSeqs, w.Stamps = append(w.HolderClients, holder.Client), append(w.HolderSeqs, holder.Seq), append(w.Stamps, e.Stamp)
+	j.gathered++
 }
 
 // sightAgain returns an edge and its waiter, or nil unless the edge has stood since it was gathered, and the waiter can be told.
 func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
-	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.waitingCall(was.Hop.Call).ranked() {
+	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.mayChoose(was.Hop.Call) {
 		if holder := o.find(deadlock.IDOf(was.Holder), waiter.shard); holder != nil {
 			if e, found := waiter.locks.EdgeTo(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
 				return waiter, e

@@ -42,7 +42,7 @@ const (
 	Op_LOCK_AVAILABLE Op = 6
 	// Counts how many of the keys the transaction does not hold yet. On a sharded table there may be no keys.
 	Op_COUNT Op = 7
-	// Takes back the call with the same id.
+	// Takes back the call with the same id. It names the call's table if that is sharded.
 	Op_WITHDRAW Op = 8
 	Op_ROLLBACK Op = 9
 	// Asks for the transaction's tenure.
@@ -631,7 +631,7 @@ type Reply struct {
 	WaitedNs int64  `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// LOCK_AVAILABLE: the positions of the keys taken.
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
-	// COUNT, WITHDRAW and ROLLBACK: what the transaction has in each table.
+	// ROLLBACK: what the transaction has in each table. COUNT and WITHDRAW: in the sharded table that they named.
 	Retained []*Retained `protobuf:"bytes,14,rep,name=retained,proto3" json:"retained,omitempty"`
 	// NUDGE: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
@@ -646,7 +646,9 @@ type Reply struct {
 	Text     string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
 	Cluster  *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Serving  []*Served `protobuf:"bytes,18,rep,name=serving,proto3" json:"serving,omitempty"`
-	Routes   []*Route  `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
+	// SERVING: the list has just the shards that have changed, with epoch 0 for those that are no longer served.
+	OnlyChanges bool     `protobuf:"varint,40,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
+	Routes      []*Route `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
 	// PROBED, and the one that proved a DEADLOCK.
 	Probe         *Probe `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -835,6 +837,13 @@ func (x *Reply) GetServing() []*Served {
 		return x.Serving
 	}
 	return nil
+}
+
+func (x *Reply) GetOnlyChanges() bool {
+	if x != nil {
+		return x.OnlyChanges
+	}
+	return false
 }
 
 func (x *Reply) GetRoutes() []*Route {
@@ -1119,7 +1128,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xe1\x05\n" +
+	"wantRoutes\"\x84\x06\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1143,7 +1152,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\tqueued_ns\x18\x18 \x01(\x03R\bqueuedNs\x12\x12\n" +
 	"\x04text\x18\x10 \x01(\tR\x04text\x12/\n" +
 	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12.\n" +
-	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12+\n" +
+	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12!\n" +
+	"\fonly_changes\x18( \x01(\bR\vonlyChanges\x12+\n" +
 	"\x06routes\x18\x13 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\":\n" +
 	"\bRetained\x12\x14\n" +

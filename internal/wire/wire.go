@@ -10,7 +10,7 @@ import (
 )
 
 // Version changes when old and new peers can no longer understand each other.
-const Version = 3
+const Version = 4
 
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
 const (

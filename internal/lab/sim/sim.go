@@ -80,13 +80,19 @@ const firstEagerSeed = 1_000_000_000
 // From firstNarrowSeed on, clients' windows are so narrow that calls are held back all the time, as under overload.
 const firstNarrowSeed = 2_000_000_000
 
+// From firstSlicedSeed on, a step does so little that walks over edges, releases and announcements take many,
+// as they do in a table with thousands of holders.
+const firstSlicedSeed = 3_000_000_000
+
 // Run plays one seed, and writes what happens to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
 	r.cluster.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
-	if seed >= firstNarrowSeed {
+	if seed >= firstSlicedSeed {
+		r.cluster.Slice = 1 + int(seed%4)
+	} else if seed >= firstNarrowSeed {
 		r.cluster.Window = 1 + int(seed%2)
 	}
 	r.views = make([]view, r.cluster.Shards)

@@ -44,6 +44,12 @@ func TestEveryPromiseHoldsWhenCallsAreHeldBack(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenWorkIsSliced(t *testing.T) {
+	if sweep(t, firstSlicedSeed, *seeds/2).Victims < 20 {
+		t.Fatal("too little happened")
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
 	for seed := range uint64(15) {
 		var first, second strings.Builder

@@ -1,0 +1,62 @@
+package owner
+
+import "rowlock/internal/clock"
+
+// No step may take time in proportion to the holders, keys, calls, clients or shards that it concerns, because every
+// request to the node waits for it, renewals included. Work of that size is a task. Tasks take turns, one short slice
+// at a time, with requests served in between.
+type task struct {
+	slice  func() (more bool)
+	queued bool
+}
+
+// Busy reports whether Work has something to do.
+func (o *Owner) Busy() bool { return len(o.tasks) > 0 }
+
+// Work does one slice of the task whose turn it is.
+func (o *Owner) Work(now clock.Time) {
+	o.begin(now)
+	if len(o.tasks) > 0 {
+		t := o.tasks[0]
+		o.tasks[0], o.tasks, t.queued = nil, o.tasks[1:], false
+		o.run(t)
+	}
+}
+
+// run does one slice of t at once, and leaves the rest to Work.
+func (o *Owner) run(t *task) {
+	if t.slice() {
+		o.enqueue(t)
+	}
+}
+
+func (o *Owner) enqueue(t *task) {
+	if !t.queued {
+		t.queued, o.tasks = true, append(o.tasks, t)
+	}
+}
+
+// work does one slice of what a shard's lock table has put off, such as a mass wake-up.
+func (o *Owner) work(s *shard) {
+	if o.workSlice(s) {
+		o.schedule(s)
+	}
+}
+
+func (o *Owner) workSlice(s *shard) (more bool) {
+	if !o.serves(s) {
+		return false
+	}
+	o.letHerdGo(s)
+	return s.locks.Work()
+}
+
+func (o *Owner) schedule(s *shard) {
+	if s == nil {
+		return
+	}
+	if s.task.slice == nil {
+		s.task.slice = func() bool { return o.workSlice(s) }
+	}
+	o.enqueue(&s.task)
+}
