@@ -48,6 +48,7 @@ func TestWorkloadsOnACluster(t *testing.T) {
 		{"bank --rate 0 --transfers 100 --accounts 2 --seed 1250909", map[string][2]bench.Number{"transfer_deadlocks": {1, 1e6}}},
 		{"herd --rate 100 --herd 1000", map[string][2]bench.Number{"herd_stall_us": {1, 15e6}}},
 		{"hot --callers 8 --sharded --tables 1 --open 100", map[string][2]bench.Number{"txn_per_s": {1, 1e7}}},
+		{"large-step --case release --scale 0.05", map[string][2]bench.Number{"aborted": {0, 0}, "large_request_us": {1, 15e6}}},
 		{"bulk --rows 100000 --call-size 10", map[string][2]bench.Number{"entries_retained": {500, 502}}},
 	} {
 		workload, own, _ := strings.Cut(c.args, " ")

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock"
@@ -73,6 +74,7 @@ type stepScene struct {
 	actor, other *rowlock.Client // the client that makes the large request, and another
 	unrelated    rowlock.Table
 	background   sync.WaitGroup
+	drawn        atomic.Uint64 // scattered keys
 
 	mu     sync.Mutex
 	result LargeStep
@@ -194,9 +196,10 @@ func intKeys(numbers []int64) (keys []rowlock.Key) {
 	return keys
 }
 
-func scattered(n int) (keys []int64) {
+// scattered returns even keys from all over the key space, and none twice: a multiple of an odd number runs through them all.
+func (s *stepScene) scattered(n int) (keys []int64) {
 	for range n {
-		keys = append(keys, 2*rand.Int64N(keySpace))
+		keys = append(keys, 2*int64(s.drawn.Add(1)*0x9e3779b97f4a7c15%keySpace))
 	}
 	return keys
 }
@@ -226,7 +229,7 @@ func (s *stepScene) await(n int, call func(i int)) {
 
 // manyHolders has 100,000 transactions hold 15 keys each.
 func (s *stepScene) manyHolders(c *rowlock.Client) {
-	inParallel(s.size(100_000), func(int) { s.holder(c, largeTable, rowlock.Exclusive, scattered(15)...) })
+	inParallel(s.size(100_000), func(int) { s.holder(c, largeTable, rowlock.Exclusive, s.scattered(15)...) })
 }
 
 func (s *stepScene) rangesAwaitManyHolders() func() {
@@ -245,7 +248,7 @@ func (s *stepScene) replacementAwaitsManyHolders() func() {
 		s.await(1, func(int) {
 			var err error
 			for t := s.involved(); err == nil; {
-				_, err = t.Lock(s.ctx, largeTable, rowlock.Exclusive, intKeys(scattered(s.CallSize))...)
+				_, err = t.Lock(s.ctx, largeTable, rowlock.Exclusive, intKeys(s.scattered(s.CallSize))...)
 			}
 			s.noteAbort(err)
 		})
@@ -343,7 +346,7 @@ func (s *stepScene) settlementStaysExact() func() {
 	return func() {
 		t, calls := s.involved(), (rows+s.CallSize-1)/s.CallSize
 		for i := range calls {
-			keys := scattered(min(s.CallSize, rows-i*s.CallSize))
+			keys := s.scattered(min(s.CallSize, rows-i*s.CallSize))
 			grant, err := t.Lock(s.ctx, largeTable, rowlock.Exclusive, intKeys(keys)...)
 			if s.noteAbort(err); err != nil {
 				return
@@ -353,7 +356,7 @@ func (s *stepScene) settlementStaysExact() func() {
 			}
 			s.await(waiters*(i+1)/calls-waiters*i/calls, func(j int) {
 				waiter := s.other.Begin()
-				_, _ = waiter.Lock(s.ctx, largeTable, rowlock.Exclusive, intKeys(append(scattered(7), keys[j%len(keys)]))...)
+				_, _ = waiter.Lock(s.ctx, largeTable, rowlock.Exclusive, intKeys(append(s.scattered(7), keys[j%len(keys)]))...)
 				s.noteAbort(waiter.Release(s.ctx))
 			})
 		}
