@@ -39,6 +39,7 @@ type Driver struct {
 	running sync.WaitGroup
 	closing sync.Once
 	kick    chan struct{}
+	busy    chan struct{} // the holder has put work off
 	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
 
 	inbox atomic.Pointer[Call] // newest first
@@ -52,7 +53,7 @@ type Driver struct {
 
 // Start returns once a seed has answered, or all have failed.
 func Start(ctx context.Context, config Config) (*Driver, error) {
-	d := &Driver{config: config, kick: make(chan struct{}, 1), answer: make(chan struct{}, 1)}
+	d := &Driver{config: config, kick: make(chan struct{}, 1), busy: make(chan struct{}, 1), answer: make(chan struct{}, 1)}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	token := make([]byte, wire.TokenLen)
 	_, _ = rand.Read(token) // it never fails
@@ -114,6 +115,10 @@ func (d *Driver) tick() {
 			return
 		case <-d.kick:
 			timer.Reset(holder.TickEvery)
+		case <-d.busy:
+			// Each slice wakes hundreds of callers, and until they have run nobody in the process reads a socket.
+			time.Sleep(time.Millisecond)
+			d.With((*holder.Holder).Work)
 		case <-timer.C:
 			d.With(func(h *holder.Holder, now clock.Time) {
 				h.Tick(now)

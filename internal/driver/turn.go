@@ -41,6 +41,7 @@ func (d *Driver) takeTurn(mayYield bool) {
 	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
 	kick := d.asleep && !d.holder.Idle()
 	d.asleep = d.asleep && !kick
+	busy := d.holder.Busy()
 	if d.taken.Store(false); d.inbox.Load() != nil {
 		go d.takeTurn(false)
 	}
@@ -51,6 +52,9 @@ func (d *Driver) takeTurn(mayYield bool) {
 	}
 	if kick {
 		signal(d.kick)
+	}
+	if busy {
+		signal(d.busy)
 	}
 	for _, c := range dirty {
 		c.flush(mayYield)

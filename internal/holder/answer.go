@@ -10,6 +10,10 @@ import (
 
 func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 	r := t.request(reply.Id)
+	if r != nil && r.call != nil && r.call.isFailing() {
+		h.abandon(r.call, t.failure) // the answer comes too late, and is taken as one that raced a withdrawal
+		r = t.request(reply.Id)
+	}
 	// A shard that has gone elsewhere has been asked again there, and that answer is the one that counts.
 	if r == nil || !r.stake.shard.bound || r.stake.shard.link != l {
 		return
@@ -51,10 +55,8 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 
 func (t *Txn) request(id uint64) *request {
 	for _, st := range t.stakes {
-		for _, r := range st.requests {
-			if r.id == id {
-				return r
-			}
+		if i, found := st.findRequest(id); found {
+			return st.requests[i]
 		}
 	}
 	return nil

@@ -32,7 +32,10 @@ type Call struct {
 	level  uint32
 	weight int64 // the keys that its transaction had locked when it began
 
+	serial uint64 // rises with each call that its client starts
+
 	packed []byte
+	lent   bool // a census may still be reading packed and parts, so they are not used again
 	parts  []part
 	next   int            // the part that is out
 	keys   []keyspace.Key // scratch space for sorting; SetAvailable leaves its candidates here
@@ -58,6 +61,9 @@ type part struct {
 const maxKeptKeys = 2048
 
 func (c *Call) reset(op wire.Op, table keyspace.Table, mode keyspace.Mode) {
+	if c.lent {
+		c.packed, c.parts = nil, nil
+	}
 	*c = Call{Data: c.Data, op: op, table: table, mode: mode, packed: c.packed[:0], parts: c.parts[:0], keys: c.keys[:0], requests: c.requests[:0]}
 }
 
@@ -90,8 +96,7 @@ func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noW
 	switch {
 	case table.IsSharded():
 		// One shard after another, in the same order everywhere, so that two single calls cannot deadlock.
-		c.keys = appendByShard(c.keys, keys, table, shards)
-		c.pack(shards, slices.Compact(c.keys))
+		c.packByShard(shards, keys)
 	case keyspace.Ascending(keys):
 		c.pack(shards, keys)
 	default:
@@ -122,13 +127,13 @@ func grow[T any](s []T, n int) []T {
 	return append(make([]T, 0, len(s)+n), s...)
 }
 
-// appendByShard appends keys to sorted, by shard and then in order. It hashes each just once, which for a long one costs far more than comparing it.
-func appendByShard(sorted, keys []keyspace.Key, table keyspace.Table, shards int) []keyspace.Key {
+// packByShard packs keys by shard and then in order. It hashes each just once, which for a long one costs far more than comparing it.
+func (c *Call) packByShard(shards int, keys []keyspace.Key) {
 	type place struct{ shard, index int }
 	var few [32]place
 	places := grow(few[:0], len(keys))
 	for i, k := range keys {
-		places = append(places, place{table.ShardOf(k, shards), i})
+		places = append(places, place{c.table.ShardOf(k, shards), i})
 	}
 	slices.SortFunc(places, func(a, b place) int {
 		if a.shard != b.shard {
@@ -136,11 +141,15 @@ func appendByShard(sorted, keys []keyspace.Key, table keyspace.Table, shards int
 		}
 		return keys[a.index].Compare(keys[b.index])
 	})
-	sorted = grow(sorted, len(keys))
-	for _, p := range places {
-		sorted = append(sorted, keys[p.index])
+	c.keys = grow(c.keys, len(keys))
+	c.makeRoom(keys)
+	for i, p := range places {
+		c.keys = append(c.keys, keys[p.index])
+		if i+1 == len(places) || places[i+1].shard != p.shard {
+			c.packFor(p.shard, slices.Compact(c.keys))
+			c.keys = c.keys[:0]
+		}
 	}
-	return sorted
 }
 
 // SetRange makes c lock a range.
@@ -192,15 +201,33 @@ func (c *Call) SetRelease() { c.reset(wire.Op_RELEASE, 0, 0) }
 
 // pack cuts keys into parts wherever the shard changes or a request is full.
 func (c *Call) pack(shards int, keys []keyspace.Key) {
+	c.makeRoom(keys)
+	for len(keys) > 0 {
+		shard, n := c.table.ShardOf(keys[0], shards), len(keys)
+		if c.table.IsSharded() {
+			for n = 1; n < len(keys) && c.table.ShardOf(keys[n], shards) == shard; {
+				n++
+			}
+		}
+		c.packFor(shard, keys[:n])
+		keys = keys[n:]
+	}
+}
+
+func (c *Call) makeRoom(keys []keyspace.Key) {
 	most := 0
 	for _, k := range keys {
 		most += k.Len() + 2 + k.Len()/128 // with its length, and perhaps the first byte of a part
 	}
 	c.packed = grow(c.packed, most)
+}
+
+// packFor packs keys that all lie in one shard.
+func (c *Call) packFor(shard int, keys []keyspace.Key) {
 	for len(keys) > 0 {
-		shard, n, size := c.table.ShardOf(keys[0], shards), 0, 1
+		n, size := 0, 1
 		for _, k := range keys {
-			if size += k.Len() + 2; size > wire.MaxKeyBytes || c.table.IsSharded() && c.table.ShardOf(k, shards) != shard {
+			if size += k.Len() + 2; size > wire.MaxKeyBytes {
 				break
 			}
 			n++

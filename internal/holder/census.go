@@ -36,7 +36,7 @@ func (h *Holder) overLimit(r *request, limit int) bool {
 		return false
 	}
 	t.spoilCensuses()
-	if r.counted || c.op == wire.Op_LOCK && c.firstPart() > 0 {
+	if r.counted || c.op == wire.Op_LOCK && c.firstPart() > 0 || r.cannotFit(limit) {
 		return false
 	}
 	c.census, c.next = &census{limit: limit}, c.firstPart()
@@ -44,8 +44,15 @@ func (h *Holder) overLimit(r *request, limit int) bool {
 	return true
 }
 
+// cannotFit reports whether the keys of a call pass the limit by themselves, so that no count could help it.
+// If the limit has been lowered the transaction may have them all already, but not if they are more than all else in the guess.
+func (r *request) cannotFit(limit int) bool {
+	own := r.reserve.keys
+	return r.op == wire.Op_LOCK && own > limit && own > r.total-own
+}
+
 func (t *Txn) spoilCensuses() {
-	for _, c := range t.calls {
+	for _, c := range t.callsIfSharded() {
 		if c.census != nil {
 			c.census.spoilt = true
 		}
@@ -55,7 +62,7 @@ func (t *Txn) spoilCensuses() {
 // startCensus starts those whose turn has come.
 func (h *Holder) startCensus(t *Txn) {
 	// Starting one can finish calls.
-	for i := 0; i < len(t.calls) && t.err == nil; i++ {
+	for i := 0; i < len(t.callsIfSharded()); i++ {
 		switch c := t.calls[i]; {
 		case c.census == nil || c.census.running:
 		case slices.ContainsFunc(c.earlier(), (*Call).undecided):
@@ -159,7 +166,7 @@ func (c *Call) cutAtPromise(shards int) (promised bool) {
 	named := c.census.promised
 	promised = named[c.keys[0]]
 	if n := slices.IndexFunc(c.keys, func(k keyspace.Key) bool { return named[k] != promised }); n >= 0 {
-		c.packed, c.parts, c.next = c.packed[:0], c.parts[:0], 0
+		c.packed, c.parts, c.next = nil, nil, 0
 		c.pack(shards, c.keys[:n])
 		c.pack(shards, c.keys[n:])
 	}

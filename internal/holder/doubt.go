@@ -47,7 +47,7 @@ func (h *Holder) endDoubt(st *stake) {
 		return
 	}
 	for _, c := range slices.Clone(t.calls) {
-		if c.answered && slices.Contains(t.calls, c) {
+		if c.answered && c.txn != nil {
 			h.finishIfAnswered(c)
 		}
 	}

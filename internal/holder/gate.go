@@ -43,7 +43,7 @@ type place struct {
 }
 
 func (l *line) join(r *request, now clock.Time) {
-	r.putOff, *l = true, append(*l, place{r.stake, r.id, now, r.since})
+	r.putOff, r.stake.atGate, *l = true, true, append(*l, place{r.stake, r.id, now, r.since})
 }
 
 // oldest returns the request that is next, or nil.
@@ -123,6 +123,10 @@ func (h *Holder) letThrough(l *Link) {
 
 // letIn sends all that a stake has at the gate, in order.
 func (h *Holder) letIn(st *stake) {
+	if !st.atGate {
+		return
+	}
+	st.atGate = false
 	for _, r := range st.requests {
 		if r.putOff {
 			h.resend(r)

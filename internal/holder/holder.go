@@ -58,6 +58,7 @@ type Config struct {
 	Seeds  []string
 	Lease  time.Duration
 	Window int // unless 0, the most that a link's window may grow to; the simulator narrows it to fill it
+	Slice  int // unless 0, how many calls one step may fail; the simulator narrows that too
 }
 
 // A Holder is all the state of one client.
@@ -79,10 +80,12 @@ type Holder struct {
 	nextLookup clock.Time
 	generation uint64
 
-	txns    map[uint64]*Txn // those with stakes
-	watched []*Txn          // those that Tick must look at
-	unused  []*stake
-	lastID  uint64
+	txns     map[uint64]*Txn // those with stakes
+	watched  []*Txn          // those that Tick must look at
+	failing  []*Txn          // those that have ended, and have calls left for Work to fail
+	unused   []*stake
+	lastID   uint64
+	lastCall uint64
 
 	probing  probing
 	scouting scouting
@@ -168,7 +171,9 @@ func (h *Holder) excusePause(pause time.Duration) {
 
 // Close aborts every transaction and starts to release them. Open reaches 0 when that is done.
 func (h *Holder) Close(now clock.Time) {
-	h.now, h.closed = now, true
+	for h.now, h.closed = now, true; h.Busy(); {
+		h.Work(now)
+	}
 	for _, s := range h.wanted {
 		for s.backlog.line.Len() > 0 {
 			h.abort(s.backlog.oldest().txn, ErrClosed)

@@ -12,7 +12,7 @@ import (
 // It reads a request's worth at a time. A call may have any number of keys, and while the Holder works it renews no lease.
 type merge []*cursor
 
-// A cursor is a place in a copy of one call's keys, since the call may finish and be used again.
+// A cursor is a place in one call's keys. They are lent to it for good, since the call may finish and be used again.
 type cursor struct {
 	packed []byte
 	parts  []part         // those not yet read to their end
@@ -21,7 +21,7 @@ type cursor struct {
 
 func (m *merge) add(c *Call) {
 	if parts := c.parts[c.firstPart():]; len(parts) > 0 {
-		*m = append(*m, &cursor{packed: slices.Clone(c.packed), parts: slices.Clone(parts)})
+		c.lent, *m = true, append(*m, &cursor{packed: c.packed, parts: parts})
 	}
 }
 

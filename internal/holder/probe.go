@@ -152,9 +152,9 @@ func (s *shard) answerTime(now clock.Time) time.Duration {
 func (h *Holder) tendWaits(t *Txn) {
 	var old, young int
 	for _, st := range t.stakes {
-		for _, r := range st.requests {
+		for _, r := range st.tellingWaits() {
 			switch {
-			case !r.waits():
+			case r == nil:
 			case h.now.Sub(r.since) < st.shard.answerTime(h.now):
 				young++
 			default:
@@ -173,6 +173,39 @@ func (h *Holder) tendWaits(t *Txn) {
 	}
 }
 
+// tellingWaits returns the two oldest requests that may be waiting and the latest, or nil for each that there is not.
+// That is enough to tell whether none, one or several have waited for long, and whether any has not.
+func (st *stake) tellingWaits() (waits [3]*request) {
+	rest := st.requests
+	for n := 0; n < 2 && len(rest) > 0; rest = rest[1:] {
+		if rest[0].waits() {
+			waits[n], n = rest[0], n+1
+		}
+	}
+	for i := len(rest) - 1; i >= 0 && waits[2] == nil; i-- {
+		if rest[i].waits() {
+			waits[2] = rest[i]
+		}
+	}
+	return waits
+}
+
+// owesFork reports whether a call has begun to wait here since the last FORK. Nobody queues behind a scout, so that needs none.
+func (st *stake) owesFork() bool {
+	for i := len(st.requests) - 1; i >= 0 && st.requests[i].id > st.forkedUpTo; i-- {
+		if r := st.requests[i]; r.waits() && r.scout == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// owesWeight reports whether the transaction waits here, and the owner may know it by a lesser weight.
+func (st *stake) owesWeight(weight int64) bool {
+	oldest := st.tellingWaits()[0]
+	return oldest != nil && max(oldest.locked, st.forkedWeight) < weight
+}
+
 // fork tells owners that the transaction has other calls, since those who queue behind it may be waiting for what it
 // awaits elsewhere, and what it weighs now. A weight that keeps changing is sent once a tick.
 func (h *Holder) fork(t *Txn) {
@@ -180,8 +213,8 @@ func (h *Holder) fork(t *Txn) {
 	scoutsToo := t.reweighsScouts(h.now)
 	for _, st := range t.stakes {
 		switch {
-		case len(t.calls) > 1 && slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && !r.forked }):
-		case !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.locked != weight }):
+		case len(t.calls) > 1 && st.owesFork():
+		case !st.owesWeight(weight):
 			continue
 		case !scoutsToo && !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.scout == nil }):
 			continue
@@ -189,9 +222,7 @@ func (h *Holder) fork(t *Txn) {
 			h.watch(t)
 			continue
 		}
-		for _, r := range st.requests {
-			r.forked, r.locked = r.waits(), weight
-		}
+		st.forkedUpTo, st.forkedWeight = h.lastID, weight
 		out := h.newRequest(wire.Op_FORK)
 		h.weigh(t, out)
 		h.sendFor(st, out)

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -19,8 +20,7 @@ type request struct {
 	sent    bool
 	putOff  bool  // it is at the gate
 	alone   bool  // it is all that its transaction has asked
-	forked  bool  // the owner knows that the transaction has other calls out
-	locked  int64 // the weight that the owner knows
+	locked  int64 // the weight that it showed
 	reserve tally // keys of a sharded table that it may yet be granted
 	total   int   // the sum for the owner to check; the same each time that it is sent
 	counted bool  // total is from a census, and no guess
@@ -46,7 +46,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
 		t.spoilCensuses()
 	}
-	t.addCall(c)
+	h.addCall(t, c)
 	if c.locks() {
 		if c.level, c.weight = t.level, t.Locked(); !h.holdBack(c) {
 			h.nextPart(c)
@@ -61,15 +61,25 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	h.finishIfAnswered(c)
 }
 
-func (t *Txn) addCall(c *Call) {
+func (h *Holder) addCall(t *Txn, c *Call) {
 	if t.calls == nil {
 		t.calls = t.callList[:0]
 	}
-	t.calls = append(t.calls, c)
+	h.lastCall++
+	c.serial, t.calls, t.sharded = h.lastCall, append(t.calls, c), t.sharded || c.table.IsSharded()
+}
+
+func (t *Txn) removeCall(c *Call) {
+	if i, found := slices.BinarySearchFunc(t.calls, c.serial, func(c *Call, serial uint64) int { return cmp.Compare(c.serial, serial) }); found {
+		t.calls = slices.Delete(t.calls, i, i+1)
+	}
 }
 
 // nextPart asks for the parts from c.next that are granted together, or finishes c if there are none.
 func (h *Holder) nextPart(c *Call) {
+	if c.isFailing() {
+		return
+	}
 	if c.next == len(c.parts) || c.op == wire.Op_LOCK_AVAILABLE && len(c.Picked) >= c.limit {
 		h.finishIfAnswered(c)
 		return
@@ -127,8 +137,12 @@ func (h *Holder) resend(r *request) {
 		r.call.next = r.call.firstPart()
 	}
 	h.sendRequest(r)
-	if t := r.stake.txn; r.waits() && len(t.calls) > 1 && r.scout == nil {
-		r.forked, t.changed = false, true
+	if !r.waits() || r.scout != nil {
+		return
+	}
+	t := r.stake.txn
+	if r.stake.forkedUpTo = 0; len(t.calls) > 1 {
+		t.changed = true
 		h.watch(t)
 	}
 }
@@ -185,11 +199,26 @@ func (h *Holder) sendFor(st *stake, out *wire.Request) {
 	}
 }
 
+// findRequest returns where the request with that id is among those of st, if it is.
+func (st *stake) findRequest(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(st.requests, id, func(r *request, id uint64) int { return cmp.Compare(r.id, id) })
+}
+
+// isOut reports whether r, which c made, is still unanswered. Once its stake is released it is not, and its memory may be in other use.
+func (r *request) isOut(c *Call) bool {
+	if r.call != c && (r.scout == nil || r.scout.of != c) {
+		return false
+	}
+	_, found := r.stake.findRequest(r.id)
+	return found
+}
+
 func (r *request) remove() {
-	is := func(o *request) bool { return o == r }
-	r.stake.requests = slices.DeleteFunc(r.stake.requests, is)
+	if i, found := r.stake.findRequest(r.id); found {
+		r.stake.requests = slices.Delete(r.stake.requests, i, i+1)
+	}
 	if r.call != nil {
-		r.call.requests = slices.DeleteFunc(r.call.requests, is)
+		r.call.requests = slices.DeleteFunc(r.call.requests, func(o *request) bool { return o == r })
 	}
 }
 
@@ -199,6 +228,8 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	h.now = now
 	switch h.recallScouts(c, len(h.shards)); {
 	case c.txn == nil:
+	case c.isFailing():
+		h.abandon(c, c.txn.failure)
 	case c.answered && c.locks():
 		h.finish(c, nil) // the grant has won the race
 	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
@@ -228,6 +259,10 @@ func (h *Holder) withdraw(r *request) {
 func (h *Holder) abandon(c *Call, err error) {
 	for len(c.requests) > 0 {
 		r := c.requests[0]
+		if !r.isOut(c) {
+			c.requests = slices.Delete(c.requests, 0, 1)
+			continue
+		}
 		if c.op == wire.Op_CHECK || c.locks() && !r.sent {
 			r.remove()
 			continue
@@ -259,7 +294,7 @@ func (h *Holder) cutShort(c *Call, err error) {
 
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
-	t.calls = slices.DeleteFunc(t.calls, func(o *Call) bool { return o == c })
+	t.removeCall(c)
 	if len(c.scouts) > 0 {
 		h.recallScouts(c, len(h.shards))
 	}

@@ -74,7 +74,7 @@ func (c *Call) hasShardsAhead() bool {
 
 // planScouts puts t in line once a call of it has waited long enough.
 func (h *Holder) planScouts(t *Txn) {
-	for _, c := range t.calls {
+	for _, c := range t.callsIfSharded() {
 		switch {
 		case !c.hasShardsAhead() || len(c.requests) > 0 && c.requests[0].alone: // nobody waits for what it holds
 		case len(c.requests) == 0 || !c.requests[0].waits() || c.Waited+h.now.Sub(c.requests[0].since) < scoutAfter:
@@ -111,7 +111,7 @@ func (h *Holder) repeat(t *Txn) (some bool) {
 
 // hurryScouts is for a transaction that blocks someone, perhaps newly.
 func (h *Holder) hurryScouts(t *Txn, newly bool) {
-	if slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.scouts) > 0 }) {
+	if slices.ContainsFunc(t.callsIfSharded(), func(c *Call) bool { return len(c.scouts) > 0 }) {
 		h.watch(t)
 	}
 	if t.scouting.crowdedOut && !newly {
@@ -123,13 +123,13 @@ func (h *Holder) hurryScouts(t *Txn, newly bool) {
 
 // scoutAgain follows a grant, be it of one part. Another transaction's scout may have found those keys free, and that can close a cycle.
 func (h *Holder) scoutAgain(t *Txn) {
-	if slices.ContainsFunc(t.calls, func(c *Call) bool { return len(c.refused) > 0 }) {
+	if slices.ContainsFunc(t.callsIfSharded(), func(c *Call) bool { return len(c.refused) > 0 }) {
 		h.lineUp(t)
 	}
 }
 
 func (t *Txn) retryScouts() {
-	for _, c := range t.calls {
+	for _, c := range t.callsIfSharded() {
 		if len(c.refused) > 0 {
 			c.unscouted, c.refused = append(slices.Clip(c.unscouted), c.refused...), nil
 		}
@@ -147,7 +147,7 @@ func (h *Holder) repeatScouts() {
 
 // owesScouts returns a call whose unscouted parts begin with one that is still ahead of it, or nil.
 func (t *Txn) owesScouts() *Call {
-	for _, c := range t.calls {
+	for _, c := range t.callsIfSharded() {
 		ending := c.next == len(c.parts) || len(c.requests) > 0 && c.requests[0].op == wire.Op_WITHDRAW
 		for ; len(c.unscouted) > 0; c.unscouted = c.unscouted[1:] {
 			if !ending && c.unscouted[0].shard > c.parts[c.next].shard {
@@ -221,8 +221,7 @@ type scout struct {
 
 func (h *Holder) scout(c *Call, p part) {
 	s := &scout{of: c, part: p}
-	// Nobody queues behind it, so its owner needs no FORK.
-	s.request = request{stake: h.stake(c.txn, &h.shards[p.shard]), scout: s, op: wire.Op_SCOUT, since: h.now, forked: true}
+	s.request = request{stake: h.stake(c.txn, &h.shards[p.shard]), scout: s, op: wire.Op_SCOUT, since: h.now}
 	c.scouts = append(c.scouts, s)
 	h.ask(&s.request)
 }
@@ -240,7 +239,8 @@ func (h *Holder) recallScouts(c *Call, upTo int) {
 		switch {
 		case s.part.shard > upTo:
 			return false
-		case s.sent && s.stake.txn.err != errReleased: // or its release follows at once
+		case !s.isOut(c):
+		case s.sent:
 			h.withdraw(&s.request)
 		default:
 			s.remove()
@@ -255,6 +255,7 @@ func (h *Holder) scoutAnswered(s *scout, l *Link, reply *wire.Reply) {
 	s.remove()
 	c.scouts = slices.DeleteFunc(c.scouts, func(o *scout) bool { return o == s })
 	switch st := s.stake; {
+	case c.isFailing():
 	case reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe):
 		h.scout(c, s.part)
 	case reply.Status == wire.Status_TURNED_AWAY || reply.Status == wire.Status_OVER_MEMORY:
@@ -277,7 +278,7 @@ func (h *Holder) scoutAnswered(s *scout, l *Link, reply *wire.Reply) {
 // reweighsScouts reports whether t is to tell its scouts' owners what it weighs now. At each shard that its call comes to,
 // that would cost the square of their number. So it waits until it blocks someone and stands still, as on a cycle.
 func (t *Txn) reweighsScouts(now clock.Time) bool {
-	return now < t.blocking && !slices.ContainsFunc(t.calls, func(c *Call) bool {
+	return now < t.blocking && !slices.ContainsFunc(t.callsIfSharded(), func(c *Call) bool {
 		return len(c.scouts) > 0 && (c.mayBeMoving() || now.Sub(c.requests[0].since) < scoutAfter)
 	})
 }

@@ -19,6 +19,15 @@ type tally struct {
 	keys  int
 }
 
+// callsIfSharded returns the calls among which to look for scouts or a census. A transaction that keeps to whole tables,
+// or has ended, can have thousands, and then no step goes through them.
+func (t *Txn) callsIfSharded() []*Call {
+	if !t.sharded || t.err != nil {
+		return nil
+	}
+	return t.calls
+}
+
 // mostToCome returns how many keys c may yet be granted.
 func (c *Call) mostToCome() (keys int) {
 	for _, p := range c.parts[c.firstPart():] {

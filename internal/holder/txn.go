@@ -22,11 +22,12 @@ type Txn struct {
 	Data     any   // the caller's
 
 	stakes    []*stake  // not yet confirmed as released
-	calls     []*Call   // not yet handed back
+	calls     []*Call   // not yet handed back, oldest first
 	heldBack  *heldBack // its place in a backlog, if it has one
 	level     uint32
 	locked    int64
 	err       error // why it ended
+	failure   error // what the calls get that were out then
 	releaseAt clock.Time
 	safeUntil atomic.Int64 // see Safe
 	releasing bool
@@ -34,6 +35,7 @@ type Txn struct {
 
 	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
 
+	sharded  bool // it has called on a sharded table, so some call may have scouts or a census
 	watched  bool
 	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker  *deadlock.Tracker
@@ -64,11 +66,16 @@ type stake struct {
 	index    int // in shard.stakes
 	belief   belief
 	asked    bool // something may have reached an owner
+	atGate   bool // some request may be
 	level    uint32
 	tenure   int64
 	locked   int64
 	entries  map[keyspace.Table]int // sharded tables only
 	requests []*request             // unanswered, oldest first
+
+	// The last FORK: the requests that it followed, and the weight that it showed.
+	forkedUpTo   uint64
+	forkedWeight int64
 
 	firstRequest request
 	requestList  [1]*request
@@ -221,7 +228,7 @@ func (h *Holder) abort(t *Txn, cause error) {
 	if errors.Is(cause, deadlock.Err) {
 		err = cause
 	}
-	h.failCalls(t, err, func(*Call) bool { return true })
+	h.failAll(t, err)
 	if len(t.stakes) > 0 {
 		t.releaseAt = h.now.Add(undoGrace)
 		h.watch(t)
@@ -251,14 +258,16 @@ func (h *Holder) takeLocks(t *Txn) {
 
 func (h *Holder) startRelease(c *Call) {
 	t := c.txn
-	if h.ended(t) == nil {
-		t.err = errReleased
+	ends := h.ended(t) == nil
+	if ends {
+		t.err, t.failure = errReleased, errReleased
 		t.noteSafety()
 		h.env.Ended(t)
-		h.failCalls(t, t.err, func(*Call) bool { return true })
 	}
-	t.addCall(c)
-	h.releaseAll(t)
+	h.addCall(t, c)
+	if h.releaseAll(t); ends {
+		h.failAll(t, errReleased) // afterwards, so that none of them needs a withdrawal of its own
+	}
 	h.finishReleases(t)
 }
 
@@ -296,8 +305,8 @@ func (h *Holder) finishReleases(t *Txn) {
 	if t.keptLocks() {
 		err = nil
 	}
-	for len(t.calls) > 0 {
-		h.finish(t.calls[0], err)
+	for len(t.calls) > 0 && t.calls[len(t.calls)-1].op == wire.Op_RELEASE {
+		h.finish(t.calls[len(t.calls)-1], err)
 	}
 }
 

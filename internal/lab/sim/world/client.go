@@ -17,14 +17,14 @@ type Client struct {
 	Lease  time.Duration
 	Reply  wire.Reply // the one being handled
 
-	asleep bool
+	asleep, working bool
 }
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.
 func (w *World) AddClient(lease time.Duration) *Client {
 	c, i := &Client{Lease: lease}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
-	config := holder.Config{Lease: lease, Window: w.Window}
+	config := holder.Config{Lease: lease, Window: w.Window, Slice: w.Slice}
 	for len(config.Token) < wire.TokenLen {
 		config.Token = binary.BigEndian.AppendUint64(config.Token, w.Rand.Uint64())
 	}
@@ -46,6 +46,13 @@ func (c *Client) step() {
 	if c.asleep && !c.Holder.Idle() {
 		c.asleep = false
 		c.After(c.until(c.Clock().Add(holder.TickEvery)), c.tick)
+	}
+	if c.Holder.Busy() && !c.working {
+		c.working = true
+		c.After(time.Millisecond, func() {
+			c.working = false
+			c.Holder.Work(c.Clock())
+		})
 	}
 	c.world.observer.ClientStepped(c)
 }

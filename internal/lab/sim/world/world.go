@@ -26,7 +26,7 @@ type Config struct {
 	Limits          func(keyspace.Table) locktable.Limits
 	EagerSweeps     bool      // every node sweeps all the time, and not just when probes are slow
 	Window          int       // as in holder.Config
-	Slice           int       // as in owner.Config
+	Slice           int       // as in owner.Config and holder.Config
 	Trace           io.Writer // nil for none
 }
 
