@@ -69,8 +69,11 @@ func (c *Client) Close() error {
 var wallOffset = time.Now().UnixNano() - int64(clock.Now())
 
 // Begin starts a transaction, without any I/O. It must be released.
-func (c *Client) Begin(opts ...TxnOption) *Txn {
+func (c *Client) Begin(opts ...TxnOption) *Txn { return c.begin(false, opts) }
+
+func (c *Client) begin(mayYield bool, opts []TxnOption) *Txn {
 	t := &Txn{client: c}
+	t.state.MayYield = mayYield
 	t.state.Seq, t.state.Born, t.state.Data = c.lastSeq.Add(1), wallOffset+int64(clock.Now()), t
 	for _, opt := range opts {
 		opt(t)
@@ -86,9 +89,12 @@ const releasePatience = 250 * time.Millisecond
 // the keys locked so far, so it does not lose every deadlock. A victim that had to queue for the locks it got
 // is likely one of a crowd, and pauses longer: up to 2 s.
 //
+// The transaction may yield (see WithYield). If f fails with ErrYield, Run releases, waits holding nothing until the
+// obstacle has gone, and calls f again. That wait counts as a call for locks under WithLockTimeout.
+//
 // Once f has returned nil it may have committed, so it is never called again. Run then returns what Release does.
 func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
-	t := c.Begin(opts...)
+	t := c.begin(true, opts)
 	var backoff holder.Backoff
 	for {
 		err := attempt(ctx, t, f)
@@ -100,14 +106,23 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 			return err
 		case errors.Is(err, ErrDeadlock):
 			pause = backoff.AfterDeadlock(time.Duration(t.waited.Load()))
-		default:
+		case !errors.Is(err, ErrYield):
 			pause = backoff.AfterOutage()
 		}
-		if ended := clock.Sleep(ctx, rand.N(pause)); ended != nil {
+		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(t)))
+		if ended := t.awaitTurn(ctx, pause); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
-		t = c.Begin(append(slices.Clip(opts), WithRetryOf(t))...)
 	}
+}
+
+// awaitTurn holds back a retry that has made no call: for up to pause, and until the obstacle of a yield has gone.
+func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
+	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state.Awaits() {
+		return err
+	}
+	_, err := t.Lock(ctx, 0, Exclusive) // a call for no keys only waits
+	return err
 }
 
 // attempt releases t unless f succeeds.
@@ -127,5 +142,5 @@ func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) e
 
 func retryable(err error) bool {
 	return !errors.Is(err, holder.ErrClosed) &&
-		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable))
+		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrYield))
 }

@@ -92,6 +92,15 @@ func start(t testing.TB, txn *rowlock.Txn, table rowlock.Table, mode rowlock.Mod
 	return outcome
 }
 
+func startRange(t testing.TB, txn *rowlock.Txn, table rowlock.Table, mode rowlock.Mode, lo, hi int64) <-chan error {
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := txn.LockRange(t.Context(), table, mode, rowlock.Int(lo), rowlock.Int(hi))
+		outcome <- err
+	}()
+	return outcome
+}
+
 // wantWaiting fails if any of the calls ends within settle.
 func wantWaiting(t testing.TB, calls ...<-chan error) {
 	t.Helper()

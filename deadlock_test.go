@@ -133,6 +133,7 @@ func TestTwoUpgradesDeadlockAndOneDoesNot(t *testing.T) {
 func TestACycleAfterTheLockChangedHands(t *testing.T) {
 	p, q, a, b, c, _ := scene(t)
 	lock(t, a, q, x, 1, 2, 3)
+	lock(t, b, q, x, 4) // or a, which holds locks, would go first
 	lock(t, c, p, x, 1)
 	first := start(t, b, p, x, 1)
 	wantWaiting(t, first)
@@ -219,7 +220,7 @@ func TestACycleOfQueueOrderIsResolvedByPassing(t *testing.T) {
 	p, q, a, b, c, _ := scene(t)
 	lock(t, a, p, s, 1)
 	lock(t, c, q, x, 1)
-	writing := start(t, b, p, x, 1)
+	writing := startRange(t, b, p, x, 1, 1) // c holds a lock, and would pass a call for exact keys at once
 	wantWaiting(t, writing)
 	queued := start(t, c, p, s, 1)
 	wantWaiting(t, queued)

@@ -62,12 +62,23 @@ func WithLockTimeout(timeout time.Duration) TxnOption {
 	return func(t *Txn) { t.lockTimeout = timeout }
 }
 
+// WithYield says whether a transaction's calls may fail with ErrYield. It is on under Client.Run, and off under Client.Begin.
+//
+// A transaction that may yield does not wait long while others wait for it. If a call is stuck behind something long
+// (a settlement, an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock
+// that the transaction holds, the call fails. Undo, release, and begin again WithRetryOf. A transaction never yields
+// if it has a priority above 0, has locked 1,000 keys, or has yielded three times, counting its earlier attempts.
+func WithYield(on bool) TxnOption {
+	return func(t *Txn) { t.state.MayYield = on }
+}
+
 // WithRetryOf gives a transaction the age of an earlier attempt at the same work, and the count of the keys that
-// it locked, so that the work does not lose every deadlock. Client.Run does this by itself.
+// it locked, so that the work does not lose every deadlock. If that attempt yielded, the first Lock or LockRange waits,
+// holding nothing, until its obstacle has gone. Client.Run does all this by itself.
 func WithRetryOf(earlier *Txn) TxnOption {
 	return func(t *Txn) {
 		earlier.client.driver.With(func(*holder.Holder, clock.Time) {
-			t.state.Born, t.state.Carried = earlier.state.Born, earlier.state.Locked()
+			t.state.Retry(&earlier.state)
 		})
 	}
 }

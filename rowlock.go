@@ -25,6 +25,11 @@
 // Every cycle of waiting transactions is broken, usually within milliseconds, by failing one member's calls
 // with [ErrDeadlock]. [Client.Run] retries it.
 //
+// # Yielding
+//
+// A transaction that waits for a settlement while it holds a busy key would pass that wait on to everyone. Under
+// [Client.Run] it steps aside instead: its call fails with [ErrYield], and it is run again once the settlement has gone.
+//
 // # Failures
 //
 // Locks are held under a lease that the client renews by itself. They are not replicated: when an owner fails, or
@@ -120,6 +125,9 @@ var (
 	ErrUnavailable = holder.ErrUnavailable
 	// ErrInvalid means that a call can never succeed as it is, such as one on a released transaction.
 	ErrInvalid = holder.ErrInvalid
+	// ErrYield asks a transaction to let go, because it waits for something long while others wait for it. It comes as
+	// a *YieldError. The transaction is not aborted, and keeps its locks until it releases or rolls back. See WithYield.
+	ErrYield = holder.ErrYield
 	// ErrTimeout means that a call outlasted WithLockTimeout. It is also context.DeadlineExceeded.
 	ErrTimeout = fmt.Errorf("rowlock: lock timeout: %w", context.DeadlineExceeded)
 )
@@ -128,5 +136,9 @@ var (
 // and Length counts them; of a cycle of hundreds, Cycle has only some.
 type DeadlockError = deadlock.Error
 
-// A Wait is one step of a cycle: Waiter (with its Label) asked for Keys of Table in Mode, and Holder has them.
+// A YieldError says why a call failed with ErrYield. Its field Stuck is the Wait of that call, in Shard, and has no Holder
+// if that shard did not answer. HeldUp is another transaction's Wait for a lock of this one.
+type YieldError = holder.YieldError
+
+// A Wait is one step of a cycle, or of a chain: Waiter (with its Label) asked for Keys of Table in Mode, and Holder has them.
 type Wait = deadlock.Wait

@@ -30,6 +30,15 @@ func (w Wait) String() string {
 	return fmt.Sprintf("%s waits for %s %s in table %s, held by %s", waiter, w.Mode, w.Keys, w.Table, w.Holder)
 }
 
+// WaitOf reads a Wait off the wire.
+func WaitOf(w *wire.Wait) Wait {
+	return Wait{
+		Waiter: IDOf(w.GetWaiter()), Holder: IDOf(w.GetHolder()), Label: w.GetLabel(),
+		Table: keyspace.Table(w.GetTable()), Mode: keyspace.Mode(w.GetMode()),
+		Keys: keyspace.Range{Lo: keyspace.Bytes(w.GetLo()), Hi: keyspace.Bytes(w.GetHi())},
+	}
+}
+
 // An Error tells a victim which cycle it was on.
 type Error struct {
 	Cycle  []Wait // the victim's first; of a very long cycle, only some
@@ -42,11 +51,7 @@ func ErrorOf(p *wire.Probe) *Error {
 	_ = story.UnmarshalVT(p.GetConfirmation().GetStory()) // a garbled story leaves the verdict as it is
 	var waits []Wait
 	for _, w := range slices.Backward(story.Waits[:min(len(story.Waits), maxStoryWaits)]) {
-		waits = append(waits, Wait{
-			Waiter: IDOf(w.Waiter), Holder: IDOf(w.Holder), Label: w.Label,
-			Table: keyspace.Table(w.Table), Mode: keyspace.Mode(w.Mode),
-			Keys: keyspace.Range{Lo: keyspace.Bytes(w.Lo), Hi: keyspace.Bytes(w.Hi)},
-		})
+		waits = append(waits, WaitOf(w))
 	}
 	victim := IDOf(p.GetTarget().GetId())
 	first := max(0, slices.IndexFunc(waits, func(w Wait) bool { return w.Waiter == victim }))

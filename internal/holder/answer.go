@@ -111,6 +111,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 	case wire.Status_DEADLOCK:
 		if !h.judged(c, reply.Probe) {
 			r.remove()
+			h.setQueuing(c.txn, c, queuing{})
 			c.next = c.firstPart()
 			h.nextPart(c)
 		}
@@ -155,6 +156,9 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 		}
 		st.believe(held)
 		c.noteFence(int(st.shard.number), reply.Fence)
+	}
+	if h.setQueuing(t, c, queuing{}); t.reported {
+		h.progressChanged(t) // to this shard too, if another call still waits
 	}
 	if reply.Locked > st.locked {
 		t.locked, st.locked = t.locked+reply.Locked-st.locked, reply.Locked

@@ -106,6 +106,10 @@ func (t *Txn) leaveBacklog() {
 // begin starts the calls of a transaction that was held back.
 func (h *Holder) begin(t *Txn) {
 	t.leaveBacklog()
+	h.startCalls(t)
+}
+
+func (h *Holder) startCalls(t *Txn) {
 	for _, c := range slices.Clone(t.calls) {
 		if slices.Contains(t.calls, c) {
 			h.nextPart(c)

@@ -40,10 +40,12 @@ type Call struct {
 	next   int            // the part that is out
 	keys   []keyspace.Key // scratch space for sorting; SetAvailable leaves its candidates here
 
-	txn       *Txn // nil once finished
-	requests  []*request
-	answered  bool    // it has succeeded, and only doubt can hold it up
-	census    *census // set while its keys are being counted
+	txn      *Txn // nil once finished
+	requests []*request
+	answered bool // it has succeeded, and only doubt can hold it up
+	queuing
+	yield     *YieldError // set once it is being withdrawn in order to yield
+	census    *census     // set while its keys are being counted
 	scouts    []*scout
 	scouted   bool   // they have been planned
 	unscouted []part // those whose scouts have yet to leave
@@ -243,6 +245,9 @@ func (c *Call) locks() bool {
 	return c.op == wire.Op_LOCK || c.op == wire.Op_LOCK_RANGE || c.op == wire.Op_LOCK_AVAILABLE
 }
 
+// waits reports whether c is a call for locks that can stand in a queue.
+func (c *Call) waits() bool { return c.op == wire.Op_LOCK && !c.noWait || c.op == wire.Op_LOCK_RANGE }
+
 // partOut returns the packed keys of the part that is out.
 func (c *Call) partOut() []byte { return c.packed[c.parts[c.next].start:c.parts[c.next].end] }
 
@@ -269,8 +274,11 @@ func (c *Call) givesUpOn(st *stake, pastLease bool) bool {
 	if st.hasLocks() {
 		return pastLease
 	}
-	return !c.locks() || st.txn.holdsBeside(st.shard)
+	return !c.locks() || st.txn.cannotWaitFor(st.shard)
 }
+
+// cannotWaitFor reports whether t could hold others up for as long as s is away. One that may yield lets go if it does.
+func (t *Txn) cannotWaitFor(s *shard) bool { return t.holdsBeside(s) && !t.holdsIn(s) && !t.mayYield() }
 
 func (t *Txn) holdsIn(s *shard) bool {
 	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.hasLocks() })

@@ -27,8 +27,7 @@ const (
 	// WithdrawPatience is how long a caller waits after Withdraw, to hear whether the grant won the race, before Abandon.
 	WithdrawPatience = 150 * time.Millisecond
 
-	// An idle lease is renewed this often, so that one second without a connection always fits in what is left.
-	renewEvery = 200 * time.Millisecond
+	renewEvery = wire.RenewEvery
 	// A node that has owed an answer this long is sent no new transactions, and is soon dialled again:
 	// TCP would take over a second to retransmit.
 	silentAfter = 300 * time.Millisecond
@@ -177,6 +176,11 @@ func (h *Holder) Close(now clock.Time) {
 	for _, s := range h.wanted {
 		for s.backlog.line.Len() > 0 {
 			h.abort(s.backlog.oldest().txn, ErrClosed)
+		}
+		for _, w := range s.sortedWatches() {
+			for w.line.Len() > 0 {
+				h.abort(w.oldest(), ErrClosed)
+			}
 		}
 		for _, st := range slices.Clone(s.stakes) {
 			h.abort(st.txn, ErrClosed)

@@ -287,6 +287,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.route(r.Routes)
 	case wire.Kind_ROUTES:
 		h.route(r.Routes)
+	case wire.Kind_GONE:
+		h.gone(r)
 	case wire.Kind_KILL:
 		h.killed(l, r)
 	default:
@@ -309,6 +311,10 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		if h.hurryScouts(t, r.Fresh || r.Ahead); !r.Ahead {
 			h.startProbe(t, r.Fresh)
 		}
+	case wire.Kind_QUEUED:
+		h.queued(t, r)
+	case wire.Kind_WANTED:
+		h.wantedBy(t, r)
 	case wire.Kind_PROBED:
 		h.relayProbe(t, r.Probe)
 	}

@@ -48,7 +48,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	h.addCall(t, c)
 	if c.locks() {
-		if c.level, c.weight = t.level, t.Locked(); !h.holdBack(c) {
+		if c.level, c.weight = t.level, t.Locked(); !h.awaitObstacle(c) && !h.holdBack(c) {
 			h.nextPart(c)
 		}
 		return
@@ -89,7 +89,7 @@ func (h *Holder) nextPart(c *Call) {
 
 func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	t, s := c.txn, &h.shards[shard]
-	if s.hopeless(h.now) && t.holdsBeside(s) && !t.holdsIn(s) {
+	if s.hopeless(h.now) && t.cannotWaitFor(s) {
 		h.want(s)
 		h.abandon(c, s.unavailable())
 		return
@@ -112,7 +112,9 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	if c.table.IsSharded() && op != wire.Op_COUNT {
 		r.admit()
 	}
-	h.ask(r)
+	if h.ask(r); s.away {
+		h.progressChanged(t)
+	}
 	if len(t.calls) > 1 {
 		t.changed = true
 		h.watch(t)
@@ -172,7 +174,7 @@ func (h *Holder) sendRequest(r *request) {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, st.belief == held
 		}
-		out.Limit = uint32(c.limit - len(c.Picked))
+		out.Limit, out.MayYield = uint32(c.limit-len(c.Picked)), t.mayYield()
 		if c.table.IsSharded() {
 			r.fillInSums(out)
 		}
@@ -300,6 +302,15 @@ func (h *Holder) finish(c *Call, err error) {
 	}
 	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
 		t.leaveBacklog()
+	}
+	if t.watching != nil && len(t.calls) == 0 {
+		t.leaveWatch()
+	}
+	if err == ErrWithdrawn && c.yield != nil {
+		err, t.yieldedTo = c.yield, c.yield
+	}
+	if h.setQueuing(t, c, queuing{}); t.reported {
+		h.watch(t) // it may have been waiting for a shard
 	}
 	if len(t.calls) == 0 {
 		if t.pin = nil; t.tracker != nil {

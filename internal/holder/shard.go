@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
 	"rowlock/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type shard struct {
 	bound  bool  // link has announced the epoch on its present connection
 	place  int   // in link.shards, if so
 
+	away      bool       // it has not been well for a tick
 	trusted   clock.Time // what earlier connections promised
 	leased    clock.Time // and how far they renewed the client's lease
 	doubtEnds clock.Time // when the stakes that are in doubt are given up
@@ -26,6 +28,7 @@ type shard struct {
 	resent    clock.Time // when the last request left that was sent again on binding
 
 	backlog   backlog
+	watches   map[deadlock.TxnID]*watch // by obstacle
 	stakes    []*stake
 	believers int // stakes that hold locks and have no doubt of it
 	doubters  int
@@ -71,7 +74,9 @@ func (s *shard) hopeless(now clock.Time) bool {
 	return !catchingUp || down >= giveUpAtLast
 }
 
-func (s *shard) inUse() bool { return len(s.stakes) > 0 || s.backlog.line.Len() > 0 }
+func (s *shard) inUse() bool {
+	return len(s.stakes) > 0 || s.backlog.line.Len() > 0 || len(s.watches) > 0
+}
 
 // want has Tick tend s from now on.
 func (h *Holder) want(s *shard) {
@@ -90,7 +95,7 @@ func (h *Holder) want(s *shard) {
 // stillWanted keeps up the search for a missing shard for a while after its last call has given up.
 func (s *shard) stillWanted(now clock.Time) bool {
 	if !s.inUse() && (s.downSince == 0 || now.Sub(s.lastUse) > giveUpAfter) {
-		s.wanted, s.downSince = false, 0
+		s.wanted, s.downSince, s.away = false, 0, false
 	}
 	return s.wanted
 }
@@ -117,6 +122,7 @@ func (h *Holder) tend(s *shard) bool {
 			h.shed(s)
 		}
 	}
+	h.setAway(s, s.downFor(h.now) >= TickEvery)
 	if s.well(h.now) {
 		s.downSince = 0
 		return true
@@ -256,7 +262,10 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	} else if s.downSince = 0; s.inUse() {
 		h.renew(l)
 	}
-	if s.backlog.line.Len() > 0 {
+	for _, w := range s.sortedWatches() {
+		h.sendWatch(w)
+	}
+	if h.setAway(s, false); s.backlog.line.Len() > 0 {
 		h.serveBacklog(s)
 	}
 }
@@ -266,10 +275,14 @@ func (h *Holder) resendAll(s *shard) bool {
 	var all []*request
 	for _, st := range s.stakes {
 		all = append(all, st.requests...)
+		h.reportAgain(st)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
 	w := &s.link.window
 	for _, r := range all {
+		if r.call != nil {
+			h.setQueuing(r.stake.txn, r.call, queuing{}) // the owner will say again
+		}
 		if r.putOff = false; r.alone && r.op != wire.Op_WITHDRAW {
 			w.gate.again.join(r, h.now)
 		} else if !h.stopAtGate(r) {

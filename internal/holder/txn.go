@@ -19,7 +19,8 @@ type Txn struct {
 	Priority int64
 	Born     int64 // on a clock that clients roughly share; it only ranks victims
 	Carried  int64 // keys locked by earlier attempts
-	Data     any   // the caller's
+	MayYield bool
+	Data     any // the caller's
 
 	stakes    []*stake  // not yet confirmed as released
 	calls     []*Call   // not yet handed back, oldest first
@@ -35,7 +36,14 @@ type Txn struct {
 
 	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
 
-	sharded  bool // it has called on a sharded table, so some call may have scouts or a census
+	sharded   bool // it has called on a sharded table, so some call may have scouts or a census
+	waits     waits
+	reported  bool        // an owner may think that it waits, or has yet to be told
+	yields    int         // with those of earlier attempts
+	yieldedTo *YieldError // its last
+	awaits    *YieldError // that of an earlier attempt, until the obstacle has gone
+	watching  *watching
+
 	watched  bool
 	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker  *deadlock.Tracker
@@ -67,6 +75,9 @@ type stake struct {
 	belief   belief
 	asked    bool // something may have reached an owner
 	atGate   bool // some request may be
+	reported bool // its owner has been told of the transaction's progress
+	unsure   bool // but may not have heard
+	progress wire.Progress
 	level    uint32
 	tenure   int64
 	locked   int64
@@ -317,6 +328,9 @@ func (h *Holder) watch(t *Txn) {
 }
 
 func (h *Holder) tendTxn(t *Txn) {
+	if t.reported {
+		h.report(t, t.progress())
+	}
 	switch {
 	case t.err == nil:
 		h.startCensus(t)

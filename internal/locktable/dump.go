@@ -41,6 +41,7 @@ type Wait struct {
 	IsRange     bool
 	Replacement bool
 	Gap         bool // as in Result
+	Outside     bool // it is kept out of a jammed table
 }
 
 // Waits yields the waiting calls of t.
@@ -49,7 +50,7 @@ func (t *Txn) Waits(yield func(Wait)) {
 		if c.age == 0 {
 			continue
 		}
-		w := Wait{Call: c.id, Table: c.holding.table.id, Mode: c.mode, Keys: int64(len(c.keys)), Bounds: c.span, IsRange: c.isRange, Gap: c.gap}
+		w := Wait{Call: c.id, Table: c.holding.table.id, Mode: c.mode, Keys: int64(len(c.keys)), Bounds: c.span, IsRange: c.isRange, Gap: c.gap, Outside: c.side == outside}
 		if len(c.folded) > 0 {
 			w.Keys += c.locked
 		}

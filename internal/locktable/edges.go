@@ -19,9 +19,10 @@ type Edge struct {
 	Keys  keyspace.Range // a key or range on which they meet
 }
 
-// Fork notes that t has waiting calls in other shards too.
+// Fork notes that t has other calls out, or has gained locks, in other shards. Work must follow.
 func (t *Txn) Fork() {
 	t.forked = true
+	t.shard.becomeHolder(t)
 	t.shard.forks.add(t, &t.forkSlot)
 }
 
@@ -32,32 +33,6 @@ func (s *Shard) Pass(t *Txn, call uint64) {
 	if c := t.call(call); c != nil && c.age != 0 {
 		s.pass(c)
 	}
-}
-
-// maxYields is how many excuses one call makes way for while it is the oldest in their way. A jam on a hot key needs hundreds.
-const maxYields = 1024
-
-// Excuse reports whether a call may Pass although it may be on no cycle. Each excuse is charged to the oldest call
-// that it would pass. So one that has k older calls ahead of it is passed at most (k+1)·maxYields times.
-func (s *Shard) Excuse(t *Txn, id uint64) bool {
-	c := t.call(id)
-	if c == nil || c.age == 0 {
-		return false
-	}
-	oldest := c
-	for i := range c.need {
-		c.holding.table.reserved.conflicts(&c.need[i], c.earlier(), func(r *claim, _ keyspace.Range) step {
-			if r.age < oldest.age {
-				oldest = r.call
-			}
-			return next
-		})
-	}
-	if oldest.yields == maxYields {
-		return false
-	}
-	oldest.yields++
-	return true
 }
 
 func (s *Shard) pass(c *call) {
@@ -174,7 +149,7 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 			w.last = c
 		}
 	}
-	switch next := ahead.behind; {
+	switch next := ahead.next(); {
 	case w.blocked || next == nil || !next.hasNeed():
 		w.endCall()
 	case next.holding == c.holding || c.holding.blocks(next.need):

@@ -28,6 +28,15 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		}
 	}
 	s.replanAfterGain(h)
+	if !h.txn.holder {
+		h.admitted()
+	}
+	s.becomeHolder(h.txn)
+	if len(p.cut.cover) > 0 {
+		s.SetState(h.txn, Long)
+		h.txn.coarsened = true
+	}
+	s.recount(h)
 	r := h.result(Granted)
 	r.Coarsened = len(p.cut.cover) > 0
 	return r

@@ -53,9 +53,10 @@ func (s *Shard) hurry(c *call) {
 // since they may reserve what rule 10 no longer lets them. Config.Done may be told, and Work must follow.
 func (s *Shard) MakeWay(t *Txn, r *Request) {
 	defer s.reconcile()
+	s.noteRequest(t, r)
 	h, mode, keys := s.holding(t, r.Table), r.Mode, slices.Clone(r.Keys)
 	for h != nil && len(keys) > 0 {
-		o := s.newcomer(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
+		o := s.arrival(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
 		if o.claim == nil || o.claim.call == nil || o.claim.call.gathered == s.gathered {
 			keys = keys[1:]
 			continue

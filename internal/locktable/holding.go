@@ -15,8 +15,13 @@ type table struct {
 	reserved layer // the part of that which later calls must leave alone
 	users    int   // holdings and claims
 	waiters  int
-	sealed   int  // waiters
-	slot     slot // in Shard.contended
+	sealed   int        // waiters
+	slot     slot       // in Shard.contended
+	inBand   [bands]int // waiters
+
+	gate    *gate // its own, unless it is sharded
+	ownGate gate
+	keptOut int // waiters
 
 	// A table that keeps gaps looks for hundreds of ranges at once, and cannot read a hash table for each.
 	treeOnly bool
@@ -24,14 +29,16 @@ type table struct {
 
 // A holding is what one transaction has in one table.
 type holding struct {
-	txn     *Txn
-	table   *table
-	claims  roster[*claim]
-	open    [2]*claim      // by mode: the claim that the keys of small calls are added to
-	bounds  keyspace.Range // around all claims, if there are any; perhaps wider
-	tally   tally
-	records int // the entries of all claims
-	locked  int64
+	txn        *Txn
+	table      *table
+	claims     roster[*claim]
+	open       [2]*claim      // by mode: the claim that the keys of small calls are added to
+	bounds     keyspace.Range // around all claims, if there are any; perhaps wider
+	tally      tally
+	records    int // the entries of all claims
+	locked     int64
+	owesCredit bool  // to its gate
+	counted    State // as it counts in its table: Long for not at all
 }
 
 // A tally counts what a holding retains.
@@ -96,12 +103,16 @@ func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
 	if tb == nil {
 		tb = tables.Get().(*table)
 		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
+		if tb.ownGate, tb.gate = (gate{}), &tb.ownGate; id.IsSharded() {
+			tb.gate = &s.shardedGate
+			tb.gate.sharded = true
+		}
 		s.mostTables = max(s.mostTables, len(s.tables))
 		s.used += tableBytes
 	}
 	tb.users++
 	h := holdings.Get().(*holding)
-	h.txn, h.table = t, tb
+	h.txn, h.table, h.counted = t, tb, Long
 	s.used += holdingBytes
 	if t.holdings = append(t.holdings, h); t.byTable != nil {
 		t.byTable[id] = h
@@ -118,6 +129,7 @@ func (s *Shard) freeHolding(h *holding) {
 	for _, c := range h.claims {
 		s.drop(c.value)
 	}
+	s.uncount(h)
 	s.leaveTable(h.table)
 	s.used -= holdingBytes
 	*h = holding{claims: emptied(h.claims)}
@@ -208,6 +220,10 @@ func (h *holding) meet(p *piece, visit visitor) bool {
 func (h *holding) blocks(need []piece) bool {
 	_, found := h.conflict(need)
 	return found
+}
+
+func (h *holding) holdsKey(k keyspace.Key) bool {
+	return len(h.claims) > 0 && h.blocks([]piece{keysPiece([]keyspace.Key{k}, keyspace.Exclusive)})
 }
 
 // conflict returns a key or range on which h conflicts with need.

@@ -63,9 +63,24 @@ func (x *index) meetKeys(p *piece, f filter, visit visitor) bool {
 	return x.hash.meet(x.claims, p, f, visit) && x.keyTree.meet(p, f, visit) && (x.runs == nil || x.runs.meet(*p, f, visit))
 }
 
+// oldest returns the oldest claim on the exact key k that passes f, or nil.
+func (x *index) oldest(k keyspace.Key, f filter) *claim {
+	oldest := x.keyTree.oldest(k, f)
+	if x.runs != nil {
+		x.runs.meet(keysPiece([]keyspace.Key{k}, keyspace.Exclusive), f, func(c *claim, _ keyspace.Range) step {
+			if oldest == nil || c.age < oldest.age {
+				oldest = c
+			}
+			return next
+		})
+	}
+	return oldest
+}
+
 // A filter says which claims a search is about. Dropped ones never pass.
 type filter struct {
-	before  uint64 // only claims older than this
+	from    uint64 // only claims no older than this
+	before  uint64 // and older than this
 	holding *holding
 	own     bool // only the claims of holding; otherwise all but those
 }
@@ -75,7 +90,7 @@ func others(h *holding) filter { return filter{before: math.MaxUint64, holding: 
 func own(h *holding) filter { return filter{before: math.MaxUint64, holding: h, own: true} }
 
 func (f filter) passes(c *claim) bool {
-	return c.holding != nil && (c.holding == f.holding) == f.own && c.age < f.before
+	return c.holding != nil && (c.holding == f.holding) == f.own && f.from <= c.age && c.age < f.before
 }
 
 // A short transaction's claim comes with room for its keys. The room is always the same,

@@ -293,6 +293,45 @@ func (t *keyTree) seek(k keyspace.Key, age uint64) cursor {
 	return cursor{n, t.search(n.entries, &p) - 1}.next()
 }
 
+// previous returns the last entry that is less than p, if there is one.
+func (t *keyTree) previous(p *place) (e entry, found bool) {
+	n, left := t.root, (*keyNode)(nil)
+	for n.kids != nil {
+		i := n.kidFor(p)
+		if i > 0 {
+			left = n.kids[i-1]
+		}
+		n = n.kids[i]
+	}
+	if i := t.search(n.entries, p); i > 0 {
+		return n.entries[i-1], true
+	} else if left == nil {
+		return e, false
+	}
+	for left.kids != nil {
+		left = left.kids[len(left.kids)-1]
+	}
+	return left.entries[len(left.entries)-1], true
+}
+
+// oldest returns the oldest claim on k that passes f. It gives up behind many that do not, such as dropped ones.
+func (t *keyTree) oldest(k keyspace.Key, f filter) *claim {
+	p := place{key: k, age: f.from} // no call has that age
+	for steps := 0; t.root != nil && steps < 16; steps++ {
+		e, found := t.previous(&p)
+		if !found {
+			break
+		}
+		if p = t.placeOf(e); p.key != k || p.age >= f.before {
+			break
+		}
+		if c := t.claims[e.id]; f.passes(c) {
+			return c
+		}
+	}
+	return nil
+}
+
 // meet visits the entries that lie in p and pass f, and reports false if it was told to stop.
 func (t *keyTree) meet(p *piece, f filter, visit visitor) bool {
 	if t.root == nil {
@@ -307,7 +346,7 @@ func (t *keyTree) meet(p *piece, f filter, visit visitor) bool {
 		at := t.seek(k, f.before-1)
 		for ; at.leaf != nil && at.entry().head == head(k); at = at.next() {
 			c := t.claims[at.entry().id]
-			if c.key(int(at.entry().at)) != k {
+			if c.key(int(at.entry().at)) != k || c.age < f.from {
 				break
 			}
 			if !f.passes(c) {

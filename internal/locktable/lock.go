@@ -15,6 +15,7 @@ type Request struct {
 	Keys    []keyspace.Key // ascending and distinct; only borrowed
 	IsRange bool
 	Range   keyspace.Range
+	Holder  bool   // its transaction holds locks elsewhere, or has other calls out
 	NoWait  bool   // Conflict instead of Waiting
 	Scout   bool   // it only waits: see scout.go
 	Level   uint32 // the savepoint level
@@ -75,11 +76,14 @@ func (r *Request) ask() ask {
 	return a
 }
 
-// Lock grants a call, queues it, or refuses it. For a call that is already waiting it changes nothing.
+// Lock grants a call, queues it, or refuses it. A call that is already waiting keeps its place.
 func (s *Shard) Lock(t *Txn, r *Request) Result {
 	defer s.reconcile()
 	c := t.call(r.ID)
 	if c != nil && c.age != 0 {
+		if r.Holder {
+			s.becomeHolder(t)
+		}
 		return c.waitingResult()
 	}
 	continues := c != nil && c.continuedBy(r)
@@ -93,6 +97,7 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	if h == nil {
 		return Result{Status: OverMemory, Locked: t.locked}
 	}
+	s.noteRequest(t, r)
 	a := r.ask()
 	if r.Scout {
 		return s.tryScout(h, &a, r.ID)
@@ -155,9 +160,14 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if p.limit != 0 {
 		return h.overLimit(p.limit)
 	}
-	o := s.newcomer(h).obstacle(p.need)
+	if !r.NoWait && !h.txn.holder && h.table.gate.closed() {
+		return s.tryOutside(h, a, p, r.ID)
+	}
+	arrival := s.arrival(h)
+	o := arrival.obstacle(p.need)
 	switch {
 	case o.claim == nil && s.admitGrant(h, p):
+		s.countPasses(arrival, p.need)
 		return s.grant(h, a, p)
 	case o.claim != nil && r.NoWait:
 		return h.result(Conflict)
@@ -170,10 +180,20 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	return c.waitingResult()
 }
 
-// newcomer stands for a call of h that has not had to wait yet, and is younger than all that have.
-func (s *Shard) newcomer(h *holding) *call {
+func (s *Shard) tryOutside(h *holding, a *ask, p *plan, id uint64) Result {
+	if !s.admitWait(h, a, p) {
+		return h.result(OverMemory)
+	}
+	c := &call{id: id, holding: h}
+	s.enqueue(c)
+	s.keepOut(c, a, p)
+	return c.waitingResult()
+}
+
+// arrival stands for a call of h that has not had to wait yet, and is younger than all that have.
+func (s *Shard) arrival(h *holding) *call {
 	c := &s.scratch.call
-	c.holding, c.age = h, math.MaxUint64
+	c.holding, c.age = h, latest
 	return c
 }
 
@@ -222,6 +242,7 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 	if h == nil {
 		return nil, Result{Status: OverMemory, Locked: t.locked}
 	}
+	s.noteRequest(t, r)
 	for _, mayCoarsen := range []bool{true, false} {
 		picked, req.Keys = s.pick(h, r, limit, mayCoarsen), req.Keys[:0]
 		for _, i := range picked {
@@ -247,7 +268,7 @@ func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked
 			with := after
 			with.addKeys(r.Mode, 1, fresh)
 			fits := mayCoarsen || with.budgeted() <= limits.Budget && with.counted() <= limits.exact()
-			if !fits || s.newcomer(h).obstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
+			if !fits || s.arrival(h).obstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
 				continue
 			}
 			after = with

@@ -6,8 +6,11 @@ import "rowlock/internal/keyspace"
 type window struct {
 	span     keyspace.Range
 	confined bool // otherwise it is the whole table
+	stuck    bool // no range is the cause, but a long wait for one key
 	sealed   bool // it lies in an exclusive range, where the reservation holds up nobody who is not held up anyway
 }
+
+func (w *window) inRange() bool { return w.confined && !w.stuck }
 
 func (w *window) narrow(r keyspace.Range) {
 	if w.confined {
@@ -35,24 +38,48 @@ type obstacle struct {
 
 // obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
 // its window opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
+// A call that goes first prefers a holder to a call ahead: see dueBand.
 func (c *call) obstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
 	if c.findRanges(need, keyspace.Exclusive, &o); o.claim == nil {
 		c.findRanges(need, keyspace.Shared, &o)
 	}
+	first := c.goesFirst(need)
+	if first && o.claim == nil && c.findHolder(need, &o) {
+		return o
+	}
 	if !o.window.sealed && !c.passes && tb.reserved.size() > 0 {
 		c.findCallAhead(need, &o)
 	}
-	for i := 0; o.claim == nil && i < len(need); i++ {
-		tb.held.conflicts(&need[i], others(c.holding), func(held *claim, at keyspace.Range) step {
-			o.claim, o.key = held, at.Lo
-			return stop
-		})
+	if !first && o.claim == nil {
+		c.findHolder(need, &o)
 	}
 	return o
 }
 
-func (c *call) earlier() filter { return filter{before: c.age, holding: c.holding} }
+// findHolder looks for a held claim in conflict with need. Among the first few that stop exact keys it prefers the one
+// that will be there longest. Any that it misses is found when the others have gone.
+func (c *call) findHolder(need []piece, o *obstacle) (found bool) {
+	looks := 1
+	if onlyKeys(need) {
+		looks = 32
+	}
+	for i := 0; o.claim == nil && i < len(need); i++ {
+		c.holding.table.held.conflicts(&need[i], others(c.holding), func(held *claim, at keyspace.Range) step {
+			state := held.holding.txn.state
+			if o.claim == nil || state > o.claim.holding.txn.state {
+				o.claim, o.key = held, at.Lo
+			}
+			if looks--; looks == 0 || state == Long {
+				return stop
+			}
+			return next
+		})
+	}
+	return o.claim != nil
+}
+
+func (c *call) earlier() filter { return inTurn.before(c.age, c.holding) }
 
 // findRanges narrows o to the ranges of one mode, awaited or held, that block need.
 func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
@@ -83,35 +110,38 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 	}
 }
 
-// findCallAhead looks for earlier calls that reserve keys of need. Whoever is behind a confined call is confined with it.
+// findCallAhead looks for calls whose reservations of keys bind c. Whoever is behind a confined call is confined with it.
 func (c *call) findCallAhead(need []piece, o *obstacle) {
 	tb := c.holding.table
 	// Only a shared range can confine a call ahead without blocking this one itself.
 	firstWillDo := tb.held[0].ranges == nil && tb.reserved[0].ranges == nil
 	visit := func(r *claim, at keyspace.Range) step {
 		if c.holdsUp(r.call) {
-			if c.holding.blocks([]piece{keysPiece([]keyspace.Key{at.Lo}, keyspace.Exclusive)}) {
+			if c.holding.holdsKey(at.Lo) {
 				return nextKey // an upgrade: all who queue for this key wait for it in the end
 			}
 			return next
 		}
-		ahead := r.call.window
-		if o.claim == nil || ahead.confined && !o.window.confined {
+		theirs := r.call.window
+		if o.claim == nil || theirs.inRange() && !o.window.confined {
 			o.claim, o.key = r, at.Lo
 		}
-		if ahead.confined {
-			o.window.narrow(ahead.span)
+		if theirs.inRange() {
+			o.window.narrow(theirs.span)
 		}
 		if firstWillDo {
 			return stop
 		}
 		return nextKey
 	}
-	for i := range need {
-		indexes := tb.reserved.against(need[i].mode)
-		for j := len(indexes) - 1; j >= 0; j-- {
-			if !indexes[j].meetKeys(&need[i], c.earlier(), visit) {
-				return
+	for b := range bands {
+		f, any := c.binding(b, need)
+		for i := 0; any && i < len(need); i++ {
+			indexes := tb.reserved.against(need[i].mode)
+			for j := len(indexes) - 1; j >= 0; j-- {
+				if !indexes[j].meetKeys(&need[i], f, visit) {
+					return
+				}
 			}
 		}
 	}
@@ -124,7 +154,7 @@ func (c *call) holdsUp(w *call) bool {
 	if len(h.claims) == 0 && len(h.txn.calls) == 0 {
 		return false
 	}
-	for steps := 0; w != nil && w.holding != nil && steps < 4; w, steps = w.behind, steps+1 {
+	for steps := 0; w != nil && w.holding != nil && steps < 4; w, steps = w.next(), steps+1 {
 		if w.holding == h || h.blocks(w.need) {
 			return true
 		}

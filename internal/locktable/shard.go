@@ -24,16 +24,24 @@ type Config struct {
 	Slice  int    // unless 0, in place of DefaultSlice
 	// Done is told, from Work or MakeWay, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
+	// Queuing, unless nil, is told when what Txn.Queuing says of a holder's call has changed. It may ask that, and no more.
+	Queuing func(t *Txn, call uint64)
+	// Wanted, unless nil, is told that a call has been parked on a holder that is not Active. It must not re-enter the shard.
+	Wanted func(holder, waiter *Txn, at Stop)
 }
 
 // A Shard is all the tables of one shard. It is not safe for concurrent use.
 type Shard struct {
-	config     Config
-	tables     map[keyspace.Table]*table
-	mostTables int
-	txns       roster[*Txn]
-	forks      roster[*Txn]   // those that are, or have been, waiting in several places
-	contended  roster[*table] // those with waiting calls
+	config      Config
+	tables      map[keyspace.Table]*table
+	mostTables  int
+	txns        roster[*Txn]
+	forks       roster[*Txn]   // those that are, or have been, waiting in several places
+	contended   roster[*table] // those with waiting calls
+	closed      roster[*gate]  // those with calls outside
+	shardedGate gate
+	nextClosed  int
+	keptOut     int
 
 	due, backlog line     // calls to look at again
 	herd         line     // likewise, but not yet
@@ -58,6 +66,7 @@ type Shard struct {
 // A Txn is one transaction's state in one shard. It must not be used after Release.
 type Txn struct {
 	Data any // the owner's
+	ID   TxnID
 
 	shard     *Shard
 	holdings  []*holding
@@ -74,6 +83,9 @@ type Txn struct {
 	forkSlot  slot
 	forked    bool
 	ending    bool // see Dismantle
+	holder    bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
+	coarsened bool
+	state     State
 }
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}
@@ -132,7 +144,7 @@ func (t *Txn) removeCall(c *call) {
 func (s *Shard) Withdraw(t *Txn, call uint64) bool {
 	c := t.call(call)
 	if c != nil {
-		s.withdraw(c)
+		s.cancel(c)
 		s.reconcile()
 	}
 	return c != nil
@@ -168,7 +180,7 @@ func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
 		switch h := t.holdings[len(t.holdings)-1]; {
 		case len(t.calls) > 0:
 			c := t.calls[len(t.calls)-1]
-			s.withdraw(c)
+			s.cancel(c)
 			withdrawn(c.id)
 		case len(h.claims) > 0:
 			s.letGo(h, h.claims[len(h.claims)-1].value)
@@ -186,7 +198,7 @@ func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
 // Release ends t and withdraws its calls. From then on nothing of it blocks anyone; Work frees its memory.
 func (s *Shard) Release(t *Txn) {
 	for len(t.calls) > 0 {
-		s.withdraw(t.calls[len(t.calls)-1])
+		s.cancel(t.calls[len(t.calls)-1])
 	}
 	for _, h := range t.holdings {
 		s.freeHolding(h)

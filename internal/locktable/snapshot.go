@@ -20,9 +20,11 @@ type snapshot struct {
 }
 
 type savedTxn struct {
-	Forked   bool
-	Shed     uint32
-	Holdings []savedHolding
+	ID                        TxnID
+	Forked, Holder, Coarsened bool
+	State                     State
+	Shed                      uint32
+	Holdings                  []savedHolding
 }
 
 type savedHolding struct {
@@ -39,18 +41,19 @@ type savedClaim struct {
 }
 
 type savedCall struct {
-	Txn             int
-	ID              uint64
-	Table           keyspace.Table
-	Mode            keyspace.Mode
-	Level, Shrunk   uint32
-	IsRange, Passes bool
-	Scout           bool
-	Yields          uint16
-	Keys, Ranges    []byte // the ends of its range, and then of the folded ones
-	Stops           []byte
-	Locked          int64
-	Elsewhere       int
+	Txn                 int
+	ID                  uint64
+	Table               keyspace.Table
+	Mode                keyspace.Mode
+	Level, Shrunk       uint32
+	IsRange, Passes     bool
+	Scout, Outside      bool
+	Passed, LongHolders uint8
+	LongHolder          TxnID
+	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
+	Stops               []byte
+	Locked              int64
+	Elsewhere           int
 }
 
 var (
@@ -81,7 +84,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 	var waiting []*call
 	for _, m := range s.txns {
 		t := m.value
-		saved := savedTxn{Forked: t.forked, Shed: t.shed}
+		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.shed}
 		for _, h := range t.holdings {
 			saved.Holdings = append(saved.Holdings, h.save())
 		}
@@ -115,8 +118,9 @@ func (h *holding) save() savedHolding {
 func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
-		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Yields: c.yields, Locked: c.locked, Elsewhere: c.elsewhere,
-		Stops: keyspace.Pack(nil, c.stops), Scout: c.scout,
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Elsewhere: c.elsewhere,
+		Stops: keyspace.Pack(nil, c.stops), Scout: c.scout, Outside: c.side == outside,
+		Passed: c.passed, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
 	if c.isRange {
@@ -135,9 +139,10 @@ func Import(c Config, state []byte) (*Shard, []*Txn, error) {
 		return nil, nil, fmt.Errorf("%w: %v", errSnapshot, err)
 	}
 	s := NewShard(c)
-	s.crowd = math.MaxInt // no call is joining: each reserves as it did
+	s.crowd = math.MaxInt                        // no call is joining: each reserves as it did
+	s.config.Queuing, s.config.Wanted = nil, nil // the owner does not know the transactions yet
 	txns, err := s.restore(&snap)
-	s.crowd = defaultCrowd
+	s.crowd, s.config = defaultCrowd, c
 	if err != nil {
 		s.Close()
 		return nil, nil, err
@@ -152,6 +157,10 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 		if t == nil {
 			return nil, errNoRoom
 		}
+		if saved.State > Long {
+			return nil, errSnapshot
+		}
+		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
 		if t.shed = saved.Shed; saved.Forked {
 			t.Fork()
 		}
@@ -202,6 +211,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		s.holdKeys(h, p.keys, p.mode, c.Level)
 		h.tally.addKeys(p.mode, len(p.keys), fresh)
 	}
+	s.recount(h)
 	return nil
 }
 
@@ -249,7 +259,8 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
-	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, yields: saved.Yields, scout: saved.Scout}
+	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, scout: saved.Scout}
+	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, maxPasses), saved.LongHolders, saved.LongHolder
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
 	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
@@ -257,6 +268,8 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	}
 	if s.enqueue(c); c.scout {
 		s.post(c, &a, p)
+	} else if saved.Outside && !t.holder {
+		s.keepOut(c, &a, p)
 	} else {
 		s.park(c, &a, p, c.obstacle(p.need))
 	}

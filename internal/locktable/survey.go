@@ -47,7 +47,12 @@ func (t *Txn) SampleAt(buf []keyspace.Key, i int) []keyspace.Key {
 // Holds reports whether t holds a key, exactly or by a range.
 func (t *Txn) Holds(table keyspace.Table, k keyspace.Key) bool {
 	h := t.find(table)
-	return h != nil && h.blocks([]piece{keysPiece([]keyspace.Key{k}, keyspace.Exclusive)})
+	return h != nil && h.holdsKey(k)
+}
+
+// HoldsAny reports whether t holds anything.
+func (t *Txn) HoldsAny() bool {
+	return slices.ContainsFunc(t.holdings, func(h *holding) bool { return len(h.claims) > 0 })
 }
 
 // A Block is one reason why a call waits.

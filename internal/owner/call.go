@@ -42,6 +42,9 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		rec.onlyScouted = true
 	}
 	rec.lastCall, rec.lastID, rec.onlyScouted = o.now, max(rec.lastID, r.Id), rec.onlyScouted && req.Scout
+	if !req.Scout {
+		rec.mayYield = r.MayYield
+	}
 	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasHerd() {
 		s.locks.MakeWay(rec.locks, req)
 		req, _ = o.parse(s, r) // a grant uses the same scratch space
@@ -81,7 +84,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	req := &o.request
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
-		NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Scout: r.Op == wire.Op_SCOUT,
+		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Scout: r.Op == wire.Op_SCOUT,
 	}
 	switch {
 	case err != nil:
@@ -118,7 +121,11 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link = l // asked again after a reconnect or a move: it keeps its place
+		w.link = l                           // asked again after a reconnect or a move: it keeps its place
+		rec.shard.locks.Lock(rec.locks, req) // but its transaction may have become a holder
+		if !r.Alone && !req.Scout {
+			o.tellAgain(rec, w)
+		}
 		o.stand(rec, w, r)
 		return
 	}
@@ -143,6 +150,9 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	}
 	if result.Gap {
 		o.counts.GapWaits++
+	}
+	if !r.Alone && !req.Scout && (locktable.Trial != "late-queued" || rec.locks.Queuing(w.id).Stuck) {
+		o.tellQueued(rec, w)
 	}
 	o.stand(rec, w, r)
 }
@@ -232,6 +242,7 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 			// Done again after later calls, it would free their locks too.
 			if r.Id > rec.lastID {
 				rec.shard.locks.Rollback(rec.locks, r.Level)
+				o.endWatches(rec)
 			}
 			reply.Retained = retained(rec)
 		}
@@ -268,6 +279,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 	reply := o.newAnswer(rec.txn, id, wire.Status_OK)
 	switch result.Status {
 	case locktable.Granted:
+		o.noteGrant(rec)
 		reply.Fence, reply.Tenure = rec.shard.nextFence(), rec.tenure
 		reply.Entries, reply.Locked, reply.Ranges = uint64(result.Entries), result.Locked, o.packRanges(rec, table)
 		if result.Coarsened {

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"slices"
 	"time"
 
 	"rowlock/internal/deadlock"
@@ -53,7 +52,7 @@ func (o *Owner) readEdges(rec *record, walk *locktable.Walk) []locktable.Edge {
 func (o *Owner) edgesOf(rec *record, walk *locktable.Walk) []locktable.Edge {
 	resumed := walk.Begun()
 	n := len(o.readEdges(rec, walk))
-	rec.branched = n > 1 && !slices.ContainsFunc(o.edges, func(e locktable.Edge) bool { return e.Soft })
+	rec.branched = n > 1
 	if rec.wide = n > manyEdges || resumed || !walk.Done(); (n > 1 || rec.wide) && o.branching.Allows(o.now) {
 		cost := edgeCost * time.Duration(min(n, manyEdges)+max(0, n-manyEdges)/10)
 		if rec.wide {

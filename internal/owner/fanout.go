@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -26,9 +25,6 @@ const (
 	manyEdges = 128 // past this they cost a tenth, and are not even read unless that is allowed
 
 	maxPostponed = 1024 // of each length
-
-	// See excuse.
-	queuePatience = 20 * time.Millisecond
 )
 
 // afford passes on whether some work is allowed, and asks for a sweep if not.
@@ -59,17 +55,6 @@ func (o *Owner) ration(rec *record, walk *locktable.Walk, p *wire.Probe) (_ []lo
 	before := *walk
 	if branches || !rec.wide && !rec.branched {
 		edges := o.edgesOf(rec, walk)
-		if !branches || !follows {
-			var asked, excused uint64 // a call's edges come together
-			edges = slices.DeleteFunc(edges, func(e locktable.Edge) bool {
-				if e.Soft && e.Call != asked {
-					if asked = e.Call; o.excuse(rec, e.Call) {
-						excused = e.Call
-					}
-				}
-				return e.Call == excused
-			})
-		}
 		if walk.Done() && (len(edges) == 0 || len(edges) == 1 && follows) {
 			return edges, &o.following, false
 		} else if branches && (len(edges) > 1 || !p.Fresh || !walk.Done()) {
@@ -79,18 +64,6 @@ func (o *Owner) ration(rec *record, walk *locktable.Walk, p *wire.Probe) (_ []lo
 	o.wantsSweep = true
 	o.postpone(rec, before.Afresh(), p)
 	return nil, nil, false
-}
-
-// excuse lets a call pass those ahead of it without asking whether it is on a cycle. Most of a tangle is made of
-// such calls, and passing is always safe. It is only unfair, so it is kept for when probes cannot keep up,
-// and for calls that have waited a while and whose transaction, since a probe came, is holding someone up.
-// The lock table bounds how often any one call is passed.
-func (o *Owner) excuse(rec *record, call uint64) bool {
-	if o.now.Sub(rec.waitingCall(call).since) < queuePatience || !rec.shard.locks.Excuse(rec.locks, call) {
-		return false
-	}
-	o.pass(rec, call)
-	return true
 }
 
 // A bookmark finds a record again, unless it has gone.
@@ -149,6 +122,7 @@ func (o *Owner) resume() {
 		effort--
 		if rec := o.reopen(o.unnudged[0]); rec != nil {
 			o.nudge(rec, false, &o.rounds)
+			o.remindWanted(rec)
 		}
 	}
 }

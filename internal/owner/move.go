@@ -86,6 +86,9 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
 	o.chargePicks(rec)
+	if locks.HoldsAny() {
+		o.noteGrant(rec) // its client will say again how it is getting on
+	}
 	rec.began = o.now.Add(-time.Duration(saved.AgeNs))
 	for _, w := range saved.Waiting {
 		rec.addWaiting(waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})

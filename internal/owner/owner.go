@@ -54,6 +54,7 @@ type Owner struct {
 
 	shards []*shard // by number; nil where the node has no state
 	herds  []*shard // those that are letting one go
+	closed []*shard // those that keep calls out of a table
 	routes []*wire.Route
 
 	clients      map[uint64]*client
@@ -61,6 +62,14 @@ type Owner struct {
 	nextRound    clock.Time
 	nextReap     clock.Time
 	nextHerdStep clock.Time
+	nextAdmit    clock.Time
+
+	timers     timer     // the head of a ring, the first to end first
+	untold     []newWait // calls whose clients are to be told again what they wait for
+	notices    deadlock.Allowance
+	returning  []watch
+	nextReturn clock.Time
+	yields     []Yield // the most recent
 
 	tasks      []*task // in the order of their turns
 	announcing announcing
@@ -118,6 +127,7 @@ func New(config Config) *Owner {
 	}
 	o.announcing.changed = make([]uint32, config.Shards)
 	o.announcing.slice, o.reaping.slice, o.reading.slice = o.announceSlice, o.reapSlice, o.readSlice
+	o.timers.prev, o.timers.next = &o.timers, &o.timers
 	return o
 }
 
@@ -157,6 +167,18 @@ func (o *Owner) Due() clock.Time {
 		// Waits that fall due close together share one wake-up.
 		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
 	}
+	if first := o.timers.next; first.record != nil {
+		due = min(due, first.ends.Add(time.Millisecond)) // likewise
+	}
+	if len(o.closed) > 0 {
+		due = min(due, o.nextAdmit)
+	}
+	if len(o.untold) > 0 {
+		due = min(due, o.notices.Due().Add(time.Millisecond))
+	}
+	if len(o.returning) > 0 {
+		due = min(due, o.nextReturn)
+	}
 	if len(o.herds) > 0 {
 		due = min(due, o.nextHerdStep)
 	}
@@ -171,6 +193,12 @@ func (o *Owner) Tick(now clock.Time) {
 	o.begin(now)
 	if now >= o.nextReap || now >= o.nextRound {
 		o.reap()
+	}
+	o.reviewHolders()
+	o.tellUntold()
+	o.letReturn()
+	if len(o.closed) > 0 && now >= o.nextAdmit {
+		o.admit()
 	}
 	if len(o.herds) > 0 && now >= o.nextHerdStep {
 		o.tendHerds()
@@ -240,8 +268,18 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.answerRelease(l, rec, r)
 	case wire.Op_FORK:
 		if rec != nil {
-			rec.fork(r)
+			o.fork(rec, r)
 		}
+	case wire.Op_PROGRESS:
+		if rec != nil && rec.holds {
+			o.noteProgress(rec, r.Progress)
+		}
+	case wire.Op_YIELD:
+		if rec != nil {
+			o.noteYield(rec, r.Obstacle)
+		}
+	case wire.Op_WATCH:
+		o.watch(l, s, r)
 	case wire.Op_PROBE:
 		if rec != nil && deadlock.Plausible(r.Probe) {
 			o.probe(rec, r.Probe)

@@ -25,7 +25,11 @@ func (o *Owner) nudgeForNewWaits() {
 	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
-		if w.record.waitingCall(w.call) != nil && !o.nudgeBlockersOf(w.record, w.call) {
+		call := w.record.waitingCall(w.call)
+		if call != nil && !call.told && locktable.Trial == "late-queued" {
+			o.tellQueued(w.record, call)
+		}
+		if call != nil && !o.nudgeBlockersOf(w.record, w.call) {
 			return
 		}
 	}

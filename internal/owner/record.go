@@ -24,7 +24,7 @@ type record struct {
 	tenure int64
 	lastID uint64 // of the latest call; a client's ids rise
 	label  string
-	// When last looked at, it had many blockers; and several, with no place in a queue that could be excused.
+	// When last looked at, it had many blockers; and several.
 	wide, branched bool
 	onlyScouted    bool // its client has been granted nothing here, and knows so
 
@@ -33,6 +33,13 @@ type record struct {
 	weight weight
 	edges  int     // how many the last sweep read
 	ending *ending // set while it is being released
+
+	holds    bool // it has been granted something
+	mayYield bool
+	said     locktable.State // by its client, last
+	timer    timer
+	wantedBy *wire.Wait // whom its client was told of, since its state last changed
+	watches  []watch    // of those that have yielded to it
 
 	waiting      []waitingCall // by id
 	picks        []*wire.Picks
@@ -50,7 +57,9 @@ type waitingCall struct {
 	since clock.Time
 	scout *list.Element // in Owner.scouts, if it is one: its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
-	link *Link
+	link   *Link
+	untold bool // it is in Owner.untold
+	told   bool // by QUEUED
 }
 
 // A weight is what ranks a transaction as a victim, as its client last showed it.
@@ -98,7 +107,7 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 		rec = new(record)
 	}
 	*rec = record{client: c, txn: txn, shard: s, index: len(s.records), listed: len(c.list), locks: locks, began: o.now, lastCall: o.now}
-	locks.Data = rec
+	locks.Data, locks.ID = rec, locktable.TxnID(rec.id())
 	s.records, c.list = append(s.records, rec), append(c.list, rec)
 	c.records[recordKey{txn, s.number}] = rec
 	return rec
@@ -121,9 +130,10 @@ func (o *Owner) forget(rec *record) {
 	c.list[rec.listed], c.list[last].listed = c.list[last], rec.listed
 	c.list[last], c.list = nil, c.list[:last]
 	delete(c.records, recordKey{rec.txn, s.number})
-	if rec.picksCharged > 0 {
-		o.config.Memory.Free(rec.picksCharged)
+	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
+		o.config.Memory.Free(bytes)
 	}
+	rec.timer.stop()
 	*rec = record{}
 	if len(o.unused) < maxUnusedRecords {
 		o.unused = append(o.unused, rec)
@@ -171,7 +181,10 @@ func (o *Owner) withdraw(rec *record, id uint64) waitingCall {
 	return o.stopWaiting(rec, id)
 }
 
-func (rec *record) fork(r *wire.Request) {
+func (o *Owner) fork(rec *record, r *wire.Request) {
 	rec.locks.Fork()
-	rec.weigh(r)
+	// Only its first call can have been alone.
+	if rec.weigh(r); len(rec.waiting) > 0 && !rec.waiting[0].told {
+		o.tellQueued(rec, &rec.waiting[0])
+	}
 }

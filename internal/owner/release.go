@@ -47,6 +47,7 @@ func (o *Owner) end(rec *record) (over bool) {
 func (o *Owner) release(rec *record) {
 	txn, e := rec.txn, rec.ending
 	rec.shard.locks.Release(rec.locks)
+	o.endWatches(rec)
 	if o.forget(rec); e != nil {
 		o.send(e.link, o.newAnswer(txn, e.id, wire.Status_OK))
 	}

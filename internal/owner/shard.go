@@ -21,6 +21,7 @@ type shard struct {
 	records []*record
 	weighed []*record // those that have had a waiting call that could be a victim: all that a sweep need look at
 	task    task      // for what the lock table has put off
+	closed  bool      // it is in Owner.closed
 	waiting int
 	pace    pace
 	calls   uint64
@@ -54,6 +55,7 @@ func (o *Owner) serves(s *shard) bool { return s != nil && s.serving && !o.lapse
 func (o *Owner) tableConfig() locktable.Config {
 	return locktable.Config{
 		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Done: o.waitEnded,
+		Queuing: o.queuingChanged, Wanted: o.wanted,
 		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
 	}
 }

@@ -20,6 +20,7 @@ type Counts struct {
 	Sweeps      uint64 // sweeps that have asked this node for its waits
 	Deadlocks   uint64 // victims chosen here
 	Passes      uint64 // cycles resolved by changing the order of a queue
+	Yields      uint64 // holders that yielded to a waiter here
 	Reaped      uint64 // records whose client's lease ran out
 }
 

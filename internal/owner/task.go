@@ -48,7 +48,9 @@ func (o *Owner) workSlice(s *shard) (more bool) {
 		return false
 	}
 	o.letHerdGo(s)
-	return s.locks.Work()
+	more = s.locks.Work()
+	o.noteClosed(s)
+	return more
 }
 
 func (o *Owner) schedule(s *shard) {

@@ -55,6 +55,12 @@ const (
 	// Says that a LOCK on a sharded table, which waits elsewhere, will ask for these keys. It waits for their holders
 	// without reserving or ever taking them, until it is withdrawn. Answered only if it does not stay, or is a victim's.
 	Op_SCOUT Op = 14
+	// Tells a shard where the transaction holds locks how it is getting on. Not answered.
+	Op_PROGRESS Op = 15
+	// Follows WANTED, and says that the transaction yields, and because of which obstacle. Only operators care. Not answered.
+	Op_YIELD Op = 16
+	// Names no transaction. So many (limit) that have yielded wait for the obstacle to go. Answered by GONE.
+	Op_WATCH Op = 17
 )
 
 // Enum value maps for Op.
@@ -75,6 +81,9 @@ var (
 		12: "FORK",
 		13: "PROBE",
 		14: "SCOUT",
+		15: "PROGRESS",
+		16: "YIELD",
+		17: "WATCH",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -92,6 +101,9 @@ var (
 		"FORK":           12,
 		"PROBE":          13,
 		"SCOUT":          14,
+		"PROGRESS":       15,
+		"YIELD":          16,
+		"WATCH":          17,
 	}
 )
 
@@ -122,6 +134,68 @@ func (Op) EnumDescriptor() ([]byte, []int) {
 	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{0}
 }
 
+// A wait is deep if the holder that it waits for is waiting too.
+type Progress int32
+
+const (
+	Progress_RUNNING Progress = 0
+	// It stands in a queue that is moving.
+	Progress_BLOCKED      Progress = 1
+	Progress_BLOCKED_DEEP Progress = 2
+	// It waits for something long, and will yield if it is told that someone waits for it.
+	Progress_YIELDING Progress = 3
+	// It waits for something long, and may not yield.
+	Progress_STUCK      Progress = 4
+	Progress_STUCK_DEEP Progress = 5
+)
+
+// Enum value maps for Progress.
+var (
+	Progress_name = map[int32]string{
+		0: "RUNNING",
+		1: "BLOCKED",
+		2: "BLOCKED_DEEP",
+		3: "YIELDING",
+		4: "STUCK",
+		5: "STUCK_DEEP",
+	}
+	Progress_value = map[string]int32{
+		"RUNNING":      0,
+		"BLOCKED":      1,
+		"BLOCKED_DEEP": 2,
+		"YIELDING":     3,
+		"STUCK":        4,
+		"STUCK_DEEP":   5,
+	}
+)
+
+func (x Progress) Enum() *Progress {
+	p := new(Progress)
+	*p = x
+	return p
+}
+
+func (x Progress) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Progress) Descriptor() protoreflect.EnumDescriptor {
+	return file_rowlock_wire_link_proto_enumTypes[1].Descriptor()
+}
+
+func (Progress) Type() protoreflect.EnumType {
+	return &file_rowlock_wire_link_proto_enumTypes[1]
+}
+
+func (x Progress) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Progress.Descriptor instead.
+func (Progress) EnumDescriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+}
+
 type Kind int32
 
 const (
@@ -140,21 +214,30 @@ const (
 	Kind_PROBED Kind = 8
 	// The transaction must end; text says why. A client that does not say that it knows soon gets no more lease.
 	Kind_KILL Kind = 9
+	// The call with this id, which is not alone, stands in a queue: behind something long, if there is an obstacle.
+	Kind_QUEUED Kind = 10
+	// Someone waits for a lock of the transaction, which is yielding or has held it for long.
+	Kind_WANTED Kind = 11
+	// The obstacle has gone, and so many (entries) of those that yielded may come back now.
+	Kind_GONE Kind = 12
 )
 
 // Enum value maps for Kind.
 var (
 	Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "WELCOME",
-		2: "REFUSED",
-		3: "RENEWED",
-		4: "SERVING",
-		5: "ROUTES",
-		6: "ANSWER",
-		7: "NUDGE",
-		8: "PROBED",
-		9: "KILL",
+		0:  "KIND_UNSPECIFIED",
+		1:  "WELCOME",
+		2:  "REFUSED",
+		3:  "RENEWED",
+		4:  "SERVING",
+		5:  "ROUTES",
+		6:  "ANSWER",
+		7:  "NUDGE",
+		8:  "PROBED",
+		9:  "KILL",
+		10: "QUEUED",
+		11: "WANTED",
+		12: "GONE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -167,6 +250,9 @@ var (
 		"NUDGE":            7,
 		"PROBED":           8,
 		"KILL":             9,
+		"QUEUED":           10,
+		"WANTED":           11,
+		"GONE":             12,
 	}
 )
 
@@ -181,11 +267,11 @@ func (x Kind) String() string {
 }
 
 func (Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_rowlock_wire_link_proto_enumTypes[1].Descriptor()
+	return file_rowlock_wire_link_proto_enumTypes[2].Descriptor()
 }
 
 func (Kind) Type() protoreflect.EnumType {
-	return &file_rowlock_wire_link_proto_enumTypes[1]
+	return &file_rowlock_wire_link_proto_enumTypes[2]
 }
 
 func (x Kind) Number() protoreflect.EnumNumber {
@@ -194,7 +280,7 @@ func (x Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Kind.Descriptor instead.
 func (Kind) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
 }
 
 type Status int32
@@ -249,11 +335,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_rowlock_wire_link_proto_enumTypes[2].Descriptor()
+	return file_rowlock_wire_link_proto_enumTypes[3].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_rowlock_wire_link_proto_enumTypes[2]
+	return &file_rowlock_wire_link_proto_enumTypes[3]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -262,7 +348,61 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+}
+
+// Something long that a call waits for.
+type Obstacle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// It names no holder if the shard itself is away.
+	Wait          *Wait `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Obstacle) Reset() {
+	*x = Obstacle{}
+	mi := &file_rowlock_wire_link_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Obstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Obstacle) ProtoMessage() {}
+
+func (x *Obstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_link_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
+func (*Obstacle) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Obstacle) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Obstacle) GetWait() *Wait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
 }
 
 type Request struct {
@@ -302,8 +442,12 @@ type Request struct {
 	// The transaction holds locks in this shard.
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
 	// SCOUT: the transaction is known to block someone. Otherwise the scout only has its keys' holders nudged, and is turned away.
-	Blocks bool   `protobuf:"varint,31,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Hello  *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
+	Blocks bool `protobuf:"varint,31,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// With a call for locks: the transaction would yield, so WANTED is of use to it.
+	MayYield bool      `protobuf:"varint,32,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	Progress Progress  `protobuf:"varint,33,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
+	Obstacle *Obstacle `protobuf:"bytes,34,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Hello    *Hello    `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
 	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -315,7 +459,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[0]
+	mi := &file_rowlock_wire_link_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +471,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[0]
+	mi := &file_rowlock_wire_link_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +484,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{0}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Request) GetOp() Op {
@@ -511,6 +655,27 @@ func (x *Request) GetBlocks() bool {
 	return false
 }
 
+func (x *Request) GetMayYield() bool {
+	if x != nil {
+		return x.MayYield
+	}
+	return false
+}
+
+func (x *Request) GetProgress() Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return Progress_RUNNING
+}
+
+func (x *Request) GetObstacle() *Obstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return nil
+}
+
 func (x *Request) GetHello() *Hello {
 	if x != nil {
 		return x.Hello
@@ -553,7 +718,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	mi := &file_rowlock_wire_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +730,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	mi := &file_rowlock_wire_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +743,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetToken() []byte {
@@ -650,14 +815,21 @@ type Reply struct {
 	OnlyChanges bool     `protobuf:"varint,40,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
 	Routes      []*Route `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
 	// PROBED, and the one that proved a DEADLOCK.
-	Probe         *Probe `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe    *Probe    `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
+	Obstacle *Obstacle `protobuf:"bytes,25,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// WANTED: who waits, and for what.
+	Waiter *Wait `protobuf:"bytes,26,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	// WANTED: where.
+	Shard uint32 `protobuf:"varint,27,opt,name=shard,proto3" json:"shard,omitempty"`
+	// QUEUED: the holder in the way is waiting too.
+	Deep          bool `protobuf:"varint,28,opt,name=deep,proto3" json:"deep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[2]
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +841,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[2]
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +854,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reply) GetKind() Kind {
@@ -860,6 +1032,34 @@ func (x *Reply) GetProbe() *Probe {
 	return nil
 }
 
+func (x *Reply) GetObstacle() *Obstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return nil
+}
+
+func (x *Reply) GetWaiter() *Wait {
+	if x != nil {
+		return x.Waiter
+	}
+	return nil
+}
+
+func (x *Reply) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Reply) GetDeep() bool {
+	if x != nil {
+		return x.Deep
+	}
+	return false
+}
+
 type Retained struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -870,7 +1070,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1082,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1095,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Retained) GetTable() uint64 {
@@ -922,7 +1122,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1134,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1147,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cluster) GetId() string {
@@ -976,7 +1176,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1188,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1201,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Served) GetShard() uint32 {
@@ -1036,7 +1236,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1248,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1261,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1089,7 +1289,10 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xbb\x05\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"H\n" +
+	"\bObstacle\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\xc0\x06\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1115,7 +1318,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
 	"\x04born\x18\x1d \x01(\x10R\x04born\x12\x14\n" +
 	"\x05holds\x18\x1e \x01(\bR\x05holds\x12\x16\n" +
-	"\x06blocks\x18\x1f \x01(\bR\x06blocks\x12)\n" +
+	"\x06blocks\x18\x1f \x01(\bR\x06blocks\x12\x1b\n" +
+	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
+	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
+	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +
@@ -1128,7 +1334,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x84\x06\n" +
+	"wantRoutes\"\x8e\a\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1155,7 +1361,11 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12!\n" +
 	"\fonly_changes\x18( \x01(\bR\vonlyChanges\x12+\n" +
 	"\x06routes\x18\x13 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12)\n" +
-	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\":\n" +
+	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x122\n" +
+	"\bobstacle\x18\x19 \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12*\n" +
+	"\x06waiter\x18\x1a \x01(\v2\x12.rowlock.wire.WaitR\x06waiter\x12\x14\n" +
+	"\x05shard\x18\x1b \x01(\rR\x05shard\x12\x12\n" +
+	"\x04deep\x18\x1c \x01(\bR\x04deep\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"1\n" +
@@ -1169,7 +1379,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\xc7\x01\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\xeb\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1188,7 +1398,18 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aRELEASE\x10\v\x12\b\n" +
 	"\x04FORK\x10\f\x12\t\n" +
 	"\x05PROBE\x10\r\x12\t\n" +
-	"\x05SCOUT\x10\x0e*\x89\x01\n" +
+	"\x05SCOUT\x10\x0e\x12\f\n" +
+	"\bPROGRESS\x10\x0f\x12\t\n" +
+	"\x05YIELD\x10\x10\x12\t\n" +
+	"\x05WATCH\x10\x11*_\n" +
+	"\bProgress\x12\v\n" +
+	"\aRUNNING\x10\x00\x12\v\n" +
+	"\aBLOCKED\x10\x01\x12\x10\n" +
+	"\fBLOCKED_DEEP\x10\x02\x12\f\n" +
+	"\bYIELDING\x10\x03\x12\t\n" +
+	"\x05STUCK\x10\x04\x12\x0e\n" +
+	"\n" +
+	"STUCK_DEEP\x10\x05*\xab\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1202,7 +1423,13 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05NUDGE\x10\a\x12\n" +
 	"\n" +
 	"\x06PROBED\x10\b\x12\b\n" +
-	"\x04KILL\x10\t*\x86\x01\n" +
+	"\x04KILL\x10\t\x12\n" +
+	"\n" +
+	"\x06QUEUED\x10\n" +
+	"\x12\n" +
+	"\n" +
+	"\x06WANTED\x10\v\x12\b\n" +
+	"\x04GONE\x10\f*\x86\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -1228,37 +1455,45 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_link_proto_rawDescData
 }
 
-var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rowlock_wire_link_proto_goTypes = []any{
 	(Op)(0),          // 0: rowlock.wire.Op
-	(Kind)(0),        // 1: rowlock.wire.Kind
-	(Status)(0),      // 2: rowlock.wire.Status
-	(*Request)(nil),  // 3: rowlock.wire.Request
-	(*Hello)(nil),    // 4: rowlock.wire.Hello
-	(*Reply)(nil),    // 5: rowlock.wire.Reply
-	(*Retained)(nil), // 6: rowlock.wire.Retained
-	(*Cluster)(nil),  // 7: rowlock.wire.Cluster
-	(*Served)(nil),   // 8: rowlock.wire.Served
-	(*Route)(nil),    // 9: rowlock.wire.Route
-	(*Probe)(nil),    // 10: rowlock.wire.Probe
+	(Progress)(0),    // 1: rowlock.wire.Progress
+	(Kind)(0),        // 2: rowlock.wire.Kind
+	(Status)(0),      // 3: rowlock.wire.Status
+	(*Obstacle)(nil), // 4: rowlock.wire.Obstacle
+	(*Request)(nil),  // 5: rowlock.wire.Request
+	(*Hello)(nil),    // 6: rowlock.wire.Hello
+	(*Reply)(nil),    // 7: rowlock.wire.Reply
+	(*Retained)(nil), // 8: rowlock.wire.Retained
+	(*Cluster)(nil),  // 9: rowlock.wire.Cluster
+	(*Served)(nil),   // 10: rowlock.wire.Served
+	(*Route)(nil),    // 11: rowlock.wire.Route
+	(*Wait)(nil),     // 12: rowlock.wire.Wait
+	(*Probe)(nil),    // 13: rowlock.wire.Probe
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
-	0,  // 0: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
-	4,  // 1: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
-	10, // 2: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
-	1,  // 3: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	2,  // 4: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	6,  // 5: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	7,  // 6: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	8,  // 7: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
-	9,  // 8: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	10, // 9: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
+	0,  // 1: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
+	1,  // 2: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
+	4,  // 3: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
+	6,  // 4: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	13, // 5: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
+	2,  // 6: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	3,  // 7: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	8,  // 8: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	9,  // 9: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	10, // 10: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
+	11, // 11: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	13, // 12: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
+	4,  // 13: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
+	12, // 14: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }
@@ -1272,8 +1507,8 @@ func file_rowlock_wire_link_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   7,
+			NumEnums:      4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

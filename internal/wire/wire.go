@@ -32,6 +32,16 @@ const (
 	MaxTrust = 2 * time.Second
 )
 
+// LongAfter is how long a transaction may keep others waiting, or a call go without any word, before that wait is a long one.
+// It is far above the holds of short transactions and the stalls of a busy machine, and it is all that bystanders lose.
+const LongAfter = 100 * time.Millisecond
+
+// MaxReturning is how many transactions that have yielded come back for one GONE.
+const MaxReturning = 16
+
+// RenewEvery is how often an idle lease is renewed, so that one second without a connection always fits in what is left.
+const RenewEvery = 200 * time.Millisecond
+
 // A fence is the shard's epoch above a count of its grants, so it rises across owners with no disk or clock.
 const (
 	FenceCountBits = 43

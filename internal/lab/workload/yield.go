@@ -1,4 +1,10 @@
 package workload
 
-// isYield reports whether a call failed because its transaction yielded. The client cannot yield yet.
-func isYield(error) bool { return false }
+import (
+	"errors"
+
+	"rowlock"
+)
+
+// isYield reports whether a call failed because its transaction yielded.
+func isYield(err error) bool { return errors.Is(err, rowlock.ErrYield) }

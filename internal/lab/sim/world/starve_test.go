@@ -26,8 +26,8 @@ func (d *bed) overload(table int) {
 	d.After(10*time.Millisecond, arrive)
 }
 
-// A reader comes every 2 ms and stays for 200. Each holds someone up elsewhere, so it may be excused from the queue.
-func TestAWriterGetsThroughReadersThatAreExcused(t *testing.T) {
+// A reader comes every 2 ms and stays for 200. Each holds a lock elsewhere, so it goes first.
+func TestAWriterGetsThroughReadersThatGoFirst(t *testing.T) {
 	const table, elsewhere = 0, 1
 	d := newBed(1, time.Millisecond)
 	d.overload(table + 64)
@@ -55,7 +55,7 @@ func TestAWriterGetsThroughReadersThatAreExcused(t *testing.T) {
 	for end := d.Now + 5*time.Second; !written && d.Now < end; {
 		d.Step()
 	}
-	if !written || passed == 0 || passed > 1024 {
+	if !written || passed == 0 || passed > 64 {
 		t.Fatalf("the writer was passed %d times, and granted: %t", passed, written)
 	}
 }

@@ -1,0 +1,204 @@
+package holder
+
+import (
+	"container/list"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"rowlock/internal/deadlock"
+	"rowlock/internal/wire"
+)
+
+// A transaction that holds a busy key and waits for something long would pass that wait on to all who want the key.
+// So once someone does, its call fails, and the work is done again when the obstacle has gone.
+
+// ErrYield is what every YieldError unwraps to.
+var ErrYield = errors.New("rowlock: transaction yields")
+
+// A YieldError says what a call waited for, and whom its transaction held up meanwhile.
+type YieldError struct {
+	Stuck  deadlock.Wait // the call's own wait; it has no Holder and no Keys if the shard did not answer
+	Shard  int           // where that was
+	HeldUp deadlock.Wait // the other's wait for a lock of this transaction
+}
+
+func (e *YieldError) Error() string {
+	if e.Stuck.Holder == (deadlock.TxnID{}) {
+		return fmt.Sprintf("%v: it waits for shard %d, which does not answer, while %s", ErrYield, e.Shard, e.HeldUp)
+	}
+	return fmt.Sprintf("%v: %s, while %s", ErrYield, e.Stuck, e.HeldUp)
+}
+
+func (e *YieldError) Unwrap() error { return ErrYield }
+
+// maxYields keeps a transaction from starving: after so many, counting those of earlier attempts, it waits like any other.
+const maxYields = 3
+
+func (t *Txn) mayYield() bool {
+	return t.MayYield && t.yields < maxYields && t.Priority <= 0 && !t.isLarge()
+}
+
+// isLarge reports whether t has much to lose. Each call that is out counts as a key.
+func (t *Txn) isLarge() bool { return t.locked+int64(len(t.calls)) >= heavy }
+
+// Retry makes t, which has made no call, another attempt at the work of earlier.
+func (t *Txn) Retry(earlier *Txn) {
+	t.Born, t.Carried, t.yields = earlier.Born, earlier.Locked(), earlier.yields
+	if t.awaits = earlier.yieldedTo; t.awaits == nil {
+		t.awaits = earlier.awaits
+	}
+}
+
+// Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
+func (t *Txn) Awaits() bool { return t.awaits != nil }
+
+// wantedBy handles an owner's word that someone waits for a lock of t. All its calls that are stuck fail, as one yield.
+func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
+	if t.err != nil || t.isLarge() {
+		return
+	}
+	mayYield, yields := t.mayYield(), t.yields
+	for _, c := range slices.Clone(t.calls) {
+		if c.txn != t || !c.locks() || len(c.requests) == 0 {
+			continue
+		}
+		silent := h.unanswered(c)
+		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
+		if starts {
+			t.yields = yields + 1
+			h.startYield(c, reply)
+		}
+		// Unless the owner is silent it is asked who won the race, so that a call that fails has left nothing.
+		if c.yield != nil && silent {
+			h.abandon(c, ErrWithdrawn)
+		} else if starts {
+			h.Withdraw(c, h.now)
+		}
+	}
+}
+
+// unanswered reports whether c waits for its shard, or has gone without any word for long.
+func (h *Holder) unanswered(c *Call) bool {
+	r := c.requests[0]
+	s := r.stake.shard
+	if s.away || c.queued && c.yield == nil {
+		return s.away
+	}
+	return s.link != nil && h.now.Sub(r.since) > wire.LongAfter+s.link.slowness
+}
+
+func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
+	t, obstacle := c.txn, c.obstacle
+	if obstacle == nil {
+		wait := deadlock.Wait{Waiter: deadlock.TxnID{Client: h.id, Seq: t.Seq}, Label: t.Label, Table: c.table, Mode: c.mode}
+		obstacle = &wire.Obstacle{Shard: c.requests[0].stake.shard.number, Wait: wait.Wire()}
+	}
+	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
+	for _, st := range t.stakes {
+		if st.shard.number == wanted.Shard {
+			out := h.newRequest(wire.Op_YIELD)
+			out.Obstacle = obstacle
+			h.sendFor(st, out)
+		}
+	}
+}
+
+// A watch is the transactions that wait, holding nothing, for the obstacle that their earlier attempts yielded to.
+// One request stands for them all, and its answer lets a few go on: the owner sets the pace.
+type watch struct {
+	shard  *shard
+	holder deadlock.TxnID // or none, for the shard itself
+	line   list.List      // of *Txn, oldest first
+}
+
+type watching struct {
+	watch *watch
+	place *list.Element
+}
+
+// awaitObstacle reports whether a call that locks has been put aside until the obstacle of an earlier attempt has gone.
+// A call that cannot wait ends that for the whole transaction, which could otherwise hold a lock while no owner sees its wait.
+func (h *Holder) awaitObstacle(c *Call) bool {
+	t := c.txn
+	switch {
+	case t.awaits == nil:
+		return false
+	case t.watching != nil && !c.waits():
+		h.resume(t)
+	case t.watching != nil:
+	case !c.waits() || t.awaits.Shard >= len(h.shards):
+		t.awaits = nil
+		return false
+	default:
+		h.joinWatch(t, &h.shards[t.awaits.Shard], t.awaits.Stuck.Holder)
+	}
+	return true
+}
+
+func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
+	if w := s.watches[holder]; w != nil {
+		t.watching = &watching{w, w.line.PushBack(t)}
+		return
+	}
+	w := &watch{shard: s, holder: holder}
+	if t.watching = (&watching{w, w.line.PushBack(t)}); s.watches == nil {
+		s.watches = map[deadlock.TxnID]*watch{}
+	}
+	s.watches[holder] = w
+	h.want(s)
+	h.sendWatch(w)
+}
+
+func (t *Txn) leaveWatch() {
+	w := t.watching.watch
+	if w.line.Remove(t.watching.place); w.line.Len() == 0 {
+		delete(w.shard.watches, w.holder)
+	}
+	t.watching = nil
+}
+
+func (h *Holder) sendWatch(w *watch) {
+	if s := w.shard; s.bound {
+		out := h.newRequest(wire.Op_WATCH)
+		out.Shard, out.Epoch, out.Limit = s.number, s.epoch, uint32(min(w.line.Len(), wire.MaxReturning))
+		out.Obstacle = &wire.Obstacle{Wait: &wire.Wait{Holder: w.holder.Wire()}}
+		h.send(s.link, out)
+	}
+}
+
+// sortedWatches keeps the order of a map from deciding anything.
+func (s *shard) sortedWatches() []*watch {
+	if len(s.watches) == 0 {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(s.watches), func(a, b *watch) int { return a.holder.Compare(b.holder) })
+}
+
+func (w *watch) oldest() *Txn { return w.line.Front().Value.(*Txn) }
+
+// gone handles an owner's word that an obstacle has gone.
+func (h *Holder) gone(reply *wire.Reply) {
+	if int(reply.Obstacle.GetShard()) >= len(h.shards) {
+		return
+	}
+	w := h.shards[reply.Obstacle.GetShard()].watches[deadlock.IDOf(reply.Obstacle.GetWait().GetHolder())]
+	if w == nil {
+		return
+	}
+	for n := reply.Entries; n > 0 && w.line.Len() > 0; n-- {
+		h.resume(w.oldest())
+	}
+	if w.line.Len() > 0 {
+		h.sendWatch(w)
+	}
+}
+
+// resume starts the calls of a transaction that has awaited an obstacle.
+func (h *Holder) resume(t *Txn) {
+	t.leaveWatch()
+	if t.awaits = nil; t.err == nil && (len(t.calls) > 1 || !h.holdBack(t.calls[0])) {
+		h.startCalls(t)
+	}
+}

@@ -1,0 +1,117 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/deadlock"
+	"rowlock/internal/locktable"
+	"rowlock/internal/wire"
+)
+
+// Only a client can make its transaction yield. An owner has two parts in that: it says who waits for a holder that
+// may be stuck (WANTED), and it tells those that have yielded when their obstacle has gone (WATCH and GONE).
+
+// wanted is how a lock table reports that a call has been parked on a holder that is not active.
+// Only the first waiter is worth a message.
+func (o *Owner) wanted(holder, waiter *locktable.Txn, at locktable.Stop) {
+	if rec := recordOf(holder); rec.mayYield && rec.wantedBy == nil {
+		o.tellWanted(rec, recordOf(waiter), at)
+	}
+}
+
+// remindWanted goes with each round's nudge. It covers the waiters that are parked elsewhere, and a holder that has become stuck since.
+func (o *Owner) remindWanted(rec *record) {
+	if rec.mayYield && rec.locks.State() != locktable.Running {
+		if waiter, at := rec.locks.Waiter(); waiter != nil {
+			o.tellWanted(rec, recordOf(waiter), at)
+		}
+	}
+}
+
+func (o *Owner) tellWanted(rec, waiter *record, at locktable.Stop) {
+	rec.wantedBy = describeStop(waiter, rec.id(), at).Wire()
+	if rec.locks.State() == locktable.Yielding {
+		o.restartTimer(rec) // if it does not keep its word, it is long
+	}
+	reply := o.newReply(wire.Kind_WANTED)
+	reply.Txn, reply.Shard, reply.Waiter = rec.txn, uint32(rec.shard.number), rec.wantedBy
+	o.send(rec.client.link, reply)
+}
+
+// A Yield is one that a waiter at this node brought about.
+type Yield struct {
+	At     clock.Time
+	HeldUp deadlock.Wait // its Holder is the one that yielded
+	Label  string        // of that one
+	// What it was stuck behind, by its client's word. Stuck has no Holder if the shard was away.
+	Shard int
+	Stuck deadlock.Wait
+}
+
+const maxYields = 64
+
+func (o *Owner) noteYield(rec *record, obstacle *wire.Obstacle) {
+	o.counts.Yields++
+	y := Yield{At: o.now, HeldUp: deadlock.WaitOf(rec.wantedBy), Label: rec.label, Shard: int(obstacle.GetShard()), Stuck: deadlock.WaitOf(obstacle.GetWait())}
+	y.HeldUp.Holder, y.Stuck.Waiter, y.Stuck.Label = rec.id(), rec.id(), rec.label
+	o.yields = append(o.yields[max(0, len(o.yields)+1-maxYields):], y)
+}
+
+// Yields returns the most recent ones, oldest first.
+func (o *Owner) Yields() []Yield { return slices.Clone(o.yields) }
+
+// A watch stands for those of one client that have yielded to one obstacle. However many they are, they cost the owner no more.
+type watch struct {
+	link   *Link
+	shard  int
+	holder deadlock.TxnID
+	count  int // how many it asks to let come back
+}
+
+const watchBytes = 64
+
+func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
+	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning))}
+	rec := o.find(w.holder, s)
+	if rec != nil {
+		if i := slices.IndexFunc(rec.watches, func(old watch) bool { return old.link.client.id == l.client.id }); i >= 0 {
+			rec.watches[i] = w
+			return
+		}
+	}
+	switch {
+	case !o.config.Memory.Reserve(watchBytes):
+		o.tellGone(w) // they come back too soon, and wait in the queue
+	case rec != nil:
+		rec.watches = append(rec.watches, w)
+	default:
+		o.returning = append(o.returning, w)
+		o.letReturn()
+	}
+}
+
+// endWatches follows when rec has let go of locks.
+func (o *Owner) endWatches(rec *record) {
+	o.returning, rec.watches = append(o.returning, rec.watches...), nil
+}
+
+// letReturn lets those that have yielded come back at the pace of a herd. Each starts from the beginning and takes
+// the busiest keys again, so all at once they would be a jam of their own. Only this node sees all clients' share of them.
+func (o *Owner) letReturn() {
+	for len(o.returning) > 0 && o.now >= o.nextReturn {
+		w := o.returning[0]
+		o.returning[0], o.returning = watch{}, o.returning[1:]
+		o.config.Memory.Free(watchBytes)
+		gap := max(longestWakeGap, o.swampedBy()/swampedCalls)
+		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
+		o.tellGone(w)
+	}
+}
+
+func (o *Owner) tellGone(w watch) {
+	reply := o.newReply(wire.Kind_GONE)
+	reply.Entries, reply.Obstacle = uint64(w.count), &wire.Obstacle{Shard: uint32(w.shard), Wait: &wire.Wait{Holder: w.holder.Wire()}}
+	o.send(w.link, reply)
+}
