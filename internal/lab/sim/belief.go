@@ -15,7 +15,7 @@ import (
 type belief struct {
 	granted  []grant
 	believed [maxTables]claim // the sum of granted
-	lost     string           // which of that its owners were once without, if any
+	lost     string           // which of that its owners were without, if any, before it asked to release
 
 	certain      [maxTables]claim // what it had when HeldUntil last answered
 	certainUntil clock.Time
@@ -76,7 +76,7 @@ func (r *run) judge(c *call) {
 	case c.op == validate:
 		r.checkErr(t, nil)
 	case c.op == release:
-		t.released = true
+		r.judgeRelease(t)
 	}
 	r.checkStanding(t)
 }
@@ -179,7 +179,7 @@ func (r *run) Ended(ended *holder.Txn) {
 	case errors.Is(t.cause, deadlock.Err):
 		r.judgeVictim(t)
 	case t.releasing && errors.Is(t.cause, holder.ErrInvalid), t.killed, errors.Is(t.cause, holder.ErrClosed):
-	case !r.excused(t, t.hosts):
+	case !r.mayBeAborted(t):
 		r.fail(Justified, "%s: %v", t, t.cause)
 	default:
 		r.counts.Aborts++

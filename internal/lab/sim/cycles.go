@@ -204,6 +204,7 @@ func (t *txn) undoing() bool {
 func (r *run) audit() {
 	r.auditCycles()
 	r.auditQueues()
+	r.auditDoubt()
 	for _, t := range r.open {
 		if t.present && t.undoing() && r.Now-t.endedAt > time.Second && !r.disturbed(t.began, t.hosts) {
 			r.fail(Undo, "%s still has its locks after %v", t, r.Now-t.endedAt)

@@ -96,7 +96,7 @@ func (r *run) harm(n *world.Node) {
 
 // replace ends a client, by a crash or by Close, and starts another.
 func (r *run) replace(c *world.Client) {
-	if r.closing[c] {
+	if r.closing[c] || c.Lease == wire.MaxLease { // the run would have to outlast it
 		return
 	}
 	r.closing[c] = true
@@ -159,9 +159,21 @@ func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
 	return faults > 0
 }
 
-// excused reports whether faults among the given hosts could rightly have cost t its locks or a call.
-// One that is over within a second cannot, nor can a planned move. Several add up, each with its aftermath.
+// excused reports whether faults among the given hosts could rightly have cost t a call.
+// At the default lease or a longer one, a fault that is over within a second cannot, nor can a planned move.
 func (r *run) excused(t *txn, among world.Hosts) bool {
-	faults, total := r.disturbance(t.began-holder.DefaultLease, among)
-	return total+time.Duration(faults-1)*aftermath > time.Second
+	return r.outlasted(t, among, min(t.client.Lease, holder.DefaultLease))
+}
+
+// mayBeAborted reports whether faults could rightly have cost t its locks. Its lease rides out those that touch
+// only its client, however long that lease is. The others can cost an owner its shard.
+func (r *run) mayBeAborted(t *txn) bool {
+	return r.outlasted(t, t.hosts, t.client.Lease) || r.excused(t, t.hosts&^t.client.Host)
+}
+
+// outlasted reports whether faults among the given hosts left less than half a second of a lease.
+// Several add up, each with its aftermath.
+func (r *run) outlasted(t *txn, among world.Hosts, lease time.Duration) bool {
+	faults, total := r.disturbance(t.began-max(lease, holder.DefaultLease), among)
+	return faults > 0 && total+time.Duration(faults-1)*aftermath > lease-500*time.Millisecond
 }

@@ -23,7 +23,7 @@ type profile struct {
 	faults     int
 	ambushes   int
 
-	overlap, timeouts, longLeases, kills, moves bool
+	overlap, timeouts, anyLease, kills, moves bool
 }
 
 type table struct {
@@ -48,7 +48,7 @@ func newProfile(random *rand.Rand) profile {
 		think:  oneOf(random, 3*ms, 30*ms, 150*ms),
 		faults: oneOf(random, 0, 1, 1, 2, 4, 8),
 
-		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, longLeases: random.IntN(4) == 0,
+		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, anyLease: random.IntN(2) == 0,
 		kills: random.IntN(5) == 0, moves: random.IntN(2) == 0,
 	}
 	if random.IntN(3) == 0 {

@@ -33,6 +33,8 @@ const (
 	Released    Promise = "nothing blocks after an acknowledged release"             // 16
 	Justified   Promise = "nothing fails without a fault that justifies it"          // 17, 18
 	ToldFirst   Promise = "a client knows before its locks are gone"                 // 15, 18, 19
+	LossTold    Promise = "Release never succeeds after a lock was lost"             // 18
+	DoubtEnds   Promise = "doubt ends with the client's lease"                       // 17
 	Fences      Promise = "fences rise"                                              // 20
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
 	Live        Promise = "every call ends once the faults stop"

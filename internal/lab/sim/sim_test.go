@@ -26,6 +26,9 @@ func TestEveryPromiseHolds(t *testing.T) {
 			t.Fatal("too little happened")
 		}
 	}
+	if counts.Doubted == 0 {
+		t.Fatal("no transaction asked to release while in doubt")
+	}
 	if counts.Scouted == 0 {
 		t.Fatal("no cycle ran through a scout")
 	}

@@ -263,12 +263,11 @@ func (r *run) checkStanding(t *txn) {
 		r.fail(Released, "%s has %v, or waits", t, t.has[:len(r.tables)])
 	}
 	for i, tb := range r.tables {
-		switch missing := t.believed[i].beyond(t.has[i]); {
-		case missing == 0 || t.lost != "":
-		case t.cause == nil:
+		if missing := t.believed[i].beyond(t.has[i]); missing != 0 && t.lost == "" && !t.releasing {
+			if t.undoing() && r.Now-t.endedAt < 800*time.Millisecond && !r.disturbed(t.began, t.hosts) && !r.closing[t.client] {
+				r.fail(Undo, "%s has lost %v in table %d after %v", t, missing, i, r.Now-t.endedAt)
+			}
 			t.lost = fmt.Sprintf("at %.6f s its owner did not have %v in table %d", r.Now.Seconds(), missing, i)
-		case t.undoing() && r.Now-t.endedAt < 800*time.Millisecond && !r.disturbed(t.began, t.hosts) && !r.closing[t.client]:
-			r.fail(Undo, "%s has lost %v in table %d after %v", t, missing, i, r.Now-t.endedAt)
 		}
 		if missing := t.certain[i].beyond(t.has[i]); missing != 0 && t.client.Clock() < t.certainUntil && !t.releasing && !r.closing[t.client] {
 			r.fail(ToldFirst, "%s has lost %v in table %d sooner than HeldUntil said", t, missing, i)

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/sim/world"
+	"rowlock/internal/wire"
 )
 
 type operation string
@@ -81,18 +83,14 @@ func (c *call) String() string {
 }
 
 func (r *run) addClient() {
-	lease := holder.DefaultLease
-	if r.longLeases && r.OneIn(2) {
-		lease = r.Between(2*time.Second, 6*time.Second)
-	}
-	c := r.AddClient(lease)
+	c := r.AddClient(r.drawLease())
 	r.workers = append(r.workers, r.perClient)
 	for range r.perClient {
 		c.After(0, func() { r.begin(c, nil) })
 	}
 }
 
-// begin starts a worker's next transaction, which like Run takes over the age and the keys of a victim.
+// begin starts a worker's next transaction, which like Run takes over the age and the keys of one that was aborted.
 func (r *run) begin(c *world.Client, last *txn) {
 	switch {
 	case r.Now > r.length:
@@ -105,9 +103,10 @@ func (r *run) begin(c *world.Client, last *txn) {
 	r.lastSeq++
 	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, stepsLeft: 1 + r.Rand.IntN(8), asks: map[uint64]*ask{}}
 	t.Seq, t.Data, t.Born, t.Priority = r.lastSeq, t, int64(r.Now), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
-	if last != nil && errors.Is(last.cause, deadlock.Err) {
+	if last != nil && errors.Is(last.cause, holder.ErrAborted) {
 		t.Born, t.Priority, t.Carried = last.Born, last.Priority, last.Locked()
 	}
+	t.Label = oneOf(r.Rand, "", "", "transfer", strings.Repeat("x", wire.MaxLabel))
 	t.hasty = r.overlap && r.OneIn(6)
 	r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: t.Seq}] = t
 	r.open = append(r.open, t)
@@ -227,6 +226,9 @@ func (r *run) start(c *call) {
 		t.disown(c.level)
 	case c.op == release:
 		t.releasing = true
+		if t.cause == nil && !t.trusted() {
+			r.counts.Doubted++
+		}
 	}
 	p.Holder.Start(&t.Txn, &c.Call, p.Clock())
 	if r.timeouts && r.OneIn(4) {

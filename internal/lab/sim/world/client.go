@@ -15,14 +15,15 @@ type Client struct {
 	Process
 	Holder *holder.Holder
 	Lease  time.Duration
-	Reply  wire.Reply // the one being handled
+	Reply  wire.Reply              // the one being handled
+	Heard  map[Hosts]time.Duration // when each machine's last reply came
 
 	asleep bool
 }
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.
 func (w *World) AddClient(lease time.Duration) *Client {
-	c, i := &Client{Lease: lease}, len(w.Clients)
+	c, i := &Client{Lease: lease, Heard: map[Hosts]time.Duration{}}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
 	config := holder.Config{Lease: lease, Window: w.Window}
 	for len(config.Token) < wire.TokenLen {

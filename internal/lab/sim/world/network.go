@@ -165,6 +165,7 @@ func (k *conn) reply(b []byte) {
 	if w := c.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", c.Name, k.node.Name, k.number, w.showReply(c, r))
 	}
+	c.Heard[k.node.Host] = c.world.Now
 	c.Holder.Receive(k.near, (*clientEnd)(k), r, c.Clock())
 	*r = wire.Reply{}
 }

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/holder"
+	"rowlock/internal/lab/sim/world"
+	"rowlock/internal/wire"
+)
+
+// drawLease favours the leases that a fault can outlast. Under those between the default and the longest fault, a
+// transaction is first in doubt, and then loses its locks.
+func (r *run) drawLease() time.Duration {
+	if !r.anyLease {
+		return holder.DefaultLease
+	}
+	return oneOf(r.Rand, holder.DefaultLease, holder.DefaultLease, wire.MinLease, wire.MaxLease,
+		r.Between(wire.MinLease, holder.DefaultLease), r.Between(holder.DefaultLease, 3*time.Second),
+		r.Between(holder.DefaultLease, 3*time.Second), r.Between(2*time.Second, 6*time.Second))
+}
+
+// judgeRelease follows a Release that returned nil. Its caller takes that to mean that the locks lasted.
+func (r *run) judgeRelease(t *txn) {
+	if t.released = true; t.lost != "" {
+		r.fail(LossTold, "%s is told nil, but %s", t, t.lost)
+	}
+}
+
+// auditDoubt looks for a transaction that lives on, though its client has had no word for a whole lease from a shard where it has locks.
+func (r *run) auditDoubt() {
+	const noticed = 3 * holder.TickEvery
+	for _, t := range r.open {
+		c := t.client
+		if t.cause != nil || c.Dead || r.pausedSince(c, r.Now-noticed) {
+			continue
+		}
+		for shard := range r.views {
+			// The client's clock may be slow.
+			if silence := r.Now - r.lastHeard(c, shard); silence > c.Lease+c.Lease/50+noticed && r.believesIn(t, shard) {
+				r.fail(DoubtEnds, "%s lives on under a lease of %v, and shard %d has been silent for %v", t, c.Lease, shard, silence)
+			}
+		}
+	}
+}
+
+func (r *run) pausedSince(c *world.Client, since time.Duration) bool {
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Pause && f.A == c.Host && f.To > since })
+}
+
+// lastHeard returns when c last had a reply from any node that has owned the shard.
+func (r *run) lastHeard(c *world.Client, shard int) (last time.Duration) {
+	for _, n := range r.Nodes {
+		if r.views[shard].owners&n.Host != 0 {
+			last = max(last, c.Heard[n.Host])
+		}
+	}
+	return last
+}
+
+// believesIn reports whether t has been granted a lock in the shard, and has not given it up.
+func (r *run) believesIn(t *txn, shard int) bool {
+	for i, tb := range r.tables {
+		for _, k := range tb.keys {
+			if t.believed[i].all&(1<<numberOf(k)) != 0 && tb.id.ShardOf(k, r.Shards) == shard {
+				return true
+			}
+		}
+	}
+	return false
+}
