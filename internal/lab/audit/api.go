@@ -34,16 +34,22 @@ type caller struct {
 func (c *client) newCaller(id string, network *network) (*caller, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 100,
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return network.dial(ctx, addr) }}
-	a := &caller{c, id, "http", leaseOf(c.settings.client%clients == 0), http.Client{Transport: transport}, c.processes()}
+	a := &caller{c, id, "http", c.settings.lease, http.Client{Transport: transport}, c.processes()}
 	if !c.tls {
 		return a, nil
 	}
-	file := func(name string) string { return filepath.Join(c.certs("client"), name) }
+	config, err := c.tlsConfig()
+	a.scheme, transport.TLSClientConfig = "https", config
+	return a, err
+}
+
+func (s settings) tlsConfig() (*tls.Config, error) {
+	file := func(name string) string { return filepath.Join(s.certs("client"), name) }
 	cert, err := tls.LoadX509KeyPair(file("tls.crt"), file("tls.key"))
 	ca, _ := os.ReadFile(file("ca.crt"))
-	a.scheme, transport.TLSClientConfig = "https", &tls.Config{Certificates: []tls.Certificate{cert}, RootCAs: x509.NewCertPool()}
-	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(ca)
-	return a, err
+	config := &tls.Config{Certificates: []tls.Certificate{cert}, RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(ca)
+	return config, err
 }
 
 // work runs random transactions on the Go clients' tables. The first workers instead idle on keys that all
@@ -156,7 +162,7 @@ func (t *apiTxn) finish(e *event, r reply, kind string) *event {
 	}
 	t.mu.Lock()
 	if t.victim = t.victim || kind == "deadlock"; kind == "" {
-		if !t.victim || e.Op != "release" { // which succeeds for a victim however late it comes
+		if !t.victim || e.Op != "release" { // judgeReleases has what a victim's says
 			t.trusted = max(t.trusted, e.From+time.Duration(r.TrustMs)*ms)
 		}
 		e.Trusted = t.trusted

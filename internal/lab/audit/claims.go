@@ -17,6 +17,7 @@ type claim struct {
 	held     time.Duration // from To until then, Got and Ranges were certainly held
 	kept     time.Duration // the same, or until it heard that it was a victim: rule 15 promises that, but no answer proves it
 	lost     time.Duration // when it heard of its abort, if that was before it let go
+	vouched  time.Duration // when it asked to let go, if Release then returned nil
 	gone     time.Duration // from From until then, it may have been in the way
 	cover    keys          // what it may have been coarsened into
 	ends     keys          // the exclusive keys and endpoints asked for so far in the table
@@ -39,6 +40,11 @@ func (c *claim) blocks(w *claim) bool {
 	return c.Txn != w.Txn && (w.Op == "lock" || w.Op == "range") && (c.exclusive()&w.Keys != 0 || w.X && c.Got&w.Keys != 0)
 }
 
+// conflicts reports whether what c and o were granted cannot be held at once.
+func (c *claim) conflicts(o *claim) bool {
+	return o.Txn != c.Txn && (c.exclusive()&(o.Got|o.exclusive()) != 0 || o.exclusive()&c.Got != 0)
+}
+
 func (c *claim) mayConflict(o *claim) bool {
 	return c.Txn != o.Txn && ((c.X || o.X) && c.Keys&o.Keys != 0 || c.cover&(o.Keys|o.cover) != 0 || o.cover&c.Keys != 0)
 }
@@ -47,9 +53,10 @@ func (c *claim) mayConflict(o *claim) bool {
 func claimsOf(calls []*event) (claims []*claim) {
 	// Without a release that succeeded, its locks last until its lease has ended.
 	gone := max(calls[len(calls)-1].From, calls[len(calls)-1].To) + long + 2*longLease
+	released := false
 	for _, e := range calls {
 		if e.Op == "release" && e.To != 0 && e.Err == "" {
-			gone = min(gone, e.To)
+			gone, released = min(gone, e.To), true
 		}
 	}
 	for _, e := range calls {
@@ -82,6 +89,9 @@ func claimsOf(calls []*event) (claims []*claim) {
 		}
 		if c.kept = c.held; c.held != 0 && told != never {
 			c.kept = max(c.held, min(told, freed))
+		}
+		if released && e.Err == "" && e.To != 0 {
+			c.vouched = freed
 		}
 		if aborted < min(told, freed) {
 			c.lost = aborted
@@ -171,7 +181,7 @@ func (j *court) judgeHolds(claims []*claim) {
 		live = slices.DeleteFunc(live, func(o *claim) bool { return o.held <= c.To })
 		other := c
 		for _, o := range live {
-			if o.Txn != c.Txn && (c.exclusive()&(o.Got|o.exclusive()) != 0 || o.exclusive()&c.Got != 0) {
+			if c.conflicts(o) {
 				other = o
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,11 +44,7 @@ func runClient(s settings, r *recorder) error {
 		defer r.watchNodes(s.seeds())()
 	}
 	network := &network{}
-	options := []rowlock.Option{rowlock.WithDialer(network.dial)}
-	if s.client%clients == 0 {
-		options = append(options, rowlock.WithLease(longLease))
-	}
-	conn, err := s.dial(context.Background(), options...)
+	conn, err := s.dial(context.Background(), rowlock.WithDialer(network.dial), rowlock.WithLease(s.lease))
 	if err != nil {
 		return err
 	}
@@ -57,6 +54,7 @@ func runClient(s settings, r *recorder) error {
 	if err != nil {
 		return err
 	}
+	r.write(&event{Op: "client", Client: id, Lease: s.lease})
 	fmt.Println(id)
 	ctx, stop := context.WithCancel(context.Background())
 	var all sync.WaitGroup
@@ -68,10 +66,12 @@ func runClient(s settings, r *recorder) error {
 	for i := range workers + len(scenes) {
 		dice := rand.New(rand.NewPCG(s.seed, uint64(s.client<<8+i)))
 		all.Go(func() {
+			var last *txn
 			for ctx.Err() == nil {
 				if i < workers {
 					pause := time.After(workers * clients * time.Second / time.Duration(s.rate))
-					transact(c.begin(), dice)
+					last = c.begin(drawOptions(dice, last)...)
+					transact(last, dice)
 					<-pause
 				} else {
 					c.play(scenes[i-workers], dice)
@@ -106,6 +106,20 @@ func runClient(s settings, r *recorder) error {
 
 func (c *client) begin(options ...rowlock.TxnOption) *txn {
 	return &txn{recorder: c.recorder, real: c.conn.Begin(options...)}
+}
+
+// drawOptions gives each option to one transaction in four. No lock timeout is so short that it could end a call that never waits.
+func drawOptions(dice *rand.Rand, last *txn) []rowlock.TxnOption {
+	all := []rowlock.TxnOption{rowlock.WithPriority(dice.IntN(5) - 2), rowlock.WithLabel(strings.Repeat("é", dice.IntN(100))),
+		rowlock.WithLockTimeout(between(dice, time.Second, long))}
+	if last != nil {
+		all = append(all, rowlock.WithRetryOf(last.real))
+	}
+	return slices.DeleteFunc(all, func(rowlock.TxnOption) bool { return dice.IntN(4) > 0 })
+}
+
+func between(dice *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(dice.Int64N(int64((most-least)/ms)))*ms
 }
 
 // A transaction records its calls, to the Go client or to the public API.

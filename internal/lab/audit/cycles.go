@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,13 +12,12 @@ import (
 
 const (
 	ordinaryLease = 1500 * ms
+	shortestLease = 500 * ms
 	cycleBound    = 2 * time.Second
 	leastListed   = 20 // of a cycle that is too long to be listed whole
 )
 
-func leaseOf(long bool) time.Duration {
-	return map[bool]time.Duration{false: ordinaryLease, true: longLease}[long]
-}
+func (j *court) leaseOf(client string) time.Duration { return cmp.Or(j.leases[client], ordinaryLease) }
 
 // A step is a wait, and a hold that was in its way.
 type step struct{ wait, hold *claim }
@@ -102,7 +102,7 @@ func (g graph) follow(w *claim, c cycle, yield func(cycle) bool) (more bool) {
 
 // silences reports whether f paused that client or cut it off.
 func (j *court) silences(f *event, client string) bool {
-	return f.Client == client || f.Note == "pause-long-lease" && j.longLeases[client]
+	return f.Client == client || f.Note == "pause-long-lease" && j.leaseOf(client) == longLease
 }
 
 // endOf is until when c stood, as far as the record can say. A client that is silent for longer than its lease hears
@@ -115,7 +115,7 @@ func (g graph) endOf(c cycle) time.Duration {
 		if f := g.silencing(h); f == nil {
 			end = min(end, h.kept)
 		} else {
-			end = min(end, max(h.held, f.From+leaseOf(g.longLeases[client]), g.stuckBehind(c, client)))
+			end = min(end, max(h.held, f.From+g.leaseOf(client), g.stuckBehind(c, client)))
 		}
 	}
 	return end
@@ -125,7 +125,7 @@ func (g graph) endOf(c cycle) time.Duration {
 func (g graph) silencing(h *claim) *event {
 	client, heard := h.client(), max(h.kept, h.lost)
 	for _, f := range g.faults {
-		if g.silences(f, client) && f.From+leaseOf(g.longLeases[client]) < min(f.To, heard) && heard < f.To+300*ms {
+		if g.silences(f, client) && f.From+g.leaseOf(client) < min(f.To, heard) && heard < f.To+300*ms {
 			return f
 		}
 	}
@@ -150,11 +150,11 @@ func (g graph) stuckBehind(c cycle, client string) (until time.Duration) {
 // heldUpByLongLease reports whether f struck a member that has a long lease, and c kept to the bound apart from f.
 // That lease can delay it only by as much as it is longer than an ordinary one.
 func (j *court) heldUpByLongLease(c cycle, f *event) bool {
-	struck := slices.ContainsFunc(c.steps, func(s step) bool {
-		return j.longLeases[s.wait.client()] && j.silences(f, s.wait.client())
+	return slices.ContainsFunc(c.steps, func(s step) bool {
+		client := s.wait.client()
+		delay := min(min(c.to, f.To)-max(c.from, f.From), j.leaseOf(client)-ordinaryLease)
+		return j.silences(f, client) && c.to-c.from-delay <= cycleBound
 	})
-	delay := min(min(c.to, f.To)-max(c.from, f.From), longLease-ordinaryLease)
-	return struck && c.to-c.from-delay <= cycleBound
 }
 
 // possible reports whether the cycle that a victim was told of can have stood, all at one instant.

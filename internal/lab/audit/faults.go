@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	clients    = 4 // the first has a long lease
+	clients    = 5 // see drawLease
 	longLease  = 5 * time.Second
 	lockMemory = 64 << 20
 	hogsTable  = 1000
@@ -87,7 +87,14 @@ func (s settings) certs(holder string) string {
 
 func (s settings) dial(ctx context.Context, options ...rowlock.Option) (*rowlock.Client, error) {
 	if s.tls {
-		options = append(options, rowlock.WithCerts(s.certs("client")))
+		option := rowlock.WithCerts(s.certs("client"))
+		if s.client%2 == 0 {
+			config, err := s.tlsConfig()
+			if option = rowlock.WithTLS(config); err != nil {
+				return nil, err
+			}
+		}
+		options = append(options, option)
 	}
 	return rowlock.Dial(ctx, s.seeds(), options...)
 }
@@ -107,6 +114,7 @@ type clientProcess struct {
 	*exec.Cmd
 	input io.WriteCloser
 	id    string
+	lease time.Duration
 }
 
 // A conductor runs the cluster and the clients, and harms them.
@@ -162,10 +170,20 @@ func (c *conductor) startCluster() error {
 	return err
 }
 
+// longer is the place of the client whose lease is longer than the default, but not than every fault.
+const longer = 3
+
+// drawLease gives the first client a lease that outlasts the usual faults, and two the default.
+func (c *conductor) drawLease(i int) time.Duration {
+	return [clients]time.Duration{longLease, ordinaryLease, ordinaryLease,
+		longer: between(c.dice, ordinaryLease+ms, 4*time.Second), between(c.dice, shortestLease, ordinaryLease)}[i]
+}
+
 func (c *conductor) startClient(i int) error {
 	self, _ := os.Executable()
 	c.started++
-	p := clientProcess{Cmd: exec.Command(self, "--dir", c.dir, "--binary", c.binary, "--lie", c.settings.lie, fmt.Sprint("--crowds=", c.crowds),
+	lease := c.drawLease(i)
+	p := clientProcess{lease: lease, Cmd: exec.Command(self, "--lease", lease.String(), "--dir", c.dir, "--binary", c.binary, "--lie", c.settings.lie, fmt.Sprint("--crowds=", c.crowds),
 		fmt.Sprint("--tls=", c.tls), fmt.Sprint("--api=", c.api), "--seed", fmt.Sprint(c.seed), "--rate", fmt.Sprint(c.rate), "--client", fmt.Sprint(c.started*clients+i))}
 	p.Stderr, p.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
 	p.input, _ = p.StdinPipe()
@@ -207,7 +225,7 @@ func (c *conductor) leftovers() (err error) {
 
 // faults are dealt like cards, so that a run has as many of each. Those up to "hog" may abort nobody.
 var faults = []string{"drain", "term-node", "short-cut", "short-deaf", "short-mute", "pause-long-lease", "hog",
-	"kill-node", "pause-node", "empty-disk", "old-disk", "kill-all", "pause-client", "kill-client", "long-cut", "long-deaf", "long-mute", "several"}
+	"kill-node", "pause-node", "empty-disk", "old-disk", "kill-all", "pause-client", "kill-client", "long-cut", "long-deaf", "long-mute", "past-lease", "several"}
 
 func (c *conductor) inject() error {
 	chosen := regexp.MustCompile(c.faults)
@@ -253,14 +271,22 @@ func (c *conductor) strike(e *event, kind string, s status) error {
 	p, d := c.clients[which], time.Duration(1000+c.dice.IntN(3000))*ms
 	switch kind {
 	case "short-cut", "short-deaf", "short-mute":
-		return p.disturb(kind[len("short-"):], 900*ms)
+		return p.disturb(kind[len("short-"):], max(0, min(p.lease, ordinaryLease)-600*ms))
 	case "long-cut", "long-deaf", "long-mute":
-		e.Client = p.id
+		e.Client, e.Silence = p.id, d
 		return p.disturb(kind[len("long-"):], d)
+	case "past-lease": // its transactions are first in doubt, and then lose their locks
+		p = c.clients[[]int{0, longer, longer}[c.dice.IntN(3)]]
+		e.Client, e.Silence = p.id, p.lease+between(c.dice, time.Second, 2*time.Second)
+		if how := []string{"cut", "deaf", "mute", "pause"}[c.dice.IntN(4)]; how != "pause" {
+			return p.disturb(how, e.Silence)
+		}
+		e.Note = "pause-client"
+		return pause(p.Process.Pid, e.Silence)
 	case "pause-long-lease":
 		return pause(c.clients[0].Process.Pid, longLease-2*time.Second)
 	case "pause-client":
-		e.Client = p.id
+		e.Client, e.Silence = p.id, d
 		return pause(p.Process.Pid, d)
 	case "kill-client":
 		_, _ = p.Process.Kill(), p.Wait()

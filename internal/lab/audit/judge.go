@@ -30,7 +30,7 @@ type court struct {
 	faults, stalls []*event
 	tallies        map[string]*tally
 	outcomes       map[string]int
-	longLeases     map[string]bool // by client
+	leases         map[string]time.Duration // by client
 	flood          floodLevels
 
 	slowestFailover time.Duration
@@ -85,7 +85,7 @@ func (f *event) ends(e *event) bool {
 }
 
 func judge(dir string) *court {
-	j := &court{txns: map[string][]*event{}, tallies: map[string]*tally{}, outcomes: map[string]int{}, longLeases: map[string]bool{}}
+	j := &court{txns: map[string][]*event{}, tallies: map[string]*tally{}, outcomes: map[string]int{}, leases: map[string]time.Duration{}}
 	played := j.read(dir)
 	j.stalls = slices.DeleteFunc(j.stalls, func(s *event) bool {
 		return s.To-s.From > 900*ms && during(j.faults, s.From, s.From+100*ms, func(f *event) bool {
@@ -109,6 +109,7 @@ func judge(dir string) *court {
 	for id, calls := range j.txns {
 		slices.SortFunc(calls, func(a, b *event) int { return a.N - b.N })
 		j.judgeErrors(calls)
+		j.judgeDoubt(calls)
 		byTxn[id] = claimsOf(calls)
 		for _, c := range byTxn[id] {
 			byTable[c.Table] = append(byTable[c.Table], c)
@@ -119,6 +120,7 @@ func judge(dir string) *court {
 		j.judgeCalls(claims)
 		j.judgeBlocking(claims)
 		j.judgeHolds(claims)
+		j.judgeReleases(claims)
 	}
 	j.judgeDeadlocks(byTxn, byTable)
 	j.judgeFailovers(byTable)
@@ -149,19 +151,17 @@ func (j *court) judgeFailovers(byTable map[rowlock.Table][]*claim) {
 func (j *court) read(dir string) (played []*event) {
 	files, _ := filepath.Glob(filepath.Join(dir, "record*.jsonl"))
 	for _, name := range files {
-		var number int
-		_, err := fmt.Sscanf(filepath.Base(name), "record%d.jsonl", &number)
-		longLease := err == nil && number%clients == 0
 		for _, e := range j.align(eventsIn(name)) {
 			switch calls := j.txns[e.Txn]; {
 			case e.Op == "fault":
 				j.faults = append(j.faults, e)
 			case e.Op == "stall":
 				j.stalls = append(j.stalls, e)
+			case e.Op == "client":
+				j.leases[e.Client] = e.Lease
 			case e.Txn == "":
 				played = append(played, e)
 			default:
-				j.longLeases[e.client()] = longLease
 				j.txns[e.Txn] = append(slices.DeleteFunc(calls, func(o *event) bool { return o.N == e.N }), e)
 			}
 		}

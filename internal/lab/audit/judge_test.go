@@ -17,21 +17,16 @@ import (
 
 // verdict judges a record that was written by hand. The client "long" has a long lease.
 func verdict(t *testing.T, check string, events ...*event) string {
-	dir, files, calls := t.TempDir(), map[int][]byte{}, map[string]int{}
-	for _, e := range events {
-		file := 1
-		if e.Txn != "" && clientOf(e.Txn) == "long" {
-			file = clients
-		}
+	var text []byte
+	dir, calls := t.TempDir(), map[string]int{}
+	for _, e := range append(events, &event{Op: "client", Client: "long", Lease: longLease}) {
 		calls[e.Txn]++
 		e.N = calls[e.Txn]
 		line, _ := json.Marshal(e)
-		files[file] = append(files[file], line...)
+		text = append(text, line...)
 	}
-	for n, text := range files {
-		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("record%d.jsonl", n)), text, 0o644); err != nil {
-			t.Fatal(err)
-		}
+	if err := os.WriteFile(filepath.Join(dir, "record0.jsonl"), text, 0o644); err != nil {
+		t.Fatal(err)
 	}
 	switch found := judge(dir).tally(check); {
 	case found.checked == 0:
@@ -186,6 +181,36 @@ func TestAShortCycleMustBeListedWhole(t *testing.T) {
 		}
 		if got := verdict(t, "victim on a real cycle", append(victim, other...)...); got != want {
 			t.Errorf("with %d unlisted: %s, want %s", unlisted, got, want)
+		}
+	}
+}
+
+func TestWhatALostLockMustBeTold(t *testing.T) {
+	grant := func(txn string, at, trusted time.Duration) *event {
+		return &event{Op: "lock", Txn: txn, X: true, Keys: of(0), Got: of(0), Fences: []int64{int64(at)}, From: ms, To: at * ms, Trusted: trusted * ms}
+	}
+	call := func(op string, from, to time.Duration, err string) *event {
+		return &event{Op: op, Txn: "long-1", From: from * ms, To: to * ms, Err: err, Doubt: err == "unavailable"}
+	}
+	cut := func(d time.Duration) *event {
+		return &event{Op: "fault", Note: "past-lease", Client: "long", From: 10 * ms, To: (d + 10) * ms, Silence: d * ms}
+	}
+	const release, doubt = "release tells of a loss", "doubt ends with the lease"
+	for _, c := range []struct {
+		want, check, name string
+		events            []*event
+	}{
+		{"broken", release, "nil after a loss", []*event{grant("b-1", 5100, 6000), call("release", 5500, 7000, "")}},
+		{"unchecked", release, "an error after a loss", []*event{grant("b-1", 5100, 6000), call("release", 5500, 7000, "aborted")}},
+		{"held", release, "the lock goes while it releases", []*event{grant("b-1", 5100, 6000), call("release", 1000, 7000, "")}},
+		{"held", release, "the rival's grant is an old one", []*event{grant("b-1", 5100, 0), call("release", 5500, 5501, "")}},
+		{"broken", doubt, "in doubt past the lease", []*event{cut(7000), call("validate", 20, 6000, "unavailable")}},
+		{"held", doubt, "aborted past the lease", []*event{cut(7000), call("validate", 20, 6000, "aborted")}},
+		{"unchecked", doubt, "in doubt within the lease", []*event{cut(7000), call("validate", 20, 4000, "unavailable")}},
+		{"unchecked", doubt, "the cut is shorter than the lease", []*event{cut(4000), call("validate", 20, 6000, "unavailable")}},
+	} {
+		if got := verdict(t, c.check, append([]*event{grant("long-1", 2, 900)}, c.events...)...); got != c.want {
+			t.Errorf("%s: %s, want %s", c.name, got, c.want)
 		}
 	}
 }

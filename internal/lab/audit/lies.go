@@ -23,6 +23,8 @@ var lies = map[string][]string{
 	"no-grants":            {"failover in 6 s"},
 	"no-fault":             {"no node dies unasked"},
 	"long-trust":           {"exclusion"},
+	"silent-release":       {"release tells of a loss"},
+	"endless-doubt":        {"doubt ends with the lease"},
 	"no-restore":           {"fences rise"},
 }
 
@@ -62,6 +64,10 @@ func (t *txn) embellish(e *event) {
 		e.From += 2500 * time.Millisecond
 	case t.lie == "false-errors" && rare && e.Got != 0:
 		e.Err = []string{"aborted", "limit", "unavailable", "other"}[e.N%4]
+	case t.lie == "silent-release" && e.Op == "release" && e.Err == "aborted":
+		e.Err = ""
+	case t.lie == "endless-doubt" && e.Err == "aborted":
+		e.Err, e.Doubt = "unavailable", true
 	case t.lie == "no-grants":
 		e.Got = 0
 	case t.lie == "no-grace" && (e.Err == "deadlock" || e.Op == "validate" && e.Err == "aborted"):

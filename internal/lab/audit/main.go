@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,7 +26,7 @@ type settings struct {
 	dir, binary, lie, faults   string
 	addr, clock                string
 	seed                       uint64
-	duration                   time.Duration
+	duration, lease            time.Duration
 	rate, client, nodes        int
 	flood                      int
 	crowds, tls, api, restores bool
@@ -42,15 +43,21 @@ func main() {
 	flag.StringVar(&s.dir, "dir", "", "only judge the record in this folder")
 	flag.StringVar(&s.lie, "lie", "", "tell this lie, which must be caught")
 	flag.BoolVar(&s.crowds, "crowds", false, "also play the scenes with backlogs and retries")
-	flag.BoolVar(&s.tls, "tls", false, "use mutual TLS")
+	flag.BoolVar(&s.tls, "tls", false, "use mutual TLS (default: as the seed draws it, unless there is --client)")
 	flag.BoolVar(&s.api, "api", false, "also run transactions through the public API")
 	flag.BoolVar(&s.restores, "restore", false, "add the fault \"restore\": all disks are lost, and an old backup is restored")
 	flag.IntVar(&s.flood, "flood", 0, "with --client: also begin this many transactions a second at one owner, for --duration")
 	flag.IntVar(&s.client, "client", -1, "be this client of a run")
+	flag.DurationVar(&s.lease, "lease", ordinaryLease, "with --client: its lease")
 	flag.StringVar(&s.addr, "addr", "", "with --client: the nodes of a cluster that is already running, with commas between")
 	flag.StringVar(&s.clock, "clock", "", "with --client: the address of the common clock; alone: serve it there")
 	allLies := flag.Bool("lies", false, "show that each check can fail")
 	flag.Parse()
+	told := s.client >= 0
+	flag.Visit(func(f *flag.Flag) { told = told || f.Name == "tls" })
+	if !told {
+		s.tls = rand.New(rand.NewPCG(s.seed, 1)).IntN(3) == 0
+	}
 	if err := run(s, *allLies); err != nil {
 		log.Fatal(err)
 	}
@@ -114,6 +121,8 @@ func tellLies(s settings) error {
 				s.faults = "kill-node"
 			case "long-trust":
 				s.faults, s.api = "kill-client", true
+			case "silent-release", "endless-doubt":
+				s.faults = "past-lease"
 			case "no-restore":
 				s.faults, s.restores = "restore", true
 			}

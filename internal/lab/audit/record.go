@@ -47,7 +47,7 @@ func of(ns ...int) (k keys) {
 
 func number(k rowlock.Key) int { n, _ := k.Int(); return int(n) }
 
-// An event is one line of the record: a call, a scene's outcome, a fault, a stall, a look at a node or a reading of the clock.
+// An event is one line of the record: a call, a scene's outcome, a client's start, a fault, a stall, a look at a node or a reading of the clock.
 // A call for locks is written twice, first without To, so that a killed client leaves its open calls behind.
 type event struct {
 	Op       string
@@ -65,6 +65,9 @@ type event struct {
 	Entries  int           `json:",omitempty"`
 	Waited   bool          `json:",omitempty"`
 	Trusted  time.Duration `json:",omitempty"` // by Err, HeldUntil or Validate, what was granted by To is held until then
+	Doubt    bool          `json:",omitempty"` // after To, the transaction was in doubt
+	Lease    time.Duration `json:",omitempty"` // of a client that has started
+	Silence  time.Duration `json:",omitempty"` // for how long a fault keeps its Client from every node
 	Said     time.Duration `json:",omitempty"` // by the common clock
 	Cycle    [][2]string   `json:",omitempty"` // waiter and holder
 	Unlisted int           `json:",omitempty"` // how many more waits the cycle had
@@ -124,6 +127,8 @@ func (t *txn) finish(e *event, err error) *event {
 	}
 	if until, err := t.real.HeldUntil(); err == nil {
 		e.Trusted = max(e.Trusted, e.To, now()+time.Until(until))
+	} else {
+		e.Doubt = kindOf(err) == "unavailable"
 	}
 	if d := new(rowlock.DeadlockError); errors.As(err, &d) {
 		for _, w := range d.Cycle {
