@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/api"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/chaos"
 	"rowlock/internal/lab/history"
@@ -51,6 +52,7 @@ func init() {
 	f.IntVar(&cfg.Clients, "clients", 0, "client processes (default: one for each 10,000 transactions a second, and at least 3)")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
 	f.BoolVar(&cfg.Sharded, "sharded", false, "add traffic on sharded tables")
+	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
 	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
@@ -105,7 +107,7 @@ func recordCommand() *cobra.Command {
 				}
 			}
 			if !prepared {
-				if err := chaos.Prepare(cmd.Context(), t.Seeds[0]); err != nil {
+				if err := chaos.Prepare(cmd.Context(), api.Client{}, t.Seeds[0]); err != nil {
 					return err
 				}
 			}
@@ -126,6 +128,10 @@ func recordCommand() *cobra.Command {
 	f.IntVar(&t.Shards, "shards", 0, "the cluster's shards, to add traffic on sharded tables; give it to every client or none")
 	f.BoolVar(&t.NoTraps, "no-traps", false, "leave out the workloads that crowd a few keys; give it to all but about eight clients")
 	f.BoolVar(&t.OneSettler, "one-settler", false, "client 0 runs both settlements; give it to every client")
+	f.DurationVar(&t.Options.Lease, "lease", 0, "the clients' lease, of at most 6 s (default: the client's own)")
+	f.BoolVar(&t.Options.Dialer, "dialer", false, "connect through a dialer of the caller's own")
+	f.StringVar(&t.Options.Certs, "certs", "", "the folder of a client's certificate; it needs --prepared")
+	f.BoolVar(&t.Varied, "varied", false, "draw each transaction's options")
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
 	return cmd

@@ -59,6 +59,19 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 	}
 }
 
+// This seed gives a client a lease of 1.7 s, and its last fault pauses that client for 2.4 s. Up to 3df8beb, Release then returned nil.
+func TestALostLockIsToldUnderEveryLease(t *testing.T) {
+	t.Parallel()
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
+		Nodes: 3, Clients: 3, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second, Varied: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Held() || r.Report.Verdicts[check.LossReported].Evidence == 0 {
+		t.Fatal(r)
+	}
+}
+
 func TestTheSeedFixesThePlan(t *testing.T) {
 	plan := func(seed uint64) (faults []string, end time.Duration) {
 		steps, err := Config{Seed: seed, Nodes: 7, Clients: 3, Faults: 1000, Gap: 1800 * ms}.plan()
@@ -101,7 +114,7 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 		if traffic.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
 			t.Fatal(err)
 		}
-		if err := Prepare(t.Context(), traffic.Seeds[0]); err != nil {
+		if err := Prepare(t.Context(), api.Client{}, traffic.Seeds[0]); err != nil {
 			t.Fatal(err)
 		}
 		parts = append(parts, traffic)

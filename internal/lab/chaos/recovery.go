@@ -63,7 +63,7 @@ func (r *run) checkRecovery() {
 		r.problem("after the faults: %v", err)
 		return
 	}
-	if err := lockEverything(ctx, r.cluster.Seeds()); err != nil {
+	if err := lockEverything(ctx, r.cluster.Seeds(), r.cluster.Certs("client")); err != nil {
 		r.problem("after the faults: %v", err)
 		return
 	}
@@ -80,8 +80,8 @@ func (r *run) checkRecovery() {
 }
 
 // lockEverything takes all the keys of a table in each shard, which waits for any that were leaked there.
-func lockEverything(ctx context.Context, seeds []string) error {
-	client, err := rowlock.Dial(ctx, seeds)
+func lockEverything(ctx context.Context, seeds []string, certs string) error {
+	client, err := rowlock.Dial(ctx, seeds, rowlock.WithCerts(certs))
 	if err != nil {
 		return err
 	}

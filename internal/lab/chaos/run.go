@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -32,6 +33,7 @@ type Config struct {
 	Nodes, Clients, Shards, Budget int
 	Rate                           float64
 	Sharded                        bool // adds traffic on sharded tables
+	Varied                         bool // the seed also draws each client's lease and dialer, and whether there is TLS; see also Traffic.Varied
 
 	Faults int
 	Gap    time.Duration // the mean time between faults
@@ -117,9 +119,14 @@ func (r *run) startCluster() error {
 	for i := range r.Nodes {
 		r.nodeNames = append(r.nodeNames, nodeName(i))
 	}
+	options, secure := make([]ClientOptions, r.Clients), false
+	if dice := rand.New(rand.NewPCG(r.Seed, 1)); r.Varied {
+		options, secure = drawOptions(dice, r.Clients), dice.IntN(3) == 0
+		fmt.Fprintf(r.Live, "TLS: %t; the clients' options: %+v\n", secure, options)
+	}
 	for i := range r.Clients {
 		name := "c" + strconv.Itoa(i)
-		r.clients, r.clientNames = append(r.clients, &client{name: name, part: i}), append(r.clientNames, name)
+		r.clients, r.clientNames = append(r.clients, &client{name: name, part: i, options: options[i]}), append(r.clientNames, name)
 	}
 	front := func(i int, p local.Ports) (local.Ports, error) {
 		var err error
@@ -133,12 +140,18 @@ func (r *run) startCluster() error {
 	ctx, cancel := context.WithTimeout(r.ctx, recovery)
 	defer cancel()
 	var err error
-	r.cluster, err = local.Start(ctx, local.Config{Binary: r.Binary, Dir: r.Dir, Env: r.Env,
+	r.cluster, err = local.Start(ctx, local.Config{Binary: r.Binary, Dir: r.Dir, Env: r.Env, TLS: secure,
 		Nodes: r.Nodes, Shards: r.Shards, Budget: r.Budget, Front: front, Started: func(n local.Node) { r.notePID(n.Name, n.PID) }})
 	if err != nil {
 		return err
 	}
-	if err = Prepare(ctx, r.cluster.Seeds()[0]); err != nil {
+	for _, c := range r.clients {
+		c.options.Certs = r.cluster.Certs("client")
+	}
+	if r.admin, err = api.NewClient(r.cluster.Certs("admin")); err == nil {
+		err = Prepare(ctx, r.admin, r.cluster.Seeds()[0])
+	}
+	if err != nil {
 		r.cluster.Stop()
 	}
 	return err

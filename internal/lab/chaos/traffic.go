@@ -38,6 +38,8 @@ type Traffic struct {
 	// With hundreds of parts, a set of traps for each would be a far heavier load than Rate says.
 	NoTraps    bool // this part runs no relay, handover or tangle
 	OneSettler bool // part 0 runs both settlements, and not one each with part 1
+	Options    ClientOptions
+	Varied     bool // transactions draw their options, and some release without asking whether they still have their locks
 	Path       string
 	Reference  *history.Reference
 }
@@ -53,12 +55,12 @@ type Progress struct {
 }
 
 // Prepare gives the tables that the traffic crowds their small budget.
-func Prepare(ctx context.Context, addr string) error {
+func Prepare(ctx context.Context, admin api.Client, addr string) error {
 	budget := tangledBudget
 	for table := range settings(0).Tables {
 		change := api.TableChange{Table: table.String(), Budget: &budget, ExactLimit: &budget}
 		for try := 1; ; try++ {
-			_, err := api.Client{}.SetTable(ctx, addr, change)
+			_, err := admin.SetTable(ctx, addr, change)
 			if err == nil {
 				break
 			}
@@ -93,17 +95,20 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
-	out.Add(&history.Event{Kind: history.Tick, Host: int32(t.Part) + 1})
+	out.Add(&history.Event{Kind: history.Tick, Host: int32(t.Part) + 1, Lease: t.Options.Lease})
 	tally := &tally{out: json.NewEncoder(progress)}
 	env := workload.Env{Seed: t.Seed, Part: t.Part, Parts: t.Parts, Report: tally.add}
 	var shards int
 	for range 2 { // so that a ring spans clients
-		client, err := dial(ctx, t.Seeds, end.Add(patience))
+		client, err := dial(ctx, t.Seeds, end.Add(patience), t.Options.list()...)
 		if err != nil {
 			return err
 		}
 		recorder := history.NewRecorder(client, out)
 		defer recorder.Close()
+		if t.Varied {
+			recorder.MoreOptions = drawTxnOptions
+		}
 		env.Clients, shards = append(env.Clients, recorder), client.Shards()
 	}
 	if t.Shards != 0 && t.Shards != shards {
@@ -128,10 +133,10 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 }
 
 // dial keeps trying, as a fault may be in force.
-func dial(ctx context.Context, seeds []string, until clock.Time) (*rowlock.Client, error) {
+func dial(ctx context.Context, seeds []string, until clock.Time, options ...rowlock.Option) (*rowlock.Client, error) {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
-		client, err := rowlock.Dial(attempt, seeds)
+		client, err := rowlock.Dial(attempt, seeds, options...)
 		cancel()
 		if err == nil || ctx.Err() != nil || clock.Now() > until {
 			return client, err
@@ -171,7 +176,7 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 	}
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
-		load = append(load, relay{shards}, handover{lanes: 2}, tangle{callers})
+		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)

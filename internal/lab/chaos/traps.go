@@ -19,7 +19,10 @@ import (
 // A relay has every process queue for one key in each shard, and hold it for up to two leases. The moment that a
 // shard forgets the holder, a rival is granted the key, and the holder's next nil from Err proves it. Holds this
 // long also outlast any doubt about clocks on different machines.
-type relay struct{ shards int }
+type relay struct {
+	shards int
+	hasty  bool // half of the holders leave it to Release to tell them of a loss
+}
 
 func (w relay) Run(ctx context.Context, env *workload.Env) {
 	repeat(ctx, env, w.shards, func(lane int, r *rand.Rand, txn *history.Txn) {
@@ -27,6 +30,10 @@ func (w relay) Run(ctx context.Context, env *workload.Env) {
 			return
 		}
 		until := min(clock.Now().Add(between(r, 20*time.Millisecond, 3*time.Second)), env.End)
+		if w.hasty && r.IntN(2) == 0 {
+			time.Sleep(until.Sub(clock.Now()))
+			return
+		}
 		for clock.Now() < until && txn.Err() == nil {
 			time.Sleep(20 * time.Millisecond)
 		}

@@ -207,7 +207,7 @@ func (c *Checker) judgeCycle(cycle []link) {
 	if stood <= cycleLimit {
 		return
 	}
-	faults := c.stalls.touching(cycle).excusing(standing.from, c.limit())
+	faults := c.delays().touching(cycle).excusing(standing.from, c.limit())
 	extra, why := faults.extra(standing.from), faults.why(standing.from)
 	if stood <= c.limit()+extra {
 		if stood > cycleLimit+extra {

@@ -114,6 +114,9 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 		return
 	}
 	called := e.At.Earliest.Add(-e.Ago)
+	if e.Outcome == history.Unavailable && e.Kind == history.Checked {
+		c.checkDoubt(t, e, called)
+	}
 	if e.Outcome != history.OK || called <= t.believedAt() {
 		return
 	}
@@ -137,10 +140,22 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 	c.judgeSuspects(t)
 }
 
-// checkSilentLoss is given the nil from a Release, which only a victim may get after it has lost a lock.
+// checkDoubt is given an Err that says that t is in doubt. If its lock has gone to another, the doubt began before
+// that, and no owner can have ended it well. So a lease later it must have ended in an abort.
+func (c *Checker) checkDoubt(t *txn, e *history.Event, called clock.Time) {
+	o, lease := t.overtake, c.leaseOf(c.pulses[t.source])
+	if o == nil || t.doubtedTooLong || called.Sub(o.at) <= lease {
+		return
+	}
+	t.doubtedTooLong = true
+	c.violate(LossReported, fmt.Sprintf("%v was still in doubt %v after it had lost %v, under a lease of %v", t.id, called.Sub(o.at), o.span, lease),
+		append(o.proof[:], e)...)
+}
+
+// checkSilentLoss is given the nil from a Release, which nobody may get who had lost a lock before asking, not even a victim.
 func (c *Checker) checkSilentLoss(t *txn, e *history.Event) {
 	o := t.overtake
-	if o == nil || t.release == nil || o.at >= t.release.At.Earliest || t.victim {
+	if o == nil || t.release == nil || o.at >= t.release.At.Earliest {
 		return
 	}
 	c.violate(LossReported, fmt.Sprintf("%v had lost %v, yet Release returned nil", t.id, o.span), append(o.proof[:], t.release, e)...)

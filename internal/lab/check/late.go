@@ -39,7 +39,7 @@ func (k *call) closings() []clock.Time {
 }
 
 func (c *Checker) seekClosedBy(k *call, closed clock.Time, member func(*txn) bool) {
-	relevant := c.stalls.excusing(closed, c.limit())
+	relevant := c.delays().excusing(closed, c.limit())
 	for touching, avoided := range relevant.choices {
 		due := closed.Add(c.limit() + touching.excusing(closed, c.limit()).extra(closed))
 		s := cycleSearch{id: c.newSearch(), since: closed, home: k.txn}

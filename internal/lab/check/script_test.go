@@ -127,6 +127,8 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Call = int(number(t, value))
 	case name == "host":
 		e.Host = int32(number(t, value))
+	case name == "lease":
+		e.Lease = milliseconds(t, value)
 	case name == "ago":
 		e.Ago = milliseconds(t, value)
 	case name == "slack":

@@ -17,7 +17,8 @@ const (
 // while its leases are renewed. The process must also have ended, or be under a fault of its own.
 type pulse struct {
 	host   int32
-	until  clock.Time // when its next tick was due, or it ended
+	lease  time.Duration // 0 unless it said
+	until  clock.Time    // when its next tick was due, or it ended
 	dead   bool
 	lapsed clock.Time // by when every owner must have ended its lease, as of the last search; else never
 }
@@ -28,12 +29,20 @@ type pulses map[int]*pulse
 func (ps pulses) note(e *history.Event) {
 	switch p := ps[e.Source]; {
 	case e.Kind == history.Tick && e.Host != 0:
-		ps[e.Source] = &pulse{host: e.Host, until: e.At.Latest.Add(history.TickEvery), lapsed: never}
+		ps[e.Source] = &pulse{host: e.Host, lease: e.Lease, until: e.At.Latest.Add(history.TickEvery), lapsed: never}
 	case e.Kind == history.End && e.Outcome != history.OK:
 		delete(ps, e.Source) // it may have run on
 	case e.Kind == history.End && p != nil:
 		p.until, p.dead = max(p.until, e.At.Latest), true
 	}
+}
+
+// leaseOf returns the lease of a process's clients. p may be nil.
+func (c *Checker) leaseOf(p *pulse) time.Duration {
+	if p != nil && p.lease != 0 {
+		return p.lease
+	}
+	return cmp.Or(c.config.Lease, defaultLease)
 }
 
 // silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.
@@ -62,7 +71,7 @@ func (c *Checker) lapse(p *pulse) clock.Time {
 		return never
 	}
 	from = max(from, c.now.Add(-linger)) // older faults are forgotten
-	left, moving := cmp.Or(c.config.Lease, defaultLease)+reapGrace+c.config.Stalls, false
+	left, moving := c.leaseOf(p)+reapGrace+c.config.Stalls, false
 	for _, o := range c.stalls {
 		if o.from > from.Add(left) {
 			break

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,25 +11,47 @@ import (
 	"rowlock/internal/lab/history"
 )
 
-// stallLimit is the most that one fault can add to a cycle: after a longer silence a lease has ended it.
+// stallLimit is the most that one fault can add to a cycle at the default lease: after a longer silence a lease has ended it.
 const stallLimit = 1500 * time.Millisecond
 
 // stalls are the recent faults that delay messages, in the order in which they began.
 type stalls []stall
 
 type stall struct {
-	note string
-	host int32 // if it touches only that client
+	note  string
+	host  int32         // if it touches only that client
+	lease time.Duration // of that client, if it is longer than the default: see delays
 	period
 }
 
 func (s *stalls) note(e *history.Event) {
 	*s = slices.DeleteFunc(*s, func(old stall) bool { return old.to < e.At.Earliest.Add(-linger) })
 	if e.Kind == history.Stall {
-		*s = append(*s, stall{e.Note, e.Host, period{e.At.Earliest, never}})
+		*s = append(*s, stall{e.Note, e.Host, 0, period{e.At.Earliest, never}})
 	} else if i := slices.IndexFunc(*s, func(o stall) bool { return o.note == e.Note && o.to == never }); i >= 0 {
 		(*s)[i].to = e.At.Latest
 	}
+}
+
+// delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, so
+// rule 17 lets it add as much as that lease. Each fault is therefore listed again for each such client that it touches.
+func (c *Checker) delays() (all stalls) {
+	longer := map[int32]time.Duration{}
+	for _, p := range c.pulses {
+		if p.lease > defaultLease {
+			longer[p.host] = max(longer[p.host], p.lease)
+		}
+	}
+	hosts := slices.Sorted(maps.Keys(longer))
+	for _, o := range c.stalls {
+		all = append(all, o)
+		for _, host := range hosts {
+			if o.host == 0 || o.host == host {
+				all = append(all, stall{fmt.Sprintf("%s under a lease of %v", o.note, longer[host]), host, longer[host], o.period})
+			}
+		}
+	}
+	return all
 }
 
 func (s stall) touches(l link) bool {
@@ -69,7 +92,7 @@ func (s stalls) excusing(closed clock.Time, limit time.Duration) (some stalls) {
 // counted is the part of a stall that can excuse a cycle.
 func (s stall) counted(closed clock.Time) period {
 	from := max(s.from, closed)
-	return period{from, min(s.to, from.Add(stallLimit))}
+	return period{from, min(s.to, from.Add(max(stallLimit, s.lease)))}
 }
 
 // extra is how much longer than 2 s a cycle may be seen to stand. There are two reasons.

@@ -9,15 +9,16 @@ import (
 )
 
 type txn struct {
-	id            history.TxnID
-	source        int
-	holdings      []*holding
-	open          []*call // asked and not answered
-	waits         []*call // those that met another claim while they may have waited
-	victim        bool
-	judged        bool // as a victim, though several of its calls may fail
-	stuck         bool
-	search, depth int // the last cycleSearch that came by, and where its link is on that one's path
+	id             history.TxnID
+	source         int
+	holdings       []*holding
+	open           []*call // asked and not answered
+	waits          []*call // those that met another claim while they may have waited
+	victim         bool
+	judged         bool // as a victim, though several of its calls may fail
+	stuck          bool
+	doubtedTooLong bool // and reported
+	search, depth  int  // the last cycleSearch that came by, and where its link is on that one's path
 
 	belief   *history.Event // its last nil from Err or Validate
 	lost     *history.Event // when it was first told of its abort

@@ -44,7 +44,9 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 		b = appendInts(b, int64(c.offset.at), int64(c.offset.least), int64(c.offset.most), c.offset.driftPPM)
 	}
 	if e.Kind >= Stall && e.Host != 0 {
-		b = appendInts(b, int64(e.Host))
+		if b = appendInts(b, int64(e.Host)); e.Lease != 0 {
+			b = appendInts(b, int64(e.Lease))
+		}
 	}
 	return b
 }
@@ -187,6 +189,9 @@ func (c *codec) decode(b []byte, e *Event) error {
 	if e.Host = c.host; e.Kind >= Stall && len(r.b) > 0 {
 		if e.Host = int32(r.int()); e.Kind == Tick {
 			c.host = e.Host
+		}
+		if len(r.b) > 0 {
+			e.Lease = time.Duration(r.int())
 		}
 	}
 	if r.bad || len(r.b) > 0 {

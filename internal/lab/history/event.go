@@ -86,6 +86,7 @@ type Event struct {
 	Entries int
 	Waited  time.Duration
 	Ago     time.Duration
+	Lease   time.Duration // that of a source's clients, on the Tick that sets its Host; 0 for what the Settings say
 	Note    string
 }
 

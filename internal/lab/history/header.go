@@ -17,7 +17,7 @@ type Header struct {
 type Settings struct {
 	Default Limits
 	Tables  map[keyspace.Table]Limits
-	Lease   time.Duration `json:",omitempty"` // the longest that a client asked for, if not the default
+	Lease   time.Duration `json:",omitempty"` // of the sources that name none, if not the default
 	Shards  int           `json:",omitempty"` // needed only if a sharded table is used, and it is not the default
 }
 

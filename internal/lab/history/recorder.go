@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock"
@@ -24,6 +25,10 @@ const (
 
 // A Recorder is a client that writes down each of its calls. It is a workload.Client.
 type Recorder struct {
+	// MoreOptions, if set, gives each transaction options beyond its workload's, which win. earlier is the last to be released, or nil.
+	MoreOptions func(o workload.Options, earlier *rowlock.Txn) []rowlock.TxnOption
+
+	last   atomic.Pointer[rowlock.Txn]
 	client *rowlock.Client
 	out    *Writer
 	stop   func()
@@ -67,6 +72,9 @@ func (r *Recorder) Close() error {
 // Begin implements workload.Client. It returns a *Txn.
 func (r *Recorder) Begin(o workload.Options) workload.Txn {
 	var options []rowlock.TxnOption
+	if r.MoreOptions != nil {
+		options = r.MoreOptions(o, r.last.Load())
+	}
 	if o.LockTimeout > 0 {
 		options = append(options, rowlock.WithLockTimeout(o.LockTimeout))
 	}
@@ -172,6 +180,7 @@ func (t *Txn) Release(ctx context.Context) error {
 	t.recorder.out.Add(&Event{Kind: Release, Txn: t.id})
 	err := t.txn.Release(ctx)
 	t.recorder.out.Add(&Event{Kind: Released, Txn: t.id, Outcome: OutcomeOf(err)})
+	t.recorder.last.Store(t.txn)
 	return err
 }
 
