@@ -20,6 +20,29 @@ func (r *run) drawLease() time.Duration {
 		r.Between(holder.DefaultLease, 3*time.Second), r.Between(2*time.Second, 6*time.Second))
 }
 
+func (r *run) mayAmbushCommit(t *txn) bool {
+	return r.commitAmbushes > 0 && r.Now < r.length && t.cause == nil && len(t.granted) > 0 && t.client.Lease != holder.DefaultLease
+}
+
+// ambushCommit strikes between a transaction's last call and its release, and returns how long its commit takes.
+// Faults at random times seldom have it release in doubt: they find it in a call, which waits until the doubt is over.
+func (r *run) ambushCommit(t *txn) time.Duration {
+	r.commitAmbushes--
+	c, d := t.client, r.Between(time.Second, 6*time.Second)
+	switch r.Rand.IntN(3) {
+	case 0:
+		r.After(0, func() { r.Pause(&c.Process, d) })
+	case 1:
+		r.Partition(c.Host, ^c.Host, d)
+	default:
+		// It is the last to hear that an owner has been replaced.
+		n := oneOf(r.Rand, r.Nodes...)
+		r.After(0, func() { r.Restart(n, true, d) })
+		r.Partition(c.Host, ^c.Host, d)
+	}
+	return r.Between(d/2, d)
+}
+
 // judgeRelease follows a Release that returned nil. Its caller takes that to mean that the locks lasted.
 func (r *run) judgeRelease(t *txn) {
 	if t.released = true; t.lost != "" {

@@ -13,15 +13,16 @@ import (
 // A profile is what a seed has chosen to try. Each leaves out some of what it could do, since one thing
 // often hides another: timeouts open cycles, and crashes clear away what has leaked.
 type profile struct {
-	cluster    world.Config
-	tables     []table
-	clients    int
-	perClient  int // transactions at once
-	length     time.Duration
-	think      time.Duration
-	operations []operation // with repeats, to draw from
-	faults     int
-	ambushes   int
+	cluster        world.Config
+	tables         []table
+	clients        int
+	perClient      int // transactions at once
+	length         time.Duration
+	think          time.Duration
+	operations     []operation // with repeats, to draw from
+	faults         int
+	ambushes       int
+	commitAmbushes int
 
 	overlap, timeouts, anyLease, kills, moves bool
 }
@@ -53,6 +54,9 @@ func newProfile(random *rand.Rand) profile {
 	}
 	if random.IntN(3) == 0 {
 		p.ambushes = 1 + random.IntN(4)
+	}
+	if p.anyLease && p.faults > 0 {
+		p.commitAmbushes = random.IntN(3)
 	}
 	if random.IntN(25) == 0 {
 		p.perClient = 6 // enough for a waiter to have many blockers

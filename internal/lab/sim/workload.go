@@ -147,7 +147,7 @@ func (r *run) step(t *txn) {
 	r.start(c)
 }
 
-// end releases t. Most transactions first wait for their calls, and some victims dawdle.
+// end releases t. Most transactions first wait for their calls, and some dawdle.
 func (r *run) end(t *txn) {
 	if len(t.calls) > 0 && t.Seq%4 > 0 {
 		t.calls[0].then = func() { r.next(t) }
@@ -156,6 +156,9 @@ func (r *run) end(t *txn) {
 	var dawdle time.Duration
 	if t.cause != nil && r.OneIn(16) {
 		dawdle = r.Between(0, 1500*time.Millisecond)
+	}
+	if r.mayAmbushCommit(t) && r.OneIn(8) {
+		dawdle = r.ambushCommit(t)
 	}
 	t.client.After(dawdle, func() {
 		c := &call{op: release, txn: t}
