@@ -63,11 +63,16 @@ Each gets the number of callers that suits it best, found by a short sweep, and 
 | peer | first try | kept |
 | --- | --- | --- |
 | Redis, `uniform` | `SET ... EX` for each key in the script: 43,300 and 47,700 txn/s | one `MSET`, and one lease key a transaction: 51,900 and 53,200 (`4672ee7`) |
-| PostgreSQL, 1M rows | transaction locks: 144 s | session locks in a transaction: 3.4 s (`797fdfc`) |
-| Redis, `hot` in an open loop | any number of open transactions: it collapsed under its own retries | as many at once as PostgreSQL's pool allows it: the number from the sweep |
+| PostgreSQL's advisory locks, 1M keys | transaction locks: 144 s | session locks in a transaction: 3.4 s (`797fdfc`) |
+| Redis, `hot` in an open loop | any number of open transactions: it collapsed under its own retries | as many at once as the advisory peer's pool allows it: the number from the sweep |
 
-The PostgreSQL figure would have made rowlock look 40 times better. The likely cause is that it hands each statement's
+The first advisory figure would have made rowlock look 40 times better. The likely cause is that it hands each statement's
 locks to the transaction by scanning all that the session holds; I did not profile it.
+
+**That peer was misnamed.** It was called "PostgreSQL" everywhere, and the README said that PostgreSQL grows by 4,400 MiB for 8M keys. That is true only of its advisory locks,
+which no ledger would use for its own rows. It is now `postgres-advisory`, and `postgres-rows` locks 8M real rows with `SELECT ... FOR UPDATE`: in 4.0 s and 72 KiB as one statement,
+and 5.4 s and 104 KiB in statements of 1,000 ([the runs](../docs/performance.md#postgresqls-real-row-locks)). The reviewer who found this measured 1.65 s and 64 KiB by hand; I did not find out why that was quicker.
+Either way rowlock saves no memory over a single PostgreSQL, and the README now says so.
 
 The echo shares rowlock's client and transport. It is therefore a floor for the server's work, and says nothing of
 whether a better client or transport exists.

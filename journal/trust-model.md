@@ -9,9 +9,11 @@ detection, so what one sends reaches others.
 | --- | --- | --- |
 | a stranger | use CPU on handshakes | send a request, or run a node out of files |
 | a web page | link to the console | send any other request, even with the browser's certificate |
-| a client | lock any key, for ever; fill lock memory; lie about its priority; see the ids, labels and keys on its own deadlocks | free, use or list another's locks; pose as a node |
+| a client | lock any key, for ever; fill lock memory; lie about its priority; see the ids, labels and keys on its own deadlocks | release, use or list another's locks; pose as a node |
 | an admin | see and end any transaction; drain; change settings | hand over a shard, join, or reach etcd |
 | a node | anything | |
+
+A later attack showed that a client can also make others *lose* their locks, by exhausting a node: [the guarantees](../docs/guarantees.md#what-they-assume) list three ways.
 
 So clients are trusted not to get in the way, since one range over a table stops it, and for nothing else. The limits on them are against
 accidents. There are no permissions by table, and no revocation but a new CA. An open connection outlives its certificate.
