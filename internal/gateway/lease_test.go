@@ -64,6 +64,20 @@ func TestAVictimThatCannotBeToldHasStoppedTrustingInTime(t *testing.T) {
 	wantAfterTrust(t, rival(t, winner, table, 1)(), trusted)
 }
 
+// Its lease is shorter than a victim's time to undo, so it is the node that releases it, and the client sees nothing amiss.
+func TestAVictimThatFallsSilentIsNotToldThatItsLocksLasted(t *testing.T) {
+	t.Parallel()
+	locks, table := sharedLocks(t), newTable()
+	winner := native(t, shared).Begin(rowlock.WithPriority(1))
+	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	txn := begin(t, locks, 500)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	granted := rival(t, winner, table, 1)
+	wantCode(t, second(locks.Lock(soon(t), exclusive(txn, table, 2))), connect.CodeAborted)
+	granted()
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
+}
+
 func TestAGatewayThatClosesKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	g, locks := serve(t, gateway.Config{})

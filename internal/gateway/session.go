@@ -29,6 +29,7 @@ type session struct {
 	reaper     *time.Timer
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
+	reaped     bool // its locks were released before its caller asked
 	account    account
 	shards     int // how many the account has paid for
 	savepoints []rowlock.Savepoint
@@ -67,6 +68,7 @@ func (s *session) reap() {
 		s.mu.Unlock()
 		return
 	}
+	s.reaped = s.ended == nil
 	s.end(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
 	s.mu.Unlock()
 	_ = s.txn.Release(context.Background()) // if a shard is away, the client carries on
@@ -94,14 +96,15 @@ func (s *session) forget(failed bool) {
 func (s *session) release(ctx context.Context) error {
 	s.mu.Lock()
 	s.end(errReleased)
-	cause := s.ended
+	cause, reaped := s.ended, s.reaped
 	s.mu.Unlock()
 	err := s.txn.Release(ctx)
 	if err != nil && !errors.Is(err, rowlock.ErrAborted) {
 		return err // not confirmed: the caller may ask again, and otherwise the reaper tidies up
 	}
 	s.forget(cause != errReleased || err != nil)
-	if err == nil && cause != errReleased && !errors.Is(cause, rowlock.ErrDeadlock) {
+	// The client knows if it has lost a lock, but takes the reaper's release for the caller's own.
+	if err == nil && reaped {
 		return cause
 	}
 	return err
