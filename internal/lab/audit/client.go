@@ -80,6 +80,14 @@ func runClient(s settings, r *recorder) error {
 			}
 		})
 	}
+	for i := range committers {
+		dice := rand.New(rand.NewPCG(s.seed, uint64(s.client<<8+64+i)))
+		all.Go(func() {
+			for ctx.Err() == nil {
+				c.commitSlowly(dice)
+			}
+		})
+	}
 	for i := 0; s.api && i < shards+workers/2; i++ {
 		dice := rand.New(rand.NewPCG(s.seed, uint64(s.client<<8+128+i)))
 		all.Go(func() {

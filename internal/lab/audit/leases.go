@@ -4,8 +4,27 @@ package main
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
+	"time"
+
+	"rowlock"
 )
+
+// committers is how many of a client's workers call commitSlowly.
+const committers = 8
+
+// commitSlowly holds a key that other processes wait for, and releases it without asking whether it still has it.
+// A fault finds most random transactions in a call, which tells them of their loss before Release has to.
+func (c *client) commitSlowly(dice *rand.Rand) {
+	t := c.begin()
+	if t.ask("lock", rowlock.Table(3000+dice.IntN(shards)), true, of(1), long).Err == "" {
+		time.Sleep(between(dice, 100*ms, 3*time.Second))
+		t.finish(t.start("idle"), nil) // only for the record
+	}
+	t.release(long)
+	time.Sleep(10 * ms)
+}
 
 // judgeReleases checks rule 18: if Release returned nil, nobody else held one of its locks before it was called.
 func (j *court) judgeReleases(claims []*claim) {
