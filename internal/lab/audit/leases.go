@@ -19,7 +19,7 @@ const committers = 8
 func (c *client) commitSlowly(dice *rand.Rand) {
 	t := c.begin()
 	if t.ask("lock", rowlock.Table(3000+dice.IntN(shards)), true, of(1), long).Err == "" {
-		time.Sleep(between(dice, 100*ms, 3*time.Second))
+		time.Sleep(between(dice, 100*ms, c.lease+2*time.Second))
 		t.finish(t.start("idle"), nil) // only for the record
 	}
 	t.release(long)

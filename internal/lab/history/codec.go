@@ -19,6 +19,7 @@ type codec struct {
 	now     clock.Time
 	offset  offset
 	host    int32
+	lease   time.Duration
 	clients []TxnID // the last transaction named, for each client
 }
 
@@ -191,8 +192,11 @@ func (c *codec) decode(b []byte, e *Event) error {
 			c.host = e.Host
 		}
 		if len(r.b) > 0 {
-			e.Lease = time.Duration(r.int())
+			c.lease = time.Duration(r.int())
 		}
+	}
+	if e.Kind == Tick {
+		e.Lease = c.lease
 	}
 	if r.bad || len(r.b) > 0 {
 		return errMalformed

@@ -86,7 +86,7 @@ type Event struct {
 	Entries int
 	Waited  time.Duration
 	Ago     time.Duration
-	Lease   time.Duration // that of a source's clients, on the Tick that sets its Host; 0 for what the Settings say
+	Lease   time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
 	Note    string
 }
 

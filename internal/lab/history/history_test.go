@@ -169,3 +169,13 @@ func TestAWindowHasItsEventsAndTheFaultsBeforeIt(t *testing.T) {
 		t.Errorf("got %v of %v", some, all)
 	}
 }
+
+func TestEveryLaterTickHasItsSourcesHostAndLease(t *testing.T) {
+	var writer, reader codec
+	for _, e := range []Event{{Kind: Tick, Host: 3, Lease: 2 * time.Second}, {Kind: Tick}} {
+		var got Event
+		if err := reader.decode(writer.append(nil, 1, &e), &got); err != nil || got.Host != 3 || got.Lease != 2*time.Second {
+			t.Errorf("host %d and lease %v: %v", got.Host, got.Lease, err)
+		}
+	}
+}
