@@ -343,7 +343,7 @@ func (c *conductor) strikeNode(e *event, kind string, s status, d time.Duration)
 		all = slices.DeleteFunc(all, func(n node) bool { return n.PID <= 0 })
 	case "old-disk", "empty-disk":
 		_ = syscall.Kill(n.PID, syscall.SIGSTOP)
-		_ = os.CopyFS(folder+".new", os.DirFS(folder))
+		_ = exec.Command("cp", "-a", folder, folder+".new").Run() // os.CopyFS stops at the sockets of a node with TLS
 		if kind == "old-disk" {
 			_ = syscall.Kill(n.PID, syscall.SIGCONT)
 			time.Sleep(time.Second)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -26,7 +27,7 @@ func (r *run) kill(s step) error {
 		if _, err := os.Stat(dir); os.IsNotExist(err) {
 			return nil // it was started with an empty disk, and killed before it had made its folder
 		}
-		return os.CopyFS(dir+".old", os.DirFS(dir))
+		return exec.Command("cp", "-a", dir, dir+".old").Run() // os.CopyFS stops at the sockets that a node with TLS leaves
 	})
 }
 
