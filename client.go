@@ -24,7 +24,8 @@ type Client struct {
 }
 
 // Dial connects to a cluster through any of the seeds, each the host:port of a node. It learns where the shards
-// are from the first that answers. It fails with ErrUnavailable once all have failed.
+// are from the first that answers. It fails with ErrUnavailable once all have failed. From then on it follows only nodes
+// with that cluster's id, or with the id that "rowlock recover" has given it.
 func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) {
 	o := options{lease: holder.DefaultLease}
 	for _, opt := range opts {
@@ -48,7 +49,7 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 		}
 		o.tls = folder.Dialling
 	}
-	d, err := driver.Start(ctx, driver.Config{Seeds: seeds, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
+	d, err := driver.Start(ctx, driver.Config{Seeds: seeds, Cluster: o.cluster, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
 	if err != nil {
 		return nil, err
 	}

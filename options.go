@@ -16,16 +16,21 @@ import (
 type Option func(*options)
 
 type options struct {
-	lease time.Duration
-	tls   func() *tls.Config
-	certs string
-	dial  func(ctx context.Context, addr string) (net.Conn, error)
+	lease   time.Duration
+	tls     func() *tls.Config
+	certs   string
+	cluster string
+	dial    func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // WithLease sets how long owners keep the locks of a client that has gone silent: 1.5 s by default, and from
 // 0.5 s to an hour. A longer lease rides out the client's own pauses, and makes others wait longer when it dies.
 // Whatever the lease, no owner is trusted for over 2 s of silence. After that a transaction is in doubt: see Txn.Err.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
+
+// WithCluster makes the client ignore any seed that is not a node of the cluster with this name, the nodes' --cluster.
+// Without it, a wrong seed that answers first decides which cluster the client locks in.
+func WithCluster(name string) Option { return func(o *options) { o.cluster = name } }
 
 // WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.
 func WithTLS(config *tls.Config) Option {

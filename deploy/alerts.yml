@@ -67,7 +67,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: No node can renew its lease, so nothing is granted. Bring back a majority of the coordinators.
+          summary: No node can renew its lease, so nothing is granted. Run "rowlock status", which says for whom the cluster waits.
 
       - alert: RowlockNodeCutOff
         expr: rowlock_quorum == 0 and on () max(rowlock_quorum) == 1

@@ -16,7 +16,7 @@ func init() {
 		Use:   "drain --addr ADDR [NODE]",
 		Short: "Move every shard off a node, aborting nobody",
 		Long: `Move every shard off the named node, or the one at --addr, with its holders and waiters.
-It gets none back until it restarts, or until --undo. If it is a coordinator, another node takes its place where there is one.`,
+It gets none back until it restarts, or until --undo. A coordinator stays one: see "rowlock move-coordinator".`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	undo := cmd.Flags().Bool("undo", false, "let the node take its share again")

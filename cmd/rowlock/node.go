@@ -18,18 +18,22 @@ func init() {
 	var logJSON bool
 	memory := size(node.DefaultLockMemory)
 	cmd := &cobra.Command{
-		Use:   "node --dir DIR [--join ADDR]",
-		Short: "Run one node, which founds a cluster or joins one",
-		Long: `Run one node. With --join it joins the cluster of those nodes; without, it founds one.
-Once its folder belongs to a cluster, it always returns to that one.
+		Use:   "node --dir DIR (--cluster NAME --join ADDRS | --single | --etcd ADDRS)",
+		Short: "Run one node",
+		Long: `Run one node. It joins the cluster of the nodes at --join, provided that this has the name --cluster.
+It never founds that cluster: the nodes of a new one wait for "rowlock init". Once its folder belongs to a cluster, it returns only to that one.
+
+With --single it is a cluster by itself, for trying things. With --etcd it joins the cluster in that etcd, and founds one in an empty etcd.
 
 SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`,
-		Example: `  rowlock node --dir a --listen 127.0.0.1:7400 --expect 3
-  rowlock node --dir b --listen 127.0.0.1:7410 --join 127.0.0.1:7400
-  rowlock node --dir c --listen 127.0.0.1:7420 --join 127.0.0.1:7400`,
+		Example: `  rowlock node --dir /tmp/rowlock --single
+
+  rowlock node --dir a --listen 127.0.0.1:7400 --cluster ledger --join 127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420
+  (and likewise b and c, at the other two addresses)
+  rowlock init 127.0.0.1:7400 127.0.0.1:7410 127.0.0.1:7420`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := positive(cmd, "shards", "budget", "exact-limit", "expect", "max-connections", "max-txns"); err != nil {
+			if err := positive(cmd, "shards", "budget", "exact-limit", "max-connections", "max-txns"); err != nil {
 				return err
 			}
 			for i, endpoint := range cfg.Etcd {
@@ -50,10 +54,11 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "the node's own data folder")
 	f.StringVar(&cfg.Name, "name", "", "its name (default: its advertised address)")
-	f.StringSliceVar(&cfg.Join, "join", nil, "addresses of other nodes, to join their cluster")
+	f.StringVar(&cfg.Cluster, "cluster", "", "the `name` of its cluster, the same on every node: it joins no cluster with another")
+	f.StringSliceVar(&cfg.Join, "join", nil, "addresses of nodes of that cluster, best its coordinators'")
+	f.BoolVar(&cfg.Single, "single", false, "be a cluster of this node alone, and found that if the folder is empty")
 	f.StringSliceVar(&cfg.Etcd, "etcd", nil, "addresses of an external etcd, to use instead of embedding one")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")
-	f.BoolVar(&cfg.Coordinator, "coordinator", false, "make it a coordinator; give this to three or five nodes (default: the cluster chooses)")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
 	f.DurationVar(&cfg.IdleLimit, "idle-limit", 0, "end a transaction that makes no call for this long while others wait for it here (default: never)")
 	f.BoolVar(&logJSON, "log-json", false, "log JSON, not key=value")
@@ -73,8 +78,6 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringVar(&cfg.Advertise.Etcd, "etcd-advertise", "", "how others reach --etcd-listen")
 	f.StringVar(&cfg.Advertise.Peer, "peer-advertise", "", "how others reach --peer-listen")
 
-	f.IntVar(&cfg.Expect, "expect", 1, "when founding: wait for this many nodes. Above 1, a founder that loses its disk can never found a second cluster")
-	f.BoolVar(&cfg.New, "new", false, "when founding: do not first listen for an existing cluster")
 	clusterFlags(cmd, &cfg.Shards, &cfg.Defaults.Budget, &cfg.Defaults.ExactLimit)
 	configurable(cmd)
 	cmd.MarkFlagRequired("dir")

@@ -16,9 +16,10 @@ func init() {
 	var fence int64
 	cmd := &cobra.Command{
 		Use:   "restore FILE --dir DIR",
-		Short: "Prepare a founder's folder from a backup, so that fences keep rising",
-		Long: `Prepare the empty data folder of the node that will found a new cluster (for "rowlock up", DIR/n0).
-Stop every node of the old cluster first, and give the other new nodes empty folders.
+		Short: "Prepare a coordinator's folder from a backup, so that fences keep rising",
+		Long: `Prepare the empty data folder of one coordinator of a new cluster (for "rowlock up", DIR/n0).
+Stop every node of the old cluster first, and give the other new nodes empty folders. Then start them, and run "rowlock init".
+If any node still has its data folder, "rowlock recover" needs no backup.
 
 The new cluster starts past every epoch that the old one is likely to have reached since the backup.
 To be certain, pass the largest fence in your storage as --above-fence. FILE is updated with the
@@ -45,7 +46,7 @@ epoch that was chosen, so that restoring it again goes further still.`,
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "the founder's data folder")
+	cmd.Flags().StringVar(&dir, "dir", "", "that coordinator's data folder")
 	cmd.Flags().Uint64Var(&skip, "skip-epochs", 10_000, "how many epochs a shard may have gone through since the backup")
 	cmd.Flags().Int64Var(&fence, "above-fence", 0, "make every new fence larger than this one")
 	cmd.MarkFlagRequired("dir")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,8 +33,12 @@ func printStatus(out io.Writer, s api.Status) error {
 	if !s.Ready {
 		state = "NOT READY: " + s.Problem
 	}
-	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %d, exact limit %d\n\n",
-		s.Cluster, s.From, state, s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
+	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %d, exact limit %d\n",
+		cmp.Or(s.Cluster, "(none)"), s.From, state, s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
+	if len(s.Coordinators.Nodes) > 0 {
+		fmt.Fprintln(out, "coordinators:", names(s.Coordinators.Nodes))
+	}
+	fmt.Fprintln(out)
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "NODE\tADDR\tSHARDS\tTXNS\tWAITERS\tLOCK MEMORY\tROLE")
 	for _, n := range s.Nodes {

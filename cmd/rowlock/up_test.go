@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -126,27 +125,39 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer claim.Close()
-	os.RemoveAll(filepath.Join(foreign.Dir, "etcd"))
+	earlier := t.TempDir()
+	if err := folder.Write(filepath.Join(earlier, "node.json"), map[string]string{"cluster": "ABC"}); err != nil {
+		t.Fatal(err)
+	}
 	for line, want := range map[string]string{
-		"up --dir NEW --wrong":                                      "unknown flag: --wrong",
-		"up --dir NEW --nodes 0":                                    "--nodes must be above 0",
-		"up --dir NEW --shards 5000":                                "1 to 4096 shards",
-		"up --dir NEW --lock-memory lots":                           "want a size",
-		"up --dir NEW --budget 9 --exact-limit 3":                   "cannot be below the budget",
-		"up --dir " + filepath.Dir(live.Dir):                        "in use by another rowlock process",
-		"node --dir NEW --listen " + live.Addr:                      "address already in use",
-		"node --dir NEW --listen 0.0.0.0:7400":                      "--advertise",
-		"node --dir /dev/null/x --listen FREE":                      "cannot write to the folder",
-		"node --listen FREE --dir " + live.Dir:                      "in use by another rowlock process",
-		"node --listen FREE --join LIVE --dir " + foreign.Dir:       "data folder of another cluster",
-		"node --dir NEW --listen FREE --join LIVE --shards 3":       "has 64 shards, not 3",
-		"owner --addr FREE --table 1":                               "no answer from",
-		"owner --addr LIVE --table x":                               "is not a table",
-		"table --addr LIVE 7 --policy wide":                         "single-range or keep-gaps",
-		"drain --addr LIVE":                                         "no other node can take its shards",
-		"forget --addr LIVE n0":                                     "n0 is not gone",
-		"forget --addr LIVE n9":                                     "waits for no node",
-		"restore --dir NEW " + filepath.Join(live.Dir, "node.json"): "not a rowlock backup",
+		"node --cluster x --listen FREE --dir " + earlier:                 "take a backup with that release",
+		"up --dir NEW --wrong":                                            "unknown flag: --wrong",
+		"up --dir NEW --nodes 0":                                          "--nodes must be above 0",
+		"up --dir NEW --shards 5000":                                      "1 to 4096 shards",
+		"up --dir NEW --lock-memory lots":                                 "want a size",
+		"up --dir NEW --budget 9 --exact-limit 3":                         "cannot be below the budget",
+		"up --dir " + filepath.Dir(live.Dir):                              "in use by another rowlock process",
+		"up --nodes 1 --shards 3 --dir " + filepath.Dir(foreign.Dir):      "has 64 shards, not 3",
+		"node --single --dir NEW --listen " + live.Addr:                   "address already in use",
+		"node --single --dir NEW --listen 0.0.0.0:7400":                   "--advertise",
+		"node --single --dir /dev/null/x --listen FREE":                   "cannot write to the folder",
+		"node --single --listen FREE --dir " + live.Dir:                   "in use by another rowlock process",
+		"node --cluster x --listen FREE --join LIVE --dir " + foreign.Dir: "data folder of another cluster",
+		"node --cluster x --dir NEW --listen FREE --join LIVE --shards 3": "rowlock init",
+		"node --dir NEW --listen FREE --join LIVE":                        "--cluster",
+		"node --dir NEW --listen FREE --join LIVE --single":               "not both",
+		"owner --addr FREE --table 1":                                     "no answer from",
+		"owner --addr LIVE --table x":                                     "is not a table",
+		"table --addr LIVE 7 --policy wide":                               "single-range or keep-gaps",
+		"drain --addr LIVE":                                               "no other node can take its shards",
+		"init LIVE":                                                       "founded only once",
+		"init LIVE FREE":                                                  "one, three or five",
+		"init LIVE LIVE LIVE":                                             "named twice",
+		"recover LIVE":                                                    "needs no recovery",
+		"move-coordinator --addr LIVE n0 FREE":                            "no answer from",
+		"move-coordinator --addr LIVE n0 LIVE":                            "a coordinator already",
+		"move-coordinator --addr LIVE n9 LIVE":                            "not a coordinator",
+		"restore --dir NEW " + filepath.Join(live.Dir, "node.json"):       "not a rowlock backup",
 	} {
 		localtest.WantMistake(t, strings.NewReplacer("NEW", t.TempDir(), "FREE", free.Addr, "LIVE", live.Addr).Replace(line), want)
 	}

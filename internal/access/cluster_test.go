@@ -105,7 +105,7 @@ func TestEachPortChecksCertificates(t *testing.T) {
 	etcd := store.New(credentials.NewTLS(certstest.Load(t, c.Certs("n0")).Dialling()))
 	defer etcd.Close()
 	etcd.SetMembers([]string{n.Listen.Etcd})
-	_, err := placement.ReadCluster(t.Context(), etcd)
+	_, err := placement.ReadCluster(t.Context(), etcd, "")
 	must(t, err)
 
 	t.Run("roles", func(t *testing.T) { testRoles(t, c) })
@@ -116,9 +116,9 @@ func TestEachPortChecksCertificates(t *testing.T) {
 func testRoles(t *testing.T, c *local.Cluster) {
 	routes := map[certs.Role]string{
 		certs.Client: "GET /readyz, GET /metrics, GET /v1/owner, POST /rowlock.v1.Locks/Begin, POST /grpc.health.v1.Health/Check",
-		certs.Admin: "POST /v1/kill, POST /v1/drain, POST /v1/forget, POST /v1/tables, GET /v1/tables, GET /v1/backup, GET /debug/pprof/heap, GET /v1/stats, " +
+		certs.Admin: "POST /v1/kill, POST /v1/drain, POST /v1/init, POST /v1/recover, POST /v1/coordinators/move, POST /v1/tables, GET /v1/tables, GET /v1/backup, GET /debug/pprof/heap, GET /v1/stats, " +
 			"GET /v1/status, GET /v1/locks, GET /v1/waits, GET /v1/deadlocks, GET /v1/top, GET /v1/overview, GET /, GET /console/main.js",
-		certs.Node: "POST /v1/hello, POST /v1/handover/offer, POST /v1/handover/stage, POST /v1/node/kill, GET /v1/node/report/x",
+		certs.Node: "POST /v1/hello, POST /v1/adopt, POST /v1/handover/offer, POST /v1/handover/stage, POST /v1/node/kill, GET /v1/node/report/x",
 	}
 	for role, name := range map[certs.Role]string{certs.Client: "client", certs.Admin: "admin", certs.Node: "n0"} {
 		client := web(t, c.Certs(name))
@@ -161,18 +161,18 @@ func testMistakes(t *testing.T, c *local.Cluster) {
 	defer claim.Close()
 	plain := localtest.Start(t, local.Config{})
 	plain.Stop()
-	names := []string{"FREE", free.Addr, "LIVE", c.Nodes()[0].Addr, "PLAIN", plain.Nodes()[0].Dir, "PORT", plain.Nodes()[0].Addr, "PKI", c.Authority().Dir,
+	names := []string{"FREE", free.Addr, "LIVE", c.Nodes()[0].Addr, "NAME", plain.ClusterName(), "PLAIN", plain.Nodes()[0].Dir, "PORT", plain.Nodes()[0].Addr, "PKI", c.Authority().Dir,
 		"EXPIRED", certstest.Issue(t, c.Authority(), certs.Node, -time.Minute), "FOREIGN", certstest.Issue(t, certstest.NewAuthority(t), certs.Node, time.Hour)}
 	for line, want := range map[string]string{
-		"node --dir NEW --listen 0.0.0.0:7400 --advertise 192.0.2.1:7400":     "--certs, or allow that with --insecure",
-		"node --dir NEW --listen FREE --peer-listen 0.0.0.0:7400":             "--insecure",
-		"node --dir NEW --listen FREE --certs NEW":                            "no such file",
-		"node --dir NEW --listen FREE --certs EXPIRED":                        "has expired",
-		"node --dir NEW --listen FREE --certs PKI/admin":                      "needs one with the role node",
-		"node --dir NEW --listen FREE --certs PKI/n0 --advertise elsewhere:1": "--host elsewhere",
-		"node --dir NEW --listen FREE --certs FOREIGN --join LIVE":            "unknown authority",
-		"node --dir NEW --listen FREE --join LIVE":                            "wants a certificate",
-		"node --dir PLAIN --listen PORT --certs PKI/n0":                       "a cluster without TLS",
+		"node --cluster x --dir NEW --listen 0.0.0.0:7400 --advertise 192.0.2.1:7400":     "--certs, or allow that with --insecure",
+		"node --cluster x --dir NEW --listen FREE --peer-listen 0.0.0.0:7400":             "--insecure",
+		"node --cluster x --dir NEW --listen FREE --certs NEW":                            "no such file",
+		"node --cluster x --dir NEW --listen FREE --certs EXPIRED":                        "has expired",
+		"node --cluster x --dir NEW --listen FREE --certs PKI/admin":                      "needs one with the role node",
+		"node --cluster x --dir NEW --listen FREE --certs PKI/n0 --advertise elsewhere:1": "--host elsewhere",
+		"node --cluster x --dir NEW --listen FREE --certs FOREIGN --join LIVE":            "unknown authority",
+		"node --cluster x --dir NEW --listen FREE --join LIVE":                            "wants a certificate",
+		"node --cluster NAME --dir PLAIN --listen PORT --certs PKI/n0":                    "a cluster without TLS",
 		"status --addr LIVE": "wants a certificate",
 		"kill 0000000000000001-1 --addr LIVE --certs PKI/client": "needs a certificate with the role admin",
 		"certs ca --dir PKI":          "holds a CA already",

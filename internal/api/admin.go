@@ -20,9 +20,10 @@ type Status struct {
 	Serving int `json:"serving"` // shards that their owners confirmed
 	Moving  int `json:"moving"`
 
-	Defaults   record.Settings `json:"defaults"`
-	Nodes      []NodeStatus    `json:"nodes"`
-	Unanswered []string        `json:"unanswered"` // names of nodes
+	Coordinators record.Coordinators `json:"coordinators"` // as they are named, whether or not they vote
+	Defaults     record.Settings     `json:"defaults"`
+	Nodes        []NodeStatus        `json:"nodes"`
+	Unanswered   []string            `json:"unanswered"` // names of nodes
 }
 
 // NodeStatus is one node's part of a Status.
@@ -101,15 +102,47 @@ func (c Client) Drain(ctx context.Context, addr string, d Drain) error {
 	return err
 }
 
-// A Forget is an operator's word that some nodes, by name or address, will never return with their data folders.
-type Forget struct {
-	Nodes []string `json:"nodes"`
+// An Init founds a cluster.
+type Init struct {
+	Coordinators []string        `json:"coordinators"` // their addresses
+	Shards       int             `json:"shards"`
+	Defaults     record.Settings `json:"defaults"`
+	Expect       int             `json:"expect"` // how many nodes must join before shards are placed; by default as many as there are coordinators
 }
 
-// Forget returns once the cluster has a quorum, and waits for those nodes in nothing.
-func (c Client) Forget(ctx context.Context, addr string, f Forget) error {
-	_, err := post[struct{}](ctx, c, addr, "/v1/forget", f)
-	return err
+// Founded describes a cluster whose coordinators have been told of it. It serves a moment later.
+type Founded struct {
+	Cluster string `json:"cluster"`
+	Epoch   uint64 `json:"epoch"` // its epochs are above this
+}
+
+// Init has the node at addr found a cluster.
+func (c Client) Init(ctx context.Context, addr string, r Init) (Founded, error) {
+	return post[Founded](ctx, c, addr, "/v1/init", r)
+}
+
+// A Recover replaces a cluster whose coordinators cannot start.
+type Recover struct {
+	Coordinators []string `json:"coordinators"` // the addresses of the new cluster's
+	Stopped      []string `json:"stopped"`      // the old ones, by name or address, that the operator knows to have stopped
+	SkipEpochs   uint64   `json:"skip_epochs"`
+	AboveFence   int64    `json:"above_fence"`
+}
+
+// Recover has the node at addr recover its cluster.
+func (c Client) Recover(ctx context.Context, addr string, r Recover) (Founded, error) {
+	return post[Founded](ctx, c, addr, "/v1/recover", r)
+}
+
+// A MoveCoordinator makes a node a coordinator in the place of another.
+type MoveCoordinator struct {
+	From string `json:"from"` // a name or an address
+	To   string `json:"to"`   // the address of a node that has joined
+}
+
+// MoveCoordinator returns the new list of coordinators, once the move is over.
+func (c Client) MoveCoordinator(ctx context.Context, addr string, r MoveCoordinator) (record.Coordinators, error) {
+	return post[record.Coordinators](ctx, c, addr, "/v1/coordinators/move", r)
 }
 
 // Backup returns what a new cluster needs to take this one's place.

@@ -26,10 +26,14 @@ const (
 // ProgramHeader shows that a request comes from no web page, whatever name it calls the node by.
 const ProgramHeader = "Sec-Rowlock-Program"
 
+// ClusterHeader has the ID of the cluster that a request is meant for. A node of any other refuses it with http.StatusConflict.
+const ClusterHeader = "Rowlock-Cluster"
+
 // A Client calls any node. The zero Client is ready to use, without TLS.
 type Client struct {
-	HTTP   *http.Client
-	secure bool
+	HTTP    *http.Client
+	Cluster func() string // if set, names the only cluster whose nodes may answer
+	secure  bool
 }
 
 // NewClient returns a Client that presents the certificates in dir, or none if that is empty.
@@ -46,7 +50,7 @@ func Over(t *http.Transport, folder *certs.Folder) Client {
 	if folder != nil {
 		t.DialTLSContext = folder.Dial
 	}
-	return Client{&http.Client{Transport: t}, folder != nil}
+	return Client{HTTP: &http.Client{Transport: t}, secure: folder != nil}
 }
 
 // An Error is a node's refusal, as opposed to its silence.
@@ -66,7 +70,10 @@ func Invalid(err error) error {
 }
 
 // ErrNotJoined is what a node says to most questions until it is part of a cluster.
-var ErrNotJoined = errors.New("this node has not joined: it waits for other nodes, or for a quorum of coordinators")
+var ErrNotJoined = errors.New("this node has not joined: it waits for a cluster, or for a quorum of its coordinators")
+
+// NoAnswer begins the error of a call to a node that is silent, also when another node passes that on.
+const NoAnswer = "no answer from"
 
 var plain = &http.Client{Transport: &http.Transport{}}
 
@@ -96,6 +103,9 @@ func (c Client) do(ctx context.Context, method, addr, path string, body io.Reade
 	}
 	req.Header.Set(VersionHeader, Version)
 	req.Header.Set(ProgramHeader, "1")
+	if c.Cluster != nil {
+		req.Header.Set(ClusterHeader, c.Cluster())
+	}
 	hc := c.HTTP
 	if hc == nil {
 		hc = plain
@@ -104,7 +114,7 @@ func (c Client) do(ctx context.Context, method, addr, path string, body io.Reade
 	if ue, ok := errors.AsType[*url.Error](err); ok && certs.Refused(err) {
 		return fmt.Errorf("TLS with %s failed: %w", addr, ue.Err)
 	} else if ok {
-		return fmt.Errorf("no answer from %s: %w", addr, ue.Err)
+		return fmt.Errorf(NoAnswer+" %s: %w", addr, ue.Err)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {

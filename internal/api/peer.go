@@ -7,24 +7,36 @@ import (
 	"net/http"
 	"net/url"
 
+	"rowlock/internal/placement/membership"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/wire"
 )
 
-// A Hello is what two nodes tell each other, both ways. It needs no quorum. By it a new node joins,
-// one that was away finds the coordinators, and a founder that lost its disk learns of its cluster.
-type Hello struct {
-	Cluster   string        `json:"cluster,omitempty"` // empty until the node belongs to one
-	Addr      string        `json:"addr"`
-	Leaving   bool          `json:"leaving,omitempty"`
-	Roster    record.Roster `json:"roster"`
-	Forgotten []string      `json:"forgotten,omitempty"` // the addrs that an operator is telling it are gone for good
-	Seat      record.Seat   `json:"seat"`
+// A Greeting asks a node what it knows. It needs no quorum, and changes nothing but whom that node may ask in turn.
+type Greeting struct {
+	Name string `json:"name"` // of the cluster that the caller is for
+	Addr string `json:"addr"`
 }
 
-// Hello greets the node at addr. One of another cluster refuses with http.StatusConflict.
-func (c Client) Hello(ctx context.Context, addr string, h Hello) (Hello, error) {
-	return post[Hello](ctx, c, addr, "/v1/hello", h)
+// A Hello answers a Greeting. By it a new node joins, one that was away finds the coordinators, and those agree on what to do.
+type Hello struct {
+	membership.Report
+	Name    string         `json:"name"` // of the cluster that it is for, even while it belongs to none
+	Leaving bool           `json:"leaving,omitempty"`
+	Backup  *record.Backup `json:"backup,omitempty"` // what "rowlock restore" has left in its folder
+}
+
+// Hello greets the node at addr, whatever its cluster. The caller must check which that is.
+func (c Client) Hello(ctx context.Context, addr string, g Greeting) (Hello, error) {
+	c.Cluster = nil
+	return post[Hello](ctx, c, addr, "/v1/hello", g)
+}
+
+// Adopt gives the node at addr the first checkpoint of a cluster. It refuses if it has another, unless this one replaces that.
+func (c Client) Adopt(ctx context.Context, addr string, first record.Checkpoint) error {
+	c.Cluster = nil
+	_, err := post[struct{}](ctx, c, addr, "/v1/adopt", first)
+	return err
 }
 
 // HandOver gives the snapshot of a shard, frozen at epoch, to its next owner, and returns nil

@@ -23,11 +23,12 @@ import (
 
 // Config is what never changes while a Driver runs.
 type Config struct {
-	Seeds []string
-	Lease time.Duration
-	TLS   func() *tls.Config                                       // nil for none
-	Dial  func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
-	Ended func(*holder.Txn)                                        // called during a step
+	Seeds   []string
+	Cluster string // as in holder.Config
+	Lease   time.Duration
+	TLS     func() *tls.Config                                       // nil for none
+	Dial    func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
+	Ended   func(*holder.Txn)                                        // called during a step
 }
 
 // A Driver runs one client. Its methods are safe for concurrent use.
@@ -58,7 +59,7 @@ func Start(ctx context.Context, config Config) (*Driver, error) {
 	_, _ = rand.Read(token) // it never fails
 	seeds := slices.Clone(config.Seeds)
 	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
-	d.holder = holder.New(holder.Config{Token: token, Seeds: seeds, Lease: config.Lease}, (*env)(d))
+	d.holder = holder.New(holder.Config{Token: token, Seeds: seeds, Cluster: config.Cluster, Lease: config.Lease}, (*env)(d))
 	d.running.Go(d.tick)
 	if err := d.awaitSeed(ctx); err != nil {
 		d.Close()

@@ -54,10 +54,11 @@ type Env interface {
 
 // Config is what never changes while a client runs.
 type Config struct {
-	Token  []byte // wire.TokenLen secret bytes
-	Seeds  []string
-	Lease  time.Duration
-	Window int // unless 0, the most that a link's window may grow to; the simulator narrows it to fill it
+	Token   []byte // wire.TokenLen secret bytes
+	Seeds   []string
+	Cluster string // the name that its cluster must have; if empty, that of the first seed to answer
+	Lease   time.Duration
+	Window  int // unless 0, the most that a link's window may grow to; the simulator narrows it to fill it
 }
 
 // A Holder is all the state of one client.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/clock"
@@ -329,10 +330,20 @@ func (h *Holder) welcome(r *wire.Reply) error {
 	switch {
 	case r.Kind != wire.Kind_WELCOME || shards < 1 || shards > keyspace.MaxShards:
 		return errors.New("the node's welcome makes no sense")
+	case h.config.Cluster != "" && !strings.HasPrefix(r.Cluster.Id, h.config.Cluster+"/"):
+		return fmt.Errorf("the node belongs to the cluster %s, and the client is for %q", r.Cluster.Id, h.config.Cluster)
 	case len(h.shards) == 0:
 		h.cluster, h.shards = r.Cluster.Id, make([]shard, shards)
 		for i := range h.shards {
 			h.shards[i].number = uint32(i)
+		}
+	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.shards):
+		// Its epochs are higher, so this is a failover of every shard. Nodes that still have the old id are strangers from now on.
+		h.cluster = r.Cluster.Id
+		for _, l := range h.roster {
+			if l.welcomed {
+				h.drop(l, errors.New("the cluster has been recovered under a new id"))
+			}
 		}
 	case r.Cluster.Id != h.cluster || shards != len(h.shards):
 		return errors.New("the node belongs to another cluster")

@@ -26,16 +26,38 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("GET /v1/backup", answer(n.getBackup))
 	mux.Handle("POST /v1/tables", accept(n.setTable))
 	mux.Handle("POST /v1/drain", accept(n.drain))
-	mux.HandleFunc("POST /v1/forget", func(w http.ResponseWriter, r *http.Request) {
-		w.WriteHeader(http.StatusProcessing) // a node that has not joined closes a connection that stays unanswered
-		accept(n.forget)(w, r)
-	})
+	mux.Handle("POST /v1/init", slow(accept(n.initCluster)))
+	mux.Handle("POST /v1/recover", slow(accept(n.recoverCluster)))
+	mux.Handle("POST /v1/coordinators/move", slow(accept(n.moveCoordinator)))
 	n.inspectionRoutes(mux)
 	n.sweepRoutes(mux)
 	// These are for other nodes.
 	mux.Handle("POST /v1/hello", accept(n.hello))
+	mux.Handle("POST /v1/adopt", acceptUpTo(maxCheckpoint, n.adopt))
 	mux.Handle("POST /v1/handover/{step}", answer(n.handOver))
 	return mux
+}
+
+// maxCheckpoint is room for the settings of a few hundred thousand tables.
+const maxCheckpoint = 64 << 20
+
+// slow says at once that an answer will come. A node that has not joined closes a connection that stays unanswered.
+func slow(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusProcessing)
+		next.ServeHTTP(w, r)
+	}
+}
+
+// ownCluster refuses a request that is meant for another cluster. Nodes always say which they mean, and operators need not.
+func (n *node) ownCluster(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if meant := r.Header.Values(api.ClusterHeader); len(meant) > 0 && meant[0] != n.id() {
+			http.Error(w, fmt.Sprintf("this node belongs to the cluster %q, not %q", n.id(), meant[0]), http.StatusConflict)
+			return
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 // answer serves f's result as JSON. An error means that the node is unavailable, unless it is an *api.Error.
@@ -59,9 +81,13 @@ func answer[T any](f func(*http.Request) (T, error)) http.HandlerFunc {
 
 // accept is answer for a request with a JSON body.
 func accept[Q, T any](f func(context.Context, Q) (T, error)) http.HandlerFunc {
+	return acceptUpTo(64<<10, f)
+}
+
+func acceptUpTo[Q, T any](bytes int64, f func(context.Context, Q) (T, error)) http.HandlerFunc {
 	return answer(func(r *http.Request) (reply T, err error) {
 		var request Q
-		if err := json.NewDecoder(io.LimitReader(r.Body, 64<<10)).Decode(&request); err != nil {
+		if err := json.NewDecoder(io.LimitReader(r.Body, bytes)).Decode(&request); err != nil {
 			return reply, api.Invalid(err)
 		}
 		return f(r.Context(), request)
@@ -69,14 +95,15 @@ func accept[Q, T any](f func(context.Context, Q) (T, error)) http.HandlerFunc {
 }
 
 // freshMap reads the map from a quorum.
-func (n *node) freshMap(ctx context.Context) (*placement.Map, error) {
+func (n *node) freshMap(ctx context.Context) (*agent, *placement.Map, error) {
 	a := n.agent.Load()
 	if a == nil {
-		return nil, api.ErrNotJoined
+		return nil, nil, api.ErrNotJoined
 	}
 	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
 	defer cancel()
-	return a.in.View.Refresh(ctx)
+	m, err := a.in.View.Refresh(ctx)
+	return a, m, err
 }
 
 func (n *node) getOwner(r *http.Request) (api.Owner, error) {
@@ -87,7 +114,7 @@ func (n *node) getOwner(r *http.Request) (api.Owner, error) {
 	if err != nil {
 		return api.Owner{}, api.Invalid(err)
 	}
-	m, err := n.freshMap(r.Context())
+	_, m, err := n.freshMap(r.Context())
 	if err != nil {
 		return api.Owner{}, err
 	}
@@ -105,11 +132,11 @@ func (n *node) getTables(r *http.Request) (record.Tables, error) {
 }
 
 func (n *node) getBackup(r *http.Request) (record.Backup, error) {
-	m, err := n.freshMap(r.Context())
+	a, m, err := n.freshMap(r.Context())
 	if err != nil {
 		return record.Backup{}, err
 	}
-	return record.Backup{Shards: len(m.Shards), Epoch: m.HighestEpoch(), Tables: m.Tables}, nil
+	return record.Backup{Shards: len(m.Shards), Epoch: max(m.HighestEpoch(), a.in.Cluster().Floor), Tables: m.Tables}, nil
 }
 
 func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, error) {
@@ -122,18 +149,22 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
 	defer cancel()
-	err := placement.ChangeTable(ctx, n.store, c.Table, func(s *record.Settings) error {
+	a := n.agent.Load()
+	if a == nil {
+		return nil, api.ErrNotJoined
+	}
+	err := placement.ChangeTable(ctx, a.in.Store(), c.Table, func(s *record.Settings) error {
 		*s = c.Apply(*s)
 		return api.Invalid(s.Check())
 	})
 	if err != nil {
 		return nil, err
 	}
-	m, err := n.freshMap(ctx)
+	m, err := a.in.View.Refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return m.Tables, nil
+	return m.Tables, n.awaitSaved(ctx, m.Checkpoint(a.in.Cluster()))
 }
 
 func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error) {
@@ -151,14 +182,6 @@ func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error
 		n.drained.Store(false)
 	}
 	return none, err
-}
-
-func (n *node) hello(_ context.Context, h api.Hello) (api.Hello, error) {
-	err := n.directory.heard(h)
-	if err == nil {
-		n.keeper.Greeted(h.Seat)
-	}
-	return n.directory.hello(), err
 }
 
 func (n *node) handOver(r *http.Request) (none struct{}, err error) {

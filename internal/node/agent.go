@@ -23,6 +23,7 @@ type agent struct {
 	in     *placement.Incarnation
 	ctx    context.Context
 	slots  []slot
+	limit  epochLimit
 	moving chan struct{} // limits the shards that are frozen at once
 
 	publishing sync.Mutex
@@ -100,8 +101,6 @@ func (a *agent) latest() (*placement.Map, <-chan struct{}) {
 	if len(routes) > 0 {
 		a.server.SetRoutes(routes)
 	}
-	a.node.directory.setOwners(m)
-	a.node.directory.setRoster(m.Roster)
 	a.published = m
 	return m, changed
 }
@@ -178,6 +177,9 @@ func (a *agent) open(shard int, s record.Shard) error {
 	if err := a.in.Witness(a.ctx, s.Revision); err != nil {
 		return err
 	}
+	if err := a.reach(s.Epoch); err != nil {
+		return err
+	}
 	inherit := s.Inherit && slot.phase != absent && slot.epoch == s.Epoch-1
 	if !inherit {
 		a.drop(shard)
@@ -195,6 +197,28 @@ func (a *agent) open(shard int, s record.Shard) error {
 		return err
 	}
 	slot.phase, slot.epoch = serving, s.Epoch
+	return nil
+}
+
+// An epochLimit is the highest epoch that an incarnation may open: one that no later raft group can use again.
+type epochLimit struct {
+	mu      sync.Mutex
+	highest uint64
+}
+
+// reach returns nil once the limit is at least epoch, which is in the agent's map. It asks the coordinators once in a margin's epochs.
+func (a *agent) reach(epoch uint64) error {
+	a.limit.mu.Lock()
+	defer a.limit.mu.Unlock()
+	if epoch <= max(a.limit.highest, record.EpochMargin) {
+		return nil
+	}
+	m, _ := a.in.View.Map()
+	c := m.Checkpoint(a.in.Cluster())
+	if err := a.node.awaitSaved(a.ctx, c); err != nil {
+		return err
+	}
+	a.limit.highest = c.Epoch + record.EpochMargin
 	return nil
 }
 

@@ -3,10 +3,15 @@ package node_test
 import (
 	"context"
 	"flag"
+	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +20,7 @@ import (
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/lab/proxy"
 )
 
 // These tests mostly wait for leases to run out, so even two cores can carry four at once.
@@ -112,11 +118,28 @@ func leads(n api.NodeStatus) bool { return n.Leader }
 
 func (c cluster) dial() *rowlock.Client {
 	c.Helper()
+	return c.dialVia(everyNode(len(c.Nodes()))...)
+}
+
+func (c cluster) dialVia(nodes ...int) *rowlock.Client {
+	c.Helper()
+	var seeds []string
+	for _, i := range nodes {
+		seeds = append(seeds, c.addr(i))
+	}
+	return c.dialSeeds(seeds...)
+}
+
+// dialSeeds waits for one of them to have joined.
+func (c cluster) dialSeeds(seeds ...string) (client *rowlock.Client) {
+	c.Helper()
 	ctx, cancel := context.WithTimeout(c.Context(), patience)
 	defer cancel()
 	// A long lease, so that a test that is itself short of CPU does not lose its locks.
-	client, err := rowlock.Dial(ctx, c.Seeds(), rowlock.WithLease(10*time.Second))
-	c.must(err)
+	c.eventually("a seed answers", func() bool {
+		client, _ = rowlock.Dial(ctx, seeds, rowlock.WithLease(10*time.Second))
+		return client != nil
+	})
 	c.Cleanup(func() { client.Close() })
 	return client
 }
@@ -168,6 +191,107 @@ func (c cluster) fencesRose(before []int64) []int64 {
 		}
 	}
 	return after
+}
+
+func everyNode(n int) (nodes []int) {
+	for i := range n {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+// kill ends the nodes at one instant, as far as the others can tell.
+func (c cluster) kill(nodes ...int) {
+	c.Helper()
+	for _, i := range nodes {
+		c.must(c.Signal(i, syscall.SIGSTOP))
+	}
+	for _, i := range nodes {
+		c.must(c.Kill(i))
+	}
+}
+
+func (c cluster) start(nodes ...int) {
+	c.Helper()
+	for _, i := range nodes {
+		c.must(c.StartNode(i))
+	}
+}
+
+func (c cluster) empty(nodes ...int) {
+	c.Helper()
+	for _, i := range nodes {
+		c.must(os.RemoveAll(c.Nodes()[i].Dir))
+	}
+}
+
+// command runs the binary, which must succeed.
+func (c cluster) command(args ...string) {
+	c.Helper()
+	if out, err := exec.Command(localtest.Binary(c), args...).CombinedOutput(); err != nil {
+		c.Fatalf("%v: %v: %s", args, err, out)
+	}
+}
+
+// waitsFor checks that one node's status and log both have a text, and what to do about it.
+// Until then, none of the idle nodes may have a quorum.
+func (c cluster) waitsFor(via int, text string, idle ...int) {
+	c.Helper()
+	advice := regexp.MustCompile(regexp.QuoteMeta(text) + `.*run \\?"rowlock (recover|init)`)
+	before, _ := os.ReadFile(c.Nodes()[via].Log)
+	c.eventually("the status and the log wait for "+text, func() bool {
+		for _, i := range idle {
+			if s, _ := c.admin.Status(c.Context(), c.addr(i)); s.Quorum {
+				c.Fatalf("n%d has a quorum: %+v", i, s)
+			}
+		}
+		s, _ := c.admin.Status(c.Context(), c.addr(via))
+		log, _ := os.ReadFile(c.Nodes()[via].Log)
+		return advice.MatchString(s.Problem) && advice.Match(log[len(before):])
+	})
+}
+
+// proxies are a network that a test can partition.
+type proxies struct{ *proxy.Network }
+
+func startBehindProxies(t testing.TB, cfg local.Config) (cluster, proxies) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells a proxy who has dialled it")
+	}
+	var mu sync.Mutex
+	pids := map[string]int{}
+	network := proxy.New(func() map[string]int {
+		mu.Lock()
+		defer mu.Unlock()
+		return maps.Clone(pids)
+	})
+	t.Cleanup(network.Close)
+	cfg.Started = func(n local.Node) {
+		mu.Lock()
+		defer mu.Unlock()
+		pids[n.Name] = n.PID
+	}
+	cfg.Front = func(i int, p local.Ports) (_ local.Ports, err error) {
+		for _, addr := range []*string{&p.Addr, &p.HTTP, &p.Etcd, &p.Peer} {
+			if err == nil {
+				*addr, err = network.Front("n"+itoa(i), *addr)
+			}
+		}
+		return p, err
+	}
+	return start(t, cfg), proxies{network}
+}
+
+// apart cuts two sets of nodes off from each other. The test's own clients reach both.
+func (p proxies) apart(a, b []int) (heal func()) {
+	names := func(nodes []int) (names []string) {
+		for _, i := range nodes {
+			names = append(names, "n"+itoa(i))
+		}
+		return names
+	}
+	there, back := p.Add(proxy.Fault{From: names(a), To: names(b), Block: true}), p.Add(proxy.Fault{From: names(b), To: names(a), Block: true})
+	return func() { there(); back() }
 }
 
 // term stops node i as an operator would.

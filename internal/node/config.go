@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"rowlock/internal/keyspace"
@@ -40,23 +41,25 @@ type Config struct {
 	MaxConnections int      // links from one host, and as many HTTP connections; 0 for the default
 	MaxTxns        int      // as in owner.Config
 
-	Join []string // the Addr of some other nodes. With none, the node may found a cluster.
-	Etcd []string // an external etcd, used instead of coordinators
+	Cluster string   // the name of the only cluster that it may belong to; needed unless it founds its own
+	Join    []string // the Addr of some of that cluster's nodes
+	Single  bool     // it is a cluster by itself, which it founds if its folder is empty
+	Etcd    []string // an external etcd, used instead of coordinators; the node founds a cluster in an empty one
 
-	Coordinator bool    // it is chosen as one before any node without this
-	Capacity    float64 // its weight in placement; with 0 it owns no shard
-	LockMemory  int64
-	IdleLimit   time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
+	Capacity   float64 // its weight in placement; with 0 it owns no shard
+	LockMemory int64
+	IdleLimit  time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
 
-	// These matter only when the node founds a cluster.
-	New      bool // found it without first listening for an old one
-	Expect   int  // how many nodes to wait for, also before it starts again as the only coordinator
+	// These matter only when the node founds a cluster by itself.
 	Shards   int
 	Defaults record.Settings
 
 	Version string // of the program
 	Log     *slog.Logger
 }
+
+// founds reports whether the node founds a cluster, if it finds none, without "rowlock init".
+func (c *Config) founds() bool { return c.Single || len(c.Etcd) > 0 }
 
 // complete fills in the defaults, and says what is wrong.
 func (c *Config) complete() error {
@@ -73,10 +76,14 @@ func (c *Config) complete() error {
 		return fmt.Errorf("an idle limit is a second or more, or 0 for none, not %v", c.IdleLimit)
 	case c.Insecure && c.Certs != "":
 		return errors.New("a node has certificates (--certs) or does without (--insecure), not both")
-	case c.Coordinator && len(c.Etcd) > 0:
-		return errors.New("with an external etcd (--etcd) no node is a coordinator (--coordinator)")
-	case c.New && len(c.Join) > 0:
-		return errors.New("a node founds a cluster (--new) or joins one (--join), not both")
+	case c.Single && (len(c.Join)+len(c.Etcd) > 0 || c.Cluster != ""):
+		return errors.New("a node is a cluster by itself (--single) or part of another (--cluster, --join, --etcd), not both")
+	case !c.founds() && c.Cluster == "":
+		return errors.New("a node needs the name of its cluster (--cluster), or --single to be one by itself")
+	case strings.Contains(c.Cluster, "/") || len(c.Cluster) > 64:
+		return fmt.Errorf("a cluster's name has no slash, and at most 64 bytes, unlike %q", c.Cluster)
+	case !c.founds() && (c.Shards != 0 || c.Defaults != record.Settings{}):
+		return errors.New(`a cluster's shards, budget and exact limit are given to "rowlock init", not to its nodes`)
 	}
 	for _, addr := range append(c.Join[:len(c.Join):len(c.Join)], c.Etcd...) {
 		if _, _, err := split(addr); err != nil {

@@ -85,7 +85,10 @@ func TestWithoutAQuorumNothingIsGrantedUntilItIsBack(t *testing.T) {
 		t.Error("granted without a lease")
 	}
 
-	// One of the two is gone for good.
+	// One of the two is gone for good, and the disk of the other may be old. A new machine takes the lost one's address.
 	c.must(c.StartNode(1))
+	c.waitsFor(1, "n0", 1, 2)
+	c.empty(0)
+	c.start(0)
 	c.fencesRose(before)
 }

@@ -2,31 +2,31 @@ package node_test
 
 import (
 	"errors"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
 	"rowlock/internal/node"
 	"rowlock/internal/placement/etcdtest"
+	"rowlock/internal/placement/record"
 	"rowlock/internal/wire"
 )
 
-func TestACoordinatorWithAnOldOrEmptyDiskCatchesUp(t *testing.T) {
+func TestACoordinatorWithItsOwnAnOldOrAnEmptyDiskCatchesUp(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
 	id, fences := c.status().Cluster, c.fences(3)
 	goBack := c.saveDisk(0)
 	c.status()
+	held, _ := c.hold(c.dial(), rowlock.Table(3+c.awaitEven().Nodes[1].Shards[0]))
 	c.setBudget("7", 70)
-	for _, damage := range []func(){goBack, func() { c.must(os.RemoveAll(c.Nodes()[0].Dir)) }} {
+	for _, damage := range []func(){func() {}, goBack, func() { c.must(os.RemoveAll(c.Nodes()[0].Dir)) }} {
 		c.must(c.Kill(0))
 		damage()
 		c.must(c.StartNode(0))
@@ -36,6 +36,7 @@ func TestACoordinatorWithAnOldOrEmptyDiskCatchesUp(t *testing.T) {
 		c.wantBudget(0, "7", 70)
 		fences = c.fencesRose(fences)
 	}
+	c.must(held.Validate(t.Context()))
 }
 
 func TestAFullRestartKeepsSettingsAndFencesEvenWithAnOldDisk(t *testing.T) {
@@ -59,88 +60,151 @@ func TestAFullRestartKeepsSettingsAndFencesEvenWithAnOldDisk(t *testing.T) {
 	}
 }
 
-func TestACoordinatorThatIsGoneIsReplaced(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Shards: 4})
-	fences := c.fences(4)
-	c.must(c.Kill(0))
-	if s := c.status(); len(s.Nodes) != 3 || !s.Nodes[2].Coordinator {
-		t.Fatalf("the status is %+v", s)
+func TestAPowerLossOfEveryMachineNeedsNoOperator(t *testing.T) {
+	for _, nodes := range []int{1, 2, 3, 5, 7} {
+		t.Run(itoa(nodes), func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: nodes, Shards: 7})
+			id, client := c.status().Cluster, c.dial()
+			held, _ := c.hold(client, 8)
+			wantKept := c.makeHistory(7)
+			c.kill(everyNode(nodes)...)
+			c.start(everyNode(nodes)...)
+			wantKept()
+			c.hold(client, 8)
+			if got := c.status().Cluster; got != id || held.Err() == nil {
+				t.Errorf("cluster %s became %s, and the lost lock has the error %v", id, got, held.Err())
+			}
+		})
 	}
-	// Of the first three coordinators only one is left.
-	c.must(c.Kill(1))
+}
+
+// Neither the node that kept running nor its clients know yet that etcd is gone, so the new group must outwait their leases.
+func TestANewGroupGrantsNothingThatAnOldOwnerStillMay(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
+	table := rowlock.Table(c.status().Nodes[3].Shards[0])
+	held, fence := c.hold(c.dial(), table)
+	defer network.apart([]int{3}, []int{0, 1, 2})()
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2)
+	if _, next := c.hold(c.dialVia(0, 1, 2), table); held.Err() == nil || next <= fence {
+		t.Errorf("the key has a new holder with fence %#x, and the old one (%#x) has the error %v", next, fence, held.Err())
+	}
+}
+
+func TestEveryFullStopSkipsEpochs(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	// n2 goes through both in one process.
+	for range 2 {
+		before := slices.Max(c.fences(3)) >> wire.FenceCountBits
+		c.kill(0, 1)
+		c.start(0, 1)
+		c.status()
+		if after := slices.Min(c.fences(3)) >> wire.FenceCountBits; after <= before+record.EpochMargin {
+			t.Errorf("the epochs went from at most %d to %d", before, after)
+		}
+	}
+}
+
+// Each drain raises a shard's epoch, and there are more of them than the margin covers.
+func TestFencesRiseOverAnOldDiskThatIsMoreThanTheMarginBehind(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 1})
+	goBack := c.saveDisk(0)
+	c.status()
+	c.kill(2)
+	for c.owner(0, 0).Node == "n2" {
+		time.Sleep(50 * time.Millisecond)
+	}
+	for from := c.owner(0, 0).Epoch; c.owner(0, 0).Epoch < from+record.EpochMargin+10; {
+		owner := c.addr(index(c.owner(0, 0).Node))
+		c.must(errors.Join(c.admin.Drain(t.Context(), owner, api.Drain{}), c.admin.Drain(t.Context(), owner, api.Drain{Undo: true})))
+	}
+	fences := c.fences(1)
+	c.kill(0, 1)
+	goBack()
+	c.start(0, 2)
+	c.waitsFor(0, "n1", 0, 2)
+	c.start(1)
 	c.fencesRose(fences)
 }
 
-func TestAChosenCoordinatorThatCannotTakeItsSeatSaysWhyAndIsPassedOver(t *testing.T) {
+func TestFiveCoordinatorsThatHaveLostTwoKeepServing(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Shards: 4})
-	var spare local.Node
-	c.eventually("the spare's peer port is taken", func() bool {
-		spare = c.Nodes()[index(c.find(func(n api.NodeStatus) bool { return !n.Coordinator }).Name)]
-		taken, err := net.Listen("tcp", spare.Listen.Peer)
-		if err == nil {
-			t.Cleanup(func() { taken.Close() })
-		}
-		return err == nil
-	})
-	leaving := c.find(func(n api.NodeStatus) bool { return n.Name != spare.Name })
-	c.eventually("a coordinator is drained", func() bool { return c.admin.Drain(t.Context(), leaving.Addr, api.Drain{}) == nil })
-	why := regexp.MustCompile("not yet as the roster says.*why=")
-	c.eventually("the spare says why it has no seat", func() bool {
-		log, _ := os.ReadFile(spare.Log)
-		return why.Match(log)
-	})
-	c.eventually("there is another to choose", func() bool { return c.admin.Drain(t.Context(), leaving.Addr, api.Drain{Undo: true}) == nil })
+	c := start(t, local.Config{Nodes: 5, Shards: 5})
+	held, _ := c.hold(c.dial(), rowlock.Table(5+c.status().Nodes[4].Shards[0]))
+	fences := c.fences(5)
+	c.kill(0, 1)
+	fences = c.fencesRose(fences)
+	_, err := c.admin.SetTable(t.Context(), c.addr(2), api.TableChange{Table: "7", Budget: new(70)})
+	c.must(err)
+
+	c.empty(0, 1)
+	c.start(0, 1)
 	c.status()
+	c.wantBudget(0, "7", 70)
+	c.fencesRose(fences)
+	c.must(held.Validate(t.Context()))
 }
 
-func TestAFounderWithAnEmptyDiskFoundsNoSecondCluster(t *testing.T) {
-	t.Parallel()
-	binary, dir := localtest.Binary(t), t.TempDir()
-	var addrs []string
-	for range 3 {
-		ports, claim, err := local.Reserve()
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer claim.Close()
-		addrs = append(addrs, ports.Addr)
-	}
-	c := cluster{TB: t}
-	run := func(i int, flags ...string) (kill func()) {
-		cmd := exec.Command(binary, append([]string{"node", "--shards", "3", "--dir", filepath.Join(dir, itoa(i)), "--listen", addrs[i]}, flags...)...)
-		cmd.Stderr = t.Output()
-		c.must(cmd.Start())
-		kill = func() {
-			cmd.Process.Kill()
-			cmd.Wait()
-		}
-		t.Cleanup(kill)
-		return kill
-	}
-	whole := func() (s api.Status) {
-		c.eventually("three coordinators are ready", func() bool {
-			s, _ = c.admin.Status(t.Context(), addrs[0])
-			return s.Ready && len(s.Nodes) == 3 && s.Nodes[0].Coordinator && s.Nodes[1].Coordinator && s.Nodes[2].Coordinator
+func TestThreeOfFiveWaitForAFourth(t *testing.T) {
+	for name, wayOut := range map[string]func(cluster){
+		"with its disk": func(c cluster) { c.start(3) },
+		"empty":         func(c cluster) { c.empty(3); c.start(3) },
+		"both empty":    func(c cluster) { c.empty(3, 4); c.start(3, 4) },
+		"recovered": func(c cluster) {
+			c.command("recover", c.addr(0), c.addr(1), c.addr(2), "--stopped", "n3,n4")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 5, Shards: 5})
+			fences := c.fences(5)
+			c.kill(everyNode(5)...)
+			c.start(0, 1, 2)
+			c.waitsFor(0, "all but one of n3", 0, 1, 2)
+			wayOut(c)
+			c.fencesRose(fences)
 		})
-		return s
 	}
-	killFounder, killB, killC := run(0, "--expect", "3"), run(1, "--join", addrs[0]), run(2, "--join", addrs[0])
-	id := whole().Cluster
+}
 
-	// Everything stops, and the founder comes back first, with nobody to tell it of the cluster.
-	killFounder()
-	killB()
-	killC()
-	c.must(os.RemoveAll(filepath.Join(dir, "0")))
-	run(0, "--expect", "3")
-	time.Sleep(2 * time.Second)
-	run(1, "--join", addrs[0])
-	run(2, "--join", addrs[0])
-	if got := whole().Cluster; got != id {
-		t.Fatalf("cluster %s became %s", id, got)
+// The fifth is the old group's leader, and wakes when the others have started another.
+func TestFourOfFiveStartWithoutTheFifth(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Shards: 5})
+	leader, wantKept, fences := index(c.find(leads).Name), c.makeHistory(5), c.fences(5)
+	others := slices.Delete(everyNode(5), leader, leader+1)
+	c.must(c.Signal(leader, syscall.SIGSTOP))
+	c.kill(others...)
+	c.start(others...)
+	c.fencesRose(fences)
+	c.must(c.Signal(leader, syscall.SIGCONT))
+	wantKept()
+	if !c.Running(leader) {
+		t.Error("the old leader has ended")
 	}
+}
+
+func TestTheOnlyCoordinatorStartsWithoutTheOtherNode(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 2})
+	fences := c.fences(2)
+	c.kill(0, 1)
+	c.start(0)
+	c.fencesRose(fences)
+}
+
+func TestADamagedFolderCountsAsEmpty(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	wantKept := c.makeHistory(3)
+	c.kill(0, 1, 2)
+	c.must(os.WriteFile(filepath.Join(c.Nodes()[1].Dir, "node.json"), []byte(`{"cluster": {"id`), 0o600))
+	c.start(0, 1, 2)
+	wantKept()
 }
 
 func TestARestoredClusterKeepsSettingsAndFencesRise(t *testing.T) {
@@ -172,7 +236,7 @@ func TestARestoredClusterKeepsSettingsAndFencesRise(t *testing.T) {
 func TestWithAnExternalEtcdOneNodeOfThreeIsEnough(t *testing.T) {
 	t.Parallel()
 	etcd := etcdtest.Start(t)
-	c := start(t, local.Config{Nodes: 3, Shards: 3, Args: func(int) []string { return []string{"--etcd", "http://" + etcd} }})
+	c := start(t, local.Config{Nodes: 3, Shards: 3, Etcd: "http://" + etcd})
 	fences := c.fences(3)
 	controller := index(c.find(func(n api.NodeStatus) bool { return n.Controller }).Name)
 	c.must(c.Kill(controller))
@@ -181,50 +245,4 @@ func TestWithAnExternalEtcdOneNodeOfThreeIsEnough(t *testing.T) {
 	if s := c.status(); len(s.Nodes) != 1 || s.Nodes[0].Coordinator {
 		t.Errorf("the status is %+v", s)
 	}
-}
-
-// n2 is replaced by n3 and never hears of it. With n0's old disk it is a majority of the voters that both remember,
-// and they cannot tell whether n1 and n3 are down, or are a majority of the present ones beyond a partition.
-func TestAnOldDiskAndAReplacedVoterStartNoSecondCluster(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Shards: 4})
-	c.status()
-	c.must(c.Signal(0, syscall.SIGSTOP)) // a restart would give it a new member, of which n2 would hear
-	time.Sleep(100 * time.Millisecond)
-	dir, old := c.Nodes()[0].Dir, filepath.Join(t.TempDir(), "old")
-	c.must(os.CopyFS(old, os.DirFS(dir)))
-	c.must(c.Signal(0, syscall.SIGCONT))
-	c.must(c.Kill(2))
-	c.eventually("n3 votes", func() bool { return c.seat(3).Votes() })
-	c.status()
-	wantKept := c.makeHistory(4)
-	for _, i := range []int{0, 1, 3} {
-		c.must(c.Kill(i))
-	}
-	c.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(old)), c.StartNode(0), c.StartNode(2)))
-	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if c.seat(0).Running || c.seat(2).Running {
-			t.Fatal("etcd runs on the old voters")
-		}
-	}
-	c.must(errors.Join(c.StartNode(1), c.StartNode(3)))
-	wantKept()
-}
-
-// One silent node is no majority of anything.
-func TestFourNodesStartAgainWithoutOneOfTheirVoters(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Shards: 4})
-	fences := c.fences(4)
-	gone := index(c.find(func(n api.NodeStatus) bool { return n.Coordinator && n.Name != "n0" }).Name)
-	for i := range 4 {
-		c.must(c.Kill(i))
-	}
-	for i := range 4 {
-		if i != gone {
-			c.must(c.StartNode(i))
-		}
-	}
-	c.status()
-	c.fencesRose(fences)
 }

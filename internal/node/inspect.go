@@ -62,7 +62,7 @@ func (n *node) members(ctx context.Context) (nodes []api.NodeStatus, shards int,
 	}
 	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
-	census, _ := placement.ReadCensus(ctx, n.store)
+	census, _ := placement.ReadCensus(ctx, a.in.Store())
 	m, _ := a.in.View.Map()
 	if m.Version < census.Version {
 		m, _ = a.in.View.Refresh(ctx)
@@ -73,7 +73,7 @@ func (n *node) members(ctx context.Context) (nodes []api.NodeStatus, shards int,
 func (n *node) metrics() metrics.Node {
 	out := metrics.Node{
 		Name: n.self.Name, Version: n.cfg.Version, Server: n.server.Load(), LockMemory: n.cfg.LockMemory,
-		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.keeper.Seat().Votes(), Leader: n.keeper.Leads(),
+		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(),
 	}
 	if n.network.certs != nil {
 		out.CertExpires = n.network.certs.Leaf().NotAfter
@@ -81,7 +81,7 @@ func (n *node) metrics() metrics.Node {
 	out.Moves, _ = n.moves.read()
 	if a := n.agent.Load(); a != nil {
 		m, _ := a.in.View.Map()
-		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(a.in.ID)), len(m.Roster.Nodes)
+		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(a.in.ID)), len(m.Coordinators.Nodes)
 		out.HighestEpoch = m.HighestEpoch()
 		// Only a quorum renews a lease, so this needs no call to etcd.
 		out.LeaseLeft = a.in.Left()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,7 +19,7 @@ const stall = 8 * time.Second
 
 var errAlone = errors.New("no other node can take its shards")
 
-// leave hands over this node's shards and its part in etcd, for as long as that gets anywhere.
+// leave hands over this node's shards, and waits until etcd's quorum can spare it, for as long as that gets anywhere.
 func (n *node) leave(ctx context.Context) {
 	n.stopping.Store(true)
 	a := n.agent.Load()
@@ -30,9 +30,9 @@ func (n *node) leave(ctx context.Context) {
 	a.in.Hurry()
 	n.keeper.StepDown(ctx)
 	err := n.awaitEmpty(ctx, a.in)
-	for began := time.Now(); err == nil && time.Since(began) < stall && n.keeper.Needed(ctx); {
+	for began := time.Now(); err == nil && time.Since(began) < stall && !n.keeper.Spare(ctx); {
 		if err = n.othersStay(ctx, a.in); err == nil {
-			err = clock.Sleep(ctx, 50*time.Millisecond)
+			err = clock.Sleep(ctx, rand.N(100*time.Millisecond)) // two that ask at once both back off
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -74,7 +74,7 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error {
 	for began := time.Now(); time.Since(began) < stall; {
 		read, cancel := context.WithTimeout(ctx, 2*time.Second)
-		census, err := placement.ReadCensus(read, n.store)
+		census, err := placement.ReadCensus(read, in.Store())
 		cancel()
 		late := in.OlderThan(placement.Lease)
 		if err != nil || slices.ContainsFunc(census.Members, func(m record.Member) bool {
@@ -82,8 +82,8 @@ func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error 
 		}) {
 			return err
 		}
-		answers, _ := n.directory.greet(ctx, n.directory.known())
-		if time.Since(began) > time.Second && !slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(h api.Hello) bool { return !h.Leaving }) {
+		answers, _ := n.greet(ctx, n.known())
+		if time.Since(began) > time.Second && !slices.ContainsFunc(answers, func(h api.Hello) bool { return !h.Leaving }) {
 			break
 		}
 		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {

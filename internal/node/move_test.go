@@ -43,7 +43,7 @@ func (c cluster) occupy(n int) (check func()) {
 }
 
 func TestARollingRestartAbortsNobody(t *testing.T) {
-	for _, nodes := range []int{2, 3, 5} {
+	for _, nodes := range []int{3, 4, 5} {
 		t.Run(itoa(nodes), func(t *testing.T) {
 			t.Parallel()
 			c := start(t, local.Config{Nodes: nodes, Shards: 10})
@@ -63,13 +63,24 @@ func TestARollingRestartAbortsNobody(t *testing.T) {
 	}
 }
 
-func TestDrainingMovesShardsAndTheCoordinatorsPart(t *testing.T) {
+// With one coordinator, only the other nodes can restart without a full stop.
+func TestRestartingTheOtherNodeOfTwoAbortsNobody(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 10})
+	check := c.occupy(10)
+	c.term(1)
+	c.must(c.StartNode(1))
+	c.awaitEven()
+	check()
+}
+
+func TestDrainingMovesShardsAndLeavesACoordinatorItsVote(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Shards: 8})
 	check := c.occupy(8)
 	leader := c.find(leads)
 	c.must(c.admin.Drain(t.Context(), leader.Addr, api.Drain{}))
-	if n := c.status().Nodes[index(leader.Name)]; len(n.Shards) > 0 || n.Coordinator || !n.Draining {
+	if n := c.status().Nodes[index(leader.Name)]; len(n.Shards) > 0 || !n.Coordinator || !n.Draining {
 		t.Errorf("the drained node is %+v", n)
 	}
 	c.must(c.admin.Drain(t.Context(), leader.Addr, api.Drain{Undo: true}))
@@ -147,20 +158,14 @@ func TestATablesBudgetChangesOnALiveCluster(t *testing.T) {
 	}
 }
 
-func TestChosenCoordinatorsWithoutCapacityOwnNothing(t *testing.T) {
+func TestCoordinatorsWithoutCapacityOwnNothing(t *testing.T) {
 	t.Parallel()
-	// The founder is not among them, and has to give up its seat.
-	c := start(t, local.Config{Nodes: 5, Shards: 4, Args: func(i int) []string {
-		if i < 2 {
-			return nil
-		}
-		return []string{"--coordinator", "--capacity", "0"}
-	}})
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 4, Args: func(i int) []string { return []string{"--capacity", itoa(i / 3)} }})
 	fences := c.fences(4)
-	c.must(c.Kill(1))
+	c.must(c.Kill(4))
 	c.fencesRose(fences)
 	for _, n := range c.status().Nodes {
-		if chosen := index(n.Name) >= 2; n.Coordinator != chosen || (len(n.Shards) == 0) != chosen {
+		if named := index(n.Name) < 3; n.Coordinator != named || (len(n.Shards) == 0) != named {
 			t.Errorf("%s has the shards %v, and is a coordinator: %v", n.Name, n.Shards, n.Coordinator)
 		}
 	}

@@ -21,7 +21,7 @@ import (
 // A network is every way in which a node listens or dials.
 type network struct {
 	addr, http net.Listener
-	etcd, peer net.Listener // nil unless the node relays them to its etcd member
+	etcd, peer net.Listener // relayed to its etcd member; nil with an external etcd
 	shares     room.Shares
 	certs      *certs.Folder                    // nil without TLS
 	peers      api.Client                       // to other nodes' Addr
@@ -46,12 +46,6 @@ func openNetwork(cfg Config) (_ *network, err error) {
 			return nil, err
 		}
 	}
-	if n.etcd != nil && n.certs == nil {
-		// etcd opens these once the node is a coordinator, which is too late to say that they are taken.
-		n.etcd.Close()
-		n.peer.Close()
-		n.etcd, n.peer = nil, nil
-	}
 	return n, nil
 }
 
@@ -71,13 +65,18 @@ func (n *network) web(l net.Listener) net.Listener {
 	return tls.NewListener(l, n.listening())
 }
 
-// relayEtcd serves etcd's two ports, if they are the node's to serve.
+// relayEtcd serves etcd's two ports, unless that is external.
 func (n *network) relayEtcd(k *coordinator.Keeper) {
-	if n.etcd != nil {
-		strangers := room.New("handshakes", n.shares.Handshakes)
-		go relay(n.etcd, n.certs.Listening(certs.Node, "h2"), strangers, k.DialEtcd)
-		go relay(n.peer, n.certs.Listening(certs.Node), strangers, k.DialPeer)
+	if n.etcd == nil {
+		return
 	}
+	var forClients, forPeers *tls.Config
+	if n.certs != nil {
+		forClients, forPeers = n.certs.Listening(certs.Node, "h2"), n.certs.Listening(certs.Node)
+	}
+	strangers := room.New("handshakes", n.shares.Handshakes)
+	go relay(n.etcd, forClients, strangers, k.DialEtcd)
+	go relay(n.peer, forPeers, strangers, k.DialPeer)
 }
 
 func listen(addr string) (net.Listener, error) {

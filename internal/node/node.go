@@ -30,30 +30,27 @@ import (
 	"rowlock/internal/transport"
 )
 
-// resumeMargin is how many epochs are skipped after etcd had to start from a disk, in case that
-// disk had forgotten some.
-const resumeMargin = 100
-
-var errResumed = errors.New("its etcd member is starting from a disk")
+var (
+	errRecovered = errors.New("its cluster has been recovered under a new ID")
+	errNewGroup  = errors.New("the coordinators have started etcd afresh")
+)
 
 type node struct {
-	cfg       Config
-	self      record.Node
-	log       *slog.Logger
-	network   *network
-	store     *store.Store
-	directory *directory
-	keeper    *coordinator.Keeper
-	tasks     sync.WaitGroup
+	cfg     Config
+	self    record.Node
+	log     *slog.Logger
+	network *network
+	store   *store.Store
+	keeper  *coordinator.Keeper
+	tasks   sync.WaitGroup
+	restart context.CancelCauseFunc
 
 	sweepAsked   chan struct{}
 	silentOwners sync.Map // the addresses of those that missed their last step of a sweep
 
+	caller atomic.Pointer[string]        // the address of the last node to greet this one
 	server atomic.Pointer[server.Server] // nil until the cluster is known
 	agent  atomic.Pointer[agent]         // the latest incarnation's; nil before the first
-
-	resumed        atomic.Bool // etcd has started from this disk, and floor does not allow for that yet
-	endIncarnation atomic.Pointer[context.CancelCauseFunc]
 
 	drained  atomic.Bool // by an operator
 	stopping atomic.Bool
@@ -72,6 +69,20 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer release()
+	for {
+		// Nothing that knew the old ID is kept, clients' connections least of all.
+		if err := runOnce(ctx, cfg); !errors.Is(err, errRecovered) {
+			return err
+		}
+	}
+}
+
+// runOnce runs a node for as long as its cluster keeps its ID.
+func runOnce(ctx context.Context, cfg Config) error {
+	disk, err := readDisk(cfg)
+	if err != nil {
+		return err
+	}
 	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), sweepAsked: make(chan struct{}, 1)}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return err
@@ -79,27 +90,25 @@ func Run(ctx context.Context, cfg Config) error {
 	defer n.network.close()
 	n.store = store.New(n.network.etcdDial)
 	defer n.store.Close()
-	if n.directory, err = openDirectory(cfg, n.network.peers, n.store); err != nil {
-		return err
-	}
-	n.keeper = coordinator.New(coordinator.Config{
-		Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, ListenEtcd: cfg.Listen.Etcd, ListenPeer: cfg.Listen.Peer,
-		Certs: n.network.certs, Store: n.store, Roster: n.directory.roster, Survey: n.directory.survey, Silent: n.directory.silent,
-		Resuming: n.resuming, Log: n.log,
-	})
+	n.point(disk)
+	n.keeper = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
+		Store: n.store, Disk: disk, Save: n.save, Survey: n.survey, Log: n.log})
 	n.network.relayEtcd(n.keeper)
-	n.directory.seat, n.directory.leaving = n.keeper.Seat, n.draining
+	n.network.peers.Cluster = n.id
 
-	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	n.restart = end
 	defer context.AfterFunc(ctx, func() {
 		n.leave(life)
-		end()
+		end(nil)
 	})()
 	err = n.run(life)
-	if life.Err() != nil {
+	if cause := context.Cause(life); cause == errRecovered && ctx.Err() == nil {
+		err = cause
+	} else if cause != nil {
 		err = nil
 	}
-	end()
+	end(nil)
 	n.tasks.Wait()
 	return err
 }
@@ -110,27 +119,28 @@ func (n *node) run(ctx context.Context) error {
 		Ready: n.ready, Memory: n.cfg.LockMemory / 4})
 	defer public.Close()
 	public.Mount(routes)
-	guarded := access.Guard(access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}, routes)
+	guarded := access.Guard(access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}, n.ownCluster(routes))
 	web := &http.Server{Handler: guarded, MaxHeaderBytes: 32 << 10, IdleTimeout: time.Minute,
 		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 30 * time.Second, // to send a request, and not to wait for its answer
 		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)}
 	gateway.EnableGRPC(web)
 	room.Bound(web, n.network.shares.HTTP)
 	defer web.Close()
+	defer n.finishRequests(ctx, web)
 	gate := newGate(n.network.addr)
 	go web.Serve(n.network.web(gate.early))
 	go web.Serve(n.network.web(n.network.http))
 
+	n.tasks.Go(func() { n.keeper.Run(ctx) })
 	if err := n.discover(ctx); err != nil {
 		return err
 	}
-	n.tasks.Go(func() { n.keeper.Run(ctx) })
 	n.tasks.Go(func() { n.keepInTouch(ctx) })
 	cluster, err := n.connect(ctx)
 	if err != nil {
 		return err
 	}
-	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
+	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, Former: cluster.Former, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
 		TLS: n.network.listening(transport.Protocol), MaxConnections: n.cfg.MaxConnections, MaxTxns: n.cfg.MaxTxns,
 		IdleLimit: n.cfg.IdleLimit, Log: n.log})
 	defer srv.Close()
@@ -143,44 +153,54 @@ func (n *node) run(ctx context.Context) error {
 
 	for err == nil {
 		if err = n.incarnate(ctx, srv, cluster); err == nil {
-			_, err = n.connect(ctx)
+			cluster, err = n.connect(ctx)
 		}
 	}
 	return err
 }
 
-// connect waits for a quorum, and checks that etcd holds this node's cluster.
+// finishRequests lets the answer to "rowlock recover" out before the node starts again.
+func (n *node) finishRequests(ctx context.Context, web *http.Server) {
+	if context.Cause(ctx) == errRecovered {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = web.Shutdown(ctx) // the rest are cut off
+	}
+}
+
+// discover returns once the node belongs to a cluster.
+func (n *node) discover(ctx context.Context) error {
+	if n.id() == "" && n.cfg.founds() {
+		return n.foundAlone(ctx)
+	}
+	remind := time.Now().Add(2 * time.Second)
+	for pause := 10 * time.Millisecond; n.id() == ""; pause = min(pause*5/4, greetEvery) {
+		hellos, refusal := n.greet(ctx, n.known())
+		if refusal != nil && len(hellos) == 0 && !errors.Is(refusal, errStranger) {
+			return refusal // its certificate or its version is wrong, and waiting will not mend that
+		}
+		if time.Now().After(remind) {
+			n.log.Warn("waiting for a cluster", "why", n.whyNoQuorum(ctx))
+			remind = time.Now().Add(30 * time.Second)
+		}
+		if err := clock.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// connect waits for a quorum of an etcd that holds this node's cluster.
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
-	err = n.insist(ctx, func(ctx context.Context) (err error) {
-		if cluster, err = placement.ReadCluster(ctx, n.store); err != nil || !n.resumed.Swap(false) {
-			return err
-		}
-		m, err := placement.NewView(n.store, cluster.Shards).Refresh(ctx)
-		if err != nil {
-			n.resumed.Store(true)
-			return err
-		}
-		n.floor.Store(max(n.floor.Load(), m.HighestEpoch()) + resumeMargin)
-		return nil
+	err = n.insist(ctx, func(ctx context.Context) error {
+		c, err := n.keeper.Refresh(ctx)
+		cluster = c.Cluster
+		return err
 	})
-	if errors.Is(err, placement.ErrNoCluster) {
-		err = fmt.Errorf("etcd has lost the cluster of %s: restore it from a backup, into empty folders", n.cfg.Dir)
-	}
-	if err == nil {
-		err = n.directory.belong(cluster)
-	}
 	if err == nil && n.cfg.Shards != 0 && n.cfg.Shards != cluster.Shards {
 		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, n.cfg.Shards)
 	}
 	return cluster, err
-}
-
-// resuming sends the node through connect again, so that its next record has the margin.
-func (n *node) resuming() {
-	n.resumed.Store(true)
-	if end := n.endIncarnation.Load(); end != nil {
-		(*end)(errResumed)
-	}
 }
 
 // insist repeats a call to etcd until a quorum answers it.
@@ -193,7 +213,7 @@ func (n *node) insist(ctx context.Context, call func(context.Context) error) err
 			return cmp.Or(ctx.Err(), err)
 		}
 		if try%10 == 0 {
-			n.log.Warn("waiting for etcd", "why", err)
+			n.log.Warn("waiting for etcd", "why", err, "because", n.whyNoQuorum(ctx))
 		}
 	}
 }
@@ -202,9 +222,7 @@ func (n *node) insist(ctx context.Context, call func(context.Context) error) err
 func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record.Cluster) error {
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	if n.endIncarnation.Store(&end); n.resumed.Load() {
-		return nil
-	}
+	go n.followGroup(life, cluster, end)
 	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member, Renewed: srv.SetLease, Log: n.log})
 	if err != nil {
 		return ctx.Err() // it fails only when life ends
@@ -212,54 +230,80 @@ func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record
 	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
 	a := newAgent(n, srv, in, cluster.Shards)
 	n.agent.Store(a)
-	n.tasks.Go(func() { controller.Run(in, n.store, cluster, n.log) })
+	n.tasks.Go(func() { controller.Run(in, n.log) })
+	n.tasks.Go(func() { n.saveCheckpoints(in) })
 	a.run()
 	why := in.Wait()
-	if n.stopping.Load() {
+	if n.stopping.Load() || ctx.Err() != nil {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	// If etcd has gone back in time, this node may be the only one to remember these epochs.
+	// If several disks have gone back in time, this node may be the only one to remember these epochs.
 	m, _ := in.View.Map()
 	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
 	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
 	return nil
 }
 
+// followGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
+func (n *node) followGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
+	for clock.Sleep(ctx, greetEvery) == nil {
+		if n.renews() {
+			continue
+		}
+		read, cancel := context.WithTimeout(ctx, placement.Lease)
+		live, err := placement.ReadCluster(read, n.store, joined.ID)
+		if cancel(); err == nil && live.Group != joined.Group {
+			end(errNewGroup)
+		}
+	}
+}
+
+// renews reports whether the node has an incarnation whose renewals are on time.
+func (n *node) renews() bool {
+	a := n.agent.Load()
+	return a != nil && a.in.Left() > placement.Lease-placement.Late
+}
+
+// saveCheckpoints keeps the data folder up with the map, until the incarnation ends.
+func (n *node) saveCheckpoints(in *placement.Incarnation) {
+	for ctx := in.Context(); ctx.Err() == nil; {
+		m, changed := in.View.Map()
+		if err := n.keeper.Learn(m.Checkpoint(in.Cluster())); err != nil {
+			n.log.Error("cannot save a checkpoint", "err", err)
+			clock.Sleep(ctx, time.Second)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
 
 func (n *node) member() record.Member {
-	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Volunteer: n.cfg.Coordinator,
-		Votes: n.keeper.Votes(), Draining: n.draining(), Floor: n.floor.Load(), Saved: n.directory.onDisk.Load(), Forgotten: n.directory.forgotten()}
+	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Floor: n.floor.Load()}
 	if loads := n.loads.Load(); loads != nil {
 		m.Loads = *loads
 	}
 	return m
 }
 
-// keepInTouch looks for the coordinators while renewals fail, in case they have all been replaced.
-// Coordinators also keep greeting the founder, which may have lost its disk.
+const greetEvery = 400 * time.Millisecond
+
+// keepInTouch asks around while renewals fail, in case the coordinators have been moved, or the cluster recovered.
 func (n *node) keepInTouch(ctx context.Context) {
-	for round := 1; clock.Sleep(ctx, knockEvery) == nil; round++ {
-		if a := n.agent.Load(); a != nil && a.in.Left() > 0 {
-			n.directory.refute(func() (*placement.Map, error) {
-				ctx, cancel := context.WithTimeout(ctx, knockEvery)
-				defer cancel()
-				return a.in.View.Refresh(ctx)
-			})
+	for len(n.cfg.Etcd) == 0 && clock.Sleep(ctx, 3*greetEvery) == nil {
+		if n.renews() {
+			continue
 		}
-		var addrs []string
-		if id := n.directory.identity(); id.Roster.Has(n.self.Addr) {
-			addrs = append(addrs, id.Founder)
+		known := n.known()
+		addrs := []string{known[rand.N(len(known))]}
+		if owners := n.owners(); len(owners) > 0 {
+			addrs = append(addrs, owners[rand.N(len(owners))])
 		}
-		if a := n.agent.Load(); (a == nil || a.in.Left() == 0) && round%3 == 0 {
-			known := n.directory.known()
-			addrs = append(addrs, known[rand.N(len(known))])
-			if a != nil {
-				m, _ := a.in.View.Map()
-				addrs = append(addrs, m.Shards[rand.N(len(m.Shards))].Owner.Addr)
-			}
-		}
-		n.directory.greet(ctx, addrs)
+		n.greet(ctx, addrs)
 	}
 }

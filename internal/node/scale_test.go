@@ -15,6 +15,8 @@ import (
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/etcdtest"
 )
 
 var (
@@ -79,11 +81,11 @@ func (c cluster) usage() (all []usage) {
 	return all
 }
 
-// logEntries returns how many entries raft has committed.
-func (c cluster) logEntries() uint64 {
-	h, err := c.admin.Hello(c.Context(), c.addr(0), api.Hello{})
+// logEntries returns etcd's revision, which rises with each entry of raft's log that writes something.
+func (c cluster) logEntries() int64 {
+	census, err := placement.ReadCensus(c.Context(), etcdtest.Store(c, c.Nodes()[0].Listen.Etcd))
 	c.must(err)
-	return h.Seat.Index
+	return census.Revision
 }
 
 // BenchmarkFailover reports how long the shards of silenced nodes are without an owner,

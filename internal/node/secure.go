@@ -60,17 +60,14 @@ func (c freshCredentials) ClientHandshake(ctx context.Context, authority string,
 
 func (c freshCredentials) Clone() credentials.TransportCredentials { return c }
 
-// relay stands in front of one of etcd's ports, and passes on the connections of nodes. etcd's own
+// relay stands in front of one of etcd's ports, and passes on the connections of nodes, or with no config all. etcd's own
 // listeners read their CAs only once, take any number of strangers, and stop for good when files run out.
 func relay(l net.Listener, config *tls.Config, strangers *room.Room, dial func() (net.Conn, error)) {
 	accepted(l, func(raw net.Conn) {
 		place := strangers.Wait(raw)
 		go func() {
 			defer raw.Close()
-			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-			outer := tls.Server(raw, config)
-			err := outer.HandshakeContext(ctx)
-			cancel()
+			outer, err := handshake(raw, config)
 			if place.Leave(); err != nil {
 				return
 			}
@@ -85,6 +82,16 @@ func relay(l net.Listener, config *tls.Config, strangers *room.Room, dial func()
 			io.Copy(outer, inner)
 		}()
 	})
+}
+
+func handshake(raw net.Conn, config *tls.Config) (net.Conn, error) {
+	if config == nil {
+		return raw, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	secure := tls.Server(raw, config)
+	return secure, secure.HandshakeContext(ctx)
 }
 
 // accepted calls f with each connection, until l is closed.

@@ -27,7 +27,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 }
 
 func (n *node) stats() api.Stats {
-	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Seat().Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{},
+	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{},
 		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
 	moves, longest := n.moves.read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000

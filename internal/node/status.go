@@ -29,7 +29,7 @@ func (n *node) ready() error {
 		return errors.New("its lease has run out, for no quorum of coordinators answers it: it grants nothing")
 	case n.stopping.Load():
 		return errors.New("it is stopping")
-	case m.Roster.Has(n.self.Addr) && !n.keeper.Seat().Votes():
+	case m.Coordinators.Has(n.self.Addr) && !n.keeper.Votes():
 		return errors.New("it is catching up as a coordinator")
 	case served < owned:
 		return fmt.Errorf("it serves %d of its %d shards", served, owned)
@@ -40,40 +40,57 @@ func (n *node) ready() error {
 func (n *node) getStatus(r *http.Request) (api.Status, error) { return n.status(r.Context()) }
 
 func (n *node) status(ctx context.Context) (api.Status, error) {
-	s := api.Status{Cluster: n.directory.identity().Cluster, From: n.self.Name, Unanswered: []string{}}
-	m, census := &placement.Map{Roster: n.directory.identity().Roster}, placement.Census{}
+	disk := n.keeper.Disk()
+	s := api.Status{Cluster: disk.Cluster.ID, From: n.self.Name, Unanswered: []string{}}
+	m, census := &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators}, placement.Census{}
 	err := api.ErrNotJoined
 	if a := n.agent.Load(); a != nil {
 		ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 		defer cancel()
-		census, err = placement.ReadCensus(ctx, n.store)
+		census, err = placement.ReadCensus(ctx, a.in.Store())
 		if m, _ = a.in.View.Map(); err == nil && m.Version < census.Version {
 			m, err = a.in.View.Refresh(ctx)
 		}
 	}
 	s.Quorum, s.Shards, s.Defaults = err == nil, len(m.Shards), m.Tables.Of(record.Default)
-	s.Nodes = n.listNodes(m, census)
+	s.Coordinators, s.Nodes = m.Coordinators, n.listNodes(m, census)
 	n.askNodes(ctx, s.Nodes)
 	problems := judge(&s, m, census)
 	if err != nil {
-		problems = []string{fmt.Sprintf("%v: nodes grant nothing once their leases run out, and resume when a majority of the %d coordinators is back",
-			err, len(m.Roster.Nodes)+len(m.Roster.External))}
-		if silent := silentAmong(s, m.Roster.Circle()); len(silent) > 1 {
-			problems = append(problems, fmt.Sprintf("a bare majority also waits for all but one of %s, which could be a quorum elsewhere: "+
-				"start them, or run \"rowlock forget\" for those that are gone for good", strings.Join(silent, ", ")))
-		}
+		problems = []string{err.Error(), n.whyNoQuorum(ctx)}
 	}
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s, nil
 }
 
-func silentAmong(s api.Status, among []record.Node) (names []string) {
-	for _, n := range s.Nodes {
-		if n.Stats == nil && record.Among(among, n.Addr) {
-			names = append(names, n.Name)
-		}
+// whyNoQuorum says for whom the cluster waits, and what an operator can do. A coordinator knows best.
+func (n *node) whyNoQuorum(ctx context.Context) string {
+	hellos, refusal := n.greet(ctx, n.known())
+	disk, why := n.keeper.Disk(), ""
+	for _, h := range append(hellos, api.Hello{Report: n.keeper.Report()}) {
+		why = cmp.Or(h.Waiting, why)
 	}
-	return names
+	switch {
+	case why != "":
+	case len(n.cfg.Etcd) > 0:
+		why = "nodes grant nothing until the external etcd answers, and holds this cluster"
+	case disk.Cluster.ID == "":
+		why = n.whyNoCluster()
+	case len(hellos) == 0 && !disk.Coordinators.Has(n.self.Addr):
+		why = fmt.Sprintf("no coordinator answers: start those at %s, or if they have stopped for good, run \"rowlock recover\"",
+			strings.Join(addrsOf(disk.Coordinators.All()), ", "))
+	default:
+		why = "the coordinators report no trouble, so this node is about to join, or cannot reach their etcd ports"
+	}
+	if refusal != nil {
+		why += "; " + refusal.Error()
+	}
+	return why
+}
+
+func (n *node) whyNoCluster() string {
+	return fmt.Sprintf("no node in reach belongs to the cluster %q: if it exists, start its coordinators or check --join, "+
+		"and only if it is new, run \"rowlock init\"", n.cfg.Cluster)
 }
 
 // listNodes lists the members, and those that the map names although they are not, or not known to be.
@@ -90,11 +107,7 @@ func (n *node) listNodes(m *placement.Map, census placement.Census) []api.NodeSt
 		s := add(member.Node)
 		s.Capacity, s.Draining, s.Controller = member.Capacity, member.Draining, member.ID == census.Controller
 	}
-	coordinators := m.Roster.All()
-	if len(census.Members) == 0 {
-		coordinators = m.Roster.Circle() // without a quorum, heirs are waited for too
-	}
-	for _, coordinator := range append(coordinators, n.self) {
+	for _, coordinator := range append(slices.Clone(m.Coordinators.All()), n.self) {
 		add(coordinator)
 	}
 	for i, shard := range m.Shards {
@@ -138,10 +151,10 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 	var unseated, unjoined []string
 	for i, n := range s.Nodes {
 		// A member that etcd has removed can be the last to hear of it.
-		if s.Quorum && !record.Among(m.Roster.All(), n.Addr) {
+		if s.Quorum && !record.Among(m.Coordinators.All(), n.Addr) {
 			s.Nodes[i].Coordinator, s.Nodes[i].Leader = false, false
 		}
-		if m.Roster.Has(n.Addr) && !n.Coordinator {
+		if m.Coordinators.Has(n.Addr) && !n.Coordinator {
 			unseated = append(unseated, n.Name)
 		}
 		if n.Stats == nil {
@@ -175,8 +188,7 @@ func judge(s *api.Status, m *placement.Map, census placement.Census) (problems [
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(unjoined) > 0, "not joined: %s", strings.Join(unjoined, ", "))
 	note(len(unseated) > 0, "coordinators that do not vote: %s", strings.Join(unseated, ", "))
-	note(len(m.Roster.Retiring) > 0, "a coordinator is being replaced")
-	note(awaitsHeirs(m.Roster, census.Members), "%s", cmp.Or(m.Roster.Plea(census.Members), "the coordinators are recording who may replace them"))
+	note(m.Coordinators.Moving(), "%s is taking the place of the coordinator %s", m.Coordinators.Move.To.Name, m.Coordinators.Move.From.Name)
 	return problems
 }
 
@@ -188,10 +200,4 @@ func outOfEpochs(m *placement.Map, census placement.Census) int {
 		floor, alive[member.ID] = max(floor, member.Floor), true
 	}
 	return slices.IndexFunc(m.Shards, func(s record.Shard) bool { return !alive[s.Owner.ID] && s.OutOfEpochs(floor) })
-}
-
-// awaitsHeirs reports whether a roster has nominees, or has no heir and a spare so new that the controller has not seen it.
-func awaitsHeirs(r record.Roster, members []record.Member) bool {
-	unseen := func(m record.Member) bool { return m.Joined > r.Revision && !m.Draining && !r.Has(m.Addr) }
-	return len(r.Nominees) > 0 || len(r.Nodes) > 1 && len(r.Heirs) == 0 && slices.ContainsFunc(members, unseen)
 }

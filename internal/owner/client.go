@@ -79,7 +79,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	o.renew(l, r)
 
 	reply := o.newReply(wire.Kind_WELCOME)
-	reply.Cluster = &wire.Cluster{Id: o.config.Cluster, Shards: uint32(o.config.Shards)}
+	reply.Cluster = &wire.Cluster{Id: o.config.Cluster, Shards: uint32(o.config.Shards), Former: o.config.Former}
 	reply.Serving = o.served()
 	if o.lapsed {
 		reply.Text = noLease

@@ -31,6 +31,7 @@ const round = 250 * time.Millisecond
 // Config is what never changes while a node runs.
 type Config struct {
 	Cluster string
+	Former  []string // the ids of the clusters that it was recovered from
 	Shards  int
 	Memory  *locktable.Memory
 	Secret  []byte // the same on every node

@@ -46,11 +46,6 @@ func HandOver(shard int, old record.Shard, to record.Owner) Change {
 	return replace(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true}, exists(memberPrefix+to.ID))
 }
 
-// SetRoster replaces the roster that has r's revision.
-func SetRoster(r record.Roster) Change {
-	return Change{when: []clientv3.Cmp{unchanged(rosterKey, r.Revision)}, then: put(rosterKey, r)}
-}
-
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.
 // When it returns nil, the view shows what happened.
 func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {

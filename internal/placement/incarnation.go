@@ -71,6 +71,7 @@ func (r renewal) until() clock.Time { return r.sent.Add(clock.Discount(Lease)) }
 // Join starts an incarnation, which lasts until ctx ends or its lease is ended.
 // It waits for a quorum for as long as it takes.
 func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
+	cfg.Store = cfg.Store.In(cfg.Cluster.Group)
 	for ctx.Err() == nil {
 		in := &Incarnation{ID: rand.Text()[:16], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
 			hurry: make(chan struct{}, 1), renewed: make(chan struct{})}
@@ -106,6 +107,12 @@ func (in *Incarnation) register() error {
 		}
 	}
 }
+
+// Cluster returns the cluster that it joined.
+func (in *Incarnation) Cluster() record.Cluster { return in.cfg.Cluster }
+
+// Store returns the way to the raft group that it joined, and to no other.
+func (in *Incarnation) Store() *store.Store { return in.cfg.Store }
 
 func (in *Incarnation) key() string { return memberPrefix + in.ID }
 

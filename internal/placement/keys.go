@@ -1,11 +1,12 @@
 // Package placement keeps, in etcd, who is alive and who owns each shard.
 //
 //	/rowlock/cluster          record.Cluster, written once
+//	/rowlock/group            its Group, on which every other call is conditional
 //	/rowlock/members/ID       record.Member; its incarnation's lease
 //	/rowlock/controller       the ID of the incarnation that places shards
 //	/rowlock/map/shards/N     record.Shard
 //	/rowlock/map/tables/T     record.Settings
-//	/rowlock/map/roster       record.Roster
+//	/rowlock/map/coordinators record.Coordinators
 //	/rowlock/map/version      written with every change to the map
 //
 // Every node follows the map, which changes rarely. Only the controller reads the members, so
@@ -27,7 +28,6 @@ package placement
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strconv"
 
@@ -39,14 +39,14 @@ import (
 )
 
 const (
-	clusterKey    = "/rowlock/cluster"
-	controllerKey = "/rowlock/controller"
-	memberPrefix  = "/rowlock/members/"
-	mapPrefix     = "/rowlock/map/"
-	shardPrefix   = mapPrefix + "shards/"
-	tablePrefix   = mapPrefix + "tables/"
-	rosterKey     = mapPrefix + "roster"
-	versionKey    = mapPrefix + "version"
+	clusterKey      = "/rowlock/cluster"
+	controllerKey   = "/rowlock/controller"
+	memberPrefix    = "/rowlock/members/"
+	mapPrefix       = "/rowlock/map/"
+	shardPrefix     = mapPrefix + "shards/"
+	tablePrefix     = mapPrefix + "tables/"
+	coordinatorsKey = mapPrefix + "coordinators"
+	versionKey      = mapPrefix + "version"
 )
 
 func shardKey(shard int) string { return shardPrefix + strconv.Itoa(shard) }
@@ -67,35 +67,6 @@ func exists(key string) clientv3.Cmp { return clientv3.Compare(clientv3.ModRevis
 
 func found(resp *clientv3.TxnResponse, op int) []*mvccpb.KeyValue {
 	return resp.Responses[op].GetResponseRange().GetKvs()
-}
-
-// ErrNoCluster means that etcd answers, and that no cluster has been founded in it.
-var ErrNoCluster = errors.New("no cluster has been founded")
-
-// Found writes a new cluster, unless etcd holds one already.
-func Found(ctx context.Context, s *store.Store, c record.Cluster, tables record.Tables, roster record.Roster) error {
-	// The cluster's own record comes last, so nobody joins before the tables are there.
-	absent := []clientv3.Cmp{unchanged(clusterKey, 0)}
-	for table, settings := range tables {
-		if _, err := s.Txn(ctx, absent, []clientv3.Op{put(tablePrefix+table, settings)}); err != nil {
-			return err
-		}
-	}
-	_, err := s.Txn(ctx, absent, []clientv3.Op{put(clusterKey, c), put(rosterKey, roster), clientv3.OpPut(versionKey, "")})
-	return err
-}
-
-// ReadCluster returns the cluster that etcd holds.
-func ReadCluster(ctx context.Context, s *store.Store) (c record.Cluster, err error) {
-	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey))
-	if err != nil {
-		return c, err
-	}
-	if len(found(resp, 0)) == 0 {
-		return c, ErrNoCluster
-	}
-	err = json.Unmarshal(found(resp, 0)[0].Value, &c)
-	return c, err
 }
 
 // A Census is who was alive at one revision.

@@ -27,10 +27,12 @@ type member struct {
 	until atomic.Int64
 }
 
+var testCluster = record.Cluster{ID: "c", Group: "g", Shards: 2}
+
 func newCluster(t *testing.T) (etcd string) {
 	t.Parallel()
 	etcd = etcdtest.Start(t)
-	must(t, Found(t.Context(), etcdtest.Store(t, etcd), record.Cluster{ID: "c", Shards: 2}, nil, record.Roster{}))
+	must(t, Found(t.Context(), etcdtest.Store(t, etcd), record.Checkpoint{Cluster: testCluster}))
 	return etcd
 }
 
@@ -38,7 +40,7 @@ func join(t *testing.T, etcd ...string) *member {
 	m := &member{t: t, store: etcdtest.Store(t, etcd...)}
 	var err error
 	m.Incarnation, err = Join(t.Context(), Config{
-		Store: m.store, Cluster: record.Cluster{Shards: 2}, Log: slog.New(slog.DiscardHandler),
+		Store: m.store, Cluster: testCluster, Log: slog.New(slog.DiscardHandler),
 		Self:    func() record.Member { return record.Member{} },
 		Renewed: func(until clock.Time) { m.until.Store(int64(until)) },
 	})
@@ -200,7 +202,7 @@ func TestAnIncarnationEndsIfEtcdForgetsItsRenewal(t *testing.T) {
 	}
 	// An etcd that knows the incarnation, but is at an earlier revision.
 	past := etcdtest.Start(t)
-	_, err := etcdtest.Store(t, past).Do(t.Context(), clientv3.OpPut(a.key(), "{}"))
+	_, err := etcdtest.Store(t, past).Do(t.Context(), clientv3.OpPut(a.key(), "{}"), clientv3.OpPut(store.GroupKey, testCluster.Group))
 	must(t, err)
 	a.store.SetMembers([]string{past})
 	if err := a.Wait(); !errors.Is(err, ErrRolledBack) {
@@ -255,5 +257,47 @@ func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
 		case <-time.After(time.Minute):
 			t.Fatal("the view did not catch up")
 		}
+	}
+}
+
+// Both strangers have the same cluster ID of etcd's own, as an etcd has that is emptied and started again.
+func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
+	own := newCluster(t)
+	empty, other := etcdtest.Start(t), etcdtest.Start(t)
+	must(t, Found(t.Context(), etcdtest.Store(t, other), record.Checkpoint{Cluster: record.Cluster{ID: "d", Group: "h", Shards: 2}}))
+	for range 50 { // so that its revisions would be news
+		_, err := etcdtest.Store(t, other).Do(t.Context(), put(shardKey(0), record.Shard{Epoch: 99}), clientv3.OpPut(versionKey, ""))
+		must(t, err)
+	}
+	a := join(t, own)
+	for _, stranger := range []string{empty, other} {
+		before, err := etcdtest.Store(t, stranger).Do(t.Context())
+		must(t, err)
+		a.store.SetMembers([]string{stranger})
+		for what, call := range map[string]func(context.Context) error{
+			"a renewal": a.Renew,
+			"a refresh": func(ctx context.Context) error { _, err := a.View.Refresh(ctx); return err },
+			"a listing": func(ctx context.Context) error { _, err := a.Store().Members(ctx); return err },
+			"a search":  func(ctx context.Context) error { _, err := ReadCluster(ctx, a.store, testCluster.ID); return err },
+			"a setting": func(ctx context.Context) error {
+				_, err := a.Store().Do(ctx, put(tablePrefix+"7", record.Settings{Budget: 7}))
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			if call(ctx) == nil {
+				t.Errorf("%s was answered", what)
+			}
+			cancel()
+		}
+		after, err := etcdtest.Store(t, stranger).Do(t.Context())
+		if must(t, err); after.Header.Revision != before.Header.Revision {
+			t.Error("the stranger was written to")
+		}
+	}
+	a.store.SetMembers([]string{own})
+	must(t, a.Renew(t.Context()))
+	if m, _ := a.View.Map(); m.HighestEpoch() != 0 {
+		t.Errorf("the view has the stranger's shards: %+v", m.Shards)
 	}
 }

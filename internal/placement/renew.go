@@ -68,7 +68,7 @@ func (in *Incarnation) renew() error {
 		in.View.expect(version.ModRevision, resp.Header.Revision)
 	}
 	in.timeline.saw(resp.Header.Revision, clock.Now())
-	in.noteController(found(resp, len(resp.Responses)-2), seen.Roster)
+	in.noteController(found(resp, len(resp.Responses)-2), seen.Coordinators)
 
 	r := renewal{sent, resp.Header.Revision}
 	in.cfg.Renewed(r.until())
@@ -82,10 +82,10 @@ func (in *Incarnation) renew() error {
 
 // noteController learns who has the controller's job, and bids for it at once if that one is late.
 // Coordinators bid a renewal earlier than the rest, who are many.
-func (in *Incarnation) noteController(job []*mvccpb.KeyValue, roster record.Roster) {
+func (in *Incarnation) noteController(job []*mvccpb.KeyValue, coordinators record.Coordinators) {
 	in.controls.Store(len(job) > 0 && string(job[0].Value) == in.ID)
 	patience := Late + renewEvery
-	if roster.Has(in.cfg.Self().Addr) {
+	if coordinators.Has(in.cfg.Self().Addr) {
 		patience = Late
 	}
 	in.bids = len(job) == 0 || !in.Controls() && job[0].ModRevision <= in.OlderThan(patience)
@@ -118,7 +118,7 @@ func (in *Incarnation) write(last renewal) (clock.Time, *clientv3.TxnResponse, e
 		// A node that is heard but hears nothing would keep a lease that it cannot use.
 		// So once an answer is overdue, it writes only to a member that has just answered a read.
 		if clock.Now().Sub(last.sent) > renewEvery*5/4 {
-			if _, err := store.KV(conn).Get(ctx, versionKey, clientv3.WithSerializable()); err != nil {
+			if _, err := store.KV(conn).Txn(ctx).Then(clientv3.OpGet(versionKey, clientv3.WithSerializable())).Commit(); err != nil {
 				return answer{}, err
 			}
 		}

@@ -18,13 +18,13 @@ import (
 	"rowlock/internal/placement/store"
 )
 
-// A Map is the shards, the table settings and the roster, as they were at one revision.
+// A Map is the shards, the table settings and the coordinators, as they were at one revision.
 // It is never changed once it has been handed out.
 type Map struct {
-	Version int64 // the revision of the last change
-	Shards  []record.Shard
-	Tables  record.Tables
-	Roster  record.Roster
+	Version      int64 // the revision of the last change
+	Shards       []record.Shard
+	Tables       record.Tables
+	Coordinators record.Coordinators
 }
 
 // HighestEpoch returns the highest epoch of any shard.
@@ -33,6 +33,13 @@ func (m *Map) HighestEpoch() (highest uint64) {
 		highest = max(highest, s.Epoch)
 	}
 	return highest
+}
+
+// Checkpoint returns what must outlive the raft group that holds the map.
+func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
+	// The margin counts only once it has been used, or a group that kept failing to start would use up all epochs.
+	before := c.Floor - min(c.Floor, record.EpochMargin)
+	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Epoch: max(m.HighestEpoch(), before), Tables: m.Tables}
 }
 
 // Owned lists the shards of the incarnation with the given ID.
@@ -151,9 +158,8 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 			}
 		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
 			tables[table] = decode(kv, record.Settings{})
-		} else if key == rosterKey {
-			m.Roster = decode(kv, record.Roster{})
-			m.Roster.Revision = kv.ModRevision
+		} else if key == coordinatorsKey {
+			m.Coordinators = decode(kv, record.Coordinators{})
 		}
 		m.Version = max(m.Version, kv.ModRevision)
 	}

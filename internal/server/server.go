@@ -25,6 +25,7 @@ import (
 // Config is what never changes while a Server runs.
 type Config struct {
 	Cluster        string
+	Former         []string // as in owner.Config
 	Shards         int
 	LockMemory     int64
 	Secret         []byte        // the same on every node
@@ -98,7 +99,7 @@ func New(config Config) *Server {
 	shares.Links.Total = min(shares.Links.Total, int(config.LockMemory/2)/s.footprint)
 	s.strangers, s.linked = room.New("handshakes", shares.Handshakes), room.New("links", shares.Links)
 	s.owner = owner.New(owner.Config{
-		Cluster: config.Cluster, Shards: config.Shards, Memory: s.memory, Secret: config.Secret, Seed: rand.Uint64(),
+		Cluster: config.Cluster, Former: config.Former, Shards: config.Shards, Memory: s.memory, Secret: config.Secret, Seed: rand.Uint64(),
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns,
 	})
 	s.running.Go(s.run)

@@ -904,9 +904,11 @@ func (x *Retained) GetEntries() uint64 {
 }
 
 type Cluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shards uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The ids that an operator's recovery has replaced with this one.
+	Former        []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Cluster) GetShards() uint32 {
 		return x.Shards
 	}
 	return 0
+}
+
+func (x *Cluster) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 type Served struct {
@@ -1148,10 +1157,11 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\x04R\aentries\"1\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\"L\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x16\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\"L\n" +
 	"\x06Served\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

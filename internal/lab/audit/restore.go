@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -25,10 +24,8 @@ func (c *conductor) restore(e *event) error {
 		_ = syscall.Kill(n.PID, syscall.SIGKILL)
 	}
 	time.Sleep(100 * ms)
-	// `rowlock up` must found a cluster, and on the old ports, as real machines keep their addresses.
-	layout, err := os.ReadFile(filepath.Join(folder, "layout.json"))
-	layout = bytes.Replace(layout, []byte(`"formed": true`), []byte(`"formed": false`), 1)
-	err = errors.Join(err, os.WriteFile(filepath.Join(folder, "layout.json"), layout, 0o644), os.Remove(filepath.Join(folder, "cluster.json")))
+	// With empty folders `rowlock up` founds a cluster, on the old ports, as real machines keep their addresses.
+	err := os.Remove(filepath.Join(folder, "cluster.json"))
 	for _, n := range all {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(folder, n.Name)))
 	}

@@ -98,7 +98,7 @@ func lockEverything(ctx context.Context, seeds []string, certs string) error {
 	return nil
 }
 
-// leftovers compares each node with the largest at the start, since any of them may have become a coordinator.
+// leftovers compares each node with the largest at the start, since any coordinator may have become etcd's leader.
 func leftovers(before, after []api.Stats) (left []string) {
 	var most api.Stats
 	for _, s := range before {

@@ -4,12 +4,15 @@ package local
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,8 +32,11 @@ type Config struct {
 	Budget     int
 	ExactLimit int
 	LockMemory int64
-	Restart    bool // start a node again whenever it ends
-	TLS        bool // make certificates, and use them: see Certs
+	// Coordinators is how many of the first nodes a new cluster has as such. By default it is the most of 1, 3 and 5 that there are.
+	Coordinators int
+	Etcd         string // an external etcd, to use instead
+	Restart      bool   // start a node again whenever it ends
+	TLS          bool   // make certificates, and use them: see Certs
 
 	Args func(i int) []string // more flags for node i
 	Env  []string             // added to each node's environment
@@ -63,6 +69,7 @@ type Node struct {
 // A Cluster is a set of node processes. Its methods are safe for concurrent use.
 type Cluster struct {
 	cfg      Config
+	name     string
 	failed   chan error // the first node to end by itself before the cluster has formed
 	running  sync.WaitGroup
 	stopOnce sync.Once
@@ -77,8 +84,8 @@ type Cluster struct {
 
 // layout is what a folder remembers, so that nodes get the same addresses every time.
 type layout struct {
-	Ports  []int `json:"ports"`
-	Formed bool  `json:"formed"`
+	Name  string `json:"name"`
+	Ports []int  `json:"ports"`
 }
 
 // Start returns once every shard serves and every coordinator votes.
@@ -105,7 +112,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 
 func (c *Cluster) form(ctx context.Context) error {
 	os.Remove(c.path("cluster.json")) // its presence says that the cluster serves
-	l, err := c.layOut()
+	err := c.layOut()
 	if err == nil {
 		err = c.secure()
 	}
@@ -113,20 +120,18 @@ func (c *Cluster) form(ctx context.Context) error {
 		return err
 	}
 	for i := range c.nodes {
-		if err := c.start(i, i == 0 && !l.Formed); err != nil {
+		if err := c.StartNode(i); err != nil {
 			return err
 		}
 	}
-	if err := c.WaitReady(ctx); err != nil {
-		return err
+	founded, err := c.initIfNew(ctx)
+	if err == nil {
+		err = c.WaitReady(ctx)
 	}
-	if l.Formed {
-		if err := c.setDefaults(ctx); err != nil {
-			return err
-		}
+	if err == nil && !founded {
+		err = c.setDefaults(ctx)
 	}
-	l.Formed = true
-	if err := folder.Write(c.path("layout.json"), l); err != nil {
+	if err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -135,14 +140,34 @@ func (c *Cluster) form(ctx context.Context) error {
 	return c.publish()
 }
 
+// initIfNew does what "rowlock init" does, if no node's folder belongs to a cluster.
+func (c *Cluster) initIfNew(ctx context.Context) (founded bool, err error) {
+	if c.cfg.Etcd != "" {
+		return true, nil
+	}
+	for _, n := range c.nodes {
+		if _, err := os.Stat(filepath.Join(n.Dir, "node.json")); err == nil {
+			return false, nil
+		}
+	}
+	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes,
+		Shards: c.cfg.Shards, Defaults: record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}}
+	return true, c.until(ctx, func(ctx context.Context) error {
+		_, err := c.cfg.API.Init(ctx, c.nodes[0].Addr, init)
+		return err
+	})
+}
+
 // layOut gives each node its ports: those that it had before, if any.
-func (c *Cluster) layOut() (l layout, err error) {
+func (c *Cluster) layOut() (err error) {
+	l := layout{Name: "local-" + strings.ToLower(rand.Text()[:6])}
 	if _, err := folder.Read(c.path("layout.json"), &l); err != nil {
-		return l, err
+		return err
 	}
 	if len(l.Ports) > c.cfg.Nodes {
-		return l, fmt.Errorf("%s holds a cluster of %d nodes, and cannot be resumed with fewer", c.cfg.Dir, len(l.Ports))
+		return fmt.Errorf("%s holds a cluster of %d nodes, and cannot be resumed with fewer", c.cfg.Dir, len(l.Ports))
 	}
+	c.name = l.Name
 	for i := range c.cfg.Nodes {
 		var claim io.Closer
 		if i < len(l.Ports) {
@@ -152,20 +177,23 @@ func (c *Cluster) layOut() (l layout, err error) {
 			l.Ports[i], claim, err = reserveAny()
 		}
 		if err != nil {
-			return l, err
+			return err
 		}
 		c.claims = append(c.claims, claim)
 		p, err := c.newProcess(i, l.Ports[i])
 		if err != nil {
-			return l, err
+			return err
 		}
 		c.nodes = append(c.nodes, p)
 	}
-	return l, folder.Write(c.path("layout.json"), l)
+	return folder.Write(c.path("layout.json"), l)
 }
 
 // setDefaults applies the limits asked for to a resumed cluster, which was founded with its own.
 func (c *Cluster) setDefaults(ctx context.Context) error {
+	if b, err := c.cfg.API.Backup(ctx, c.nodes[0].Addr); err == nil && c.cfg.Shards != 0 && c.cfg.Shards != b.Shards {
+		return fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", b.Shards, c.cfg.Shards)
+	}
 	change := api.TableChange{Table: record.Default}
 	if c.cfg.Budget != 0 {
 		change.Budget = &c.cfg.Budget
@@ -178,12 +206,15 @@ func (c *Cluster) setDefaults(ctx context.Context) error {
 }
 
 // WaitReady returns once every running node has joined, every shard serves and every coordinator votes.
-func (c *Cluster) WaitReady(ctx context.Context) error {
+func (c *Cluster) WaitReady(ctx context.Context) error { return c.until(ctx, c.problem) }
+
+// until repeats a call until it succeeds, or is refused as a mistake.
+func (c *Cluster) until(ctx context.Context, call func(context.Context) error) error {
 	for {
 		began := time.Now()
-		problem := c.problem(ctx)
-		if problem == nil {
-			return nil
+		problem := call(ctx)
+		if refusal, ok := errors.AsType[*api.Error](problem); problem == nil || ok && refusal.Status == http.StatusBadRequest {
+			return problem
 		}
 		select {
 		case <-time.After(30*time.Millisecond + min(2*time.Since(began), time.Second)):
@@ -250,6 +281,9 @@ func (c *Cluster) Nodes() []Node {
 	defer c.mu.Unlock()
 	return c.list()
 }
+
+// ClusterName returns what its nodes are given as --cluster.
+func (c *Cluster) ClusterName() string { return c.name }
 
 // Seeds returns every node's Addr.
 func (c *Cluster) Seeds() []string {

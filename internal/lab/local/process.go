@@ -35,8 +35,8 @@ func (c *Cluster) newProcess(i, port int) (p *process, err error) {
 	return &process{Node: node, front: front}, err
 }
 
-// command returns node i's command line. Only the very first start of the first node may found a cluster.
-func (c *Cluster) command(i int, founder bool) []string {
+// command returns node i's command line.
+func (c *Cluster) command(i int) []string {
 	p := c.nodes[i]
 	argv := []string{c.cfg.Binary, "node", "--name", p.Name, "--dir", p.Dir,
 		"--listen", p.Listen.Addr, "--http", p.Listen.HTTP, "--etcd-listen", p.Listen.Etcd, "--peer-listen", p.Listen.Peer}
@@ -44,23 +44,22 @@ func (c *Cluster) command(i int, founder bool) []string {
 		argv = append(argv, "--advertise", p.front.Addr, "--http-advertise", p.front.HTTP,
 			"--etcd-advertise", p.front.Etcd, "--peer-advertise", p.front.Peer)
 	}
-	if founder || len(c.nodes) == 1 {
-		argv = append(argv, "--new", "--expect", strconv.Itoa(len(c.nodes)))
-	} else {
-		var seeds []string
-		for _, seed := range c.nodes[:min(len(c.nodes), 7)] {
-			seeds = append(seeds, seed.Addr)
-		}
-		argv = append(argv, "--join", strings.Join(seeds, ","))
+	var seeds []string
+	for _, seed := range c.nodes[:min(len(c.nodes), 7)] {
+		seeds = append(seeds, seed.Addr)
 	}
+	argv = append(argv, "--cluster", c.name, "--join", strings.Join(seeds, ","))
 	number := func(flag string, n int64) {
 		if n != 0 {
 			argv = append(argv, flag, strconv.FormatInt(n, 10))
 		}
 	}
-	number("--shards", int64(c.cfg.Shards))
-	number("--budget", int64(c.cfg.Budget))
-	number("--exact-limit", int64(c.cfg.ExactLimit))
+	if c.cfg.Etcd != "" {
+		argv = append(argv, "--etcd", c.cfg.Etcd)
+		number("--shards", int64(c.cfg.Shards))
+		number("--budget", int64(c.cfg.Budget))
+		number("--exact-limit", int64(c.cfg.ExactLimit))
+	}
 	number("--lock-memory", c.cfg.LockMemory)
 	// Even if empty, or the node would take up an operator's ROWLOCK_CERTS.
 	argv = append(argv, "--certs="+c.Certs(p.Name))
@@ -77,9 +76,7 @@ func (c *Cluster) command(i int, founder bool) []string {
 }
 
 // StartNode starts node i again, unless it is running. It does not wait for the node to join.
-func (c *Cluster) StartNode(i int) error { return c.start(i, false) }
-
-func (c *Cluster) start(i int, founder bool) error {
+func (c *Cluster) StartNode(i int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := c.nodes[i]
@@ -93,7 +90,7 @@ func (c *Cluster) start(i int, founder bool) error {
 		return err
 	}
 	defer log.Close()
-	argv := c.command(i, founder)
+	argv := c.command(i)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if len(c.nodes) > max(runtime.NumCPU(), 16) && i >= 5 {

@@ -1,4 +1,4 @@
-// Package controller ends leases that have run out, places shards, and chooses the coordinators.
+// Package controller ends leases that have run out, and places shards.
 //
 // Every node runs it, and it acts on the one that has the job. It is on no lock's path, and safety
 // does not need it to be alone: each of its writes is conditional on what it had read.
@@ -14,7 +14,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
-	"rowlock/internal/placement/store"
 )
 
 // smoothing is the time constant of a shard's load.
@@ -22,26 +21,22 @@ const smoothing = 5 * time.Second
 
 type controller struct {
 	in      *placement.Incarnation
-	store   *store.Store
 	cluster record.Cluster
 	log     *slog.Logger
 
-	began    clock.Time
-	last     clock.Time // the round before
-	joined   int64      // the newest member's revision
-	quiet    clock.Time // when members last came or went
-	moved    clock.Time // when a shard last changed hands
-	stirred  clock.Time // when a node was last new or late
-	shards   []history
-	shunned  map[string]clock.Time // by ID: until when, after a move to it failed
-	missing  map[string]clock.Time // by addr: since when a coordinator has had no lease
-	unseated map[string]clock.Time // by ID: since when a chosen coordinator has not voted
-	plea     string                // what it last asked of the operator
-	pruned   clock.Time            // when etcd's members were last looked at
+	began   clock.Time
+	last    clock.Time // the round before
+	joined  int64      // the newest member's revision
+	quiet   clock.Time // when members last came or went
+	moved   clock.Time // when a shard last changed hands
+	stirred clock.Time // when a node was last new or late
+	shards  []history
+	shunned map[string]clock.Time // by ID: until when, after a move to it failed
 }
 
 // Run does the controller's job whenever the incarnation has it, until the incarnation ends.
-func Run(in *placement.Incarnation, s *store.Store, cluster record.Cluster, log *slog.Logger) {
+func Run(in *placement.Incarnation, log *slog.Logger) {
+	cluster := in.Cluster()
 	for ctx := in.Context(); ctx.Err() == nil; {
 		if renewed := in.Renewed(); !in.Controls() {
 			select {
@@ -52,8 +47,8 @@ func Run(in *placement.Incarnation, s *store.Store, cluster record.Cluster, log 
 		}
 		log.Info("this node is now the controller")
 		now := clock.Now()
-		c := &controller{in: in, store: s, cluster: cluster, log: log, began: now, last: now, quiet: now, moved: now,
-			shards: make([]history, cluster.Shards), shunned: map[string]clock.Time{}, missing: map[string]clock.Time{}}
+		c := &controller{in: in, cluster: cluster, log: log, began: now, last: now, quiet: now, moved: now,
+			shards: make([]history, cluster.Shards), shunned: map[string]clock.Time{}}
 		for in.Controls() && ctx.Err() == nil {
 			began := clock.Now()
 			if err := c.round(ctx); err != nil {
@@ -111,14 +106,14 @@ func (c *controller) round(ctx context.Context) error {
 	if m.HighestEpoch() == 0 && r.nodes < c.cluster.Expect {
 		return nil
 	}
-	// The cluster that this one was restored from may have stopped a moment ago, and its clients do not know yet.
+	// The raft group before this one may have ended a moment ago, and the leases that it renewed have yet to run out.
 	if m.HighestEpoch() == 0 && c.cluster.Floor != 0 && r.now.Sub(c.began) < placement.Lease {
 		return nil
 	}
-	if changes := append(c.seat(r), c.place(r)...); len(changes) > 0 {
+	if changes := c.place(r); len(changes) > 0 {
 		return c.in.Apply(ctx, changes...)
 	}
-	return c.prune(ctx, r)
+	return nil
 }
 
 func (c *controller) observe(census placement.Census, m *placement.Map) round {
@@ -146,9 +141,6 @@ func (c *controller) observe(census placement.Census, m *placement.Map) round {
 	}
 	if r.nodes < len(r.members) || c.quiet == r.now {
 		c.stirred = r.now
-	}
-	if r.now.Sub(c.last) > placement.Lease {
-		c.unseated = nil // nobody can take a seat without a quorum
 	}
 	c.last = r.now
 	return r

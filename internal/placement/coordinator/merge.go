@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"rowlock/internal/placement/store"
 )
 
 const (
@@ -40,8 +42,13 @@ type batch struct {
 }
 
 // soleKey returns the key of a transaction that compares one, writes it, and otherwise only reads.
+// It may also compare the group's key, which no such transaction writes.
 func soleKey(r *pb.TxnRequest) (key string, ok bool) {
-	if len(r.GetCompare()) != 1 || len(r.Success) == 0 || len(r.Success)+len(r.Failure) > mostOps {
+	compares := r.GetCompare()
+	if n := len(compares); n > 0 && string(compares[n-1].Key) == store.GroupKey {
+		compares = compares[:n-1]
+	}
+	if len(compares) != 1 || len(r.Success) == 0 || len(r.Success)+len(r.Failure) > mostOps {
 		return "", false
 	}
 	compare, put := r.Compare[0], r.Success[0].GetRequestPut()

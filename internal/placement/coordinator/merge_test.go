@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,13 +11,16 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/coordinator"
 	"rowlock/internal/placement/etcdtest"
 	"rowlock/internal/placement/store"
 )
 
 // Three callers race for each of 150 keys, round after round, until some have shared a revision.
 func TestMergedWritesKeepTheirOwnOutcomes(t *testing.T) {
-	conn, err := grpc.NewClient(etcdtest.Start(t), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := grpc.NewClient(coordinator.StartAlone(t), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	if err != nil {
 		t.Fatal(err)
@@ -54,4 +58,31 @@ func TestMergedWritesKeepTheirOwnOutcomes(t *testing.T) {
 			t.Fatalf("%d callers won the %d keys, in %d revisions", winners, keys, len(revisions))
 		}
 	}
+}
+
+// A node's renewals are conditional on their group too, and that must not keep them apart.
+func TestWritesForAGroupAreMerged(t *testing.T) {
+	s := etcdtest.Store(t, coordinator.StartAlone(t))
+	cluster, err := placement.ReadCluster(t.Context(), s, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var revisions sync.Map
+	var merged atomic.Bool
+	localtest.Eventually(t, "two writes share a revision", func() bool {
+		var callers sync.WaitGroup
+		for i := range 100 {
+			callers.Go(func() {
+				key := strconv.Itoa(i)
+				resp, err := s.In(cluster.Group).Txn(t.Context(), []clientv3.Cmp{clientv3.Compare(clientv3.Version(key), ">", -1)}, []clientv3.Op{clientv3.OpPut(key, "")})
+				if err != nil {
+					t.Error(err)
+				} else if _, shared := revisions.LoadOrStore(resp.Header.Revision, true); shared {
+					merged.Store(true)
+				}
+			})
+		}
+		callers.Wait()
+		return merged.Load()
+	})
 }

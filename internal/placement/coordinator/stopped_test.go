@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"log/slog"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -9,21 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
-
-	"rowlock/internal/placement/record"
 )
 
 func TestAReadOfAStoppedMemberDoesNotEndTheProcess(t *testing.T) {
-	const anyPort = "127.0.0.1:0"
-	e, err := startEtcd(Config{
-		Dir: t.TempDir(), Self: record.Node{Etcd: anyPort, Peer: anyPort},
-		ListenEtcd: anyPort, ListenPeer: anyPort, Log: slog.New(slog.DiscardHandler),
-	}, "test")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stopEtcd(e)
-	<-e.Server.ReadyNotify()
+	e := voters(t, 1)[0].member.Load()
 	conn, err := grpc.NewClient(e.Clients[0].Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)

@@ -2,40 +2,33 @@
 package etcdtest
 
 import (
-	"context"
-	"log/slog"
+	"net/url"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"rowlock/internal/lab/local"
-	"rowlock/internal/placement/coordinator"
-	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
 )
 
-// Start returns the address of an empty etcd that lasts until the test ends.
+// Start returns the address of an empty etcd that lasts until the test ends. All have the same cluster ID of etcd's own.
 func Start(t testing.TB) string {
 	t.Helper()
-	ports, claim, err := local.Reserve()
+	cfg, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	cfg.Dir, cfg.ListenClientUrls, cfg.ListenPeerUrls = t.TempDir(), anyPort, anyPort
+	cfg.TickMs, cfg.ElectionMs, cfg.UnsafeNoFsync, cfg.EnableGRPCGateway = 20, 200, true, false
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	e, err := embed.StartEtcd(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
-	k := coordinator.New(coordinator.Config{
-		Dir: t.TempDir(), Self: record.Node{Etcd: ports.Etcd, Peer: ports.Peer}, ListenEtcd: ports.Etcd, ListenPeer: ports.Peer,
-		Roster: func() (record.Roster, <-chan struct{}) { return record.Roster{}, nil },
-		Log:    slog.New(slog.DiscardHandler),
-	})
-	if err := k.Found(ports.Peer); err != nil {
-		t.Fatal(err)
-	}
+	<-e.Server.ReadyNotify()
 	t.Cleanup(func() {
-		ended, end := context.WithCancel(context.Background())
-		end()
-		k.Run(ended)
-		claim.Close()
+		e.Server.HardStop()
+		go e.Close() // it waits seconds for watches to end
 	})
-	return ports.Etcd
+	return e.Clients[0].Addr().String()
 }
 
 // Store returns a store of the given members, which lasts until the test ends.

@@ -3,9 +3,11 @@ package record
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/wire"
@@ -14,15 +16,28 @@ import (
 // Lease is how long an incarnation outlives its last renewal.
 const Lease = 3 * time.Second
 
-// A Cluster is fixed when it is founded.
+// A Cluster is what never changes while one raft group of etcd lasts.
 type Cluster struct {
-	ID      string `json:"id"`
-	Shards  int    `json:"shards"`
-	Secret  []byte `json:"secret"`  // seals deadlock probes
-	Founder string `json:"founder"` // the addr of the node that would found it again, given an empty disk
-	Expect  int    `json:"expect"`  // no shard is placed before this many nodes have joined
-	Floor   uint64 `json:"floor"`   // every epoch is higher; not zero after a restore
+	ID     string   `json:"id"`               // the operator's name for it, a slash, and a random part
+	Former []string `json:"former,omitempty"` // the IDs that "rowlock recover" has replaced with this one
+	Shards int      `json:"shards"`
+	Secret []byte   `json:"secret"` // seals deadlock probes
+
+	// The coordinators start a new raft group whenever the last has lost its quorum for good.
+	Group      string `json:"group"`      // names it uniquely
+	Generation uint64 `json:"generation"` // counts them; 0 before the first
+	Expect     int    `json:"expect"`     // no shard is placed before this many nodes have joined
+	Floor      uint64 `json:"floor"`      // every epoch is higher; 0 only if nothing came before this group
 }
+
+// Name returns the part of the ID that the operator chose.
+func (c Cluster) Name() string {
+	name, _, _ := strings.Cut(c.ID, "/")
+	return name
+}
+
+// Replaces reports whether c was recovered from the cluster with the given ID.
+func (c Cluster) Replaces(id string) bool { return slices.Contains(c.Former, id) }
 
 // A Node says how to reach one node. Its Addr identifies it across restarts.
 type Node struct {
@@ -39,15 +54,11 @@ func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a,
 // A Member is one incarnation of a node. Writing it again renews its lease.
 type Member struct {
 	Node
-	ID        string          `json:"id"`
-	Capacity  float64         `json:"capacity"`
-	Volunteer bool            `json:"volunteer,omitempty"` // its operator wants it to be a coordinator
-	Votes     bool            `json:"votes,omitempty"`     // as a coordinator, by its own word
-	Draining  bool            `json:"draining,omitempty"`
-	Saved     int64           `json:"saved,omitempty"`     // the revision of the roster on its disk
-	Forgotten []string        `json:"forgotten,omitempty"` // the addrs that an operator is telling it are gone for good
-	Floor     uint64          `json:"floor,omitempty"`     // it has reason to think that epochs up to this were used and forgotten
-	Loads     map[int]float64 `json:"loads,omitempty"`     // calls a second, by shard
+	ID       string          `json:"id"`
+	Capacity float64         `json:"capacity"`
+	Draining bool            `json:"draining,omitempty"`
+	Floor    uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
+	Loads    map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
 
 	Revision int64 `json:"-"` // of its last renewal
 	Joined   int64 `json:"-"` // the revision of its first
@@ -80,28 +91,6 @@ var ErrOutOfEpochs = errors.New("it has run out of epochs, so it cannot move, an
 // OutOfEpochs reports whether the fences of the shard's next epoch, which must also be above floor, would not fit an int64.
 func (s Shard) OutOfEpochs(floor uint64) bool { return max(s.Epoch, floor) >= wire.MaxEpoch }
 
-// A Seat is what a node has of an etcd member: one that runs, one on its disk, or nothing.
-type Seat struct {
-	Addr    string   `json:"-"` // of the node that answered with it
-	ID      uint64   `json:"id,omitempty"`
-	Running bool     `json:"running,omitempty"`
-	Term    uint64   `json:"term,omitempty"` // of the last entry in its log
-	Index   uint64   `json:"index,omitempty"`
-	Voters  []uint64 `json:"voters,omitempty"`  // as far as it knows
-	Removed bool     `json:"removed,omitempty"` // the log on its disk has its own removal
-
-	Leaderless bool `json:"leaderless,omitempty"` // it runs, and knows of no leader
-	Renewing   bool `json:"renewing,omitempty"`   // it means to stop, for a new CA bundle
-
-	Uptime time.Duration `json:"uptime,omitempty"` // of the node's process, which has forgotten nothing in that time
-}
-
-// Votes reports whether the member runs, and is no longer a learner.
-func (s Seat) Votes() bool { return s.Running && slices.Contains(s.Voters, s.ID) }
-
-// Alone reports whether the member takes itself for the only voter, and so would need nobody to serve.
-func (s Seat) Alone() bool { return len(s.Voters) == 1 && s.Voters[0] == s.ID }
-
 // A Backup is all that is worth keeping of a cluster: locks do not outlive their owners.
 type Backup struct {
 	Shards int    `json:"shards"`
@@ -120,4 +109,11 @@ func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
 		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, wire.MaxEpoch)
 	}
 	return b, nil
+}
+
+// First returns the checkpoint from which a new cluster starts, with a new ID and b's contents.
+func (b Backup) First(name string, coordinators []Node) Checkpoint {
+	cluster := Cluster{ID: name + "/" + rand.Text()[:12], Shards: b.Shards, Secret: make([]byte, 32)}
+	rand.Read(cluster.Secret)
+	return Checkpoint{Cluster: cluster, Coordinators: Coordinators{Version: 1, Nodes: coordinators}, Epoch: b.Epoch, Tables: b.Tables}
 }

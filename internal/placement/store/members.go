@@ -7,22 +7,22 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc"
 )
 
 // A Member is one of etcd's own.
 type Member struct {
 	ID      uint64
-	Peer    string // host:port
+	Name    string
+	URLs    []url.URL // for raft; at least one
 	Learner bool
 }
 
 func members(list []*pb.Member) (ms []Member) {
 	for _, m := range list {
-		if u, err := url.Parse(m.PeerURLs[0]); err == nil {
-			ms = append(ms, Member{m.ID, u.Host, m.IsLearner})
+		if urls, err := types.NewURLs(m.PeerURLs); err == nil {
+			ms = append(ms, Member{m.ID, m.Name, urls, m.IsLearner})
 		}
 	}
 	return ms
@@ -45,7 +45,8 @@ func reconfigure[T any](ctx context.Context, s *Store, try func(context.Context,
 	a, err := Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (answer, error) {
 		value, err := try(ctx, pb.NewClusterClient(conn))
 		switch refusal := rpctypes.Error(err); refusal {
-		case rpctypes.ErrMemberNotFound, rpctypes.ErrMemberNotLearner, rpctypes.ErrMemberLearnerNotReady, rpctypes.ErrTooManyLearners:
+		case rpctypes.ErrMemberNotFound, rpctypes.ErrMemberNotLearner, rpctypes.ErrMemberLearnerNotReady, rpctypes.ErrTooManyLearners,
+			rpctypes.ErrPeerURLExist, rpctypes.ErrMemberExist:
 			return answer{value, refusal}, nil
 		}
 		return answer{value: value}, err
@@ -53,37 +54,26 @@ func reconfigure[T any](ctx context.Context, s *Store, try func(context.Context,
 	return a.value, errors.Join(err, a.refusal)
 }
 
-// AddLearner adds a member that does not vote, and returns its ID and the cluster's. No other call returns that ID.
-func (s *Store) AddLearner(ctx context.Context, peerURL string) (member, cluster uint64, err error) {
-	resp, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberAddResponse, error) {
-		return c.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL}, IsLearner: true})
+// AddLearner adds a member that does not vote, unless one has those URLs already.
+func (s *Store) AddLearner(ctx context.Context, urls []url.URL) error {
+	_, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberAddResponse, error) {
+		return c.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: types.URLs(urls).StringSlice(), IsLearner: true})
 	})
-	return resp.GetMember().GetID(), resp.GetHeader().GetClusterId(), err
+	if errors.Is(err, rpctypes.ErrPeerURLExist) || errors.Is(err, rpctypes.ErrMemberExist) {
+		return nil
+	}
+	return err
 }
 
-// Promote lets a learner vote, and returns nil once that would survive a power cut.
-// etcd refuses until the learner has caught up.
+// Promote lets a learner vote. etcd refuses until the learner has caught up.
 func (s *Store) Promote(ctx context.Context, id uint64) error {
 	_, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberPromoteResponse, error) {
 		return c.MemberPromote(ctx, &pb.MemberPromoteRequest{ID: id})
 	})
-	if err != nil && !errors.Is(err, rpctypes.ErrMemberNotLearner) {
-		return err
+	if errors.Is(err, rpctypes.ErrMemberNotLearner) {
+		return nil
 	}
-	// A member heeds the change once it knows it to be committed, which reaches its disk only with the next entry.
-	return s.Pad(ctx, 1)
-}
-
-// Pad adds to etcd's log so many entries that change nothing.
-func (s *Store) Pad(ctx context.Context, entries int) error {
-	var writes errgroup.Group
-	for range entries {
-		writes.Go(func() error {
-			_, err := s.Do(ctx, clientv3.OpDelete("/rowlock/nothing"))
-			return err
-		})
-	}
-	return writes.Wait()
+	return err
 }
 
 // Remove takes a member out for good. etcd never accepts its ID again.

@@ -56,7 +56,7 @@ func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.
 		value T
 		err   error
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, groupKey{}, s.group))
 	defer cancel()
 	answers, asked := make(chan answer), map[*member]time.Time{}
 	next := time.NewTimer(0)

@@ -30,6 +30,11 @@ var ErrForgotten = errors.New("etcd has compacted the changes to watch")
 
 // A Store is a set of etcd members, one of which is preferred for as long as it answers.
 type Store struct {
+	*pool
+	group string // see In
+}
+
+type pool struct {
 	creds credentials.TransportCredentials
 
 	mu        sync.Mutex
@@ -48,7 +53,7 @@ type member struct {
 
 // New returns a Store with no members.
 func New(creds credentials.TransportCredentials) *Store {
-	return &Store{creds: creds, switched: make(chan struct{})}
+	return &Store{pool: &pool{creds: creds, switched: make(chan struct{})}}
 }
 
 // SetMembers replaces the members with those at addrs.
@@ -68,6 +73,7 @@ func (s *Store) SetMembers(addrs []string) {
 			continue
 		}
 		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(s.creds), grpc.WithNoProxy(),
+			grpc.WithUnaryInterceptor(checkGroup),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)),
 			grpc.WithKeepaliveParams(keepAlive),
 			grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20), // or every reply costs a ping
@@ -135,6 +141,10 @@ func (s *Store) Watch(ctx context.Context, prefix string, after int64, changed f
 		case <-ctx.Done():
 		}
 	}()
+	etcd, err := verify(ctx, m.conn, s.group)
+	if err != nil {
+		return err
+	}
 	stream, err := pb.NewWatchClient(m.conn).Watch(ctx)
 	if err != nil {
 		return err
@@ -147,6 +157,8 @@ func (s *Store) Watch(ctx context.Context, prefix string, after int64, changed f
 		resp, err := stream.Recv()
 		if err != nil {
 			return err
+		} else if resp.GetHeader().GetClusterId() != etcd {
+			return errForeign
 		} else if resp.Canceled {
 			return ErrForgotten
 		}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"rowlock/internal/api"
+	"rowlock/internal/clock"
+	"rowlock/internal/placement/record"
+)
+
+func init() {
+	var r api.Init
+	cmd := &cobra.Command{
+		Use:   "init COORDINATOR...",
+		Short: "Found a cluster, once",
+		Long: `Found a cluster whose coordinators are the nodes at these addresses: one, three or five of them.
+They must be running, with empty data folders and the same --cluster. Other nodes join by themselves, before or afterwards.
+
+Never run it for a cluster that exists, even if its coordinators have lost their folders: fences would start again from the bottom.
+That is what "rowlock recover" and "rowlock restore" are for.`,
+		Example: "  rowlock init 10.0.0.1:7400 10.0.0.2:7400 10.0.0.3:7400",
+		Args:    namesCoordinators,
+	}
+	clusterFlags(cmd, &r.Shards, &r.Defaults.Budget, &r.Defaults.ExactLimit)
+	cmd.Flags().IntVar(&r.Expect, "expect", 0, "place no shard before this many nodes have joined (default: the coordinators)")
+	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) (err error) {
+		if err := positive(cmd, "shards", "budget", "exact-limit", "expect"); err != nil {
+			return err
+		}
+		r.Coordinators = args
+		// Nodes that were started a moment ago may not listen yet. To ask again is safe, since a cluster is founded only once.
+		var f api.Founded
+		for f, err = t.Init(ctx, args[0], r); notYet(err) && clock.Sleep(ctx, 200*time.Millisecond) == nil; {
+			f, err = t.Init(ctx, args[0], r)
+		}
+		if err != nil {
+			return err
+		}
+		return reportFounded(ctx, cmd, t, args[0], f)
+	})
+	cmd.Flags().MarkHidden("addr")
+}
+
+func init() {
+	var r api.Recover
+	cmd := &cobra.Command{
+		Use:   "recover COORDINATOR... [--stopped NODE,...]",
+		Short: "Replace a cluster whose coordinators cannot start",
+		Long: `Give the cluster a new id, and make the running nodes at these addresses its coordinators: one, three or five of them.
+Use it only when "rowlock status" says that the cluster waits for coordinators, and you cannot start nodes at their addresses, or their folders are lost.
+
+Each old coordinator that does not answer must be named with --stopped. That is your promise that it has stopped, and is not just out of reach.
+If the promise is false, two clusters may grant the same locks.
+
+Every transaction is aborted. The other nodes, and the clients, follow by themselves once they reach a node that has the new id.
+Table settings are those of the latest data folder in reach, the node's at --addr included, and epochs start well above its highest.
+To be certain that fences rise, pass the largest fence in your storage as --above-fence.`,
+		Example: "  rowlock recover --addr 10.0.0.1:7400 10.0.0.1:7400 10.0.0.4:7400 10.0.0.5:7400 --stopped n2,n3",
+		Args:    namesCoordinators,
+	}
+	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the old coordinators, by name or address, that you know to have stopped")
+	cmd.Flags().Uint64Var(&r.SkipEpochs, "skip-epochs", 10_000, "how many epochs a shard may have gone through that no folder in reach knows of")
+	cmd.Flags().Int64Var(&r.AboveFence, "above-fence", 0, "make every new fence larger than this one")
+	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
+		if r.Coordinators = args; !cmd.Flag("addr").Changed {
+			t.addr = args[0]
+		}
+		f, err := t.Recover(ctx, t.addr, r)
+		if err != nil {
+			return err
+		}
+		return reportFounded(ctx, cmd, t, args[0], f)
+	})
+}
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "move-coordinator --addr ADDR FROM TO",
+		Short: "Make another node a coordinator in the place of one",
+		Long: `Make the node at the address TO, which must have joined the cluster, a coordinator in the place of FROM, a name or an address.
+FROM may be running or dead, but a quorum must be alive. Nobody is aborted. If FROM runs, it stays an ordinary node.
+
+A new machine at a coordinator's old address needs no command.`,
+		Args: cobra.ExactArgs(2),
+	}
+	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
+		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1]})
+		if err != nil {
+			return err
+		} else if t.json {
+			return printJSON(cmd, list)
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "the coordinators are now", names(list.Nodes))
+		return err
+	})
+}
+
+func namesCoordinators(_ *cobra.Command, args []string) error { return record.CheckCoordinators(args) }
+
+// notYet reports whether err says only that some node does not answer.
+func notYet(err error) bool { return err != nil && strings.HasPrefix(err.Error(), api.NoAnswer) }
+
+// reportFounded waits until the new cluster has a quorum.
+func reportFounded(ctx context.Context, cmd *cobra.Command, t target, addr string, f api.Founded) error {
+	for problem := "no answer"; ; {
+		s, err := t.Status(ctx, addr)
+		if err == nil && s.Cluster == f.Cluster && s.Quorum {
+			break
+		} else if err == nil {
+			problem = s.Problem
+		}
+		if clock.Sleep(ctx, 100*time.Millisecond) != nil {
+			return fmt.Errorf("the cluster %s exists, but has no quorum yet: %s", f.Cluster, problem)
+		}
+	}
+	if t.json {
+		return printJSON(cmd, f)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "the cluster %s has a quorum, and its epochs are above %d\n", f.Cluster, f.Epoch)
+	return err
+}
+
+func names(nodes []record.Node) string {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"rowlock/internal/folder"
+	"rowlock/internal/placement/membership"
+	"rowlock/internal/placement/record"
+)
+
+// What is in a data folder.
+const (
+	diskFile    = "node.json"
+	restoreFile = "restore.json"
+	etcdFolder  = "etcd"
+)
+
+type savedDisk struct {
+	membership.Disk
+	TLS bool `json:"tls,omitempty"`
+}
+
+// readDisk returns what the folder holds, unless the flags contradict it.
+func readDisk(cfg Config) (membership.Disk, error) {
+	var d savedDisk
+	path := filepath.Join(cfg.Dir, diskFile)
+	_, err := folder.Read(path, &d)
+	if errors.As(err, new(*json.UnmarshalTypeError)) {
+		return d.Disk, fmt.Errorf("%s is from a release that chose its own coordinators: take a backup with that release, and restore it into empty folders", cfg.Dir)
+	} else if err != nil && cfg.founds() {
+		return d.Disk, err // taken for empty, it would found a cluster
+	} else if err != nil {
+		cfg.Log.Warn("the data folder cannot be read, and counts as empty", "why", err)
+		return membership.Disk{}, nil
+	}
+	listed := d.Coordinators.All()
+	switch self := cfg.self(); {
+	case d.Cluster.ID == "":
+	case d.Cluster.Name() != cfg.Cluster:
+		return d.Disk, fmt.Errorf("%s is the data folder of another cluster (%s, and this node is for %q)", cfg.Dir, d.Cluster.ID, cfg.Cluster)
+	case (len(listed) == 0) != (len(cfg.Etcd) > 0):
+		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s an external etcd, and that changes only by a backup and a restore", cfg.Dir, with(len(listed) == 0))
+	case len(cfg.Etcd) == 0 && d.TLS != (cfg.Certs != ""):
+		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s TLS, and that changes only by a backup and a restore", cfg.Dir, with(d.TLS))
+	case cfg.Single && !d.Coordinators.Has(self.Addr):
+		return d.Disk, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
+	default:
+		for _, n := range listed {
+			if n.Addr == self.Addr && (n.Etcd != self.Etcd || n.Peer != self.Peer) {
+				return d.Disk, fmt.Errorf("the coordinator at %s has etcd's ports at %s and %s, and they change only by a move", n.Addr, n.Etcd, n.Peer)
+			}
+		}
+	}
+	return d.Disk, nil
+}
+
+func with(has bool) string { return map[bool]string{true: "with", false: "without"}[has] }
+
+// save writes the folder, and acts on what has changed in it. The keeper makes one call at a time.
+func (n *node) save(d membership.Disk) error {
+	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != ""}); err != nil {
+		return err
+	}
+	n.point(d)
+	if old := n.id(); old != "" && old != d.Cluster.ID {
+		n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", old, "new", d.Cluster.ID)
+		n.restart(errRecovered)
+	}
+	// A backup founds one cluster: a second would use its epochs again.
+	if err := os.Remove(filepath.Join(n.cfg.Dir, restoreFile)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// point tells the store where etcd is.
+func (n *node) point(d membership.Disk) {
+	endpoints := n.cfg.Etcd
+	for _, coordinator := range d.Coordinators.All() {
+		endpoints = append(endpoints, coordinator.Etcd)
+	}
+	n.store.SetMembers(endpoints)
+}
+
+// Restore prepares an unused data folder, so that a cluster that is founded with its node as a coordinator starts from b.
+func Restore(dir string, b record.Backup) error {
+	release, err := folder.Claim(dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if _, err := os.Stat(filepath.Join(dir, diskFile)); err == nil {
+		return fmt.Errorf("%s already belongs to a cluster: restore into an empty folder", dir)
+	}
+	return folder.Write(filepath.Join(dir, restoreFile), b)
+}
+
+// readBackup returns what Restore left, or nil.
+func readBackup(dir string) (b *record.Backup, err error) {
+	_, err = folder.Read(filepath.Join(dir, restoreFile), &b)
+	return b, err
+}

@@ -1,0 +1,263 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/local/localtest"
+)
+
+// A process is a node that a test starts as an operator would, with its own flags.
+type process struct {
+	cluster
+	addr, dir, log string
+	ended          chan struct{}
+	cmd            *exec.Cmd
+}
+
+func (c cluster) newProcess() *process {
+	ports, claim, err := local.Reserve()
+	c.must(err)
+	c.Cleanup(func() { claim.Close() })
+	return c.processAt(ports.Addr)
+}
+
+func (c cluster) processAt(addr string) *process {
+	p := &process{cluster: c, addr: addr, dir: filepath.Join(c.TempDir(), "data"), log: filepath.Join(c.TempDir(), "log")}
+	c.Cleanup(func() {
+		if p.kill(); c.Failed() {
+			log, _ := os.ReadFile(p.log)
+			c.Logf("%s:\n%s", p.addr, log)
+		}
+	})
+	return p
+}
+
+func (p *process) run(flags ...string) *process {
+	log, err := os.Create(p.log)
+	p.must(err)
+	defer log.Close()
+	cmd, ended := exec.Command(localtest.Binary(p), append([]string{"node", "--dir", p.dir, "--listen", p.addr}, flags...)...), make(chan struct{})
+	cmd.Stderr, p.cmd, p.ended = log, cmd, ended
+	p.must(cmd.Start())
+	go func() {
+		cmd.Wait()
+		close(ended)
+	}()
+	return p
+}
+
+func (p *process) kill() {
+	if p.cmd != nil {
+		p.cmd.Process.Kill()
+		<-p.ended
+	}
+}
+
+// await returns the node's status once it satisfies ok. The node may not end meanwhile.
+func (p *process) await(what string, ok func(api.Status) bool) (s api.Status) {
+	p.Helper()
+	p.eventually(what, func() bool {
+		select {
+		case <-p.ended:
+			p.Fatalf("the node at %s has ended", p.addr)
+		default:
+		}
+		var err error
+		s, err = p.admin.Status(p.Context(), p.addr)
+		return err == nil && ok(s)
+	})
+	return s
+}
+
+func (p *process) awaitReady(nodes int) api.Status {
+	p.Helper()
+	return p.await("the cluster is ready", func(s api.Status) bool { return s.Ready && len(s.Nodes) == nodes })
+}
+
+// awaitComplaint waits until both the status and the log have text, which takes some seconds. Meanwhile the node may join nothing.
+func (p *process) awaitComplaint(text string) {
+	p.Helper()
+	p.await("the node says: "+text, func(s api.Status) bool {
+		if s.Quorum {
+			p.Fatalf("the node at %s serves: %+v", p.addr, s)
+		}
+		log, _ := os.ReadFile(p.log)
+		return strings.Contains(s.Problem, text) && strings.Contains(string(log), text)
+	})
+}
+
+// byHand founds a cluster of three as the documents say. The first node has no seeds, as a founder used to have none.
+func byHand(t *testing.T) (c cluster, ps []*process, join []string) {
+	c = cluster{TB: t}
+	ps = []*process{c.newProcess(), c.newProcess(), c.newProcess()}
+	join = []string{"--cluster", "ledger", "--join", ps[0].addr + "," + ps[1].addr + "," + ps[2].addr}
+	ps[0].run("--cluster", "ledger")
+	ps[1].run(join...)
+	ps[2].run(join...)
+	c.command("init", ps[0].addr, ps[1].addr, ps[2].addr, "--shards", "3")
+	ps[0].awaitReady(3)
+	return c, ps, join
+}
+
+func (c cluster) fenceAt(addr string) int64 {
+	c.Helper()
+	txn, fence := c.hold(c.dialSeeds(addr), 0)
+	c.must(txn.Release(c.Context()))
+	return fence
+}
+
+func TestAnEmptiedCoordinatorThatStartsFirstFoundsNoSecondCluster(t *testing.T) {
+	for name, newNodes := range map[string]int{"alone": 0, "beside two new nodes": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, ps, join := byHand(t)
+			id, fence := ps[0].awaitReady(3).Cluster, c.fenceAt(ps[0].addr)
+			for _, p := range ps {
+				p.kill()
+			}
+			c.must(os.RemoveAll(ps[0].dir))
+			ps[0].run("--cluster", "ledger")
+			var others []*process
+			for range newNodes {
+				others = append(others, c.newProcess().run("--cluster", "ledger", "--join", ps[0].addr))
+			}
+			time.Sleep(3 * time.Second) // longer than a founder used to listen
+			for _, p := range append(others, ps[0]) {
+				p.awaitComplaint("no node in reach belongs to the cluster")
+			}
+
+			ps[1].run(join...)
+			ps[2].run(join...)
+			for _, p := range append(others, ps...) {
+				if got := p.awaitReady(3 + newNodes).Cluster; got != id {
+					t.Fatalf("cluster %s became %s", id, got)
+				}
+			}
+			if next := c.fenceAt(ps[0].addr); next <= fence {
+				t.Errorf("the fence went from %#x to %#x", fence, next)
+			}
+		})
+	}
+}
+
+// A coordinator's address, and so its etcd's, is taken by a node of another cluster.
+func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
+	t.Parallel()
+	c, ps, join := byHand(t)
+	before := ps[1].awaitReady(3)
+	client := c.dialSeeds(ps[1].addr)
+	var held []*rowlock.Txn
+	for _, n := range before.Nodes {
+		if n.Addr != ps[0].addr {
+			txn, _ := c.hold(client, rowlock.Table(3+n.Shards[0]))
+			held = append(held, txn)
+		}
+	}
+	for _, flags := range [][]string{{"--single"}, {"--cluster", "other"}} {
+		ps[0].kill()
+		c.must(os.RemoveAll(ps[0].dir))
+		if ps[0].run(flags...); len(flags) > 1 {
+			c.command("init", ps[0].addr)
+		}
+		stranger := ps[0].awaitReady(1)
+		// Nodes turn to another member of etcd only now and then, so this goes on for a while.
+		for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
+			_, err := c.admin.SetTable(t.Context(), ps[1].addr, api.TableChange{Table: "7", Budget: new(time.Now().Nanosecond() + 1)})
+			c.must(err)
+		}
+		if tables, err := c.admin.Tables(t.Context(), ps[0].addr); err != nil || tables["7"].Budget != 0 || ps[0].awaitReady(1).Cluster != stranger.Cluster {
+			t.Errorf("the stranger has the tables %v (%v)", tables, err)
+		}
+		ps[1].await("the stranger counts as silent", func(s api.Status) bool { return len(s.Unanswered) == 1 && s.Serving == 3 })
+		c.fenceAt(ps[1].addr)
+	}
+	ps[0].kill()
+	c.must(os.RemoveAll(ps[0].dir))
+	ps[0].run(join...).awaitReady(3)
+	for _, txn := range held {
+		c.must(txn.Validate(t.Context()))
+	}
+}
+
+func TestANodeWithAWrongSeedJoinsNoStranger(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	p := c.newProcess().run("--cluster", "ledger", "--join", c.addr(0))
+	p.awaitComplaint("belongs to another cluster")
+	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(0)+" n1 "+p.addr, `is for the cluster "ledger"`)
+	if s := c.status(); len(s.Nodes) != 3 {
+		t.Errorf("the stranger's status is %+v", s)
+	}
+}
+
+// The name is the same, as when somebody has founded the cluster again.
+func TestAFolderStaysWithItsOwnCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	first, second, p := c.newProcess().run("--cluster", "ledger"), c.newProcess().run("--cluster", "ledger"), c.newProcess()
+	c.command("init", first.addr)
+	c.command("init", second.addr)
+	id := p.run("--cluster", "ledger", "--join", first.addr).awaitReady(2).Cluster
+	first.kill()
+	p.kill()
+	p.run("--cluster", "ledger", "--join", second.addr).awaitComplaint("belongs to another cluster")
+	second.awaitReady(1)
+
+	meant := api.Client{Cluster: func() string { return id }}
+	_, err := meant.KillHere(t.Context(), second.addr, api.Kill{})
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Status != http.StatusConflict {
+		t.Errorf("a call that was meant for another cluster got %v", err)
+	}
+}
+
+func TestAClientFollowsNoStranger(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	own, other := c.newProcess().run("--cluster", "ledger"), c.newProcess().run("--single")
+	c.command("init", own.addr)
+	own.awaitReady(1)
+	other.awaitReady(1)
+	if _, err := rowlock.Dial(t.Context(), []string{other.addr}, rowlock.WithCluster("ledger")); !errors.Is(err, rowlock.ErrUnavailable) {
+		t.Errorf("dialling a stranger got %v", err)
+	}
+	client, err := rowlock.Dial(t.Context(), []string{other.addr, own.addr}, rowlock.WithCluster("ledger"))
+	c.must(err)
+	defer client.Close()
+	held, _ := c.hold(client, 0)
+	c.fenceAt(other.addr) // the key is free there
+
+	// Another cluster of the same name takes the address, with higher epochs.
+	own.kill()
+	c.must(os.RemoveAll(own.dir))
+	own.run("--cluster", "ledger")
+	c.command("init", own.addr)
+	own.kill()
+	own.run("--cluster", "ledger").awaitReady(1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := client.Begin().Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(2)); err == nil || held.Err() == nil {
+		t.Errorf("a lock got %v, and the old holder has the error %v", err, held.Err())
+	}
+}
+
+func TestASingleNodeTakesOneCommandAndKeepsItsFences(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	p := c.newProcess().run("--single")
+	id, fence := p.awaitReady(1).Cluster, c.fenceAt(p.addr)
+	p.kill()
+	if got, next := p.run("--single").awaitReady(1).Cluster, c.fenceAt(p.addr); got != id || next <= fence {
+		t.Errorf("cluster %s with fence %#x became %s with %#x", id, fence, got, next)
+	}
+}

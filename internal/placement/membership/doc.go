@@ -1,0 +1,51 @@
+// Package membership decides when a coordinator rejoins etcd, when the coordinators start it afresh, and when they wait.
+// It does no I/O: a coordinator's State and the others' go into Decide, and one action comes out.
+//
+// Raft assumes that a member never forgets, and a process cannot tell whether its disk is the one that it left. So a
+// member of etcd lasts no longer than its process, and never starts from what an earlier process wrote. A data folder
+// holds only a record.Checkpoint: the cluster's ID, its coordinators, its table settings and its highest epoch.
+//
+//	       a leader answers               it has caught up
+//	  +----------------------> Joining --------------------+
+//	  |                                                    v
+//	Idle -----> Accepted -----> Founding --------------> Voting
+//	  ^  a plan          all of its       the checkpoint
+//	  |  names it        parties have     is in etcd
+//	  |                  accepted
+//	  +--- from any phase, at any time, as a new attempt: Stop, or a crash
+//
+// # Rules
+//
+//  1. A coordinator without a member rejoins the live raft group as a learner, once it has removed the dead members at
+//     its own address. It saves the quorum's checkpoint before it votes.
+//  2. A new group starts from a plan. The plan's parties are idle coordinators: all of them, or four of five, and during
+//     a move both of its nodes too. A majority of the coordinators must be parties whose disks have ever caught up.
+//  3. A party accepts a plan only in the attempt that the plan names, and while it is still idle. It first saves the plan's
+//     checkpoint and generation. Nobody starts a member before every party has accepted.
+//  4. The plan has the latest checkpoint that any party has, and a generation above all that they have accepted. Its epochs
+//     begin record.EpochMargin above the highest that they have, and it places no shard for the length of a lease.
+//  5. A change counts as saved once a majority of the coordinators have it on disk while they vote. A table's setting is
+//     acknowledged only then, and an owner opens no epoch that is more than record.EpochMargin above a saved one.
+//  6. The newcomer of a move neither joins nor finishes the move until a majority of the old list have saved the new one.
+//     The move is not finished while the group has a single voter, unless the cluster has a single coordinator.
+//
+// # There is one group at a time
+//
+// A party was idle when it reported, and by rule 3 it was still idle in the same attempt when it accepted. So at the instant
+// at which the plan was made, no party had a member. With three coordinators, or one, or during a move, that leaves
+// no member at all. With five it leaves at most one, and one is no quorum: a group starts with at least four voters, outside
+// a move only dead members are removed, and a dead one of two cannot be removed, since that needs its vote. A group without a
+// quorum can add nobody, and dead members never return. So every earlier group had ended by then, and rule 4's wait outlasts
+// the leases that it renewed. Two plans share a party, which accepts one plan in an attempt, so one of them was made later.
+//
+// None of that reads a disk, except for the list of coordinators. Until a coordinator is moved, it holds however many disks are
+// old or empty. After a move, the parties of a plan by the old list include two of rule 6's majority, so with one bad disk
+// one of them knows better. It assumes that one process at a time has an address.
+//
+// # Nothing that was saved is lost
+//
+// A majority had it on disk while they voted, so before they became idle. The parties are one more than a majority, so two of
+// them had it, and with one bad disk one still does. Generations rise for the same reason, so the latest checkpoint has all
+// that was saved, and by rule 5 the new group's epochs are above all that were opened. An empty disk is known to be bad, so two of
+// three, or three of five, make the coordinators wait. A single coordinator has no other disk to correct its own.
+package membership

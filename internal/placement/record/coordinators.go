@@ -1,0 +1,77 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Coordinators are the nodes that run etcd. An operator names them, and only an operator changes them.
+// With an external etcd there are none.
+type Coordinators struct {
+	Version int    `json:"version"` // rises with every change
+	Nodes   []Node `json:"nodes,omitempty"`
+	Move    Move   `json:"move,omitzero"`
+}
+
+// A Move is the replacement of one coordinator by a node at another address, while it is under way.
+// To is already one of the Nodes. From is not, but may still have a member of etcd.
+type Move struct {
+	From Node `json:"from"`
+	To   Node `json:"to"`
+}
+
+// CheckCoordinators says what is wrong with the addresses that an operator has named, if anything.
+func CheckCoordinators(addrs []string) error {
+	if n := len(addrs); n != 1 && n != 3 && n != 5 {
+		return fmt.Errorf("a cluster has one, three or five coordinators, not %d", n)
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(addrs)))) < len(addrs) {
+		return errors.New("a coordinator is named twice")
+	}
+	return nil
+}
+
+// Among reports whether one of nodes is at addr.
+func Among(nodes []Node, addr string) bool {
+	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Addr == addr })
+}
+
+// Has reports whether the node at addr should be a coordinator.
+func (c Coordinators) Has(addr string) bool { return Among(c.Nodes, addr) }
+
+// Moving reports whether a move is under way.
+func (c Coordinators) Moving() bool { return c.Move != Move{} }
+
+// All lists every node that may have a member of etcd.
+func (c Coordinators) All() []Node {
+	if c.Moving() {
+		return append(slices.Clone(c.Nodes), c.Move.From)
+	}
+	return c.Nodes
+}
+
+// Majority is how many coordinators make a quorum.
+func (c Coordinators) Majority() int { return len(c.Nodes)/2 + 1 }
+
+// Begin returns the list in which to takes the place of the coordinator with the given name or address.
+func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
+	i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == from || n.Addr == from })
+	switch {
+	case c.Moving():
+		return c, fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder",
+			c.Move.To.Name, c.Move.From.Name, c.Move.To.Addr)
+	case i < 0:
+		return c, fmt.Errorf("%s is not a coordinator", from)
+	case c.Has(to.Addr):
+		return c, fmt.Errorf("%s is a coordinator already", to.Name)
+	}
+	next := Coordinators{Version: c.Version + 1, Nodes: slices.Clone(c.Nodes), Move: Move{From: c.Nodes[i], To: to}}
+	next.Nodes[i] = to
+	return next, nil
+}
+
+// Finish returns the list as it is once the move is over.
+func (c Coordinators) Finish() Coordinators {
+	return Coordinators{Version: c.Version + 1, Nodes: c.Nodes}
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+)
+
+// GroupKey names the raft group that an etcd serves. It is written once, with the cluster's record.
+//
+// etcd's own cluster ID would not do: an external etcd that is emptied and started again has the same one.
+const GroupKey = "/rowlock/group"
+
+var errForeign = errors.New("the etcd that answers does not hold this cluster")
+
+// In returns a Store with the same members, for which an etcd that serves any other group counts as silent.
+// Such an etcd is not written to, and its answers are not believed.
+func (s *Store) In(group string) *Store { return &Store{pool: s.pool, group: group} }
+
+// groupKey is how Race tells checkGroup which group a call is for.
+type groupKey struct{}
+
+// checkGroup makes a transaction conditional on its group. Any other call must be answered by an etcd that has just passed that test.
+func checkGroup(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	group, _ := ctx.Value(groupKey{}).(string)
+	if group == "" {
+		return invoke(ctx, method, request, reply, conn, opts...)
+	}
+	txn, ok := request.(*pb.TxnRequest)
+	if !ok {
+		etcd, err := verify(ctx, conn, group)
+		if err == nil {
+			err = invoke(ctx, method, request, reply, conn, opts...)
+		}
+		if err == nil && reply.(interface{ GetHeader() *pb.ResponseHeader }).GetHeader().GetClusterId() != etcd {
+			return errForeign
+		}
+		return err
+	}
+	// A Failure branch runs in a foreign etcd too, so it must only read. All of this package's callers' do.
+	guarded := &pb.TxnRequest{
+		Compare: append(slices.Clip(txn.Compare), &pb.Compare{Key: []byte(GroupKey), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(group)}}),
+		Success: txn.Success,
+		Failure: append(slices.Clip(txn.Failure), readGroup(onlySerializable(txn))),
+	}
+	resp := reply.(*pb.TxnResponse)
+	if err := invoke(ctx, method, guarded, resp, conn, opts...); err != nil || resp.Succeeded {
+		return err
+	}
+	last := len(resp.Responses) - 1
+	if kvs := resp.Responses[last].GetResponseRange().GetKvs(); len(kvs) == 0 || string(kvs[0].Value) != group {
+		return errForeign
+	}
+	resp.Responses = resp.Responses[:last]
+	return nil
+}
+
+func readGroup(serializable bool) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(GroupKey), Serializable: serializable}}}
+}
+
+// onlySerializable reports whether a member would answer txn by itself, without a quorum.
+func onlySerializable(txn *pb.TxnRequest) bool {
+	needsQuorum := func(op *pb.RequestOp) bool { return !op.GetRequestRange().GetSerializable() }
+	return !slices.ContainsFunc(txn.Success, needsQuorum) && !slices.ContainsFunc(txn.Failure, needsQuorum)
+}
+
+// verify returns etcd's own ID for the cluster at the other end of conn, provided that it serves group.
+func verify(ctx context.Context, conn *grpc.ClientConn, group string) (uint64, error) {
+	resp, err := pb.NewKVClient(conn).Txn(context.WithValue(ctx, groupKey{}, group), &pb.TxnRequest{Success: []*pb.RequestOp{readGroup(true)}})
+	return resp.GetHeader().GetClusterId(), err
+}
