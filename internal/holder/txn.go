@@ -193,6 +193,9 @@ func (t *Txn) Trusted(now clock.Time) bool {
 	})
 }
 
+// Cause returns why t has ended, or nil. It too changes nothing, and so Env.Ended may call it.
+func (t *Txn) Cause() error { return t.err }
+
 // ended returns why t can make no more calls.
 func (h *Holder) ended(t *Txn) error {
 	for i := 0; t.keptLocks() && i < len(t.stakes); i++ {

@@ -173,7 +173,7 @@ func (r *run) nodeHosts() (hosts world.Hosts) {
 // Ended is for world.Observer.
 func (r *run) Ended(ended *holder.Txn) {
 	t := ended.Data.(*txn)
-	t.cause, t.endedAt = t.client.Holder.Err(ended, t.client.Clock()), r.Now // of an ended one, Err only reads
+	t.cause, t.endedAt = ended.Cause(), r.Now
 	r.Logf("%s ends: %v", t, t.cause)
 	switch {
 	case errors.Is(t.cause, deadlock.Err):
