@@ -22,7 +22,7 @@ count of how often it could have been broken, so that "held" and "not tested" lo
 | a dead client loses its locks (filed with "after a release") | a call that still waited [2 s after its holder fell silent](#stuck-behind-the-dead), with nothing else in its way |
 | a real victim | no cycle of possible holds through it during its wait. The cycle that its error names is not read |
 | one victim | a second, on a ring with no other possible edge |
-| a lost lock is reported | nil from `Err`, or a grant, after an abort; nil from the `Release` of one that had lost a lock and was no victim |
+| a lost lock is reported | nil from `Err`, or a grant, after an abort; nil from the `Release` of one that had lost a lock; [doubt](missing-a-lost-lock.md) a whole lease after the loss |
 | fences rise | a call made after a conflicting grant was seen gets no higher fence |
 
 Each row has histories in `testdata/` that break it, beside near twins that must pass.
@@ -76,7 +76,7 @@ A cycle counts only while every member's `Err` is nil, so a call that waited 9 s
 But the lease must free a waiter that is on no cycle too, so the checker judges the wait instead. A call that has waited 2 s for a lock of a silent client is a violation if:
 
 - **The lease has ended.** The client's file has ended, or has no ticks while a fault of its own is in force. Time under a node's fault does not count, since it may hold back a renewal or a move,
-  and such faults add 1.5 s once. A large holder's waiters get a second more. A longer lease is read from the header.
+  and such faults add 1.5 s once. A large holder's waiters get a second more. Each client's lease is read from its file.
 - **Nothing else is in the way** of the call, or of any waiting call that it may be queued behind.
 - **The owner is there.** Each of those calls' clients has since been granted later calls in that table, in three separate ticks.
 

@@ -22,6 +22,7 @@ A *scene* is a script with one right outcome, played again and again among the r
 | a victim, or a killed transaction, has up to a second to undo (it gets 0.82 s) | 15 | scenes grace and kill |
 | nothing blocks after `Release`, even one that timed out or raced a call | 16 | blocked for a reason; scene release; nothing is left at the end |
 | idling, a break under a second, a pause within a long lease, a drain or SIGTERM abort nobody; nor does another shard's loss | 17, 18 | no abort without a cause; unavailable for a reason; scene lease |
+| `Release` never returns nil after a loss, and doubt ends with the lease ([added later](missing-a-lost-lock.md)) | 17, 18 | release tells of a loss; doubt ends with the lease |
 | a lost shard aborts its holders for good, and comes back | 18 | abort is final; failover in 6 s; the cluster recovers; no node dies unasked |
 | fences rise, for each key of a sharded table and across a restore too | 20 | fences rise |
 | all of it holds through partitions, power loss and stepped wall clocks | 18, 21 | the same record, made on separate machines |
@@ -49,22 +50,22 @@ A *scene* is a script with one right outcome, played again and again among the r
     go run ./internal/lab/audit --lies                                                                # the checks can fail
     go test -tags audit ./internal/lab/audit                                                          # the contract's names and commands, from another module
 
-Five nodes under `rowlock up` have 16 shards and a budget of 8. Four client processes, one with a 5 s lease, record every call and answer. They run about 2,000 random transactions a second
+Five nodes under `rowlock up` have 16 shards and a budget of 8. Five client processes record every call and answer. Two have the default lease, one has 5 s, and the seed draws a longer and a shorter one, and whether there is TLS. They run about 2,000 random transactions a second
 on 104 tables of 64 keys (whole, gap-keeping and sharded), with every kind of call, concurrent calls, savepoints and timeouts. The seed fixes the choices, not the timing.
 
-**The 18 faults:** a node is drained, terminated, killed, paused, or killed with its disk emptied or rolled back a second; all are killed; a client is paused or killed; its
-connections are cut, deaf or mute, for 0.9 s or for 1 to 4 s; the long lease is paused for 3 s; a transaction fills a node's lock memory; and several at once.
+**The 19 faults:** a node is drained, terminated, killed, paused, or killed with its disk emptied or rolled back a second; all are killed; a client is paused or killed; its
+connections are cut, deaf or mute, for 0.9 s (less under a short lease) or for 1 to 4 s; a client with a longer lease is silenced past it; the long lease is paused for 3 s; a transaction fills a node's lock memory; and several at once.
 With `--restore`, every node and disk is also lost, and a backup from before the first fault is restored at once.
 
 **Excuses** are counted, and `go test ./internal/lab/audit` has records on both sides of the subtler ones. A fault excuses only a scene that was slow or lost a member, and errors on its own client or shards. A long lease excuses up to 3.5 s of a cycle that it is on.
 Several faults at once excuse a cycle of any length, and so does a stall of the check's own processes. Nothing excuses exclusion, fences, the bound or a needless block.
 
-**Lies.** `--lies` puts 17, one at a time, between the client and the record: shared for exclusive, an extra key, a late release, and so on. There is none for "the cluster recovers", the hog's own figures, what is left at the end, or the scenes marked †.
+**Lies.** `--lies` puts 19, one at a time, between the client and the record: shared for exclusive, an extra key, a late release, and so on. There is none for "the cluster recovers", the hog's own figures, what is left at the end, or the scenes marked †.
 
 **On separate machines,** start nodes with `--shards 16 --budget 8`, and then:
 
     audit --clock 0.0.0.0:7124                                   # on a machine that stays up
-    sleep 270 | audit --client 1 --addr A:7400,B:7400 --clock C:7124 --binary ./rowlock --dir DIR --seed 5 --crowds   # 1 to 4, a machine each
+    sleep 270 | audit --client 1 --addr A:7400,B:7400 --clock C:7124 --binary ./rowlock --dir DIR --seed 5 --crowds   # 1 to 4, a machine each; one with --lease 5s
     audit --dir DIR                                              # with all the records, and the faults in record-faults.jsonl
 
 Each client reads the common clock every 20 ms, which places its events within 1 ms at the median and 2 ms at worst. Calls are widened by that and holds narrowed, so the shortest holds prove nothing.

@@ -71,6 +71,8 @@ Each is a few substituted lines in `internal/lab/sim/testdata/planted`, compiled
 | a planned move that aborts | nothing fails without a fault | 103 of 500 |
 | a silent client that is never reaped | every call ends once the faults stop | 42 of 500 |
 
+Four more were added, and the seeds changed, when it had [missed a lost lock](missing-a-lost-lock.md).
+
 The first try at "no confirmation" removed only the owners' checks, and 500 seeds caught nothing: the clients check too, as the confirmation passes.
 
 ## The last run

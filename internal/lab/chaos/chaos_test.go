@@ -59,10 +59,10 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 	}
 }
 
-// This seed gives a client a lease of 1.7 s, and its last fault pauses that client for 2.4 s. Up to 3df8beb, Release then returned nil.
+// This seed has TLS, gives a client a lease of 1.9 s, and partitions that client for 3.6 s. Up to 3df8beb, Release then returned nil.
 func TestALostLockIsToldUnderEveryLease(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 68, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
 		Nodes: 3, Clients: 3, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second, Varied: true})
 	if err != nil {
 		t.Fatal(err)
