@@ -55,7 +55,8 @@ The bug is planted as `a-longer-lease-hides-a-loss`, and its parts as `release-i
 | the audit, three `past-lease` faults | 3 runs of 3 by `Release`, two of them by doubt too | 4 runs of 25 to 31 faults, with the public API: none |
 
 All three also caught it when built with the client's code of `3df8beb` itself. Of the two runs of `chaos` that missed it, one had a seed that caught it in four other runs: a client that wakes from a pause may hear
-from its owner before its first `Release`. The test therefore uses a seed with a partition.
+from its owner before its first `Release`. A seed with a partition caught it twice in two runs, but made a bad test: with the fix, its holders may all let go before a rival is granted, and it failed once for want of evidence.
+So the test with the pause stays, and `TestALockLostUnderALongerLeaseIsReportedAndTheHistoryShowsIt` stages the case for the recorder and the checker, with nothing left to chance.
 
 ## Wrong guesses
 

@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -59,10 +60,10 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 	}
 }
 
-// This seed has TLS, gives a client a lease of 1.9 s, and partitions that client for 3.6 s. Up to 3df8beb, Release then returned nil.
-func TestALostLockIsToldUnderEveryLease(t *testing.T) {
+// This seed gives its clients leases of 0.5, 1.5 and 1.7 s, and pauses the last for 2.4 s.
+func TestPromisesHoldWithOptionsDrawnAtRandom(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 68, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
 		Nodes: 3, Clients: 3, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second, Varied: true})
 	if err != nil {
 		t.Fatal(err)
@@ -183,4 +184,58 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The holder is cut off until a rival has its key, and releases before it can have heard of that. Up to 3df8beb it was told nil.
+func TestALockLostUnderALongerLeaseIsReportedAndTheHistoryShowsIt(t *testing.T) {
+	t.Parallel()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, dir := localtest.Start(t, local.Config{Shards: 1}), t.TempDir()
+	out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), settings(10_000), history.ThisMachine())
+	must(err)
+	var recorders []*history.Recorder
+	lock := func(options ...rowlock.Option) workload.Txn {
+		client, err := dial(ctx, cluster.Seeds(), 0, options...)
+		must(err)
+		recorders = append(recorders, history.NewRecorder(client, out))
+		txn := recorders[len(recorders)-1].Begin(workload.Options{})
+		_, err = txn.Lock(ctx, 0, keyspace.Exclusive, []keyspace.Key{keyspace.Int(1)})
+		must(err)
+		return txn
+	}
+
+	var cut atomic.Bool
+	holder := lock(rowlock.WithLease(2*time.Second), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return cuttable{conn, &cut}, err
+	}))
+	cut.Store(true)
+	rival := lock()
+	time.AfterFunc(100*ms, func() { cut.Store(false) })
+	_ = holder.Release(ctx) // the checker is to judge it
+	must(errors.Join(rival.Release(ctx), recorders[0].Close(), recorders[1].Close(), out.Close()))
+
+	merge, err := history.Open(dir)
+	must(err)
+	if report, err := check.Run(ctx, merge, check.Config{}); err != nil || !report.Held() || report.Verdicts[check.LossReported].Evidence == 0 {
+		t.Fatal(report, err)
+	}
+}
+
+type cuttable struct {
+	net.Conn
+	cut *atomic.Bool
+}
+
+func (c cuttable) Write(b []byte) (int, error) {
+	if c.cut.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
 }
