@@ -19,6 +19,7 @@ type codec struct {
 	now     clock.Time
 	offset  offset
 	host    int32
+	lease   time.Duration
 	clients []TxnID // the last transaction named, for each client
 }
 
@@ -44,7 +45,9 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 		b = appendInts(b, int64(c.offset.at), int64(c.offset.least), int64(c.offset.most), c.offset.driftPPM)
 	}
 	if e.Kind >= Stall && e.Host != 0 {
-		b = appendInts(b, int64(e.Host))
+		if b = appendInts(b, int64(e.Host)); e.Lease != 0 {
+			b = appendInts(b, int64(e.Lease))
+		}
 	}
 	return b
 }
@@ -188,6 +191,12 @@ func (c *codec) decode(b []byte, e *Event) error {
 		if e.Host = int32(r.int()); e.Kind == Tick {
 			c.host = e.Host
 		}
+		if len(r.b) > 0 {
+			c.lease = time.Duration(r.int())
+		}
+	}
+	if e.Kind == Tick {
+		e.Lease = c.lease
 	}
 	if r.bad || len(r.b) > 0 {
 		return errMalformed

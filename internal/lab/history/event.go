@@ -86,6 +86,7 @@ type Event struct {
 	Entries int
 	Waited  time.Duration
 	Ago     time.Duration
+	Lease   time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
 	Note    string
 }
 

@@ -13,17 +13,18 @@ import (
 // A profile is what a seed has chosen to try. Each leaves out some of what it could do, since one thing
 // often hides another: timeouts open cycles, and crashes clear away what has leaked.
 type profile struct {
-	cluster    world.Config
-	tables     []table
-	clients    int
-	perClient  int // transactions at once
-	length     time.Duration
-	think      time.Duration
-	operations []operation // with repeats, to draw from
-	faults     int
-	ambushes   int
+	cluster        world.Config
+	tables         []table
+	clients        int
+	perClient      int // transactions at once
+	length         time.Duration
+	think          time.Duration
+	operations     []operation // with repeats, to draw from
+	faults         int
+	ambushes       int
+	commitAmbushes int
 
-	overlap, timeouts, longLeases, kills, moves bool
+	overlap, timeouts, anyLease, kills, moves bool
 }
 
 type table struct {
@@ -48,11 +49,14 @@ func newProfile(random *rand.Rand) profile {
 		think:  oneOf(random, 3*ms, 30*ms, 150*ms),
 		faults: oneOf(random, 0, 1, 1, 2, 4, 8),
 
-		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, longLeases: random.IntN(4) == 0,
+		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, anyLease: random.IntN(2) == 0,
 		kills: random.IntN(5) == 0, moves: random.IntN(2) == 0,
 	}
 	if random.IntN(3) == 0 {
 		p.ambushes = 1 + random.IntN(4)
+	}
+	if p.anyLease && p.faults > 0 {
+		p.commitAmbushes = random.IntN(3)
 	}
 	if random.IntN(25) == 0 {
 		p.perClient = 6 // enough for a waiter to have many blockers

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/sim/world"
+	"rowlock/internal/wire"
 )
 
 type operation string
@@ -81,18 +83,14 @@ func (c *call) String() string {
 }
 
 func (r *run) addClient() {
-	lease := holder.DefaultLease
-	if r.longLeases && r.OneIn(2) {
-		lease = r.Between(2*time.Second, 6*time.Second)
-	}
-	c := r.AddClient(lease)
+	c := r.AddClient(r.drawLease())
 	r.workers = append(r.workers, r.perClient)
 	for range r.perClient {
 		c.After(0, func() { r.begin(c, nil) })
 	}
 }
 
-// begin starts a worker's next transaction, which like Run takes over the age and the keys of a victim.
+// begin starts a worker's next transaction, which like Run takes over the age and the keys of one that was aborted.
 func (r *run) begin(c *world.Client, last *txn) {
 	switch {
 	case r.Now > r.length:
@@ -105,9 +103,10 @@ func (r *run) begin(c *world.Client, last *txn) {
 	r.lastSeq++
 	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, stepsLeft: 1 + r.Rand.IntN(8), asks: map[uint64]*ask{}}
 	t.Seq, t.Data, t.Born, t.Priority = r.lastSeq, t, int64(r.Now), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
-	if last != nil && errors.Is(last.cause, deadlock.Err) {
+	if last != nil && errors.Is(last.cause, holder.ErrAborted) {
 		t.Born, t.Priority, t.Carried = last.Born, last.Priority, last.Locked()
 	}
+	t.Label = oneOf(r.Rand, "", "", "transfer", strings.Repeat("x", wire.MaxLabel))
 	t.hasty = r.overlap && r.OneIn(6)
 	r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: t.Seq}] = t
 	r.open = append(r.open, t)
@@ -148,7 +147,7 @@ func (r *run) step(t *txn) {
 	r.start(c)
 }
 
-// end releases t. Most transactions first wait for their calls, and some victims dawdle.
+// end releases t. Most transactions first wait for their calls, and some dawdle.
 func (r *run) end(t *txn) {
 	if len(t.calls) > 0 && t.Seq%4 > 0 {
 		t.calls[0].then = func() { r.next(t) }
@@ -157,6 +156,9 @@ func (r *run) end(t *txn) {
 	var dawdle time.Duration
 	if t.cause != nil && r.OneIn(16) {
 		dawdle = r.Between(0, 1500*time.Millisecond)
+	}
+	if r.mayAmbushCommit(t) && r.OneIn(8) {
+		dawdle = r.ambushCommit(t)
 	}
 	t.client.After(dawdle, func() {
 		c := &call{op: release, txn: t}
@@ -227,6 +229,9 @@ func (r *run) start(c *call) {
 		t.disown(c.level)
 	case c.op == release:
 		t.releasing = true
+		if t.cause == nil && !t.trusted() {
+			r.counts.Doubted++
+		}
 	}
 	p.Holder.Start(&t.Txn, &c.Call, p.Clock())
 	if r.timeouts && r.OneIn(4) {
