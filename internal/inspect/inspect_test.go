@@ -190,15 +190,17 @@ func followHiddenLink(s *scene) {
 	}
 }
 
+// The second reader holds nothing, so it may not pass the writer.
 func followQueue(s *scene) {
 	a, _, _ := s.tablesApart()
-	s.hold("root", a, 1)
-	s.ask(s.hold("both", a, 8), a, 1, 2)
+	_, err := s.client.Begin(rowlock.WithLabel("root")).Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
+	s.must(err)
+	s.ask(s.hold("writer", a, 8), a, 1)
 	s.awaitWaiting(1)
-	s.ask(s.hold("second", a, 9), a, 2)
+	go s.client.Begin(rowlock.WithLabel("reader")).Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
 	w := s.awaitWaiting(2)
-	if s.wantChains(w, "root/2 >both/1 >>second/0"); len(w.Links) != 3 || !w.Links[2].Wait.Queued {
-		s.Errorf("nobody holds key 2, so the last wait is only a place in its queue: %+v", w.Links)
+	if s.wantChains(w, "root/2 >writer/1 >>reader/0"); len(w.Links) != 3 || w.Links[1].Wait.Queued || !w.Links[2].Wait.Queued {
+		s.Errorf("no holder is in the reader's way, so its wait alone is only a place in a queue: %+v", w.Links)
 	}
 }
 
