@@ -5,6 +5,7 @@ package world
 import (
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"rowlock/internal/holder"
@@ -132,4 +133,91 @@ func (l *ledger) measure(length time.Duration) (rate float64, p99 time.Duration)
 		p99 = l.waits[l.done*99/100]
 	}
 	return float64(l.done) / length.Seconds(), p99
+}
+
+var jams = []struct {
+	name, shape      string
+	roundTrip        time.Duration
+	private, sharded bool
+}{
+	{name: "deep", shape: "deep", roundTrip: 200 * time.Microsecond},
+	{name: "deep, far away", shape: "deep", roundTrip: 2 * time.Millisecond},
+	{name: "deep, sharded", shape: "deep", roundTrip: 200 * time.Microsecond, sharded: true},
+	{name: "deep, after a private lock", shape: "deep", roundTrip: 200 * time.Microsecond, private: true},
+	{name: "skewed, after a private lock", shape: "skewed", roundTrip: 200 * time.Microsecond, private: true},
+}
+
+// In order of arrival and without admission, 1,000 callers complete a twentieth of what 100 do.
+func TestMoreCallersDoNotLowerTheRate(t *testing.T) {
+	for _, c := range jams {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			l, best, callers := newLedger(c.shape, c.roundTrip), 0.0, 0
+			l.private, l.sharded = c.private, c.sharded
+			for _, more := range []int{100, 900, 9000} {
+				l.addCallers(more)
+				l.run(time.Second / 2)
+				rate, _ := l.measure(time.Second)
+				if callers += more; rate < 0.8*best {
+					t.Errorf("%d callers complete %.0f a second, and fewer completed %.0f", callers, rate, best)
+				}
+				best = max(best, rate)
+			}
+		})
+	}
+}
+
+// Those who wait for the idle holder may not yield, so the wait spreads. Were they all let in, they would come to hold every key.
+func TestWhatPilesUpInAStallIsServedAtThePeakRate(t *testing.T) {
+	t.Parallel()
+	const peak, load = 17_000, 10_000
+	l := newLedger("deep", 200*time.Microsecond)
+	l.arrive(load)
+	_, before := l.measure(time.Second)
+	idle, hottest := l.begin(l.Clients[0]), statement{mode: keyspace.Exclusive}
+	for k := range int64(100) {
+		hottest.keys = append(hottest.keys, keyspace.Int(k))
+	}
+	idle.Priority = 1
+	idle.run([]statement{hottest}, func(err error) { must(0, err) })
+	l.run(2 * time.Second)
+	idle.release()
+	if rate, _ := l.measure(3 * time.Second); rate < 0.8*peak {
+		t.Errorf("the pile was served at %.0f a second", rate)
+	}
+	l.run(2 * time.Second)
+	if _, after := l.measure(time.Second); after > 2*before {
+		t.Errorf("the p99 was %v, and is %v", before, after)
+	}
+}
+
+func TestTransactionsThatConflictWithNothingAreAllLetIn(t *testing.T) {
+	t.Parallel()
+	d, granted := newBed(1, time.Millisecond), 0
+	for key := range 100_000 {
+		d.begin(d.anyClient()).lock(0, keyspace.Exclusive, key, func(err error) { granted += must(1, err) })
+	}
+	if d.run(1500 * time.Millisecond); granted < 100_000 {
+		t.Errorf("only %d hold their locks", granted)
+	}
+}
+
+// The holders that wait for the hot key are most of those in their first table, but that is a queue and no jam.
+func TestAQueueForAHotKeyKeepsNobodyOut(t *testing.T) {
+	t.Parallel()
+	l := newLedger("deep", time.Millisecond)
+	own := func(table int) statement {
+		return statement{keyspace.Table(table), keyspace.Exclusive, []keyspace.Key{keyspace.Int(int64(l.seq))}}
+	}
+	for range 500 {
+		w := l.begin(l.anyClient())
+		w.run([]statement{own(0), {1, keyspace.Exclusive, []keyspace.Key{keyspace.Int(0)}}}, func(error) { l.After(4*time.Millisecond, w.release) })
+	}
+	l.run(200 * time.Millisecond)
+	l.draw = func() []statement { return []statement{own(0), own(1)} }
+	l.arrive(5000)
+	l.run(100 * time.Millisecond)
+	if rate, p99 := l.measure(time.Second); rate < 4500 || p99 > 4*time.Millisecond {
+		t.Errorf("bystanders completed %.0f a second, with a p99 of %v", rate, p99)
+	}
 }
