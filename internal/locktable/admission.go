@@ -62,12 +62,16 @@ func (g *gate) jammed() bool {
 		blocked := deep + g.holders[Blocked]
 		return blocked >= g.few() && 4*blocked > g.holders[Running]+blocked
 	}
-	return deep >= g.few() && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
+	least := g.few()
+	if g.sharded {
+		least /= 2 // each such holder counts at the gates of all its shards
+	}
+	return deep >= least && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
 }
 
 func (g *gate) credit() int { return mostCredit - g.spent }
 
-func (g *gate) earn(n int) { g.spent = min(max(g.spent-n, 0), mostCredit) }
+func (g *gate) earn(n int) { g.spent = min(max(g.spent-n, min(g.spent, 0)), mostCredit) }
 
 func (g *gate) limitCredit(most int) { g.spent = max(g.spent, mostCredit-most) }
 
@@ -227,7 +231,7 @@ func (g *gate) tick() {
 		// Nothing points to a jam, and any number of transactions may be open. Those that have met a conflict vouch for that.
 		// Those that run may only have been slow to meet theirs, so they count for little, and for nothing where others have.
 		if g.earn(g.holders[Blocked]); g.conflict == 0 {
-			g.earn(trialCredit + g.holders[Running]/8)
+			g.spent -= trialCredit + g.holders[Running]/8 // it is spent at once, so it may be more than can be saved up
 		}
 	}
 	if g.credit() == 0 && g.expected == 0 && (g.rested > g.rest || !inConvoy) {

@@ -7,30 +7,40 @@
 //	Txn ── holding (one for each table) ── claims ─────────► table.held
 //	 └──── call (waiting) ──┬── its need ──────────────────► table.wanted
 //	                        ├── its need inside its window ► table.reserved
-//	                        └── parked on one held claim, or on one earlier call
+//	                        └── parked on one held claim or one other call, or kept outside the table's gate
 //
 // A claim is some keys or one range, in one mode; it comes and goes whole. An index finds claims by key. Read
 // lock.go first, then plan.go (what a call needs), obstacle.go (whether it must wait) and queue.go (how it waits).
+// Then order.go (who goes first), long.go (waits that will last) and admission.go (who is let in).
 //
 // Steps are short. Release marks claims as dropped and wakes calls, and no more; [Shard.Work] looks at the
 // woken calls and tidies the indexes, a slice at a time, with other requests served in between.
 //
 // # Who is granted
 //
+// A transaction is a holder if it holds locks anywhere, or has several calls out. Otherwise it is a newcomer.
+//
 //  1. A call stores only what it asked for. Its need is worked out each time it is looked at, from what its
 //     transaction holds then: the keys or the range that it lacks, and the replacement if these would pass the
 //     budget. A grant carries out that plan in the same step, so no plan is ever stale.
-//  2. A call is granted when no other transaction holds anything in conflict with its need, and no earlier call of
-//     another transaction reserves anything in conflict with it. A call that needs nothing is granted at once.
-//  3. A waiting call reserves its need. So later calls cannot keep taking its keys in turn, and it is granted once
-//     the holders and the calls that came before it have gone. One that joins a crowded table reserves its keys
-//     one by one, as each stops it, which comes to the same in the end and makes no convoy.
-//  4. But a call that a range blocks, held or awaited, is confined: it reserves only inside that range, its window.
+//  2. A call is granted when no other transaction holds anything in conflict with its need, and no reservation
+//     of another transaction that binds it is in conflict with it. A call that needs nothing is granted at once.
+//  3. A waiting call reserves its need, and that binds later calls. So they cannot keep taking its keys in turn.
+//     A newcomer that joins a crowded table reserves its keys one by one, as each stops it, which comes to the same
+//     in the end and makes no convoy.
+//  4. Holders go first, since others may be waiting for what they hold. Their calls for exact keys are bound only by
+//     awaited ranges and by overdue calls. While such a call is parked on a held claim, it binds earlier newcomers too.
+//  5. Each grant that passes others counts against the oldest of them at each key. After 64 that call is overdue:
+//     it reserves all that it needs, binds every later call, and goes first itself.
+//  6. A call that a range blocks, held or awaited, is confined: it reserves only inside that range, its window.
 //     Otherwise a settlement would hold up every key that anyone asked for together with one of its own. Several
 //     ranges leave it what they have in common, and a call behind a confined call gets that call's window.
 //     It keeps its age throughout.
-//  5. A call passes an earlier one that waits for its own transaction anyway. An upgrade is the usual case.
-//  6. A call that has been told to [Shard.Pass] ignores all reservations.
+//  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
+//     parked on is stuck. Its window is then the one key that stops it, until three slow holders have followed one another.
+//  8. A newcomer first passes the table's gate, which keeps it outside while the table is jammed (admission.go).
+//  9. A call passes one that waits for its own transaction anyway. An upgrade is the usual case.
+//     A call that has been told to [Shard.Pass] ignores all reservations.
 //
 // With a budget of 3:
 //
@@ -42,18 +52,20 @@
 //
 // # No wake-up is missed
 //
-// Each waiting call stands in exactly one line: that of a held claim, that of an earlier call, the herd, or Work's. Suppose
-// that there is no herd, and Work has nothing to do. We show that no call can be granted. At its last look a call c found an obstacle o in
+// Each waiting call stands in exactly one line: that of a held claim, another call's followers or companions, a gate's,
+// the herd, or Work's. Suppose that there is no herd, and Work has nothing to do. We show that no call inside can be granted.
+// A companion needs the key at which a holder stops the call that it accompanies, and is woken in its turn when that is no longer so.
+// So take any other call. At its last look a call c found an obstacle o in
 // conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
 //   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the herd. The one exception is an exclusive
 //     range that a wider one replaces: its line moves to the wider range, which is an obstacle to them all.
-//   - o, an earlier call, stopped reserving the key. Only reserve and withdraw change a reservation, and both wake
-//     the call's followers.
+//   - o, a call, stopped reserving the key, or its reservation stopped binding c. Only reserve and dropClaims change a
+//     reservation, and both wake the call's followers.
 //   - The need of c changed, or its transaction came to block o. Either that transaction gained or lost something,
 //     and grant and Rollback wake its calls (grant skips those that stay exact and wait for a holder, whose key it
 //     cannot have gained); or the need of o changed, and reserve woke its followers.
-//   - c was told to pass, which wakes it.
+//   - c was told to pass, became overdue, or its transaction became a holder. Each wakes it.
 //
 // In each case c was in Work's line after the change, so its last look came later, which is a contradiction. (New
 // limits change a need too, and apply from the next look: until then the call waits as the old ones said.)
@@ -63,10 +75,21 @@
 // reservation there holds up nobody who is not held up anyway. A confined call is parked on the cause of its window,
 // so it is looked at when that goes.
 //
+// # Nobody starves
+//
+// Take the oldest call inside, and suppose that every holder lets go in the end. At each key that it reserves it is the
+// oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
+// rule 3, which stops it once at each key; under rule 7, which ends with the third slow holder that came after it; or
+// under rule 6, which the contract puts first. Once it reserves all that it needs and binds everyone, it only waits for
+// the present holders. A call outside is let in when the jam ends, or after 64 grants to holders if it does not.
+//
 // # No cycle is hidden
 //
 // A [Walk] reads a call's blockers off the held claims, so it misses no holder however late it came. A call with
-// no such edge is parked on an earlier call. Ages fall along that chain, so it ends, at a call that has such edges,
+// no such edge is parked on another call: an earlier one, or one that is parked on a held claim. So that chain ends, at a call that has such edges,
 // and the walk reports those as soft. If they lead back to the call's own transaction, the cycle is one of queue order
 // alone, and the call passes.
+//
+// A call outside has no edges, but its transaction holds and reserves nothing, so it is on no cycle. Before it can hold
+// anything it makes a second call. Then its client sends a FORK, it becomes a holder, and the first call is let in.
 package locktable
