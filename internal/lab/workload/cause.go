@@ -29,7 +29,7 @@ func CauseOf(err error) Cause {
 		return Timeout
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return Unfinished
-	case isYield(err):
+	case errors.Is(err, rowlock.ErrYield):
 		return Yield
 	case errors.Is(err, rowlock.ErrDeadlock):
 		return Deadlock
@@ -53,7 +53,7 @@ func (o *Outcome) retry(ctx context.Context, c Client, options Options, attempt 
 			}
 			o.Retries[CauseOf(last)]++
 		}
-		if last = attempt(txn); isYield(last) {
+		if last = attempt(txn); errors.Is(last, rowlock.ErrYield) {
 			o.Yields++
 		}
 		return last

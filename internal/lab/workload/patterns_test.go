@@ -116,14 +116,14 @@ func TestOnlyWaitersWantWhatAnObstacleHolds(t *testing.T) {
 }
 
 func TestRetriesAreCountedByCause(t *testing.T) {
-	script := []error{rowlock.ErrDeadlock, fmt.Errorf("%w: %w", rowlock.ErrAborted, rowlock.ErrDeadlock), rowlock.ErrUnavailable, rowlock.ErrTimeout}
+	script := []error{rowlock.ErrDeadlock, fmt.Errorf("%w: %w", rowlock.ErrAborted, rowlock.ErrDeadlock), rowlock.ErrUnavailable, rowlock.ErrYield, rowlock.ErrTimeout}
 	var o Outcome
 	err := o.retry(t.Context(), &persistent{attempts: len(script)}, Options{}, func(Txn) (err error) {
 		err, script = script[0], script[1:]
 		return err
 	})
-	if want := (map[Cause]int64{Deadlock: 2, Unavailable: 1}); !maps.Equal(o.Retries, want) || CauseOf(err) != Timeout {
-		t.Errorf("counted %v and failed with %v, want %v and a timeout", o.Retries, err, want)
+	if want := (map[Cause]int64{Deadlock: 2, Unavailable: 1, Yield: 1}); !maps.Equal(o.Retries, want) || o.Yields != 1 || CauseOf(err) != Timeout {
+		t.Errorf("counted %v and %d yields, and failed with %v; want %v, one, and a timeout", o.Retries, o.Yields, err, want)
 	}
 }
 
