@@ -115,7 +115,7 @@ var presets = []preset{
 			c.Rows, c.Inside, c.OneIn, c.NoDay = []int64{8_000_000, 3_000_000}, 0, 1000, true
 			c.AnyOrder, c.ByBegin, c.Fault = true, beginNone, killOwner
 		}},
-	{"large-step", "How long unrelated calls wait beside one very large request", "longest_wait_us", workload.Short{Tables: 1},
+	{"large-step", "How long unrelated calls wait beside one very large request", "longest_wait_us", workload.Short{Tables: 1, Rate: 1000},
 		func(c *Config) {
 			c.Case, c.Scale, c.Nodes, c.Clients, c.Duration = stepCases[0].name, 1, 1, 2, 5*time.Second
 		}},
@@ -175,8 +175,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("--shape must be one of %v", workload.Shapes)
 	case len(c.Rows) > 0 && slices.Min(c.Rows) < 1 || c.Workload == "bulk" && len(c.Rows) != 1:
 		return errors.New("--rows must be positive, and one number for bulk")
-	case c.Workload == "large-step" && (!slices.Contains(stepCaseNames(), c.Case) || c.Scale <= 0 || c.Of > 1):
-		return fmt.Errorf("large-step needs one generator, a positive --scale, and a --case of %v", stepCaseNames())
+	case c.Workload == "large-step" && (!slices.Contains(stepCaseNames(), c.Case) || c.Scale <= 0 || c.Rate <= 0 || c.Of > 1):
+		return fmt.Errorf("large-step needs one generator, a positive --scale and --rate, and a --case of %v", stepCaseNames())
 	case c.Herd > 0 && len(c.Rows) > 0:
 		return errors.New("--herd and --rows want the same keys: give one")
 	case c.Generator < 0 || c.Generator >= c.Of:

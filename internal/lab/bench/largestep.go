@@ -61,11 +61,7 @@ func (c Config) withCluster() Config {
 }
 
 // The tables of a case. The unrelated calls go to another shard, unless the case says otherwise.
-const (
-	largeTable, unrelatedTable, ownTable rowlock.Table = 0, 1, 2
-
-	callGap = time.Millisecond // between two unrelated calls
-)
+const largeTable, unrelatedTable, ownTable rowlock.Table = 0, 1, 2
 
 // A stepScene is one run of a case.
 type stepScene struct {
@@ -122,7 +118,7 @@ func (s *stepScene) callUnrelated(waits *Histogram, request func()) {
 	defer calls.Wait()
 	start := time.Now()
 	for n := 0; s.ctx.Err() == nil; n++ {
-		due := start.Add(time.Duration(n) * callGap)
+		due := start.Add(time.Duration(float64(n) / s.Rate * float64(time.Second)))
 		select {
 		case <-requested:
 			if due.Sub(start) > s.Duration {

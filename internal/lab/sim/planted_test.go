@@ -3,9 +3,7 @@
 package sim
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -20,6 +18,7 @@ import (
 //
 //	breaks PROMISE
 //	seeds N, if the bug seldom shows
+//	scenario NAME, if it makes a step too long: the test in package world that must catch it
 //	in PATH
 //	- text that occurs there once
 //	+ what takes its place
@@ -30,7 +29,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
-			promise, seeds, overlay := plant(t, file)
+			promise, seeds, sources := plant(t, file)
+			if promise == string(ShortSteps) {
+				wantLongStep(t, sources, seeds)
+				return
+			}
+			overlay := writeOverlay(t, sources)
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".", "-seeds", seeds).CombinedOutput()
 			caught := regexp.MustCompile(`seed \d+, at \S+ s, broke "`+regexp.QuoteMeta(promise)+`".*`).FindAll(out, -1)
 			if len(caught) == 0 {
@@ -39,6 +43,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Logf("caught by %d of %s seeds, first by %s", len(caught), seeds, caught[0])
 		})
 	}
+}
+
+func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
+	out, _ := runMetered(t, sources, scenario, "./world")
+	caught := regexp.MustCompile(`a step did \d+ units of work`).FindString(out)
+	if caught == "" {
+		t.Fatalf("no step passed the bound:\n%.2000s", out)
+	}
+	t.Log(caught)
 }
 
 var (
@@ -53,22 +66,23 @@ func TestBuildWithABug(t *testing.T) {
 	if *bug == "" || *binary == "" {
 		t.Skip("it needs -bug and -binary")
 	}
-	_, _, overlay := plant(t, filepath.Join("testdata/planted", *bug))
+	_, _, sources := plant(t, filepath.Join("testdata/planted", *bug))
+	overlay := writeOverlay(t, sources)
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", *binary, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }
 
-// plant returns the promise that a bug breaks, the seeds to try, and the file that tells the go command where the changed sources are.
-func plant(t *testing.T, file string) (promise, seeds, overlay string) {
+// plant returns the promise that a bug breaks, the seeds to try, and the changed sources by their paths.
+func plant(t *testing.T, file string) (promise, seeds string, sources map[string]string) {
 	seeds = "500"
-	sources := map[string]string{}
+	sources = map[string]string{}
 	var path, old string
 	for line := range strings.Lines(read(t, file)) {
 		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
 		case "breaks":
 			promise = rest
-		case "seeds":
+		case "seeds", "scenario":
 			seeds = rest
 		case "in":
 			path, _ = filepath.Abs(filepath.Join("../../..", rest))
@@ -82,26 +96,5 @@ func plant(t *testing.T, file string) (promise, seeds, overlay string) {
 			sources[path] = strings.Replace(sources[path], old, rest, 1)
 		}
 	}
-	replace := map[string]string{}
-	for path, source := range sources {
-		replace[path] = write(t, []byte(source))
-	}
-	encoded, _ := json.Marshal(map[string]any{"Replace": replace})
-	return promise, seeds, write(t, encoded)
-}
-
-func read(t *testing.T, path string) string {
-	b, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(b)
-}
-
-func write(t *testing.T, content []byte) (path string) {
-	path = filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
+	return promise, seeds, sources
 }

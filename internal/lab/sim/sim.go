@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rowlock/internal/deadlock"
+	"rowlock/internal/lab/sim/meter"
 	"rowlock/internal/lab/sim/world"
 )
 
@@ -39,6 +40,7 @@ const (
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
 	Live        Promise = "every call ends once the faults stop"
 	Clean       Promise = "nothing is left at the end"
+	ShortSteps  Promise = "no step is as large as its input" // in a metered build
 	NoPanic     Promise = "nothing panics"
 )
 
@@ -100,10 +102,14 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
 	defer func() {
-		if p := recover(); p != nil {
-			if violation, _ = p.(*Violation); violation == nil {
-				violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
-			}
+		switch p := recover().(type) {
+		case nil:
+		case *Violation:
+			violation = p
+		case *meter.LongStep:
+			violation = &Violation{seed, r.Now, ShortSteps, p.Error()}
+		default:
+			violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
 		if counts = r.total(); violation == nil {
 			r.Close()

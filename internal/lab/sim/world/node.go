@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/lab/sim/meter"
 	"rowlock/internal/locktable"
 	"rowlock/internal/owner"
 	"rowlock/internal/wire"
@@ -116,6 +117,7 @@ func (n *Node) follow(p placement) {
 	}
 	n.Owner.SetRoutes(routes, n.Clock())
 	for shard, s := range p.shards {
+		meter.End() // a real node takes a step for each shard
 		switch {
 		case s.epoch <= n.epochs[shard]:
 		case s.owner != n.incarnation:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/deadlock"
+	"rowlock/internal/lab/sim/meter"
 	"rowlock/internal/owner"
 	"rowlock/internal/wire"
 )
@@ -55,13 +56,16 @@ func (n *Node) sweep() {
 	}
 	n.sweepStep(owners, slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners)), func(gathered []*wire.SweepReply) {
 		sweep, checks := deadlock.Plan(gathered)
+		meter.Begin() // a real node plans while its owner carries on
 		if sweep == nil {
 			rest(false)
 			return
 		}
 		w.Logf("%s sweeps, and finds a cycle", n.Name)
 		n.sweepStep(owners, checks, func(checked []*wire.SweepReply) {
-			n.sweepStep(owners, sweep.Verdicts(checked), func([]*wire.SweepReply) { rest(true) })
+			verdicts := sweep.Verdicts(checked)
+			meter.Begin()
+			n.sweepStep(owners, verdicts, func([]*wire.SweepReply) { rest(true) })
 		})
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/agenda"
+	"rowlock/internal/lab/sim/meter"
 	"rowlock/internal/locktable"
 	"rowlock/internal/owner"
 	"rowlock/internal/wire"
@@ -85,7 +86,7 @@ type event struct {
 	do func()
 }
 
-// Step lets the next thing happen.
+// Step lets the next thing happen. In a metered build it panics if that is a step of a process, and too long.
 func (w *World) Step() {
 	at, e := w.events.Pop()
 	w.Now = at
@@ -98,7 +99,9 @@ func (w *World) Step() {
 		p.After(p.resumes-w.Now+w.Between(0, 200*time.Microsecond), e.do)
 	default:
 		w.Steps++
+		meter.Begin()
 		e.do()
+		meter.End()
 		p.stepped()
 	}
 }

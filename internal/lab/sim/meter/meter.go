@@ -1,0 +1,65 @@
+// Package meter counts the work of one step of an owner or a holder, so that the simulator can fail a step that is too long.
+//
+// The counting is not written into that code, where it would cost time, and where the next loop could be left without it.
+// TestNoStepIsAsLargeAsItsInput, in package sim, builds a copy in which every function call and every turn of a loop counts
+// as one. Moving or clearing memory with copy, append, slices.Insert or slices.Delete is not counted.
+// In an ordinary build nothing is. There is one count, so a metered build runs one world at a time.
+package meter
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// On is true in a metered build.
+const On = false
+
+// Bound is the most work in one step: about a millisecond's. It leaves room for a call of as many keys as the default budget.
+const Bound = 500_000
+
+// A LongStep is one that has passed the bound.
+type LongStep struct {
+	Work  int
+	Stack []byte // where it was at that point
+}
+
+func (s *LongStep) Error() string {
+	return fmt.Sprintf("a step did %d units of work, and passed the bound of %d in:\n%s", s.Work, Bound, s.Stack)
+}
+
+var (
+	step LongStep
+	// Most is the work of the longest step so far.
+	Most int
+)
+
+// Add counts n units of work.
+func Add(n int) {
+	if step.Work += n; step.Work > Bound && step.Stack == nil {
+		step.Stack = debug.Stack()
+	}
+}
+
+// Each counts the elements of a slice that a library function is about to go through.
+func Each[S ~[]E, E any](s S) S {
+	Add(len(s))
+	return s
+}
+
+// Begin starts a step. What has been counted since the last was no part of one.
+func Begin() {
+	if On {
+		step = LongStep{}
+	}
+}
+
+// End panics with a *LongStep if the step has passed the bound. Otherwise it begins the next.
+func End() {
+	if !On {
+		return
+	}
+	if Most = max(Most, step.Work); step.Work > Bound {
+		panic(new(step))
+	}
+	Begin()
+}
