@@ -40,6 +40,9 @@
 //
 // A cycle through a soft edge ends with a pass instead. A sweep leaves out owners that are silent, and calls that are alone.
 //
+// A range can wait for 100,000 holders, of which hardly any wait themselves. Step 1 reads only the first few hundred edges
+// of such a waiter. Afterwards the three steps are taken again, with its edges to just those that were found to wait (Narrow).
+//
 // # Why every victim was on a real cycle
 //
 // Each edge was seen in the search and again in the confirmation. Call ids are never reused, and a stamp

@@ -66,6 +66,45 @@ func Plan(gathered []*wire.SweepReply) (*Sweep, []*wire.SweepRequest) {
 	return s, s.checks
 }
 
+// Narrow returns the requests of a second gathering, or nil if none is needed. It is for waiters with too many blockers
+// to list. Only a blocker that waits too can be on a cycle, and by now those are known.
+func Narrow(gathered []*wire.SweepReply) []*wire.SweepRequest {
+	if !slices.ContainsFunc(gathered, func(r *wire.SweepReply) bool { return len(r.GetWide()) > 0 }) {
+		return nil
+	}
+	var among []*wire.TxnID
+	listed := map[TxnID]bool{}
+	list := func(id *wire.TxnID) {
+		if id != nil && !listed[IDOf(id)] {
+			listed[IDOf(id)], among = true, append(among, id)
+		}
+	}
+	for _, reply := range gathered {
+		for _, w := range reply.GetWaiters() {
+			list(w.Member.GetId())
+		}
+		for _, w := range reply.GetWide() {
+			list(w.Waiter)
+		}
+	}
+	requests := make([]*wire.SweepRequest, len(gathered))
+	for owner, reply := range gathered {
+		if wide := reply.GetWide(); len(wide) > 0 {
+			requests[owner] = &wire.SweepRequest{Gather: true, Wide: wide, Among: among}
+		}
+	}
+	return requests
+}
+
+// Join returns all that two gatherings have found, for Plan.
+func Join(first, second []*wire.SweepReply) []*wire.SweepReply {
+	joined := make([]*wire.SweepReply, len(first))
+	for owner := range joined {
+		joined[owner] = &wire.SweepReply{Waiters: slices.Concat(first[owner].GetWaiters(), second[owner].GetWaiters())}
+	}
+	return joined
+}
+
 // rank lists each transaction once, strongest first. Calls that only stand in a queue come last,
 // so that a cycle through one of them is blamed on it, and has no victim.
 func rank(gathered []*wire.SweepReply) []vertex {

@@ -49,6 +49,11 @@ func (s *Shard) pass(c *call) {
 // may have no edges. An edge can come twice if another Walk has run between two slices.
 type Walk struct {
 	Call uint64 // unless 0, the only call to read
+	// Unless Among is nil, the only blockers that are sure to be found are Among(0) to Among(Candidates-1), of which any may be nil.
+	// Asking those is quicker when a call has very many blockers, and few of them matter.
+	Among      func(int) *Txn
+	Candidates int
+
 	done bool
 
 	next uint64 // the lowest id that is still to come
@@ -56,9 +61,10 @@ type Walk struct {
 	last *call  // the latest that had hard edges
 
 	// The search is for the holders in the way of this call: the one being read, or one that is ahead of it.
-	ahead   *call
-	search  search
-	blocked bool // it has found one
+	ahead     *call
+	search    search
+	blocked   bool // it has found one
+	candidate int  // the next to ask
 
 	hardMark, softMark uint64 // on the blockers that it has reported: for any call, and for this one
 }
@@ -108,7 +114,7 @@ func (w *Walk) beginCall(t *Txn) {
 	w.next = c.id + 1
 	// Thousands of calls for one row would each meet all its readers, and add no edge.
 	if c.hasNeed() && (w.last == nil || !w.last.hasNeed() || !c.needsTheSame(w.last)) {
-		w.call, w.ahead, w.search, w.blocked = c, c, search{}, false
+		w.call, w.ahead, w.search, w.blocked, w.candidate = c, c, search{}, false, 0
 	}
 	w.done = w.call == nil && w.next == 0
 }
@@ -134,11 +140,11 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 			edges = append(edges, Edge{Call: c.id, Blocker: blocker, Soft: soft, Stamp: c.shrunk + blocker.shed, Table: c.holding.table.id, Mode: c.mode, Keys: at})
 		}
 	}
-	over := w.search.run(&c.holding.table.held, ahead.need, e, func(held *claim, at keyspace.Range) {
+	over := w.findHolders(e, func(held *holding, at keyspace.Range) {
 		// A claim of its own can be in the way of the call ahead only if it came between two slices.
-		if held.holding != ahead.holding && held.holding != c.holding {
+		if held != ahead.holding && held != c.holding {
 			w.blocked = true
-			report(held.holding.txn, at, ahead != c)
+			report(held.txn, at, ahead != c)
 		}
 	})
 	if !over {
@@ -162,6 +168,28 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 		w.ahead, w.search = next, search{}
 	}
 	return edges
+}
+
+// findHolders goes on with the search for those in the way of w.ahead, and reports whether it is over.
+// Candidates can only say who, so they are asked once it is known that somebody is.
+func (w *Walk) findHolders(e *effort, found func(*holding, keyspace.Range)) (over bool) {
+	tb, need := w.ahead.holding.table, w.ahead.need
+	if w.Among == nil || !w.blocked {
+		return w.search.run(&tb.held, need, e, func(held *claim, at keyspace.Range) { found(held.holding, at) })
+	}
+	for ; w.candidate < w.Candidates && *e > 0; w.candidate, *e = w.candidate+1, *e-1 {
+		t := w.Among(w.candidate)
+		if t == nil {
+			continue
+		}
+		if h := t.find(tb.id); h != nil {
+			*e -= effort(w.ahead.entries)
+			if at, conflicts := h.conflict(need); conflicts {
+				found(h, at)
+			}
+		}
+	}
+	return w.candidate == w.Candidates
 }
 
 func (w *Walk) endCall() { w.call, w.ahead, w.done = nil, nil, w.next == 0 }

@@ -247,7 +247,10 @@ func without[T comparable](s []T, v T) []T {
 // checkPairs: a walk over all the calls of a transaction has one hard edge to each of its blockers, and every soft edge.
 func (w *world) checkPairs(edges map[sighting]Edge) {
 	for _, t := range w.txns {
-		got, want := map[sighting]int{}, map[sighting]int{}
+		got, want, walk := map[sighting]int{}, map[sighting]int{}, Walk{}
+		if w.oneIn(2) {
+			walk = Walk{Candidates: len(w.txns), Among: func(i int) *Txn { return w.txns[i].real }}
+		}
 		pair := func(e Edge) sighting {
 			if e.Soft {
 				return sighting{e.Call, e.Blocker.Data.(*mtxn)}
@@ -259,8 +262,12 @@ func (w *world) checkPairs(edges map[sighting]Edge) {
 				want[pair(e)] = 1
 			}
 		}
-		w.shard.edges(t.real, Walk{}, func(e Edge) {
-			if got[pair(e)]++; e != edges[sighting{e.Call, e.Blocker.Data.(*mtxn)}] {
+		w.shard.edges(t.real, walk, func(e Edge) {
+			alone := edges[sighting{e.Call, e.Blocker.Data.(*mtxn)}]
+			if walk.Among != nil {
+				alone.Keys = e.Keys // they may meet in several places
+			}
+			if got[pair(e)]++; e != alone {
 				w.Fatalf("a walk over that call alone did not find %+v", e)
 			}
 		})

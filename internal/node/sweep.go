@@ -127,7 +127,16 @@ func (n *node) sweep(ctx context.Context) (found bool) {
 		}
 	}
 	gather := slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners))
-	sweep, checks := deadlock.Plan(n.sweepStep(ctx, owners, gather))
+	gathered := n.sweepStep(ctx, owners, gather)
+	found = n.breakCycles(ctx, owners, gathered)
+	if narrowed := deadlock.Narrow(gathered); narrowed != nil {
+		found = n.breakCycles(ctx, owners, deadlock.Join(gathered, n.sweepStep(ctx, owners, narrowed))) || found
+	}
+	return found
+}
+
+func (n *node) breakCycles(ctx context.Context, owners []string, gathered []*wire.SweepReply) (found bool) {
+	sweep, checks := deadlock.Plan(gathered)
 	if sweep != nil {
 		n.sweepStep(ctx, owners, sweep.Verdicts(n.sweepStep(ctx, owners, checks)))
 	}

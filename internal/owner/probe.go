@@ -29,22 +29,21 @@ func (o *Owner) nudgeForNewWaits() {
 		if call != nil && !call.told && locktable.Trial == "late-queued" {
 			o.tellQueued(w.record, call)
 		}
-		if call != nil && !o.nudgeBlockersOf(w.record, w.call) {
-			return
+		if rec := w.record; call != nil && o.serves(rec.shard) {
+			o.nudgeBlockersOf(rec, w.call)
+			o.work(rec.shard) // reading the edges can let a call pass
+			if effort -= 8; rec.wide || rec.shard.task.queued {
+				return // one of the two was a whole slice
+			}
 		}
 	}
 }
 
-// nudgeBlockersOf reports whether that took much less than a slice.
-func (o *Owner) nudgeBlockersOf(rec *record, call uint64) (quick bool) {
-	if !o.serves(rec.shard) {
-		return true
-	}
-	defer o.work(rec.shard) // reading the edges can let a call pass
+func (o *Owner) nudgeBlockersOf(rec *record, call uint64) {
 	branches := o.branching.Allows(o.now)
 	if !branches && (rec.wide || rec.branched) {
 		o.wantsSweep = true
-		return true
+		return
 	}
 	walk := locktable.Walk{Call: call}
 	switch edges := o.edgesOf(rec, &walk); {
@@ -54,7 +53,6 @@ func (o *Owner) nudgeBlockersOf(rec *record, call uint64) (quick bool) {
 	case o.afford(branches):
 		o.nudgeAll(rec, &walk, edges)
 	}
-	return !rec.wide
 }
 
 // nudgeAll nudges the blockers that a walk has found, and those that it finds for as long as that is allowed.

@@ -62,17 +62,15 @@ func (o *Owner) setState(rec *record, state locktable.State) {
 	}
 }
 
-// mostReviews bounds one Tick's work.
-const mostReviews = 256
-
 // reviewHolders makes those long that have not let go in time. One that stands in a queue is believed for as long as
 // its client is heard from: a paused client cannot say that the call has been granted.
 func (o *Owner) reviewHolders() {
-	for range mostReviews {
+	for effort := o.config.Slice; effort > 0; {
 		rec := o.timers.next.record
 		if rec == nil || o.now < rec.timer.ends {
 			return
 		}
+		effort -= 1 + rec.locks.Tables()
 		state := locktable.Long
 		if rec.timer.stop(); rec.said.Active() && rec.said != locktable.Running {
 			if o.restartTimer(rec); o.hears(rec.client) {

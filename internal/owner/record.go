@@ -31,7 +31,6 @@ type record struct {
 	began, lastCall, nudged clock.Time
 
 	weight weight
-	edges  int     // how many the last sweep read
 	ending *ending // set while it is being released
 
 	holds    bool // it has been granted something

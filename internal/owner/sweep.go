@@ -3,6 +3,7 @@ package owner
 import (
 	"rowlock/internal/clock"
 	"rowlock/internal/deadlock"
+	"rowlock/internal/keyspace"
 	"rowlock/internal/locktable"
 	"rowlock/internal/wire"
 )
@@ -36,7 +37,8 @@ type SweepJob struct {
 	// The waiter whose edges are being read, if its shard is not nil.
 	waiter bookmark
 	walk   locktable.Walk
-	read   int // how many so far
+	room   int // how many more of them may be reported
+	wide   int // how many of Request.Wide have been begun
 }
 
 // Sweep takes one step, which deals with at most one transaction and one slice of its edges, and reports whether there are more.
@@ -81,6 +83,9 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 				waiting += s.waiting
 			}
 		}
+		if wide := len(j.Request.Wide); wide > 0 {
+			waiting = wide
+		}
 		j.crowded = !o.branching.Allows(o.now)
 		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
 	}
@@ -88,8 +93,14 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 		o.report(j, o.reopen(j.waiter))
 		return true
 	}
+	if j.gathered >= maxGathered {
+		return false
+	}
+	if len(j.Request.Wide) > 0 {
+		return o.nextWide(j)
+	}
 	for range skippedAtOnce {
-		if j.shard == len(o.shards) || j.gathered >= maxGathered {
+		if j.shard == len(o.shards) {
 			return false
 		}
 		s := o.shards[(j.turn+uint64(j.shard))%uint64(len(o.shards))]
@@ -106,10 +117,31 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 			j.shard++
 		}
 		if len(rec.waiting) > 0 {
-			j.waiter, j.walk, j.read = rec.bookmark(), locktable.Walk{}, 0
+			j.waiter, j.walk, j.room = rec.bookmark(), locktable.Walk{}, min(j.share, o.config.Slice)*len(rec.waiting)
 			o.report(j, rec)
 			break
 		}
+	}
+	return true
+}
+
+// nextWide turns to the next waiter of a second gathering. Each sweep begins at another, and at another candidate.
+func (o *Owner) nextWide(j *SweepJob) (more bool) {
+	wide, among := j.Request.Wide, j.Request.Among
+	if j.wide == len(wide) {
+		return false
+	}
+	start := keyspace.Mix(j.turn) >> 1
+	hop := wide[(start+uint64(j.wide))%uint64(len(wide))]
+	j.wide++
+	if s := o.shard(int(hop.GetShard())); o.serves(s) {
+		j.waiter, j.room = bookmark{deadlock.IDOf(hop.GetWaiter()), s}, j.share+o.config.Slice
+		j.walk = locktable.Walk{Candidates: len(among), Among: func(i int) *locktable.Txn {
+			if rec := o.find(deadlock.IDOf(among[(start+uint64(i))%uint64(len(among))]), s); rec != nil {
+				return rec.locks
+			}
+			return nil
+		}}
 	}
 	return true
 }
@@ -121,18 +153,20 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 		return
 	}
 	edges := o.readEdges(rec, &j.walk)
-	if rec.edges = max(rec.edges, j.read+len(edges)); j.walk.Done() {
-		rec.edges, j.waiter = j.read+len(edges), bookmark{}
+	taken, first := min(len(edges), j.room), uint64(0)
+	if taken < len(edges) {
+		first = (j.turn + rec.txn) * uint64(taken) // so that each sweep takes the next so many, round and round
 	}
-	// If it has more than its share, each sweep takes the next so many, round and round.
-	share := uint64(j.share * len(rec.waiting))
-	for _, e := range edges {
-		all := uint64(rec.edges)
-		first := (j.turn + rec.txn) * share % all
-		if (uint64(j.read)+all-first)%all < share && rec.mayChoose(e.Call) {
+	for i := range uint64(taken) {
+		if e := edges[(first+i)%uint64(len(edges))]; rec.mayChoose(e.Call) {
 			j.add(rec, e)
 		}
-		j.read++
+	}
+	if j.room -= taken; j.room == 0 || j.walk.Done() {
+		j.waiter = bookmark{}
+	}
+	if j.room == 0 && !j.walk.Done() && len(j.Request.Wide) == 0 {
+		j.Reply.Wide = append(j.Reply.Wide, &wire.Hop{Waiter: rec.id().Wire(), Shard: uint32(rec.shard.number)})
 	}
 	if j.crowded && len(edges) > 1 && !edges[0].Soft {
 		o.giveWay()

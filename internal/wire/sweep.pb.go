@@ -33,7 +33,10 @@ type SweepRequest struct {
 	// Fails the calls of these edges, if they still stand.
 	Verdicts []*Sighting `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// Lets these calls pass those ahead of them.
-	Passes        []*Hop `protobuf:"bytes,4,rep,name=passes,proto3" json:"passes,omitempty"`
+	Passes []*Hop `protobuf:"bytes,4,rep,name=passes,proto3" json:"passes,omitempty"`
+	// With gather: asks only for these waiters, and only for their edges to those among.
+	Wide          []*Hop   `protobuf:"bytes,5,rep,name=wide,proto3" json:"wide,omitempty"`
+	Among         []*TxnID `protobuf:"bytes,6,rep,name=among,proto3" json:"among,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,11 +99,27 @@ func (x *SweepRequest) GetPasses() []*Hop {
 	return nil
 }
 
+func (x *SweepRequest) GetWide() []*Hop {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
+func (x *SweepRequest) GetAmong() []*TxnID {
+	if x != nil {
+		return x.Among
+	}
+	return nil
+}
+
 type SweepReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Waiters []*Waiter              `protobuf:"bytes,1,rep,name=waiters,proto3" json:"waiters,omitempty"`
 	// One for each check, in order; empty if the edge is gone.
-	Checked       []*Wait `protobuf:"bytes,2,rep,name=checked,proto3" json:"checked,omitempty"`
+	Checked []*Wait `protobuf:"bytes,2,rep,name=checked,proto3" json:"checked,omitempty"`
+	// The waiters that have too many edges to read them all. These name no call.
+	Wide          []*Hop `protobuf:"bytes,3,rep,name=wide,proto3" json:"wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +164,13 @@ func (x *SweepReply) GetWaiters() []*Waiter {
 func (x *SweepReply) GetChecked() []*Wait {
 	if x != nil {
 		return x.Checked
+	}
+	return nil
+}
+
+func (x *SweepReply) GetWide() []*Hop {
+	if x != nil {
+		return x.Wide
 	}
 	return nil
 }
@@ -317,16 +343,19 @@ var File_rowlock_wire_sweep_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\n" +
-	"\x18rowlock/wire/sweep.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xb5\x01\n" +
+	"\x18rowlock/wire/sweep.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\x87\x02\n" +
 	"\fSweepRequest\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12.\n" +
 	"\x06checks\x18\x02 \x03(\v2\x16.rowlock.wire.SightingR\x06checks\x122\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x16.rowlock.wire.SightingR\bverdicts\x12)\n" +
-	"\x06passes\x18\x04 \x03(\v2\x11.rowlock.wire.HopR\x06passes\"j\n" +
+	"\x06passes\x18\x04 \x03(\v2\x11.rowlock.wire.HopR\x06passes\x12%\n" +
+	"\x04wide\x18\x05 \x03(\v2\x11.rowlock.wire.HopR\x04wide\x12)\n" +
+	"\x05among\x18\x06 \x03(\v2\x13.rowlock.wire.TxnIDR\x05among\"\x91\x01\n" +
 	"\n" +
 	"SweepReply\x12.\n" +
 	"\awaiters\x18\x01 \x03(\v2\x14.rowlock.wire.WaiterR\awaiters\x12,\n" +
-	"\achecked\x18\x02 \x03(\v2\x12.rowlock.wire.WaitR\achecked\"\xea\x01\n" +
+	"\achecked\x18\x02 \x03(\v2\x12.rowlock.wire.WaitR\achecked\x12%\n" +
+	"\x04wide\x18\x03 \x03(\v2\x11.rowlock.wire.HopR\x04wide\"\xea\x01\n" +
 	"\x06Waiter\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rowlock.wire.MemberR\x06member\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12\x14\n" +
@@ -361,26 +390,29 @@ var file_rowlock_wire_sweep_proto_goTypes = []any{
 	(*Waiter)(nil),       // 2: rowlock.wire.Waiter
 	(*Sighting)(nil),     // 3: rowlock.wire.Sighting
 	(*Hop)(nil),          // 4: rowlock.wire.Hop
-	(*Wait)(nil),         // 5: rowlock.wire.Wait
-	(*Member)(nil),       // 6: rowlock.wire.Member
-	(*TxnID)(nil),        // 7: rowlock.wire.TxnID
+	(*TxnID)(nil),        // 5: rowlock.wire.TxnID
+	(*Wait)(nil),         // 6: rowlock.wire.Wait
+	(*Member)(nil),       // 7: rowlock.wire.Member
 	(*Probe)(nil),        // 8: rowlock.wire.Probe
 }
 var file_rowlock_wire_sweep_proto_depIdxs = []int32{
-	3, // 0: rowlock.wire.SweepRequest.checks:type_name -> rowlock.wire.Sighting
-	3, // 1: rowlock.wire.SweepRequest.verdicts:type_name -> rowlock.wire.Sighting
-	4, // 2: rowlock.wire.SweepRequest.passes:type_name -> rowlock.wire.Hop
-	2, // 3: rowlock.wire.SweepReply.waiters:type_name -> rowlock.wire.Waiter
-	5, // 4: rowlock.wire.SweepReply.checked:type_name -> rowlock.wire.Wait
-	6, // 5: rowlock.wire.Waiter.member:type_name -> rowlock.wire.Member
-	4, // 6: rowlock.wire.Sighting.hop:type_name -> rowlock.wire.Hop
-	7, // 7: rowlock.wire.Sighting.holder:type_name -> rowlock.wire.TxnID
-	8, // 8: rowlock.wire.Sighting.proof:type_name -> rowlock.wire.Probe
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: rowlock.wire.SweepRequest.checks:type_name -> rowlock.wire.Sighting
+	3,  // 1: rowlock.wire.SweepRequest.verdicts:type_name -> rowlock.wire.Sighting
+	4,  // 2: rowlock.wire.SweepRequest.passes:type_name -> rowlock.wire.Hop
+	4,  // 3: rowlock.wire.SweepRequest.wide:type_name -> rowlock.wire.Hop
+	5,  // 4: rowlock.wire.SweepRequest.among:type_name -> rowlock.wire.TxnID
+	2,  // 5: rowlock.wire.SweepReply.waiters:type_name -> rowlock.wire.Waiter
+	6,  // 6: rowlock.wire.SweepReply.checked:type_name -> rowlock.wire.Wait
+	4,  // 7: rowlock.wire.SweepReply.wide:type_name -> rowlock.wire.Hop
+	7,  // 8: rowlock.wire.Waiter.member:type_name -> rowlock.wire.Member
+	4,  // 9: rowlock.wire.Sighting.hop:type_name -> rowlock.wire.Hop
+	5,  // 10: rowlock.wire.Sighting.holder:type_name -> rowlock.wire.TxnID
+	8,  // 11: rowlock.wire.Sighting.proof:type_name -> rowlock.wire.Probe
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_sweep_proto_init() }

@@ -95,7 +95,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
 	r.cluster.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
 	if seed >= firstSlicedSeed {
-		r.cluster.Slice = 1 + int(seed%4)
+		r.cluster.Slice, r.cluster.EagerSweeps = 1+int(seed%4), seed%5 == 0
 	} else if seed >= firstNarrowSeed {
 		r.cluster.Window = 1 + int(seed%2)
 	}

@@ -14,8 +14,8 @@ import (
 // On is true in a metered build.
 const On = false
 
-// Bound is the most work in one step: about a millisecond's. It leaves room for a call of as many keys as the default budget.
-const Bound = 500_000
+// Bound is the most work in one step. That is under a millisecond's, and twice what the longest slice takes.
+const Bound = 200_000
 
 // A LongStep is one that has passed the bound.
 type LongStep struct {

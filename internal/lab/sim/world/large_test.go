@@ -18,6 +18,8 @@ import (
 
 // These scenarios are large enough for a step that goes through all their holders, keys, calls or clients to pass the
 // meter's bound. TestNoStepIsAsLargeAsItsInput, in package sim, runs them in a metered build.
+//
+// A call's own keys are checked and granted in one step, which the budget bounds. So the calls here have at most 100.
 
 // A large scenario has two nodes. Tables 0 and 1 are on different ones.
 type large struct {
@@ -150,21 +152,26 @@ func TestLargeReplacementAwaitsManyHolders(t *testing.T) {
 	runLarge(t, 2, 2, 10_000, func(l *large) {
 		holders := l.manyHolders()
 		settlement, held := l.waiter()
-		for range 10 {
-			l.await(nil, l.lock(settlement, 0, keyspace.Exclusive, l.scattered(1000)...))
+		for range 100 {
+			l.await(nil, l.lock(settlement, 0, keyspace.Exclusive, l.scattered(100)...))
 		}
-		l.lock(settlement, 0, keyspace.Exclusive, l.scattered(1000)...)
+		l.lock(settlement, 0, keyspace.Exclusive, l.scattered(100)...)
 		l.wantCyclesBroken(holders, held)
 	})
 }
 
-// The range has to be looked for among all the keys before it can be granted.
-func TestLargeTableHasAFreeRange(t *testing.T) {
+func TestLargeCrowdWaitsBehindARange(t *testing.T) {
 	runLarge(t, 2, 2, 10_000, func(l *large) {
-		l.manyHolders()
-		w, _ := l.waiter()
+		settlement, _ := l.waiter()
 		c := new(holder.Call)
-		l.await(nil, l.start(w, c, c.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(1<<39), keyspace.Int(1<<39+1))))
+		l.await(nil, l.start(settlement, c, c.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1<<40))))
+		var waiters []*outcome
+		for range 50_000 {
+			waiters = append(waiters, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, l.scattered(1)...))
+		}
+		l.run(2 * time.Second)
+		l.await(nil, l.release(settlement))
+		l.await(nil, waiters...)
 	})
 }
 
@@ -226,8 +233,8 @@ func TestLargeTransactionInManyTablesWithdraws(t *testing.T) {
 // manyCalls has w wait in table 0 with 50,000 calls, each for a key of one other transaction.
 func (l *large) manyCalls(w *txn) (blocker *txn, calls []*outcome) {
 	blocker = l.begin(l.Clients[0])
-	for range 50 {
-		keys := l.scattered(1000)
+	for range 500 {
+		keys := l.scattered(100)
 		l.await(nil, l.lock(blocker, 0, keyspace.Exclusive, keys...))
 		for _, k := range keys {
 			calls = append(calls, l.lock(w, 0, keyspace.Exclusive, k))
@@ -292,10 +299,10 @@ func TestLargeSettlementStaysExact(t *testing.T) {
 	runLarge(t, 2, 2, 1_000_000, func(l *large) {
 		settlement, _ := l.waiter()
 		var waiters []*outcome
-		for range 1000 {
-			keys := l.scattered(1000)
+		for range 5000 {
+			keys := l.scattered(100)
 			l.await(nil, l.lock(settlement, 0, keyspace.Exclusive, keys...))
-			for _, k := range keys[:5] {
+			for _, k := range keys[:1] {
 				waiters = append(waiters, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, append(l.scattered(7), k)...))
 			}
 		}

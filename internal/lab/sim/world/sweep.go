@@ -55,18 +55,31 @@ func (n *Node) sweep() {
 		})
 	}
 	n.sweepStep(owners, slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners)), func(gathered []*wire.SweepReply) {
-		sweep, checks := deadlock.Plan(gathered)
-		meter.Begin() // a real node plans while its owner carries on
-		if sweep == nil {
-			rest(false)
-			return
-		}
-		w.Logf("%s sweeps, and finds a cycle", n.Name)
-		n.sweepStep(owners, checks, func(checked []*wire.SweepReply) {
-			verdicts := sweep.Verdicts(checked)
-			meter.Begin()
-			n.sweepStep(owners, verdicts, func([]*wire.SweepReply) { rest(true) })
+		n.breakCycles(owners, gathered, func(found bool) {
+			narrowed := deadlock.Narrow(gathered)
+			if meter.Begin(); narrowed == nil {
+				rest(found)
+				return
+			}
+			n.sweepStep(owners, narrowed, func(more []*wire.SweepReply) {
+				n.breakCycles(owners, deadlock.Join(gathered, more), func(foundMore bool) { rest(found || foundMore) })
+			})
 		})
+	})
+}
+
+// breakCycles is not metered, since a real node plans while its owner carries on.
+func (n *Node) breakCycles(owners []*Node, gathered []*wire.SweepReply, then func(found bool)) {
+	sweep, checks := deadlock.Plan(gathered)
+	if meter.Begin(); sweep == nil {
+		then(false)
+		return
+	}
+	n.world.Logf("%s sweeps, and finds a cycle", n.Name)
+	n.sweepStep(owners, checks, func(checked []*wire.SweepReply) {
+		verdicts := sweep.Verdicts(checked)
+		meter.Begin()
+		n.sweepStep(owners, verdicts, func([]*wire.SweepReply) { then(true) })
 	})
 }
 
