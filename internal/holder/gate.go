@@ -107,9 +107,10 @@ func (h *Holder) clearGate(w *window) {
 }
 
 // letThrough sends what waits at the gate, and begins those in backlogs whose time has come, as far as the window has room.
+// It stops after one slice. The owner answers at least one request in every few, and the next reply brings the next slice.
 func (h *Holder) letThrough(l *Link) {
 	l.window.review(&l.roundTrips, h.now)
-	for w := &l.window; !w.full() && !l.silent(h.now); w.gate.turns++ {
+	for w, left := &l.window, defaultSlice; left > 0 && !w.full() && !l.silent(h.now); w.gate.turns, left = w.gate.turns+1, left-1 {
 		r := w.gate.holders.oldest()
 		if (r == nil || w.gate.turns%gateTurns == 0) && (h.sendAgain(w) || h.beginNext(w)) {
 			continue
