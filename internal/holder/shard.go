@@ -231,9 +231,12 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 
 // startAfresh is for a shard that has lost its state. That settles every release, and undoes every request.
 func (h *Holder) startAfresh(s *shard) {
-	cause := fmt.Errorf("shard %d lost its state", s.number)
+	var cause error // made only if needed: a failover brings thousands of shards to a client that uses none of them
 	for _, st := range slices.Clone(s.stakes) {
 		if st.hasLocks() {
+			if cause == nil {
+				cause = fmt.Errorf("shard %d lost its state", s.number)
+			}
 			h.lose(st, cause)
 		}
 	}
