@@ -19,6 +19,7 @@ type claim struct {
 	lost     time.Duration // when it heard of its abort, if that was before it let go
 	vouched  time.Duration // when it asked to let go, if Release then returned nil
 	gone     time.Duration // from From until then, it may have been in the way
+	left     time.Duration // when its transaction was gone
 	cover    keys          // what it may have been coarsened into
 	ends     keys          // the exclusive keys and endpoints asked for so far in the table
 	distinct int           // at least what the transaction counted against the budget
@@ -50,7 +51,7 @@ func (c *claim) mayConflict(o *claim) bool {
 }
 
 // claimsOf works out one transaction's claims.
-func claimsOf(calls []*event) (claims []*claim) {
+func (j *court) claimsOf(calls []*event) (claims []*claim) {
 	// Without a release that succeeded, its locks last until its lease has ended.
 	gone := max(calls[len(calls)-1].From, calls[len(calls)-1].To) + long + 2*longLease
 	released := false
@@ -63,7 +64,7 @@ func claimsOf(calls []*event) (claims []*claim) {
 		if e.Keys == 0 {
 			continue
 		}
-		c := &claim{event: e, end: cmp.Or(e.To, gone), gone: gone}
+		c := &claim{event: e, end: cmp.Or(e.To, gone), gone: gone, left: gone}
 		c.count(calls)
 		freed, told, aborted := never, never, never
 		for _, o := range calls {
@@ -96,7 +97,9 @@ func claimsOf(calls []*event) (claims []*claim) {
 		if aborted < min(told, freed) {
 			c.lost = aborted
 		}
-		if e.Err == "limit" || e.Err == "conflict" && !e.Table.IsSharded() {
+		// Only an owner that is silent is not asked to confirm that a call which yields has left nothing.
+		withdrawn := e.Err == "yield" && e.Obstacle != "" && !during(j.faults, e.From, e.To, nil) && !j.stalled(e.From, e.To, 0)
+		if e.Err == "limit" || (e.Err == "conflict" || withdrawn) && !e.Table.IsSharded() {
 			c.gone = min(c.gone, e.To)
 		}
 		claims = append(claims, c)
@@ -134,7 +137,7 @@ func (j *court) judgeCalls(claims []*claim) {
 		if c.Op == "try" || c.Op == "available" {
 			// Every call of a victim says so, but it must be a victim through another call.
 			victim := c.Err == "deadlock" && !slices.ContainsFunc(j.txns[c.Txn], func(o *event) bool {
-				return (o.Op == "lock" || o.Op == "range") && (o.Err == "deadlock" || o.Err == "timeout") && o.From < c.To
+				return (o.Op == "lock" || o.Op == "range") && (o.Err == "deadlock" || o.Err == "timeout" || o.Err == "yield") && o.From < c.To
 			})
 			j.excusable("never waits", !c.Waited && !victim && c.Err != "timeout",
 				c.Err == "timeout" && during(j.faults, c.From, c.To, nil), c.event)
@@ -152,6 +155,7 @@ func (j *court) judgeCalls(claims []*claim) {
 }
 
 // judgeBlocking requires that a call which was refused, queued or skipped a key had an unreleased claim in its way.
+// A first call at a crowded table counts as excused.
 func (j *court) judgeBlocking(claims []*claim) {
 	var live []*claim
 	for i, c := range claims {
@@ -161,7 +165,8 @@ func (j *court) judgeBlocking(claims []*claim) {
 		if c.Err == "conflict" || c.Waited || skipped || stuck {
 			later := claims[i:]
 			n, _ := slices.BinarySearchFunc(later, c.To, func(o *claim, t time.Duration) int { return cmp.Compare(o.From, t) })
-			j.check("blocked for a reason", slices.ContainsFunc(live, c.mayConflict) || slices.ContainsFunc(later[:n], c.mayConflict), c.event)
+			inTheWay := slices.ContainsFunc(live, c.mayConflict) || slices.ContainsFunc(later[:n], c.mayConflict)
+			j.excusable("blocked for a reason", inTheWay, !inTheWay && j.keptOut(c), c.event)
 		}
 		live = append(live, c)
 	}

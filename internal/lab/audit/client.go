@@ -70,7 +70,7 @@ func runClient(s settings, r *recorder) error {
 			for ctx.Err() == nil {
 				if i < workers {
 					pause := time.After(workers * clients * time.Second / time.Duration(s.rate))
-					last = c.begin(drawOptions(dice, last)...)
+					last = c.beginAtRandom(dice, last)
 					transact(last, dice)
 					<-pause
 				} else {
@@ -116,14 +116,34 @@ func (c *client) begin(options ...rowlock.TxnOption) *txn {
 	return &txn{recorder: c.recorder, real: c.conn.Begin(options...)}
 }
 
-// drawOptions gives each option to one transaction in four. No lock timeout is so short that it could end a call that never waits.
-func drawOptions(dice *rand.Rand, last *txn) []rowlock.TxnOption {
-	all := []rowlock.TxnOption{rowlock.WithPriority(dice.IntN(5) - 2), rowlock.WithLabel(strings.Repeat("é", dice.IntN(100))),
-		rowlock.WithLockTimeout(between(dice, time.Second, long))}
-	if last != nil {
-		all = append(all, rowlock.WithRetryOf(last.real))
+func (c *client) beginWith(o terms, options ...rowlock.TxnOption) *txn {
+	if o.MayYield != (c.recorder.lie == "wrong-yields") {
+		options = append(options, rowlock.WithYield(true))
 	}
-	return slices.DeleteFunc(all, func(rowlock.TxnOption) bool { return dice.IntN(4) > 0 })
+	if o.Priority != 0 {
+		options = append(options, rowlock.WithPriority(o.Priority))
+	}
+	if o.earlier != nil {
+		options = append(options, rowlock.WithRetryOf(o.earlier.real))
+		o.RetryOf, o.earlier = o.earlier.real.ID().String(), nil
+	}
+	t := c.begin(options...)
+	t.terms = o
+	return t
+}
+
+// beginAtRandom lets every second transaction yield, and gives each other option to one in four. One that yielded is
+// always retried. No lock timeout is so short that it could end a call that never waits.
+func (c *client) beginAtRandom(dice *rand.Rand, last *txn) *txn {
+	o := terms{MayYield: dice.IntN(2) == 0}
+	if dice.IntN(4) == 0 {
+		o.Priority = dice.IntN(5) - 2
+	}
+	if dice.IntN(4) == 0 || last != nil && last.yield.Load() != nil {
+		o.earlier = last
+	}
+	others := []rowlock.TxnOption{rowlock.WithLabel(strings.Repeat("é", dice.IntN(100))), rowlock.WithLockTimeout(between(dice, time.Second, long))}
+	return c.beginWith(o, slices.DeleteFunc(others, func(rowlock.TxnOption) bool { return dice.IntN(4) > 0 })...)
 }
 
 func between(dice *rand.Rand, least, most time.Duration) time.Duration {

@@ -58,16 +58,18 @@ func backlog(s *stage) {
 }
 
 // run records the attempts of a Run. f returns an attempt's last call.
-func (s *stage) run(f func(*txn) *event) error {
+func (s *stage) run(mayYield bool, f func(*txn) *event) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*long)
 	defer cancel()
 	var t *txn
 	var ending *event
 	err := s.conn.Run(ctx, func(_ context.Context, real *rowlock.Txn) error {
+		o := terms{MayYield: mayYield}
 		if t != nil {
 			t.release(long)
+			o.RetryOf = t.real.ID().String()
 		}
-		t = &txn{recorder: s.recorder, real: real}
+		t = &txn{recorder: s.recorder, real: real, terms: o}
 		defer func() { // Run releases next, also if a mishap ends the scene
 			ending = t.start("release")
 			t.write(ending)
@@ -78,9 +80,11 @@ func (s *stage) run(f func(*txn) *event) error {
 			return nil
 		case "deadlock":
 			return real.Err()
+		case "yield":
+			return t.yield.Load()
 		}
 		return fmt.Errorf("%+v", *e)
-	})
+	}, rowlock.WithYield(mayYield))
 	if err == nil {
 		t.finish(ending, nil)
 	} else if t != nil {
@@ -94,7 +98,7 @@ func upgraders(s *stage) {
 	outcomes := make(chan error, 24)
 	for range cap(outcomes) {
 		go func() {
-			outcomes <- s.run(func(t *txn) *event {
+			outcomes <- s.run(true, func(t *txn) *event {
 				if e := t.ask("lock", s.table, false, of(1), long); e.Err != "" {
 					return e
 				}
@@ -113,10 +117,11 @@ func upgraders(s *stage) {
 }
 
 // Rule 14: two keys lose to four. The retry ties with the next four, and wins because it is older.
+// It may not yield, or a rival that has idled for a moment would end the cycle without a victim.
 func retry(s *stage) {
 	rivals, attempts := []*txn{s.enter()}, 0
 	s.lock(rivals[0], true, span(1, 4))
-	err := s.run(func(t *txn) *event {
+	err := s.run(false, func(t *txn) *event {
 		s.cast = append(s.cast, t)
 		s.expect("wrong", attempts < 2, "the retry lost")
 		rival, theirs := rivals[attempts], s.table+rowlock.Table(2*attempts)

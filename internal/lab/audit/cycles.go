@@ -34,13 +34,16 @@ type graph struct {
 	byTable map[rowlock.Table][]*claim
 }
 
-// judgeDeadlocks checks rules 12 and 13.
+// judgeDeadlocks checks rules 12 and 13, and each yield.
 func (j *court) judgeDeadlocks(byTxn map[string][]*claim, byTable map[rowlock.Table][]*claim) {
 	g := graph{j, byTxn, byTable}
 	for _, claims := range byTxn {
 		for _, c := range claims {
 			if c.Waited || c.Err == "deadlock" || c.To-c.From > cycleBound {
 				g.judgeWait(c)
+			}
+			if c.Err == "yield" {
+				g.judgeYield(c)
 			}
 			if c.Err == "deadlock" {
 				j.check("victim on a real cycle", possible(c, byTxn), c.event)
@@ -165,12 +168,7 @@ func possible(victim *claim, byTxn map[string][]*claim) bool {
 		for _, w := range byTxn[edge[0]] {
 			for _, h := range byTxn[edge[1]] {
 				if (w.Op == "lock" || w.Op == "range") && w.Table == h.Table && w.mayConflict(h) {
-					// A call whose client gave up waits on at its owner until that is told.
-					waits := w.end
-					if w.Err != "" {
-						waits = w.gone
-					}
-					earliest, latest = min(earliest, max(w.From, h.From)), max(latest, min(waits, h.gone))
+					earliest, latest = min(earliest, max(w.From, h.From)), max(latest, min(w.queuedUntil(), h.gone))
 				}
 			}
 		}

@@ -32,6 +32,7 @@ type court struct {
 	outcomes       map[string]int
 	leases         map[string]time.Duration // by client
 	flood          floodLevels
+	crowded        map[rowlock.Table][]*event // by gate: see crowdedTimes
 
 	slowestFailover time.Duration
 	doubts          []time.Duration // how far each reading of the common clock may be off
@@ -110,13 +111,22 @@ func judge(dir string) *court {
 		slices.SortFunc(calls, func(a, b *event) int { return a.N - b.N })
 		j.judgeErrors(calls)
 		j.judgeDoubt(calls)
-		byTxn[id] = claimsOf(calls)
+		byTxn[id] = j.claimsOf(calls)
 		for _, c := range byTxn[id] {
 			byTable[c.Table] = append(byTable[c.Table], c)
 		}
 	}
-	for _, claims := range byTable {
+	byGate := map[rowlock.Table][]*claim{}
+	for table, claims := range byTable {
 		slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.From, b.From) })
+		byGate[gateOf(table)] = append(byGate[gateOf(table)], claims...)
+	}
+	j.crowded = map[rowlock.Table][]*event{}
+	for gate, claims := range byGate {
+		slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.From, b.From) })
+		j.crowded[gate] = j.crowdedTimes(claims)
+	}
+	for _, claims := range byTable {
 		j.judgeCalls(claims)
 		j.judgeBlocking(claims)
 		j.judgeHolds(claims)

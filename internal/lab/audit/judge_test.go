@@ -214,3 +214,77 @@ func TestWhatALostLockMustBeTold(t *testing.T) {
 		}
 	}
 }
+
+func TestWhenACallMayYield(t *testing.T) {
+	const allowed, heldUp, stuck, blocked = "yield is allowed", "yield held someone up", "yield was stuck", "blocked for a reason"
+	type cast struct{ idle, held, yield, waiter, later *event }
+	earlier := func(n int) (attempts []*event) {
+		for i := range n {
+			attempts = append(attempts, &event{Op: "idle", Txn: fmt.Sprint("e-", i), From: 1, To: 2, Err: "yield", terms: terms{RetryOf: fmt.Sprint("e-", i+1)}})
+		}
+		return attempts
+	}
+	for _, c := range []struct {
+		want, check, name string
+		change            func(cast)
+		more              []*event
+	}{
+		{"held", allowed, "for the third time", func(cast) {}, earlier(2)},
+		{"broken", allowed, "for the fourth time", func(cast) {}, earlier(3)},
+		{"broken", allowed, "without the option", func(c cast) { c.yield.MayYield = false }, nil},
+		{"broken", allowed, "with a raised priority", func(c cast) { c.yield.Priority = 1 }, nil},
+		{"held", heldUp, "someone waits", func(cast) {}, nil},
+		{"broken", heldUp, "for another key", func(c cast) { c.waiter.Keys = of(2) }, nil},
+		{"broken", heldUp, "too late", func(c cast) { c.waiter.From = 300 * ms }, nil},
+		{"held", stuck, "behind an idle holder", func(cast) {}, nil},
+		{"broken", stuck, "behind a young one", func(c cast) { c.yield.To = 50 * ms }, nil},
+		{"broken", stuck, "behind nobody", func(c cast) { c.idle.Keys = of(9) }, nil},
+		{"held", stuck, "at a silent shard", func(c cast) { c.yield.Obstacle = "" }, nil},
+		{"broken", stuck, "that had no time to answer", func(c cast) { c.yield.Obstacle, c.yield.To = "", 50*ms }, nil},
+		{"broken", blocked, "it leaves something", func(cast) {}, nil},
+		{"held", blocked, "at a silent shard it may", func(c cast) { c.yield.Obstacle = "" }, nil},
+	} {
+		all := cast{
+			idle:   &event{Op: "lock", Txn: "a-1", X: true, Keys: of(1), Got: of(1), From: ms, To: 2 * ms},
+			held:   &event{Op: "lock", Txn: "b-1", Table: 1, X: true, Keys: of(1), Got: of(1), From: 3 * ms, To: 4 * ms, terms: terms{RetryOf: "e-0"}},
+			yield:  &event{Op: "lock", Txn: "b-1", X: true, Keys: of(1, 2), From: 5 * ms, To: 200 * ms, Err: "yield", Obstacle: "a-1", HeldUp: "c-1", terms: terms{MayYield: true}},
+			waiter: &event{Op: "lock", Txn: "c-1", Table: 1, X: true, Keys: of(1), From: 6 * ms},
+			later:  &event{Op: "try", Txn: "d-1", X: true, Keys: of(2), From: 210 * ms, To: 211 * ms, Err: "conflict"},
+		}
+		c.change(all)
+		if got := verdict(t, c.check, append(c.more, all.idle, all.held, all.yield, all.waiter, all.later)...); got != c.want {
+			t.Errorf("%s: %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestWhenAFirstCallMayWaitWithItsKeysFree(t *testing.T) {
+	crowd := func(n int, table rowlock.Table, waiting bool) (all []*event) {
+		for i := range n {
+			txn := fmt.Sprint("c-", i)
+			if all = append(all, &event{Op: "lock", Txn: txn, Table: table, Keys: of(1), Got: of(1), From: ms, To: 2 * ms}); waiting {
+				all = append(all, &event{Op: "lock", Txn: txn, Table: 9, Keys: of(1), From: 3 * ms})
+			}
+			all = append(all, &event{Op: "release", Txn: txn, From: 30 * ms, To: 31 * ms})
+		}
+		return all
+	}
+	for _, c := range []struct {
+		want, name string
+		at         time.Duration
+		before     []*event
+	}{
+		{"excused", "in a burst", 10, crowd(16, 0, false)},
+		{"excused", "in a jam", 10, crowd(8, 0, true)},
+		{"broken", "beside holders that run", 10, crowd(8, 0, false)},
+		{"broken", "beside too few", 10, crowd(7, 0, true)},
+		{"broken", "beside another table's burst", 10, crowd(16, 1, false)},
+		{"broken", "long after a burst", 2000, crowd(16, 0, false)},
+		{"broken", "as a holder", 10, append(crowd(16, 0, false), &event{Op: "lock", Txn: "a-1", Table: 1, Keys: of(1), Got: of(1), From: ms, To: 2 * ms})},
+	} {
+		call := &event{Op: "lock", Txn: "a-1", Keys: of(5), Got: of(5), Waited: true, From: c.at * ms, To: (c.at + 5) * ms}
+		if got := verdict(t, "blocked for a reason", append(c.before, call)...); got != c.want {
+			t.Errorf("%s: %s, want %s", c.name, got, c.want)
+		}
+	}
+}

@@ -25,6 +25,8 @@ var lies = map[string][]string{
 	"long-trust":           {"exclusion"},
 	"silent-release":       {"release tells of a loss"},
 	"endless-doubt":        {"doubt ends with the lease"},
+	"wrong-yields":         {"yield is allowed", "scene yielding"},
+	"false-yield":          {"yield held someone up", "yield was stuck"},
 	"no-restore":           {"fences rise"},
 }
 
@@ -54,6 +56,8 @@ func (t *txn) embellish(e *event) {
 		e.Entries += 3
 	case t.lie == "false-victim" && e.Err == "timeout":
 		e.Err, e.Cycle = "deadlock", [][2]string{{e.Txn, e.Txn}}
+	case t.lie == "false-yield" && e.Err == "timeout":
+		e.Err, e.HeldUp = "yield", e.Txn
 	case t.lie == "slow-victim" && e.Err == "deadlock":
 		time.Sleep(2500 * time.Millisecond)
 		e.To += 2500 * time.Millisecond

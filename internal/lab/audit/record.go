@@ -71,12 +71,23 @@ type event struct {
 	Said     time.Duration `json:",omitempty"` // by the common clock
 	Cycle    [][2]string   `json:",omitempty"` // waiter and holder
 	Unlisted int           `json:",omitempty"` // how many more waits the cycle had
+	Obstacle string        `json:",omitempty"` // of a yield, unless that was a shard
+	HeldUp   string        `json:",omitempty"` // by a transaction that yielded
 	Note     string        `json:",omitempty"`
 	Shards   keys          `json:",omitempty"` // where a fault may abort
 	Struck   []string      `json:",omitempty"` // the clients that a fault of several kinds pauses or deafens
 	Client   string        `json:",omitempty"` // whom a fault may abort, or who calls through the public API
 	Via      string        `json:",omitempty"` // the node that such a call goes through, or that a fault pauses
 	Down     []string      `json:",omitempty"` // the addresses of the nodes that a fault ends or cuts off
+	terms
+}
+
+// terms are the options of a transaction that bear on yielding.
+type terms struct {
+	MayYield bool   `json:",omitempty"`
+	Priority int    `json:",omitempty"`
+	RetryOf  string `json:",omitempty"`
+	earlier  *txn
 }
 
 type recorder struct {
@@ -101,9 +112,9 @@ func (r *recorder) watchStalls() {
 }
 
 func kindOf(err error) string {
-	for i, kind := range []error{nil, rowlock.ErrDeadlock, rowlock.ErrAborted, rowlock.ErrLimit, rowlock.ErrConflict, rowlock.ErrUnavailable, context.DeadlineExceeded} {
+	for i, kind := range []error{nil, rowlock.ErrDeadlock, rowlock.ErrAborted, rowlock.ErrLimit, rowlock.ErrConflict, rowlock.ErrUnavailable, context.DeadlineExceeded, rowlock.ErrYield} {
 		if errors.Is(err, kind) {
-			return []string{"", "deadlock", "aborted", "limit", "conflict", "unavailable", "timeout"}[i]
+			return []string{"", "deadlock", "aborted", "limit", "conflict", "unavailable", "timeout", "yield"}[i]
 		}
 	}
 	return "other"
@@ -113,11 +124,13 @@ func kindOf(err error) string {
 type txn struct {
 	*recorder
 	real  *rowlock.Txn
+	terms terms
 	calls atomic.Int64
+	yield atomic.Pointer[rowlock.YieldError] // its last
 }
 
 func (t *txn) start(op string) *event {
-	return &event{Op: op, Txn: t.real.ID().String(), N: int(t.calls.Add(1)), From: now()}
+	return &event{Op: op, Txn: t.real.ID().String(), N: int(t.calls.Add(1)), From: now(), terms: t.terms}
 }
 
 func (t *txn) finish(e *event, err error) *event {
@@ -133,6 +146,12 @@ func (t *txn) finish(e *event, err error) *event {
 	if d := new(rowlock.DeadlockError); errors.As(err, &d) {
 		for _, w := range d.Cycle {
 			e.Cycle = append(e.Cycle, [2]string{w.Waiter.String(), w.Holder.String()})
+		}
+	}
+	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+		t.yield.Store(y)
+		if e.HeldUp = y.HeldUp.Waiter.String(); y.Stuck.Holder != (rowlock.TxnID{}) {
+			e.Obstacle = y.Stuck.Holder.String()
 		}
 	}
 	t.embellish(e)

@@ -22,7 +22,7 @@ type scene struct {
 var scenes = []scene{
 	{"coarsening", coarsening}, {"outside", outside}, {"savepoint", savepoint}, {"skip locked", skipLocked},
 	{"upgrade", upgrade}, {"withdrawal", withdrawal}, {"release", release}, {"starvation", starvation},
-	{"victim", victim}, {"grace", grace}, {"kill", kill}, {"lease", lease},
+	{"victim", victim}, {"grace", grace}, {"kill", kill}, {"lease", lease}, {"passing", passing}, {"yielding", yielding},
 }
 
 type stage struct {

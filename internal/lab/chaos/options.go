@@ -10,6 +10,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/holder"
+	"rowlock/internal/lab/history"
 	"rowlock/internal/lab/workload"
 	"rowlock/internal/wire"
 )
@@ -55,20 +56,24 @@ func (o ClientOptions) flags() []string {
 	return []string{fmt.Sprint("--lease=", o.Lease), fmt.Sprint("--dialer=", o.Dialer), "--certs=" + o.Certs}
 }
 
-// drawTxnOptions gives each option to one transaction in eight. A settlement keeps the defaults, or it would seldom finish.
-func drawTxnOptions(o workload.Options, earlier *rowlock.Txn) (options []rowlock.TxnOption) {
-	sometimes := func() bool { return o.Class != workload.Settling && rand.IntN(8) == 0 }
-	if sometimes() {
-		options = append(options, rowlock.WithPriority(rand.IntN(5)-2))
+// drawTxnOptions lets every second transaction yield, and gives each other option to one in eight.
+// A settlement keeps the defaults, or it would seldom finish.
+func drawTxnOptions(o workload.Options, earlier *history.Txn) (options history.Options) {
+	if o.Class == workload.Settling {
+		return options
+	}
+	sometimes := func() bool { return rand.IntN(8) == 0 }
+	if options.Yield = rand.IntN(2) == 0; sometimes() {
+		options.Priority = rand.IntN(5) - 2
 	}
 	if sometimes() {
-		options = append(options, rowlock.WithLabel(strings.Repeat("é", rand.IntN(wire.MaxLabel))))
+		options.Others = append(options.Others, rowlock.WithLabel(strings.Repeat("é", rand.IntN(wire.MaxLabel))))
 	}
 	if sometimes() {
-		options = append(options, rowlock.WithLockTimeout(ms<<rand.IntN(14)))
+		options.Others = append(options.Others, rowlock.WithLockTimeout(ms<<rand.IntN(14)))
 	}
-	if sometimes() && earlier != nil {
-		options = append(options, rowlock.WithRetryOf(earlier))
+	if sometimes() {
+		options.RetryOf = earlier
 	}
 	return options
 }

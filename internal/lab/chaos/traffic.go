@@ -36,7 +36,7 @@ type Traffic struct {
 	Tables      int // of the short transactions
 	Shards      int // the cluster's, to add traffic on sharded tables; or zero for none
 	// With hundreds of parts, a set of traps for each would be a far heavier load than Rate says.
-	NoTraps    bool // this part runs no relay, handover or tangle
+	NoTraps    bool // this part runs none of the workloads in traps.go and queues.go
 	OneSettler bool // part 0 runs both settlements, and not one each with part 1
 	Options    ClientOptions
 	Varied     bool // transactions draw their options, and some release without asking whether they still have their locks
@@ -176,7 +176,7 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 	}
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
-		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers})
+		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, convoy{}, overtaking{})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)

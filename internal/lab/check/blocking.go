@@ -71,8 +71,11 @@ func (k *call) passing() *grants {
 }
 
 func (k *call) passedOver() bool {
-	g := k.passing()
-	return g != nil && !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= k.asked })
+	g, since := k.passing(), k.asked
+	if o := k.txn.obstacle; o != nil && k.mayAwait() {
+		since = max(since, o.gone)
+	}
+	return g != nil && !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= since })
 }
 
 // servedAfter is the latest time since which such calls were asked and granted, in that many separate ticks.
@@ -92,11 +95,14 @@ func (k *call) toldOfConflict() bool {
 
 // judgeWait requires that a call which was blocked had something in its way.
 func (c *Checker) judgeWait(k *call) {
-	end, blocked := c.now, k.toldOfConflict() || k.passedOver()
+	end := c.now
 	if k.answer != nil {
 		end = k.answer.At.Latest
 	}
+	// A retry asks its obstacle's shard whether that has gone, and this table says nothing of that shard.
+	blocked := k.toldOfConflict() || k.passedOver() && !(k.mayAwait() && c.faultNear(period{k.asked, end}, outage))
 	k.judged = end
+	c.judgePasses(k, end)
 	// The evidence is the calls that a wrong lock could have blocked, whether or not one did.
 	promise := Freed
 	if slices.ContainsFunc(k.table.spans, func(r *claim) bool { return r.txn != k.txn }) {
@@ -105,6 +111,7 @@ func (c *Checker) judgeWait(k *call) {
 	if !blocked {
 		if k.granted() {
 			c.report.Verdicts[promise].Evidence++
+			c.countBesideLongWait(k)
 		}
 		return
 	}
@@ -114,7 +121,14 @@ func (c *Checker) judgeWait(k *call) {
 			c.report.Unjudged++
 			return
 		}
-		if first := k.firstBlocker(); first != nil {
+		first := c.firstInTheWay(k)
+		switch keptOut := c.mayBeKeptOut(k); {
+		case keptOut && first == nil:
+			c.report.KeptOut++
+			return
+		case keptOut:
+			return
+		case first != nil:
 			c.suspectThirdParty(k, first, end)
 			return
 		}
@@ -132,19 +146,24 @@ func (c *Checker) judgeWait(k *call) {
 	})
 }
 
-// A suspect is a blocked call that had nothing in its way but calls which were themselves behind a range.
+// A suspect is a blocked call that had nothing in its way but calls which were themselves behind a range, or an idle holder.
 type suspect struct {
-	end   clock.Time
-	proof []*history.Event
+	promise Promise
+	end     clock.Time
+	proof   []*history.Event
 }
 
-// suspectThirdParty applies the second half of rule 10. It needs to know that the range was still held when k ended.
+// suspectThirdParty applies the second half of rule 10, and its like for long waits. It needs to know that the
+// third party's obstacle was still held when k ended.
 func (c *Checker) suspectThirdParty(k *call, first *claim, end clock.Time) {
 	for _, r := range first.listed {
 		if r.kind != exact && r.held() && r.txn != k.txn && k.blockedOnlyBehind(r) {
-			r.txn.suspects = append(r.txn.suspects, suspect{end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
+			r.txn.suspects = append(r.txn.suspects, suspect{Outside, end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
 			return
 		}
+	}
+	if r := c.longWaitBeside(k, first.call); r != nil && c.blockedOnlyBeside(k, r.txn) && !c.faultNear(period{k.asked, end}, stallLimit) {
+		r.txn.suspects = append(r.txn.suspects, suspect{OtherKeys, end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
 	}
 }
 
@@ -161,7 +180,7 @@ func (c *Checker) judgeSuspects(t *txn) {
 	t.suspects = slices.DeleteFunc(t.suspects, func(s suspect) bool {
 		proven := s.end < t.believedAt()
 		if proven {
-			c.violate(Outside, fmt.Sprintf("a call was blocked only by one that waited for a range of %v", t.id), append(s.proof, t.belief)...)
+			c.violate(s.promise, fmt.Sprintf("a call was blocked only by one that waited, elsewhere, for %v", t.id), append(s.proof, t.belief)...)
 		}
 		return proven
 	})

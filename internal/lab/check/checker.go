@@ -64,6 +64,7 @@ type Checker struct {
 	fences fenceCache
 	stalls stalls
 	pulses pulses
+	gates  gates
 
 	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
 	retired                []*txn                            // those whose waits are still remembered, oldest first
@@ -88,6 +89,7 @@ func New(config Config) *Checker {
 		config: config,
 		report: newReport(),
 		pulses: pulses{},
+		gates:  newGates(config.Shards),
 		txns:   running{pages: map[history.TxnID]*page{}},
 		tables: map[keyspace.Table]*table{},
 	}
@@ -97,6 +99,7 @@ func New(config Config) *Checker {
 func (c *Checker) Add(e *history.Event) {
 	c.advance(e.At.Earliest)
 	c.report.count(e)
+	c.gates.note(e)
 	switch t := *c.txns.cell(e.Txn); {
 	case e.Kind == history.Ask:
 		c.ask(t, e)
@@ -126,6 +129,8 @@ func (c *Checker) take(steps []step) {
 		for _, s := range steps {
 			if s.event != nil {
 				c.Add(s.event)
+			} else if s.foreign != nil {
+				c.gates.note(s.foreign)
 			} else {
 				c.table(s.served.table).noteServed(s.served)
 			}
@@ -154,6 +159,7 @@ func (c *Checker) advance(now clock.Time) {
 		c.nextScan = now.Add(scanEvery)
 		c.findStandingCycles()
 		c.findStranded()
+		c.findLateYields()
 		c.forgetWaits()
 	}
 }

@@ -18,6 +18,7 @@ type crowd struct {
 	slot    slot
 	roll    *roll
 	present int
+	grants  int          // so far
 	changes int          // arrivals and departures so far
 	holders [2][]*member // those present that were granted: shared, exclusive
 }
@@ -33,6 +34,7 @@ type member struct {
 	claim
 	crowd         *crowd // nil once it has left
 	arrived, left int    // in crowd.changes
+	found, grants int    // the crowd's present and grants as it arrived
 	asked         clock.Time
 	met           []stretch // has everyone who was present while it may have waited
 }
@@ -63,7 +65,7 @@ func (g *crowd) join(k *call, nth int, now clock.Time) *member {
 	}
 	g.present++
 	g.changes++
-	m := &member{claim: k.claim(nth), crowd: g, arrived: g.changes, left: math.MaxInt, asked: k.asked}
+	m := &member{claim: k.claim(nth), crowd: g, arrived: g.changes, left: math.MaxInt, found: g.present - 1, grants: g.grants, asked: k.asked}
 	g.roll.members = append(g.roll.members, m)
 	if k.members == nil {
 		k.members = make([]*member, len(k.ask.Keys))
@@ -89,6 +91,7 @@ func (g *crowd) startRoll(now clock.Time) {
 
 func (g *crowd) grant(m *member) {
 	holders := &g.holders[m.mode-keyspace.Shared]
+	g.grants++
 	*holders, g.roll.granted = append(*holders, m), append(g.roll.granted, m)
 }
 

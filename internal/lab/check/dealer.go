@@ -14,7 +14,7 @@ import (
 // A dealer gives each transaction to the Checker of its side of key zero. The workloads keep those that deadlock
 // below it and the rest above, which is about half of the work each. While no transaction asks for or is granted
 // anything on both sides, one side is never in the other's way. All that they share is the faults, the times
-// of the scans for cycles, and which calls a table has served.
+// of the scans for cycles, which calls a table has served, and how crowded it is.
 type dealer struct {
 	sides    []*side
 	sideOf   map[history.TxnID]*[pageSize]uint8 // by page; from 1. It is never forgotten, at a byte a transaction
@@ -30,10 +30,11 @@ type callID struct {
 	call, source int
 }
 
-// A step is an event, or else a grant on the other side.
+// A step is an event, or else an event or a grant on the other side.
 type step struct {
-	event  *history.Event
-	served service
+	event   *history.Event
+	foreign *history.Event
+	served  service
 }
 
 type side struct {
@@ -116,6 +117,9 @@ func (d *dealer) deal(e *history.Event) error {
 	}
 	if !staysOn(*own, e) {
 		return errBothSides
+	}
+	if e.Kind == history.Ask || e.Kind == history.Answer || e.Kind == history.Released {
+		d.sides[2-*own].add(step{foreign: e})
 	}
 	if d.sides[*own-1].add(step{event: e}); e.Kind == history.Answer {
 		id := callID{e.Txn, e.Call, e.Source}

@@ -27,6 +27,10 @@ const (
 	Freed
 	LossReported
 	Fences
+	Passing
+	OtherKeys
+	RealYield
+	TimelyYield
 )
 
 // A Verdict is what the history says of one promise.
@@ -55,6 +59,7 @@ type Report struct {
 	ClockSlack                  time.Duration // the widest bounds on an event's time
 	CutShort                    int           // sources whose last calls may be missing
 	Unjudged                    int           // waits and victims that missing calls could explain
+	KeptOut                     int           // first calls that waited with nothing in their way, at a table that was jammed or in a burst
 	Reaped                      int           // transactions of paused or dead clients whose lock was seen to go to another
 
 	Excused        int // cycles that were seen standing over 2 s, within what faults allowed
@@ -77,6 +82,10 @@ func newReport() Report {
 		Freed:        {Promise: "nothing blocks after its release or its lease", Unit: "other calls granted at once"},
 		LossReported: {Promise: "a lost lock is always reported", Unit: "holders known to have lost a lock"},
 		Fences:       {Promise: "fences rise", Unit: "pairs of conflicting grants"},
+		Passing:      {Promise: "a call is passed a bounded number of times", Unit: "calls that were passed often"},
+		OtherKeys:    {Promise: "a long wait holds up nobody on its other keys", Unit: "calls granted at once beside one"},
+		RealYield:    {Promise: "a yield was allowed, stuck and in someone's way", Unit: "yields"},
+		TimelyYield:  {Promise: "a yield that is due comes within 1 s", Unit: "yields to an idle holder"},
 	}}
 }
 
@@ -101,6 +110,7 @@ func (r *Report) add(o *Report) {
 	r.PeakTransactions += o.PeakTransactions
 	r.Unjudged += o.Unjudged
 	r.Reaped += o.Reaped
+	r.KeptOut += o.KeptOut
 	r.Excused += o.Excused
 	r.ExclusionAcross += o.ExclusionAcross
 	r.MostEntries, r.LongestCycle = max(r.MostEntries, o.MostEntries), max(r.LongestCycle, o.LongestCycle)
@@ -169,6 +179,9 @@ func (r *Report) String() string {
 		r.Events, r.Transactions, r.Waits, r.MostEntries, round(r.LongestCycle), r.ClockSlack.Round(time.Microsecond))
 	if r.CutShort+r.Unjudged > 0 {
 		fmt.Fprintf(&b, "%d files were cut short; %d waits and victims could not be judged\n", r.CutShort, r.Unjudged)
+	}
+	if r.KeptOut > 0 {
+		fmt.Fprintf(&b, "%d first calls waited with their keys free, at a table that was jammed or in a burst\n", r.KeptOut)
 	}
 	if r.Reaped > 0 {
 		fmt.Fprintf(&b, "%d holders lost a lock to another while their client was paused or dead\n", r.Reaped)

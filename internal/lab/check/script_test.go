@@ -18,12 +18,14 @@ import (
 
 var (
 	promises = map[string]Promise{"exclusion": Exclusion, "bound": Bound, "smallest": Smallest, "outside": Outside,
-		"broken": Broken, "victim": RealVictim, "one": OneVictim, "freed": Freed, "loss": LossReported, "fences": Fences}
+		"broken": Broken, "victim": RealVictim, "one": OneVictim, "freed": Freed, "loss": LossReported, "fences": Fences,
+		"passing": Passing, "other": OtherKeys, "yield": RealYield, "late": TimelyYield}
 	kinds = map[string]history.Kind{"ask": history.Ask, "got": history.Answer, "fails": history.Answer,
 		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
 		"stall": history.Stall, "unstall": history.Unstall, "tick": history.Tick, "end": history.End}
 	outcomes = map[string]history.Outcome{"nil": history.OK, "deadlock": history.Deadlock, "aborted": history.Aborted,
-		"unavailable": history.Unavailable, "conflict": history.Conflict, "timeout": history.Timeout, "unknown": history.Unknown}
+		"unavailable": history.Unavailable, "conflict": history.Conflict, "timeout": history.Timeout, "unknown": history.Unknown,
+		"yield": history.Yield}
 )
 
 // Each history in testdata is headed by the one promise that it breaks, or by "held". Every promise must be broken by some.
@@ -80,12 +82,23 @@ func judge(t *testing.T, script string, sides int) *Report {
 	return report
 }
 
+// parse takes the name "each:abc" for three lines, one each for a, b and c.
 func parse(t *testing.T, script string) (events []*history.Event) {
 	for line := range strings.Lines(script) {
 		words := strings.Fields(line)
+		if names, several := strings.CutPrefix(words[1], "each:"); several {
+			for _, name := range names {
+				events = append(events, parse(t, strings.Replace(line, words[1], string(name), 1))...)
+			}
+			continue
+		}
 		at, name := milliseconds(t, words[0]), uint64(words[1][0])
 		if words[2] == "busy" {
 			events = append(events, busy(at, milliseconds(t, words[3]))...)
+			continue
+		}
+		if words[2] == "pass" {
+			events = append(events, passers(at, int(number(t, words[3])))...)
 			continue
 		}
 		e := &history.Event{Kind: kinds[words[2]], At: instant(at), Source: int(name), Txn: history.TxnID{Seq: name}}
@@ -104,7 +117,25 @@ func parse(t *testing.T, script string) (events []*history.Event) {
 func parseWord(t *testing.T, e *history.Event, word string) {
 	name, value, _ := strings.Cut(word, "=")
 	outcome, isOutcome := outcomes[word]
+	terms := func() *history.Terms {
+		e.Terms = cmp.Or(e.Terms, new(history.Terms))
+		return e.Terms
+	}
 	switch {
+	case word == "may":
+		terms().MayYield = true
+	case word == "raised":
+		terms().Raised = true
+	case name == "yields":
+		terms().Retry, terms().Yields = true, int(number(t, value))
+	case name == "to":
+		terms().Yielded, terms().Obstacle.Seq = true, uint64(value[0])
+	case name == "for":
+		terms().HeldUp.Seq = uint64(value[0])
+	case name == "table":
+		e.Table = keyspace.Table(number(t, value))
+	case name == "waited" && value != "":
+		e.Waited = milliseconds(t, value)
 	case isOutcome:
 		e.Outcome = outcome
 	case word == "s":
@@ -150,6 +181,19 @@ func busy(from, length time.Duration) (events []*history.Event) {
 			&history.Event{Kind: history.Answer, At: instant(at + 6*time.Millisecond), Txn: id, Fence: fence},
 			&history.Event{Kind: history.Release, At: instant(at + 15*time.Millisecond), Txn: id},
 			&history.Event{Kind: history.Released, At: instant(at + 17*time.Millisecond), Txn: id})
+	}
+	return events
+}
+
+// passers is n transactions that take key 5 in turn, 2 ms apart. Their fences count from 100.
+func passers(from time.Duration, n int) (events []*history.Event) {
+	for i := range n {
+		at, id := from+time.Duration(2*i)*time.Millisecond, history.TxnID{Seq: uint64(1000 + i)}
+		events = append(events,
+			&history.Event{Kind: history.Ask, At: instant(at), Txn: id, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(5)}},
+			&history.Event{Kind: history.Answer, At: instant(at), Txn: id, Fence: int64(100 + i)},
+			&history.Event{Kind: history.Release, At: instant(at + time.Millisecond), Txn: id},
+			&history.Event{Kind: history.Released, At: instant(at + time.Millisecond), Txn: id})
 	}
 	return events
 }

@@ -33,6 +33,12 @@ func (s *stalls) note(e *history.Event) {
 	}
 }
 
+// faultNear reports whether a fault was in force during p, or had ended less than before earlier.
+func (c *Checker) faultNear(p period, before time.Duration) bool {
+	p.from = p.from.Add(-before)
+	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.overlaps(p) })
+}
+
 // delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, so
 // rule 17 lets it add as much as that lease. Each fault is therefore listed again for each such client that it touches.
 func (c *Checker) delays() (all stalls) {

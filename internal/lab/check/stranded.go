@@ -32,7 +32,7 @@ func (c *Checker) findStranded() {
 	search, old := c.newSearch(), c.now.Add(-c.limit())
 	for t := range c.txns.all {
 		for _, k := range t.open {
-			if k.ask.At.Latest < old && k.search != search && !k.stranded && k.servedAfter(strandedTicks) > k.asked {
+			if k.ask.At.Latest < old && k.search != search && !k.stranded && !k.mayAwait() && k.servedAfter(strandedTicks) > k.asked {
 				c.judgeStranded(k, search)
 			}
 		}
@@ -85,7 +85,7 @@ func (c *Checker) queueOf(k *call, search int) (queue []*call, free clock.Time) 
 				free = max(free, cleared)
 			case b.answer != nil || b.kind == reach && b.overlapped:
 				return nil, never
-			case b.asked > queued: // it came when k was already there
+			case b.asked > queued && (b.first && b.txn.calls == 1 || !k.first): // it came when k was already there, and does not go first
 			case b.search != search:
 				b.search, queue = search, append(queue, b.call)
 			case !slices.Contains(queue, b.call): // an earlier search has met it

@@ -14,11 +14,20 @@ type txn struct {
 	holdings       []*holding
 	open           []*call // asked and not answered
 	waits          []*call // those that met another claim while they may have waited
+	holds          bool    // it has been granted something
 	victim         bool
 	judged         bool // as a victim, though several of its calls may fail
 	stuck          bool
 	doubtedTooLong bool // and reported
 	search, depth  int  // the last cycleSearch that came by, and where its link is on that one's path
+
+	terms         history.Terms
+	obstacle      *visitor // that it may wait for before its first lock, if that was still there as it began
+	calls         int
+	began, active clock.Time // its first Ask, and its last Ask or Answer
+	yields        int        // at least, with those of earlier attempts
+	yielded       clock.Time // when the last of its own ended
+	lateYield     bool       // and reported
 
 	belief   *history.Event // its last nil from Err or Validate
 	lost     *history.Event // when it was first told of its abort
@@ -53,6 +62,7 @@ type call struct {
 	isGranted   bool
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
 	first       bool   // of its transaction
+	opening     bool   // it was asked before its transaction had been granted anything
 	waits       bool   // it is in txn.waits
 	reported    bool   // as part of a cycle that stood too long
 	excused     bool   // as part of one that stood over 2 s
@@ -95,18 +105,22 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		return // it began before the run-up
 	}
 	if first {
-		t = &txn{id: e.Txn, source: e.Source, gone: never}
+		t = &txn{id: e.Txn, source: e.Source, gone: never, began: e.At.Earliest}
+		if e.Terms != nil {
+			t.terms, t.yields, t.obstacle = *e.Terms, e.Terms.Yields, c.gates.visitors[e.Terms.Obstacle]
+		}
 		t.holdings, t.open = t.firstHoldings[:0], t.firstOpen[:0]
 		c.txns.add(t)
 		c.report.Transactions++
 		c.report.PeakTransactions = max(c.report.PeakTransactions, c.txns.count)
 	}
+	t.calls, t.active = t.calls+1, e.At.Latest
 	h := c.holding(t, e.Table)
 	k := &h.firstCall
 	if k.ask != nil {
 		k = new(call)
 	}
-	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first}
+	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first, opening: !t.holds}
 	for _, other := range t.open {
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
@@ -129,7 +143,7 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 		return
 	}
 	k := t.open[i]
-	t.open, k.answer = slices.Delete(t.open, i, i+1), e
+	t.open, k.answer, t.active = slices.Delete(t.open, i, i+1), e, e.At.Latest
 	if e.Outcome == history.OK || e.Outcome == history.Conflict {
 		k.dequeued = e.At.Latest
 	}
@@ -142,13 +156,16 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 	if e.Outcome == history.Deadlock {
 		c.judgeVictim(k)
 	}
+	if e.Outcome == history.Yield {
+		c.judgeYield(k)
+	}
 }
 
 func (c *Checker) grant(k *call) {
 	if lost := k.txn.lost; lost != nil && lost.At.Before(k.ask.At) {
 		c.violate(LossReported, "an aborted transaction was granted more", lost, k.ask, k.answer)
 	}
-	k.isGranted = true
+	k.isGranted, k.txn.holds = true, true
 	for _, r := range k.explicit {
 		if r.call == k {
 			c.holdRange(r)

@@ -44,12 +44,23 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 	case Tick:
 		b = appendInts(b, int64(c.offset.at), int64(c.offset.least), int64(c.offset.most), c.offset.driftPPM)
 	}
+	if t := e.Terms; t != nil {
+		b = appendInts(b, bit(t.MayYield), bit(t.Raised), bit(t.Retry), int64(t.Yields), bit(t.Yielded),
+			int64(t.Obstacle.Client), int64(t.Obstacle.Seq), int64(t.HeldUp.Client), int64(t.HeldUp.Seq))
+	}
 	if e.Kind >= Stall && e.Host != 0 {
 		if b = appendInts(b, int64(e.Host)); e.Lease != 0 {
 			b = appendInts(b, int64(e.Lease))
 		}
 	}
 	return b
+}
+
+func bit(set bool) int64 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 func (c *codec) appendTxn(b []byte, id TxnID) []byte {
@@ -187,6 +198,10 @@ func (c *codec) decode(b []byte, e *Event) error {
 	case Tick:
 		c.offset = offset{clock.Time(r.int()), time.Duration(r.int()), time.Duration(r.int()), r.int()}
 	}
+	if e.Terms = nil; e.Kind <= Answer && len(r.b) > 0 {
+		e.Terms = &Terms{r.int() != 0, r.int() != 0, r.int() != 0, int(r.int()), r.int() != 0,
+			TxnID{uint64(r.int()), uint64(r.int())}, TxnID{uint64(r.int()), uint64(r.int())}}
+	}
 	if e.Host = c.host; e.Kind >= Stall && len(r.b) > 0 {
 		if e.Host = int32(r.int()); e.Kind == Tick {
 			c.host = e.Host
@@ -198,7 +213,7 @@ func (c *codec) decode(b []byte, e *Event) error {
 	if e.Kind == Tick {
 		e.Lease = c.lease
 	}
-	if r.bad || len(r.b) > 0 {
+	if r.bad || len(r.b) > 0 || e.Kind == Answer && e.Outcome == Yield && e.Terms == nil {
 		return errMalformed
 	}
 	return nil

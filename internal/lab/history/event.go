@@ -28,8 +28,8 @@ type Kind uint8
 
 // Ask and Release are recorded before the client is called, the others after it has returned.
 const (
-	Ask      Kind = iota + 1 // a call is about to be made: Call, Table, Mode, and Keys or one of Ranges
-	Answer                   // it returned: Call, Outcome, and if OK the Grant's Fence, Entries, Waited and Ranges
+	Ask      Kind = iota + 1 // a call is about to be made: Call, Table, Mode, and Keys or one of Ranges; for a first call also Terms
+	Answer                   // it returned: Call, Outcome, and if OK the Grant's Fence, Entries, Waited and Ranges; if Yield, Terms
 	Checked                  // Err returned Outcome. It was called at most Ago earlier, and before Release
 	Verified                 // the same for Validate
 	Release                  // Release is about to be called
@@ -53,11 +53,12 @@ const (
 	Limit
 	Invalid
 	Timeout // the context ended
+	Yield
 	Unknown
 )
 
 func (o Outcome) String() string {
-	names := [...]string{"nil", "ErrDeadlock", "ErrAborted", "ErrUnavailable", "ErrConflict", "ErrLimit", "ErrInvalid", "a timeout"}
+	names := [...]string{"nil", "ErrDeadlock", "ErrAborted", "ErrUnavailable", "ErrConflict", "ErrLimit", "ErrInvalid", "a timeout", "ErrYield"}
 	if int(o) < len(names) {
 		return names[o]
 	}
@@ -68,6 +69,17 @@ func (o Outcome) String() string {
 type TxnID struct{ Client, Seq uint64 }
 
 func (id TxnID) String() string { return fmt.Sprintf("%x-%d", id.Client, id.Seq) }
+
+// Terms say how a transaction was begun, as far as that bears on yielding, or else what one of its calls yielded to.
+type Terms struct {
+	MayYield, Raised bool // WithYield, and a priority above 0
+	Retry            bool // WithRetryOf
+	Yields           int  // at least so many times have its earlier attempts yielded
+
+	// Yielded is set on the Answer of a call that yielded, and on the first Ask of a retry that may wait for the same Obstacle.
+	Yielded          bool
+	Obstacle, HeldUp TxnID // there is no Obstacle if a shard did not answer
+}
 
 // An Event is one thing that a client did or saw.
 type Event struct {
@@ -88,6 +100,7 @@ type Event struct {
 	Ago     time.Duration
 	Lease   time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
 	Note    string
+	Terms   *Terms // nil if all are zero
 }
 
 func (e *Event) String() string {
@@ -106,6 +119,9 @@ func (e *Event) what() string {
 	case Ask:
 		return fmt.Sprintf("call %d asks table %v for %v %s%s", e.Call, e.Table, e.Mode, few(e.Keys), few(e.Ranges))
 	case Answer:
+		if e.Outcome == Yield {
+			return fmt.Sprintf("call %d yields to %v, for %v", e.Call, e.Terms.Obstacle, e.Terms.HeldUp)
+		}
 		if e.Outcome != OK {
 			return fmt.Sprintf("call %d fails with %v", e.Call, e.Outcome)
 		}

@@ -26,9 +26,9 @@ const (
 // A Recorder is a client that writes down each of its calls. It is a workload.Client.
 type Recorder struct {
 	// MoreOptions, if set, gives each transaction options beyond its workload's, which win. earlier is the last to be released, or nil.
-	MoreOptions func(o workload.Options, earlier *rowlock.Txn) []rowlock.TxnOption
+	MoreOptions func(o workload.Options, earlier *Txn) Options
 
-	last   atomic.Pointer[rowlock.Txn]
+	last   atomic.Pointer[Txn]
 	client *rowlock.Client
 	out    *Writer
 	stop   func()
@@ -69,17 +69,48 @@ func (r *Recorder) Close() error {
 	return r.client.Close()
 }
 
+// Options are a transaction's. Those that the checker needs to know are spelled out.
+type Options struct {
+	Yield    bool
+	Priority int
+	RetryOf  *Txn
+	Others   []rowlock.TxnOption
+}
+
 // Begin implements workload.Client. It returns a *Txn.
 func (r *Recorder) Begin(o workload.Options) workload.Txn {
-	var options []rowlock.TxnOption
+	var options Options
 	if r.MoreOptions != nil {
 		options = r.MoreOptions(o, r.last.Load())
 	}
 	if o.LockTimeout > 0 {
-		options = append(options, rowlock.WithLockTimeout(o.LockTimeout))
+		options.Others = append(options.Others, rowlock.WithLockTimeout(o.LockTimeout))
 	}
-	txn := r.client.Begin(options...)
-	return &Txn{recorder: r, txn: txn, id: TxnID(txn.ID()), bystander: o.Class == workload.Bystander}
+	t := r.BeginWith(options)
+	t.bystander = o.Class == workload.Bystander
+	return t
+}
+
+// BeginWith begins a transaction with just these options.
+func (r *Recorder) BeginWith(o Options) *Txn {
+	t, options := &Txn{recorder: r}, o.Others
+	if earlier := o.RetryOf; earlier != nil {
+		earlier.mu.Lock()
+		t.terms = earlier.terms
+		earlier.mu.Unlock()
+		options = append(options, rowlock.WithRetryOf(earlier.txn))
+	}
+	// The defaults are left to the client, so that they are checked too.
+	if o.Yield {
+		options = append(options, rowlock.WithYield(true))
+	}
+	if o.Priority != 0 {
+		options = append(options, rowlock.WithPriority(o.Priority))
+	}
+	t.terms.MayYield, t.terms.Raised, t.terms.Retry = o.Yield, o.Priority > 0, o.RetryOf != nil
+	t.txn = r.client.Begin(options...)
+	t.id = TxnID(t.txn.ID())
+	return t
 }
 
 // A Txn is a rowlock.Txn that is being recorded. Its calls may run concurrently.
@@ -92,6 +123,8 @@ type Txn struct {
 	mu                sync.Mutex
 	calls             int
 	holding, released bool
+	terms             Terms // as a retry would inherit them
+	yieldedBy         int   // the calls so far, when it last yielded: those that were out together may have yielded as one
 }
 
 // Lock implements workload.Txn.
@@ -120,6 +153,9 @@ func (t *Txn) ask(e *Event) (call int) {
 	defer t.mu.Unlock()
 	t.calls++
 	e.Kind, e.Txn, e.Call = Ask, t.id, t.calls
+	if t.calls == 1 && t.terms != (Terms{}) {
+		e.Terms = new(t.terms)
+	}
 	t.recorder.out.Add(e)
 	return e.Call
 }
@@ -129,9 +165,21 @@ func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error)
 	if !table.IsSharded() {
 		e.Fence = g.Fence
 	}
+	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+		e.Terms = &Terms{Yielded: true, Obstacle: TxnID(y.Stuck.Holder), HeldUp: TxnID(y.HeldUp.Waiter)}
+	}
 	t.recorder.out.Add(&e)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	switch {
+	case e.Terms != nil:
+		t.terms.Yielded, t.terms.Obstacle = true, e.Terms.Obstacle
+		if call > t.yieldedBy {
+			t.terms.Yields, t.yieldedBy = t.terms.Yields+1, t.calls
+		}
+	case err == nil && t.yieldedBy == 0:
+		t.terms.Yielded, t.terms.Obstacle = false, TxnID{} // it has done with its earlier attempts' obstacle
+	}
 	if err == nil && !t.holding && !t.released && !t.bystander {
 		t.setHolding(true)
 	}
@@ -180,12 +228,12 @@ func (t *Txn) Release(ctx context.Context) error {
 	t.recorder.out.Add(&Event{Kind: Release, Txn: t.id})
 	err := t.txn.Release(ctx)
 	t.recorder.out.Add(&Event{Kind: Released, Txn: t.id, Outcome: OutcomeOf(err)})
-	t.recorder.last.Store(t.txn)
+	t.recorder.last.Store(t)
 	return err
 }
 
 var errorClasses = [...]error{Deadlock: rowlock.ErrDeadlock, Aborted: rowlock.ErrAborted, Unavailable: rowlock.ErrUnavailable,
-	Conflict: rowlock.ErrConflict, Limit: rowlock.ErrLimit, Invalid: rowlock.ErrInvalid, Timeout: context.DeadlineExceeded}
+	Conflict: rowlock.ErrConflict, Limit: rowlock.ErrLimit, Invalid: rowlock.ErrInvalid, Timeout: context.DeadlineExceeded, Yield: rowlock.ErrYield}
 
 // OutcomeOf classifies an error that the client returned.
 func OutcomeOf(err error) Outcome {

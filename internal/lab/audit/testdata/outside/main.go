@@ -38,7 +38,10 @@ var (
 	_ func(*r.Txn, ctx) error                                                     = (*r.Txn).Validate
 	_ func(*r.Txn, ctx) error                                                     = (*r.Txn).Release
 
-	_ = []*error{&r.ErrDeadlock, &r.ErrAborted, &r.ErrLimit, &r.ErrConflict, &r.ErrUnavailable, &r.ErrInvalid}
+	_ func(bool) r.TxnOption   = r.WithYield
+	_ func(*r.Txn) r.TxnOption = r.WithRetryOf
+
+	_ = []*error{&r.ErrDeadlock, &r.ErrAborted, &r.ErrLimit, &r.ErrConflict, &r.ErrUnavailable, &r.ErrInvalid, &r.ErrYield}
 )
 
 func must[T any](v T, err error) T {
@@ -97,6 +100,17 @@ func main() {
 	must(t.LockRange(bg, 10, r.Shared, r.Int(math.MinInt64), r.Int(math.MaxInt64)))
 	_, err = t.Lock(bg, 9, r.Exclusive, r.Bytes(make([]byte, 1025)))
 	want(errors.Is(err, r.ErrInvalid), err)
+
+	stuck, heldUp := c.Begin(r.WithYield(true)), make(chan error)
+	must(stuck.Lock(bg, 12, r.Exclusive, r.Int(1)))
+	go func() {
+		heldUp <- c.Run(bg, func(bg ctx, t *r.Txn) error {
+			_, err := t.Lock(bg, 12, r.Exclusive, r.Int(1))
+			return err
+		})
+	}()
+	_, err = stuck.Lock(bg, 7, r.Exclusive, r.Int(1))
+	want(errors.Is(err, r.ErrYield) && stuck.Release(bg) == nil && <-heldUp == nil, err)
 
 	for _, n := range cluster.Nodes {
 		if n.Name == owner.Node {
