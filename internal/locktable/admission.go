@@ -15,8 +15,8 @@ var Trial string
 //     A gate can save up mostCredit, but only a few while the table is contended, and two while it is jammed.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.
-// A holder that becomes stuck returns its credit, unless it is StuckDeep. So a convoy closes the gate only once it has
-// spread so far that over half of those let in join it.
+// A holder that becomes stuck returns its credit: at once, or if it is StuckDeep when it leaves. So a convoy closes the gate
+// only once it has spread so far that over half of those let in join it.
 //
 // A gate that nobody leaves is opened by the owner's clock: see tick.
 
@@ -104,7 +104,7 @@ func (s *Shard) recount(h *holding) {
 		h.owesCredit = false
 		g.earn(1)
 	case st == StuckDeep:
-		h.owesCredit = false
+		h.owesCredit, h.keepsCredit = false, true
 		g.limitCredit(2 * g.few())
 		g.rest = min(2*g.rest+1, longestRest)
 	}
@@ -117,6 +117,8 @@ func (s *Shard) uncount(h *holding) {
 	g := h.table.gate
 	if h.count(-1); h.owesCredit {
 		g.earn(2)
+	} else if h.keepsCredit {
+		g.earn(1)
 	}
 	if g.credit() >= g.few() {
 		g.rest = 0

@@ -29,16 +29,17 @@ type table struct {
 
 // A holding is what one transaction has in one table.
 type holding struct {
-	txn        *Txn
-	table      *table
-	claims     roster[*claim]
-	open       [2]*claim      // by mode: the claim that the keys of small calls are added to
-	bounds     keyspace.Range // around all claims, if there are any; perhaps wider
-	tally      tally
-	records    int // the entries of all claims
-	locked     int64
-	owesCredit bool  // to its gate
-	counted    State // as it counts in its table: Long for not at all
+	txn         *Txn
+	table       *table
+	claims      roster[*claim]
+	open        [2]*claim      // by mode: the claim that the keys of small calls are added to
+	bounds      keyspace.Range // around all claims, if there are any; perhaps wider
+	tally       tally
+	records     int // the entries of all claims
+	locked      int64
+	owesCredit  bool  // to its gate
+	keepsCredit bool  // it has joined a convoy, and brings back only the one that it took
+	counted     State // as it counts in its table: Long for not at all
 }
 
 // A tally counts what a holding retains.
