@@ -176,7 +176,7 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 	}
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
-		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, convoy{}, overtaking{})
+		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, queues{})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)

@@ -21,7 +21,7 @@ const (
 // of it. A call for more keys may leave some unreserved, and then the clients cannot tell who passed it.
 func (c *Checker) judgePasses(k *call, end clock.Time) {
 	m := k.member(0)
-	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.entries > k.table.Budget || m.crowd.grants-m.grants <= maxPasses/2 {
+	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
 		return
 	}
 	c.report.Verdicts[Passing].Evidence++

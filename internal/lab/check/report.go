@@ -82,7 +82,7 @@ func newReport() Report {
 		Freed:        {Promise: "nothing blocks after its release or its lease", Unit: "other calls granted at once"},
 		LossReported: {Promise: "a lost lock is always reported", Unit: "holders known to have lost a lock"},
 		Fences:       {Promise: "fences rise", Unit: "pairs of conflicting grants"},
-		Passing:      {Promise: "a call is passed a bounded number of times", Unit: "calls that were passed often"},
+		Passing:      {Promise: "a call is passed a bounded number of times", Unit: "calls whose key went to others first"},
 		OtherKeys:    {Promise: "a long wait holds up nobody on its other keys", Unit: "calls granted at once beside one"},
 		RealYield:    {Promise: "a yield was allowed, stuck and in someone's way", Unit: "yields"},
 		TimelyYield:  {Promise: "a yield that is due comes within 1 s", Unit: "yields to an idle holder"},

@@ -19,6 +19,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/bench"
+	"rowlock/internal/lab/chaos"
 	"rowlock/internal/lab/check"
 	"rowlock/internal/lab/history"
 	"rowlock/internal/lab/local"
@@ -108,6 +109,7 @@ func (d Demo) record(ctx context.Context, out io.Writer, dir, path string) (miss
 	if err := n.chooseDoomed(startCtx); err != nil {
 		return nil, err
 	}
+	chaos.PlantQueues(ctx, n.env) // the night has such waits only by chance, and the checker needs some
 	return d.run(ctx, n), nil
 }
 
