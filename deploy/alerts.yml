@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: A call on {{ $labels.instance }} has waited {{ $value | humanizeDuration }}. Run "rowlock waits".
 
+      - alert: RowlockTableJammed
+        # The jam that follows a failover is over by then.
+        expr: rowlock_longest_jam_seconds > 30
+        labels: {severity: page}
+        annotations:
+          summary: A table on {{ $labels.instance }} has kept calls outside for {{ $value | humanizeDuration }}. Run "rowlock status".
+
       - alert: RowlockSlowWaits
         # Over 1% of all calls, whether they had to wait or not, waited more than 102 ms.
         expr: >

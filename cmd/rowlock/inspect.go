@@ -87,6 +87,8 @@ func awaited(w api.Wait) string {
 		text += " (coarsened range)"
 	case w.Queued:
 		text += " (queued)"
+	case w.Outside:
+		text += " (outside)"
 	}
 	return text
 }

@@ -84,3 +84,39 @@ func findTheBlocker(t *testing.T, secure bool) {
 	run("rowlock version ", "--version")
 	run("complete .* rowlock", "completion", "bash")
 }
+
+func TestAJamAndAYieldAreShown(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 2, Shards: 2})
+	await := func(want string, args ...string) {
+		t.Helper()
+		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+			out, _ := exec.Command(localtest.Binary(t), append(args, "--addr", cluster.Seeds()[0])...).CombinedOutput()
+			if regexp.MustCompile(want).Match(out) && !strings.Contains(string(out), "\x1b") {
+				t.Logf("rowlock %s:\n%s", args, out)
+				return
+			} else if time.Since(start) > 30*time.Second {
+				t.Fatalf("rowlock %s: want %q in:\n%s", args, want, out)
+			}
+		}
+	}
+	client, err := rowlock.Dial(t.Context(), cluster.Seeds(), rowlock.WithLease(time.Minute))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+
+	stop := localtest.Jam(t, client, 7)
+	await(`(?s)^[^\n]*: JAMMED: table 7 .*\nJAMMED TABLE.*\n7 +n1 +1 +[\d.]+s +[1-9]\d* +[1-9]\S+ +[1-9]\d* of \d+\n`, "status")
+	await(`crowd +n1 +waited \S+ to be admitted to table 7\ncalls outside: [1-9]`, "waits")
+	await(`crowd +\S+ +- +exclusive \d+ in table 7 \(outside\)`, "locks", "--limit", "1000")
+	stop()
+	await(`^[^\n]*: ready\n`, "status")
+
+	settlement := client.Begin(rowlock.WithLabel("settlement"))
+	if _, err := settlement.Lock(t.Context(), 7, rowlock.Exclusive, rowlock.Int(2500)); err != nil {
+		t.Fatal(err)
+	}
+	localtest.Yield(t.Context(), t, client, "job\x1b[2J", 8, 7, rowlock.Int(42), rowlock.Int(2500))
+	await(`(?s)settlement +0 .* ROOT: [^\n]*\n +\.\.\. 1 yielded .*"job\\x1b\[2J" +\S+ +`+settlement.ID().String()+
+		`, at 2500 in table 7 +\S+ payment, at 42 in table 8\n`, "waits")
+}

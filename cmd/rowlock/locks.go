@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -36,7 +37,7 @@ func printLocks(w io.Writer, l api.Locks) {
 	}
 	fmt.Fprintln(w, "\nWAITING TXN\tLABEL\tWAITED\tBLOCKER\tWAITS FOR")
 	for _, c := range l.Waiting {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", c.Waiter.ID, label(c.Waiter.Label), elapsed(c.WaitedMs), c.Blocker.ID, awaited(c))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", c.Waiter.ID, label(c.Waiter.Label), elapsed(c.WaitedMs), cmp.Or(c.Blocker.ID, "-"), awaited(c))
 	}
 	fmt.Fprintf(w, "%d of %d waiting calls\n", len(l.Waiting), l.TotalWaiting)
 }

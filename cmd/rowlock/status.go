@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "status --addr ADDR", Short: "Show the cluster's nodes, and whether every shard serves"}
+	cmd := &cobra.Command{Use: "status --addr ADDR", Short: "Show the cluster's nodes, whether every shard serves, and whether a table is jammed"}
 	adminCommand(cmd, 15*time.Second, func(ctx context.Context, t target, _ []string) error {
 		s, err := t.Status(ctx, t.addr)
 		if err != nil {
@@ -29,12 +29,8 @@ func init() {
 }
 
 func printStatus(out io.Writer, s api.Status) error {
-	state := "ready"
-	if !s.Ready {
-		state = "NOT READY: " + s.Problem
-	}
 	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %d, exact limit %d\n",
-		cmp.Or(s.Cluster, "(none)"), s.From, state, s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
+		cmp.Or(s.Cluster, "(none)"), s.From, health(s), s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
 	if len(s.Coordinators.Nodes) > 0 {
 		fmt.Fprintln(out, "coordinators:", names(s.Coordinators.Nodes))
 	}
@@ -49,7 +45,32 @@ func printStatus(out io.Writer, s api.Status) error {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\t%s\n", n.Name, n.Addr, len(n.Shards),
 			n.Stats.Txns, n.Stats.Waiters, humanize.IBytes(uint64(n.Stats.Memory)), roles(n))
 	}
+	printJams(w, s.Jams)
 	return w.Flush()
+}
+
+func health(s api.Status) string {
+	var troubles []string
+	if !s.Ready {
+		troubles = append(troubles, "NOT READY: "+s.Problem)
+	}
+	if len(s.Jams) > 0 {
+		j := s.Jams[0]
+		troubles = append(troubles, fmt.Sprintf("JAMMED: table %s has kept calls outside for %s", j.Table, elapsed(j.LastedMs)))
+	}
+	return cmp.Or(strings.Join(troubles, "; "), "ready")
+}
+
+func printJams(w io.Writer, jams []api.Jam) {
+	if len(jams) > 0 {
+		fmt.Fprintln(w, "\nJAMMED TABLE\tNODE\tSHARD\tFOR\tCALLS OUTSIDE\tOLDEST\tHOLDERS THAT WAIT")
+	}
+	for _, j := range jams[:min(len(jams), api.DefaultLimit)] {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%d of %d\n", j.Table, j.Node, j.Shard, elapsed(j.LastedMs), j.Outside, elapsed(j.OldestMs), j.Waiting, j.Holders)
+	}
+	if more := len(jams) - api.DefaultLimit; more > 0 {
+		fmt.Fprintf(w, "... %d more\n", more)
+	}
 }
 
 func roles(n api.NodeStatus) string {

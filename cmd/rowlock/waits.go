@@ -16,7 +16,9 @@ func init() {
 		Short: "Show who blocks whom, root first",
 		Long: `Show the blocking chains, the worst first. Each begins with its root: the transaction that waits for nobody,
 and so the one to look at, or to end with "rowlock kill". Filters choose waiting calls; their chains are
-followed to the root wherever they lead.`,
+followed to the root wherever they lead.
+
+Then come the calls that wait outside a table, to be admitted to it, and the transactions that have lately yielded.`,
 		Example: `  rowlock waits --older 1s
   rowlock waits --label payments`,
 	}
@@ -40,12 +42,42 @@ func printWaits(w io.Writer, waits api.Waits) {
 		closeTo(l.Depth)
 		open = append(open, l)
 		fmt.Fprintf(w, "%s%s\t%s\t%d\t%s\t%s\n", indent(l.Depth), l.Txn.ID, label(l.Txn.Label), l.Behind, elapsed(l.Txn.AgeMs), state(l))
+		if l.Yielded > 0 && !l.Repeat {
+			fmt.Fprintf(w, "%s... %d yielded\t\t\t\twaiting for it to go, and holding nothing\n", indent(l.Depth+1), l.Yielded)
+		}
 	}
 	closeTo(0)
 	if fmt.Fprintf(w, "waiting calls: %d", waits.TotalWaiting); waits.MoreChains > 0 {
 		fmt.Fprintf(w, "; %d more chains are past the limit", waits.MoreChains)
 	}
 	fmt.Fprintln(w)
+	printOutside(w, waits)
+	printYields(w, waits.Yields)
+}
+
+func printOutside(w io.Writer, waits api.Waits) {
+	if waits.TotalOutside == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nOUTSIDE\tLABEL\tNODE\tSTATE")
+	for _, c := range waits.Outside {
+		fmt.Fprintf(w, "%s\t%s\t%s\twaited %s to be admitted to table %s\n", c.Waiter.ID, label(c.Waiter.Label), c.Node, elapsed(c.WaitedMs), c.Table)
+	}
+	fmt.Fprintf(w, "calls outside: %d. They hold up nobody; \"rowlock status\" says whether a table is jammed\n", waits.TotalOutside)
+}
+
+func printYields(w io.Writer, yields []api.Yield) {
+	if len(yields) > 0 {
+		fmt.Fprintln(w, "\nYIELDED\tLABEL\tAGO\tIT WAITED FOR\tIT HELD UP")
+	}
+	for _, y := range yields {
+		obstacle := fmt.Sprintf("%s, at %s in table %s", y.Stuck.Holder, y.Stuck.Keys, y.Stuck.Table)
+		if y.Stuck.Holder == "" {
+			obstacle = fmt.Sprintf("shard %d, which did not answer", y.Shard)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s, at %s in table %s\n", y.Stuck.Waiter, label(y.Stuck.Label), elapsed(y.AgoMs),
+			obstacle, y.HeldUp.Waiter, label(y.HeldUp.Label), y.HeldUp.Keys, y.HeldUp.Table)
+	}
 }
 
 func indent(depth int) string { return strings.Repeat("  ", min(depth, 12)) }

@@ -94,9 +94,14 @@ const { Status } = loader.fromJSON({
   },
 });
 
-// deadlockOf returns the Deadlock in a victim's error, or undefined.
-export function deadlockOf(err) {
+function detailOf(err, type) {
   const [status] = err.metadata?.get('grpc-status-details-bin') ?? [];
-  const detail = status && Status.deserialize(status).details.find((d) => d.typeUrl.endsWith('/rowlock.v1.Deadlock'));
-  return detail && types['rowlock.v1.Deadlock'].deserialize(detail.value);
+  const detail = status && Status.deserialize(status).details.find((d) => d.typeUrl.endsWith('/' + type));
+  return detail && types[type].deserialize(detail.value);
 }
+
+// deadlockOf returns the Deadlock in a victim's error, or undefined.
+export const deadlockOf = (err) => detailOf(err, 'rowlock.v1.Deadlock');
+
+// yieldOf returns the Yield in the error of a call whose transaction is to yield, or undefined.
+export const yieldOf = (err) => detailOf(err, 'rowlock.v1.Yield');

@@ -15,6 +15,8 @@ type Status struct {
 	Ready   bool   `json:"ready"`
 	Quorum  bool   `json:"quorum"`
 	Problem string `json:"problem,omitempty"` // why it is not ready
+	// Jams lists the longest first. They do not change Ready, which is what a script waits for between two restarts.
+	Jams []Jam `json:"jams"`
 
 	Shards  int `json:"shards"`
 	Serving int `json:"serving"` // shards that their owners confirmed

@@ -70,6 +70,8 @@ type Wait struct {
 	WaitedMs float64 `json:"waited_ms"`
 	Gap      bool    `json:"gap"`    // it waits only because of a coarsened range
 	Queued   bool    `json:"queued"` // the blocker is only ahead of it in a queue
+	// Outside means that it has yet to be admitted to the table. Blocker is empty, and Keys is around all that it asks for.
+	Outside bool `json:"outside"`
 }
 
 // Coverage says what an answer about the whole cluster leaves out.
@@ -96,6 +98,24 @@ type Waits struct {
 	Links        []ChainEntry `json:"links"` // each root, and then depth first those who wait for it
 	TotalWaiting int          `json:"total_waiting"`
 	MoreChains   int          `json:"more_chains"` // known, but past the limit
+
+	// The calls that wait to be admitted to a table are in no chain. They count in TotalWaiting too.
+	Outside      []Wait `json:"outside"` // the longest few
+	TotalOutside int    `json:"total_outside"`
+
+	Yields []Yield `json:"yields"` // of the last ten minutes, the latest first. Each node remembers 64
+}
+
+// A Yield tells of a transaction that let go of its locks, because it waited for something long while another waited for it.
+type Yield struct {
+	At     time.Time `json:"at"`
+	AgoMs  float64   `json:"ago_ms"`
+	Node   string    `json:"node"`
+	HeldUp Step      `json:"held_up"` // the other's wait, whose Holder is the one that yielded
+	// Stuck is that one's own wait, in Shard. The node has checked its Waiter and Label, and the rest is its client's word.
+	// Its Holder is empty if the shard did not answer.
+	Stuck Step `json:"stuck"`
+	Shard int  `json:"shard"`
 }
 
 // A ChainEntry is one transaction's place in a chain.
@@ -104,6 +124,7 @@ type ChainEntry struct {
 	Txn     Txn   `json:"txn"`
 	Wait    *Wait `json:"wait"`    // for the link above it; nil for a root
 	Behind  int   `json:"behind"`  // calls that it holds up, directly or not
+	Yielded int   `json:"yielded"` // transactions that wait for it holding nothing: their clients' count, to within a sixteenth
 	Omitted int   `json:"omitted"` // calls that wait for it directly, and are not listed
 	Repeat  bool  `json:"repeat"`  // it has been listed before, with its waiters
 	// A root normally waits for nobody. These mark one that seems to be on a cycle,
@@ -127,7 +148,7 @@ type Deadlock struct {
 	Cycle  []Step    `json:"cycle"` // the victim's first; of a long cycle, only some
 }
 
-// A Step is one wait of a cycle.
+// A Step is one wait of a cycle, or of a yield.
 type Step struct {
 	Waiter string `json:"waiter"`
 	Label  string `json:"label"` // the waiter's

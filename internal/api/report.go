@@ -11,24 +11,38 @@ const (
 	BlockersPart  Parts = "b"
 	DeadlocksPart Parts = "d"
 	TopPart       Parts = "t"
+	YieldsPart    Parts = "y"
 )
 
 // A Report is one node's share of an answer about the whole cluster. Its size is bounded, whatever the node holds.
 type Report struct {
-	Locks        Locks      `json:"locks"`
-	Blockers     []Blocker  `json:"blockers"`
-	Cut          bool       `json:"cut"`        // Blockers leaves out some waits
-	Unfinished   bool       `json:"unfinished"` // the node ran out of time
-	TotalWaiting int        `json:"total_waiting"`
-	Deadlocks    []Deadlock `json:"deadlocks"`
-	Top          Top        `json:"top"`
-	WaitCounts   []uint64   `json:"wait_counts"` // the histogram of wait times
+	Locks        Locks     `json:"locks"`
+	Blockers     []Blocker `json:"blockers"`
+	Cut          bool      `json:"cut"`        // Blockers leaves out some waits
+	Unfinished   bool      `json:"unfinished"` // the node ran out of time
+	TotalWaiting int       `json:"total_waiting"`
+
+	// These come with Blockers. Outside has the longest of TotalOutside waits.
+	Obstacles    []Obstacle `json:"obstacles"`
+	Outside      []Wait     `json:"outside"`
+	TotalOutside int        `json:"total_outside"`
+
+	Yields     []Yield    `json:"yields"`
+	Deadlocks  []Deadlock `json:"deadlocks"`
+	Top        Top        `json:"top"`
+	WaitCounts []uint64   `json:"wait_counts"` // the histogram of wait times
 }
 
 // A Blocker is a transaction that calls wait for on one node.
 type Blocker struct {
 	Calls int    `json:"calls"`
 	Waits []Wait `json:"waits"` // the longest of them, and at least one
+}
+
+// An Obstacle is a transaction on one node that others have yielded to, and wait for.
+type Obstacle struct {
+	Txn     Txn `json:"txn"`
+	Yielded int `json:"yielded"`
 }
 
 // Report asks the node at addr about itself.

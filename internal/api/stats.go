@@ -17,12 +17,15 @@ type Stats struct {
 	PeakMemory int64 `json:"peak_memory"`
 	Txns       int   `json:"txns"`
 	Waiters    int   `json:"waiters"`
+	Outside    int   `json:"outside"` // of the waiters, those that have yet to be admitted to their table
 	Clients    int   `json:"clients"`
+	Jams       []Jam `json:"jams"` // the longest, up to MaxJams
 
 	Calls     uint64 `json:"calls"`
 	Waits     uint64 `json:"waits"`
 	GapWaits  uint64 `json:"gap_waits"` // waits caused only by a gap in a coarsened range
 	Deadlocks uint64 `json:"deadlocks"`
+	Yields    uint64 `json:"yields"`
 	Probes    uint64 `json:"probes"`
 	Refused   uint64 `json:"refused"`
 	Reaped    uint64 `json:"reaped"`
@@ -34,6 +37,21 @@ type Stats struct {
 	PeakRSS    int64   `json:"peak_rss"`
 	LiveHeap   int64   `json:"live_heap"` // as of the last garbage collection
 	Goroutines int     `json:"goroutines"`
+}
+
+// MaxJams is how many jams a node reports.
+const MaxJams = 16
+
+// A Jam is a table that has kept transactions' first calls outside for a second or more, without a break.
+type Jam struct {
+	Node     string  `json:"node"`
+	Shard    int     `json:"shard"`
+	Table    string  `json:"table"` // a sharded one stands for all such tables in the shard
+	LastedMs float64 `json:"lasted_ms"`
+	Outside  int     `json:"outside"`   // calls
+	OldestMs float64 `json:"oldest_ms"` // how long the first of them has waited
+	Holders  int     `json:"holders"`   // transactions with locks in the table, except idle and large ones
+	Waiting  int     `json:"waiting"`   // those of them that wait for a lock, in any table
 }
 
 // ShardStats describes one shard at its owner.

@@ -171,6 +171,22 @@ func TestConsole(t *testing.T) {
 		t.Errorf("the policy is %q", got)
 	}
 
+	localtest.Yield(t.Context(), t, client, "refund "+hostile, 4, 0, rowlock.Int(42), rowlock.Int(130))
+	p.shows("#yields", "refund "+hostile+hostile+" at 130 in table 0payment at 42 in table 4")
+	p.shows("#graph", "1 yielded")
+	p.has(0, "main img")
+
+	p.shows("#state", "ready")
+	p.has(1, "section[hidden] #jams")
+	stop := localtest.Jam(t, client, 6)
+	p.shows("#state", "jammed")
+	p.shows("#problem", "table 6 has kept calls outside")
+	p.shows("section:not([hidden]) #jams td", "6")
+	p.shows(".shard.jammed", "0")
+	p.shows("#graph", "calls wait outside a table")
+	stop()
+	p.shows("#state", "ready")
+
 	if err := cluster.Signal(2, syscall.SIGSTOP); err != nil {
 		t.Fatal(err)
 	}

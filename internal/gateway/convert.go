@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"rowlock"
 	pb "rowlock/internal/gateway/rowlockv1"
@@ -90,6 +91,7 @@ var codes = []struct {
 	{rowlock.ErrAborted, connect.CodeAborted},
 	{rowlock.ErrUnavailable, connect.CodeUnavailable},
 	{rowlock.ErrConflict, connect.CodeFailedPrecondition},
+	{rowlock.ErrYield, connect.CodeFailedPrecondition}, // not ABORTED, which says that the locks are lost
 	{rowlock.ErrLimit, connect.CodeResourceExhausted},
 	{rowlock.ErrInvalid, connect.CodeInvalidArgument},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
@@ -103,14 +105,23 @@ func status(err error) error {
 			continue
 		}
 		failure := connect.NewError(c.code, errors.New(brief(err)))
-		if d, ok := errors.AsType[*rowlock.DeadlockError](err); ok {
-			if detail, err := connect.NewErrorDetail(deadlockTo(d)); err == nil {
+		if m := detailOf(err); m != nil {
+			if detail, err := connect.NewErrorDetail(m); err == nil {
 				failure.AddDetail(detail)
 			}
 		}
 		return failure
 	}
 	return err
+}
+
+func detailOf(err error) proto.Message {
+	if d, ok := errors.AsType[*rowlock.DeadlockError](err); ok {
+		return deadlockTo(d)
+	} else if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+		return &pb.Yield{Stuck: waitTo(y.Stuck), Shard: uint32(y.Shard), HeldUp: waitTo(y.HeldUp)}
+	}
+	return nil
 }
 
 // gRPC sends a status in trailers, of which many clients take only 8 KiB. These keep a long cycle within that.
@@ -130,10 +141,15 @@ func brief(err error) string {
 func deadlockTo(d *rowlock.DeadlockError) *pb.Deadlock {
 	deadlock := &pb.Deadlock{Length: uint32(d.Length)}
 	for _, w := range d.Cycle[:min(len(d.Cycle), maxWaits)] {
-		deadlock.Cycle = append(deadlock.Cycle, &pb.Wait{
-			Waiter: w.Waiter.String(), Label: w.Label, Holder: w.Holder.String(),
-			Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modeTo(w.Mode), Keys: rangeTo(w.Keys),
-		})
+		deadlock.Cycle = append(deadlock.Cycle, waitTo(w))
 	}
 	return deadlock
+}
+
+func waitTo(w rowlock.Wait) *pb.Wait {
+	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modeTo(w.Mode)}
+	if w.Holder != (rowlock.TxnID{}) {
+		wait.Holder, wait.Keys = w.Holder.String(), rangeTo(w.Keys)
+	}
+	return wait
 }

@@ -62,6 +62,14 @@ func TestNodeReadsTheCycleOfADeadlock(t *testing.T) {
 	}
 }
 
+func TestNodeYieldsAndRetries(t *testing.T) {
+	t.Parallel()
+	got := string(must(nodeCommand(t, "yield.js", shared.Nodes()[1].HTTP).Output())(t))
+	if want := "refund yields: it waits for entry 500, and holds up payment\npayment may commit\nsettlement ends\nrefund may commit\n"; got != want {
+		t.Fatalf("it printed:\n%s", got)
+	}
+}
+
 // A holder is a running hold.js.
 type holder struct {
 	*os.Process

@@ -14,7 +14,7 @@ import (
 // Safety needs none of it: only Begin makes a handle, so a request for a forgotten one can do nothing.
 const (
 	keepReleased = 1 << 15
-	keepFailed   = 1 << 11 // these keep their whole session
+	keepFailed   = 1 << 11 // those that were aborted or yielded, which keep their whole session
 )
 
 var (

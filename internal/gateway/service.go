@@ -30,16 +30,19 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 	label := string([]byte(r.Label[:min(len(r.Label), wire.MaxLabel)])) // a copy, which lets go of a long one
 	opts := []rowlock.TxnOption{
 		rowlock.WithPriority(int(r.Priority)), rowlock.WithLabel(label), rowlock.WithLockTimeout(millis(r.LockTimeoutMs)),
+		rowlock.WithYield(r.MayYield),
 	}
+	yielded := false
 	if r.RetryOf != "" {
 		if earlier, _ := g.sessions.find(ctx, r.RetryOf); earlier != nil {
-			opts = append(opts, rowlock.WithRetryOf(earlier.txn))
+			opts, yielded = append(opts, rowlock.WithRetryOf(earlier.txn)), earlier.yielded.Load()
 		}
 	}
 	s, err := g.begin(arrivalOf(ctx), client.Begin(opts...), lease)
 	if err != nil {
 		return nil, err
 	}
+	s.yielded.Store(yielded)
 	return &pb.BeginResponse{Txn: s.handle, Id: s.txn.ID().String()}, nil
 }
 
@@ -74,6 +77,8 @@ func (g service) lock(ctx context.Context, r lockRequest, sharded bool, asked []
 	grant, keys, err := call(s.txn, table, mode, keys)
 	if err == nil {
 		trustMs, err = s.promiseAll(arrivalOf(ctx).at)
+	} else if errors.Is(err, rowlock.ErrYield) {
+		s.yielded.Store(true)
 	}
 	if err != nil {
 		return nil, 0, status(s.explain(err))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock"
@@ -20,6 +21,8 @@ type session struct {
 	who     certs.Identity // only that certificate's holder can use the handle
 	txn     *rowlock.Txn
 	lease   time.Duration
+	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
+	yielded atomic.Bool
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
@@ -102,7 +105,7 @@ func (s *session) release(ctx context.Context) error {
 	if err != nil && !errors.Is(err, rowlock.ErrAborted) {
 		return err // not confirmed: the caller may ask again, and otherwise the reaper tidies up
 	}
-	s.forget(cause != errReleased || err != nil)
+	s.forget(cause != errReleased || err != nil || s.yielded.Load())
 	// The client knows if it has lost a lock, but takes the reaper's release for the caller's own.
 	if err == nil && reaped {
 		return cause

@@ -304,7 +304,7 @@ func (h *Holder) finish(c *Call, err error) {
 		t.leaveBacklog()
 	}
 	if t.watching != nil && len(t.calls) == 0 {
-		t.leaveWatch()
+		h.tellWatchers(t.leaveWatch())
 	}
 	if err == ErrWithdrawn && c.yield != nil {
 		err, t.yieldedTo = c.yield, c.yield

@@ -111,6 +111,7 @@ type watch struct {
 	shard  *shard
 	holder deadlock.TxnID // or none, for the shard itself
 	line   list.List      // of *Txn, oldest first
+	told   int            // how long the owner takes the line to be
 }
 
 type watching struct {
@@ -126,7 +127,9 @@ func (h *Holder) awaitObstacle(c *Call) bool {
 	case t.awaits == nil:
 		return false
 	case t.watching != nil && !c.waits():
+		w := t.watching.watch
 		h.resume(t)
+		h.tellWatchers(w)
 	case t.watching != nil:
 	case !c.waits() || t.awaits.Shard >= len(h.shards):
 		t.awaits = nil
@@ -140,6 +143,7 @@ func (h *Holder) awaitObstacle(c *Call) bool {
 func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 	if w := s.watches[holder]; w != nil {
 		t.watching = &watching{w, w.line.PushBack(t)}
+		h.tellWatchers(w)
 		return
 	}
 	w := &watch{shard: s, holder: holder}
@@ -151,21 +155,36 @@ func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 	h.sendWatch(w)
 }
 
-func (t *Txn) leaveWatch() {
+func (t *Txn) leaveWatch() *watch {
 	w := t.watching.watch
 	if w.line.Remove(t.watching.place); w.line.Len() == 0 {
 		delete(w.shard.watches, w.holder)
 	}
 	t.watching = nil
+	return w
 }
 
 func (h *Holder) sendWatch(w *watch) {
 	if s := w.shard; s.bound {
-		out := h.newRequest(wire.Op_WATCH)
-		out.Shard, out.Epoch, out.Limit = s.number, s.epoch, uint32(min(w.line.Len(), wire.MaxReturning))
-		out.Obstacle = &wire.Obstacle{Wait: &wire.Wait{Holder: w.holder.Wire()}}
+		out := h.newWatchRequest(wire.Op_WATCH, w)
+		out.Limit = min(out.Total, wire.MaxReturning)
 		h.send(s.link, out)
 	}
+}
+
+// tellWatchers keeps the number that operators see within a sixteenth of the truth. A line of 50,000 costs 150 messages.
+func (h *Holder) tellWatchers(w *watch) {
+	if s, change := w.shard, w.line.Len()-w.told; s.bound && 16*max(change, -change) > w.told {
+		h.send(s.link, h.newWatchRequest(wire.Op_WATCHERS, w))
+	}
+}
+
+func (h *Holder) newWatchRequest(op wire.Op, w *watch) *wire.Request {
+	w.told = w.line.Len()
+	out := h.newRequest(op)
+	out.Shard, out.Epoch, out.Total = w.shard.number, w.shard.epoch, uint32(w.told)
+	out.Obstacle = &wire.Obstacle{Wait: &wire.Wait{Holder: w.holder.Wire()}}
+	return out
 }
 
 // sortedWatches keeps the order of a map from deciding anything.

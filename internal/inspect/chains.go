@@ -18,7 +18,7 @@ func (in *Inspector) Waits(ctx context.Context, q api.Query) (api.Waits, error) 
 	if err != nil {
 		return api.Waits{}, err
 	}
-	reports, from, coverage := in.reports(ctx, nodes, api.BlockersPart, q)
+	reports, from, coverage := in.reports(ctx, nodes, api.BlockersPart+api.YieldsPart, q)
 	filtered := q.Table != "" || q.Key != "" || len(q.Txns) > 0 || q.Label != "" || q.Older != 0
 	return in.chains(ctx, reports, from, coverage, filtered, q.Limit), nil
 }
@@ -30,10 +30,12 @@ const maxRounds = 8
 // may be an innocent link, and an operator would kill it. So the nodes are asked again about just those.
 func (in *Inspector) chains(ctx context.Context, reports []api.Report, nodes []api.NodeStatus, coverage api.Coverage, filtered bool, limit int) api.Waits {
 	g, w := graph{}, api.Waits{Coverage: coverage}
-	cut := g.add(reports) || filtered
+	cut := g.add(reports, nodes) || filtered
 	for _, r := range reports {
 		w.TotalWaiting += r.TotalWaiting
+		w.Outside, w.TotalOutside = append(w.Outside, r.Outside...), w.TotalOutside+r.TotalOutside
 	}
+	w.Outside, w.Yields = first(w.Outside, min(limit, shownWaits), longestWaitFirst), mergeYields(reports, limit)
 	for round := 0; cut && round < maxRounds; round++ {
 		var unsure []string
 		for _, v := range g.roots() {
@@ -46,7 +48,7 @@ func (in *Inspector) chains(ctx context.Context, reports []api.Report, nodes []a
 		}
 		reports, nodes, coverage = in.reports(ctx, nodes, api.BlockersPart, api.Query{Txns: unsure})
 		w.Unanswered, w.Unfinished = union(w.Unanswered, coverage.Unanswered), union(w.Unfinished, coverage.Unfinished)
-		g.add(reports)
+		g.add(reports, nodes)
 	}
 	w.Links, w.MoreChains = g.list(limit, func(root *vertex) bool {
 		return cut && !root.checked || len(w.Unanswered)+len(w.Unfinished) > 0
@@ -60,6 +62,7 @@ type graph map[string]*vertex
 type vertex struct {
 	txn     api.Txn
 	calls   map[string]int // that wait for it, by node
+	yielded map[string]int // transactions that have yielded to it, likewise
 	waits   []api.Wait     // those that are known, one for each waiter
 	waiting bool
 	checked bool // every node has been asked what it waits for
@@ -70,7 +73,7 @@ type vertex struct {
 
 func (g graph) vertex(t api.Txn) *vertex {
 	if g[t.ID] == nil {
-		g[t.ID] = &vertex{txn: t, calls: map[string]int{}}
+		g[t.ID] = &vertex{txn: t, calls: map[string]int{}, yielded: map[string]int{}}
 	}
 	v := g[t.ID]
 	v.txn = combine(v.txn, t)
@@ -78,9 +81,12 @@ func (g graph) vertex(t api.Txn) *vertex {
 }
 
 // add reports whether any node left waits out.
-func (g graph) add(reports []api.Report) (cut bool) {
-	for _, r := range reports {
+func (g graph) add(reports []api.Report, from []api.NodeStatus) (cut bool) {
+	for i, r := range reports {
 		cut = cut || r.Cut || r.Unfinished
+		for _, o := range r.Obstacles {
+			g.vertex(o.Txn).yielded[from[i].Name] = o.Yielded
+		}
 		for _, b := range r.Blockers {
 			for _, w := range b.Waits {
 				v := g.vertex(w.Blocker)
@@ -95,11 +101,13 @@ func (g graph) add(reports []api.Report) (cut bool) {
 	return cut
 }
 
-func (v *vertex) direct() (calls int) {
-	for _, n := range v.calls {
-		calls += n
+func (v *vertex) direct() int { return max(total(v.calls), len(v.waits)) }
+
+func total(byNode map[string]int) (sum int) {
+	for _, n := range byNode {
+		sum += n
 	}
-	return max(calls, len(v.waits))
+	return sum
 }
 
 // count sets v.behind. Where paths meet, the calls beyond are counted on the first path only.
@@ -116,7 +124,8 @@ func (g graph) count(v *vertex, seen map[*vertex]bool) int {
 	return behind
 }
 
-// roots lists those that wait for nobody, and one member of each cycle, the worst first.
+// roots lists those that wait for nobody, and one member of each cycle, the worst first. Those that have yielded
+// only break ties: their number is a client's word, which must not send an operator after an innocent transaction.
 func (g graph) roots() (roots []*vertex) {
 	all := slices.SortedFunc(maps.Values(g), func(a, b *vertex) int { return cmp.Compare(a.txn.ID, b.txn.ID) })
 	blockerOf := map[*vertex]*vertex{}
@@ -144,7 +153,7 @@ func (g graph) roots() (roots []*vertex) {
 		}
 	}
 	return first(roots, len(roots), func(a, b *vertex) int {
-		return cmp.Or(cmp.Compare(b.behind, a.behind), cmp.Compare(b.txn.AgeMs, a.txn.AgeMs))
+		return cmp.Or(cmp.Compare(b.behind, a.behind), cmp.Compare(total(b.yielded), total(a.yielded)), cmp.Compare(b.txn.AgeMs, a.txn.AgeMs))
 	})
 }
 
@@ -165,7 +174,7 @@ func (g graph) list(limit int, unsure func(root *vertex) bool) (links []api.Chai
 }
 
 func (g graph) descend(links []api.ChainEntry, link api.ChainEntry, v *vertex, end int) []api.ChainEntry {
-	link.Txn, link.Behind, link.Repeat = v.txn, v.behind, v.listed
+	link.Txn, link.Behind, link.Yielded, link.Repeat = v.txn, v.behind, total(v.yielded), v.listed
 	at := len(links)
 	if links = append(links, link); v.listed {
 		return links

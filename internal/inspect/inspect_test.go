@@ -110,6 +110,7 @@ func TestInspection(t *testing.T) {
 		{"a chain is followed across nodes", followChain},
 		{"a link that a report left out is not taken for a root", followHiddenLink},
 		{"a place in a queue is a wait too", followQueue},
+		{"those that yield are shown with their obstacle", showYields},
 		{"a deadlock is remembered", rememberDeadlock},
 		{"top knows of waits that are over", rankKeys},
 		{"bad queries are refused", refuseQueries},
@@ -202,6 +203,47 @@ func followQueue(s *scene) {
 	if s.wantChains(w, "root/2 >writer/1 >>reader/0"); len(w.Links) != 3 || w.Links[1].Wait.Queued || !w.Links[2].Wait.Queued {
 		s.Errorf("no holder is in the reader's way, so its wait alone is only a place in a queue: %+v", w.Links)
 	}
+}
+
+func showYields(s *scene) {
+	a, b, _ := s.tablesApart()
+	settlement := s.hold("settlement", a, 10, 20, 30, 40, 50)
+	impatient, giveUp := context.WithCancel(s.Context())
+	defer giveUp()
+	for i := range int64(5) {
+		ctx := s.Context()
+		if i < 2 {
+			ctx = impatient
+		}
+		localtest.Yield(ctx, s, s.client, fmt.Sprint("refund ", i), b, a, rowlock.Int(i), rowlock.Int(25))
+	}
+	await := func(yielded int) (w api.Waits) {
+		s.Helper()
+		for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+			if w = s.awaitWaiting(0); yielded == 0 && len(w.Links) == 0 || len(w.Links) == 1 && w.Links[0].Yielded == yielded {
+				return w
+			} else if time.Since(start) > 30*time.Second {
+				s.Fatalf("want %d that have yielded, and got %+v", yielded, w.Links)
+			}
+		}
+	}
+	w := await(5)
+	if s.wantChains(w, "settlement/0"); len(w.Yields) != 5 {
+		s.Fatalf("got %+v", w.Yields)
+	}
+	y := w.Yields[0]
+	if y.Stuck.Label != "refund 4" || y.Stuck.Holder != settlement.ID().String() || y.Stuck.Table != a.String() || y.Stuck.Keys.String() != "25" ||
+		y.HeldUp.Label != "payment" || y.HeldUp.Holder != y.Stuck.Waiter || y.HeldUp.Table != b.String() || y.HeldUp.Keys.String() != "4" {
+		s.Errorf("the latest yield is %+v", y)
+	}
+	w, err := s.Waits(s.Context(), s.addr, api.Query{Label: "refund 2"})
+	if s.must(err); len(w.Yields) != 1 || len(w.Links) != 0 {
+		s.Errorf("the filter left %+v", w)
+	}
+	giveUp()
+	await(3)
+	s.must(settlement.Release(s.Context()))
+	await(0)
 }
 
 func rememberDeadlock(s *scene) {

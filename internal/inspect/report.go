@@ -39,20 +39,26 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 		sections = append(sections, newLockList(q))
 	}
 	if wants(api.BlockersPart) {
-		sections = append(sections, &blockerList{byID: map[deadlock.TxnID]*blocker{}, shown: max(shownWaits, len(q.Txns))})
+		sections = append(sections, &blockerList{byID: map[deadlock.TxnID]*blocker{}, shown: max(shownWaits, len(q.Txns))},
+			&outsideList{waits: ranking[owner.Waiting]{most: shownWaits, order: longestFirst}})
 	}
 	if wants(api.TopPart) {
 		sections = append(sections, newTopList(srv, f, q.Limit))
 	}
 	if len(sections) > 0 {
 		v := &owner.Survey{Filter: f, Holdings: wants(api.LocksPart) || wants(api.TopPart), Samples: wants(api.LocksPart), Waits: true}
-		r.TotalWaiting, r.Unfinished = survey(ctx, srv, v, sections)
+		obstacles := obstacleList{}
+		r.TotalWaiting, r.Unfinished = survey(ctx, srv, v, sections, obstacles)
+		r.Obstacles = obstacles.worst()
 	}
 	for _, s := range sections {
 		s.write(in, &r)
 	}
 	if wants(api.DeadlocksPart) {
 		r.Deadlocks = in.ownDeadlocks(srv, f, q.Limit)
+	}
+	if wants(api.YieldsPart) {
+		r.Yields = in.ownYields(srv, f, q.Limit)
 	}
 	var times owner.WaitTimes
 	srv.With(func(o *owner.Owner, _ clock.Time) { times = o.WaitTimes() })
@@ -61,7 +67,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 }
 
 // survey shows the sections each finding once, and counts the waiting calls.
-func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections []section) (calls int, unfinished bool) {
+func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections []section, obstacles obstacleList) (calls int, unfinished bool) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	type item struct {
@@ -79,6 +85,7 @@ func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections [
 		return len(seen) > before
 	}
 	err := srv.Survey(ctx, v, func() {
+		obstacles.add(v.Obstacles)
 		held, waiting, fresh := v.Held, v.Waiting, false
 		// Both lists go through the shards in order, so taking them in step leaves one shard's items to remember.
 		for len(held)+len(waiting) > 0 {
@@ -162,6 +169,9 @@ type blocker struct {
 func (l *blockerList) held(*owner.Held) {}
 
 func (l *blockerList) waiting(w *owner.Waiting) {
+	if w.Outside {
+		return
+	}
 	b := l.byID[w.Blocker.ID]
 	if b == nil {
 		b = &blocker{waits: ranking[owner.Waiting]{most: l.shown, order: longestFirst}}
@@ -186,18 +196,38 @@ func (l *blockerList) write(in *Inspector, r *api.Report) {
 	}
 }
 
+type outsideList struct {
+	waits ranking[owner.Waiting]
+	total int
+}
+
+func (l *outsideList) held(*owner.Held) {}
+
+func (l *outsideList) waiting(w *owner.Waiting) {
+	if w.Outside {
+		l.total++
+		l.waits.add(*w)
+	}
+}
+
+func (l *outsideList) write(in *Inspector, r *api.Report) {
+	r.Outside, r.TotalOutside = convert(l.waits.list(), in.waitOf), l.total
+}
+
 func (in *Inspector) ownDeadlocks(srv *server.Server, f owner.Filter, limit int) (list []api.Deadlock) {
 	var recent []owner.Deadlock
 	srv.With(func(o *owner.Owner, _ clock.Time) { recent = o.Deadlocks() })
-	selected := func(w deadlock.Wait) bool {
-		return meets(f, w.Table, w.Keys) && (f.Txns == nil || f.Txns[w.Waiter]) && strings.Contains(w.Label, f.Label)
-	}
+	selected := func(w deadlock.Wait) bool { return selects(f, w) }
 	for _, d := range slices.Backward(recent) {
 		if ago := clock.Now().Sub(d.At); len(list) < limit && slices.ContainsFunc(d.Cycle, selected) {
 			list = append(list, api.Deadlock{At: time.Now().Add(-ago), AgoMs: millis(ago), Node: in.config.Name, Length: d.Length, Cycle: convert(d.Cycle, stepOf)})
 		}
 	}
 	return list
+}
+
+func selects(f owner.Filter, w deadlock.Wait) bool {
+	return meets(f, w.Table, w.Keys) && (f.Txns == nil || f.Txns[w.Waiter]) && strings.Contains(w.Label, f.Label)
 }
 
 func meets(f owner.Filter, table keyspace.Table, keys keyspace.Range) bool {

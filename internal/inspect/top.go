@@ -110,7 +110,7 @@ func (l *topList) warm(table keyspace.Table, holder deadlock.TxnID, by heat) {
 }
 
 func (l *topList) waiting(w *owner.Waiting) {
-	if !w.Extra {
+	if !w.Extra && !w.Outside {
 		l.warm(w.Table, w.Blocker.ID, heat{keys: w.Claim, waiting: 1})
 	}
 }

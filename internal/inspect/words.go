@@ -44,10 +44,14 @@ func (in *Inspector) holdingOf(h owner.Held) api.Holding {
 }
 
 func (in *Inspector) waitOf(w owner.Waiting) api.Wait {
-	return api.Wait{
-		Waiter: txnOf(w.Waiter), Blocker: txnOf(w.Blocker), Node: in.config.Name, Table: w.Table.String(),
-		Mode: w.Mode.String(), Keys: rangeOf(w.Keys), WaitedMs: millis(w.Waited), Gap: w.Gap, Queued: w.Queued,
+	wait := api.Wait{
+		Waiter: txnOf(w.Waiter), Node: in.config.Name, Table: w.Table.String(),
+		Mode: w.Mode.String(), Keys: rangeOf(w.Keys), WaitedMs: millis(w.Waited), Gap: w.Gap, Queued: w.Queued, Outside: w.Outside,
 	}
+	if !w.Outside {
+		wait.Blocker = txnOf(w.Blocker)
+	}
+	return wait
 }
 
 func stepOf(w deadlock.Wait) api.Step {

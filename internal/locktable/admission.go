@@ -1,5 +1,10 @@
 package locktable
 
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/keyspace"
+)
+
 // Trial selects a design that is being compared with the usual one: -ldflags '-X rowlock/internal/locktable.Trial=NAME'.
 // The names are no-admission, no-stops, any-depth, eager-yield, late-queued and late-running.
 var Trial string
@@ -31,6 +36,10 @@ type gate struct {
 	keptOut  int   // the calls in that line, and those let in that have yet to be looked at
 	entering *call // one of the latter
 	slot     slot  // in Shard.closed
+
+	// For operators: when it last began to keep calls out, and the table of the first.
+	closedAt  clock.Time
+	closedFor keyspace.Table
 
 	conflict     int // for so many more ticks, it remembers that a call had to wait inside
 	rest, rested int // ticks between two trials, and since the last
@@ -178,6 +187,9 @@ func (c *call) countSide(n int) {
 			g.limitCredit(2 * g.few())
 		}
 	case outside:
+		if g.keptOut == 0 && s.config.Now != nil {
+			g.closedAt, g.closedFor = s.config.Now(), tb.id
+		}
 		tb.keptOut, s.keptOut = tb.keptOut+n, s.keptOut+n
 		if g.keptOut += n; g.keptOut > 0 {
 			s.closed.add(g, &g.slot)

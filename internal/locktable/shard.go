@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Queuing func(t *Txn, call uint64)
 	// Wanted, unless nil, is told that a call has been parked on a holder that is not Active. It must not re-enter the shard.
 	Wanted func(holder, waiter *Txn, at Stop)
+	// Now, unless nil, dates what ClosedGates reports. It decides nothing.
+	Now func() clock.Time
 }
 
 // A Shard is all the tables of one shard. It is not safe for concurrent use.

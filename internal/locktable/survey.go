@@ -3,6 +3,7 @@ package locktable
 import (
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 )
 
@@ -103,4 +104,52 @@ func (t *Txn) Blocks(buf []Block, call uint64, most int) []Block {
 		buf = append(buf, Block{Blocker: ahead.holding.txn, Mode: c.mode, Keys: at, Claim: at, Gap: c.gap, Queued: true})
 	}
 	return buf
+}
+
+// Outside reports whether a call waits to be admitted to its table, and so has no Blocks. at.Keys is around all that it asks for.
+func (t *Txn) Outside(call uint64) (at Stop, waits bool) {
+	c := t.call(call)
+	if c == nil || c.side != outside {
+		return Stop{}, false
+	}
+	at = Stop{c.holding.table.id, c.mode, c.span}
+	switch {
+	case len(c.folded) > 0:
+		at.Keys = hull(c.folded[0], c.folded[len(c.folded)-1])
+	case len(c.keys) > 0:
+		at.Keys = hull(only(c.keys[0]), only(c.keys[len(c.keys)-1]))
+	}
+	return at, true
+}
+
+// A ClosedGate is one that keeps calls outside.
+type ClosedGate struct {
+	Table   keyspace.Table // if it is sharded, it stands for all such tables in the shard
+	Since   clock.Time     // it has had calls outside ever since
+	Outside int
+	// The first call in line. First is nil if all of them are on their way in.
+	First     *Txn
+	FirstCall uint64
+	// The holders that are neither idle nor large, and those of them that wait, in any shard.
+	Holders, Waiting int
+}
+
+// shownGates bounds ClosedGates. A gate never moves back in the roster, so one that stays closed is soon among the first.
+const shownGates = 64
+
+// ClosedGates yields at most 64. yield must not change the shard.
+func (s *Shard) ClosedGates(yield func(ClosedGate) bool) {
+	for _, m := range s.closed[:min(len(s.closed), shownGates)] {
+		g := m.value
+		d := ClosedGate{Table: g.closedFor, Since: g.closedAt, Outside: g.keptOut}
+		if c := g.outside.first(); c != nil {
+			d.Table, d.First, d.FirstCall = c.holding.table.id, c.holding.txn, c.id
+		}
+		for _, n := range g.holders {
+			d.Holders += n
+		}
+		if d.Waiting = d.Holders - g.holders[Running]; !yield(d) {
+			return
+		}
+	}
 }

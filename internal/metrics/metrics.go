@@ -1,11 +1,11 @@
 // Package metrics shows a node to Prometheus.
 //
 // Everything is read when it is scraped, so a lock pays nothing for it. The only label with many values is the
-// shard: tables, keys and transactions are unbounded, and are for the rowlock command to show.
+// shard. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
+// at the root of a convoy. Any client may read the metrics, so they never have a key or a transaction's label.
 package metrics
 
 import (
-	"context"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -71,6 +71,8 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 		out.state(stats)
 		out.counts(stats.Counts)
 		out.waits(n.Server)
+		out.jams(n.Server.Jams())
+		out.survey(n.Server)
 	}
 }
 
@@ -82,6 +84,7 @@ func (out sink) state(s server.Stats) {
 	out.gauge("lock_memory_peak_bytes", "The most lock memory that has been in use.", float64(s.PeakMemory))
 	out.gauge("transactions", "Open transactions, counted once in each shard that they use.", float64(s.Txns))
 	out.gauge("waiting_calls", "Calls that are waiting.", float64(s.Waiters))
+	out.gauge("outside_calls", "Of the waiting calls, those that have yet to be admitted to their table.", float64(s.Outside))
 	out.gauge("clients", "Clients that are connected, or still hold locks.", float64(s.Clients))
 	for _, shard := range s.Shards {
 		labels := prometheus.Labels{"shard": strconv.Itoa(shard.Shard)}
@@ -98,6 +101,7 @@ func (out sink) counts(c owner.Counts) {
 	out.counter("coarsenings_total", "Times that a transaction's keys were replaced by a range.", c.Coarsenings)
 	out.counter("refused_calls_total", "Calls refused for a table's exact limit, or for want of lock memory.", c.Refused)
 	out.counter("deadlocks_total", "Deadlocks whose victim was waiting here.", c.Deadlocks)
+	out.counter("yields_total", "Transactions that yielded because a call waited for them here.", c.Yields)
 	out.counter("queue_reorders_total", "Cycles resolved by changing the order of a queue, with no victim.", c.Passes)
 	out.counter("probes_total", "Messages sent to find deadlocks.", c.Probes)
 	out.counter("sweeps_total", "Times that this node was asked for all its waits, because probes were too slow somewhere.", c.Sweeps)
@@ -115,20 +119,15 @@ func (out sink) waits(srv *server.Server) {
 	}
 	desc := prometheus.NewDesc("rowlock_wait_seconds", "How long calls waited, of those that had to and no longer do.", nil, nil)
 	out <- prometheus.MustNewConstHistogram(desc, total, times.Sum.Seconds(), buckets)
+}
 
-	// The histogram cannot show a wait that never ends.
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
+func (out sink) jams(jams []owner.Jam) {
 	var longest time.Duration
-	v := &owner.Survey{Waits: true}
-	err := srv.Survey(ctx, v, func() {
-		for i := range v.Waiting {
-			longest = max(longest, v.Waiting[i].Waited)
-		}
-	})
-	if err == nil {
-		out.gauge("longest_wait_seconds", "How long the oldest waiting call has waited.", longest.Seconds())
+	if len(jams) > 0 {
+		longest = jams[0].Lasted
 	}
+	out.gauge("jammed_tables", "Tables that have kept calls outside for a second or more, without a break.", float64(len(jams)))
+	out.gauge("longest_jam_seconds", "How long the longest of those jams has lasted; 0 if there is none.", longest.Seconds())
 }
 
 func (out sink) add(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {

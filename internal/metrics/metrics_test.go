@@ -91,6 +91,50 @@ func TestMetrics(t *testing.T) {
 	t.Run("promtool finds no fault", func(t *testing.T) { promtool(t, page, "check", "metrics") })
 }
 
+func TestAConvoyAYieldAndAJam(t *testing.T) {
+	ctx := t.Context()
+	cluster := localtest.Start(t, local.Config{Shards: 2})
+	client := must(rowlock.Dial(ctx, cluster.Seeds(), rowlock.WithLease(time.Minute)))
+	defer client.Close()
+	await := func(pattern string) (page string) {
+		t.Helper()
+		for start := time.Now(); !regexp.MustCompile(`\nrowlock_` + pattern + `\n`).MatchString(page); {
+			if time.Sleep(10 * time.Millisecond); time.Since(start) > 30*time.Second {
+				t.Fatalf("no %q in:\n%s", pattern, page)
+			}
+			page = get(t, "http://"+cluster.Nodes()[0].HTTP+"/metrics")
+		}
+		return page
+	}
+	settlement, middle := client.Begin(rowlock.WithLabel("secret")), client.Begin()
+	must(settlement.Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(1)))
+	must(middle.Lock(ctx, 1, rowlock.Exclusive, rowlock.Int(1)))
+	for range 3 {
+		go client.Begin().Lock(ctx, 1, rowlock.Exclusive, rowlock.Int(1))
+	}
+	await("waiting_calls 3")
+	go middle.Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(1))
+	localtest.Yield(ctx, t, client, "secret", 1, 0, rowlock.Int(2), rowlock.Int(1))
+	root := `\{txn="` + settlement.ID().String() + `"\}`
+	await("yields_total 1")
+	await("yielded_transactions 1")
+	await("root_yielded_transactions" + root + " 1")
+	// More calls wait for the middle, and have for longer. But it is only a link.
+	page := await("root_blocked_calls" + root + " 1")
+	if strings.Contains(page, middle.ID().String()) || strings.Contains(page, "secret") {
+		t.Errorf("the page names the middle of the convoy, or a label:\n%s", page)
+	}
+	t.Run("promtool finds no fault", func(t *testing.T) { promtool(t, page, "check", "metrics") })
+
+	await("longest_jam_seconds 0")
+	stop := localtest.Jam(t, client, 2)
+	await("jammed_tables 1")
+	await(`longest_jam_seconds [1-9].*`)
+	await(`outside_calls [1-9]\d*`)
+	stop()
+	await("longest_jam_seconds 0")
+}
+
 func TestAlertsFireWhenTheyShould(t *testing.T) {
 	promtool(t, "", "check", "rules", rules)
 	promtool(t, "", "test", "rules", "testdata/alerts.yml")

@@ -27,7 +27,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 }
 
 func (n *node) stats() api.Stats {
-	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{},
+	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
 		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
 	moves, longest := n.moves.read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
@@ -37,6 +37,12 @@ func (n *node) stats() api.Stats {
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
+		s.Outside, s.Yields = from.Outside, from.Yields
+		jams := a.server.Jams()
+		for _, j := range jams[:min(len(jams), api.MaxJams)] {
+			s.Jams = append(s.Jams, api.Jam{Node: n.self.Name, Shard: j.Shard, Table: j.Table.String(), LastedMs: j.Lasted.Seconds() * 1000,
+				Outside: j.Outside, OldestMs: j.Oldest.Seconds() * 1000, Holders: j.Holders, Waiting: j.Waiting})
+		}
 		for _, shard := range from.Shards {
 			s.Shards = append(s.Shards, api.ShardStats{Shard: shard.Shard, Epoch: shard.Epoch, Calls: shard.Calls,
 				Txns: shard.Txns, Waiters: shard.Waiters, Memory: shard.Memory})

@@ -55,6 +55,7 @@ func (n *node) status(ctx context.Context) (api.Status, error) {
 	s.Quorum, s.Shards, s.Defaults = err == nil, len(m.Shards), m.Tables.Of(record.Default)
 	s.Coordinators, s.Nodes = m.Coordinators, n.listNodes(m, census)
 	n.askNodes(ctx, s.Nodes)
+	s.Jams = jamsOf(s.Nodes)
 	problems := judge(&s, m, census)
 	if err != nil {
 		problems = []string{err.Error(), n.whyNoQuorum(ctx)}
@@ -140,6 +141,17 @@ func (n *node) askNodes(ctx context.Context, nodes []api.NodeStatus) {
 		})
 	}
 	wg.Wait()
+}
+
+func jamsOf(nodes []api.NodeStatus) []api.Jam {
+	jams := []api.Jam{}
+	for _, n := range nodes {
+		if n.Stats != nil {
+			jams = append(jams, n.Stats.Jams...)
+		}
+	}
+	slices.SortStableFunc(jams, func(a, b api.Jam) int { return cmp.Compare(b.LastedMs, a.LastedMs) })
+	return jams
 }
 
 // judge counts what serves, by its owner's own word, and lists what keeps the cluster from being ready.

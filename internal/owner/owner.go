@@ -281,6 +281,8 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		}
 	case wire.Op_WATCH:
 		o.watch(l, s, r)
+	case wire.Op_WATCHERS:
+		o.countWatchers(l, s, r)
 	case wire.Op_PROBE:
 		if rec != nil && deadlock.Plausible(r.Probe) {
 			o.probe(rec, r.Probe)

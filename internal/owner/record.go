@@ -38,6 +38,7 @@ type record struct {
 	said     locktable.State // by its client, last
 	timer    timer
 	wantedBy *wire.Wait // whom its client was told of, since its state last changed
+	heldUp   *wire.Wait // whom its client was last told of, until it answers with YIELD
 	watches  []watch    // of those that have yielded to it
 
 	waiting      []waitingCall // by id
@@ -114,7 +115,7 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 
 func (o *Owner) forget(rec *record) {
 	s := rec.shard
-	s.waiting -= len(rec.waiting)
+	s.waiting, s.watches = s.waiting-len(rec.waiting), s.watches-len(rec.watches)
 	for i := range rec.waiting {
 		o.unpostScout(&rec.waiting[i])
 	}

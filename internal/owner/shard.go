@@ -23,6 +23,7 @@ type shard struct {
 	task    task      // for what the lock table has put off
 	closed  bool      // it is in Owner.closed
 	waiting int
+	watches int // of its records
 	pace    pace
 	calls   uint64
 }
@@ -55,7 +56,7 @@ func (o *Owner) serves(s *shard) bool { return s != nil && s.serving && !o.lapse
 func (o *Owner) tableConfig() locktable.Config {
 	return locktable.Config{
 		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Done: o.waitEnded,
-		Queuing: o.queuingChanged, Wanted: o.wanted,
+		Queuing: o.queuingChanged, Wanted: o.wanted, Now: func() clock.Time { return o.now },
 		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
 	}
 }

@@ -29,6 +29,7 @@ type Stats struct {
 	Counts
 	Memory, PeakMemory     int64
 	Txns, Waiters, Clients int
+	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
 	Swamped                bool         // in the last few seconds
 }
@@ -52,6 +53,8 @@ func (o *Owner) Stats(now clock.Time) Stats {
 		}
 		stats.Txns += len(s.records)
 		stats.Waiters += s.waiting
+		outside, _ := s.locks.KeptOut()
+		stats.Outside += outside
 		if o.serves(s) {
 			stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.calls, len(s.records), s.waiting, s.locks.Memory()})
 		}

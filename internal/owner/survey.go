@@ -27,19 +27,22 @@ type Survey struct {
 	Holdings, Samples, Waits bool // what to look for
 
 	// What it has found since Forget. Samples are in no order.
-	Held    []Held
-	Waiting []Waiting
+	Held      []Held
+	Waiting   []Waiting
+	Obstacles []Obstacle // with Waits
 
 	shard  int
 	left   int // the records of the shard that are still to come; 0 before it is entered
 	at     deadlock.TxnID
-	item   int // of the record at left-1, if that is still at's: its tables, then its waiting calls
+	item   int // of the record at left-1, if that is still at's: its tables, its waiting calls, and last its watches
 	blocks []locktable.Block
 	keys   []keyspace.Key // of all the samples: a step that allocates may be made to help the garbage collector
 }
 
 // Forget empties the findings. Their space is used again, that of their samples too.
-func (v *Survey) Forget() { v.Held, v.Waiting, v.keys = v.Held[:0], v.Waiting[:0], v.keys[:0] }
+func (v *Survey) Forget() {
+	v.Held, v.Waiting, v.Obstacles, v.keys = v.Held[:0], v.Waiting[:0], v.Obstacles[:0], v.keys[:0]
+}
 
 // A Sighting is what one shard knows of a transaction.
 type Sighting struct {
@@ -48,6 +51,7 @@ type Sighting struct {
 	Shard int
 	Age   time.Duration // since its first call
 	Idle  time.Duration // since its last call ended
+	Waits bool          // it has a call waiting here, or its client says that it has one elsewhere
 	From  fmt.Stringer  // its client's connection, if there is one and it can say
 }
 
@@ -67,7 +71,14 @@ type Waiting struct {
 	Mode            keyspace.Mode
 	Keys, Claim     keyspace.Range // as in locktable.Block
 	Gap, Queued     bool
+	Outside         bool // it has yet to be admitted to the table. It has no Blocker, and Keys is around all that it asks for
 	Extra           bool // the call has been reported with another blocker
+}
+
+// An Obstacle is a transaction that others have yielded to. They wait in their clients, holding nothing, until it has gone.
+type Obstacle struct {
+	Txn     Sighting
+	Yielded int // by their clients' word
 }
 
 const (
@@ -102,12 +113,12 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 }
 
 func (v *Survey) concerns(s *shard, shards int) bool {
-	return (v.Holdings || s.waiting > 0) && (v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number)
+	return (v.Holdings || s.waiting+s.watches > 0) && (v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number)
 }
 
 // surveyRecord looks at the next item of rec, and reports whether there was one.
 func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
-	if !v.Holdings && len(rec.waiting) == 0 || v.Txns != nil && !v.Txns[rec.id()] || !strings.Contains(rec.label, v.Label) {
+	if !v.Holdings && len(rec.waiting)+len(rec.watches) == 0 || v.Txns != nil && !v.Txns[rec.id()] || !strings.Contains(rec.label, v.Label) {
 		return false
 	}
 	if v.at != rec.id() {
@@ -123,6 +134,8 @@ func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
 		o.surveyHolding(v, rec, i)
 	case v.Waits && i-tables < len(rec.waiting):
 		o.surveyCall(v, rec, &rec.waiting[i-tables])
+	case v.Waits && i-tables == len(rec.waiting) && len(rec.watches) > 0:
+		o.surveyObstacle(v, rec)
 	default:
 		return false
 	}
@@ -148,6 +161,11 @@ func (o *Owner) surveyCall(v *Survey, rec *record, w *waitingCall) {
 	if v.Table != nil && *v.Table != w.table || o.now.Sub(w.since) < v.Older {
 		return
 	}
+	if at, outside := rec.locks.Outside(w.id); outside && (v.Key == nil || at.Keys.Contains(*v.Key)) {
+		v.Waiting = append(v.Waiting, Waiting{
+			Waiter: o.sight(rec), Call: w.id, Waited: o.now.Sub(w.since), Table: w.table, Mode: at.Mode, Keys: at.Keys, Outside: true,
+		})
+	}
 	extra := false
 	v.blocks = rec.locks.Blocks(v.blocks[:0], w.id, shownBlockers)
 	for _, b := range v.blocks {
@@ -161,8 +179,18 @@ func (o *Owner) surveyCall(v *Survey, rec *record, w *waitingCall) {
 	}
 }
 
+// surveyObstacle goes by what the obstacle holds, since a watch does not say what its transactions asked for.
+func (o *Owner) surveyObstacle(v *Survey, rec *record) {
+	inTable := v.Table == nil || rec.locks.Uses(*v.Table)
+	atKey := v.Key == nil || v.Table != nil && rec.locks.Holds(*v.Table, *v.Key)
+	if yielded := rec.yielded(); yielded > 0 && inTable && atKey && o.now.Sub(rec.began) >= v.Older {
+		v.Obstacles = append(v.Obstacles, Obstacle{o.sight(rec), yielded})
+	}
+}
+
 func (o *Owner) sight(rec *record) Sighting {
 	s := Sighting{ID: rec.id(), Label: rec.label, Shard: rec.shard.number, Age: o.now.Sub(rec.began)}
+	s.Waits = len(rec.waiting) > 0 || rec.said != locktable.Running
 	if len(rec.waiting) == 0 {
 		s.Idle = o.now.Sub(rec.lastCall)
 	}

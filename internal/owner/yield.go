@@ -32,6 +32,7 @@ func (o *Owner) remindWanted(rec *record) {
 
 func (o *Owner) tellWanted(rec, waiter *record, at locktable.Stop) {
 	rec.wantedBy = describeStop(waiter, rec.id(), at).Wire()
+	rec.heldUp = rec.wantedBy
 	if rec.locks.State() == locktable.Yielding {
 		o.restartTimer(rec) // if it does not keep its word, it is long
 	}
@@ -44,7 +45,6 @@ func (o *Owner) tellWanted(rec, waiter *record, at locktable.Stop) {
 type Yield struct {
 	At     clock.Time
 	HeldUp deadlock.Wait // its Holder is the one that yielded
-	Label  string        // of that one
 	// What it was stuck behind, by its client's word. Stuck has no Holder if the shard was away.
 	Shard int
 	Stuck deadlock.Wait
@@ -52,10 +52,17 @@ type Yield struct {
 
 const maxYields = 64
 
+// noteYield believes one YIELD for each WANTED, so that a client cannot invent yields and push out those of others.
+// Who yielded and who waited are this node's own knowledge. Only the obstacle is the client's word.
 func (o *Owner) noteYield(rec *record, obstacle *wire.Obstacle) {
+	if rec.heldUp == nil {
+		return
+	}
+	stuck := deadlock.WaitOf(deadlock.WaitOf(obstacle.GetWait()).Wire()) // which cuts its keys short
+	stuck.Waiter, stuck.Label = rec.id(), rec.label
+	y := Yield{At: o.now, HeldUp: deadlock.WaitOf(rec.heldUp), Shard: int(obstacle.GetShard()), Stuck: stuck}
+	rec.heldUp = nil
 	o.counts.Yields++
-	y := Yield{At: o.now, HeldUp: deadlock.WaitOf(rec.wantedBy), Label: rec.label, Shard: int(obstacle.GetShard()), Stuck: deadlock.WaitOf(obstacle.GetWait())}
-	y.HeldUp.Holder, y.Stuck.Waiter, y.Stuck.Label = rec.id(), rec.id(), rec.label
 	o.yields = append(o.yields[max(0, len(o.yields)+1-maxYields):], y)
 }
 
@@ -68,32 +75,58 @@ type watch struct {
 	shard  int
 	holder deadlock.TxnID
 	count  int // how many it asks to let come back
+	total  int // how many wait in all, by the client's word; only operators are shown it
 }
 
 const watchBytes = 64
 
 func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
-	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning))}
+	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning)), int(r.Total)}
 	rec := o.find(w.holder, s)
-	if rec != nil {
-		if i := slices.IndexFunc(rec.watches, func(old watch) bool { return old.link.client.id == l.client.id }); i >= 0 {
-			rec.watches[i] = w
-			return
-		}
+	if old := watchOf(rec, l); old != nil {
+		*old = w
+		return
 	}
 	switch {
 	case !o.config.Memory.Reserve(watchBytes):
 		o.tellGone(w) // they come back too soon, and wait in the queue
 	case rec != nil:
-		rec.watches = append(rec.watches, w)
+		rec.watches, s.watches = append(rec.watches, w), s.watches+1
 	default:
 		o.returning = append(o.returning, w)
 		o.letReturn()
 	}
 }
 
+// watchOf returns the watch that the client of l has on rec, which may be nil.
+func watchOf(rec *record, l *Link) *watch {
+	for i := 0; rec != nil && i < len(rec.watches); i++ {
+		if w := &rec.watches[i]; w.link.client.id == l.client.id {
+			return w
+		}
+	}
+	return nil
+}
+
+func (o *Owner) countWatchers(l *Link, s *shard, r *wire.Request) {
+	if w := watchOf(o.find(deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), s), l); w != nil {
+		w.total = int(r.Total)
+	}
+}
+
+// yielded returns how many transactions have yielded to rec and wait for it to go. Those of a client that has gone do not count.
+func (rec *record) yielded() (total int) {
+	for _, w := range rec.watches {
+		if !w.link.closed {
+			total += w.total
+		}
+	}
+	return total
+}
+
 // endWatches follows when rec has let go of locks.
 func (o *Owner) endWatches(rec *record) {
+	rec.shard.watches -= len(rec.watches)
 	o.returning, rec.watches = append(o.returning, rec.watches...), nil
 }
 

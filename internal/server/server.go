@@ -239,6 +239,12 @@ func (s *Server) Drop(shard int) {
 	s.With(func(o *owner.Owner, now clock.Time) { o.Drop(shard, now) })
 }
 
+// Jams lists the tables that are jammed now, the longest first.
+func (s *Server) Jams() (jams []owner.Jam) {
+	s.With(func(o *owner.Owner, now clock.Time) { jams = o.Jams(now) })
+	return jams
+}
+
 // Stats describes the node now.
 func (s *Server) Stats() (stats Stats) {
 	s.With(func(o *owner.Owner, now clock.Time) { stats = o.Stats(now) })

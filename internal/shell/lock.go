@@ -18,7 +18,7 @@ const maxKeys = 20_000_000
 func (s *shell) lock(ctx context.Context, verb string, args []string) error {
 	call, err := parseCall(verb, args)
 	if err == nil && s.txn == nil {
-		err = s.begin("")
+		err = s.begin(nil)
 	}
 	if err != nil {
 		return err

@@ -2,10 +2,12 @@
 package shell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +22,8 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   savepoint, rollback    note what is held, and go back to that
   validate               ask the owners whether every lock has been held without a break
   release                end the transaction; the next lock begins another
-  begin [LABEL]          begin one with a label
+  begin [LABEL]          begin one with a label; "begin --yield [LABEL]" begins one that may yield
+  retry                  release, and begin another attempt; after a yield, its first lock waits for the obstacle to go
   sleep DURATION         do nothing for a while, such as 2s
   help, quit             Ctrl-C withdraws a waiting call, and Ctrl-D quits
 `
@@ -30,6 +33,10 @@ type shell struct {
 	out        io.Writer
 	txn        *rowlock.Txn // nil between transactions
 	savepoints []rowlock.Savepoint
+
+	// The latest transaction, open or not, and how it was begun.
+	latest  *rowlock.Txn
+	options []rowlock.TxnOption
 }
 
 // Run does the commands that come from in until it ends, or ctx does. Unless in is a terminal,
@@ -92,6 +99,12 @@ func (s *shell) report(ctx context.Context, err error) {
 		for _, w := range d.Cycle {
 			fmt.Fprintf(s.out, "  %s\n", w)
 		}
+	} else if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+		stuck := y.Stuck.String()
+		if y.Stuck.Holder == (rowlock.TxnID{}) {
+			stuck = fmt.Sprintf("it waits for shard %d, which does not answer", y.Shard)
+		}
+		fmt.Fprintf(s.out, "this transaction is to yield, and keeps its locks until you release, roll back or retry:\n  %s\n  %s\n", stuck, y.HeldUp)
 	} else if errors.Is(err, context.Canceled) {
 		fmt.Fprintln(s.out, "withdrawn")
 	} else {
@@ -107,7 +120,9 @@ func (s *shell) do(ctx context.Context, verb string, args []string) error {
 	case "lock", "share", "try", "range":
 		return s.lock(ctx, verb, args)
 	case "begin":
-		return s.begin(strings.Join(args, " "))
+		return s.begin(args)
+	case "retry":
+		return s.retry(ctx, args)
 	case "sleep":
 		return s.sleep(ctx, strings.Join(args, ""))
 	case "help":
@@ -126,15 +141,37 @@ func (s *shell) do(ctx context.Context, verb string, args []string) error {
 	return do(ctx)
 }
 
-func (s *shell) begin(label string) error {
+func (s *shell) begin(args []string) error {
 	if s.txn != nil {
 		return errors.New("a transaction is open: release it first")
 	}
-	if label == "" {
-		label = "shell"
+	mayYield := len(args) > 0 && args[0] == "--yield"
+	if mayYield {
+		args = args[1:]
 	}
-	s.txn, s.savepoints = s.client.Begin(rowlock.WithLabel(label)), nil
+	s.options = []rowlock.TxnOption{rowlock.WithLabel(cmp.Or(strings.Join(args, " "), "shell")), rowlock.WithYield(mayYield)}
+	s.start(s.options)
+	return nil
+}
+
+func (s *shell) start(options []rowlock.TxnOption) {
+	s.txn, s.savepoints = s.client.Begin(options...), nil
+	s.latest = s.txn
 	fmt.Fprintln(s.out, "began", s.txn.ID())
+}
+
+func (s *shell) retry(ctx context.Context, args []string) error {
+	switch {
+	case len(args) > 0:
+		return errors.New("retry takes nothing after it")
+	case s.latest == nil:
+		return errors.New("there has been no transaction")
+	case s.txn != nil:
+		if err := s.release(ctx); err != nil && !errors.Is(err, rowlock.ErrAborted) {
+			return err
+		}
+	}
+	s.start(append(slices.Clip(s.options), rowlock.WithRetryOf(s.latest)))
 	return nil
 }
 

@@ -83,3 +83,24 @@ func TestTwoShells(t *testing.T) {
 	b.say("release", "released")
 	b.end(true)
 }
+
+func TestAShellYieldsAndRetries(t *testing.T) {
+	addr := localtest.Start(t, local.Config{Shards: 2}).Seeds()[0]
+	settlement, refund, payment := open(t, addr), open(t, addr), open(t, addr)
+
+	settlement.say("lock 7 2500", "began", "granted")
+	refund.say("retry", "error: ")
+	refund.say("begin --yield refund", "began")
+	refund.say("lock 8 42", "granted")
+	refund.say("lock 7 2500", "waiting")
+	payment.say("begin payment", "began")
+	payment.say("lock 8 42", "waiting")
+	refund.say("", "this transaction is to yield", `.*"refund".* 2500 in table 7`, `.*"payment".* 42 in table 8`)
+	refund.say("retry", "released", "began")
+	payment.say("", "granted after")
+	payment.end(false)
+	refund.say("lock 8 42", "waiting") // although that key is free
+	settlement.end(false)
+	refund.say("", "granted")
+	refund.end(true)
+}

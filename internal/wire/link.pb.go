@@ -61,6 +61,8 @@ const (
 	Op_YIELD Op = 16
 	// Names no transaction. So many (limit) that have yielded wait for the obstacle to go. Answered by GONE.
 	Op_WATCH Op = 17
+	// Follows WATCH, when the number of those that wait (total) has changed by much. Only operators care. Not answered.
+	Op_WATCHERS Op = 18
 )
 
 // Enum value maps for Op.
@@ -84,6 +86,7 @@ var (
 		15: "PROGRESS",
 		16: "YIELD",
 		17: "WATCH",
+		18: "WATCHERS",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -104,6 +107,7 @@ var (
 		"PROGRESS":       15,
 		"YIELD":          16,
 		"WATCH":          17,
+		"WATCHERS":       18,
 	}
 )
 
@@ -431,6 +435,7 @@ type Request struct {
 	Elsewhere uint32 `protobuf:"varint,16,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// LOCK on a sharded table, at the call's first shard: the most that it may retain in all shards after the call.
 	// LOCK_AVAILABLE there, when first sent: the most that it may retain in all shards without the call.
+	// WATCH and WATCHERS: how many of the client's transactions wait for the obstacle.
 	Total uint32 `protobuf:"varint,21,opt,name=total,proto3" json:"total,omitempty"`
 	// LOCK_AVAILABLE: the most keys to take.
 	Limit uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -1389,7 +1394,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\xeb\x01\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\xf9\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1411,7 +1416,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05SCOUT\x10\x0e\x12\f\n" +
 	"\bPROGRESS\x10\x0f\x12\t\n" +
 	"\x05YIELD\x10\x10\x12\t\n" +
-	"\x05WATCH\x10\x11*_\n" +
+	"\x05WATCH\x10\x11\x12\f\n" +
+	"\bWATCHERS\x10\x12*_\n" +
 	"\bProgress\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\x10\n" +

@@ -43,4 +43,4 @@ export function bytes(n) {
 
 export const describeWait = w =>
   `${name(w.waiter)} has waited ${duration(w.waited_ms)} for ${w.mode} ${keys(w.keys)} in table ${w.table}, ` +
-  `${w.queued ? 'behind' : 'held by'} ${name(w.blocker)}${w.gap ? ' in a coarsened range' : ''}`;
+  (w.outside ? 'and has yet to be admitted to it' : `${w.queued ? 'behind' : 'held by'} ${name(w.blocker)}${w.gap ? ' in a coarsened range' : ''}`);

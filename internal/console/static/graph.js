@@ -10,8 +10,10 @@ function place(links) {
   const boxes = new Map(), edges = [], above = [], omitted = [];
   let y = -row;
   const close = depth => {
-    for (const b of above.splice(depth).reverse().filter(b => b.link.omitted)) {
-      omitted.push({ x: b.x + column, y: b.waiters ? y += row : b.y, blocker: b });
+    for (const b of above.splice(depth).reverse()) {
+      const add = (text, wait) => omitted.push({ x: b.x + column, y: b.waiters++ ? y += row : b.y, blocker: b, text, wait });
+      if (b.link.omitted) add(`${count(b.link.omitted)} more calls`);
+      if (b.link.yielded) add(`${count(b.link.yielded)} yielded, holding nothing`, { yielded: true });
     }
   };
   for (const link of links) {
@@ -31,7 +33,7 @@ function place(links) {
 function edge(from, to, wait) {
   const x1 = from.x, y1 = from.y + box.height / 2, x2 = to.x + box.width, y2 = to.y + box.height / 2;
   return [
-    svg('path', { class: classes({ edge: true, gap: wait?.gap, queued: wait?.queued }), d: `M${x1} ${y1}C${x1 - 28} ${y1} ${x2 + 32} ${y2} ${x2 + 6} ${y2}` }),
+    svg('path', { class: classes({ edge: true, gap: wait?.gap, queued: wait?.queued, yielded: wait?.yielded }), d: `M${x1} ${y1}C${x1 - 28} ${y1} ${x2 + 32} ${y2} ${x2 + 6} ${y2}` }),
     arrowhead(x2, y2, 180),
   ];
 }
@@ -52,8 +54,9 @@ function vertex({ link, x, y }) {
 }
 
 export function drawGraph(waits) {
+  const outside = waits.total_outside ? `${count(waits.total_outside)} calls wait outside a table, to be admitted to it.` : '';
   if (!waits.links.length) {
-    byId('graph').replaceChildren(empty('Nobody is waiting.'));
+    byId('graph').replaceChildren(empty(outside || 'Nobody is waiting.'));
     return;
   }
   const { boxes, edges, omitted, height } = place(waits.links);
@@ -61,8 +64,8 @@ export function drawGraph(waits) {
   byId('graph').replaceChildren(
     svg('svg', { width, height, viewBox: `-1 -1 ${width} ${height}` },
       edges.map(e => edge(e.from, e.to, e.wait)), boxes.map(vertex),
-      omitted.map(o => [edge(o, o.blocker), svg('text', { class: 'dim', x: o.x + 8, y: o.y + 15 }, `${count(o.blocker.link.omitted)} more calls`)])),
-    html('small', {}, waits.more_chains ? `and ${count(waits.more_chains)} more chains` : ''));
+      omitted.map(o => [edge(o, o.blocker, o.wait), svg('text', { class: 'dim', x: o.x + 8, y: o.y + 15 }, o.text)])),
+    html('small', {}, waits.more_chains ? `and ${count(waits.more_chains)} more chains. ` : '', outside));
 }
 
 const mostMembers = 12, radius = 40;

@@ -1,5 +1,5 @@
 // Asks this node for an overview every second while the page is in view, and draws it.
-import { html, byId, empty, count, keys, duration, bytes } from './draw.js';
+import { html, byId, empty, count, keys, duration, bytes, shortId } from './draw.js';
 import { measure, drawTiles } from './rates.js';
 import { drawNodes, drawShards } from './nodes.js';
 import { drawKeyspace } from './keyspace.js';
@@ -20,8 +20,10 @@ function say(state, problem) {
 
 function drawHeader({ status, unanswered, unfinished }) {
   const silent = [...unanswered, ...unfinished].filter(node => !status.unanswered.includes(node));
-  say(status.ready ? (silent.length ? 'incomplete' : 'ready') : status.quorum ? 'not ready' : 'no quorum',
-    [status.problem, silent.length && `this page lacks locks and waits of ${silent.join(', ')}`].filter(Boolean).join('; '));
+  const serving = status.jams.length ? 'jammed' : silent.length ? 'incomplete' : 'ready';
+  say(status.ready ? serving : status.quorum ? 'not ready' : 'no quorum',
+    [status.problem, status.jams.length && `table ${status.jams[0].table} has kept calls outside for ${duration(status.jams[0].lasted_ms)}`,
+      silent.length && `this page lacks locks and waits of ${silent.join(', ')}`].filter(Boolean).join('; '));
   byId('summary').textContent = `${status.nodes.length} nodes · ${status.serving} of ${status.shards} shards serve · ` +
     `budget ${count(status.defaults.budget)} · cluster ${status.cluster}, seen from ${status.from}`;
 }
@@ -42,16 +44,37 @@ function drawTop(top) {
   });
 }
 
+function drawJams(jams) {
+  byId('jams').parentElement.hidden = !jams.length;
+  drawList('jams', jams.slice(0, 8), '', {
+    'table': j => j.table, 'node': j => `${j.node}, shard ${j.shard}`, 'jammed for': j => duration(j.lasted_ms), 'calls outside': j => count(j.outside),
+    'the oldest has waited': j => duration(j.oldest_ms), 'holders that wait': j => `${count(j.waiting)} of ${count(j.holders)}`,
+  });
+}
+
+// A yield names its obstacle only by its id. While that is still in the way, the chains know its label.
+function drawYields({ yields, links }) {
+  const named = (id, label) => html('span', { title: id }, label || shortId(id));
+  const obstacle = id => named(id, links.find(link => link.txn.id === id)?.txn.label);
+  const at = step => `${keys(step.keys)} in table ${step.table}`;
+  drawList('yields', yields.slice(0, 5).map(y => ({ ...y, table: y.stuck.table })), 'No transaction has yielded in the last 10 minutes.', {
+    'transaction': y => named(y.stuck.waiter, y.stuck.label),
+    'waited for': y => (y.stuck.holder ? [obstacle(y.stuck.holder), html('small', {}, ' at ' + at(y.stuck))] : `shard ${y.shard}, which did not answer`),
+    'and held up': y => [named(y.held_up.waiter, y.held_up.label), html('small', {}, ' at ' + at(y.held_up))],
+    'when': y => duration(y.ago_ms) + ' ago', 'node': y => y.node,
+  });
+}
+
 function chooseTable(table) {
   byId('table').value = table;
   history.replaceState(null, '', '#' + encodeURIComponent(table));
   refreshKeyspace();
 }
 
-// With no table chosen, it follows the worst chain, or else the largest transaction.
+// With no table chosen, it follows the longest jam, the worst chain, or else the largest transaction.
 async function refreshKeyspace() {
   const input = byId('table'), chosen = input.value.trim();
-  const blocked = overview?.waits.links[1]?.wait.table;
+  const blocked = overview?.status.jams[0]?.table ?? overview?.waits.links.find(link => link.wait)?.wait.table;
   input.placeholder = blocked ?? overview?.top.txns[0]?.table ?? (input.placeholder || '0');
   byId('table-note').textContent = chosen ? 'clear it to follow the action' : 'follows the action until you type one';
   try {
@@ -72,6 +95,8 @@ async function refresh() {
   drawNodes(overview.status, rates);
   drawShards(overview.status, rates);
   drawGraph(overview.waits);
+  drawJams(overview.status.jams);
+  drawYields(overview.waits);
   drawDeadlocks(overview.deadlocks);
   drawTop(overview.top);
   document.body.classList.remove('stale');

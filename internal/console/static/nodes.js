@@ -38,12 +38,13 @@ export function drawShards(status, rates) {
   for (const node of status.nodes) {
     for (const shard of node.stats?.shards ?? []) served.set(shard.shard, { ...shard, node: node.name });
   }
+  const jammed = new Set(status.jams.map(jam => jam.shard));
   const busiest = Math.max(1, ...rates.shards.values());
   byId('shards').className = classes({ dense: status.shards > mostNumberedShards });
   byId('shards').replaceChildren(...Array.from({ length: status.shards }, (_, i) => {
     const s = served.get(i), calls = rates.shards.get(i) ?? 0;
     return html('div', {
-      class: classes({ shard: true, down: !s, waiting: s?.waiters > 0 }), style: { '--load': Math.sqrt(calls / busiest) },
+      class: classes({ shard: true, down: !s, waiting: s?.waiters > 0, jammed: jammed.has(i) }), style: { '--load': Math.sqrt(calls / busiest) },
       title: s ? `shard ${i} on ${s.node}, epoch ${s.epoch}\n${rate(calls)} calls/s\n${count(s.txns)} transactions\n${count(s.waiters)} waiting`
         : `shard ${i} is not being served`,
     }, String(i));

@@ -10,10 +10,11 @@ export function measure(overview) {
   const rates = { nodes: new Map(), shards: new Map() };
   const answered = overview.status.nodes.filter(node => node.stats);
   const point = {
-    calls: 0, waits: 0, gapWaits: 0, deadlocks: 0,
+    calls: 0, waits: 0, gapWaits: 0, deadlocks: 0, yields: 0,
     waiters: sum(answered, n => n.stats.waiters), txns: sum(answered, n => n.stats.txns),
     memory: sum(answered, n => n.stats.memory), fullest: Math.max(0, ...answered.map(n => n.stats.memory)),
-    deadlocksEver: sum(answered, n => n.stats.deadlocks),
+    deadlocksEver: sum(answered, n => n.stats.deadlocks), yieldsEver: sum(answered, n => n.stats.yields),
+    outside: sum(answered, n => n.stats.outside),
   };
   const waitCounts = [];
   const before = new Map(previous?.status.nodes.map(node => [node.name, node.stats]));
@@ -27,6 +28,7 @@ export function measure(overview) {
     point.waits += perSecond('waits');
     point.gapWaits += perSecond('gap_waits');
     point.deadlocks += perSecond('deadlocks');
+    point.yields += perSecond('yields');
     const oldShards = new Map(old.shards.map(s => [s.shard, s]));
     for (const s of stats.shards) {
       if (oldShards.get(s.shard)?.epoch === s.epoch) rates.shards.set(s.shard, (s.calls - oldShards.get(s.shard).calls) / seconds);
@@ -57,7 +59,9 @@ const tiles = [
   ['calls', 'Lock calls a second', 'blue', rate, p => `${count(p.txns)} open transactions`],
   ['p99', 'p99 wait, of calls that wait', 'green', ms => (ms ? duration(ms) : 'none'),
     p => `${percent(p.waits, p.calls)} of calls wait` + (p.p50 ? `; median ${duration(p.p50)}` : '')],
-  ['waiters', 'Waiting calls', 'amber', count, p => `${percent(p.gapWaits, p.waits)} of waits are from coarsening`],
+  ['waiters', 'Waiting calls', 'amber', count,
+    p => (p.outside ? `${count(p.outside)} are outside their table` : `${percent(p.gapWaits, p.waits)} of waits are from coarsening`)],
+  ['yields', 'Yields a second', 'green', rate, p => `${count(p.yieldsEver)} so far`],
   ['deadlocks', 'Deadlocks a second', 'red', rate, p => `${count(p.deadlocksEver)} broken so far`],
   ['memory', 'Lock memory', 'violet', bytes, p => `${bytes(p.fullest)} on the fullest node`],
 ];

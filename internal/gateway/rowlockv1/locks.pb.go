@@ -192,9 +192,15 @@ type BeginRequest struct {
 	Label string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
 	// How long each call for locks may take; by default, without limit.
 	LockTimeoutMs uint32 `protobuf:"varint,4,opt,name=lock_timeout_ms,json=lockTimeoutMs,proto3" json:"lock_timeout_ms,omitempty"`
-	// The txn of an aborted attempt at the same work. The new one keeps its age and its count of keys,
+	// The txn of an attempt at the same work that was aborted, or yielded. The new one keeps its age and its count of keys,
 	// so that it does not lose every deadlock. One that the node has forgotten is ignored.
-	RetryOf       string `protobuf:"bytes,5,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// After a yield, the first Lock or LockRange waits, holding nothing, until the obstacle has gone. Keep sending KeepAlive.
+	RetryOf string `protobuf:"bytes,5,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// Do not wait long while others wait for this transaction. If a call is stuck behind something long (a settlement,
+	// an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock that the
+	// transaction holds, the call fails with a Yield. Undo the work, release, and begin again with retry_of and may_yield.
+	// A transaction never yields if its priority is above 0, it has locked 1,000 keys, or its work has yielded three times.
+	MayYield      bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +268,13 @@ func (x *BeginRequest) GetRetryOf() string {
 		return x.RetryOf
 	}
 	return ""
+}
+
+func (x *BeginRequest) GetMayYield() bool {
+	if x != nil {
+		return x.MayYield
+	}
+	return false
 }
 
 type BeginResponse struct {
@@ -1398,7 +1411,72 @@ func (x *Deadlock) GetLength() uint32 {
 	return 0
 }
 
-// A Wait is one step of a cycle: waiter asked for keys, and holder has them.
+// Yield is in the details of the FAILED_PRECONDITION status of a call that asks its transaction to yield.
+// The call took nothing. The transaction is not aborted, and keeps its locks until Release or RollbackTo.
+type Yield struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the call waited for. If the shard did not answer, holder and keys are not set.
+	Stuck *Wait `protobuf:"bytes,1,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// The shard where it waited.
+	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Another transaction's wait for a lock of this one.
+	HeldUp        *Wait `protobuf:"bytes,3,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Yield) Reset() {
+	*x = Yield{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Yield) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Yield) ProtoMessage() {}
+
+func (x *Yield) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Yield.ProtoReflect.Descriptor instead.
+func (*Yield) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Yield) GetStuck() *Wait {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
+}
+
+func (x *Yield) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Yield) GetHeldUp() *Wait {
+	if x != nil {
+		return x.HeldUp
+	}
+	return nil
+}
+
+// A Wait is one step of a cycle, or of a yield: waiter asked for keys, and holder has them.
 type Wait struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Waiter string                 `protobuf:"bytes,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
@@ -1415,7 +1493,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1505,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1518,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wait) GetWaiter() string {
@@ -1505,13 +1583,14 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x06_bytes\"I\n" +
 	"\x05Range\x12\x1f\n" +
 	"\x02lo\x18\x01 \x01(\v2\x0f.rowlock.v1.KeyR\x02lo\x12\x1f\n" +
-	"\x02hi\x18\x02 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\"\x9e\x01\n" +
+	"\x02hi\x18\x02 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\"\xbb\x01\n" +
 	"\fBeginRequest\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\rR\aleaseMs\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12&\n" +
 	"\x0flock_timeout_ms\x18\x04 \x01(\rR\rlockTimeoutMs\x12\x19\n" +
-	"\bretry_of\x18\x05 \x01(\tR\aretryOf\"1\n" +
+	"\bretry_of\x18\x05 \x01(\tR\aretryOf\x12\x1b\n" +
+	"\tmay_yield\x18\x06 \x01(\bR\bmayYield\"1\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x01\n" +
@@ -1579,7 +1658,11 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0fReleaseResponse\"J\n" +
 	"\bDeadlock\x12&\n" +
 	"\x05cycle\x18\x01 \x03(\v2\x10.rowlock.v1.WaitR\x05cycle\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"\xc9\x01\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"p\n" +
+	"\x05Yield\x12&\n" +
+	"\x05stuck\x18\x01 \x01(\v2\x10.rowlock.v1.WaitR\x05stuck\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
+	"\aheld_up\x18\x03 \x01(\v2\x10.rowlock.v1.WaitR\x06heldUp\"\xc9\x01\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06waiter\x18\x01 \x01(\tR\x06waiter\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x16\n" +
@@ -1618,7 +1701,7 @@ func file_rowlock_v1_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_v1_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_rowlock_v1_locks_proto_goTypes = []any{
 	(Mode)(0),                     // 0: rowlock.v1.Mode
 	(*Key)(nil),                   // 1: rowlock.v1.Key
@@ -1644,7 +1727,8 @@ var file_rowlock_v1_locks_proto_goTypes = []any{
 	(*ReleaseRequest)(nil),        // 21: rowlock.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),       // 22: rowlock.v1.ReleaseResponse
 	(*Deadlock)(nil),              // 23: rowlock.v1.Deadlock
-	(*Wait)(nil),                  // 24: rowlock.v1.Wait
+	(*Yield)(nil),                 // 24: rowlock.v1.Yield
+	(*Wait)(nil),                  // 25: rowlock.v1.Wait
 }
 var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	1,  // 0: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
@@ -1662,32 +1746,34 @@ var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	1,  // 12: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
 	2,  // 13: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
 	18, // 14: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
-	24, // 15: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
-	0,  // 16: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
-	2,  // 17: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
-	3,  // 18: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
-	5,  // 19: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
-	7,  // 20: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
-	9,  // 21: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
-	12, // 22: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
-	14, // 23: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
-	16, // 24: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
-	19, // 25: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
-	21, // 26: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
-	4,  // 27: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
-	6,  // 28: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
-	8,  // 29: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
-	10, // 30: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
-	13, // 31: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
-	15, // 32: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
-	17, // 33: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
-	20, // 34: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
-	22, // 35: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 15: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
+	25, // 16: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
+	25, // 17: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
+	0,  // 18: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
+	2,  // 19: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
+	3,  // 20: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
+	5,  // 21: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
+	7,  // 22: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
+	9,  // 23: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
+	12, // 24: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
+	14, // 25: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
+	16, // 26: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
+	19, // 27: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
+	21, // 28: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
+	4,  // 29: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
+	6,  // 30: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
+	8,  // 31: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
+	10, // 32: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
+	13, // 33: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
+	15, // 34: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
+	17, // 35: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
+	20, // 36: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
+	22, // 37: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_v1_locks_proto_init() }
@@ -1702,7 +1788,7 @@ func file_rowlock_v1_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_v1_locks_proto_rawDesc), len(file_rowlock_v1_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

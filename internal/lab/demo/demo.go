@@ -96,7 +96,7 @@ func (d Demo) record(ctx context.Context, out io.Writer, dir, path string) (miss
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, w.Close()) }()
-	n := &night{cluster: cluster, env: &workload.Env{Seed: rand.Uint64()}, screen: &screen{out: out}}
+	n := &night{cluster: cluster, env: &workload.Env{Seed: rand.Uint64()}, screen: &screen{out: out, settling: make(chan struct{})}}
 	for range clients {
 		client, err := rowlock.Dial(startCtx, cluster.Seeds())
 		if err != nil {
@@ -106,6 +106,10 @@ func (d Demo) record(ctx context.Context, out io.Writer, dir, path string) (miss
 		defer recorder.Close()
 		n.env.Clients = append(n.env.Clients, recorder)
 	}
+	if n.runner, err = rowlock.Dial(startCtx, cluster.Seeds()); err != nil {
+		return nil, err
+	}
+	defer n.runner.Close()
 	if err := n.chooseDoomed(startCtx); err != nil {
 		return nil, err
 	}
@@ -129,12 +133,16 @@ func (d Demo) run(ctx context.Context, n *night) error {
 	defer stop()
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { workload.Night(d.Rate, tables, workload.Settlements(big, small)...).Run(ctx, n.env) })
+	settlements := workload.Settlements(big, small)
+	wg.Go(func() { workload.Night(d.Rate, tables, settlements...).Run(ctx, n.env) })
 
+	n.await(ctx, d.Duration*2/10)
+	yield := make(chan error, 1)
+	wg.Go(func() { yield <- n.plantYield(ctx, settlements[0]) })
 	n.await(ctx, d.Duration*3/10)
 	deadlock := n.plantDeadlock(ctx)
 	n.await(ctx, d.Duration*4/10)
-	return errors.Join(deadlock, n.killOwner(ctx))
+	return errors.Join(deadlock, n.killOwner(ctx), <-yield)
 }
 
 func took(from, to clock.Time) string { return bench.Latency(float64(to.Sub(from).Microseconds())) }

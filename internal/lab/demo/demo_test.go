@@ -42,7 +42,7 @@ func TestEveryPromiseIsPutToTheTest(t *testing.T) {
 	if err != nil || strings.Contains(out, "not tested") {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for _, want := range []string{"http://127.0.0.1:", "its one victim was told", "serves again", "1,200,000 rows", "Every promise held"} {
+	for _, want := range []string{"http://127.0.0.1:", "its one victim was told", "It yielded, and a payment", "has now committed", "serves again", "1,200,000 rows", "Every promise held"} {
 		if !strings.Contains(out, want) {
 			t.Errorf("it never said %q:\n%s", want, out)
 		}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/api"
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
@@ -20,6 +22,7 @@ type night struct {
 	*screen
 	cluster *local.Cluster
 	env     *workload.Env
+	runner  *rowlock.Client // for the planted yield, which needs Run. It is not recorded
 
 	doomed      int // the node to kill
 	doomedTable keyspace.Table
@@ -63,6 +66,52 @@ func (n *night) plantDeadlock(ctx context.Context) error {
 	}
 	n.say("Planted a deadlock of %d transactions across shards. After %s its one victim was told:\n%s",
 		clients, took(o.Due, o.Acquired), strings.NewReplacer("; ", "\n  ", "transactions: ", "transactions:\n  ").Replace(o.Told.Error()))
+	return nil
+}
+
+// plantYield has a refund take an account and then wait for a settled row, and a payment ask for that account.
+// The payment must get it while the settlement lasts. It returns once the refund has committed too.
+func (n *night) plantYield(ctx context.Context, settlement workload.Settlement) error {
+	select {
+	case <-n.settling:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	const accounts = 1 // its owner is spared
+	account := rowlock.Int(-1)
+	holding, yielded, refunded := make(chan struct{}), make(chan *rowlock.YieldError, 1), make(chan error, 1)
+	announce := sync.OnceFunc(func() { close(holding) })
+	go func() {
+		defer announce()
+		refunded <- n.runner.Run(ctx, func(ctx context.Context, refund *rowlock.Txn) error {
+			if _, err := refund.Lock(ctx, accounts, rowlock.Exclusive, account); err != nil {
+				return err
+			}
+			announce()
+			_, err := refund.Lock(ctx, settlement.Table, rowlock.Exclusive, rowlock.Int(settlement.Row(0)))
+			if y, ok := errors.AsType[*rowlock.YieldError](err); ok && len(yielded) == 0 {
+				yielded <- y
+			}
+			return err
+		}, rowlock.WithLabel("refund"))
+	}()
+	<-holding
+	asked := clock.Now()
+	if err := n.runner.Run(ctx, func(ctx context.Context, payment *rowlock.Txn) error {
+		_, err := payment.Lock(ctx, accounts, rowlock.Exclusive, account)
+		return err
+	}, rowlock.WithLabel("payment")); err != nil {
+		return fmt.Errorf("the planted payment failed: %w", err)
+	} else if len(yielded) == 0 {
+		return errors.New("the planted refund did not yield to the payment that it held up")
+	}
+	y := <-yielded
+	n.say("A refund waited for the settlement while it held an account. It yielded, and a payment had that account after %s:\n%v\n%v",
+		took(asked, clock.Now()), y.Stuck, y.HeldUp)
+	if err := <-refunded; err != nil {
+		return fmt.Errorf("the refund that yielded failed: %w", err)
+	}
+	n.say("The refund that yielded has waited for the settlement, holding nothing, and has now committed.")
 	return nil
 }
 

@@ -19,6 +19,9 @@ type screen struct {
 	out   io.Writer
 	start clock.Time
 
+	settling chan struct{} // closed once the first settlement holds rows
+	once     sync.Once
+
 	mu         sync.Mutex
 	rows       [2]int64 // of each settlement's latest attempt
 	entries    [2]int
@@ -40,6 +43,9 @@ func (s *screen) note(o workload.Outcome) {
 	case o.Class == workload.SettleCall:
 		s.rows[o.Table] += int64(o.Keys)
 		s.entries[o.Table] = o.Entries
+		if s.rows[0] > 0 {
+			s.once.Do(func() { close(s.settling) })
+		}
 	case o.Err != nil:
 		s.failed++
 	case o.Class == workload.Bystander:
