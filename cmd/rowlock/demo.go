@@ -13,9 +13,10 @@ func init() {
 	var d demo.Demo
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Run a night on a new cluster, with a deadlock and a crash, and check every promise",
+		Short: "Run a night on a new cluster, with a yield, a deadlock and a crash, and check every promise",
 		Long: `Start a cluster on this machine and run a night on it: short transactions beside two large settlements.
-In the middle, plant a deadlock and kill an owner. Then judge all that the clients saw against each promise.
+In the middle, have a transaction yield, plant a deadlock and kill an owner.
+Then judge all that the clients saw against each promise.
 It exits 0 only if every promise held, and leaves nothing behind.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

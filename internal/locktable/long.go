@@ -112,14 +112,18 @@ func (c *call) dueWindow(o obstacle) window {
 type Stop struct {
 	Table keyspace.Table
 	Mode  keyspace.Mode  // the call's
-	Keys  keyspace.Range // the key that stops it, or its window in a range
+	Keys  keyspace.Range // the key that stops it or, unless it asks for keys there, its window in a range
 }
 
 func (c *call) stop() Stop {
+	keys := only(c.key)
 	if c.window.confined {
-		return Stop{c.holding.table.id, c.mode, c.window.span}
+		keys = c.window.span
+		if from, to := within(c.keys, keys); from < to {
+			keys = only(c.keys[from])
+		}
 	}
-	return Stop{c.holding.table.id, c.mode, only(c.key)}
+	return Stop{c.holding.table.id, c.mode, keys}
 }
 
 // A Queuing is what a waiting call's client needs to know of it.
