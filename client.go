@@ -72,9 +72,9 @@ var wallOffset = time.Now().UnixNano() - int64(clock.Now())
 // Begin starts a transaction, without any I/O. It must be released.
 func (c *Client) Begin(opts ...TxnOption) *Txn { return c.begin(false, opts) }
 
-func (c *Client) begin(mayYield bool, opts []TxnOption) *Txn {
+func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
 	t := &Txn{client: c}
-	t.state.MayYield = mayYield
+	t.state.MayYield, t.state.Persistent = underRun, underRun
 	t.state.Seq, t.state.Born, t.state.Data = c.lastSeq.Add(1), wallOffset+int64(clock.Now()), t
 	for _, opt := range opts {
 		opt(t)
@@ -117,7 +117,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 	}
 }
 
-// awaitTurn holds back a retry that has made no call: for up to pause, and until the obstacle of a yield has gone.
+// awaitTurn holds back a retry that has made no call: for up to pause, and until what the last attempt gave way to has gone.
 func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
 	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state.Awaits() {
 		return err

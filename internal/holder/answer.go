@@ -146,8 +146,8 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 // granted notes a grant, and moves the call on to its next part.
 func (h *Holder) granted(r *request, reply *wire.Reply) {
 	st, c, t := r.stake, r.call, r.stake.txn
+	h.ease.note(h.now.Sub(r.since), h.now)
 	if r.remove(); reply.WaitedNs == 0 {
-		h.ease.note(h.now.Sub(r.since), h.now)
 		st.shard.link.roundTrips.note(h.now.Sub(r.since), h.now)
 	}
 	if c.op != wire.Op_LOCK_AVAILABLE || len(reply.Picked) > 0 {

@@ -11,7 +11,7 @@ import (
 )
 
 // A backlog is the transactions that wait to begin at a shard that is away, or whose owner is behind.
-// They hold nothing and have no stake, so however many there are, they cost the others nothing.
+// They have no stake there, and either hold nothing or will yield, so however many there are, they cost the others nothing.
 //
 // Let go all at once, three seconds' worth would swamp every shard that they go on to, and queue up on its
 // hot keys. So they go as they came, only faster, and newcomers line up behind them until none is left.
@@ -64,18 +64,38 @@ func (h *Holder) holdBack(c *Call) bool {
 		}
 		return true
 	}
-	if s.backlog.line.Len() == 0 && s.open(h.now) {
+	switch {
+	case s.takesNewcomers(h.now):
+		return false
+	case s.backlogIsFull(h.now) && !t.Persistent:
+		h.finish(c, s.overload())
+	default:
+		h.joinBacklog(t, s)
+	}
+	return true
+}
+
+func (s *shard) takesNewcomers(now clock.Time) bool { return s.backlog.line.Len() == 0 && s.open(now) }
+
+// waitsInBacklog reports whether c, whose transaction holds locks elsewhere, is to wait for s there all the same.
+// Sent all at once when the shard is back, such calls would jam its hottest keys, and then the tables that they come from.
+func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
+	if !s.away || s.bound && !s.link.silent(now) {
 		return false
 	}
-	if s.backlogIsFull(h.now) {
-		h.finish(c, s.overload())
-		return true
-	}
+	t := c.txn
+	return t.mayYield() && len(t.calls) == 1 && !t.sharded && t.holdsBeside(s) && !t.hasStake(s)
+}
+
+func (t *Txn) hasStake(s *shard) bool {
+	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s })
+}
+
+func (h *Holder) joinBacklog(t *Txn, s *shard) {
 	h.enqueue(t, s, h.now, s.backlog.line.PushBack)
 	if h.want(s); s.bound {
 		h.askForEcho(s.link)
 	}
-	return true
 }
 
 func (s *shard) open(now clock.Time) bool {
@@ -105,7 +125,13 @@ func (t *Txn) leaveBacklog() {
 
 // begin starts the calls of a transaction that was held back.
 func (h *Holder) begin(t *Txn) {
-	t.leaveBacklog()
+	if t.awaits != nil {
+		h.resume(t)
+		return
+	}
+	if t.leaveBacklog(); t.reported {
+		h.progressChanged(t)
+	}
 	h.startCalls(t)
 }
 
@@ -160,7 +186,7 @@ func (h *Holder) shed(s *shard) {
 	if !b.refusing || h.now >= s.link.window.strained {
 		return
 	}
-	for b.line.Len() > b.drained && h.now.Sub(max(b.oldest().since, b.served)) > shedAfter {
+	for b.line.Len() > b.drained && !b.oldest().txn.Persistent && len(b.oldest().txn.stakes) == 0 && h.now.Sub(max(b.oldest().since, b.served)) > shedAfter {
 		h.failCalls(b.oldest().txn, s.overload(), (*Call).locks)
 	}
 }

@@ -99,7 +99,7 @@ func (h *Holder) clearGate(w *window) {
 		case h.now.Sub(p.asked) < giveUpAfter && !(strained && stuck):
 			return
 		case st.txn.holdsBeside(st.shard) && (strained || stuck):
-			h.abandon(r.call, st.shard.overload())
+			h.refuse(r.call, st.shard, st.shard.overload())
 		default:
 			h.letIn(st)
 		}

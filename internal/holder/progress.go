@@ -59,7 +59,7 @@ func (t *Txn) progress() wire.Progress {
 	for p > wire.Progress_RUNNING && t.waits[p] == 0 {
 		p--
 	}
-	if slices.ContainsFunc(t.stakes, (*stake).waitsForShard) {
+	if t.heldBack != nil || slices.ContainsFunc(t.stakes, (*stake).waitsForShard) {
 		p = max(p, wire.Progress_STUCK)
 	}
 	if t.mayYield() {

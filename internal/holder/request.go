@@ -42,6 +42,9 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.finish(c, err)
 		return
 	}
+	if t.heldBack != nil && len(t.stakes) > 0 {
+		h.begin(t) // a backlog takes a holder only with its one call
+	}
 	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
 		t.spoilCensuses()
@@ -89,14 +92,19 @@ func (h *Holder) nextPart(c *Call) {
 
 func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	t, s := c.txn, &h.shards[shard]
+	if c.waitsInBacklog(s, h.now) {
+		h.joinBacklog(t, s)
+		h.progressChanged(t)
+		return
+	}
 	if s.hopeless(h.now) && t.cannotWaitFor(s) {
 		h.want(s)
-		h.abandon(c, s.unavailable())
+		h.refuse(c, s, s.unavailable())
 		return
 	}
 	if s.gateIsJammed(h.now) && t.stopsFor(s) {
 		s.link.window.gate.refused = h.now
-		h.abandon(c, s.overload())
+		h.refuse(c, s, s.overload())
 		return
 	}
 	if len(c.scouts) > 0 && op == wire.Op_LOCK {
@@ -307,7 +315,7 @@ func (h *Holder) finish(c *Call, err error) {
 		h.tellWatchers(t.leaveWatch())
 	}
 	if err == ErrWithdrawn && c.yield != nil {
-		err, t.yieldedTo = c.yield, c.yield
+		err, t.gaveWayTo = c.yield, &obstacle{c.yield.Shard, c.yield.Stuck.Holder}
 	}
 	if h.setQueuing(t, c, queuing{}); t.reported {
 		h.watch(t) // it may have been waiting for a shard

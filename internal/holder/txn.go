@@ -20,7 +20,9 @@ type Txn struct {
 	Born     int64 // on a clock that clients roughly share; it only ranks victims
 	Carried  int64 // keys locked by earlier attempts
 	MayYield bool
-	Data     any // the caller's
+	// Persistent says that a failure would only be retried, so the transaction would rather wait in a backlog than be refused.
+	Persistent bool
+	Data       any // the caller's
 
 	stakes    []*stake  // not yet confirmed as released
 	calls     []*Call   // not yet handed back, oldest first
@@ -38,10 +40,10 @@ type Txn struct {
 
 	sharded   bool // it has called on a sharded table, so some call may have scouts or a census
 	waits     waits
-	reported  bool        // an owner may think that it waits, or has yet to be told
-	yields    int         // with those of earlier attempts
-	yieldedTo *YieldError // its last
-	awaits    *YieldError // that of an earlier attempt, until the obstacle has gone
+	reported  bool      // an owner may think that it waits, or has yet to be told
+	yields    int       // with those of earlier attempts
+	gaveWayTo *obstacle // when it last yielded, or was refused
+	awaits    *obstacle // that of an earlier attempt, until it has gone
 	watching  *watching
 
 	watched  bool

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"fmt"
@@ -43,12 +44,25 @@ func (t *Txn) mayYield() bool {
 // isLarge reports whether t has much to lose. Each call that is out counts as a key.
 func (t *Txn) isLarge() bool { return t.locked+int64(len(t.calls)) >= heavy }
 
+// An obstacle is what an attempt gave way to: a holder in a shard, or if there is none, the shard itself.
+type obstacle struct {
+	shard  int
+	holder deadlock.TxnID
+}
+
 // Retry makes t, which has made no call, another attempt at the work of earlier.
 func (t *Txn) Retry(earlier *Txn) {
 	t.Born, t.Carried, t.yields = earlier.Born, earlier.Locked(), earlier.yields
-	if t.awaits = earlier.yieldedTo; t.awaits == nil {
-		t.awaits = earlier.awaits
+	t.awaits = cmp.Or(earlier.gaveWayTo, earlier.awaits)
+}
+
+// refuse fails c because s is away or overloaded. A retry that is sure to follow will wait for its turn there before it
+// locks anything. Otherwise thousands would take their other locks again and again, and keep every owner overloaded.
+func (h *Holder) refuse(c *Call, s *shard, err error) {
+	if c.txn.Persistent {
+		c.txn.gaveWayTo = &obstacle{shard: int(s.number)}
 	}
+	h.abandon(c, err)
 }
 
 // Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
@@ -61,7 +75,7 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	}
 	mayYield, yields := t.mayYield(), t.yields
 	for _, c := range slices.Clone(t.calls) {
-		if c.txn != t || !c.locks() || len(c.requests) == 0 {
+		if c.txn != t || !c.locks() || len(c.requests) == 0 && t.heldBack == nil {
 			continue
 		}
 		silent := h.unanswered(c)
@@ -81,6 +95,9 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 
 // unanswered reports whether c waits for its shard, or has gone without any word for long.
 func (h *Holder) unanswered(c *Call) bool {
+	if len(c.requests) == 0 {
+		return true // it is in a backlog
+	}
 	r := c.requests[0]
 	s := r.stake.shard
 	if s.away || c.queued && c.yield == nil {
@@ -92,8 +109,12 @@ func (h *Holder) unanswered(c *Call) bool {
 func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 	t, obstacle := c.txn, c.obstacle
 	if obstacle == nil {
+		shard := c.parts[c.next].shard
+		if len(c.requests) > 0 {
+			shard = int(c.requests[0].stake.shard.number)
+		}
 		wait := deadlock.Wait{Waiter: deadlock.TxnID{Client: h.id, Seq: t.Seq}, Label: t.Label, Table: c.table, Mode: c.mode}
-		obstacle = &wire.Obstacle{Shard: c.requests[0].stake.shard.number, Wait: wait.Wire()}
+		obstacle = &wire.Obstacle{Shard: uint32(shard), Wait: wait.Wire()}
 	}
 	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
 	for _, st := range t.stakes {
@@ -109,9 +130,9 @@ func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 // One request stands for them all, and its answer lets a few go on: the owner sets the pace.
 type watch struct {
 	shard  *shard
-	holder deadlock.TxnID // or none, for the shard itself
-	line   list.List      // of *Txn, oldest first
-	told   int            // how long the owner takes the line to be
+	holder deadlock.TxnID
+	line   list.List // of *Txn, oldest first
+	told   int       // how long the owner takes the line to be
 }
 
 type watching struct {
@@ -130,12 +151,19 @@ func (h *Holder) awaitObstacle(c *Call) bool {
 		w := t.watching.watch
 		h.resume(t)
 		h.tellWatchers(w)
-	case t.watching != nil:
-	case !c.waits() || t.awaits.Shard >= len(h.shards):
+	case t.heldBack != nil && !c.waits():
+		h.resume(t)
+	case t.watching != nil || t.heldBack != nil:
+	case !c.waits() || t.awaits.shard >= len(h.shards):
+		t.awaits = nil
+		return false
+	case t.awaits.holder != deadlock.TxnID{}:
+		h.joinWatch(t, &h.shards[t.awaits.shard], t.awaits.holder)
+	case h.shards[t.awaits.shard].takesNewcomers(h.now):
 		t.awaits = nil
 		return false
 	default:
-		h.joinWatch(t, &h.shards[t.awaits.Shard], t.awaits.Stuck.Holder)
+		h.joinBacklog(t, &h.shards[t.awaits.shard])
 	}
 	return true
 }
@@ -216,7 +244,11 @@ func (h *Holder) gone(reply *wire.Reply) {
 
 // resume starts the calls of a transaction that has awaited an obstacle.
 func (h *Holder) resume(t *Txn) {
-	t.leaveWatch()
+	if t.watching != nil {
+		t.leaveWatch()
+	} else {
+		t.leaveBacklog()
+	}
 	if t.awaits = nil; t.err == nil && (len(t.calls) > 1 || !h.holdBack(t.calls[0])) {
 		h.startCalls(t)
 	}
