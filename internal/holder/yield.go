@@ -79,6 +79,9 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			continue
 		}
 		silent := h.unanswered(c)
+		if silent && c.requests[0].stake.shard.number == reply.Shard {
+			continue // that shard has just spoken, and the lock that is wanted may be the late grant of this very call
+		}
 		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
 		if starts {
 			t.yields = yields + 1

@@ -147,3 +147,21 @@ func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
 		}
 	}
 }
+
+// A grant that is heard of late is asked for again. Until then its owner says that the key is wanted, which must not make
+// the call yield: it waits for nobody, and its transaction holds nothing else.
+func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
+	for seed := range uint64(60) {
+		d := newBed(seed, time.Millisecond)
+		late, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		late.MayYield = true
+		d.Slow(late.client.Host, Everyone, d.Between(500*time.Millisecond, 1500*time.Millisecond), 4*time.Second)
+		late.lock(0, keyspace.Exclusive, 0, func(err error) {
+			if late.release(); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		})
+		d.After(1500*time.Millisecond, func() { rival.lock(0, keyspace.Exclusive, 0, func(error) { rival.release() }) })
+		d.run(10 * time.Second)
+	}
+}
