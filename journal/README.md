@@ -85,4 +85,5 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins and many runs: four found, two of them defects of the system |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |
+| [checking-queues](checking-queues.md) | holding real processes to the rules of queues and yielding |
 | [checking-the-promises](checking-the-promises.md) | an independent check |

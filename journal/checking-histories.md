@@ -24,6 +24,7 @@ count of how often it could have been broken, so that "held" and "not tested" lo
 | one victim | a second, on a ring with no other possible edge |
 | a lost lock is reported | nil from `Err`, or a grant, after an abort; nil from the `Release` of one that had lost a lock; [doubt](missing-a-lost-lock.md) a whole lease after the loss |
 | fences rise | a call made after a conflicting grant was seen gets no higher fence |
+| queues and yielding | see [checking-queues](checking-queues.md) |
 
 Each row has histories in `testdata/` that break it, beside near twins that must pass.
 

@@ -12,7 +12,9 @@ A *scene* is a script with one right outcome, played again and again among the r
 | --- | --- | --- |
 | no conflicting holds, gaps included, for as long as `Err`, `HeldUntil`, `Validate` or `trust_ms` says; across a restore too | 1, 15, 17 to 19 | exclusion |
 | upgrades; a call is granted whole; calls may be concurrent | 1 to 3 | scene upgrade; all random transactions |
-| nobody starves | 4 | scene starvation |
+| nobody starves, and a call is passed a bounded number of times | 4 | scenes starvation and passing |
+| a first call waits with its keys free only in a jam or a burst ([added later](checking-queues.md), as is the next row) | Queues | blocked for a reason |
+| a long wait holds up nobody on its other keys; a yield is allowed, needed, in time, and leaves nothing | Queues, Yielding | yield is allowed; yield held someone up; yield was stuck; scenes yielding and outside |
 | a withdrawn call returns promptly, and leaves nothing, even one that its client held back | 5, 8, 16 | scenes withdrawal and backlog† |
 | the budget, the smallest cover, the exact limit; on a sharded table a key counts once | 6, 7, 9 | bound; range is the smallest cover; limit for a reason; scenes coarsening and census† |
 | a range blocks nothing outside it, held, awaited or through a third call | 8, 10 | blocked for a reason; scene outside |
