@@ -1,6 +1,8 @@
 package locktable
 
 import (
+	"cmp"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 )
@@ -43,7 +45,10 @@ type gate struct {
 
 	conflict     int // for so many more ticks, it remembers that a call had to wait inside
 	rest, rested int // ticks between two trials, and since the last
-	sharded      bool
+
+	sharded    bool
+	few        int // the least that counts as evidence
+	mostCredit int
 }
 
 const (
@@ -57,32 +62,32 @@ const (
 	conflictTicks, longestRest = 10, 500
 )
 
-// few is the least that counts as evidence. A sharded table has a gate in every shard, so each must make do with less.
-func (g *gate) few() int {
-	if g.sharded {
-		return 4
+func (b Bounds) newGate(sharded bool) gate {
+	few := 8
+	if sharded {
+		few = 4 // a sharded table has a gate in every shard, so each must make do with less
 	}
-	return 8
+	return gate{sharded: sharded, few: cmp.Or(b.Few, few), mostCredit: cmp.Or(b.Credit, mostCredit)}
 }
 
 func (g *gate) jammed() bool {
 	deep := g.holders[BlockedDeep]
 	if Trial == "any-depth" {
 		blocked := deep + g.holders[Blocked]
-		return blocked >= g.few() && 4*blocked > g.holders[Running]+blocked
+		return blocked >= g.few && 4*blocked > g.holders[Running]+blocked
 	}
-	least := g.few()
+	least := g.few
 	if g.sharded {
-		least /= 2 // each such holder counts at the gates of all its shards
+		least = (least + 1) / 2 // each such holder counts at the gates of all its shards
 	}
 	return deep >= least && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
 }
 
-func (g *gate) credit() int { return mostCredit - g.spent }
+func (g *gate) credit() int { return g.mostCredit - g.spent }
 
-func (g *gate) earn(n int) { g.spent = min(max(g.spent-n, min(g.spent, 0)), mostCredit) }
+func (g *gate) earn(n int) { g.spent = min(max(g.spent-n, min(g.spent, 0)), g.mostCredit) }
 
-func (g *gate) limitCredit(most int) { g.spent = max(g.spent, mostCredit-most) }
+func (g *gate) limitCredit(most int) { g.spent = max(g.spent, g.mostCredit-most) }
 
 func (g *gate) admits() bool { return g.credit() > 0 && !g.jammed() || Trial == "no-admission" }
 
@@ -95,7 +100,7 @@ func (h *holding) admitted() {
 	h.table.gate.earn(-1)
 }
 
-// recount must follow a grant to h, and a change of its transaction's state.
+// recount must follow a grant to h, a rollback, and a change of its transaction's state.
 func (s *Shard) recount(h *holding) {
 	st := Long
 	if len(h.claims) > 0 {
@@ -114,7 +119,7 @@ func (s *Shard) recount(h *holding) {
 		g.earn(1)
 	case st == StuckDeep:
 		h.owesCredit, h.keepsCredit = false, true
-		g.limitCredit(2 * g.few())
+		g.limitCredit(2 * g.few)
 		g.rest = min(2*g.rest+1, longestRest)
 	}
 	h.count(+1)
@@ -129,7 +134,7 @@ func (s *Shard) uncount(h *holding) {
 	} else if h.keepsCredit {
 		g.earn(1)
 	}
-	if g.credit() >= g.few() {
+	if g.credit() >= g.few {
 		g.rest = 0
 	}
 	s.letIn(g)
@@ -183,8 +188,8 @@ func (c *call) countSide(n int) {
 	tb, s := c.holding.table, c.holding.txn.shard
 	switch g := tb.gate; c.side {
 	case inside:
-		if g.queued += n; g.queued >= g.few() {
-			g.limitCredit(2 * g.few())
+		if g.queued += n; g.queued >= g.few {
+			g.limitCredit(2 * g.few)
 		}
 	case outside:
 		if g.keptOut == 0 && s.config.Now != nil {
@@ -217,6 +222,7 @@ func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 	c.shrunk++
 	c.setSide(outside)
 	c.holding.table.gate.outside.join(c)
+	s.letIn(c.holding.table.gate) // it may have been closed only for the sake of calls that are on their way in
 }
 
 // goesBackOut reports whether c, which has just found o, must pass the gate again. Newcomers pile up behind
@@ -227,7 +233,7 @@ func (c *call) goesBackOut(o obstacle) bool {
 }
 
 // countPassOutside lets in the oldest newcomer once it has been passed often enough.
-// Those who hold locks in other tables are never kept out, and could keep this one jammed for good.
+// Holders, and calls that cannot wait, are never kept out, and could keep this one jammed for good.
 func (s *Shard) countPassOutside(g *gate) {
 	if c := g.outside.first(); c != nil {
 		if c.passed++; c.overdue() {
@@ -240,7 +246,7 @@ func (s *Shard) countPassOutside(g *gate) {
 // tick gives credit to a gate that may get none otherwise.
 func (g *gate) tick() {
 	g.conflict, g.rested = max(g.conflict-1, 0), g.rested+1
-	inConvoy := g.holders[StuckDeep] >= g.few()
+	inConvoy := g.holders[StuckDeep] >= g.few
 	if g.holders[BlockedDeep] == 0 && !inConvoy {
 		// Nothing points to a jam, and any number of transactions may be open. Those that have met a conflict vouch for that.
 		// Those that run may only have been slow to meet theirs, so they count for little, and for nothing where others have.

@@ -39,7 +39,7 @@ func BenchmarkShort(b *testing.B) {
 		key  func(int64) keyspace.Key
 	}{{"open=1", 1, keyspace.Int}, {"open=50", 50, keyspace.Int}, {"open=1000", 1000, keyspace.Int}, {"open=100000", 100_000, keyspace.Int}, {"open=1000,long", 1000, longKey}} {
 		b.Run(c.name, func(b *testing.B) {
-			r := newRig(b, 10_000, 1<<32)
+			r := newRig(b, 10_000, 1<<32).withoutGates()
 			calls, open := make([][]keyspace.Key, c.open+5000), make([]*Txn, c.open)
 			for i := range calls {
 				if calls[i] = r.scattered(1+i%30, c.key); i < c.open {
@@ -70,7 +70,7 @@ func BenchmarkSettlement(b *testing.B) {
 		{"calls=10,exact", 10, rows, false, false}, {"calls=1000,random,exact", 1000, rows, true, false},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			r := newRig(b, c.budget, 1<<32)
+			r := newRig(b, c.budget, 1<<32).withoutGates()
 			r.limits.KeepGaps = c.keepGaps
 			for range 50 {
 				r.open(Granted, r.scattered(15, keyspace.Int)...)
@@ -102,7 +102,7 @@ func BenchmarkSettlement(b *testing.B) {
 func BenchmarkRange(b *testing.B) {
 	for _, others := range []string{"keys", "ranges"} {
 		b.Run("among="+others, func(b *testing.B) {
-			r := newRig(b, 10_000, 1<<32)
+			r := newRig(b, 10_000, 1<<32).withoutGates()
 			for i := range int64(100_000) {
 				if others == "keys" {
 					r.open(Granted, keyspace.Int(i*100), keyspace.Int((i+100_000)*100))
@@ -128,7 +128,7 @@ func BenchmarkHandOver(b *testing.B) {
 	for _, hot := range []string{"key", "range"} {
 		for _, waiters := range []int{10, 10_000} {
 			b.Run(fmt.Sprintf("%s,waiters=%d", hot, waiters), func(b *testing.B) {
-				r := newRig(b, 10_000, 1<<32)
+				r := newRig(b, 10_000, 1<<32).withoutGates()
 				join := func() *Txn {
 					t := r.Begin()
 					if hot == "key" {
@@ -157,7 +157,7 @@ func BenchmarkHandOver(b *testing.B) {
 func BenchmarkCrowdBehindRange(b *testing.B) {
 	var widen, blockers, wake steps
 	for b.Loop() {
-		r, keys := newRig(b, 10_000, 1<<32), make([]keyspace.Key, 1000)
+		r, keys := newRig(b, 10_000, 1<<32).withoutGates(), make([]keyspace.Key, 1000)
 		settlement := r.open(Granted, ascending(make([]keyspace.Key, 100_000), -1<<30)...)
 		for i := range int64(50_000) {
 			r.open(Waiting, append([]keyspace.Key{keyspace.Int(-1<<30 + i)}, r.scattered(int(i%30), keyspace.Int)...)...)
@@ -187,7 +187,7 @@ func BenchmarkCrowdBehindRange(b *testing.B) {
 
 // A Listing is at its worst when neither side is small: 5,000 calls wait among 20,000 holders.
 func BenchmarkBlockers(b *testing.B) {
-	r := newRig(b, 10_000, 1<<32)
+	r := newRig(b, 10_000, 1<<32).withoutGates()
 	for i := range 20_000 {
 		keys := r.scattered(3, keyspace.Int)
 		if r.open(Granted, keys...); i%4 == 0 {

@@ -81,7 +81,7 @@
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
 // rule 3, which stops it once at each key; under rule 7, which ends with the third slow holder that came after it; or
 // under rule 6, which the contract puts first. Once it reserves all that it needs and binds everyone, it only waits for
-// the present holders. A call outside is let in when the jam ends, or after 64 grants to holders if it does not.
+// the present holders. A call outside is let in when the jam ends, or after 64 others have been granted past it if it does not.
 //
 // # No cycle is hidden
 //

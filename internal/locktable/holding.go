@@ -104,9 +104,8 @@ func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
 	if tb == nil {
 		tb = tables.Get().(*table)
 		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
-		if tb.ownGate, tb.gate = (gate{}), &tb.ownGate; id.IsSharded() {
+		if tb.ownGate, tb.gate = s.config.Bounds.newGate(false), &tb.ownGate; id.IsSharded() {
 			tb.gate = &s.shardedGate
-			tb.gate.sharded = true
 		}
 		s.mostTables = max(s.mostTables, len(s.tables))
 		s.used += tableBytes

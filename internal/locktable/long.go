@@ -117,7 +117,7 @@ type Stop struct {
 
 func (c *call) stop() Stop {
 	keys := only(c.key)
-	if c.window.confined {
+	if c.window.confined && c.window.span.Contains(c.key) { // ranges that have nothing in common leave no window
 		keys = c.window.span
 		if from, to := within(c.keys, keys); from < to {
 			keys = only(c.keys[from])

@@ -54,7 +54,7 @@ func TestAccountingFollowsTheHeap(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, before := newRig(t, 10_000, 1<<30), liveHeap()
+			r, before := newRig(t, 10_000, 1<<30).withoutGates(), liveHeap()
 			fill(r)
 			r.drain()
 			heap, charged := liveHeap()-before, r.memory.Used()-ownersShare*int64(len(r.txns))
@@ -76,7 +76,7 @@ func TestAccountingFollowsTheHeap(t *testing.T) {
 
 func TestShortTransactionsGetThroughWhenMemoryIsFull(t *testing.T) {
 	const limit = 16 << 20
-	r := newRig(t, 10_000, limit)
+	r := newRig(t, 10_000, limit).withoutGates()
 	settlement := r.open(Granted, ascending(make([]keyspace.Key, 10_000), -1<<40)...)
 	for _, size := range []int{9000, 1000, 100, 40} {
 		for {
@@ -124,7 +124,7 @@ func TestShardsShareOneMemory(t *testing.T) {
 
 func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
 	const limit = 8 << 20
-	r := newRig(t, 10_000, limit)
+	r := newRig(t, 10_000, limit).withoutGates()
 	r.open(Granted, keyspace.Int(-1))
 	settlement := r.Begin()
 	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -5))

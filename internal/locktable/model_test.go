@@ -48,6 +48,25 @@ func (ls mlocks) exclusive() mlocks {
 
 func (ls mlocks) ranges() mlocks { return ls.where(func(l mlock) bool { return l.kind != exactKeys }) }
 
+func (ls mlocks) keys() mlocks { return ls.where(func(l mlock) bool { return l.kind == exactKeys }) }
+
+// have reports whether some lock covers key k.
+func (ls mlocks) have(k int) bool {
+	return slices.ContainsFunc(ls, func(l mlock) bool { return l.lo <= k && k <= l.hi })
+}
+
+// beyond returns the keys that ls cover, and others do not.
+func (ls mlocks) beyond(others mlocks) (keys []int) {
+	for _, l := range ls {
+		for k := l.lo; k <= l.hi; k++ {
+			if !others.have(k) {
+				keys = append(keys, k)
+			}
+		}
+	}
+	return keys
+}
+
 func (ls mlocks) entries() int {
 	keys := map[int]bool{}
 	for _, l := range ls {
@@ -80,18 +99,42 @@ type mtxn struct {
 	held  mlocks
 	owed  mlocks // all that it was granted and has not rolled back
 	calls []*mcall
+
+	holder, coarsened bool
+	state             State
+	keepsCredit       bool
+	owesCredit        bool
+	firstGrant        int  // its number, in world.grants
+	wanted            bool // Config.Wanted has been told, since its state last changed
 }
 
+func (t *mtxn) slow() bool { return t.state == Stuck || t.state == StuckDeep || t.state == Long }
+
 type mcall struct {
-	txn    *mtxn
-	id     uint64
-	asked  mlocks
-	folded mlocks // set if it had more new keys than the budget when it came
-	level  uint32
-	passes bool
-	stops  []keyspace.Key // the keys last seen to have stopped it in a crowd
-	among  int            // how many calls were waiting once it had joined them
+	txn        *mtxn
+	id         uint64
+	asked      mlocks
+	folded     mlocks // set if it had more new keys than the budget when it came
+	level      uint32
+	passes     bool
+	hadSibling bool           // its transaction has had another call waiting: whoever stood behind that may have been passed
+	stops      []keyspace.Key // the keys last seen to have stopped it in a crowd
+	among      int            // how many calls were waiting once it had joined them
+
+	seen          *call    // the lock table's, once it waits
+	arrived       int      // world.grants when it came
+	aged          int      // likewise, or at the last move
+	passed        int      // how often it has surely been passed as the oldest at a key
+	passedOutside int      // likewise, as the oldest outside
+	stamp         uint32   // see noteEntry
+	longHolder    TxnID    // the last that it was seen stuck behind
+	longHolders   int      // how many of those have surely come after it
+	told          *Queuing // what its owner knows, if that is told at all
 }
+
+func (c *mcall) real() *call { return c.txn.real.call(c.id) }
+
+func (c *mcall) outside() bool { return c.real().side == outside }
 
 // A verdict is what granting a call would do.
 type verdict struct {

@@ -32,7 +32,7 @@ func (c *call) setWindow(w window) {
 // An obstacle is why a call cannot be granted: one claim, held or reserved, and the window that ranges leave the call.
 type obstacle struct {
 	claim  *claim
-	key    keyspace.Key // where, unless a range is the cause
+	key    keyspace.Key // where; for a range, the first key that it blocks
 	window window
 }
 
@@ -90,12 +90,12 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 	if awaited == nil && held == nil {
 		return
 	}
-	visit := func(r *claim, _ keyspace.Range) step {
+	visit := func(r *claim, at keyspace.Range) step {
 		if r.call != nil && c.holdsUp(r.call) {
 			return next
 		}
 		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
-			o.claim = r
+			o.claim, o.key = r, at.Lo
 		}
 		if o.window.narrow(r.span); mode == keyspace.Exclusive {
 			o.window.sealed = true

@@ -1,6 +1,10 @@
 package locktable
 
-import "rowlock/internal/keyspace"
+import (
+	"cmp"
+
+	"rowlock/internal/keyspace"
+)
 
 // A band says whom a call's reservation of exact keys binds. It is the top of the claim's age,
 // so that a search for the reservations of one band does not visit the others.
@@ -33,7 +37,9 @@ func (c *call) goesFirst(need []piece) bool {
 	return (c.holding.txn.holder || c.overdue()) && onlyKeys(need)
 }
 
-func (c *call) overdue() bool { return c.passed >= maxPasses }
+func (b Bounds) passes() uint8 { return cmp.Or(b.Passes, maxPasses) }
+
+func (c *call) overdue() bool { return c.passed >= c.holding.txn.shard.config.Bounds.passes() }
 
 // binding returns which reservations of exact keys in a band c must leave alone, if any.
 func (c *call) binding(b band, need []piece) (f filter, any bool) {
@@ -96,10 +102,10 @@ func (s *Shard) becomeHolder(t *Txn) {
 // countPasses must come just before c is granted need. It counts that against the oldest call that c passes at each key.
 func (s *Shard) countPasses(c *call, need []piece) {
 	tb := c.holding.table
-	if !c.goesFirst(need) {
-		return
+	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {
+		s.countPassOutside(tb.gate)
 	}
-	if s.countPassOutside(tb.gate); tb.waiters == 0 {
+	if !c.goesFirst(need) || tb.waiters == 0 {
 		return
 	}
 	grant, mode := s.tick(), need[0].mode

@@ -27,11 +27,16 @@ type world struct {
 	waiting []*mcall // oldest first
 	scouts  []*mcall
 	rare    bool // it has scouts if the table is sharded, and herds if not
+	short   bool // its calls are small, and most transactions make one at a time
 	calls   uint64
 	dice    uint64
 	quiet   bool // Work has nothing to do
 	stamps  map[sighting]uint32
 	lapsed  map[sighting]bool
+
+	begun  uint64
+	grants int
+	ledger ledger
 }
 
 // universe returns n keys or so, among them the smallest, the largest, and long ones that share a prefix.
@@ -74,6 +79,24 @@ func TestScoutsAndHerdsAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// Calls for one key or two, and little else, are what forms queues, companions and jams.
+func TestQueuesAgreeWithTheModel(t *testing.T) {
+	for name, keys := range map[string]int{"hot": 3, "chains": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for i := 0; i < 10 && !t.Failed(); i++ {
+				rapid.Check(t, func(t *rapid.T) {
+					w := newWorld(t, keys, 40)
+					for w.short = true; len(w.txns) < 10; {
+						w.addTxn()
+					}
+					w.run()
+				})
+			}
+		})
+	}
+}
+
 func newWorld(t *rapid.T, keys, budget int) *world {
 	w := &world{T: t, table: 7, quiet: true, stamps: map[sighting]uint32{}, lapsed: map[sighting]bool{}}
 	w.dice = rapid.Uint64().Draw(t, "world")
@@ -87,16 +110,26 @@ func newWorld(t *rapid.T, keys, budget int) *world {
 	}
 	w.config = Config{Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return w.limits }, Done: w.done, Seed: w.dice}
 	w.config.Slice = w.number(4) // 0 is the usual one, which nothing here fills
+	w.config.Queuing, w.config.Wanted = w.queuing, w.wanted
+	w.config.Bounds = Bounds{Passes: uint8(1 + w.number(4)), Credit: mostCredit, Few: 8}
+	if w.oneIn(2) {
+		w.config.Bounds.Credit, w.config.Bounds.Few = 1+w.number(6), 1+w.number(3)
+	}
 	w.shard = NewShard(w.config)
 	if w.oneIn(3) {
 		w.shard.crowd = w.number(3) // so that a handful of calls make one
 	}
-	w.Logf("table %v, %+v", w.table, w.limits)
-	for i := range 2 + w.number(6) {
-		w.txns = append(w.txns, &mtxn{name: i})
-		w.begin(w.txns[i])
+	w.Logf("table %v, %+v, %+v", w.table, w.limits, w.config.Bounds)
+	for range 2 + w.number(6) {
+		w.addTxn()
 	}
 	return w
+}
+
+func (w *world) addTxn() {
+	t := &mtxn{name: len(w.txns)}
+	w.txns = append(w.txns, t)
+	w.begin(t)
 }
 
 func (w *world) number(n int) int {
@@ -107,8 +140,9 @@ func (w *world) number(n int) int {
 func (w *world) oneIn(n int) bool { return w.number(n) == n-1 }
 
 func (w *world) begin(t *mtxn) {
-	t.real, t.held, t.owed = w.shard.Begin(), nil, nil
-	t.real.Data = t
+	w.begun++
+	*t = mtxn{name: t.name, real: w.shard.Begin()}
+	t.real.Data, t.real.ID = t, TxnID{Seq: w.begun}
 }
 
 func (w *world) run() {
@@ -116,7 +150,9 @@ func (w *world) run() {
 	for _, dice := range slices.Concat(rapid.SliceOfN(rapid.SliceOf(rapid.Uint32()), 10, 10).Draw(w.T, "steps")...) {
 		w.dice = w.config.Seed + uint64(dice)<<32
 		t := w.txns[w.number(len(w.txns))]
-		switch n := w.number(40); {
+		w.openLedger()
+		switch n := w.number(48); {
+		case n < 22 && w.short && len(t.calls) > 0:
 		case n < 6 && w.rare && w.table.IsSharded():
 			w.scout(t)
 		case n < 26:
@@ -135,9 +171,17 @@ func (w *world) run() {
 			t.calls[0].passes = true
 			w.shard.Pass(t.real, t.calls[0].id)
 		case n < 39:
+			w.Logf("txn %d forks", t.name)
+			t.holder = true
 			t.real.Fork()
-		default:
+		case n < 40:
 			w.move()
+		case n < 46:
+			w.setState(t, [...]State{Running, Running, Blocked, BlockedDeep, BlockedDeep, Yielding, Stuck, StuckDeep, Long, Long}[w.number(10)])
+		case n < 47:
+			w.tick()
+		default:
+			w.idle()
 		}
 		if w.quiet = false; w.shard.HasHerd() && !w.oneIn(4) {
 			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
@@ -145,10 +189,14 @@ func (w *world) run() {
 		} else if !w.oneIn(5) {
 			w.work()
 			w.checkQueue()
+			w.checkOutside()
 			w.checkEdges()
 		}
 		w.checkHeld()
+		w.checkGate()
+		w.checkChains()
 	}
+	w.openLedger()
 	for _, t := range w.txns {
 		w.release(t)
 	}
@@ -156,6 +204,16 @@ func (w *world) run() {
 	if used := w.config.Memory.Used(); used != 0 || len(w.shard.tables) > 0 {
 		w.Fatalf("%d bytes and %d tables are left", used, len(w.shard.tables))
 	}
+	w.checkGate()
+}
+
+func (w *world) setState(t *mtxn, st State) {
+	w.Logf("txn %d is %v (%d)", t.name, st, st)
+	if !t.coarsened && st != t.state {
+		t.state, t.wanted = st, false
+	}
+	w.noteState(t)
+	w.shard.SetState(t.real, st)
 }
 
 func (w *world) work() {
@@ -173,12 +231,20 @@ func (w *world) scout(t *mtxn) {
 	c, r := w.newCall(t)
 	r.Scout = true
 	w.Logf("txn %d call %d scouts %v", t.name, c.id, c.asked)
+	w.noteRequest(t, &r)
 	if res := w.shard.Lock(t.real, &r); res.Status == Waiting {
 		w.scouts = append(w.scouts, c)
 	} else {
 		w.refused(c, res)
 	}
 	clear(r.Keys)
+}
+
+// noteRequest makes t a holder if it has another call out, or says that it holds locks elsewhere.
+func (w *world) noteRequest(t *mtxn, r *Request) {
+	r.Holder = w.oneIn(4)
+	scouts := slices.ContainsFunc(w.scouts, func(c *mcall) bool { return c.txn == t })
+	t.holder = t.holder || r.Holder || len(t.calls) > 0 || scouts
 }
 
 func (w *world) refused(scout *mcall, r Result) {
@@ -189,16 +255,16 @@ func (w *world) refused(scout *mcall, r Result) {
 
 func (w *world) newCall(t *mtxn) (*mcall, Request) {
 	w.calls++
-	c := &mcall{txn: t, id: w.calls, level: uint32(max(w.number(6)-3, 0))}
+	c := &mcall{txn: t, id: w.calls, arrived: w.grants, aged: w.grants, level: uint32(max(w.number(6)-3, 0))}
 	r := Request{ID: c.id, Table: w.table, Mode: keyspace.Exclusive - keyspace.Mode(w.number(5)/3), Level: c.level}
 	lo := w.number(len(w.keys))
 	hi := min(lo+w.number(len(w.keys)), len(w.keys)-1)
-	if r.IsRange = w.oneIn(5) && !w.table.IsSharded(); r.IsRange {
+	if r.IsRange = w.oneIn(5) && (!w.short || w.oneIn(4)) && !w.table.IsSharded(); r.IsRange {
 		hi = lo + (hi-lo)/(1+w.number(3))
 		r.Range, c.asked = keyspace.Range{Lo: w.keys[lo], Hi: w.keys[hi]}, mlocks{{lo, hi, r.Mode, c.level, explicitRange}}
 		return c, r
 	}
-	for k, stride := lo, 1+w.number(1+w.number(len(w.keys))/(1+w.number(40))+w.number(4)); k <= hi; k += stride {
+	for k, stride := lo, 1+w.number(1+w.number(len(w.keys))/(1+w.number(40))+w.number(4)); k <= hi && (!w.short || len(r.Keys) < 2); k += stride {
 		r.Keys, c.asked = append(r.Keys, w.keys[k]), append(c.asked, mlock{k, k, r.Mode, c.level, exactKeys})
 	}
 	return c, r
@@ -207,11 +273,14 @@ func (w *world) newCall(t *mtxn) (*mcall, Request) {
 func (w *world) lock(t *mtxn) {
 	c, r := w.newCall(t)
 	r.NoWait = w.oneIn(10)
-	w.Logf("txn %d call %d asks %v, nowait %v", t.name, c.id, c.asked, r.NoWait)
+	w.noteRequest(t, &r)
+	w.Logf("txn %d call %d asks %v, nowait %v, holder %v", t.name, c.id, c.asked, r.NoWait, t.holder)
 	if r.NoWait && w.shard.HasHerd() {
 		w.shard.MakeWay(t.real, &r)
 	}
 	w.noteFolded(c)
+	c.hadSibling = len(t.calls) > 0
+	keptOut := !t.holder && !r.NoWait && w.closed()
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
 		n := len(keys)
@@ -224,8 +293,20 @@ func (w *world) lock(t *mtxn) {
 	}
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
-		c.among = len(w.waiting) + len(w.scouts)
+		for _, o := range t.calls {
+			o.hadSibling = o.hadSibling || len(t.calls) > 1
+		}
+		c.among, c.seen = len(w.waiting)+len(w.scouts), c.real()
+		if c.outside() != keptOut {
+			w.Fatalf("call %d should be outside: %v", c.id, keptOut)
+		}
+		if t.holder {
+			w.queuing(t.real, c.id)
+		}
 		return
+	}
+	if keptOut && res.Status != OverLimit {
+		w.Fatalf("call %d got through a closed gate", c.id)
 	}
 	w.answered(c, res)
 }
@@ -245,6 +326,7 @@ func (w *world) lockAvailable(t *mtxn) {
 	if r.IsRange {
 		return
 	}
+	w.noteRequest(t, &r)
 	slices.Reverse(r.Keys)
 	slices.Reverse(c.asked)
 	limit, all := 1+w.number(len(r.Keys)), c.asked
@@ -291,11 +373,31 @@ func (w *world) answered(c *mcall, r Result) {
 	case r.Status == Conflict && (!w.quiet || w.justified(c, v.need) || w.limits.KeepGaps && v.overLimit):
 	case r.Status == Granted && !v.overLimit && r.Coarsened == v.coarsens && r.Entries == v.after.entries():
 		w.checkTurn(c, v.need)
+		w.noteGrant(c, v)
 		w.checkCover(append(slices.Clone(c.txn.held), c.asked...).exclusive(), cover)
 		c.txn.held, c.txn.owed = v.after, append(c.txn.owed, c.asked...)
 	default:
 		w.Fatalf("the model expects %+v", v)
 	}
+}
+
+func (w *world) noteGrant(c *mcall, v verdict) {
+	t := c.txn
+	if len(v.need) == 0 {
+		return
+	}
+	if w.grants++; t.firstGrant == 0 {
+		t.firstGrant = w.grants
+	}
+	if !t.holder {
+		t.holder, t.owesCredit = true, true
+		w.ledger.earn(-1)
+	}
+	if v.coarsens && !t.coarsened {
+		t.coarsened, t.state, t.wanted = true, Long, t.wanted && t.state == Long
+	}
+	t.held = v.after
+	w.noteState(t)
 }
 
 func (w *world) forget(c *mcall) {
@@ -335,7 +437,11 @@ func (w *world) release(t *mtxn) {
 		w.shard.Gather(t.real, t.name%2 == 0)
 	}
 	w.shard.Release(t.real)
-	t.held = nil
+	if t.held = nil; t.owesCredit {
+		w.ledger.earn(2)
+	} else if t.keepsCredit {
+		w.ledger.earn(1)
+	}
 	for s := range w.stamps {
 		if s.blocker == t {
 			delete(w.stamps, s)
@@ -346,9 +452,16 @@ func (w *world) release(t *mtxn) {
 
 func (w *world) move() {
 	w.Logf("the shard moves")
-	hadStops := map[*mcall]bool{}
+	type standing struct {
+		outside             bool
+		passed, longHolders uint8
+	}
+	standingOf := func(c *mcall) standing {
+		return standing{c.outside() && !c.txn.holder, c.real().passed, c.real().longHolders}
+	}
+	hadStops, stood := map[*mcall]bool{}, map[*mcall]standing{}
 	for _, c := range w.waiting {
-		hadStops[c] = c.txn.real.call(c.id).stops != nil
+		hadStops[c], stood[c] = c.real().stops != nil, standingOf(c)
 	}
 	old, state := w.shard.Export()
 	shard, txns, err := Import(w.config, state)
@@ -357,12 +470,17 @@ func (w *world) move() {
 	}
 	for i, t := range txns {
 		t.Data = old[i].Data
-		t.Data.(*mtxn).real = t
+		m := t.Data.(*mtxn)
+		m.real, m.owesCredit, m.keepsCredit, m.wanted = t, false, false, true // a new owner asks who waits
 	}
 	shard.crowd = w.shard.crowd
 	w.shard.Close()
 	w.shard = shard
+	w.openLedger() // credit does not move
 	for _, c := range w.waiting {
+		if c.aged, c.told, c.seen = w.grants, nil, c.real(); standingOf(c) != stood[c] {
+			w.Fatalf("call %d stood %+v, and after the move %+v", c.id, stood[c], standingOf(c))
+		}
 		if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {
 			w.Fatalf("call %d reserved all that it needs, and after the move only %v", c.id, stops)
 		}

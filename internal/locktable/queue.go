@@ -20,7 +20,7 @@ type call struct {
 
 	need     []piece          // as of the last look
 	cover    []keyspace.Range // likewise: the replacement
-	key      keyspace.Key     // likewise: where it was stopped, unless a range was the cause
+	key      keyspace.Key     // likewise: where it was stopped
 	cause    cause
 	window   window
 	band     band

@@ -95,7 +95,7 @@ func TestAMoveChangesNobodysReservations(t *testing.T) {
 
 func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	const crowd = 5000
-	r := newRig(t, 10_000, 1<<30)
+	r := newRig(t, 10_000, 1<<30).withoutGates()
 	settlement := r.Begin()
 	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, 0, crowd))
 	for i := range int64(crowd) {
@@ -163,7 +163,7 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 // Tables come and go around the one that a Listing is in, and so do its holders and waiters.
 func TestAListingInSlicesFindsEveryLastingBlockerOnce(t *testing.T) {
 	for _, waitersEach := range []int{1, 5} { // fewer keys wanted than held, and more
-		r := newRig(t, 10_000, 1<<30)
+		r := newRig(t, 10_000, 1<<30).withoutGates()
 		found, passing := map[*Txn]int{}, [][2]*Txn{}
 		churn := func() {
 			if i := r.rand.IntN(20); i < len(passing) {
@@ -205,7 +205,7 @@ func TestAListingInSlicesFindsEveryLastingBlockerOnce(t *testing.T) {
 }
 
 func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
-	r, keys := newRig(t, 10_000, 1<<30), ascending(make([]keyspace.Key, 1000), 0)
+	r, keys := newRig(t, 10_000, 1<<30).withoutGates(), ascending(make([]keyspace.Key, 1000), 0)
 	settlement := r.Begin()
 	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -1))
 	r.open(Waiting, keyspace.Int(-1))

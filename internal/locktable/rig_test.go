@@ -30,6 +30,12 @@ func newRig(tb testing.TB, budget int, memory int64) *rig {
 	return r
 }
 
+// withoutGates is for tests that open thousands of transactions at once, and have no clock to admit them by.
+func (r *rig) withoutGates() *rig {
+	r.config.Bounds = Bounds{Credit: 1 << 30, Few: 1 << 30}
+	return r
+}
+
 func (r *rig) lock(t *Txn, mode keyspace.Mode, keys ...keyspace.Key) Result {
 	r.calls++
 	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys})

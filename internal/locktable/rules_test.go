@@ -24,6 +24,9 @@ func (w *world) checkHeld() {
 		if lost := t.owed.where(func(l mlock) bool { return !t.held.satisfy(l) }); len(lost) > 0 {
 			w.Fatalf("txn %d has lost %v", t.name, lost)
 		}
+		if t.real.holder != t.holder || t.real.State() != t.state {
+			w.Fatalf("txn %d should be %v, and a holder: %v", t.name, t.state, t.holder)
+		}
 		for _, o := range w.txns[:i] {
 			if t.held.conflict(o.held) {
 				w.Fatalf("txns %d and %d hold one key", t.name, o.name)
@@ -51,13 +54,13 @@ func (w *world) verdict(c *mcall) verdict {
 	return c.judge(w.limits, w.table.IsSharded(), cover)
 }
 
-// ahead returns the earlier calls of other transactions, unless c passes them.
+// ahead returns the earlier calls of other transactions that wait inside, unless c passes them.
 func (w *world) ahead(c *mcall) (calls []*mcall) {
 	for _, o := range w.waiting {
 		if o == c || c.passes {
 			break
 		}
-		if o.txn != c.txn {
+		if o.txn != c.txn && !o.outside() {
 			calls = append(calls, o)
 		}
 	}
@@ -75,7 +78,7 @@ func (w *world) heldByOthers(t *mtxn) (locks mlocks) {
 
 // mayPass reports whether anyone could be waiting for the transaction of c, which would let c go first.
 func (c *mcall) mayPass() bool {
-	return c.passes || len(c.txn.held) > 0 || slices.ContainsFunc(c.txn.calls, func(o *mcall) bool { return o != c })
+	return c.passes || len(c.txn.held) > 0 || c.hadSibling
 }
 
 // rangesInTheWay returns the ranges that may block c, and those that surely do.
@@ -120,47 +123,36 @@ func (w *world) mayReserve(c *mcall) (locks mlocks) {
 
 // justified reports whether the contract lets c wait for need.
 func (w *world) justified(c *mcall, need mlocks) bool {
-	return need.conflict(w.heldByOthers(c.txn)) || slices.ContainsFunc(w.ahead(c), func(o *mcall) bool {
-		return need.conflict(w.mayReserve(o)) && !c.txn.held.conflict(w.verdict(o).need)
+	return need.conflict(w.heldByOthers(c.txn)) || slices.ContainsFunc(w.waiting, func(o *mcall) bool {
+		return need.conflict(w.binding(o, c, need)) && need.conflict(w.mayReserve(o)) && !c.txn.held.conflict(w.verdict(o).need)
 	})
 }
 
-// checkQueue: no wake-up is missed, and rule 10 holds.
+// checkQueue: no wake-up is missed, and each call reserves what it should.
 func (w *world) checkQueue() {
 	for _, c := range w.waiting {
+		if c.outside() {
+			continue
+		}
 		if v := w.verdict(c); v.overLimit || !w.justified(c, v.need) {
 			w.Fatalf("call %d waits for no reason: %+v", c.id, v)
 		}
-		real := c.txn.real.call(c.id)
-		// checkTurn takes the stops from the lock table, so they must be ones that it may have.
+		real := c.real()
+		// The stops come from the lock table, so they must be ones that the call may have.
 		forgotten := func(k keyspace.Key) bool { return !slices.Contains(real.stops, k) }
 		if real.stops != nil && (c.among <= w.shard.crowd || slices.ContainsFunc(c.stops, forgotten)) {
 			w.Fatalf("call %d reserves only %v, after %v, and was one of %d waiting", c.id, real.stops, c.stops, c.among)
 		}
 		c.stops = real.stops
-		if ahead := real.behind; ahead != nil && ahead.window.confined && !real.window.confined {
+		if ahead := real.behind; ahead != nil && ahead.window.inRange() && !real.window.confined {
 			w.Fatalf("call %d waits behind a confined call, and reserves all that it needs", c.id)
 		}
-		if may, _ := w.rangesInTheWay(c); real.window.confined && len(may) == 0 && real.behind == nil {
+		if may, _ := w.rangesInTheWay(c); real.window.inRange() && len(may) == 0 && real.behind == nil {
 			w.Fatalf("call %d is confined, and no range blocks it", c.id)
 		}
-	}
-}
-
-// checkTurn: a grant jumps no earlier call that it does not hold up, unless a range has confined that call (rule 4).
-// One that joined a crowd is safe only on the keys that have stopped it.
-func (w *world) checkTurn(c *mcall, need mlocks) {
-	for _, o := range w.ahead(c) {
-		if c.mayPass() || o.txn.real.call(o.id).stale || w.isConfined(o) {
-			continue
-		}
-		reserved := w.verdict(o).need
-		if stops := o.txn.real.call(o.id).stops; stops != nil {
-			reserved = reserved.where(func(l mlock) bool { return slices.Contains(stops, w.keys[l.lo]) })
-		}
-		if need.conflict(reserved) {
-			w.Fatalf("call %d jumped call %d", c.id, o.id)
-		}
+		w.checkStuck(c)
+		w.checkReservation(c)
+		w.checkBand(c)
 	}
 }
 
@@ -200,6 +192,9 @@ func (w *world) checkEdges() {
 	inTheWay := map[*mtxn]bool{}
 	for i, c := range slices.Concat(w.waiting, w.scouts) {
 		need, found, scout := w.verdict(c).need, false, i >= len(w.waiting)
+		if c.outside() {
+			need, found = nil, true // it holds nothing, so no cycle runs through it
+		}
 		for _, t := range w.txns {
 			s := sighting{c.id, t}
 			e, ok := edges[s]
@@ -218,8 +213,8 @@ func (w *world) checkEdges() {
 		} else if !found {
 			w.Fatalf("call %d has no edge", c.id)
 		}
-		for _, o := range w.ahead(c) {
-			inTheWay[o.txn] = inTheWay[o.txn] || need.conflict(w.verdict(o).need)
+		for _, o := range w.waiting {
+			inTheWay[o.txn] = inTheWay[o.txn] || need.conflict(w.binding(o, c, need))
 		}
 	}
 	for t := range blockers {

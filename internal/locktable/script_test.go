@@ -19,10 +19,17 @@ import (
 //	A withdraw 2       A pass 2          A savepoint            A rollback 0
 //	A release          A fork            limits 3 6 [gaps]      sharded [entries elsewhere]
 //	show               edges             move
+//	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
+//	bounds PASSES CREDIT FEW (first)     tick (of the gates' clock)
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		s := &script{rig: newRig(t, 3, 1<<20), table: 1}
 		s.config.Done = func(txn *Txn, call uint64, r Result) { s.printf("%s%d %s", nameOf(txn), call, describe(r)) }
+		s.config.Wanted = func(holder, waiter *Txn, at Stop) {
+			if holder.State() == Yielding {
+				s.printf("%s is wanted by %s at %v", nameOf(holder), nameOf(waiter), at.Keys)
+			}
+		}
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			words := []string{d.Cmd}
 			for _, arg := range d.CmdArgs {
@@ -41,6 +48,7 @@ type script struct {
 	table     keyspace.Table
 	elsewhere int
 	actors    []*actor
+	begun     uint64
 	out       strings.Builder
 }
 
@@ -49,6 +57,7 @@ type actor struct {
 	name  string
 	calls uint64
 	level uint32
+	holds bool
 }
 
 func nameOf(t *Txn) string { return t.Data.(*actor).name }
@@ -70,6 +79,10 @@ func (s *script) run(words []string) {
 		s.limits = Limits{Budget: n[0], ExactLimit: n[1], KeepGaps: slices.Contains(words, "gaps")}
 	case "sharded":
 		s.table, s.elsewhere = keyspace.Sharded(1), append(n, 0)[0]
+	case "bounds":
+		s.config.Bounds = Bounds{Passes: uint8(n[0]), Credit: n[1], Few: n[2]}
+	case "tick":
+		s.Admit()
 	case "show":
 		s.show()
 	case "edges":
@@ -94,7 +107,8 @@ func (s *script) actor(name string) *actor {
 		return s.actors[i]
 	}
 	a := &actor{Txn: s.Begin(), name: name}
-	a.Data, s.actors = a, append(s.actors, a)
+	s.begun++
+	a.ID, a.Data, s.actors = TxnID{Seq: s.begun}, a, append(s.actors, a)
 	return a
 }
 
@@ -108,6 +122,10 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 		s.Pass(a.Txn, uint64(n[0]))
 	case "fork":
 		a.Fork()
+	case "holds":
+		a.holds = true
+	case "is":
+		s.SetState(a.Txn, State(slices.Index([]string{"running", "blocked", "deep", "yielding", "stuck", "stuck-deep", "long"}, words[0])))
 	case "savepoint":
 		a.level++
 	case "rollback":
@@ -122,7 +140,7 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 
 func (s *script) call(a *actor, verb string, mode keyspace.Mode, n []int) {
 	a.calls++
-	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Elsewhere: s.elsewhere}
+	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Elsewhere: s.elsewhere, Holder: a.holds}
 	for _, k := range n {
 		r.Keys = append(r.Keys, keyspace.Int(int64(k)))
 	}
@@ -138,7 +156,11 @@ func (s *script) call(a *actor, verb string, mode keyspace.Mode, n []int) {
 		s.printf("%s%d %s: %v", a.name, r.ID, describe(res), picked)
 		return
 	}
-	s.printf("%s%d %s", a.name, r.ID, describe(s.Lock(a.Txn, r)))
+	outcome := describe(s.Lock(a.Txn, r))
+	if c := a.call(r.ID); c != nil && c.side == outside {
+		outcome += " outside"
+	}
+	s.printf("%s%d %s", a.name, r.ID, outcome)
 }
 
 func describe(r Result) string {

@@ -17,12 +17,21 @@ type Limits struct {
 	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
 }
 
+// Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions
+// reaches them. A zero stands for the usual value.
+type Bounds struct {
+	Passes uint8 // in place of maxPasses
+	Credit int   // in place of mostCredit
+	Few    int   // see gate.few
+}
+
 // Config is what a shard needs from its owner.
 type Config struct {
 	Memory *Memory
 	Limits func(keyspace.Table) Limits
 	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
 	Slice  int    // unless 0, in place of DefaultSlice
+	Bounds Bounds
 	// Done is told, from Work or MakeWay, that a waiting call was granted or has failed. It must not re-enter the shard.
 	Done func(t *Txn, call uint64, r Result)
 	// Queuing, unless nil, is told when what Txn.Queuing says of a holder's call has changed. It may ask that, and no more.
@@ -95,7 +104,7 @@ var txns = sync.Pool{New: func() any { return new(Txn) }}
 
 // NewShard returns an empty shard.
 func NewShard(c Config) *Shard {
-	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}}
+	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}, shardedGate: c.Bounds.newGate(true)}
 }
 
 func (s *Shard) tick() uint64 {
@@ -165,6 +174,7 @@ func (s *Shard) Rollback(t *Txn, level uint32) {
 			h.tally = later.tally(h, lost)
 			s.apply(&later, h, lost)
 			s.replan(h)
+			s.recount(h)
 			t.shed++
 		}
 	}

@@ -260,7 +260,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errNoRoom
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, scout: saved.Scout}
-	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, maxPasses), saved.LongHolders, saved.LongHolder
+	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
 	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {

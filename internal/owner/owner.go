@@ -41,7 +41,8 @@ type Config struct {
 	// MaxTxns is how many transactions one client may have here, each counted once for each of its shards. 0 is the default.
 	MaxTxns int
 	// Slice is about how many claims, calls or clients one step of a task deals with. 0 is the default; the simulator narrows it.
-	Slice int
+	Slice  int
+	Bounds locktable.Bounds // zero, except in tests
 }
 
 // An Owner is all the lock state of one node.

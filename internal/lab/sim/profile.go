@@ -58,6 +58,8 @@ func newProfile(random *rand.Rand) profile {
 	if p.anyLease && p.faults > 0 {
 		p.commitAmbushes = random.IntN(3)
 	}
+	// Holders pass a call until it is overdue, so it is mostly overdue calls that make cycles of queue order.
+	p.cluster.Bounds.Passes = oneOf[uint8](random, 0, 1, 1, 2)
 	if random.IntN(25) == 0 {
 		p.perClient = 6 // enough for a waiter to have many blockers
 	}

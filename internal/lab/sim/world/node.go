@@ -34,7 +34,7 @@ func (w *World) startNode(machine int) {
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.Owner = owner.New(owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
-		Slice: w.Slice,
+		Slice: w.Slice, Bounds: w.Bounds,
 	})
 	n.Owner.SetLimits(w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)

@@ -25,9 +25,10 @@ type Config struct {
 	Latency, Jitter time.Duration // one way
 	Memory          int64
 	Limits          func(keyspace.Table) locktable.Limits
-	EagerSweeps     bool      // every node sweeps all the time, and not just when probes are slow
-	Window          int       // as in holder.Config
-	Slice           int       // as in owner.Config and holder.Config
+	EagerSweeps     bool // every node sweeps all the time, and not just when probes are slow
+	Window          int  // as in holder.Config
+	Slice           int  // as in owner.Config and holder.Config
+	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
 }
 

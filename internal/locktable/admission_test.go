@@ -1,0 +1,162 @@
+//go:build !race
+
+package locktable
+
+import "slices"
+
+// These are the model's promises about the gate.
+
+// gate returns nil if the table has none at present.
+func (w *world) gate() *gate {
+	if w.table.IsSharded() {
+		return &w.shard.shardedGate
+	}
+	if tb := w.shard.tables[w.table]; tb != nil {
+		return tb.gate
+	}
+	return nil
+}
+
+func (w *world) credit() int {
+	if g := w.gate(); g != nil {
+		return g.credit()
+	}
+	return w.config.Bounds.Credit
+}
+
+func (w *world) holders() (byState [Long]int) {
+	for _, t := range w.txns {
+		if len(t.held) > 0 && t.state != Long {
+			byState[t.state]++
+		}
+	}
+	return byState
+}
+
+func (w *world) jammed() bool {
+	n, least := w.holders(), w.config.Bounds.Few
+	if w.table.IsSharded() {
+		least = (least + 1) / 2
+	}
+	return n[BlockedDeep] >= least && 16*n[BlockedDeep] > n[Running]+n[Blocked]+n[BlockedDeep]
+}
+
+func (w *world) closed() bool {
+	return w.jammed() || w.credit() == 0 || slices.ContainsFunc(w.waiting, (*mcall).outside)
+}
+
+// A ledger follows the gate's credit through one step.
+type ledger struct {
+	credit, most int
+	capped       bool // the gate may have had a reason to give some up
+}
+
+func (l *ledger) earn(n int) { l.credit = min(max(l.credit+n, 0), max(l.most, l.credit)) }
+
+func (w *world) openLedger() {
+	w.ledger = ledger{credit: w.credit(), most: w.config.Bounds.Credit, capped: w.contended()}
+}
+
+func (w *world) contended() bool { return w.jammed() || len(w.waiting) >= w.config.Bounds.Few }
+
+// noteState: a holder that is stuck returns its credit, unless it has joined a convoy.
+func (w *world) noteState(t *mtxn) {
+	w.ledger.capped = w.ledger.capped || w.contended() || t.state == StuckDeep
+	if t.owesCredit && len(t.held) > 0 && !t.state.Active() && t.state != Long {
+		if t.owesCredit = false; t.state != StuckDeep {
+			w.ledger.earn(1)
+		} else {
+			t.keepsCredit = true
+		}
+	}
+}
+
+// checkGate: its counts are what a recount finds, and its credit is what was earned.
+func (w *world) checkGate() {
+	var want gate
+	for _, t := range w.txns {
+		if len(t.held) > 0 && t.state.Active() && t.owesCredit {
+			want.expected++
+		}
+	}
+	for _, c := range w.waiting {
+		if c.noteEntry(); c.outside() {
+			want.keptOut++
+		} else if !c.real().stuck() {
+			want.queued++
+		}
+		if !c.txn.holder && w.config.Bounds.Credit < mostCredit { // it joins whatever crowd there is when it is let in
+			c.among = max(c.among, len(w.waiting)+len(w.scouts))
+		}
+	}
+	if calls, gates := w.shard.KeptOut(); calls != want.keptOut || gates != min(calls, 1) {
+		w.Fatalf("%d calls are outside, and the shard counts %d at %d gates", want.keptOut, calls, gates)
+	}
+	g := w.gate()
+	if want.holders = w.holders(); g == nil {
+		return
+	}
+	if g.holders != want.holders || g.expected != want.expected || g.queued != want.queued || g.keptOut != want.keptOut {
+		w.Fatalf("the gate counts %+v, want %+v", *g, want)
+	}
+	most := w.ledger.credit
+	if w.jammed() {
+		most = min(most, trialCredit)
+	}
+	if g.credit() > most || g.credit() < most && !w.ledger.capped && !w.contended() {
+		w.Fatalf("the gate has a credit of %d, want %d", g.credit(), most)
+	}
+}
+
+// noteEntry starts the count of passes afresh if c has been inside. One that was stuck there may have gone out again, with a new stamp.
+func (c *mcall) noteEntry() {
+	if !c.outside() || c.real().shrunk != c.stamp {
+		c.passedOutside, c.stamp = 0, c.real().shrunk
+	}
+}
+
+// checkOutside: only newcomers wait outside, in order and reserving nothing, and only while the gate is closed.
+func (w *world) checkOutside() {
+	first := true
+	for _, c := range w.waiting {
+		if !c.outside() {
+			continue
+		}
+		if c.txn.holder || !w.jammed() && w.credit() > 0 {
+			w.Fatalf("call %d waits outside for no reason", c.id)
+		}
+		if real := c.real(); len(real.reserved)+len(real.wanted) > 0 || first && w.gate().outside.first() != real {
+			w.Fatalf("call %d reserves something outside, or has lost its place", c.id)
+		}
+		first = false
+		if c.noteEntry(); c.passedOutside >= int(w.config.Bounds.Passes) {
+			w.Fatalf("call %d has been passed %d times outside", c.id, c.passedOutside)
+		}
+	}
+}
+
+func (w *world) tick() {
+	w.Logf("the clock ticks")
+	w.shard.Admit()
+	w.openLedger()
+}
+
+// idle lets every active holder turn long. The clock alone must then open the gate.
+func (w *world) idle() {
+	w.work()
+	i := slices.IndexFunc(w.waiting, (*mcall).outside)
+	if i < 0 {
+		return
+	}
+	first := w.waiting[i]
+	for _, t := range w.txns {
+		if t.state.Active() && len(t.held) > 0 {
+			w.setState(t, Long)
+		}
+	}
+	for ticks := 0; w.gate().outside.first() == first.real(); ticks++ {
+		if w.tick(); ticks > longestRest {
+			w.Fatalf("call %d is never let in", first.id)
+		}
+	}
+}
