@@ -236,8 +236,8 @@ func (c *call) goesBackOut(o obstacle) bool {
 // Holders, and calls that cannot wait, are never kept out, and could keep this one jammed for good.
 func (s *Shard) countPassOutside(g *gate) {
 	if c := g.outside.first(); c != nil {
-		if c.passed++; c.overdue() {
-			c.passed = 0
+		if c.passedOutside++; c.passedOutside >= s.config.Bounds.passes() {
+			c.passedOutside = 0
 			s.wake(c)
 		}
 	}

@@ -73,6 +73,7 @@ func (w *world) noteState(t *mtxn) {
 
 // checkGate: its counts are what a recount finds, and its credit is what was earned.
 func (w *world) checkGate() {
+	w.noteCrowd()
 	var want gate
 	for _, t := range w.txns {
 		if len(t.held) > 0 && t.state.Active() && t.owesCredit {
@@ -84,9 +85,6 @@ func (w *world) checkGate() {
 			want.keptOut++
 		} else if !c.real().stuck() {
 			want.queued++
-		}
-		if !c.txn.holder && w.config.Bounds.Credit < mostCredit { // it joins whatever crowd there is when it is let in
-			c.among = max(c.among, len(w.waiting)+len(w.scouts))
 		}
 	}
 	if calls, gates := w.shard.KeptOut(); calls != want.keptOut || gates != min(calls, 1) {
@@ -105,6 +103,18 @@ func (w *world) checkGate() {
 	}
 	if g.credit() > most || g.credit() < most && !w.ledger.capped && !w.contended() {
 		w.Fatalf("the gate has a credit of %d, want %d", g.credit(), most)
+	}
+}
+
+// noteCrowd follows each step. A newcomer joins whatever crowd there is when it is let in, which may be its second time.
+func (w *world) noteCrowd() {
+	for _, c := range w.waiting {
+		if !c.txn.holder && (c.outside() || c.real().stuck() || c.real().shrunk > 0) {
+			c.mayReenter = true
+		}
+		if c.mayReenter {
+			c.among = max(c.among, len(w.waiting)+len(w.scouts))
+		}
 	}
 }
 

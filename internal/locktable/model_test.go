@@ -126,6 +126,7 @@ type mcall struct {
 	aged          int      // likewise, or at the last move
 	passed        int      // how often it has surely been passed as the oldest at a key
 	passedOutside int      // likewise, as the oldest outside
+	mayReenter    bool     // see noteCrowd
 	stamp         uint32   // see noteEntry
 	longHolder    TxnID    // the last that it was seen stuck behind
 	longHolders   int      // how many of those have surely come after it

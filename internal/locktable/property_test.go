@@ -183,6 +183,7 @@ func (w *world) run() {
 		default:
 			w.idle()
 		}
+		w.noteCrowd()
 		if w.quiet = false; w.shard.HasHerd() && !w.oneIn(4) {
 			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
 			}

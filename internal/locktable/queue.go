@@ -33,19 +33,20 @@ type call struct {
 	followers  line  // the calls that are parked on it
 	companions line  // see parkOnHolder
 
-	passedBy    uint64 // the last grant that was counted in passed
-	shrunk      uint32
-	gathered    uint32 // the shard's, at the last look
-	passed      uint8  // see countPasses
-	longHolders uint8  // see noteCause
-	passes      bool   // it ignores reservations
-	stale       bool   // need is out of date until the next look
-	leads       bool   // it is a writer that a holder of exact keys stops, so it can have companions
-	accompanies bool
-	side        side
-	deep        bool // the holder in its way was waiting too
-	gap         bool
-	scout       bool
+	passedBy      uint64 // the last grant that was counted in passed
+	shrunk        uint32
+	gathered      uint32 // the shard's, at the last look
+	passed        uint8  // see countPasses
+	passedOutside uint8  // see countPassOutside
+	longHolders   uint8  // see noteCause
+	passes        bool   // it ignores reservations
+	stale         bool   // need is out of date until the next look
+	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
+	accompanies   bool
+	side          side
+	deep          bool // the holder in its way was waiting too
+	gap           bool
+	scout         bool
 }
 
 // look grants a waiting call, fails it, or parks it again.

@@ -49,6 +49,7 @@ type savedCall struct {
 	IsRange, Passes     bool
 	Scout, Outside      bool
 	Passed, LongHolders uint8
+	PassedOutside       uint8
 	LongHolder          TxnID
 	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
 	Stops               []byte
@@ -120,7 +121,7 @@ func (c *call) save() savedCall {
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
 		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Elsewhere: c.elsewhere,
 		Stops: keyspace.Pack(nil, c.stops), Scout: c.scout, Outside: c.side == outside,
-		Passed: c.passed, LongHolders: c.longHolders, LongHolder: c.cause.holder,
+		Passed: c.passed, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
 	if c.isRange {
@@ -261,6 +262,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, scout: saved.Scout}
 	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
+	c.passedOutside = min(saved.PassedOutside, maxPasses)
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
 	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
