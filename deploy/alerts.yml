@@ -11,11 +11,12 @@ groups:
           summary: A call on {{ $labels.instance }} has waited {{ $value | humanizeDuration }}. Run "rowlock waits".
 
       - alert: RowlockTableJammed
-        # The jam that follows a failover is over by then.
-        expr: rowlock_longest_jam_seconds > 30
+        # Not the length of one jam: under overload, now one table is jammed and now another.
+        expr: sum(rowlock_jammed_tables) > 0
+        for: 1m
         labels: {severity: page}
         annotations:
-          summary: A table on {{ $labels.instance }} has kept calls outside for {{ $value | humanizeDuration }}. Run "rowlock status".
+          summary: Tables have been jammed for a minute, and keep calls outside. Run "rowlock status".
 
       - alert: RowlockSlowWaits
         # Over 1% of all calls, whether they had to wait or not, waited more than 102 ms.

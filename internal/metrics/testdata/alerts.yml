@@ -48,19 +48,16 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockEpochsRunningOut",alertstate="firing",severity="ticket"}', value: 1}]
 
-  - name: bursts, a short jam and yields on node a are normal, and a jam that lasts on node b is not
+  - name: bursts, yields and a short jam are normal, and a jam that lasts is not, even if it moves between nodes
     interval: 1m
     input_series:
-      - {series: 'rowlock_outside_calls{instance="a"}', values: 300x5}
-      - {series: 'rowlock_yields_total{instance="a"}', values: 0+1000x5}
-      - {series: 'rowlock_longest_jam_seconds{instance="a"}', values: 0 8 0 5 9 0}
-      - {series: 'rowlock_longest_jam_seconds{instance="b"}', values: 0 0 20 80 140 0}
+      - {series: 'rowlock_outside_calls{instance="a"}', values: 300x6}
+      - {series: 'rowlock_yields_total{instance="a"}', values: 0+1000x6}
+      - {series: 'rowlock_jammed_tables{instance="a"}', values: 0 3 0 1 0 2 0}
+      - {series: 'rowlock_jammed_tables{instance="b"}', values: 0 1 0 0 1 0 0}
     promql_expr_test:
-      - {expr: 'max_over_time(ALERTS[3m])', eval_time: 2m, exp_samples: []}
-      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
-    alert_rule_test:
-      - alertname: RowlockTableJammed
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[4m])', eval_time: 3m, exp_samples: []}
+      - expr: ALERTS
         eval_time: 4m
-        exp_alerts:
-          - exp_labels: {instance: b, severity: page}
-            exp_annotations: {summary: 'A table on b has kept calls outside for 2m 20s. Run "rowlock status".'}
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockTableJammed",alertstate="firing",severity="page"}', value: 1}]
+      - {expr: ALERTS, eval_time: 6m, exp_samples: []}
