@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"rowlock"
+	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
 )
@@ -178,6 +179,10 @@ func TestConsole(t *testing.T) {
 
 	p.shows("#state", "ready")
 	p.has(1, "section[hidden] #jams")
+	// Under a budget of 2 the crowd would coarsen, and count as so many settlements.
+	if _, err := (api.Client{}).SetTable(t.Context(), cluster.Seeds()[0], api.TableChange{Table: "6", Budget: new(100)}); err != nil {
+		t.Fatal(err)
+	}
 	stop := localtest.Jam(t, client, 6)
 	p.shows("#state", "jammed")
 	p.shows("#problem", "table 6 has kept calls outside")

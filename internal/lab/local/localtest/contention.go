@@ -12,6 +12,7 @@ import (
 )
 
 // Jam keeps far more transactions in a table than can run at once, until stop is called or the test ends.
+// The table's budget must be at least 5.
 func Jam(t testing.TB, client *rowlock.Client, table rowlock.Table) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
