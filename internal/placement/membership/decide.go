@@ -94,8 +94,9 @@ func whileIdle(self State, states []State) Decision {
 			return Decision{Action: Accept, Plan: s.Plan}
 		}
 	}
+	leadsToQuorum := func(s State) bool { return s.Serves() && !quorumIsDead(s, states) }
 	switch {
-	case !slices.ContainsFunc(states, State.Serves):
+	case !slices.ContainsFunc(states, leadsToQuorum):
 		return plan(self, states)
 	case !list.Has(self.Node.Addr):
 		return because(Wait, "%s is taking its place as a coordinator", list.Move.To.Name)
@@ -220,24 +221,29 @@ func whileJoining(self State, states []State, waited time.Duration) Decision {
 
 // whileLeaderless keeps a member for as long as its group may yet elect a leader, since every lock goes with the group.
 func whileLeaderless(self State, states []State, waited time.Duration) Decision {
-	dead := 0
-	for _, voter := range self.Voters {
-		named := slices.ContainsFunc(self.Disk.Coordinators.All(), func(n record.Node) bool { return n.Peer == voter.Peer })
-		restarted := slices.ContainsFunc(states, func(s State) bool { return s.Node.Peer == voter.Peer && s.Attempt != voter.Attempt })
-		if restarted || !named {
-			dead++
-		}
-	}
 	// Members that were changing their voters can each need a vote that the other will never give.
 	differs := func(s State) bool {
 		return s.Group == self.Group && s.Phase == Voting && !slices.Equal(s.Voters, self.Voters)
 	}
 	superseded := self.Disk.Cluster.Group != self.Group
 	switch {
-	case superseded || len(self.Voters)-dead <= len(self.Voters)/2:
+	case superseded || quorumIsDead(self, states):
 		return because(Stop, "its raft group has lost its quorum for good")
 	case waited > stuck && slices.ContainsFunc(states, differs):
 		return because(Stop, "it has no leader, and is not sure who votes")
 	}
 	return awaitSilent(self.Disk.Coordinators, states, []string{"an election"})
+}
+
+// quorumIsDead reports whether too few of the voters that a member knows can still be running. It may have a leader for a moment yet.
+func quorumIsDead(member State, states []State) bool {
+	dead := 0
+	for _, voter := range member.Voters {
+		named := slices.ContainsFunc(member.Disk.Coordinators.All(), func(n record.Node) bool { return n.Peer == voter.Peer })
+		restarted := slices.ContainsFunc(states, func(s State) bool { return s.Node.Peer == voter.Peer && s.Attempt != voter.Attempt })
+		if restarted || !named {
+			dead++
+		}
+	}
+	return dead > 0 && len(member.Voters)-dead <= len(member.Voters)/2
 }

@@ -22,7 +22,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a minority saves", "state.go", ">= c.Coordinators.Majority()", ">= c.Coordinators.Majority()-1", "fences fall|setting is lost"},
 		{"idle coordinators save", "state.go", "s.Phase == Voting && s.Group == c.Cluster.Group && ", "", "fences fall|setting is lost"},
 		{"a move need not be saved", "decide.go", "\t}) >= list.Majority()\n}", "\t}) >= 0\n}", "two groups|fences fall|setting is lost"},
-		{"a member outlives its quorum", "decide.go", "len(self.Voters)-dead <= len(self.Voters)/2", "dead < 0", "not healed"},
+		{"a member outlives its quorum", "decide.go", "superseded || quorumIsDead(self, states)", "superseded", "not healed"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
