@@ -206,7 +206,7 @@ type epochLimit struct {
 	highest uint64
 }
 
-// reach returns nil once the limit is at least epoch, which is in the agent's map. It asks the coordinators once in a margin's epochs.
+// reach returns nil once the limit is at least epoch, which is in the agent's map. It asks the coordinators once in half a margin.
 func (a *agent) reach(epoch uint64) error {
 	a.limit.mu.Lock()
 	defer a.limit.mu.Unlock()
@@ -214,7 +214,8 @@ func (a *agent) reach(epoch uint64) error {
 		return nil
 	}
 	m, _ := a.in.View.Map()
-	c := m.Checkpoint(a.in.Cluster())
+	// An epoch from a while ago will do, and as a rule the disks have had that for long.
+	c := record.Checkpoint{Cluster: a.in.Cluster(), Coordinators: m.Coordinators, Epoch: epoch - record.EpochMargin/2}
 	if err := a.node.awaitSaved(a.ctx, c); err != nil {
 		return err
 	}

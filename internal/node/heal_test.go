@@ -131,6 +131,36 @@ func TestFencesRiseOverAnOldDiskThatIsMoreThanTheMarginBehind(t *testing.T) {
 	c.fencesRose(fences)
 }
 
+// Two of three disks take no more writes, and then the third is lost.
+func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 1})
+	fences := c.fences(1)
+	obstacles := []string{filepath.Join(c.Nodes()[1].Dir, "node.json.new"), filepath.Join(c.Nodes()[2].Dir, "node.json.new")}
+	for _, path := range obstacles {
+		c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(path, 0o700) == nil })
+	}
+	if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)}); err == nil {
+		t.Error("a setting was acknowledged")
+	}
+	// The shard moves until its new owner will not open it.
+	for client, serves := c.dial(), true; serves && c.owner(0, 0).Epoch < record.EpochMargin+10; {
+		owner := c.addr(index(c.owner(0, 0).Node))
+		c.must(errors.Join(c.admin.Drain(t.Context(), owner, api.Drain{}), c.admin.Drain(t.Context(), owner, api.Drain{Undo: true})))
+		txn := client.Begin(rowlock.WithLockTimeout(5 * time.Second))
+		grant, err := txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
+		if serves = err == nil; serves {
+			fences[0] = grant.Fence
+			c.must(txn.Release(t.Context()))
+		}
+	}
+	c.kill(0, 1, 2)
+	c.empty(0)
+	c.must(errors.Join(os.Remove(obstacles[0]), os.Remove(obstacles[1])))
+	c.start(0, 1, 2)
+	c.fencesRose(fences)
+}
+
 func TestFiveCoordinatorsThatHaveLostTwoKeepServing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Shards: 5})

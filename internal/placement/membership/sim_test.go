@@ -411,6 +411,9 @@ func (w *world) write(m *machine) {
 	c.Revision, c.Epoch = c.Revision+1, max(c.Epoch, c.Cluster.Floor)+1+w.Uint64N(80)
 	c.Tables = record.Tables{"1": {Budget: int(w.now)}}
 	written := *c
+	if w.IntN(2) == 0 { // an owner asks only about an epoch
+		written.Revision, written.Tables, written.Epoch = 0, nil, c.Epoch-min(c.Epoch, record.EpochMargin/2)
+	}
 	var answers []State
 	for _, n := range written.Coordinators.Nodes {
 		w.late = append(w.late, func() {

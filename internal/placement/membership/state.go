@@ -144,10 +144,11 @@ func (s State) Vote() State {
 	return s
 }
 
-// Saved reports whether, by these states, everything up to the checkpoint is saved (rule 5).
+// Saved reports whether, by these states, all up to the checkpoint's revision is saved, and so is its epoch (rule 5).
 func Saved(c record.Checkpoint, states []State) bool {
 	return count(c.Coordinators.Nodes, states, func(s State) bool {
-		return s.Phase == Voting && s.Group == c.Cluster.Group && s.Disk.Cluster.Group == c.Cluster.Group && s.Disk.Revision >= c.Revision
+		has := s.Disk.Cluster.Group == c.Cluster.Group && s.Disk.Revision >= c.Revision && s.Disk.Epoch >= c.Epoch
+		return s.Phase == Voting && s.Group == c.Cluster.Group && has
 	}) >= c.Coordinators.Majority()
 }
 
