@@ -227,6 +227,16 @@ func TestTheOnlyCoordinatorStartsWithoutTheOtherNode(t *testing.T) {
 	c.fencesRose(fences)
 }
 
+func TestANodeWithAFullDiskStillServes(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 2})
+	c.kill(1)
+	c.setBudget("7", 70)
+	c.must(os.Mkdir(filepath.Join(c.Nodes()[1].Dir, "node.json.new"), 0o700))
+	c.start(1)
+	c.eventually("n1 is ready", func() bool { return c.admin.Ready(t.Context(), c.addr(1)) == nil })
+}
+
 func TestADamagedFolderCountsAsEmpty(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})

@@ -194,7 +194,10 @@ func (n *node) discover(ctx context.Context) error {
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
 	err = n.insist(ctx, func(ctx context.Context) error {
 		c, err := n.keeper.Refresh(ctx)
-		cluster = c.Cluster
+		if cluster = c.Cluster; errors.Is(err, coordinator.ErrDisk) {
+			n.log.Error("cannot save a checkpoint", "err", err) // an owner needs no disk
+			return nil
+		}
 		return err
 	})
 	if err == nil && n.cfg.Shards != 0 && n.cfg.Shards != cluster.Shards {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -84,6 +85,9 @@ func (k *Keeper) Leads() bool {
 	return m != nil && m.Server.Leader() == m.Server.MemberID()
 }
 
+// ErrDisk is the error of any call that could not save its change.
+var ErrDisk = errors.New("cannot write to the data folder")
+
 // update changes the state. Nobody sees the change before it is on disk, and if that fails there is none.
 func (k *Keeper) update(change func(membership.State) membership.State) error {
 	k.updating.Lock()
@@ -92,7 +96,7 @@ func (k *Keeper) update(change func(membership.State) membership.State) error {
 	next := change(*old)
 	if !reflect.DeepEqual(next.Disk, old.Disk) {
 		if err := k.cfg.Save(next.Disk); err != nil {
-			return fmt.Errorf("cannot write to the data folder: %w", err)
+			return fmt.Errorf("%w: %w", ErrDisk, err)
 		}
 		defer k.wake()
 	}
