@@ -1,5 +1,7 @@
 # A coordinator's identity lasts for one process
 
+**Replaced** by [named coordinators](named-coordinators.md). The code and the tests that this page names were last there at 92dde55.
+
 **Problem.** Raft assumes that a member never forgets a vote or an entry. A coordinator that returns with an old disk breaks that, and can help
 elect a leader that lacks a committed change of owner. Then two nodes serve one epoch, or fences go back.
 

@@ -1,5 +1,7 @@
 # Coordinators agree beforehand who may replace them
 
+**Replaced** by [named coordinators](named-coordinators.md). The code and the tests that this page names were last there at 92dde55.
+
 **Problem.** The independent check made two clusters from one old disk and one partition. Of voters A, B and C, C is cut off. A new node D joins and takes its seat. A comes back beside C with a disk from before that.
 A and C start as a bare majority of the voters that they remember, while B and D serve, and two clients hold one key. A and C see just what they would after a power cut that killed B, so no wait and no look at their logs can tell.
 [Two heuristics](coordinator-healing.md#an-old-disk-and-a-replaced-voter) narrowed it: at most four nodes, and logs that end together. `TestAnOldDiskAndALatecomerMakeNoSecondCluster` got past both in 3 runs of 3.

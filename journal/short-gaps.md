@@ -1,5 +1,7 @@
 # Heal within a short gap between faults
 
+**Replaced** by [named coordinators](named-coordinators.md). The code and the tests that this page names were last there at 92dde55.
+
 **Problem.** [This storm](coordinator-healing.md#storms) sometimes ended with "a minute without healing":
 
     rowlock chaos --rate 500 --gap 700ms --faults 300 --seed 3 --nodes 3 --kinds kill-node,kill-leader,empty-disk,old-disk,pause-node,pause-leader,isolate-node,isolate-leader,separate-node,split-cluster,partition-pair,one-way-node,lose-quorum

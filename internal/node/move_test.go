@@ -63,13 +63,17 @@ func TestARollingRestartAbortsNobody(t *testing.T) {
 	}
 }
 
-// With one coordinator, only the other nodes can restart without a full stop.
-func TestRestartingTheOtherNodeOfTwoAbortsNobody(t *testing.T) {
+// Every lock would go with the only coordinator, so it is moved first.
+func TestARollingRestartOfTwoAbortsNobody(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 10})
 	check := c.occupy(10)
-	c.term(1)
-	c.must(c.StartNode(1))
+	for _, i := range []int{1, 0} {
+		c.term(i)
+		c.must(c.StartNode(i))
+		c.status()
+		c.move(i, 1-i, i)
+	}
 	c.awaitEven()
 	check()
 }
