@@ -224,6 +224,10 @@ func TestWhenACallMayYield(t *testing.T) {
 		}
 		return attempts
 	}
+	var large []*event
+	for table := range rowlock.Table(16) {
+		large = append(large, &event{Op: "lock", Txn: "b-1", Table: 100 + table, Keys: span(0, 63), Got: span(0, 63), From: ms, To: 2 * ms})
+	}
 	for _, c := range []struct {
 		want, check, name string
 		change            func(cast)
@@ -231,6 +235,8 @@ func TestWhenACallMayYield(t *testing.T) {
 	}{
 		{"held", allowed, "for the third time", func(cast) {}, earlier(2)},
 		{"broken", allowed, "for the fourth time", func(cast) {}, earlier(3)},
+		{"held", allowed, "with 961 keys", func(cast) {}, large[1:]},
+		{"broken", allowed, "with 1,025 keys", func(cast) {}, large},
 		{"broken", allowed, "without the option", func(c cast) { c.yield.MayYield = false }, nil},
 		{"broken", allowed, "with a raised priority", func(c cast) { c.yield.Priority = 1 }, nil},
 		{"held", heldUp, "someone waits", func(cast) {}, nil},
@@ -252,7 +258,7 @@ func TestWhenACallMayYield(t *testing.T) {
 			later:  &event{Op: "try", Txn: "d-1", X: true, Keys: of(2), From: 210 * ms, To: 211 * ms, Err: "conflict"},
 		}
 		c.change(all)
-		if got := verdict(t, c.check, append(c.more, all.idle, all.held, all.yield, all.waiter, all.later)...); got != c.want {
+		if got := verdict(t, c.check, slices.Concat(c.more, []*event{all.idle, all.held, all.yield, all.waiter, all.later})...); got != c.want {
 			t.Errorf("%s: %s, want %s", c.name, got, c.want)
 		}
 	}

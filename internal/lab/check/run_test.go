@@ -57,3 +57,16 @@ func TestTheListSaysHowLongALateCycleStoodInTheEnd(t *testing.T) {
 		t.Errorf("%q", lines)
 	}
 }
+
+func TestATransactionWithManyKeysMayNotYield(t *testing.T) {
+	for keys, want := range map[int]int{manyKeys - 1: 0, manyKeys: 1} {
+		script := "1 A ask x 1\n2 A got fence=1\n"
+		for table := 1; table <= keys; table++ {
+			script += fmt.Sprintf("3 B ask x 1 table=%d may\n3 B got fence=1\n", table)
+		}
+		report := judge(t, script+"5 B ask x 1\n6 C ask x 1 table=1\n200 B fails yield to=A for=C", 1)
+		if report.Verdicts[RealYield].Violations != want {
+			t.Errorf("with %d keys: %v", keys, report)
+		}
+	}
+}
