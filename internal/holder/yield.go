@@ -79,7 +79,7 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			continue
 		}
 		silent := h.unanswered(c)
-		if silent && c.requests[0].stake.shard.number == reply.Shard {
+		if silent && len(c.requests) > 0 && c.requests[0].stake.shard.number == reply.Shard {
 			continue // that shard has just spoken, and the lock that is wanted may be the late grant of this very call
 		}
 		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
