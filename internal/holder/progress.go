@@ -73,7 +73,8 @@ func (st *stake) waitsForShard() bool {
 }
 
 func (h *Holder) progressChanged(t *Txn) {
-	if p := t.progress(); p != wire.Progress_RUNNING || Trial != "late-running" {
+	// That a transaction need no longer yield can wait for the next tick. By then most have been released, which says as much.
+	if p := t.progress(); p != wire.Progress_RUNNING || t.said != wire.Progress_YIELDING && Trial != "late-running" {
 		h.report(t, p)
 	} else if t.reported {
 		h.watch(t)
@@ -83,7 +84,7 @@ func (h *Holder) progressChanged(t *Txn) {
 // report tells the owners that have room for it, and leaves the others to a later tick, when it may no longer be needed.
 // Thousands of transactions can become stuck at once, and what they say must not keep an owner from their renewals.
 func (h *Holder) report(t *Txn, p wire.Progress) {
-	t.reported = p != wire.Progress_RUNNING
+	t.said, t.reported = p, p != wire.Progress_RUNNING
 	for _, st := range t.stakes {
 		switch s := st.shard; {
 		case !st.hasLocks() || t.releasing || st.progress == p && !st.unsure:

@@ -40,10 +40,11 @@ type Txn struct {
 
 	sharded   bool // it has called on a sharded table, so some call may have scouts or a census
 	waits     waits
-	reported  bool      // an owner may think that it waits, or has yet to be told
-	yields    int       // with those of earlier attempts
-	gaveWayTo *obstacle // when it last yielded, or was refused
-	awaits    *obstacle // that of an earlier attempt, until it has gone
+	said      wire.Progress // as last reported
+	reported  bool          // an owner may think that it waits, or has yet to be told
+	yields    int           // with those of earlier attempts
+	gaveWayTo *obstacle     // when it last yielded, or was refused
+	awaits    *obstacle     // that of an earlier attempt, until it has gone
 	watching  *watching
 
 	watched  bool

@@ -176,6 +176,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	}
 	c := &call{id: r.ID, holding: h}
 	s.enqueue(c)
+	c.noteUpgrade(p.need, o)
 	s.park(c, a, p, o)
 	return c.waitingResult()
 }

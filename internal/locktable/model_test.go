@@ -125,6 +125,7 @@ type mcall struct {
 	arrived       int      // world.grants when it came
 	aged          int      // likewise, or at the last move
 	passed        int      // how often it has surely been passed as the oldest at a key
+	upgraded      bool     // it asked to write a key that its transaction read
 	passedOutside int      // likewise, as the oldest outside
 	mayReenter    bool     // see noteCrowd
 	stamp         uint32   // see noteEntry

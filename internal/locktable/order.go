@@ -41,6 +41,14 @@ func (b Bounds) passes() uint8 { return cmp.Or(b.Passes, maxPasses) }
 
 func (c *call) overdue() bool { return c.passed >= c.holding.txn.shard.config.Bounds.passes() }
 
+// noteUpgrade makes a call that has just come overdue at once, if it waits for the other readers of a key that its transaction reads.
+// A reader that passed it would most likely upgrade too, and the two would deadlock.
+func (c *call) noteUpgrade(need []piece, o obstacle) {
+	if onlyKeys(need) && o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && c.holding.holdsKey(o.key) {
+		c.passed = c.holding.txn.shard.config.Bounds.passes()
+	}
+}
+
 // binding returns which reservations of exact keys in a band c must leave alone, if any.
 func (c *call) binding(b band, need []piece) (f filter, any bool) {
 	switch {

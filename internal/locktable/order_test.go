@@ -80,7 +80,11 @@ func (w *world) checkBand(c *mcall) {
 	if got := c.real().band; got != want && (want != ahead || got != inTurn || c.real().behind == nil) {
 		w.Fatalf("call %d reserves in band %d, want %d", c.id, got, want)
 	}
-	if passed := int(c.real().passed); passed < min(c.passed, int(w.config.Bounds.Passes)) || passed > w.grants-c.arrived {
+	most := w.grants - c.arrived
+	if c.upgraded {
+		most = int(w.config.Bounds.Passes)
+	}
+	if passed := int(c.real().passed); passed < min(c.passed, int(w.config.Bounds.Passes)) || passed > most {
 		w.Fatalf("call %d has been passed %d times in %d grants, and counts %d", c.id, c.passed, w.grants-c.arrived, passed)
 	}
 }

@@ -280,6 +280,7 @@ func (w *world) lock(t *mtxn) {
 		w.shard.MakeWay(t.real, &r)
 	}
 	w.noteFolded(c)
+	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode == keyspace.Shared }))
 	c.hadSibling = len(t.calls) > 0
 	keptOut := !t.holder && !r.NoWait && w.closed()
 	keys, res := r.Keys, Result{Status: Staged}

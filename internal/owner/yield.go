@@ -133,6 +133,9 @@ func (o *Owner) endWatches(rec *record) {
 // letReturn lets those that have yielded come back at the pace of a herd. Each starts from the beginning and takes
 // the busiest keys again, so all at once they would be a jam of their own. Only this node sees all clients' share of them.
 func (o *Owner) letReturn() {
+	if len(o.returning) > 0 && len(o.herds) > 0 {
+		o.nextReturn = max(o.nextReturn, o.now.Add(herdStep)) // a herd holds locks, so it goes first
+	}
 	for len(o.returning) > 0 && o.now >= o.nextReturn {
 		w := o.returning[0]
 		o.returning[0], o.returning = watch{}, o.returning[1:]
