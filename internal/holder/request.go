@@ -42,14 +42,16 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.finish(c, err)
 		return
 	}
-	if t.heldBack != nil && len(t.stakes) > 0 {
-		h.begin(t) // a backlog takes a holder only with its one call
-	}
 	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
 		t.spoilCensuses()
 	}
-	h.addCall(t, c)
+	// A backlog takes a holder only with its one call. That must leave after c is counted, or it would go straight back.
+	if h.addCall(t, c); t.heldBack != nil && len(t.stakes) > 0 {
+		t.leaveBacklog()
+		h.progressChanged(t)
+		h.nextPart(t.calls[0])
+	}
 	if c.locks() {
 		if c.level, c.weight = t.level, t.Locked(); !h.awaitObstacle(c) && !h.holdBack(c) {
 			h.nextPart(c)

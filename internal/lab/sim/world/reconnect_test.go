@@ -165,3 +165,30 @@ func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
 		d.run(10 * time.Second)
 	}
 }
+
+// A holder waits in the backlog of a shard that is away, and then makes a second call. Neither may be started twice.
+func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
+	o := &overload{bed: newBed(1, time.Millisecond)}
+	client, here, away := o.Clients[0], o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+	blocker, newcomer, holder, granted := o.begin(o.Clients[1]), o.begin(client), o.begin(client), 0
+	count := func(err error) {
+		if err == nil {
+			granted++
+		}
+	}
+	holder.MayYield = true
+	blocker.lock(here, keyspace.Exclusive, 1, count)
+	holder.lock(here, keyspace.Exclusive, 0, count)
+	o.run(10 * time.Millisecond)
+	o.Partition(client.Host, o.Nodes[2].Host, 2*time.Second)
+	newcomer.lock(away, keyspace.Exclusive, 1, count)
+	o.run(1500 * time.Millisecond)
+	holder.lock(away, keyspace.Exclusive, 0, count)
+	o.run(10 * time.Millisecond)
+	holder.lock(here, keyspace.Exclusive, 1, count)
+	o.run(3 * time.Second)
+	blocker.release()
+	if o.run(time.Second); granted != 5 {
+		t.Errorf("%d of 5 calls were granted", granted)
+	}
+}
