@@ -8,7 +8,7 @@ import (
 )
 
 // Trial selects a design that is being compared with the usual one: -ldflags '-X rowlock/internal/locktable.Trial=NAME'.
-// The names are no-admission, no-stops, any-depth, eager-yield, late-queued and late-running.
+// The names are no-admission, no-stops, any-depth, eager-yield, late-queued, and in package holder late-running and hasty-yield.
 var Trial string
 
 // Two-phase locking thrashes. Past some number of transactions most holders are themselves waiting, and each newcomer
