@@ -191,16 +191,16 @@ func (t *keyHash) meet(claims []*claim, p *piece, f filter, visit visitor) bool 
 		return true
 	}
 	for _, seg := range t.segments {
-		if !seg.meetRange(claims, p.span, f, visit) {
+		if !meetBuckets(seg.buckets, claims, p.span, f, visit) {
 			return false
 		}
 	}
 	return true
 }
 
-func (seg *segment) meetRange(claims []*claim, r keyspace.Range, f filter, visit visitor) bool {
+func meetBuckets(buckets []bucket, claims []*claim, r keyspace.Range, f filter, visit visitor) bool {
 	lo, hi := head(r.Lo), head(r.Hi)
-	for _, b := range seg.buckets {
+	for _, b := range buckets {
 		if (b.word-lo <= hi-lo && b.at != 0 || b.long) && !b.meet(claims, r, f, visit) {
 			return false
 		}

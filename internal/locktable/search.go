@@ -21,6 +21,7 @@ type lookup struct {
 	paused  bool  // in the middle of the stage
 	from    place // where to go on in a tree
 	left    int   // how many segments of the hash table, or claims, are still to come
+	bucket  int   // where to go on in the last of those segments
 	visited int   // keys
 }
 
@@ -154,13 +155,16 @@ func (l *lookup) inHash(x *index, r keyspace.Range, e *effort, meet finder) (ove
 	if r.Lo == r.Hi {
 		return x.hash.meet(x.claims, &piece{keys: []keyspace.Key{r.Lo}, span: r}, others(nil), visit)
 	}
-	for l.left = min(l.left, len(x.hash.segments)); l.left > 0 && !l.metManyKeys(x, r); l.left-- {
-		if *e <= 0 {
+	for l.left = min(l.left, len(x.hash.segments)); l.left > 0 && !l.metManyKeys(x, r); {
+		buckets := x.hash.segments[l.left-1].buckets
+		if l.bucket >= len(buckets) {
+			l.left, l.bucket = l.left-1, 0
+		} else if *e <= 0 {
 			return false
+		} else {
+			meetBuckets(buckets[l.bucket:l.bucket+minBuckets], x.claims, r, others(nil), visit)
+			*e, l.bucket = *e-4, l.bucket+minBuckets
 		}
-		seg := x.hash.segments[l.left-1]
-		*e -= effort(len(seg.buckets) / 32)
-		seg.meetRange(x.claims, r, others(nil), visit)
 	}
 	return true
 }

@@ -82,19 +82,19 @@ type Owner struct {
 	swamped swamped
 
 	allowances
-	scouts      list.List // of posts, the oldest first
-	probeCost   time.Duration
-	relay       *deadlock.Relay
-	newWaits    []newWait         // oldest first
-	unlisted    []*shard          // those whose blockers this round has yet to find
-	listing     locktable.Listing // of the first
-	nextListing clock.Time
-	unnudged    []bookmark // the rest of this round's blockers
-	postponed   postponedProbes
-	wantsSweep  bool
-	killed      []killing
-	deadlocks   []Deadlock // the most recent
-	counts      Counts
+	scouts     list.List // of posts, the oldest first
+	probeCost  time.Duration
+	relay      *deadlock.Relay
+	newWaits   []newWait         // oldest first
+	unlisted   []*shard          // those whose blockers this round has yet to find
+	listing    locktable.Listing // of the first
+	lister     task
+	unnudged   []bookmark // the rest of this round's blockers
+	postponed  postponedProbes
+	wantsSweep bool
+	killed     []killing
+	deadlocks  []Deadlock // the most recent
+	counts     Counts
 
 	contention contention
 
@@ -128,7 +128,7 @@ func New(config Config) *Owner {
 		relay:     deadlock.NewRelay(config.Secret),
 	}
 	o.announcing.changed = make([]uint32, config.Shards)
-	o.announcing.slice, o.reaping.slice, o.reading.slice = o.announceSlice, o.reapSlice, o.readSlice
+	o.announcing.slice, o.reaping.slice, o.reading.slice, o.lister.slice = o.announceSlice, o.reapSlice, o.readSlice, o.listSlice
 	o.timers.prev, o.timers.next = &o.timers, &o.timers
 	return o
 }
@@ -184,9 +184,6 @@ func (o *Owner) Due() clock.Time {
 	if len(o.herds) > 0 {
 		due = min(due, o.nextHerdStep)
 	}
-	if len(o.unlisted) > 0 {
-		due = min(due, o.nextListing)
-	}
 	return o.resumeAt(due)
 }
 
@@ -204,9 +201,6 @@ func (o *Owner) Tick(now clock.Time) {
 	}
 	if len(o.herds) > 0 && now >= o.nextHerdStep {
 		o.tendHerds()
-	}
-	if len(o.unlisted) > 0 && now >= o.nextListing {
-		o.listBlockers()
 	}
 	o.resume()
 	o.nudgeForNewWaits()

@@ -88,32 +88,25 @@ func (o *Owner) nudgeBlockers() {
 			o.schedule(s)
 		}
 	}
-	o.listBlockers()
+	o.run(&o.lister)
 	o.resume()
 }
 
-// The search rests after so many slices. Giving up the mutex between them was not enough: requests were late all the same.
-const (
-	slicesAtOnce = 8
-	listingRest  = time.Millisecond
-)
-
-func (o *Owner) listBlockers() {
-	for n := 0; n < slicesAtOnce && len(o.unlisted) > 0; {
-		s := o.unlisted[0]
-		if o.serves(s) {
+// listSlice goes on with the search for this round's blockers.
+func (o *Owner) listSlice() (more bool) {
+	for shards := 8; shards > 0 && len(o.unlisted) > 0; shards-- {
+		if s := o.unlisted[0]; o.serves(s) {
 			if o.listing.Done() {
 				o.listing = s.locks.ListBlockers()
 			}
 			o.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, recordOf(t).bookmark()) })
+			if !o.listing.Done() {
+				return true
+			}
 		}
-		if !o.serves(s) || o.listing.Done() {
-			o.unlisted, o.listing = o.unlisted[1:], locktable.Listing{}
-		} else {
-			n++
-		}
+		o.unlisted, o.listing = o.unlisted[1:], locktable.Listing{}
 	}
-	o.nextListing = o.now.Add(listingRest)
+	return len(o.unlisted) > 0
 }
 
 func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {

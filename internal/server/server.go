@@ -156,6 +156,13 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// Deferred work rests after so long. Giving up the mutex between slices is not enough: on a node with few cores,
+// the thread that polls also needs one to be free when a request comes.
+const (
+	workBeforeRest = time.Millisecond
+	rest           = time.Millisecond // no sleep is shorter
+)
+
 // run gives the owner the time, and the slices of its deferred work.
 func (s *Server) run() {
 	timer := time.NewTimer(0)
@@ -168,13 +175,19 @@ func (s *Server) run() {
 		case <-timer.C:
 		}
 		now := s.lock()
-		for s.wake = 0; ; now = s.lock() {
+		s.wake = 0
+		for worked := time.Duration(0); ; now = s.lock() {
 			s.owner.Tick(now)
 			if s.owner.Work(now); !s.owner.Busy() {
 				break
 			}
 			s.unlock()
-			runtime.Gosched()
+			if worked += clock.Now().Sub(now); worked < workBeforeRest {
+				runtime.Gosched()
+			} else {
+				time.Sleep(rest)
+				worked = 0
+			}
 		}
 		s.wake = s.owner.Due()
 		timer.Reset(s.wake.Sub(now))

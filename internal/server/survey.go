@@ -50,7 +50,7 @@ func (s *Server) inSlices(ctx context.Context, turn chan struct{}, least time.Du
 			return ctx.Err()
 		}
 		if runtime.Gosched(); n%slicesPerSleep == 0 {
-			time.Sleep(time.Millisecond)
+			time.Sleep(rest)
 		}
 	}
 }
