@@ -71,6 +71,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [measuring-the-headline](measuring-the-headline.md) | an open loop that does not measure itself |
 | [the-link](the-link.md) | frames on TCP, or a gRPC stream |
 | [running-a-node](running-a-node.md) | one polling thread, one mutex |
+| [large-steps](large-steps.md) | make the work unnecessary, slice the rest, and count every step |
 | [backlogs](backlogs.md) | a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
 | [overload](overload.md) | the owner says when it is behind; a gate, paced resends, and what they do not cure |

@@ -14,7 +14,8 @@
 // Then order.go (who goes first), long.go (waits that will last) and admission.go (who is let in).
 //
 // Steps are short. Release marks claims as dropped and wakes calls, and no more; [Shard.Work] looks at the
-// woken calls and tidies the indexes, a slice at a time, with other requests served in between.
+// woken calls and tidies the indexes, a slice at a time, with other requests served in between. A [Walk] over
+// a waiter's edges goes in slices too, and so does the end of a very large transaction ([Shard.Dismantle]).
 //
 // # Who is granted
 //

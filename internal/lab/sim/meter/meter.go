@@ -15,7 +15,7 @@ import (
 const On = false
 
 // Bound is the most work in one step. That is under a millisecond's, and twice what the longest slice takes.
-const Bound = 200_000
+const Bound = 100_000
 
 // A LongStep is one that has passed the bound.
 type LongStep struct {
