@@ -3,7 +3,7 @@
 **Problem.** Both checkers of real processes assumed that a call waits only for a conflicting one, in order of arrival, and knew no `ErrYield`.
 **Options.** Excuse every first call's wait and every yield, or demand evidence for each from the record.
 **Choice.** Demand evidence: a crowd for a wait with free keys, and a waiter and a long obstacle for a yield.
-**Deciding number.** The evidence found two defects in the first ten minutes of runs. The blanket excuses would have passed both.
+**Deciding number.** The evidence found two defects in the first few runs. The blanket excuses would have passed both.
 **Status.** It stands.
 
 ## What proves what
@@ -26,7 +26,10 @@ A yield changes nothing in the search for cycles, so it excuses no deadlock.
   lost deadlock after deadlock behind such a chain used up the table's credit in 17 attempts, and first calls then waited for the owner's
   clock. It was 22 to 27 waits of 30 to 160 µs in a run of 20 s. Such a holder now returns its credit when it leaves.
 - **A call yielded for its own grant.** The grant came late and was asked for again. Meanwhile the owner said that the key was wanted,
-  and the client took that owner for silent. Chaos saw it in 15 of 1,536 yields, and the audit in 3 of 590.
+  and the client took that owner for silent. Chaos saw it in 15 of 1,536 yields, and the audit in 3 of 590. The first mend met another change, and
+  made clients panic until cd670d9.
+- **A client panicked.** A holder that waited in the backlog of a shard that was away made a second call, which was then started twice.
+  The audit met this in both of its runs of two minutes, once it drew `WithYield`. Chaos and the simulator had not.
 
 ## Planted defects
 
