@@ -30,6 +30,9 @@ A yield changes nothing in the search for cycles, so it excuses no deadlock.
   made clients panic until cd670d9.
 - **A client panicked.** A holder that waited in the backlog of a shard that was away made a second call, which was then started twice.
   The audit met this in both of its runs of two minutes, once it drew `WithYield`. Chaos and the simulator had not.
+- **A new client took a healthy shard for one that was away.** Its first connection took longer than a tick of 20 ms. One yield of 3,050, in the first
+  50 ms of a run, was behind nothing long. That this was the cause is inferred; the simulator shows the same with a round trip of 14 ms.
+  A shard that has never been reached now has 100 ms.
 
 ## Planted defects
 

@@ -20,7 +20,8 @@ type shard struct {
 	bound  bool  // link has announced the epoch on its present connection
 	place  int   // in link.shards, if so
 
-	away      bool       // it has not been well for a tick
+	away      bool       // it has not been well for awayAfter
+	reached   bool       // it has been well at some time
 	trusted   clock.Time // what earlier connections promised
 	leased    clock.Time // and how far they renewed the client's lease
 	doubtEnds clock.Time // when the stakes that are in doubt are given up
@@ -34,6 +35,14 @@ type shard struct {
 	doubters  int
 	lastUse   clock.Time
 	wanted    bool
+}
+
+// awayAfter allows for the first connection to a shard, which takes a few round trips when nothing is wrong.
+func (s *shard) awayAfter() time.Duration {
+	if s.reached {
+		return TickEvery
+	}
+	return wire.LongAfter
 }
 
 func (s *shard) trustedUntil() clock.Time {
@@ -122,9 +131,9 @@ func (h *Holder) tend(s *shard) bool {
 			h.shed(s)
 		}
 	}
-	h.setAway(s, s.downFor(h.now) >= TickEvery)
+	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
 	if s.well(h.now) {
-		s.downSince = 0
+		s.downSince, s.reached = 0, true
 		return true
 	}
 	h.noteDown(s)

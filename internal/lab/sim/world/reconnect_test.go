@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
 )
 
@@ -190,5 +191,25 @@ func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
 	blocker.release()
 	if o.run(time.Second); granted != 5 {
 		t.Errorf("%d of 5 calls were granted", granted)
+	}
+}
+
+// A shard is not away just because a new client takes a few round trips to reach it.
+func TestAFirstConnectionIsNoObstacle(t *testing.T) {
+	for roundTrip := 10 * time.Millisecond; roundTrip <= 24*time.Millisecond; roundTrip += time.Millisecond {
+		o := &overload{bed: newBed(1, roundTrip)}
+		here, there := o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+		holder, rival := o.begin(o.AddClient(holder.DefaultLease)), o.begin(o.Clients[0])
+		holder.MayYield = true
+		o.run(time.Second)
+		holder.lock(here, keyspace.Exclusive, 0, func(error) {
+			rival.lock(here, keyspace.Exclusive, 0, func(error) {})
+			holder.lock(there, keyspace.Exclusive, 0, func(err error) {
+				if err != nil {
+					t.Errorf("with a round trip of %v: %v", roundTrip, err)
+				}
+			})
+		})
+		o.run(time.Second)
 	}
 }
