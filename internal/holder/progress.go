@@ -6,9 +6,6 @@ import (
 	"rowlock/internal/wire"
 )
 
-// Trial is as in package locktable.
-var Trial string
-
 // Only the client knows both where a transaction holds locks and what it waits for. It tells the former about the latter,
 // which is how an owner knows that a table is jammed, and whom to ask to yield.
 
@@ -74,7 +71,7 @@ func (st *stake) waitsForShard() bool {
 
 func (h *Holder) progressChanged(t *Txn) {
 	// That a transaction need no longer yield can wait for the next tick. By then most have been released, which says as much.
-	if p := t.progress(); p != wire.Progress_RUNNING || t.said != wire.Progress_YIELDING && Trial != "late-running" {
+	if p := t.progress(); p != wire.Progress_RUNNING || t.said != wire.Progress_YIELDING {
 		h.report(t, p)
 	} else if t.reported {
 		h.watch(t)

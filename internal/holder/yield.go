@@ -88,7 +88,7 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			h.startYield(c, reply)
 		}
 		// Unless the owner is silent it is asked who won the race, so that a call that fails has left nothing.
-		if c.yield != nil && (silent || Trial == "hasty-yield") {
+		if c.yield != nil && silent {
 			h.abandon(c, ErrWithdrawn)
 		} else if starts {
 			h.Withdraw(c, h.now)

@@ -7,10 +7,6 @@ import (
 	"rowlock/internal/keyspace"
 )
 
-// Trial selects a design that is being compared with the usual one: -ldflags '-X rowlock/internal/locktable.Trial=NAME'.
-// The names are no-admission, no-stops, any-depth, eager-yield, late-queued, and in package holder late-running and hasty-yield.
-var Trial string
-
 // Two-phase locking thrashes. Past some number of transactions most holders are themselves waiting, and each newcomer
 // takes keys that the others need in order to finish. Such a knot comes apart only by deadlocks, at a few dozen a second,
 // so it must not be allowed to form. A gate keeps newcomers outside, in order, where they hold and reserve nothing:
@@ -72,10 +68,6 @@ func (b Bounds) newGate(sharded bool) gate {
 
 func (g *gate) jammed() bool {
 	deep := g.holders[BlockedDeep]
-	if Trial == "any-depth" {
-		blocked := deep + g.holders[Blocked]
-		return blocked >= g.few && 4*blocked > g.holders[Running]+blocked
-	}
 	least := g.few
 	if g.sharded {
 		least = (least + 1) / 2 // each such holder counts at the gates of all its shards
@@ -89,7 +81,7 @@ func (g *gate) earn(n int) { g.spent = min(max(g.spent-n, min(g.spent, 0)), g.mo
 
 func (g *gate) limitCredit(most int) { g.spent = max(g.spent, g.mostCredit-most) }
 
-func (g *gate) admits() bool { return g.credit() > 0 && !g.jammed() || Trial == "no-admission" }
+func (g *gate) admits() bool { return g.credit() > 0 && !g.jammed() }
 
 // closed reports whether a newcomer must stay outside: it may not pass those who already are.
 func (g *gate) closed() bool { return g.keptOut > 0 || !g.admits() }

@@ -135,7 +135,7 @@ const (
 // whether that has changed. Reserving them all would put everyone who wants any of them behind its longest queue,
 // and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
 func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
-	simple := o.claim != nil && !o.window.confined && onlyKeys(p.need) && len(p.keys) <= maxStops && !c.goesFirst(p.need) && !c.outOfPatience() && Trial != "no-stops"
+	simple := o.claim != nil && !o.window.confined && onlyKeys(p.need) && len(p.keys) <= maxStops && !c.goesFirst(p.need) && !c.outOfPatience()
 	switch joins := c.need == nil && (c.stops != nil || c.holding.table.waiters > s.crowd); {
 	case !joins && c.stops == nil:
 		return false

@@ -151,7 +151,7 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	if !r.Alone && !req.Scout && (locktable.Trial != "late-queued" || rec.locks.Queuing(w.id).Stuck) {
+	if !r.Alone && !req.Scout {
 		o.tellQueued(rec, w)
 	}
 	o.stand(rec, w, r)

@@ -25,11 +25,7 @@ func (o *Owner) nudgeForNewWaits() {
 	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
-		call := w.record.waitingCall(w.call)
-		if call != nil && !call.told && locktable.Trial == "late-queued" {
-			o.tellQueued(w.record, call)
-		}
-		if rec := w.record; call != nil && o.serves(rec.shard) {
+		if rec := w.record; rec.waitingCall(w.call) != nil && o.serves(rec.shard) {
 			o.nudgeBlockersOf(rec, w.call)
 			o.work(rec.shard) // reading the edges can let a call pass
 			if effort -= 8; rec.wide || rec.shard.task.queued {

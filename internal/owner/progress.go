@@ -126,11 +126,6 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
 	if q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
-	} else if locktable.Trial == "eager-yield" && rec.mayYield {
-		for _, b := range rec.locks.Blocks(nil, w.id, 1) {
-			at := locktable.Stop{Table: w.table, Mode: b.Mode, Keys: b.Keys}
-			reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, recordOf(b.Blocker).id(), at).Wire()}
-		}
 	}
 	o.send(w.link, reply)
 }
