@@ -45,7 +45,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **The lock table** | |
 | [exact-keys](exact-keys.md) | a hash table, an ordered tree, and sorted runs |
 | [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
-| [hot-keys](hot-keys.md) | who goes first |
+| [hot-keys](hot-keys.md) | replaced: first come, first served |
+| [jams](jams.md) | holders go first, and newcomers are admitted by credit |
+| [yielding](yielding.md) | a transaction that is stuck steps aside for those whom it holds up |
 | [herds](herds.md) | a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | one covering range, or several |
 | [lock-memory](lock-memory.md) | whom to refuse |
@@ -58,6 +60,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [upgrade-storms](upgrade-storms.md) | a victim stays away for longer than it queued |
 | **Failures** | |
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
+| [doubt](doubt.md) | a release in doubt waits for the owner, and doubt ends with the lease |
 | [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [named-coordinators](named-coordinators.md) | an operator names them, and etcd never starts from a disk |
@@ -74,6 +77,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [large-steps](large-steps.md) | make the work unnecessary, slice the rest, and count every step |
 | [backlogs](backlogs.md) | a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
+| [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
 | [overload](overload.md) | the owner says when it is behind; a gate, paced resends, and what they do not cure |
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first, and let one trigger judge |

@@ -1,5 +1,7 @@
 # Hot keys: who goes first
 
+**Replaced by [jams](jams.md).** This compared the orders only with tables locked in order, where no jam can form.
+
 **Problem.** When calls queue for a hot key, the order of the queue decides how long its holders keep their other locks.
 InnoDB grants first to whoever blocks the most others, and others grant to the oldest transaction.
 

@@ -1,0 +1,80 @@
+# Jams: holders go first, and newcomers are admitted by credit
+
+**Problem.** A short fault, or just a thousand callers, left a jam that never cleared: `deep` completed 14,690 transactions a second from 100 callers, 368 from 1,000 and 25 from 10,000.
+**Options.** Let holders go first, with bounded passing; or that and admission, which costs messages and can keep out a newcomer whose keys are free.
+**Choice.** Both. A table keeps newcomers out while its holders wait for holders that wait, and lets them in by credit.
+**Deciding number.** `deep` from 1,000 callers: 11,100 to 13,000 a second with admission, and 480 to 585 without.
+**Status.** It stands. It recovers slowly on sharded tables, and after a burst of 100,000 callers: see the end.
+
+## What a jam is
+
+It is thrashing, not deadlock. Each transaction holds some keys while it waits for others, and each newcomer takes keys that the rest need in order to finish.
+Once most keys are held, only deadlock victims make room, at a few dozen to a few hundred a second. No order of the queues helps by then, so the knot must not form.
+`rowlock bench skewed --fault kill` jammed in 6 runs of 7 at `3df8beb`, with a median wait of about 8 s half a minute after the shards were back.
+
+## The trials before it was built
+
+A model without CPU cost, coarsening or concurrent calls chose the rules. Thousands of transactions a second:
+
+| rule | skewed: 100, 1,000, 10,000 callers | deep: 1,000 | after a private lock: 1,000 | a 30-key call's worst wait |
+| --- | --- | --- | --- | --- |
+| order of arrival | 7.3, 0.9, 0.2 | 0.4 | 1.5 | 102 ms |
+| the oldest transaction first | 11, 1.2, 0.4 | 0.4 | 2.3 | 127 ms |
+| newcomers reserve nothing | 15, 2.5, 1.1 | 0.4 | 1.5 | starves |
+| eight newcomers a table | 8, 1.2, 0.4 | 0.5 | 1.5 | 102 ms |
+| holders pass newcomers | 13, 17, 19 | 0.6 | 1.5 | starves |
+| admission alone | 7, 0.8, 0.5 | 16 | 8.4 | |
+| holders first, passed at most 64 times | 13, 17, 19 | 0.9 | 6.1 | 203 ms |
+| that and admission | 13, 17, 19 | 18 | 15 | 30 ms |
+
+Its admission shut a table while over a quarter of the holders waited, and otherwise let in two for each that left and two every 10 ms.
+
+## Both sides, on the real code
+
+`d87e4bd` has the losers, selected by `-ldflags '-X rowlock/internal/locktable.Trial=NAME'`. Seven nodes and the generator shared 8 cores. All three runs, in turn:
+
+| | with admission | `no-admission` |
+| --- | --- | --- |
+| `deep --callers 1000`, a second | 11,117, 13,018, 12,406 | 562, 480, 585 |
+| `skewed --private --callers 1000` | 11,400, 12,659, 12,850 | 4,175, 4,087, 5,060 |
+| `skewed --callers 1000` | 16,278, 16,773, 15,796 | 16,012, 16,512, 16,189 |
+| `deep --rate 3000 --fault kill`: p99 back within 2x, after the shards | 1.14, 1.18, 1.05 s | never, in all three |
+| `convoy --one-in 20 --by-begin all`: the median in ms before, during and after | 1.4, 2.3, 1.2; 1.0, 1.4, 1.1; 1.0, 1.5, 1.2 | 1.1, 1.2, 1.4; 1.1, 1.3, 0.9; 0.9, 1.2, 1.1 |
+
+So going first is enough for `skewed`, and admission is needed for the rest. Its price is three messages for each wait of a holder, and one more for each further shard where it holds locks.
+It also shows in the last row, where a fifth of the transactions are stuck and the others sometimes stand in line for a moment.
+
+## Where the model's admission failed
+
+The figures here are single runs, in simulated time or on noisy 8-core virtual machines. They were large enough to decide.
+
+1. **A burst is in before the first report.** 10,000 callers that start together all took their first keys, and `deep` then completed 40 a second. So a gate has *credit*:
+   256 when it is calm, 16 once eight calls queue, and two back for each admitted transaction that finishes. This is TCP's slow start.
+   It means that a first call can wait a few milliseconds in a burst of hundreds although nothing is jammed yet. The contract says so.
+2. **Leaving out long waits let a stall fill the table.** Those stuck behind an idle holder must not shut a table, or a settlement would. But when they may not yield, the wait spreads until they hold every key.
+   After a stall of 5 s, `deep` served 100 a second, and had not recovered 12 s later. Counting them as blocked served 17,000, but shut the tables for the whole stall.
+   Now a holder that is stuck *behind another stuck holder* brings back no credit while it stays. A convoy closes the gate only once over half of those let in join it, and the pile is served at 13,000 to 18,000.
+3. **A quarter of the holders waiting is not a jam.** After a settlement, 20,000 holders queued for a few hot accounts. That queue moved as fast as it could, yet it shut the table to everyone.
+   Only waits for a holder that is itself waiting count now, and the threshold is a quarter squared. In the last row above, the old rule (`any-depth`) gave medians of 338, 33 and 2 ms afterwards.
+4. **A sharded table has too few holders in each shard to judge.** With a gate for each table and shard, `deep --sharded` completed 300 a second from 1,000 callers. With one for each shard it completes 14,800.
+5. **Reports are load too.** When an idle holder turned long, 3,000 waiters were told at once and told their other owners, and a simulated slow owner lost leases. Second notices are now paced, and reports wait for room on the link.
+
+## Smaller choices
+
+- **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.
+- **Nobody passes an upgrade.** We had assumed that holders could pass everything. Readers then passed an upgrade, upgraded too and deadlocked: `BenchmarkStorm` had 6,400 to 7,200 victims, against 3,900 to 4,200 before and 4,000 to 4,500 now.
+- **A holder gets ahead of earlier newcomers only while it is parked on a lock.** With one order for all, either a range jumps the queue or a newcomer, a holder and a range can wait for one another with no lock held.
+- **Writers of one key stand together,** and only the first is looked at. Holders do not queue behind one another, so each hand-over would otherwise wake them all.
+
+## What it let us delete, and what not
+
+*Excuses* have gone: under load an owner let a call pass the queue if its transaction blocked someone, up to 1,024 times. Holders now pass anyway.
+We hoped to delete the rule by which a newcomer in a crowd reserves only the keys that have stopped it. Without it (`no-stops`) `skewed` completed 13,100 a second from 1,000 callers, against 18,400, so it stays.
+
+## What is left
+
+- Sharded tables have 64 gates, and each lets a few in. A burst of thousands of callers, or a long stall of transactions that may not yield, still makes a knot that takes seconds to undo.
+- When 100,000 callers start at once, the client stands still for about a second, and the gates' clocks let in too many meanwhile.
+- A transaction that has taken a private lock goes first everywhere else. Thousands of those can pile up on the hottest keys in a stall, and take 2 to 4 s to clear.
+
+[performance.md](../docs/performance.md) has the figures for these.
