@@ -79,7 +79,7 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			continue
 		}
 		silent := h.unanswered(c)
-		if silent && len(c.requests) > 0 && c.requests[0].stake.shard.number == reply.Shard {
+		if silent && c.shardAwaited() == reply.Shard {
 			continue // that shard has just spoken, and the lock that is wanted may be the late grant of this very call
 		}
 		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
@@ -94,6 +94,14 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			h.Withdraw(c, h.now)
 		}
 	}
+}
+
+// shardAwaited returns where c has a request out, or waits in the backlog.
+func (c *Call) shardAwaited() uint32 {
+	if len(c.requests) > 0 {
+		return c.requests[0].stake.shard.number
+	}
+	return uint32(c.parts[c.next].shard)
 }
 
 // unanswered reports whether c waits for its shard, or has gone without any word for long.
@@ -112,12 +120,8 @@ func (h *Holder) unanswered(c *Call) bool {
 func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 	t, obstacle := c.txn, c.obstacle
 	if obstacle == nil {
-		shard := c.parts[c.next].shard
-		if len(c.requests) > 0 {
-			shard = int(c.requests[0].stake.shard.number)
-		}
 		wait := deadlock.Wait{Waiter: deadlock.TxnID{Client: h.id, Seq: t.Seq}, Label: t.Label, Table: c.table, Mode: c.mode}
-		obstacle = &wire.Obstacle{Shard: uint32(shard), Wait: wait.Wire()}
+		obstacle = &wire.Obstacle{Shard: c.shardAwaited(), Wait: wait.Wire()}
 	}
 	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
 	for _, st := range t.stakes {

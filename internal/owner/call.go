@@ -243,6 +243,7 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 			if r.Id > rec.lastID {
 				rec.shard.locks.Rollback(rec.locks, r.Level)
 				o.endWatches(rec)
+				o.noteRollback(rec)
 			}
 			reply.Retained = retained(rec)
 		}

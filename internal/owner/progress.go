@@ -37,9 +37,19 @@ func (o *Owner) restartTimer(rec *record) {
 
 // noteGrant starts the timer of a record that has become a holder.
 func (o *Owner) noteGrant(rec *record) {
-	if !rec.holds {
+	if !rec.holds && rec.locks.HoldsAny() {
 		rec.holds = true
 		o.restartTimer(rec)
+	}
+}
+
+// noteRollback stops the timer of a record that holds nothing any more. Its client says no more of it,
+// so it would turn long while it stood in a queue, and be long from the instant of its next grant.
+func (o *Owner) noteRollback(rec *record) {
+	if !rec.locks.HoldsAny() {
+		rec.holds, rec.said = false, locktable.Running
+		rec.timer.stop()
+		o.setState(rec, locktable.Running)
 	}
 }
 
