@@ -133,6 +133,8 @@ func (r *run) judgeFailure(c *call) {
 	t := c.txn
 	switch err := c.Err; {
 	case t.cause != nil || err == holder.ErrWithdrawn:
+	case errors.Is(err, holder.ErrYield):
+		r.judgeYield(c)
 	case errors.Is(err, holder.ErrUnavailable):
 		// Any node may be asked the way to a shard.
 		if r.counts.Unavailable++; !r.excused(t, t.hosts|r.nodeHosts()) {

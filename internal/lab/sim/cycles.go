@@ -45,6 +45,7 @@ func (r *run) findEdges() {
 					continue
 				}
 				h.txn.involved = r.version + 1
+				h.txn.noteBlocks(w.ask, shard)
 				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
 					edges = append(edges, old[i])
 				} else if i := slices.IndexFunc(w.ask.earlier, func(e edge) bool { return e.holder == h.txn }); i >= 0 {
@@ -204,6 +205,8 @@ func (t *txn) undoing() bool {
 func (r *run) audit() {
 	r.auditCycles()
 	r.auditQueues()
+	r.auditGates()
+	r.auditYields()
 	r.auditDoubt()
 	for _, t := range r.open {
 		if t.present && t.undoing() && r.Now-t.endedAt > time.Second && !r.disturbed(t.began, t.hosts) {
@@ -267,13 +270,15 @@ func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time
 	return min(500*time.Millisecond+time.Duration(3*len(members))*2*oneWay, calm-since+cycleBound)
 }
 
-// auditQueues looks for a missed wake-up: calls that wait in a table where none of them waits for a holder.
+// auditQueues looks for a missed wake-up: calls that wait inside a table where none of them waits for a holder.
 func (r *run) auditQueues() {
 	var idle map[*ask]time.Duration
 	for shard, v := range r.views {
 		for _, w := range v.waits {
-			blocked := func(e edge) bool { return e.shard == shard && e.ask.table == w.ask.table && !e.ask.scout }
-			if !v.served() || w.ask.scout || slices.ContainsFunc(r.graph.edges, blocked) {
+			blocked := func(e edge) bool {
+				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.scout && !e.ask.outside
+			}
+			if !v.served() || w.ask.scout || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
 			if idle == nil {

@@ -24,7 +24,7 @@ type profile struct {
 	ambushes       int
 	commitAmbushes int
 
-	overlap, timeouts, anyLease, kills, moves bool
+	overlap, timeouts, anyLease, kills, moves, yields bool
 }
 
 type table struct {
@@ -60,6 +60,9 @@ func newProfile(random *rand.Rand) profile {
 	}
 	// Holders pass a call until it is overdue, so it is mostly overdue calls that make cycles of queue order.
 	p.cluster.Bounds.Passes = oneOf[uint8](random, 0, 1, 1, 2)
+	if p.yields = random.IntN(2) == 0; random.IntN(3) == 0 {
+		p.cluster.Bounds.Credit, p.cluster.Bounds.Few = 1+random.IntN(3), 1+random.IntN(2)
+	}
 	if random.IntN(25) == 0 {
 		p.perClient = 6 // enough for a waiter to have many blockers
 	}
@@ -96,6 +99,7 @@ func newTable(random *rand.Rand, place int) table {
 func (p *profile) String() string {
 	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory; %d clients with %d transactions each",
 		p.cluster.Nodes, p.cluster.Shards, p.cluster.Latency, p.cluster.Jitter, p.cluster.Memory, p.clients, p.perClient)
+	s += fmt.Sprintf("; bounds %+v", p.cluster.Bounds)
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)
 	}

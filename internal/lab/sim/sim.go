@@ -38,6 +38,11 @@ const (
 	DoubtEnds   Promise = "doubt ends with the client's lease"                       // 17
 	Fences      Promise = "fences rise"                                              // 20
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
+	RightYield  Promise = "a transaction yields only when it may and must, and is told why"
+	DueYield    Promise = "a yield that is due comes in time"
+	CleanYield  Promise = "a call that yields waits no more"
+	RetryWaits  Promise = "a retry holds nothing until its obstacle has gone, and then comes back"
+	Admitted    Promise = "only newcomers wait outside, and only while holders wait"
 	Live        Promise = "every call ends once the faults stop"
 	Clean       Promise = "nothing is left at the end"
 	ShortSteps  Promise = "no step is as large as its input" // in a metered build
@@ -75,6 +80,7 @@ type run struct {
 	graph   graph
 	probed  []*txn // those that the present step sent detection messages to
 	victims map[string]*txn
+	keptOut map[*ask]time.Duration // since when a call has been outside for no reason
 	grants  [maxTables][]grant
 }
 

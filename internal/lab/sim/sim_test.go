@@ -21,7 +21,8 @@ func sweep(t *testing.T, first uint64, seeds int) Counts {
 func TestEveryPromiseHolds(t *testing.T) {
 	counts := sweep(t, 1, *seeds)
 	// A workload that no longer reached these would pass for nothing.
-	for _, n := range []int{counts.Moves, counts.Coarsened, counts.Staged, counts.Victims, counts.Passes, counts.Aborts, counts.Unavailable} {
+	for _, n := range []int{counts.Moves, counts.Coarsened, counts.Staged, counts.Victims, counts.Passes, counts.Aborts, counts.Unavailable,
+		counts.KeptOut, counts.Yields, counts.Returned} {
 		if n < 50 {
 			t.Fatal("too little happened")
 		}

@@ -20,6 +20,7 @@ type Counts struct {
 	Scouted                              int // victims whose call had yet to come to that shard
 	Outgrown                             int // verdicts that were refused
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
+	Yields, Returned, KeptOut            int // calls that yielded, retries that came back, and calls that waited outside a gate
 	Simulated                            time.Duration
 	LongestCycle                         time.Duration // of those that no fault touched, to the nearest audit
 }
@@ -29,15 +30,15 @@ func (c *Counts) add(o Counts) {
 	c.Txns, c.Grants, c.Coarsened, c.Staged = c.Txns+o.Txns, c.Grants+o.Grants, c.Coarsened+o.Coarsened, c.Staged+o.Staged
 	c.Victims, c.Passes, c.Aborts, c.Unavailable = c.Victims+o.Victims, c.Passes+o.Passes, c.Aborts+o.Aborts, c.Unavailable+o.Unavailable
 	c.Swept, c.Scouted, c.Outgrown = c.Swept+o.Swept, c.Scouted+o.Scouted, c.Outgrown+o.Outgrown
-	c.Doubted += o.Doubted
+	c.Doubted, c.Yields, c.Returned, c.KeptOut = c.Doubted+o.Doubted, c.Yields+o.Yields, c.Returned+o.Returned, c.KeptOut+o.KeptOut
 	c.Simulated, c.LongestCycle = c.Simulated+o.Simulated, max(c.LongestCycle, o.LongestCycle)
 }
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults and %d planned moves\n"+
-		"%d transactions, %d grants, %d coarsenings, %d parts staged\n"+
+		"%d transactions, %d grants, %d coarsenings, %d parts staged, %d calls kept outside, %d yields, %d returns\n"+
 		"%d victims (%d by sweeps, %d at scouts), %d verdicts outgrown, %d queues reordered, %d other aborts, %d calls unavailable, %d releases in doubt; longest undisturbed cycle %v",
-		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Txns, c.Grants, c.Coarsened, c.Staged,
+		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Txns, c.Grants, c.Coarsened, c.Staged, c.KeptOut, c.Yields, c.Returned,
 		c.Victims, c.Swept, c.Scouted, c.Outgrown, c.Passes, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(time.Millisecond))
 }
 

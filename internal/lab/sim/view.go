@@ -35,19 +35,22 @@ type hold struct {
 }
 
 type wait struct {
-	ask  *ask
-	need claim
+	ask     *ask
+	need    claim
+	outside bool
 }
 
 // An ask is a call as one owner gets it: on a sharded table, one shard's part.
 type ask struct {
 	claim
-	txn    *txn
-	id     uint64
-	table  int
-	scout  bool    // its call has yet to come to this shard
-	calls  []*call // it belongs to one of these
-	cycles []*knot // those that it has been in
+	txn        *txn
+	id         uint64
+	table      int
+	scout      bool // its call has yet to come to this shard
+	outside    bool // it is kept outside a gate
+	wasOutside bool
+	calls      []*call // it belongs to one of these
+	cycles     []*knot // those that it has been in
 
 	edges   []edge // as they stood when an owner failed it
 	earlier []edge // the same of the ask that it repeats, whose verdict was outgrown
@@ -72,6 +75,7 @@ type standing struct {
 // Requested is for world.Observer.
 func (r *run) Requested(c *world.Client, m *wire.Request) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
+	r.noteYieldRequest(t, m)
 	switch r.ambush(c, m); m.Op {
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_SCOUT:
 		keys, _ := keyspace.Unpack(nil, m.Keys)
@@ -123,6 +127,9 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		if n.Sweeping {
 			r.counts.Swept++
 		}
+	case m.Kind == wire.Kind_QUEUED && m.Obstacle != nil:
+		r.look(n) // the holder may have coarsened in this very step
+		r.checkObstacle(t, m.Obstacle)
 	case m.Status == wire.Status_STAGED:
 		r.counts.Staged++
 	}
@@ -188,7 +195,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			h.exact.add(c)
 			return
 		case l.Coarsened:
-			h.coarse |= c.all
+			h.coarse, t.wasLong = h.coarse|c.all, true
 		default:
 			h.explicit.add(c)
 		}
@@ -200,7 +207,11 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 		for _, cover := range locks.Replacement(w.Call) {
 			need.add(claimOf(spanOf(cover), keyspace.Exclusive))
 		}
-		s.waits = append(s.waits, wait{a, need})
+		if a.outside = w.Outside; a.outside && !a.wasOutside {
+			a.wasOutside = true
+			r.counts.KeptOut++
+		}
+		s.waits = append(s.waits, wait{a, need, w.Outside})
 	})
 }
 
@@ -214,9 +225,10 @@ func (r *run) sumUp() {
 			r.open = append(r.open, t)
 		}
 	}
-	for _, v := range r.views {
+	for shard, v := range r.views {
 		for i := range v.holds {
 			h := &v.holds[i]
+			h.txn.noteHolds(shard, r.Now)
 			h.txn.has[h.table].add(h.claim)
 			appears(h.txn)
 			r.checkHold(h)

@@ -33,6 +33,7 @@ type txn struct {
 	holder.Txn
 	belief
 	standing
+	conduct
 	client *world.Client
 	began  time.Duration
 	hosts  world.Hosts // those that it depends on: its client, etcd, and the owners of the shards that it has asked
@@ -66,6 +67,8 @@ type call struct {
 	level     uint32
 	rollbacks int   // how many its transaction had begun before
 	locked    int64 // its transaction's weight when it began
+	yielded   int   // how often its transaction had by then
+	began     time.Duration
 	done      bool
 	then      func()
 }
@@ -90,7 +93,7 @@ func (r *run) addClient() {
 	}
 }
 
-// begin starts a worker's next transaction, which like Run takes over the age and the keys of one that was aborted.
+// begin starts a worker's next transaction, which like Run takes over the age and the keys of one that was aborted or yielded.
 func (r *run) begin(c *world.Client, last *txn) {
 	switch {
 	case r.Now > r.length:
@@ -103,8 +106,9 @@ func (r *run) begin(c *world.Client, last *txn) {
 	r.lastSeq++
 	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, stepsLeft: 1 + r.Rand.IntN(8), asks: map[uint64]*ask{}}
 	t.Seq, t.Data, t.Born, t.Priority = r.lastSeq, t, int64(r.Now), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
-	if last != nil && errors.Is(last.cause, holder.ErrAborted) {
-		t.Born, t.Priority, t.Carried = last.Born, last.Priority, last.Locked()
+	t.MayYield = r.yields && !r.OneIn(4)
+	if last != nil && (errors.Is(last.cause, holder.ErrAborted) || last.yieldedTo != nil) {
+		t.inherit(last)
 	}
 	t.Label = oneOf(r.Rand, "", "", "transfer", strings.Repeat("x", wire.MaxLabel))
 	t.hasty = r.overlap && r.OneIn(6)
@@ -221,9 +225,12 @@ func (r *run) start(c *call) {
 	t, p := c.txn, c.txn.client
 	r.Logf("%s", c)
 	c.Data, c.rollbacks, c.locked, t.calls = c, t.rollbacks, t.Locked(), append(t.calls, c)
+	c.began, c.yielded = r.Now, t.yielded
 	switch {
 	case c.locks():
-		t.allow(c)
+		if t.allow(c); c.op == tryLock || c.op == lockAvailable {
+			t.awaits = nil // a call that cannot wait ends that for its whole transaction
+		}
 	case c.op == rollback:
 		t.rollbacks++
 		t.disown(c.level)
