@@ -33,6 +33,7 @@ type Link struct {
 	unanswered int           // requests since the last reply
 	queued     time.Duration // what the latest request spent in queues
 	behind     bool
+	returning  int // its watches in Owner.returning
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.

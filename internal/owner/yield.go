@@ -93,7 +93,7 @@ func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 	case rec != nil:
 		rec.watches, s.watches = append(rec.watches, w), s.watches+1
 	default:
-		o.returning = append(o.returning, w)
+		o.queueReturn(w)
 		o.letReturn()
 	}
 }
@@ -127,7 +127,23 @@ func (rec *record) yielded() (total int) {
 // endWatches follows when rec has let go of locks.
 func (o *Owner) endWatches(rec *record) {
 	rec.shard.watches -= len(rec.watches)
-	o.returning, rec.watches = append(o.returning, rec.watches...), nil
+	for _, w := range rec.watches {
+		o.queueReturn(w)
+	}
+	rec.watches = nil
+}
+
+// mostReturning is one link's share of the line. A client can invent obstacles, and must not fill that line, or the node's memory.
+const mostReturning = 64
+
+func (o *Owner) queueReturn(w watch) {
+	if w.link.returning == mostReturning {
+		o.config.Memory.Free(watchBytes)
+		o.tellGone(w)
+		return
+	}
+	w.link.returning++
+	o.returning = append(o.returning, w)
 }
 
 // letReturn lets those that have yielded come back at the pace of a herd. Each starts from the beginning and takes
@@ -139,6 +155,7 @@ func (o *Owner) letReturn() {
 	for len(o.returning) > 0 && o.now >= o.nextReturn {
 		w := o.returning[0]
 		o.returning[0], o.returning = watch{}, o.returning[1:]
+		w.link.returning--
 		o.config.Memory.Free(watchBytes)
 		gap := max(longestWakeGap, o.swampedBy()/swampedCalls)
 		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
