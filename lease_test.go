@@ -161,6 +161,7 @@ func TestALostLockIsReportedUnderEveryLease(t *testing.T) {
 					t.Error("another has the lock, and Done is open")
 				}
 				cable.set(false)
+				wantErr(t, txn.Validate(soon(t)), rowlock.ErrAborted)
 				return nil
 			})
 			wantErr(t, err, rowlock.ErrAborted)
@@ -173,14 +174,19 @@ func TestAReleaseInDoubtReportsALostLock(t *testing.T) {
 	t.Parallel()
 	var cable cable
 	cluster := localtest.Start(t, local.Config{Nodes: 4, Shards: 8})
-	txn, table := dial(t, cluster, cable.option(), rowlock.WithLease(time.Minute)).Begin(), tableOn(t, cluster, "n3", true)
+	c, table := dial(t, cluster, cable.option(), rowlock.WithLease(time.Minute)), tableOn(t, cluster, "n3", true)
+	txn, validating := c.Begin(), c.Begin()
 	lock(t, txn, table, x, 1)
+	lock(t, validating, table, x, 2)
 	cable.set(true)
 	wantErr(t, cluster.Signal(3, syscall.SIGSTOP), nil)
 	lock(t, dial(t, cluster).Begin(), table, x, 1)
 	wantErr(t, txn.Err(), rowlock.ErrUnavailable)
 	time.AfterFunc(100*time.Millisecond, func() { cable.set(false) })
+	validated := make(chan error, 1)
+	go func() { validated <- validating.Validate(soon(t)) }()
 	wantErr(t, txn.Release(soon(t)), rowlock.ErrAborted)
+	wantErr(t, <-validated, rowlock.ErrAborted)
 	wantErr(t, txn.Err(), rowlock.ErrAborted)
 }
 
