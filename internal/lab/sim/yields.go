@@ -196,9 +196,10 @@ func (r *run) auditYields() {
 	}
 }
 
+// isThere reports whether the holder that was yielded to remains, or its shard has no owner who could say otherwise.
 func (r *run) isThere(obstacle *holder.YieldError) bool {
 	o := r.txns[obstacle.Stuck.Holder]
-	return o != nil && (o.present || o.cause == nil)
+	return !r.views[obstacle.Shard].served() || o != nil && (o.present || o.cause == nil)
 }
 
 // dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.
