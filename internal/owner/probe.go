@@ -106,7 +106,7 @@ func (o *Owner) listSlice() (more bool) {
 }
 
 func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
-	if rec.nudged != o.now {
+	if rec.nudged != o.now && rec.ending == nil {
 		rec.nudged = o.now
 		reply := o.newReply(wire.Kind_NUDGE)
 		reply.Fresh, reply.IdleLimitNs = fresh, int64(o.config.IdleLimit)
