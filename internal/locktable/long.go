@@ -49,6 +49,24 @@ func (s *Shard) SetState(t *Txn, st State) {
 			}
 		}
 	}
+	if st.slow() && !was.slow() && t.entries <= DefaultSlice {
+		s.wakeParkedElsewhere(t)
+	}
+}
+
+// wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked on another holder.
+// That one may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
+func (s *Shard) wakeParkedElsewhere(t *Txn) {
+	looks := DefaultSlice
+	t.meetWaiters(func(w *claim, _ keyspace.Range) step {
+		if c := w.call; !c.stuck() && c.behind == nil && !c.accompanies && !c.scout {
+			s.wake(c)
+		}
+		if looks--; looks == 0 {
+			return stop
+		}
+		return next
+	})
 }
 
 // A cause is the slow holder that a call waits for, directly or through the calls that it is parked behind.
@@ -145,18 +163,22 @@ func (t *Txn) Waiter() (waiter *Txn, at Stop) {
 	if t.entries > maxClaim {
 		return nil, Stop{}
 	}
+	t.meetWaiters(func(w *claim, keys keyspace.Range) step {
+		waiter, at = w.holding.txn, Stop{w.holding.table.id, w.mode, keys}
+		return stop
+	})
+	return waiter, at
+}
+
+// meetWaiters visits what others want of the locks of t.
+func (t *Txn) meetWaiters(visit visitor) {
 	for _, h := range t.holdings {
 		for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
 			c := h.claims[i].value
 			p := piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind}
-			h.table.wanted.conflicts(&p, others(h), func(w *claim, keys keyspace.Range) step {
-				waiter, at = w.holding.txn, Stop{h.table.id, w.mode, keys}
-				return stop
-			})
-			if waiter != nil {
-				return waiter, at
+			if !h.table.wanted.conflicts(&p, others(h), visit) {
+				return
 			}
 		}
 	}
-	return nil, Stop{}
 }

@@ -111,15 +111,14 @@ type mtxn struct {
 func (t *mtxn) slow() bool { return t.state == Stuck || t.state == StuckDeep || t.state == Long }
 
 type mcall struct {
-	txn        *mtxn
-	id         uint64
-	asked      mlocks
-	folded     mlocks // set if it had more new keys than the budget when it came
-	level      uint32
-	passes     bool
-	hadSibling bool           // its transaction has had another call waiting: whoever stood behind that may have been passed
-	stops      []keyspace.Key // the keys last seen to have stopped it in a crowd
-	among      int            // how many calls were waiting once it had joined them
+	txn    *mtxn
+	id     uint64
+	asked  mlocks
+	folded mlocks // set if it had more new keys than the budget when it came
+	level  uint32
+	passes bool
+	stops  []keyspace.Key // the keys last seen to have stopped it in a crowd
+	among  int            // how many calls were waiting once it had joined them
 
 	seen          *call    // the lock table's, once it waits
 	arrived       int      // world.grants when it came

@@ -57,13 +57,10 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 	return o
 }
 
-// findHolder looks for a held claim in conflict with need. Among the first few that stop exact keys it prefers the one
+// findHolder looks for a held claim in conflict with need. Among the first few it prefers the one
 // that will be there longest. Any that it misses is found when the others have gone.
 func (c *call) findHolder(need []piece, o *obstacle) (found bool) {
-	looks := 1
-	if onlyKeys(need) {
-		looks = 32
-	}
+	looks := 32
 	for i := 0; o.claim == nil && i < len(need); i++ {
 		c.holding.table.held.conflicts(&need[i], others(c.holding), func(held *claim, at keyspace.Range) step {
 			state := held.holding.txn.state

@@ -281,7 +281,6 @@ func (w *world) lock(t *mtxn) {
 	}
 	w.noteFolded(c)
 	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode == keyspace.Shared }))
-	c.hadSibling = len(t.calls) > 0
 	keptOut := !t.holder && !r.NoWait && w.closed()
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
@@ -295,9 +294,6 @@ func (w *world) lock(t *mtxn) {
 	}
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
-		for _, o := range t.calls {
-			o.hadSibling = o.hadSibling || len(t.calls) > 1
-		}
 		c.among, c.seen = len(w.waiting)+len(w.scouts), c.real()
 		if c.outside() != keptOut {
 			w.Fatalf("call %d should be outside: %v", c.id, keptOut)

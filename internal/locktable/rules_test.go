@@ -77,8 +77,9 @@ func (w *world) heldByOthers(t *mtxn) (locks mlocks) {
 }
 
 // mayPass reports whether anyone could be waiting for the transaction of c, which would let c go first.
+// An earlier call can wait even for a holder that has nothing here, since its call binds newcomers.
 func (c *mcall) mayPass() bool {
-	return c.passes || len(c.txn.held) > 0 || c.hadSibling
+	return c.passes || c.txn.holder
 }
 
 // rangesInTheWay returns the ranges that may block c, and those that surely do.
