@@ -111,8 +111,9 @@ func (h *Holder) unanswered(c *Call) bool {
 	}
 	r := c.requests[0]
 	s := r.stake.shard
-	if s.away || c.queued && c.yield == nil {
-		return s.away
+	// A shard that has spoken again counts as away until the next tick.
+	if away := s.away && (!s.bound || s.link.silent(h.now)); away || c.queued && c.yield == nil {
+		return away
 	}
 	return s.link != nil && h.now.Sub(r.since) > wire.LongAfter+s.link.slowness
 }
