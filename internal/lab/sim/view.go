@@ -130,6 +130,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	case m.Kind == wire.Kind_QUEUED && m.Obstacle != nil:
 		r.look(n) // the holder may have coarsened in this very step
 		r.checkObstacle(t, m.Obstacle)
+	case m.Kind == wire.Kind_WANTED || len(m.Ranges) > 0:
+		r.look(n) // that wait, or that coarsened range, may be gone by the end of this step
 	case m.Status == wire.Status_STAGED:
 		r.counts.Staged++
 	}

@@ -137,7 +137,8 @@ func (r *run) judgeYield(c *call) {
 	}) {
 		r.fail(RightYield, "%s has not held up whom it says: %v", c, y)
 	}
-	o, calm := r.txns[y.Stuck.Holder], !r.disturbed(c.began-aftermath, world.Everyone)
+	// A shard is silent for as long as its client has not heard from it since a fault.
+	o, calm := r.txns[y.Stuck.Holder], !r.disturbed(min(c.began-aftermath, t.client.Heard[r.views[y.Shard].node.Host]), world.Everyone)
 	switch {
 	case r.txns[y.Stuck.Waiter] != t || placeOf(y.Stuck.Table) != c.table || y.Stuck.Mode != c.mode:
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
@@ -208,7 +209,7 @@ func (r *run) dueYield(t *txn) *ask {
 	if !t.MayYield || t.Priority > 0 || t.announced >= mostYields || r.disturbed(time.Duration(t.Born), world.Everyone) && t.Born != int64(t.began) {
 		return nil
 	}
-	queues := func(e edge) bool { return !e.ask.scout && !e.ask.outside && e.ask.wanted() }
+	queues := func(e edge) bool { return r.views[e.shard].served() && !e.ask.scout && !e.ask.outside && e.ask.wanted() }
 	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && queues(e) }) {
 		return nil
 	}
