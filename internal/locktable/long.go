@@ -49,7 +49,7 @@ func (s *Shard) SetState(t *Txn, st State) {
 			}
 		}
 	}
-	if st.slow() && !was.slow() && t.entries <= DefaultSlice {
+	if st.slow() && !was.slow() && t.entries <= fewClaims {
 		s.wakeParkedElsewhere(t)
 	}
 }
@@ -57,7 +57,7 @@ func (s *Shard) SetState(t *Txn, st State) {
 // wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked on another holder.
 // That one may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
 func (s *Shard) wakeParkedElsewhere(t *Txn) {
-	looks := DefaultSlice
+	looks := fewClaims
 	t.meetWaiters(func(w *claim, _ keyspace.Range) step {
 		if c := w.call; !c.stuck() && c.behind == nil && !c.accompanies && !c.scout {
 			s.wake(c)
