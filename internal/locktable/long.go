@@ -54,12 +54,12 @@ func (s *Shard) SetState(t *Txn, st State) {
 	}
 }
 
-// wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked on another holder.
-// That one may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
+// wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked elsewhere.
+// Whom they are parked on may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
 func (s *Shard) wakeParkedElsewhere(t *Txn) {
 	looks := fewClaims
 	t.meetWaiters(func(w *claim, _ keyspace.Range) step {
-		if c := w.call; !c.stuck() && c.behind == nil && !c.accompanies && !c.scout {
+		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.scout {
 			s.wake(c)
 		}
 		if looks--; looks == 0 {

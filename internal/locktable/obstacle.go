@@ -53,6 +53,11 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
+	} else if !first && c.holding.txn.holder && !o.window.confined && o.cause().age == 0 {
+		// The queue ahead may be waiting for this very transaction, and would seem to move for as long as a slow holder stays.
+		if slow := (obstacle{}); c.findHolder(need, &slow) && slow.cause().age != 0 {
+			return slow
+		}
 	}
 	return o
 }
