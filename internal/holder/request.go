@@ -10,20 +10,21 @@ import (
 
 // A request is something that a stake's shard has yet to answer. It can outlive the call that made it.
 type request struct {
-	stake   *stake
-	call    *Call  // nil if nobody waits for the answer
-	scout   *scout // if it is one
-	op      wire.Op
-	id      uint64
-	level   uint32
-	since   clock.Time // when it last left, or else when it was made
-	sent    bool
-	putOff  bool  // it is at the gate
-	alone   bool  // it is all that its transaction has asked
-	locked  int64 // the weight that it showed
-	reserve tally // keys of a sharded table that it may yet be granted
-	total   int   // the sum for the owner to check; the same each time that it is sent
-	counted bool  // total is from a census, and no guess
+	stake     *stake
+	call      *Call  // nil if nobody waits for the answer
+	scout     *scout // if it is one
+	op        wire.Op
+	id        uint64
+	level     uint32
+	since     clock.Time // when it last left, or else when it was made
+	leftAlone bool       // as its transaction's only call, so no QUEUED is owed for it
+	sent      bool
+	putOff    bool  // it is at the gate
+	alone     bool  // it is all that its transaction has asked
+	locked    int64 // the weight that it showed
+	reserve   tally // keys of a sharded table that it may yet be granted
+	total     int   // the sum for the owner to check; the same each time that it is sent
+	counted   bool  // total is from a census, and no guess
 }
 
 // waits reports whether r may be standing in a queue.
@@ -180,7 +181,7 @@ func (h *Holder) sendRequest(r *request) {
 		} else {
 			out.Keys, out.Part, out.More = c.partOut(), uint32(c.next-c.firstPart()), c.continues(c.next+1)
 		}
-		if out.Alone = r.alone; !r.alone {
+		if out.Alone, r.leftAlone = r.alone, r.alone; !r.alone {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, st.belief == held
 		}

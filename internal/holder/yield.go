@@ -115,7 +115,8 @@ func (h *Holder) unanswered(c *Call) bool {
 	if away := s.away && (!s.bound || s.link.silent(h.now)); away || c.queued && c.yield == nil {
 		return away
 	}
-	return s.link != nil && h.now.Sub(r.since) > wire.LongAfter+s.link.slowness
+	wordIsOwed := !r.leftAlone || c.yield != nil
+	return wordIsOwed && s.link != nil && h.now.Sub(r.since) > wire.LongAfter+s.link.slowness
 }
 
 func (h *Holder) startYield(c *Call, wanted *wire.Reply) {

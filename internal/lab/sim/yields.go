@@ -137,8 +137,9 @@ func (r *run) judgeYield(c *call) {
 	}) {
 		r.fail(RightYield, "%s has not held up whom it says: %v", c, y)
 	}
-	// A shard is silent for as long as its client has not heard from it since a fault.
+	// A shard is silent for as long as its client has not heard from it since a fault, or an idle connection is still stalled.
 	o, calm := r.txns[y.Stuck.Holder], !r.disturbed(min(c.began-aftermath, t.client.Heard[r.views[y.Shard].node.Host]), world.Everyone)
+	calm = calm && !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.A == t.client.Host && f.Held > max(0, c.began-aftermath) })
 	switch {
 	case r.txns[y.Stuck.Waiter] != t || placeOf(y.Stuck.Table) != c.table || y.Stuck.Mode != c.mode:
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
