@@ -80,7 +80,7 @@ func (o *Owner) reviewHolders() {
 		if rec == nil || o.now < rec.timer.ends {
 			return
 		}
-		effort -= 1 + rec.locks.Tables()
+		effort -= 4 + rec.locks.Tables() // one that turns long is also searched for waiters
 		state := locktable.Long
 		if rec.timer.stop(); rec.said.Active() && rec.said != locktable.Running {
 			if o.restartTimer(rec); o.hears(rec.client) {

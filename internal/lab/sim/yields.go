@@ -210,7 +210,9 @@ func (r *run) dueYield(t *txn) *ask {
 	if !t.MayYield || t.Priority > 0 || t.announced >= mostYields || r.disturbed(time.Duration(t.Born), world.Everyone) && t.Born != int64(t.began) {
 		return nil
 	}
-	queues := func(e edge) bool { return r.views[e.shard].served() && !e.ask.scout && !e.ask.outside && e.ask.wanted() }
+	queues := func(e edge) bool {
+		return r.views[e.shard].served() && !e.ask.scout && !e.ask.outside && e.ask.wanted()
+	}
 	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && queues(e) }) {
 		return nil
 	}
