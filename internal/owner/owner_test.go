@@ -207,3 +207,30 @@ func FuzzProbe(f *testing.F) {
 		}
 	})
 }
+
+// Its waiter is granted and its release acknowledged only after the last slice, and meanwhile it costs no detection message.
+func TestALargeTransactionIsReleasedInSlices(t *testing.T) {
+	o := New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20), Slice: 1})
+	if o.SetLease(at(time.Hour), at(0)); o.Open(0, 1, false, at(0)) != nil {
+		t.Fatal("the shard did not open")
+	}
+	large, told := connect(o, 1, at(0))
+	for table := range uint64(10) {
+		r := lockKey(1, 1)
+		r.Id, r.Table = 1+table, table
+		o.Receive(large, r, at(0))
+	}
+	waiter, granted := connect(o, 2, at(0))
+	o.Receive(waiter, lockKey(1, 1), at(0))
+	told.replies = nil
+	o.Receive(large, &wire.Request{Op: wire.Op_RELEASE, Id: 11, Txn: 1, Epoch: 1}, at(0))
+	if o.Tick(at(10 * time.Millisecond)); len(told.replies) > 0 {
+		t.Fatalf("while it still blocks the waiter, it is sent %v", told.replies)
+	}
+	for o.Busy() {
+		o.Work(at(10 * time.Millisecond))
+	}
+	if len(told.replies) != 1 || told.last().Id != 11 || granted.last().Fence == 0 {
+		t.Fatalf("it was sent %v, and the waiter %v", told.replies, granted.replies)
+	}
+}
