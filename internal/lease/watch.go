@@ -1,0 +1,86 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+const (
+	// TickEvery is how often Watch.Tick must be called.
+	TickEvery = 20 * time.Millisecond
+	// grace is how long a node may stay silent after its lease has ended. A lapse aborts nobody, and a failover does.
+	grace = 250 * time.Millisecond
+)
+
+// A Watch is one coordinator's opinion of which nodes are overdue. A node is replaced only when a majority share it at one time,
+// since on a network that loses packets each coordinator alone misses nodes all the time.
+type Watch struct {
+	nodes  map[string]*watched // by incarnation
+	ticked clock.Time
+}
+
+type watched struct {
+	heard    clock.Time // 0 until it has been
+	since    clock.Time // from when its silence counts
+	patience time.Duration
+	gone     bool
+}
+
+// Expect starts to watch an incarnation.
+func (w *Watch) Expect(id string, now clock.Time) {
+	if w.nodes == nil {
+		w.nodes = map[string]*watched{}
+	}
+	w.nodes[id] = &watched{since: now, patience: Max}
+}
+
+// Forget stops that.
+func (w *Watch) Forget(id string) { delete(w.nodes, id) }
+
+// Heard notes a request for a lease of the given length.
+func (w *Watch) Heard(id string, length time.Duration, now clock.Time) {
+	if n := w.nodes[id]; n != nil {
+		*n = watched{heard: now, since: now, patience: min(length+grace, Max)}
+	}
+}
+
+// Gone notes better evidence than silence: a connection to the node was refused, or another incarnation answered it.
+func (w *Watch) Gone(id string) {
+	if n := w.nodes[id]; n != nil {
+		n.gone = true
+	}
+}
+
+// Tick keeps a coordinator from blaming others for its own trouble. Silence does not count while it stands still,
+// and counts afresh once it is back in touch with a majority of the coordinators.
+func (w *Watch) Tick(inTouch bool, now clock.Time) {
+	pause := now.Sub(w.ticked) - TickEvery
+	if w.ticked = now; inTouch && pause < TickEvery {
+		return
+	}
+	for _, n := range w.nodes {
+		if n.since = min(n.since.Add(pause), now); !inTouch {
+			n.since = now
+		}
+	}
+}
+
+// Overdue lists the incarnations that should be replaced, as of the last Tick.
+func (w *Watch) Overdue() (ids []string) {
+	for id, n := range w.nodes {
+		if n.gone || w.ticked.Sub(n.since) > n.patience {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Punctual reports whether an incarnation may be given shards. One that failed along with an owner
+// stops being punctual before that owner is overdue at the default lease.
+func (w *Watch) Punctual(id string, now clock.Time) bool {
+	n := w.nodes[id]
+	return n != nil && !n.gone && n.heard != 0 && now.Sub(n.heard) < 2*slowest
+}
