@@ -9,7 +9,7 @@ import (
 )
 
 func TestImportsPointOneWay(t *testing.T) {
-	const core = "./internal/keyspace ./internal/locktable ./internal/deadlock ./internal/owner ./internal/holder"
+	const core = "./internal/keyspace ./internal/locktable ./internal/deadlock ./internal/owner ./internal/holder ./internal/lease"
 	for _, rule := range []struct{ what, packages, list, banned string }{
 		{"the core does no I/O", core, "Imports", `^(net|os|syscall|io|log)(/|$)|etcd|internal/(transport|server|driver|node|placement)`},
 		{"the coordinators' decisions do no I/O", "./internal/placement/membership", "Imports", `^(net|os|syscall|io|log|math/rand|crypto)(/|$)|etcd|internal/clock`},

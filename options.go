@@ -25,7 +25,7 @@ type options struct {
 
 // WithLease sets how long owners keep the locks of a client that has gone silent: 1.5 s by default, and from
 // 0.5 s to an hour. A longer lease rides out the client's own pauses, and makes others wait longer when it dies.
-// Whatever the lease, no owner is trusted for over 2 s of silence. After that a transaction is in doubt: see Txn.Err.
+// Whatever the lease, no owner is trusted for longer than the cluster's own, 0.5 s by default. After that a transaction is in doubt: see Txn.Err.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
 // WithCluster makes the client ignore any seed that is not a node of the cluster with this name, the nodes' --cluster.

@@ -161,8 +161,8 @@ func (t *Txn) Err() error {
 }
 
 // HeldUntil returns an instant before which nobody else can be granted the locks held so far, whatever fails and
-// even if the transaction is aborted meanwhile. Only Release, RollbackTo and Client.Close end them sooner. It is under
-// a second away, and moves on as the lease is renewed. It does no I/O, and its error is that of Err.
+// even if the transaction is aborted meanwhile. Only Release, RollbackTo and Client.Close end them sooner. It is no further
+// away than is left of the cluster's lease, 0.5 s by default, and moves on as that is renewed. It does no I/O, and its error is that of Err.
 func (t *Txn) HeldUntil() (time.Time, error) {
 	var left time.Duration
 	var err error

@@ -75,14 +75,14 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: No node can renew its lease, so nothing is granted. Run "rowlock status", which says for whom the cluster waits.
+          summary: etcd has no quorum, so no failover can happen. Run "rowlock status", which says for whom the cluster waits.
 
       - alert: RowlockNodeCutOff
-        expr: rowlock_quorum == 0 and on () max(rowlock_quorum) == 1
+        expr: (rowlock_quorum == 0 or rowlock_lease_left_seconds == 0) and on () max(rowlock_quorum) == 1
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot renew its lease, although other nodes can."
+          summary: "{{ $labels.instance }} has no lease or cannot reach etcd, although other nodes can."
 
       - alert: RowlockCoordinatorMissing
         expr: sum(rowlock_coordinator) < max(rowlock_coordinators)

@@ -13,7 +13,7 @@ export class Client {
   // http is the host:port of any node's HTTP port.
   constructor(http, credentials = grpc.credentials.createInsecure()) {
     this.stub = new Locks(http, credentials);
-    this.timer = setInterval(() => this.keepAlive(), 250);
+    this.timer = setInterval(() => this.keepAlive(), 100);
   }
 
   call(method, request, options = {}) {

@@ -71,6 +71,7 @@ type TableChange struct {
 	Budget     *int    `json:"budget,omitempty"`
 	ExactLimit *int    `json:"exact_limit,omitempty"`
 	Policy     *string `json:"policy,omitempty"`
+	LeaseMs    *int64  `json:"lease_ms,omitempty"` // only for record.Default
 }
 
 // Apply returns s as c changes it.
@@ -79,6 +80,7 @@ func (c TableChange) Apply(s record.Settings) record.Settings {
 	set(&s.Budget, c.Budget)
 	set(&s.ExactLimit, c.ExactLimit)
 	set(&s.Policy, c.Policy)
+	set(&s.LeaseMs, c.LeaseMs)
 	return s
 }
 

@@ -93,33 +93,51 @@ func post[T any](ctx context.Context, c Client, addr, path string, request any) 
 }
 
 func (c Client) do(ctx context.Context, method, addr, path string, body io.Reader, reply any) error {
+	req, err := c.newRequest(ctx, method, addr, path, body)
+	if err != nil {
+		return err
+	}
+	resp, err := c.send(req, http.StatusOK)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return json.NewDecoder(resp.Body).Decode(reply)
+}
+
+func (c Client) newRequest(ctx context.Context, method, addr, path string, body io.Reader) (*http.Request, error) {
 	scheme := "http://"
 	if c.secure {
 		scheme = "https://"
 	}
 	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, body)
 	if err != nil {
-		return fmt.Errorf("bad address %q", addr)
+		return nil, fmt.Errorf("bad address %q", addr)
 	}
 	req.Header.Set(VersionHeader, Version)
 	req.Header.Set(ProgramHeader, "1")
 	if c.Cluster != nil {
 		req.Header.Set(ClusterHeader, c.Cluster())
 	}
+	return req, nil
+}
+
+// send returns the response if it has the status wanted.
+func (c Client) send(req *http.Request, want int) (*http.Response, error) {
 	hc := c.HTTP
 	if hc == nil {
 		hc = plain
 	}
 	resp, err := hc.Do(req)
 	if ue, ok := errors.AsType[*url.Error](err); ok && certs.Refused(err) {
-		return fmt.Errorf("TLS with %s failed: %w", addr, ue.Err)
+		return nil, fmt.Errorf("TLS with %s failed: %w", req.Host, ue.Err)
 	} else if ok {
-		return fmt.Errorf(NoAnswer+" %s: %w", addr, ue.Err)
+		return nil, fmt.Errorf(NoAnswer+" %s: %w", req.Host, ue.Err)
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
+	if resp.StatusCode != want {
+		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
-		return &Error{resp.StatusCode, strings.TrimSpace(string(text))}
+		return nil, &Error{resp.StatusCode, strings.TrimSpace(string(text))}
 	}
-	return json.NewDecoder(resp.Body).Decode(reply)
+	return resp, nil
 }

@@ -5,10 +5,11 @@ import "context"
 // Stats is what one node says of itself. Counters run from the start of its process.
 type Stats struct {
 	Node        string `json:"node"`
-	Incarnation string `json:"incarnation"` // changes when the node restarts or loses its lease
+	Incarnation string `json:"incarnation"` // changes when the node restarts or is found overdue
 	LeaseMs     int64  `json:"lease_ms"`    // what is left of its lease; at 0 it grants nothing
 	Coordinator bool   `json:"coordinator"` // it votes in etcd
 	Leader      bool   `json:"leader"`      // it leads etcd
+	Controller  bool   `json:"controller"`  // it places shards
 
 	Moves           uint64  `json:"moves"`             // shards that it handed over
 	LongestFreezeMs float64 `json:"longest_freeze_ms"` // the longest that one of them stood still here

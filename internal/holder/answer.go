@@ -80,13 +80,16 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 	case st.belief != none && reply.Tenure != st.tenure:
 		h.lose(st, fmt.Errorf("shard %d no longer has its locks", st.shard.number))
 		return false
-	case h.now >= st.shard.trustedUntil():
-		// The answer is older than its lease, so it may no longer be true. Asking again is harmless.
+	case h.now >= st.shard.keptUntil(), st.belief == none && h.now >= st.shard.trustedUntil():
+		// The answer is older than its lease, so it may no longer be true. Asking again is harmless,
+		// and for a first grant it is better than beginning in doubt, which could end in an abort.
 		if r.op == wire.Op_ROLLBACK {
 			r.op = wire.Op_CHECK // it is done, and a second answer would come after those of later calls
 		}
 		h.resend(r)
 		return false
+	case st.belief == doubted && h.now >= st.shard.trustedUntil():
+		st.checking, st.shard.unchecked = false, true // the table has the locks, and it remains to hear that it is still the shard's
 	case st.belief == doubted:
 		t := st.txn
 		h.endDoubt(st)

@@ -7,20 +7,29 @@ import (
 	"rowlock/internal/wire"
 )
 
-// A client knows two instants of each shard. Until the first, its owner has promised that nobody else is granted the
-// client's locks. At the second, the client's own lease ends. They differ if that lease is longer than the owner can vouch for.
+// A client knows three instants of each shard. It is trusted until the first: the owner has promised that nobody else is granted
+// the client's locks. They are kept until the second: the lock table will not take them back, but a failover may replace the table.
+// At the third, the client's own lease ends.
 //
-// Between the two a transaction is in doubt: it may have its locks or not, and asks the owner. Nothing that would let
-// its caller rely on them finishes until the answer has come, and that includes Release, whose nil says that they lasted.
+// From the first on a transaction is in doubt: it may have its locks or not. Nothing that would let its caller rely on them
+// finishes until that is over, and that includes Release, whose nil says that they lasted.
+//
+// Until the second, any new promise for the same table ends the doubt of all, because a table that has a lease has never been
+// replaced (see package lease). With a short lease that is common, and costs no message. After it, each transaction must ask.
 
 // checkTrust must come before anything that relies on a lock in s, and before the trust in s is extended.
 func (h *Holder) checkTrust(s *shard) {
 	if s.believers > 0 && h.now >= s.trustedUntil() {
-		s.doubtEnds = s.leasedUntil()
+		s.unchecked = true
 		for _, st := range s.stakes {
 			if st.belief == held {
-				h.doubt(st)
+				st.believe(doubted)
 			}
+		}
+	}
+	if s.unchecked {
+		if s.doubtEnds = s.leasedUntil(); h.now >= s.keptUntil() {
+			h.checkStakes(s)
 		}
 	}
 	if s.doubters > 0 && h.now >= s.doubtEnds {
@@ -33,9 +42,26 @@ func (h *Holder) checkTrust(s *shard) {
 	}
 }
 
-func (h *Holder) doubt(st *stake) {
-	if st.believe(doubted); h.now < st.shard.doubtEnds {
-		h.ask(&request{stake: st, op: wire.Op_CHECK})
+func (h *Holder) checkStakes(s *shard) {
+	s.unchecked = false
+	for _, st := range s.stakes {
+		if st.belief == doubted && !st.checking && h.now < s.doubtEnds {
+			st.checking = true
+			h.ask(&request{stake: st, op: wire.Op_CHECK})
+		}
+	}
+}
+
+// resumeTrust follows an extension of the trust in s, which checkTrust came before.
+func (h *Holder) resumeTrust(s *shard) {
+	if !s.unchecked || h.now >= s.trustedUntil() {
+		return
+	}
+	s.unchecked = false
+	for _, st := range slices.Clone(s.stakes) {
+		if st.belief == doubted && !st.checking {
+			h.endDoubt(st)
+		}
 	}
 }
 

@@ -31,9 +31,12 @@ type Link struct {
 	window     window
 	roundTrips roundTrips
 
-	shards  []*shard   // those announced on this connection
-	trusted clock.Time // until when locks in them are safe
-	leased  clock.Time // when the client's lease on them ends
+	shards  []*shard      // those announced on this connection
+	trusted clock.Time    // until when locks in them are safe
+	kept    clock.Time    // until when their lock tables keep them
+	leased  clock.Time    // when the client's lease on them ends
+	promise time.Duration // how long the latest reply was good for
+	short   bool          // and it came with less than half of that left, which the owner has yet to be told
 
 	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
@@ -208,7 +211,7 @@ func (h *Holder) hangup(l *Link) {
 	l.conn.Close()
 	// An owner that seemed silent may only be behind, and a wide window would bury it again.
 	l.window = window{size: l.window.size, most: l.window.most, strained: l.window.strained}
-	l.conn, l.welcomed, l.trusted, l.leased, l.owedSince = nil, false, 0, 0, 0
+	l.conn, l.welcomed, l.trusted, l.kept, l.leased, l.owedSince = nil, false, 0, 0, 0, 0
 }
 
 // newRequest returns scratch space that is valid until the next call.
@@ -225,6 +228,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	if unheard := l.unheard(h.now); unheard > TickEvery {
 		r.UnheardNs = int64(unheard)
 	}
+	r.ShortLease, l.short = l.short, false
 	switch r.Op {
 	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:
 		if l.owedSince == 0 {
@@ -247,9 +251,29 @@ func (l *Link) unheard(now clock.Time) time.Duration {
 	return now.Sub(max(l.owedSince, l.heard))
 }
 
+// renewAfter leaves time for a renewal to be late before anyone is in doubt, also when the owner's own lease is short.
+// While an answer is owed, more renewals would only queue behind it.
+func (l *Link) renewAfter() time.Duration {
+	if l.promise == 0 || l.owedSince != 0 {
+		return renewEvery - TickEvery
+	}
+	return min(max(l.promise/4, 2*TickEvery), renewEvery-TickEvery)
+}
+
+// notePromise has the owner told if its lease is too short for this link's round trips. Only a reply that was asked for shows that.
+func (h *Holder) notePromise(l *Link, r *wire.Reply, began clock.Time) {
+	if l.promise = time.Duration(r.LeaseNs); l.promise >= min(h.config.Lease, DefaultLease) {
+		l.promise = 0 // it is the client's own lease, or no shorter than those for which renewEvery is meant
+	}
+	asked := r.Kind == wire.Kind_RENEWED || r.Kind == wire.Kind_ANSWER
+	if asked && l.promise > 0 && h.now.Sub(began) > l.promise/2 {
+		l.short = true
+	}
+}
+
 // renew sends nothing on a link whose replies keep the lease fresh by themselves.
 func (h *Holder) renew(l *Link) {
-	if h.now.Sub(l.renewed) >= renewEvery-TickEvery {
+	if h.now.Sub(l.renewed) >= l.renewAfter() {
 		l.renewed = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW))
 	}
@@ -359,7 +383,8 @@ func (h *Holder) welcome(r *wire.Reply) error {
 
 // extendTrust counts the lease from when the request that it answers was sent, or had certainly not yet been read.
 func (h *Holder) extendTrust(l *Link, r *wire.Reply) {
-	if h.now >= l.trusted {
+	lapsed := h.now >= l.trusted
+	if lapsed {
 		// A renewal that comes too late cannot vouch for the time in between.
 		for _, s := range l.shards {
 			h.checkTrust(s)
@@ -369,7 +394,12 @@ func (h *Holder) extendTrust(l *Link, r *wire.Reply) {
 	began := min(clock.Time(r.Echo+r.QueuedNs), h.now)
 	l.trusted = max(l.trusted, began.Add(clock.Discount(time.Duration(r.LeaseNs))))
 	if r.LeaseNs > 0 {
+		h.notePromise(l, r, began)
 		l.leased = max(l.leased, began.Add(clock.Discount(h.config.Lease)))
+		l.kept = max(l.kept, l.trusted, began.Add(clock.Discount(time.Duration(r.KeptMs)*time.Millisecond)))
+	}
+	for i := 0; lapsed && i < len(l.shards); i++ {
+		h.resumeTrust(l.shards[i])
 	}
 }
 

@@ -183,7 +183,7 @@ func (h *Holder) sendRequest(r *request) {
 		}
 		if out.Alone, r.leftAlone = r.alone, r.alone; !r.alone {
 			h.weigh(t, out)
-			r.locked, out.Holds = out.Locked, st.belief == held
+			r.locked, out.Holds = out.Locked, st.hasLocks()
 		}
 		out.Limit, out.MayYield = uint32(c.limit-len(c.Picked)), t.mayYield()
 		if c.table.IsSharded() {
@@ -194,7 +194,7 @@ func (h *Holder) sendRequest(r *request) {
 	} else if r.op == wire.Op_SCOUT {
 		r.scout.fillIn(out, h.now)
 		h.weigh(t, out)
-		r.locked, out.Holds = out.Locked, st.belief == held
+		r.locked, out.Holds = out.Locked, st.hasLocks()
 	}
 	if l := st.shard.link; !st.asked {
 		l.window.sent(h.now)

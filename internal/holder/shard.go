@@ -23,6 +23,7 @@ type shard struct {
 	away      bool       // it has not been well for awayAfter
 	reached   bool       // it has been well at some time
 	trusted   clock.Time // what earlier connections promised
+	kept      clock.Time // how long their lock tables keep the locks
 	leased    clock.Time // and how far they renewed the client's lease
 	doubtEnds clock.Time // when the stakes that are in doubt are given up
 	downSince clock.Time // 0 while all is well
@@ -33,6 +34,7 @@ type shard struct {
 	stakes    []*stake
 	believers int // stakes that hold locks and have no doubt of it
 	doubters  int
+	unchecked bool // some of those may not have asked the owner
 	lastUse   clock.Time
 	wanted    bool
 }
@@ -50,6 +52,13 @@ func (s *shard) trustedUntil() clock.Time {
 		return max(s.trusted, s.link.trusted)
 	}
 	return s.trusted
+}
+
+func (s *shard) keptUntil() clock.Time {
+	if s.bound {
+		return max(s.kept, s.link.kept)
+	}
+	return s.kept
 }
 
 func (s *shard) leasedUntil() clock.Time {
@@ -190,7 +199,7 @@ func (h *Holder) route(routes []*wire.Route) {
 func (h *Holder) unbind(s *shard) {
 	if s.bound {
 		h.noteDown(s)
-		s.trusted, s.leased, s.bound = s.trustedUntil(), s.leasedUntil(), false
+		s.trusted, s.kept, s.leased, s.bound = s.trustedUntil(), s.keptUntil(), s.leasedUntil(), false
 		shards, last := s.link.shards, len(s.link.shards)-1
 		shards[s.place], shards[last].place = shards[last], s.place
 		s.link.shards = shards[:last]
@@ -256,7 +265,7 @@ func (h *Holder) startAfresh(s *shard) {
 		}
 	}
 	h.takeBack(s)
-	s.trusted, s.leased = 0, 0
+	s.trusted, s.kept, s.leased = 0, 0, 0
 }
 
 func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
@@ -274,6 +283,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	} else if s.downSince = 0; s.inUse() {
 		h.renew(l)
 	}
+	h.resumeTrust(s)
 	for _, w := range s.sortedWatches() {
 		h.sendWatch(w)
 	}

@@ -77,6 +77,7 @@ type stake struct {
 	index    int // in shard.stakes
 	belief   belief
 	asked    bool // something may have reached an owner
+	checking bool // it is in doubt, and only the owner's answer can end that
 	atGate   bool // some request may be
 	reported bool // its owner has been told of the transaction's progress
 	unsure   bool // but may not have heard
@@ -101,7 +102,7 @@ type belief uint8
 const (
 	none      belief = iota // it has been told of none
 	held                    // they are safe while the shard is trusted
-	doubted                 // the trust ran out before the lease, and the owner has been asked
+	doubted                 // the trust ran out before the lease
 	releasing               // it has no more use for them
 	lost                    // as releasing, but nobody waits for the confirmation
 )
@@ -109,7 +110,7 @@ const (
 func (st *stake) believe(b belief) {
 	st.shard.count(st.belief, -1)
 	st.shard.count(b, +1)
-	st.belief = b
+	st.belief, st.checking = b, false
 	st.txn.noteSafety()
 }
 

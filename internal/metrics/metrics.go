@@ -54,7 +54,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out.add(prometheus.GaugeValue, "build_info", "The node's name and version.", 1,
 		prometheus.Labels{"node": n.Name, "version": n.Version, "goversion": runtime.Version()})
 	out.flag("ready", "Whether /readyz succeeds.", n.Ready)
-	out.flag("quorum", "Whether a quorum of coordinators is renewing the node's lease.", n.Quorum)
+	out.flag("quorum", "Whether a quorum of etcd has lately answered the node.", n.Quorum)
 	out.flag("draining", "Whether the node is handing over its shards, or has.", n.Draining)
 	out.flag("coordinator", "Whether the node votes in etcd.", n.Coordinator)
 	out.flag("coordinator_leader", "Whether the node leads etcd.", n.Leader)

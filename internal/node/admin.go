@@ -32,6 +32,8 @@ func (n *node) routes() *http.ServeMux {
 	n.inspectionRoutes(mux)
 	n.sweepRoutes(mux)
 	// These are for other nodes.
+	mux.HandleFunc("POST /v1/lease", n.serveLease)
+	mux.Handle("GET /v1/overdue", answer(n.getOverdue))
 	mux.Handle("POST /v1/hello", accept(n.hello))
 	mux.Handle("POST /v1/adopt", acceptUpTo(maxCheckpoint, n.adopt))
 	mux.Handle("POST /v1/handover/{step}", answer(n.handOver))
@@ -100,7 +102,7 @@ func (n *node) freshMap(ctx context.Context) (*agent, *placement.Map, error) {
 	if a == nil {
 		return nil, nil, api.ErrNotJoined
 	}
-	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
+	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
 	m, err := a.in.View.Refresh(ctx)
 	return a, m, err
@@ -145,9 +147,11 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 		if err != nil {
 			return nil, api.Invalid(err)
 		}
-		c.Table = table.String()
+		if c.Table = table.String(); c.LeaseMs != nil {
+			return nil, api.Invalid(errors.New("the lease is the whole cluster's, and no table has its own"))
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, placement.Lease)
+	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
 	a := n.agent.Load()
 	if a == nil {
@@ -173,9 +177,9 @@ func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error
 		return none, api.ErrNotJoined
 	}
 	n.drained.Store(!d.Undo)
-	renew, cancel := context.WithTimeout(ctx, placement.Lease)
+	check, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
-	if err := a.in.Renew(renew); err != nil || d.Undo {
+	if err := a.in.Check(check); err != nil || d.Undo {
 		return none, err
 	}
 	if err = n.awaitEmpty(ctx, a.in); errors.Is(err, errAlone) {
@@ -201,7 +205,7 @@ func (n *node) handOver(r *http.Request) (none struct{}, err error) {
 			return none, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), placement.Lease)
+	ctx, cancel := context.WithTimeout(r.Context(), placement.CallLimit)
 	defer cancel()
 	return none, a.receive(ctx, shard, epoch, snapshot)
 }

@@ -80,15 +80,16 @@ func (a *agent) run() {
 	}
 }
 
-// latest returns the newest map, having passed its routes and settings on.
+// latest returns the newest map, having passed its coordinators, routes and settings on.
 func (a *agent) latest() (*placement.Map, <-chan struct{}) {
 	a.publishing.Lock()
 	defer a.publishing.Unlock()
 	m, changed := a.in.View.Map()
 	old := a.published
-	if m == old {
+	if m == old || a.ctx.Err() != nil { // the next incarnation may be of another raft group
 		return m, changed
 	}
+	a.node.asker.follow(a.in, m)
 	var routes []server.Route
 	for i, s := range m.Shards {
 		if s.Epoch != old.Shards[i].Epoch {
@@ -174,22 +175,18 @@ func (a *agent) step(shard int, s record.Shard) (settled bool, err error) {
 
 func (a *agent) open(shard int, s record.Shard) error {
 	slot := &a.slots[shard]
-	if err := a.in.Witness(a.ctx, s.Revision); err != nil {
-		return err
+	inherit := s.Inherit && slot.phase != absent && slot.epoch == s.Epoch-1
+	if !inherit && slot.phase != absent {
+		a.drop(shard)
+	}
+	if !a.claim(shard, s, inherit) {
+		return nil
 	}
 	if err := a.reach(s.Epoch); err != nil {
 		return err
 	}
-	inherit := s.Inherit && slot.phase != absent && slot.epoch == s.Epoch-1
-	if !inherit {
-		a.drop(shard)
-	}
 	if s.Inherit && !inherit {
-		// Clients still believe in locks that this node does not have: outwait them.
 		a.node.log.Error("a shard's locks were lost in a move", "shard", shard, "epoch", s.Epoch)
-		if err := clock.Sleep(a.ctx, placement.Lease); err != nil {
-			return err
-		}
 	}
 	if err := a.server.Open(shard, s.Epoch, inherit); err != nil {
 		a.node.log.Error("cannot open a shard", "shard", shard, "epoch", s.Epoch, "err", err)
@@ -228,10 +225,11 @@ func (a *agent) drop(shard int) {
 		a.server.Drop(shard)
 		slot.phase, slot.epoch = absent, 0
 	}
+	a.node.asker.forget(shard)
 }
 
 func (a *agent) apply(change placement.Change) error {
-	ctx, cancel := context.WithTimeout(a.ctx, placement.Lease)
+	ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
 	defer cancel()
 	return a.in.Apply(ctx, change)
 }

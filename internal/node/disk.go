@@ -65,6 +65,7 @@ func (n *node) save(d membership.Disk) error {
 	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != ""}); err != nil {
 		return err
 	}
+	n.stopPromising(n.keeper.Disk(), d)
 	n.point(d)
 	if old := n.id(); old != "" && old != d.Cluster.ID {
 		n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", old, "new", d.Cluster.ID)

@@ -83,9 +83,7 @@ func (n *node) metrics() metrics.Node {
 		m, _ := a.in.View.Map()
 		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(a.in.ID)), len(m.Coordinators.Nodes)
 		out.HighestEpoch = m.HighestEpoch()
-		// Only a quorum renews a lease, so this needs no call to etcd.
-		out.LeaseLeft = a.in.Left()
-		out.Quorum = out.LeaseLeft > placement.Lease/3
+		out.LeaseLeft, out.Quorum = n.asker.left(), a.in.HasQuorum()
 	}
 	return out
 }

@@ -30,7 +30,7 @@ func (n *node) leave(ctx context.Context) {
 	a.in.Hurry()
 	n.keeper.StepDown(ctx)
 	err := n.awaitEmpty(ctx, a.in)
-	for began := time.Now(); err == nil && time.Since(began) < stall && !n.keeper.Spare(ctx); {
+	for began := time.Now(); err == nil && time.Since(began) < stall && !n.spare(ctx, a.in); {
 		if err = n.othersStay(ctx, a.in); err == nil {
 			err = clock.Sleep(ctx, rand.N(100*time.Millisecond)) // two that ask at once both back off
 		}
@@ -44,6 +44,12 @@ func (n *node) leave(ctx context.Context) {
 	if err != nil {
 		n.log.Warn("stopping without a full hand-over", "why", err)
 	}
+}
+
+// spare reports whether the cluster can do without this node. With an external etcd, another first takes its place as a grantor.
+func (n *node) spare(ctx context.Context, in *placement.Incarnation) bool {
+	m, _ := in.View.Map()
+	return !m.Chosen.Has(n.self.Addr) && n.keeper.Spare(ctx)
 }
 
 // awaitEmpty returns nil once a draining incarnation owns nothing and is being offered nothing.
@@ -76,9 +82,8 @@ func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error 
 		read, cancel := context.WithTimeout(ctx, 2*time.Second)
 		census, err := placement.ReadCensus(read, in.Store())
 		cancel()
-		late := in.OlderThan(placement.Lease)
 		if err != nil || slices.ContainsFunc(census.Members, func(m record.Member) bool {
-			return m.Addr != n.self.Addr && !m.Draining && m.Revision > late && (m.Capacity > 0 || n.cfg.Capacity == 0)
+			return m.Addr != n.self.Addr && !m.Draining && (m.Capacity > 0 || n.cfg.Capacity == 0)
 		}) {
 			return err
 		}

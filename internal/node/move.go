@@ -16,9 +16,9 @@ import (
 //	controller  names B as Next in the shard's record
 //	A           offers the shard; if B does not accept, withdraws Next and has frozen nothing
 //	A           freezes it, and sends B the snapshot
-//	B           stages it, and answers once its own lease outlasts the clients' that come with it
+//	B           stages it, and answers
 //	A           swaps the record to (B, epoch+1, inherit), or to (A, epoch+1, inherit) if B did not answer
-//	whoever the record then names opens the shard, and the other drops it
+//	whoever the record then names asks for its lease, which waits for nothing, and opens the shard, and the other drops it
 //
 // Both swaps are conditional on the same revision, so at most one happens.
 
@@ -42,7 +42,7 @@ func (a *agent) handOver(shard int, s record.Shard) error {
 	send := func(snapshot []byte) error {
 		within := stageWithin
 		if len(snapshot) > heavy/2 && a.node.stopping.Load() {
-			within = placement.Lease // keeping it would only lose it
+			within = placement.CallLimit // keeping it would only lose it
 		}
 		ctx, cancel := context.WithTimeout(a.ctx, within)
 		defer cancel()
@@ -65,6 +65,7 @@ func (a *agent) handOver(shard int, s record.Shard) error {
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
 	a.slots[shard].phase = frozen
+	a.node.asker.forget(shard)
 	if err := send(snapshot); err != nil {
 		a.node.log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "bytes", len(snapshot), "why", err)
 		return nil
@@ -85,11 +86,14 @@ func (a *agent) light(shard int) error {
 	return nil
 }
 
-// fresh returns nil if a renewal that is sent now is answered soon.
+// fresh returns nil if the node has a lease, and a call to etcd that is made now is answered soon.
 func (a *agent) fresh(ctx context.Context) error {
+	if !a.node.asker.inTouch() {
+		return errNoLease
+	}
 	ctx, cancel := context.WithTimeout(ctx, stageWithin)
 	defer cancel()
-	return a.in.Renew(ctx)
+	return a.in.Check(ctx)
 }
 
 // receive is the receiver's half. With no snapshot, it is an offer.
@@ -117,12 +121,11 @@ func (a *agent) receive(ctx context.Context, shard int, epoch uint64, snapshot [
 		return a.fresh(ctx)
 	}
 	a.drop(shard)
-	trusted, err := a.server.Stage(snapshot)
-	if err != nil {
+	if err := a.server.Stage(snapshot); err != nil {
 		return err
 	}
 	a.slots[shard].phase, a.slots[shard].epoch = staged, epoch
-	return a.in.Outlast(ctx, trusted)
+	return nil
 }
 
 type moveStats struct {

@@ -1,5 +1,5 @@
-// Package node is one rowlock process, wired together: a lock server, the incarnation whose lease
-// lets it grant, perhaps an etcd member and the controller, and the admin interface.
+// Package node is one rowlock process, wired together: a lock server, its incarnation and its lease,
+// perhaps a coordinator's etcd member, grantor and controller, and the admin interface.
 package node
 
 import (
@@ -21,7 +21,6 @@ import (
 	"rowlock/internal/folder"
 	"rowlock/internal/gateway"
 	"rowlock/internal/placement"
-	"rowlock/internal/placement/controller"
 	"rowlock/internal/placement/coordinator"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
@@ -42,20 +41,22 @@ type node struct {
 	network *network
 	store   *store.Store
 	keeper  *coordinator.Keeper
+	asker   *asker
 	tasks   sync.WaitGroup
 	restart context.CancelCauseFunc
 
 	sweepAsked   chan struct{}
 	silentOwners sync.Map // the addresses of those that missed their last step of a sweep
 
-	caller atomic.Pointer[string]        // the address of the last node to greet this one
-	server atomic.Pointer[server.Server] // nil until the cluster is known
-	agent  atomic.Pointer[agent]         // the latest incarnation's; nil before the first
+	caller  atomic.Pointer[string]        // the address of the last node to greet this one
+	server  atomic.Pointer[server.Server] // nil until the cluster is known
+	agent   atomic.Pointer[agent]         // the latest incarnation's; nil before the first
+	grantor atomic.Pointer[grantor]       // the latest, which may have ended
 
 	drained  atomic.Bool // by an operator
 	stopping atomic.Bool
 	floor    atomic.Uint64
-	loads    atomic.Pointer[map[int]float64]
+	loads    atomic.Pointer[map[uint32]float64]
 	moves    moveStats
 }
 
@@ -83,7 +84,7 @@ func runOnce(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), sweepAsked: make(chan struct{}, 1)}
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), asker: newAsker(), sweepAsked: make(chan struct{}, 1)}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return err
 	}
@@ -147,6 +148,7 @@ func (n *node) run(ctx context.Context) error {
 	n.server.Store(srv)
 	go web.Serve(srv.Serve(gate.late))
 	gate.opened.Store(true)
+	n.tasks.Go(func() { n.asker.tellServer(ctx, srv, n.log) })
 	n.tasks.Go(func() { n.measureLoads(ctx, srv) })
 	n.tasks.Go(func() { n.askForSweeps(ctx, srv) })
 	n.tasks.Go(func() { n.sweepWhenAsked(ctx) })
@@ -209,7 +211,7 @@ func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) 
 // insist repeats a call to etcd until a quorum answers it.
 func (n *node) insist(ctx context.Context, call func(context.Context) error) error {
 	for try := 0; ; try++ {
-		attempt, cancel := context.WithTimeout(ctx, placement.Lease)
+		attempt, cancel := context.WithTimeout(ctx, placement.CallLimit)
 		err := call(attempt)
 		cancel()
 		if !errors.Is(err, store.ErrNoQuorum) || ctx.Err() != nil {
@@ -226,14 +228,16 @@ func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	go n.followGroup(life, cluster, end)
-	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member, Renewed: srv.SetLease, Log: n.log})
+	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member})
 	if err != nil {
 		return ctx.Err() // it fails only when life ends
 	}
 	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
 	a := newAgent(n, srv, in, cluster.Shards)
+	a.latest()
 	n.agent.Store(a)
-	n.tasks.Go(func() { controller.Run(in, n.log) })
+	n.tasks.Go(func() { n.askForLeases(in) })
+	n.tasks.Go(func() { n.grantLeases(in) })
 	n.tasks.Go(func() { n.saveCheckpoints(in) })
 	a.run()
 	why := in.Wait()
@@ -251,10 +255,10 @@ func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record
 // followGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
 func (n *node) followGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
 	for clock.Sleep(ctx, greetEvery) == nil {
-		if n.renews() {
+		if n.hasQuorum() {
 			continue
 		}
-		read, cancel := context.WithTimeout(ctx, placement.Lease)
+		read, cancel := context.WithTimeout(ctx, placement.CallLimit)
 		live, err := placement.ReadCluster(read, n.store, joined.ID)
 		if cancel(); err == nil && live.Group != joined.Group {
 			end(errNewGroup)
@@ -262,10 +266,10 @@ func (n *node) followGroup(ctx context.Context, joined record.Cluster, end conte
 	}
 }
 
-// renews reports whether the node has an incarnation whose renewals are on time.
-func (n *node) renews() bool {
+// hasQuorum reports whether the node has an incarnation that etcd has lately answered.
+func (n *node) hasQuorum() bool {
 	a := n.agent.Load()
-	return a != nil && a.in.Left() > placement.Lease-placement.Late
+	return a != nil && a.in.HasQuorum()
 }
 
 // saveCheckpoints keeps the data folder up with the map, until the incarnation ends.
@@ -287,19 +291,15 @@ func (n *node) saveCheckpoints(in *placement.Incarnation) {
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
 
 func (n *node) member() record.Member {
-	m := record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Floor: n.floor.Load()}
-	if loads := n.loads.Load(); loads != nil {
-		m.Loads = *loads
-	}
-	return m
+	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load()}
 }
 
 const greetEvery = 400 * time.Millisecond
 
-// keepInTouch asks around while renewals fail, in case the coordinators have been moved, or the cluster recovered.
+// keepInTouch asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
 func (n *node) keepInTouch(ctx context.Context) {
 	for len(n.cfg.Etcd) == 0 && clock.Sleep(ctx, 3*greetEvery) == nil {
-		if n.renews() {
+		if n.hasQuorum() {
 			continue
 		}
 		known := n.known()

@@ -31,8 +31,11 @@ func (n *node) stats() api.Stats {
 		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
 	moves, longest := n.moves.read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
+	if service := n.service(); service != nil {
+		s.Controller = service.Controls()
+	}
 	if a := n.agent.Load(); a != nil {
-		s.Incarnation, s.LeaseMs = a.in.ID, a.in.Left().Milliseconds()
+		s.Incarnation, s.LeaseMs = a.in.ID, n.asker.left().Milliseconds()
 		from := a.server.Stats()
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
@@ -60,17 +63,17 @@ func (n *node) stats() api.Stats {
 	return s
 }
 
-// measureLoads keeps the shards' call rates, which each renewal carries to the controller.
+// measureLoads keeps the shards' call rates, which each request for a lease carries to the controller.
 func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
 	for clock.Sleep(ctx, time.Second) == nil {
-		loads, after, now := map[int]float64{}, map[int]server.ShardStats{}, time.Now()
+		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
 		swamped.Store(stats.Swamped)
 		for _, s := range stats.Shards {
 			after[s.Shard] = s
 			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
-				loads[s.Shard] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
+				loads[uint32(s.Shard)] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
 			}
 		}
 		n.loads.Store(&loads)

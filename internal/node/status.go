@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rowlock/internal/api"
+	"rowlock/internal/lease"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/record"
 )
@@ -25,8 +26,8 @@ func (n *node) ready() error {
 	}
 	m, _ := a.in.View.Map()
 	switch owned, served := len(m.Owned(a.in.ID)), len(a.server.Stats().Shards); {
-	case a.in.Left() == 0:
-		return errors.New("its lease has run out, for no quorum of coordinators answers it: it grants nothing")
+	case n.asker.left() == 0:
+		return errNoLease
 	case n.stopping.Load():
 		return errors.New("it is stopping")
 	case m.Coordinators.Has(n.self.Addr) && !n.keeper.Votes():
@@ -74,7 +75,7 @@ func (n *node) whyNoQuorum(ctx context.Context) string {
 	switch {
 	case why != "":
 	case len(n.cfg.Etcd) > 0:
-		why = "nodes grant nothing until the external etcd answers, and holds this cluster"
+		why = fmt.Sprintf("leases last %v without an external etcd that answers, and holds this cluster", lease.Mandate)
 	case disk.Cluster.ID == "":
 		why = n.whyNoCluster()
 	case len(hellos) == 0 && !disk.Coordinators.Has(n.self.Addr):
@@ -106,7 +107,7 @@ func (n *node) listNodes(m *placement.Map, census placement.Census) []api.NodeSt
 	slices.SortFunc(census.Members, func(a, b record.Member) int { return cmp.Compare(a.Joined, b.Joined) })
 	for _, member := range census.Members {
 		s := add(member.Node)
-		s.Capacity, s.Draining, s.Controller = member.Capacity, member.Draining, member.ID == census.Controller
+		s.Capacity, s.Draining = member.Capacity, member.Draining
 	}
 	for _, coordinator := range append(slices.Clone(m.Coordinators.All()), n.self) {
 		add(coordinator)
@@ -136,7 +137,7 @@ func (n *node) askNodes(ctx context.Context, nodes []api.NodeStatus) {
 			defer cancel()
 			s := &nodes[i]
 			if stats, err := n.network.peers.Stats(ctx, s.Addr); err == nil {
-				s.Stats, s.Coordinator, s.Leader = &stats, stats.Coordinator, stats.Leader
+				s.Stats, s.Coordinator, s.Leader, s.Controller = &stats, stats.Coordinator, stats.Leader, stats.Controller
 			}
 		})
 	}

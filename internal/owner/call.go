@@ -281,6 +281,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 	switch result.Status {
 	case locktable.Granted:
 		o.noteGrant(rec)
+		o.setSettlement(rec, result.Locked >= settlementKeys)
 		reply.Fence, reply.Tenure = rec.shard.nextFence(), rec.tenure
 		reply.Entries, reply.Locked, reply.Ranges = uint64(result.Entries), result.Locked, o.packRanges(rec, table)
 		if result.Coarsened {

@@ -138,10 +138,11 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 		o.tellChanges(l)
 	}
 	r.Echo, r.Behind, l.unanswered = l.echo, l.behind, 0
-	r.LeaseNs = int64(max(0, min(l.lease, wire.MaxTrust, o.leaseEnd.Sub(l.heard))))
+	kept := max(0, min(l.lease, wire.MaxTrust))
 	if o.ignoresKill(l.client) {
-		r.LeaseNs = 0
+		kept = 0
 	}
+	r.KeptMs, r.LeaseNs = kept.Milliseconds(), int64(max(0, min(kept, o.leaseEnd.Sub(l.heard))))
 	if r.QueuedNs = 0; l.behind && r.LeaseNs > 0 {
 		r.QueuedNs = int64(l.refund)
 	}

@@ -105,7 +105,7 @@ func TestAKillWaitsOutTheLeaseThatAShardsLastOwnerGave(t *testing.T) {
 	owners[1].Receive(l, lock, now)
 	trusted := now.Add(time.Duration(granted.last().LeaseNs))
 	snapshot, _ := owners[1].Freeze(1, now)
-	if _, err := s.Stage(snapshot, now); err != nil || s.Open(1, 2, true, now) != nil || len(s.recordsOf(s.id)) != 2 {
+	if err := s.Stage(snapshot, now); err != nil || s.Open(1, 2, true, now) != nil || len(s.recordsOf(s.id)) != 2 {
 		t.Fatal("the move failed", err)
 	}
 	if s.runUntil(7*time.Second, 0); s.holds() || at(s.elapsed) <= trusted {

@@ -29,12 +29,11 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 	txns, state := s.locks.Export()
 	snapshot := &wire.Snapshot{
 		Version: wire.Version, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin, LockTable: state,
-		TrustedNs: int64(max(0, min(wire.MaxTrust, o.leaseEnd.Sub(now)))),
 	}
 	for _, t := range txns {
 		rec := recordOf(t)
 		saved := &wire.Record{
-			Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, LastId: rec.lastID, Picks: rec.picks,
+			Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 			AgeNs: int64(now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(now)),
 		}
 		for i := range rec.waiting {
@@ -47,34 +46,33 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 	return snapshot, nil
 }
 
-// Stage takes in another owner's snapshot, ready for Open. Clients may trust the old owner's word until the time
-// returned, so the shard must not become this node's before its own lease reaches that far.
-func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) (trusted clock.Time, err error) {
+// Stage takes in another owner's snapshot, ready for Open.
+func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 	o.begin(now)
 	number := int(snapshot.Shard)
 	switch old := o.shard(number); {
 	case snapshot.Version != wire.Version:
-		return 0, fmt.Errorf("the snapshot is of version %d of the protocol, and this is version %d", snapshot.Version, wire.Version)
+		return fmt.Errorf("the snapshot is of version %d of the protocol, and this is version %d", snapshot.Version, wire.Version)
 	case number >= len(o.shards):
-		return 0, fmt.Errorf("there is no shard %d", number)
+		return fmt.Errorf("there is no shard %d", number)
 	case old != nil && (old.serving || old.epoch > snapshot.Epoch):
-		return 0, fmt.Errorf("shard %d is already here, at epoch %d", number, old.epoch)
+		return fmt.Errorf("shard %d is already here, at epoch %d", number, old.epoch)
 	}
 	o.Drop(number, now)
 	locks, txns, err := locktable.Import(o.tableConfig(), snapshot.LockTable)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if len(txns) != len(snapshot.Records) {
 		locks.Close()
-		return 0, errors.New("the snapshot's records do not match its lock table")
+		return errors.New("the snapshot's records do not match its lock table")
 	}
 	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks}
 	o.shards[number] = s
 	for i, saved := range snapshot.Records {
 		o.restore(s, saved, txns[i])
 	}
-	return now.Add(stretch(snapshot.TrustedNs)), nil
+	return nil
 }
 
 func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
@@ -86,6 +84,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
 	o.chargePicks(rec)
+	o.setSettlement(rec, saved.Settlement)
 	if locks.HoldsAny() {
 		o.noteGrant(rec) // its client will say again how it is getting on
 	}

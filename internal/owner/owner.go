@@ -51,8 +51,11 @@ type Owner struct {
 	limits func(keyspace.Table) locktable.Limits
 	now    clock.Time // of the event being handled
 
-	leaseEnd clock.Time
-	lapsed   bool
+	leaseEnd    clock.Time
+	lapsed      bool
+	resumeBy    clock.Time // unless 0, the lapse is so new that links are kept: see Stalled
+	settlements int        // records that are
+	slowUntil   clock.Time
 
 	shards []*shard // by number; nil where the node has no state
 	herds  []*shard // those that are letting one go
@@ -136,34 +139,11 @@ func New(config Config) *Owner {
 // SetLimits changes the budgets and exact limits of tables.
 func (o *Owner) SetLimits(limits func(keyspace.Table) locktable.Limits) { o.limits = limits }
 
-// SetLease says until when no other node can be given this one's shards.
-func (o *Owner) SetLease(until, now clock.Time) {
-	o.begin(now)
-	o.leaseEnd = max(o.leaseEnd, until)
-	if o.lapsed && now < o.leaseEnd {
-		o.lapsed = false
-		for _, s := range o.shards {
-			o.schedule(s)
-		}
-		o.announceAll()
-	}
-}
-
-// begin starts every event. The lease is checked here and not on a timer, because a pause can come anywhere.
-func (o *Owner) begin(now clock.Time) {
-	o.now = now
-	if !o.lapsed && now >= o.leaseEnd {
-		o.lapsed = true
-		for _, c := range o.roster {
-			o.refuse(c.link, noLease)
-		}
-	}
-}
-
-const noLease = "the node cannot renew its lease: it is cut off from the coordinators, or they have no quorum"
-
 // Due returns when Tick should next be called.
 func (o *Owner) Due() clock.Time {
+	if o.resumeBy != 0 {
+		return o.resumeBy
+	}
 	due := min(o.nextRound, o.nextReap)
 	if len(o.newWaits) > 0 {
 		// Waits that fall due close together share one wake-up.
@@ -189,7 +169,9 @@ func (o *Owner) Due() clock.Time {
 
 // Tick does what time alone has made due.
 func (o *Owner) Tick(now clock.Time) {
-	o.begin(now)
+	if o.Stalled(now) {
+		return
+	}
 	if now >= o.nextReap || now >= o.nextRound {
 		o.reap()
 	}
@@ -213,7 +195,10 @@ func (o *Owner) Tick(now clock.Time) {
 
 // Receive handles one request.
 func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
-	if o.begin(now); l.closed {
+	if o.Stalled(now) {
+		o.closeLinks()
+	}
+	if l.closed {
 		return
 	}
 	if (r.Op == wire.Op_HELLO) != (l.client == nil) {
@@ -225,6 +210,7 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		return
 	}
 	o.flow.count++
+	o.noteRoundTrip(l, r)
 	o.renew(l, r)
 	switch r.Op {
 	case wire.Op_RENEW:

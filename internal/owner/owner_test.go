@@ -86,7 +86,7 @@ func TestAMoveKeepsHoldersUntilTheirLeaseEnds(t *testing.T) {
 	fence := granted.last().Fence
 	snapshot, _ := from.Freeze(0, at(0))
 	to.SetLease(at(time.Hour), at(0))
-	if _, err := to.Stage(snapshot, at(0)); err != nil || to.Open(0, 2, true, at(0)) != nil {
+	if err := to.Stage(snapshot, at(0)); err != nil || to.Open(0, 2, true, at(0)) != nil {
 		t.Fatal("the move failed", err)
 	}
 	waiter, in := connect(to, 2, at(0))

@@ -33,13 +33,14 @@ type record struct {
 	weight weight
 	ending *ending // set while it is being released
 
-	holds    bool // it has been granted something
-	mayYield bool
-	said     locktable.State // by its client, last
-	timer    timer
-	wantedBy *wire.Wait // whom its client was told of, since its state last changed
-	heldUp   *wire.Wait // whom its client was last told of, until it answers with YIELD
-	watches  []watch    // of those that have yielded to it
+	holds      bool // it has been granted something
+	mayYield   bool
+	settlement bool            // it has locked settlementKeys
+	said       locktable.State // by its client, last
+	timer      timer
+	wantedBy   *wire.Wait // whom its client was told of, since its state last changed
+	heldUp     *wire.Wait // whom its client was last told of, until it answers with YIELD
+	watches    []watch    // of those that have yielded to it
 
 	waiting      []waitingCall // by id
 	picks        []*wire.Picks
@@ -134,6 +135,7 @@ func (o *Owner) forget(rec *record) {
 		o.config.Memory.Free(bytes)
 	}
 	rec.timer.stop()
+	o.setSettlement(rec, false)
 	*rec = record{}
 	if len(o.unused) < maxUnusedRecords {
 		o.unused = append(o.unused, rec)

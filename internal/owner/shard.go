@@ -62,7 +62,7 @@ func (o *Owner) tableConfig() locktable.Config {
 }
 
 // Open starts to serve a shard. With inherit it serves the state that was frozen or staged in the epoch before.
-// Without, it starts empty, and the caller must know that no client still trusts an earlier epoch.
+// Without, it starts empty. Either way the node's lease must cover that epoch, as far as SetLease has ever reached.
 func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) error {
 	o.begin(now)
 	s := o.shard(number)

@@ -11,7 +11,7 @@ type task struct {
 }
 
 // Busy reports whether Work has something to do.
-func (o *Owner) Busy() bool { return len(o.tasks) > 0 }
+func (o *Owner) Busy() bool { return len(o.tasks) > 0 && o.resumeBy == 0 }
 
 // Work does one slice of the task whose turn it is.
 func (o *Owner) Work(now clock.Time) {

@@ -1,28 +1,18 @@
-// Package placement keeps, in etcd, who is alive and who owns each shard.
+// Package placement keeps, in etcd, who is a member and who owns each shard. Leases are not here: see package lease.
 //
 //	/rowlock/cluster          record.Cluster, written once
 //	/rowlock/group            its Group, on which every other call is conditional
-//	/rowlock/members/ID       record.Member; its incarnation's lease
-//	/rowlock/controller       the ID of the incarnation that places shards
+//	/rowlock/members/ID       record.Member, for as long as that incarnation lasts
+//	/rowlock/census           written with every change to the members
 //	/rowlock/map/shards/N     record.Shard
 //	/rowlock/map/tables/T     record.Settings
 //	/rowlock/map/coordinators record.Coordinators
+//	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
 //	/rowlock/map/version      written with every change to the map
+//	/rowlock/heartbeats/ADDR  written by each of those nodes
 //
-// Every node follows the map, which changes rarely. Only the controller reads the members, so
-// an idle cluster costs etcd one write for each renewal and nothing else.
-//
-// # Leases
-//
-// An incarnation renews its lease by writing its record again, if the record is still there, and
-// counts Lease from when it sent that write. The controller ends an incarnation by deleting its
-// record, if the record is unchanged since a revision that the controller saw at least Lease ago.
-// Both are steps in one log, so one of them comes first and the other fails:
-//
-//	renewal sent ≤ committed ≤ seen by the controller,  so  sent+Lease ≤ seen+Lease ≤ deleted.
-//
-// A shard goes to a new owner, empty, only once its old owner's record is gone. Nothing depends on
-// who leads etcd, nor on there being just one controller.
+// Every node follows the map, which changes rarely, and only the coordinators follow the members.
+// While nothing changes, nothing is written to an etcd of the cluster's own.
 package placement
 
 import (
@@ -40,12 +30,14 @@ import (
 
 const (
 	clusterKey      = "/rowlock/cluster"
-	controllerKey   = "/rowlock/controller"
+	censusKey       = "/rowlock/census"
+	heartbeatPrefix = "/rowlock/heartbeats/"
 	memberPrefix    = "/rowlock/members/"
 	mapPrefix       = "/rowlock/map/"
 	shardPrefix     = mapPrefix + "shards/"
 	tablePrefix     = mapPrefix + "tables/"
 	coordinatorsKey = mapPrefix + "coordinators"
+	chosenKey       = mapPrefix + "grantors"
 	versionKey      = mapPrefix + "version"
 )
 
@@ -69,32 +61,42 @@ func found(resp *clientv3.TxnResponse, op int) []*mvccpb.KeyValue {
 	return resp.Responses[op].GetResponseRange().GetKvs()
 }
 
-// A Census is who was alive at one revision.
+// modified returns the revision of the key that an operation read, or 0.
+func modified(resp *clientv3.TxnResponse, op int) int64 {
+	if kvs := found(resp, op); len(kvs) > 0 {
+		return kvs[0].ModRevision
+	}
+	return 0
+}
+
+// A Census is the members at one revision.
 type Census struct {
-	Members    []record.Member
-	Controller string // a member's ID
-	Revision   int64
-	Version    int64 // of the map
+	Members  []record.Member
+	Revision int64
+	Changed  int64 // the revision at which they last changed
+	Version  int64 // of the map
 }
 
 // ReadCensus reads every member.
-func ReadCensus(ctx context.Context, s *store.Store) (Census, error) {
-	resp, err := s.Do(ctx, clientv3.OpGet(memberPrefix, clientv3.WithPrefix()), clientv3.OpGet(controllerKey), clientv3.OpGet(versionKey))
+func ReadCensus(ctx context.Context, s *store.Store) (Census, error) { return Census{}.Refresh(ctx, s) }
+
+// Refresh returns the present census. It reads the members only if they are not c's.
+func (c Census) Refresh(ctx context.Context, s *store.Store) (Census, error) {
+	version := clientv3.OpGet(versionKey)
+	resp, err := s.Txn(ctx, []clientv3.Cmp{unchanged(censusKey, c.Changed)}, []clientv3.Op{version},
+		version, clientv3.OpGet(censusKey), clientv3.OpGet(memberPrefix, clientv3.WithPrefix()))
 	if err != nil {
 		return Census{}, err
 	}
-	c := Census{Revision: resp.Header.Revision, Members: make([]record.Member, len(found(resp, 0)))}
-	for i, kv := range found(resp, 0) {
-		c.Members[i] = record.Member{Revision: kv.ModRevision, Joined: kv.CreateRevision}
+	if c.Revision, c.Version = resp.Header.Revision, modified(resp, 0); resp.Succeeded {
+		return c, nil
+	}
+	c.Changed, c.Members = modified(resp, 1), make([]record.Member, len(found(resp, 2)))
+	for i, kv := range found(resp, 2) {
+		c.Members[i] = record.Member{Joined: kv.CreateRevision}
 		if err := json.Unmarshal(kv.Value, &c.Members[i]); err != nil {
 			return Census{}, fmt.Errorf("%s: %w", kv.Key, err)
 		}
-	}
-	for _, kv := range found(resp, 1) {
-		c.Controller = string(kv.Value)
-	}
-	for _, kv := range found(resp, 2) {
-		c.Version = kv.ModRevision
 	}
 	return c, nil
 }

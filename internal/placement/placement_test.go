@@ -3,8 +3,6 @@ package placement
 import (
 	"context"
 	"errors"
-	"io"
-	"log/slog"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -14,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/placement/etcdtest"
 	"rowlock/internal/placement/record"
 	"rowlock/internal/placement/store"
@@ -22,9 +19,9 @@ import (
 
 type member struct {
 	*Incarnation
-	t     *testing.T
-	store *store.Store
-	until atomic.Int64
+	t        *testing.T
+	store    *store.Store
+	draining atomic.Bool
 }
 
 var testCluster = record.Cluster{ID: "c", Group: "g", Shards: 2}
@@ -40,9 +37,7 @@ func join(t *testing.T, etcd ...string) *member {
 	m := &member{t: t, store: etcdtest.Store(t, etcd...)}
 	var err error
 	m.Incarnation, err = Join(t.Context(), Config{
-		Store: m.store, Cluster: testCluster, Log: slog.New(slog.DiscardHandler),
-		Self:    func() record.Member { return record.Member{} },
-		Renewed: func(until clock.Time) { m.until.Store(int64(until)) },
+		Store: m.store, Cluster: testCluster, Self: func() record.Member { return record.Member{Draining: m.draining.Load()} },
 	})
 	must(t, err)
 	return m
@@ -65,106 +60,57 @@ func (m *member) shard(changes ...Change) record.Shard {
 	return current.Shards[0]
 }
 
-// expire does the controller's part until it has tried to end some incarnation.
-func (m *member) expire(census func() Census) {
-	for {
-		_, err := m.Census(m.t.Context())
-		must(m.t, err)
-		ended, err := m.Expire(m.t.Context(), census().Members)
-		if must(m.t, err); len(ended) > 0 {
-			return
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
 func (m *member) census() Census {
-	c, err := m.Census(m.t.Context())
+	c, err := ReadCensus(m.t.Context(), m.Store())
 	must(m.t, err)
 	return c
 }
 
-func TestAShardIsNotReassignedWhileItsOwnerTrustsItsLease(t *testing.T) {
+func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 	etcd := newCluster(t)
 	a, b := join(t, etcd), join(t, etcd)
 	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
-	a.store.SetMembers(nil) // cut off
-
 	if got := b.shard(Assign(0, s, b.owner(), 0)); got != s {
 		t.Fatalf("a live owner's shard became %+v", got)
 	}
-	b.expire(b.census)
-	if left := clock.Time(a.until.Load()).Sub(clock.Now()); left > 0 {
-		t.Fatalf("ended with %v of its lease left", left)
-	}
-	if got := b.shard(Assign(0, s, b.owner(), 0)); got.Owner != b.owner() || got.Epoch != 2 || got.Inherit {
-		t.Fatalf("after the lease, the shard is %+v", got)
-	}
 
-	a.store.SetMembers([]string{etcd})
-	if err := a.Wait(); !errors.Is(err, ErrExpired) {
-		t.Fatalf("back in touch, the old owner ended with %v", err)
+	before := b.census()
+	next := b.shard(append(End([]string{a.ID}), FailOver(0, s, b.owner(), 0))...)
+	if next.Owner != b.owner() || next.Epoch != 2 || next.Inherit {
+		t.Fatalf("after a failover, the shard is %+v", next)
 	}
-	if clock.Time(a.until.Load()) > clock.Now() {
-		t.Fatal("an ended lease was renewed")
+	after, err := before.Refresh(t.Context(), b.Store())
+	if must(t, err); len(after.Members) != 1 || after.Changed != next.Revision {
+		t.Fatalf("the failover was at revision %d, and the census is %+v", next.Revision, after)
+	}
+	if err := a.Wait(); !errors.Is(err, ErrEnded) {
+		t.Fatalf("the old owner ended with %v", err)
 	}
 }
 
-// This is the case that etcd's own leases get wrong: whoever judges them acts on what it knew before a pause.
-func TestAControllerWithOldNewsEndsNobody(t *testing.T) {
+// Every coordinator makes the same failover, and the slowest acts on what it knew before the others did.
+func TestAControllerWithOldNewsIssuesNoEpoch(t *testing.T) {
 	etcd := newCluster(t)
-	a, b := join(t, etcd), join(t, etcd)
-	old := b.census()
-	b.expire(func() Census { return old })
-	must(t, a.Renew(t.Context()))
-	if n := len(b.census().Members); n != 2 {
-		t.Fatalf("%d members are left", n)
+	a, b, c := join(t, etcd), join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	first := b.shard(append(End([]string{a.ID}), FailOver(0, s, b.owner(), 0))...)
+	if late := c.shard(append(End([]string{a.ID}), FailOver(0, s, c.owner(), 0))...); late != first {
+		t.Fatalf("%+v became %+v", first, late)
 	}
 }
 
-// deafRelay passes on what is sent to etcd, and no answer once deaf is set.
-func deafRelay(t *testing.T, etcd string, deaf *atomic.Bool) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	t.Cleanup(func() { l.Close() })
-	go func() {
-		for node, err := l.Accept(); err == nil; node, err = l.Accept() {
-			member, err := net.Dial("tcp", etcd)
-			if err != nil {
-				return
-			}
-			go func() {
-				io.Copy(member, node)
-				member.Close()
-			}()
-			go func() {
-				buf := make([]byte, 4096)
-				for n, err := member.Read(buf); err == nil; n, err = member.Read(buf) {
-					if !deaf.Load() {
-						node.Write(buf[:n])
-					}
-				}
-			}()
-		}
-	}()
-	return l.Addr().String()
-}
-
-func TestANodeThatHearsNoAnswersStopsRenewing(t *testing.T) {
-	etcd := newCluster(t)
-	var deaf atomic.Bool
-	a, b := join(t, deafRelay(t, etcd, &deaf)), join(t, etcd)
-	written := func() int64 {
-		resp, err := b.store.Do(t.Context(), clientv3.OpGet(a.key()))
-		must(t, err)
-		return found(resp, 0)[0].Version
+func TestAMemberWritesOnlyWhenItsRecordChanges(t *testing.T) {
+	a := join(t, newCluster(t))
+	before := a.census()
+	must(t, a.Check(t.Context()))
+	if after := a.census(); after.Revision != before.Revision {
+		t.Fatal("a check wrote to etcd")
 	}
-	deaf.Store(true)
-	before := written()
-	time.Sleep(Lease)
-	// It grants nothing by now, so these writes would only keep its shards from everyone else.
-	if n := written() - before; n > 2 {
-		t.Fatalf("it wrote %d renewals into the void", n)
+	a.draining.Store(true)
+	must(t, a.Check(t.Context()))
+	after, err := before.Refresh(t.Context(), a.Store())
+	if must(t, err); !after.Members[0].Draining {
+		t.Fatalf("the census is %+v", after)
 	}
 }
 
@@ -190,15 +136,16 @@ func TestAnOwnerCannotResignAndTheResignedOwnNothing(t *testing.T) {
 	if got := a.shard(HandOver(0, s, b.owner())); got != s {
 		t.Fatalf("a shard went to an ended incarnation: %+v", got)
 	}
-	if err := b.Apply(t.Context(), Propose(0, s, a.owner())); !errors.Is(err, ErrExpired) {
+	if err := b.Apply(t.Context(), Propose(0, s, a.owner())); !errors.Is(err, ErrEnded) {
 		t.Fatalf("an ended incarnation's write returned %v", err)
 	}
 }
 
-func TestAnIncarnationEndsIfEtcdForgetsItsRenewal(t *testing.T) {
+func TestAnIncarnationEndsIfEtcdForgetsWhatItHasSeen(t *testing.T) {
 	a := join(t, newCluster(t))
 	for range 5 {
-		must(t, a.Renew(t.Context()))
+		a.draining.Store(!a.draining.Load())
+		must(t, a.Check(t.Context()))
 	}
 	// An etcd that knows the incarnation, but is at an earlier revision.
 	past := etcdtest.Start(t)
@@ -210,7 +157,7 @@ func TestAnIncarnationEndsIfEtcdForgetsItsRenewal(t *testing.T) {
 	}
 }
 
-func TestASilentMemberStopsNeitherRenewalsNorTheView(t *testing.T) {
+func TestASilentMemberStopsNeitherChecksNorTheView(t *testing.T) {
 	etcd := newCluster(t)
 	silent, err := net.Listen("tcp", "127.0.0.1:0") // connects, and never answers
 	must(t, err)
@@ -222,7 +169,7 @@ func TestASilentMemberStopsNeitherRenewalsNorTheView(t *testing.T) {
 	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	must(t, a.Renew(ctx))
+	must(t, a.Check(ctx))
 	for m, changed := a.View.Map(); m.Shards[0] != s; m, changed = a.View.Map() {
 		select {
 		case <-changed:
@@ -239,7 +186,7 @@ func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
 	_, err := view.Refresh(t.Context())
 	must(t, err)
 	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
-	must(t, b.Renew(t.Context()))
+	must(t, b.Check(t.Context()))
 	now := b.census().Revision
 	_, err = store.Race(t.Context(), b.store, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.CompactResponse, error) {
 		resp, err := store.KV(conn).Compact(ctx, now)
@@ -275,7 +222,7 @@ func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 		must(t, err)
 		a.store.SetMembers([]string{stranger})
 		for what, call := range map[string]func(context.Context) error{
-			"a renewal": a.Renew,
+			"a check":   a.Check,
 			"a refresh": func(ctx context.Context) error { _, err := a.View.Refresh(ctx); return err },
 			"a listing": func(ctx context.Context) error { _, err := a.Store().Members(ctx); return err },
 			"a search":  func(ctx context.Context) error { _, err := ReadCluster(ctx, a.store, testCluster.ID); return err },
@@ -296,7 +243,7 @@ func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 		}
 	}
 	a.store.SetMembers([]string{own})
-	must(t, a.Renew(t.Context()))
+	must(t, a.Check(t.Context()))
 	if m, _ := a.View.Map(); m.HighestEpoch() != 0 {
 		t.Errorf("the view has the stranger's shards: %+v", m.Shards)
 	}

@@ -25,6 +25,7 @@ type Map struct {
 	Shards       []record.Shard
 	Tables       record.Tables
 	Coordinators record.Coordinators
+	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
 }
 
 // HighestEpoch returns the highest epoch of any shard.
@@ -110,7 +111,7 @@ func (v *View) follow(ctx context.Context) {
 			v.apply(kvs)
 		})
 		cancel()
-		try, done := context.WithTimeout(ctx, Lease)
+		try, done := context.WithTimeout(ctx, CallLimit)
 		if errors.Is(err, store.ErrForgotten) {
 			v.Refresh(try)
 		} else {
@@ -160,6 +161,8 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 			tables[table] = decode(kv, record.Settings{})
 		} else if key == coordinatorsKey {
 			m.Coordinators = decode(kv, record.Coordinators{})
+		} else if key == chosenKey {
+			m.Chosen = decode(kv, record.Coordinators{})
 		}
 		m.Version = max(m.Version, kv.ModRevision)
 	}

@@ -163,6 +163,10 @@ func (l *link) giveWayAndHandle(message []byte) error {
 func (l *link) handle(message []byte) error {
 	s, request := l.server, &l.request
 	now := s.lockSoon()
+	for ; s.owner.Stalled(now); now = s.lock() {
+		s.unlock()
+		time.Sleep(time.Millisecond)
+	}
 	defer s.unlock()
 	l.heard.Store(int64(now))
 	for n, more := 1, true; more; n++ {

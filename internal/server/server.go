@@ -203,8 +203,13 @@ func (s *Server) With(f func(*owner.Owner, clock.Time)) {
 }
 
 // SetLease says until when no other node can be given this one's shards. Past that, nothing is granted.
-func (s *Server) SetLease(until clock.Time) {
-	s.With(func(o *owner.Owner, now clock.Time) { o.SetLease(until, now) })
+// It returns owner.Owner.WantsLongLease.
+func (s *Server) SetLease(until clock.Time) (wantsLong bool) {
+	s.With(func(o *owner.Owner, now clock.Time) {
+		o.SetLease(until, now)
+		wantsLong = o.WantsLongLease(now)
+	})
+	return wantsLong
 }
 
 // SetLimits changes the budgets and exact limits of tables. limits is called for every request.
@@ -238,13 +243,13 @@ func (s *Server) Freeze(shard int) (_ []byte, err error) {
 }
 
 // Stage is owner.Owner.Stage, with the snapshot encoded.
-func (s *Server) Stage(encoded []byte) (trusted clock.Time, err error) {
+func (s *Server) Stage(encoded []byte) (err error) {
 	var snapshot wire.Snapshot
 	if err := snapshot.UnmarshalVT(encoded); err != nil {
-		return 0, err
+		return err
 	}
-	s.With(func(o *owner.Owner, now clock.Time) { trusted, err = o.Stage(&snapshot, now) })
-	return trusted, err
+	s.With(func(o *owner.Owner, now clock.Time) { err = o.Stage(&snapshot, now) })
+	return err
 }
 
 // Drop forgets a shard, whatever state it is in.

@@ -457,7 +457,9 @@ type Request struct {
 	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How long the client has been waiting to hear anything. The lease is renewed for that much less.
-	UnheardNs     int64 `protobuf:"varint,23,opt,name=unheard_ns,json=unheardNs,proto3" json:"unheard_ns,omitempty"`
+	UnheardNs int64 `protobuf:"varint,23,opt,name=unheard_ns,json=unheardNs,proto3" json:"unheard_ns,omitempty"`
+	// A reply has come with less than half of the owner's promise left, so the client could do with a longer one.
+	ShortLease    bool `protobuf:"varint,50,opt,name=short_lease,json=shortLease,proto3" json:"short_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *Request) GetUnheardNs() int64 {
 	return 0
 }
 
+func (x *Request) GetShortLease() bool {
+	if x != nil {
+		return x.ShortLease
+	}
+	return false
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client's id is a hash of this secret, so knowing an id is not enough to speak for it.
@@ -783,12 +792,14 @@ type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=rowlock.wire.Kind" json:"kind,omitempty"`
 	// The client may trust its locks in the shards last announced until echo + queued_ns + lease_ns on its own clock.
-	Echo    int64  `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
-	LeaseNs int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
-	Id      uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
-	Txn     uint64 `protobuf:"varint,5,opt,name=txn,proto3" json:"txn,omitempty"`
-	Status  Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
-	Fence   int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	Echo    int64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	LeaseNs int64 `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	// Counted likewise, and no shorter: for this long no lock table takes them back. Past lease_ns the table itself may be replaced.
+	KeptMs int64  `protobuf:"varint,50,opt,name=kept_ms,json=keptMs,proto3" json:"kept_ms,omitempty"`
+	Id     uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Txn    uint64 `protobuf:"varint,5,opt,name=txn,proto3" json:"txn,omitempty"`
+	Status Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
+	Fence  int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Names the owner's record of the transaction. A different one means that its locks were lost in between.
 	// With OVER_MEMORY or TURNED_AWAY, none means that there is no record.
 	Tenure int64 `protobuf:"fixed64,8,opt,name=tenure,proto3" json:"tenure,omitempty"`
@@ -879,6 +890,13 @@ func (x *Reply) GetEcho() int64 {
 func (x *Reply) GetLeaseNs() int64 {
 	if x != nil {
 		return x.LeaseNs
+	}
+	return 0
+}
+
+func (x *Reply) GetKeptMs() int64 {
+	if x != nil {
+		return x.KeptMs
 	}
 	return 0
 }
@@ -1306,7 +1324,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"H\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\xc0\x06\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\xe1\x06\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1340,7 +1358,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +
 	"\n" +
-	"unheard_ns\x18\x17 \x01(\x03R\tunheardNsJ\x04\b\x16\x10\x17\"y\n" +
+	"unheard_ns\x18\x17 \x01(\x03R\tunheardNs\x12\x1f\n" +
+	"\vshort_lease\x182 \x01(\bR\n" +
+	"shortLeaseJ\x04\b\x16\x10\x17\"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1348,11 +1368,12 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x8e\a\n" +
+	"wantRoutes\"\xa7\a\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
-	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x0e\n" +
+	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x17\n" +
+	"\akept_ms\x182 \x01(\x03R\x06keptMs\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03txn\x18\x05 \x01(\x04R\x03txn\x12,\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x14.rowlock.wire.StatusR\x06status\x12\x14\n" +

@@ -29,8 +29,6 @@ type Snapshot struct {
 	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Origin  uint64                 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
-	// How much longer a client may trust the old owner's word.
-	TrustedNs int64 `protobuf:"varint,5,opt,name=trusted_ns,json=trustedNs,proto3" json:"trusted_ns,omitempty"`
 	// In the order of the lock table's own list.
 	Records       []*Record `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
 	LockTable     []byte    `protobuf:"bytes,7,opt,name=lock_table,json=lockTable,proto3" json:"lock_table,omitempty"`
@@ -96,13 +94,6 @@ func (x *Snapshot) GetOrigin() uint64 {
 	return 0
 }
 
-func (x *Snapshot) GetTrustedNs() int64 {
-	if x != nil {
-		return x.TrustedNs
-	}
-	return 0
-}
-
 func (x *Snapshot) GetRecords() []*Record {
 	if x != nil {
 		return x.Records
@@ -128,6 +119,7 @@ type Record struct {
 	Waiting       []*WaitingCall `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	Picks         []*Picks       `protobuf:"bytes,7,rep,name=picks,proto3" json:"picks,omitempty"`
 	LastId        uint64         `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Settlement    bool           `protobuf:"varint,20,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +208,13 @@ func (x *Record) GetLastId() uint64 {
 		return x.LastId
 	}
 	return 0
+}
+
+func (x *Record) GetSettlement() bool {
+	if x != nil {
+		return x.Settlement
+	}
+	return false
 }
 
 type WaitingCall struct {
@@ -335,17 +334,15 @@ var File_rowlock_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1browlock/wire/snapshot.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xd6\x01\n" +
+	"\x1browlock/wire/snapshot.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xbd\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12\x1d\n" +
-	"\n" +
-	"trusted_ns\x18\x05 \x01(\x03R\ttrustedNs\x12.\n" +
+	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTable\"\x8f\x02\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xaf\x02\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x16\n" +
@@ -354,7 +351,10 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\rlease_left_ns\x18\x05 \x01(\x03R\vleaseLeftNs\x123\n" +
 	"\awaiting\x18\x06 \x03(\v2\x19.rowlock.wire.WaitingCallR\awaiting\x12)\n" +
 	"\x05picks\x18\a \x03(\v2\x13.rowlock.wire.PicksR\x05picks\x12\x17\n" +
-	"\alast_id\x18\b \x01(\x04R\x06lastId\"J\n" +
+	"\alast_id\x18\b \x01(\x04R\x06lastId\x12\x1e\n" +
+	"\n" +
+	"settlement\x18\x14 \x01(\bR\n" +
+	"settlement\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +

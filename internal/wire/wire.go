@@ -39,7 +39,7 @@ const LongAfter = 100 * time.Millisecond
 // MaxReturning is how many transactions that have yielded come back for one GONE.
 const MaxReturning = 16
 
-// RenewEvery is how often an idle lease is renewed, so that one second without a connection always fits in what is left.
+// RenewEvery is how often an idle lease is renewed at the least, so that one second without a connection always fits in what is left.
 const RenewEvery = 200 * time.Millisecond
 
 // A fence is the shard's epoch above a count of its grants, so it rises across owners with no disk or clock.

@@ -6,6 +6,7 @@
 package proxy
 
 import (
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -16,12 +17,25 @@ import (
 // A Fault acts on what any of From sends to any of To. What a host sends itself is never touched.
 type Fault struct {
 	From, To []string
+	Port     string // instead of those: all that passes either way on connections to this address of a host's own
 	Block    bool
 	Delay    time.Duration // at least this, and at most twice this
+	Loss     float64       // the share of packets lost. As in TCP, each loss holds up the stream, twice as long as the one before
 }
 
 func (f *Fault) covers(from, to string) bool {
 	return from != to && slices.Contains(f.From, from) && slices.Contains(f.To, to)
+}
+
+// firstTimeout is the least that Linux waits before it sends a packet again.
+const firstTimeout = 200 * time.Millisecond
+
+// retransmissions draws how long one write is held up by losses. It assumes the worst, that no later packet gives the loss away.
+func (f *Fault) retransmissions() (delay time.Duration) {
+	for timeout := firstTimeout; timeout < time.Minute && rand.Float64() < f.Loss; timeout *= 2 {
+		delay += timeout
+	}
+	return delay
 }
 
 // weather is the faults in force. It is replaced whole, so the data path takes no lock.
@@ -113,13 +127,14 @@ func (n *Network) Close() {
 
 type conn struct {
 	from, to string
+	target   string
 	ended    chan struct{}
 	reset    func()
 }
 
 func (n *Network) carry(dialled *net.TCPConn, host, target string) {
 	defer dialled.Close()
-	c := &conn{from: n.diallers.of(dialled, n.hosts()), to: host, ended: make(chan struct{})}
+	c := &conn{from: n.diallers.of(dialled, n.hosts()), to: host, target: target, ended: make(chan struct{})}
 	c.reset = sync.OnceFunc(func() {
 		close(c.ended)
 		abort(dialled)
@@ -196,8 +211,8 @@ func (n *Network) pass(c *conn, from, to string) bool {
 	for {
 		w, blocked, delay := n.weather.Load(), false, time.Duration(0)
 		for _, f := range w.faults {
-			if f.covers(from, to) {
-				blocked, delay = blocked || f.Block, delay+f.Delay
+			if f.covers(from, to) || f.Port == c.target {
+				blocked, delay = blocked || f.Block, delay+f.Delay+f.retransmissions()
 			}
 		}
 		if !blocked {

@@ -19,6 +19,9 @@ func (r *run) planFaults() {
 	if r.moves {
 		sometime(1+r.Rand.IntN(4), r.move)
 	}
+	if r.faults > 0 && r.OneIn(4) {
+		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
+	}
 	if r.kills {
 		sometime(3, r.kill)
 	}
@@ -147,7 +150,7 @@ func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, t
 		}
 		faults++
 		total += min(f.To, r.Now) - f.From + 4*f.Extra
-		if f.Kind == world.Crash {
+		if f.Kind == world.Crash || f.Kind == world.Failover {
 			total += world.Forever // a crash loses state however short it is
 		}
 	}

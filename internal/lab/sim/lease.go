@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/holder"
 	"rowlock/internal/lab/sim/world"
+	"rowlock/internal/lease"
 	"rowlock/internal/wire"
 )
 
@@ -91,4 +92,42 @@ func (r *run) believesIn(t *txn, shard int) bool {
 		}
 	}
 	return false
+}
+
+// harmCoordinators does one of the things under which an earlier design of the leases failed.
+func (r *run) harmCoordinators() {
+	switch r.Rand.IntN(7) {
+	case 0:
+		r.RestartCoordinators(1, r.faultLength())
+	case 1:
+		r.RestartCoordinators(3, r.faultLength()/4)
+	case 2:
+		r.MoveCoordinator(r.faultLength())
+	case 3:
+		r.Recover(r.OneIn(2))
+	default:
+		r.SetLease(oneOf(r.Rand, lease.Default, time.Second, lease.Max))
+	}
+}
+
+// auditFailovers requires a reason for each: the node had crashed, or faults had kept it from the coordinators for longer than its lease.
+func (r *run) auditFailovers() {
+	for _, failover := range r.Faults {
+		if failover.Kind != world.Failover {
+			continue
+		}
+		var apart time.Duration
+		for _, f := range r.Faults {
+			// It may have waited for etcd, and the coordinators for as long as any lease.
+			if f == failover || !f.Among(failover.A|world.Etcd) || f.From > failover.From || f.To+4*f.Extra+lease.Max+aftermath < failover.From {
+				continue
+			}
+			if apart += min(f.To, failover.From) - f.From + 4*f.Extra; f.Kind == world.Crash {
+				apart = world.Forever
+			}
+		}
+		if apart < lease.Default+100*time.Millisecond {
+			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)
+		}
+	}
 }

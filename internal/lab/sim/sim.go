@@ -158,6 +158,7 @@ func (r *run) play() {
 		}
 		promise, what := r.leftOver()
 		if what == "" {
+			r.auditFailovers()
 			return
 		}
 		if r.Now > r.length+patience && !r.disturbed(r.Now-patience, world.Everyone) {

@@ -51,17 +51,21 @@ func (c *controller) place(r round) []placement.Change {
 	orphans := 0
 	for _, move := range moves {
 		old, to := r.Shards[move.Shard], r.members[move.To].Owner()
-		if orphan(shards[move.Shard]) {
+		switch {
+		case r.overdue[old.Owner.ID]:
+			orphans++
+			changes = append(changes, placement.FailOver(move.Shard, old, to, r.floor))
+		case orphan(shards[move.Shard]):
 			orphans++
 			changes = append(changes, placement.Assign(move.Shard, old, to, r.floor))
-		} else {
+		default:
 			c.shards[move.Shard].target = to.ID
 			changes = append(changes, placement.Propose(move.Shard, old, to))
 		}
 	}
 	if len(moves) > 0 {
 		c.moved = r.now
-		c.log.Info("placing shards", "empty", orphans, "planned_moves", len(moves)-orphans)
+		go c.log.Info("placing shards", "empty", orphans, "planned_moves", len(moves)-orphans) // a failover waits for no disk
 	}
 	return changes
 }

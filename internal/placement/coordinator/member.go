@@ -77,10 +77,10 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 		cfg.ClusterState = embed.ClusterStateFlagExisting
 	}
 
-	// No later process reads what this member writes, so a lease need not wait for a disk.
+	// No later process reads what this member writes, so a failover need not wait for a disk.
 	cfg.UnsafeNoFsync = true
-	// An election takes 0.5 to 1 s, which a lease rides out twice over.
-	cfg.TickMs, cfg.ElectionMs = 50, 500
+	// An election takes 0.2 to 0.4 s, and so is over before a leader's shards can be given to others. A needless one costs no lease.
+	cfg.TickMs, cfg.ElectionMs = 20, 200
 	// The check wants every link five seconds old. Learners, and the rules for removal, do its job.
 	cfg.StrictReconfigCheck = false
 	cfg.MaxLearners = 16 // one that died must not keep out the others
@@ -89,7 +89,7 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 	cfg.EnableGRPCGateway = false
 	guard := new(stopGuard)
 	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(guard.intercept, new(merger).intercept),
+		grpc.ChainUnaryInterceptor(guard.intercept),
 		grpc.StaticStreamWindowSize(1 << 20), grpc.StaticConnWindowSize(1 << 20), // or every request costs a ping
 	}
 	// etcd would describe each slow request, for a log that nobody keeps, just when it is short of CPU.

@@ -8,13 +8,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"rowlock/internal/wire"
 )
-
-// Lease is how long an incarnation outlives its last renewal.
-const Lease = 3 * time.Second
 
 // A Cluster is what never changes while one raft group of etcd lasts.
 type Cluster struct {
@@ -51,17 +47,16 @@ type Node struct {
 // CompareNames puts n2 before n10.
 func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
 
-// A Member is one incarnation of a node. Writing it again renews its lease.
+// A Member is one incarnation of a node.
 type Member struct {
 	Node
-	ID       string          `json:"id"`
-	Capacity float64         `json:"capacity"`
-	Draining bool            `json:"draining,omitempty"`
-	Floor    uint64          `json:"floor,omitempty"` // it has reason to think that epochs up to this were used and forgotten
-	Loads    map[int]float64 `json:"loads,omitempty"` // calls a second, by shard
+	ID       string  `json:"id"`
+	Capacity float64 `json:"capacity"`
+	Draining bool    `json:"draining,omitempty"`
+	Leaving  bool    `json:"leaving,omitempty"` // it is draining because it is about to stop
+	Floor    uint64  `json:"floor,omitempty"`   // it has reason to think that epochs up to this were used and forgotten
 
-	Revision int64 `json:"-"` // of its last renewal
-	Joined   int64 `json:"-"` // the revision of its first
+	Joined int64 `json:"-"` // the revision at which it was first written
 }
 
 // An Owner names an incarnation in a shard's record, with enough to reach it.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"rowlock/internal/keyspace"
+	"rowlock/internal/lease"
 )
 
 // The coarsening policies.
@@ -23,6 +25,7 @@ type Settings struct {
 	Budget     int    `json:"budget,omitempty"`
 	ExactLimit int    `json:"exact_limit,omitempty"`
 	Policy     string `json:"policy,omitempty"`
+	LeaseMs    int64  `json:"lease_ms,omitempty"` // the cluster's, so only under Default
 }
 
 // Check says what is wrong with s, if anything.
@@ -34,6 +37,8 @@ func (s Settings) Check() error {
 		return fmt.Errorf("the exact limit (%d) cannot be below the budget (%d)", s.ExactLimit, s.Budget)
 	case s.Policy != "" && s.Policy != SingleRange && s.Policy != KeepGaps:
 		return fmt.Errorf("the policy is %s or %s, not %q", SingleRange, KeepGaps, s.Policy)
+	case s.LeaseMs != 0 && (s.LeaseMs < lease.Min.Milliseconds() || s.LeaseMs > lease.Max.Milliseconds()):
+		return fmt.Errorf("the lease is from %v to %v, not %d ms", lease.Min, lease.Max, s.LeaseMs)
 	case len(s.Name) > 128:
 		return errors.New("a table's name has at most 128 bytes")
 	}
@@ -50,4 +55,9 @@ func (ts Tables) Of(table string) Settings {
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
 	return s
+}
+
+// Lease returns how long an owner is trusted.
+func (ts Tables) Lease() time.Duration {
+	return cmp.Or(time.Duration(ts[Default].LeaseMs)*time.Millisecond, lease.Default)
 }

@@ -19,6 +19,7 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const count = 6000
 			d := newBed(1, time.Millisecond)
+			d.slowFailovers()
 			node := d.Nodes[0]
 			table, lost := node.Owner.Stats(node.Clock()).Shards[0].Shard, d.Now
 			lose(d, node)

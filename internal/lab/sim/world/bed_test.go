@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
+	"rowlock/internal/lease"
 	"rowlock/internal/locktable"
 	"rowlock/internal/wire"
 )
@@ -49,6 +50,12 @@ func (d *bed) run(length time.Duration) {
 	for end := d.Now + length; d.Now < end; {
 		d.Step()
 	}
+}
+
+// slowFailovers sets the longest lease, so that a lost owner's shards are away for seconds.
+func (d *bed) slowFailovers() {
+	d.SetLease(lease.Max)
+	d.run(time.Second)
 }
 
 func (d *bed) Requested(_ *Client, r *wire.Request) {

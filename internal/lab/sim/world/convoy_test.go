@@ -115,6 +115,7 @@ func TestBystandersDoNotFeelALongWait(t *testing.T) {
 			return c.journal, func() {}
 		},
 		"a shard that is away": func(c *convoy) (int, func()) {
+			c.slowFailovers()
 			c.Crash(&c.Nodes[7].Process, false)
 			return 7, func() {}
 		},
@@ -144,6 +145,9 @@ func TestBystandersDoNotFeelALongWait(t *testing.T) {
 func TestThoseThatHaveYieldedCostNothingAndComeBackAtAPace(t *testing.T) {
 	t.Parallel()
 	c := newConvoy()
+	idle := -c.Steps
+	c.run(time.Second)
+	idle += c.Steps // mostly the nodes' leases
 	settlement := c.holdRows(c.journal, 20_000)
 	c.run(100 * time.Millisecond)
 	for row := range 8000 {
@@ -156,7 +160,7 @@ func TestThoseThatHaveYieldedCostNothingAndComeBackAtAPace(t *testing.T) {
 	steps := c.Steps
 	c.run(time.Second)
 	// Clocks tick and leases are renewed, whatever the number.
-	if stats := node.Owner.Stats(node.Clock()); c.yields < 7990 || c.Steps-steps > 2000 || stats.Memory > 100<<10 {
+	if stats := node.Owner.Stats(node.Clock()); c.yields < 7990 || c.Steps-steps-idle > 1750 || stats.Memory > 100<<10 {
 		t.Errorf("%d have yielded; a second takes %d steps, and the owner has %d bytes", c.yields, c.Steps-steps, stats.Memory)
 	}
 	released := c.Now

@@ -1,38 +1,40 @@
 package world
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
-	"rowlock/internal/clock"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/lease"
 )
 
-const (
-	nodeLease  = record.Lease
-	renewEvery = 400 * time.Millisecond // as in package placement, which needs etcd
-)
-
-// etcd stands for the coordinators and their controller: a store that is always right, and not always there.
-// It hands a shard on at the very instant that a lease ends, which is the worst that the real one may do.
+// etcd stands for the store and the controller: always right, and not always there.
 type etcd struct {
 	Process
 	placement
-	members []*incarnation
-	latest  []uint64 // by shard: the highest epoch that has been opened
-	moves   []*Fault // by shard: the move under way
+	running      []*coordinator
+	addresses    int // that coordinators have had
+	incarnations int
+	latest       []uint64 // by shard: the highest epoch that has been opened
+	openers      []Hosts  // and where
+	moves        []*Fault // by shard: the move under way
 }
 
-// An incarnation is a node from when it joins until its lease is ended.
+// An incarnation is a node from when it joins until the coordinators end it.
 type incarnation struct {
-	node    *Node
-	expires clock.Time
-	ended   bool
+	id    string
+	node  *Node
+	ended bool
 }
 
 type placement struct {
-	revision int
-	shards   []assignment
+	revision     int
+	shards       []assignment
+	members      []*incarnation
+	list         lease.List
+	coordinators []string
+	joining      string // the newcomer of a move
+	setting      time.Duration
 }
 
 type assignment struct {
@@ -44,6 +46,14 @@ type assignment struct {
 func (e *etcd) start(w *World) {
 	e.Process = w.newProcess("etcd", Etcd, func() {})
 	e.shards, e.latest, e.moves = make([]assignment, w.Shards), make([]uint64, w.Shards), make([]*Fault, w.Shards)
+	e.openers = make([]Hosts, w.Shards)
+	e.revision, e.list, e.setting = 1, lease.List{Group: "g", Version: 1}, lease.Default
+	for range 3 {
+		e.coordinators = append(e.coordinators, e.newAddress())
+	}
+	for _, name := range e.coordinators {
+		e.startCoordinator(name).follow(e.snapshot())
+	}
 }
 
 // request runs f in etcd, and what that returns in n. Either can be lost.
@@ -55,33 +65,45 @@ func (e *etcd) request(n *Node, f func() (answer func())) {
 }
 
 func (e *etcd) join(n *Node) *incarnation {
-	in := &incarnation{node: n}
+	e.incarnations++
+	in := &incarnation{id: fmt.Sprint(e.incarnations), node: n}
 	e.members = append(e.members, in)
-	e.After(10*time.Millisecond, e.assign)
+	e.publish()
+	e.After(10*time.Millisecond, func() { e.assign(e.members) })
 	return in
 }
 
-func (e *etcd) renew(in *incarnation) (alive bool) {
-	if in.ended {
-		return false
+// end is a failover. It does not wait for the lease of the incarnation that it ends.
+func (e *etcd) end(id string, by *coordinator) {
+	i := slices.IndexFunc(e.members, func(in *incarnation) bool { return in.id == id })
+	if i < 0 {
+		return
 	}
-	in.expires = e.Clock().Add(nodeLease)
-	e.After(e.until(in.expires), func() {
-		if !in.ended && e.Clock() >= in.expires {
-			e.world.Logf("etcd ends the lease of %s", in.node.Name)
-			in.ended, e.members = true, slices.DeleteFunc(e.members, func(o *incarnation) bool { return o == in })
-			e.assign()
+	hosts := e.members[i].node.Host
+	for shard, s := range e.shards {
+		if s.owner == e.members[i] && s.inherit && e.latest[shard] < s.epoch {
+			hosts |= e.openers[shard] // the locks that were on their way from there are lost too
 		}
-	})
-	return true
+	}
+	e.world.note(Failover, hosts, Everyone, slowFailover)
+	e.members[i].ended = true
+	e.members = slices.Delete(e.members, i, i+1)
+	fit := slices.DeleteFunc(slices.Clone(e.members), func(in *incarnation) bool { return !by.watch.Punctual(in.id, by.Clock()) })
+	if len(fit) == 0 {
+		fit = e.members
+	}
+	e.assign(fit)
 }
 
-// assign finds owners for the shards that have none.
-func (e *etcd) assign() {
-	first := e.world.Rand.IntN(max(1, len(e.members)))
+// assign finds owners among the given members for the shards that have none.
+func (e *etcd) assign(members []*incarnation) {
+	first := e.world.Rand.IntN(max(1, len(members)))
 	for shard, s := range e.shards {
-		if len(e.members) > 0 && (s.owner == nil || s.owner.ended) {
-			e.shards[shard] = assignment{owner: e.members[(first+shard)%len(e.members)], epoch: s.epoch + 1}
+		if s.epoch == 0 {
+			first = 0 // so that a test knows where its tables are
+		}
+		if len(members) > 0 && (s.owner == nil || s.owner.ended) {
+			e.shards[shard] = assignment{owner: members[(first+shard)%len(members)], epoch: s.epoch + 1}
 		}
 	}
 	e.publish()
@@ -98,18 +120,29 @@ func (e *etcd) swap(shard int, was assignment, to *incarnation) {
 	}
 }
 
+func (e *etcd) snapshot() placement {
+	p := e.placement
+	p.shards, p.members = slices.Clone(p.shards), slices.Clone(p.members)
+	return p
+}
+
 func (e *etcd) publish() {
 	e.revision++
-	w, p := e.world, placement{e.revision, slices.Clone(e.shards)}
+	w, p := e.world, e.snapshot()
+	for _, c := range e.running {
+		if slices.Contains(e.coordinators, c.Name) { // one that has been replaced is the last to hear of it
+			w.Post(&e.Process, &c.Process, func() { c.follow(p) })
+		}
+	}
 	for _, n := range w.Nodes {
 		w.After(max(0, w.staleUntil(n.Host)-w.Now), func() { w.Post(&e.Process, &n.Process, func() { n.follow(p) }) })
 	}
 }
 
-// opened ignores a node that acts on old news. Its lease is over, so it cannot serve what it opened.
+// opened ignores an epoch that is opened after a later one. Its lease is over, so it is never served.
 func (e *etcd) opened(n *Node, shard int, epoch uint64) {
 	if epoch > e.latest[shard] {
-		e.latest[shard] = epoch
+		e.latest[shard], e.openers[shard] = epoch, n.Host
 		if f := e.moves[shard]; f != nil {
 			f.To, e.moves[shard] = e.world.Now, nil
 		}

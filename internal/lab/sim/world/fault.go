@@ -20,17 +20,19 @@ const Forever = 1000 * time.Hour
 // A Kind is a way for things to go wrong.
 type Kind string
 
-// The kinds of fault. A move is none, but like them it keeps clients from a shard for a while.
+// The kinds of fault. A move or a failover is none, but like them it keeps clients from a shard for a while.
 const (
-	Partition Kind = "partition"
-	OneWay    Kind = "one-way partition"
-	Delay     Kind = "delay"
-	Cut       Kind = "cut"
-	Stall     Kind = "stall"
-	Pause     Kind = "pause"
-	Crash     Kind = "crash"
-	Stale     Kind = "stale view"
-	Moving    Kind = "move"
+	Partition  Kind = "partition"
+	OneWay     Kind = "one-way partition"
+	Delay      Kind = "delay"
+	Cut        Kind = "cut"
+	Stall      Kind = "stall"
+	Pause      Kind = "pause"
+	Crash      Kind = "crash"
+	Stale      Kind = "stale view"
+	Failover   Kind = "failover"
+	Forgetting Kind = "change of coordinators"
+	Moving     Kind = "move"
 )
 
 // A Fault disturbs the dealings between the hosts in A and those in B.
@@ -71,7 +73,7 @@ func (w *World) Slow(a, b Hosts, extra, d time.Duration) {
 // Stale keeps news of the placement from n for d. It can still renew its lease.
 func (w *World) Stale(n *Node, d time.Duration) { w.note(Stale, n.Host, Everyone, d) }
 
-// LoseQuorum stops etcd for d. Leases that run out meanwhile end as soon as it is back.
+// LoseQuorum stops etcd for d. Leases go on, and failovers wait.
 func (w *World) LoseQuorum(d time.Duration) { w.Pause(&w.etcd.Process, d) }
 
 // Pause stops p for d, but not its clock.
@@ -83,6 +85,11 @@ func (w *World) Pause(p *Process, d time.Duration) {
 // Crash ends p for good. Its peers see their connections end, unless it was the power that failed.
 func (w *World) Crash(p *Process, power bool) *Fault {
 	p.Dead = true
+	for _, n := range w.Nodes {
+		if &n.Process == p && !power {
+			w.etcd.refuseConnections(n)
+		}
+	}
 	for _, k := range w.conns {
 		for _, pipe := range []*pipe{&k.up, &k.down} {
 			if pipe.from == p && !power {
@@ -99,7 +106,7 @@ func (w *World) Restart(n *Node, power bool, d time.Duration) {
 		return
 	}
 	// Its shards are away until its lease has ended, however soon it is back.
-	w.Crash(&n.Process, power).To = w.Now + max(d, nodeLease+nodeLease/50)
+	w.Crash(&n.Process, power).To = w.Now + max(d, slowFailover)
 	w.After(d, func() {
 		w.startNode(slices.Index(w.Nodes, n))
 		for _, k := range w.conns {

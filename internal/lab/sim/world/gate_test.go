@@ -124,6 +124,7 @@ func (o *overload) lockAtOnce(t *txn, tables ...int) {
 func TestAConnectionThatIsBackWithinASecondFailsNoCallAtTheGate(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond} {
 		o := &overload{bed: newBed(1, roundTrip)}
+		o.slowFailovers() // or the pause below would be one
 		o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
 		c := o.Clients[0]
 		o.begin(o.Clients[1]).lock(o.slow, keyspace.Exclusive, -1, func(error) {})

@@ -35,6 +35,7 @@ func (m *move) freeze() {
 	}
 	w.Logf("%s freezes shard %d for %s", n.Name, m.shard, m.to.Name)
 	snapshot := must(must(n.Owner.Freeze(m.shard, n.Clock())).MarshalVT())
+	n.grantee.Forget(m.shard)
 	w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
 	w.Post(&n.Process, &m.to.Process, func() { m.stage(snapshot) })
 	n.After(movePatience, func() { m.decide(m.was.owner) })
@@ -48,26 +49,15 @@ func (m *move) stage(encoded []byte) {
 	if n.incarnation == nil || n.epochs[m.shard] > snapshot.Epoch {
 		return
 	}
-	trusted, err := n.Owner.Stage(&snapshot, n.Clock())
+	err := n.Owner.Stage(&snapshot, n.Clock())
 	w.Logf("%s stages shard %d: %v", n.Name, m.shard, err)
 	if err != nil {
 		return
 	}
 	n.epochs[m.shard] = snapshot.Epoch
-	in, tries := n.incarnation, 0
-	var acknowledge func()
-	acknowledge = func() {
-		switch tries++; {
-		case n.incarnation != in || tries > 20:
-		case n.leaseEnd >= trusted:
-			w.Post(&n.Process, &m.from.Process, func() { m.decide(in) })
-			m.between(m.from, m.to)
-		default:
-			n.renewOnce()
-			n.After(25*time.Millisecond, acknowledge)
-		}
-	}
-	acknowledge()
+	in := n.incarnation
+	w.Post(&n.Process, &m.from.Process, func() { m.decide(in) })
+	m.between(m.from, m.to)
 	n.follow(n.placement) // the snapshot may have come after the shard went elsewhere
 }
 

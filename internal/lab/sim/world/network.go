@@ -22,6 +22,7 @@ type pipe struct {
 	held     time.Duration // nothing arrives before then
 	receive  func([]byte)
 	ended    func()
+	stalled  func() bool // its reader leaves it unread
 	closed   bool
 	inTurn   bool // its reader has set time aside for the first packet
 	pumpOnce func()
@@ -53,6 +54,10 @@ func (p *pipe) pump() {
 	}
 	if wait := max(p.held, p.packets[0].due) - w.Now; wait > 0 {
 		p.to.After(wait, p.pumpOnce)
+		return
+	}
+	if p.stalled != nil && p.stalled() {
+		p.to.After(time.Millisecond, p.pumpOnce)
 		return
 	}
 	if p.inTurn = !p.inTurn && p.to.Cost > 0; p.inTurn {
@@ -128,6 +133,7 @@ func (w *World) connect(c *Client, n *Node, took time.Duration) {
 	k.far = owner.NewLink((*nodeEnd)(k))
 	k.up = pipe{from: &c.Process, to: &n.Process, receive: k.request, pumpOnce: k.up.pump}
 	k.down = pipe{from: &n.Process, to: &c.Process, receive: k.reply, pumpOnce: k.down.pump}
+	k.up.stalled = func() bool { return n.Owner.Stalled(n.Clock()) }
 	k.up.ended = func() {
 		w.Logf("%s sees #%d end", n.Name, k.number)
 		n.Owner.Disconnect(k.far)

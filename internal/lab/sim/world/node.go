@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/lab/sim/meter"
+	"rowlock/internal/lease"
 	"rowlock/internal/locktable"
 	"rowlock/internal/owner"
 	"rowlock/internal/wire"
@@ -19,9 +20,12 @@ type Node struct {
 	Sweeping bool         // it is taking a step of a sweep
 
 	incarnation *incarnation // nil until it has joined
-	leaseEnd    clock.Time
-	placement   placement // as it last heard
-	epochs      []uint64  // by shard: of the state that it has, or 0
+	joining     bool
+	grantee     lease.Grantee
+	unanswered  map[*coordinator]int // requests for its lease
+	askAt       clock.Time           // when it next asks, or 0
+	placement   placement            // as it last heard
+	epochs      []uint64             // by shard: of the state that it has, or 0
 
 	alarm        clock.Time // when it next ticks, or 0
 	working      bool
@@ -30,7 +34,7 @@ type Node struct {
 }
 
 func (w *World) startNode(machine int) {
-	n := &Node{epochs: make([]uint64, w.Shards)}
+	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.Owner = owner.New(owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
@@ -38,7 +42,7 @@ func (w *World) startNode(machine int) {
 	})
 	n.Owner.SetLimits(w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
-	n.After(0, n.renew)
+	n.After(0, n.check)
 	if w.EagerSweeps {
 		n.sweepEagerly()
 	}
@@ -57,6 +61,15 @@ func (n *Node) step() {
 			n.Owner.Work(n.Clock())
 		})
 	}
+	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
+		n.askAt = due
+		n.After(n.until(due), func() {
+			if n.askAt == due {
+				n.askAt = 0
+				n.ask()
+			}
+		})
+	}
 	if due := max(n.Owner.Due(), 1); n.alarm == 0 || due < n.alarm {
 		n.alarm = due
 		n.After(n.until(due), func() {
@@ -69,38 +82,77 @@ func (n *Node) step() {
 }
 
 // Leased reports whether n runs, and may grant.
-func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.leaseEnd }
+func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.grantee.Until() }
 
-func (n *Node) renew() {
-	n.After(renewEvery, n.renew)
-	n.renewOnce()
+// As in packages placement and node.
+const (
+	checkEvery     = 500 * time.Millisecond
+	mostUnanswered = 4
+)
+
+// check joins the cluster if need be, and learns whether the coordinators have ended the incarnation.
+func (n *Node) check() {
+	n.After(checkEvery, n.check)
+	n.checkOnce()
 }
 
-// renewOnce joins the cluster if need be.
-func (n *Node) renewOnce() {
-	e, sent, was := &n.world.etcd, n.Clock(), n.incarnation
+func (n *Node) checkOnce() {
+	e, was := &n.world.etcd, n.incarnation
+	if n.joining {
+		return
+	}
+	n.joining = was == nil && n.world.reaches(n.Host, Etcd)
 	e.request(n, func() func() {
 		in := was
 		if in == nil {
 			in = e.join(n)
 		}
-		alive := e.renew(in)
+		ended, p := in.ended, e.snapshot()
 		return func() {
 			switch {
 			case n.incarnation != was:
-			case alive:
-				n.incarnation, n.leaseEnd = in, max(n.leaseEnd, sent.Add(clock.Discount(nodeLease)))
-				n.Owner.SetLease(n.leaseEnd, n.Clock())
+			case was == nil:
+				n.incarnation, n.joining = in, false
+				n.follow(p)
 				n.follow(n.placement)
-			default:
-				n.world.Logf("%s learns that its lease was ended", n.Name)
+			case ended:
+				n.world.Logf("%s learns that its incarnation has ended", n.Name)
 				for shard := range n.epochs {
 					n.drop(shard)
 				}
 				n.incarnation = nil
+				n.checkOnce()
 			}
 		}
 	})
+}
+
+// ask asks every coordinator for the node's lease.
+func (n *Node) ask() {
+	w, in := n.world, n.incarnation
+	if in == nil {
+		return
+	}
+	r := n.grantee.Ask(n.Owner.WantsLongLease(n.Clock()), n.Clock())
+	for _, name := range n.placement.coordinators {
+		c := w.etcd.coordinatorAt(name)
+		if c == nil || n.unanswered[c] >= mostUnanswered {
+			continue
+		}
+		n.unanswered[c]++
+		w.Post(&n.Process, &c.Process, func() {
+			reply := c.answer(in, r)
+			w.Post(&c.Process, &n.Process, func() {
+				n.unanswered[c]--
+				n.grantee.Receive(name, reply, n.Clock())
+				n.Owner.SetLease(n.grantee.Until(), n.Clock())
+				n.open()
+			})
+		})
+	}
+	for _, why := range n.grantee.Lapses() {
+		w.Logf("the lease of %s has lapsed: %s", n.Name, why)
+	}
 }
 
 // follow brings the node's shards in line with a placement, unless it has seen a later one.
@@ -109,6 +161,7 @@ func (n *Node) follow(p placement) {
 		return
 	}
 	n.placement = p
+	n.grantee.Follow(p.list, p.coordinators, p.setting)
 	var routes []*wire.Route
 	for shard, s := range p.shards {
 		if s.owner != nil {
@@ -123,6 +176,18 @@ func (n *Node) follow(p placement) {
 		case s.owner != n.incarnation:
 			n.drop(shard)
 		default:
+			if !s.inherit && n.epochs[shard] != 0 {
+				n.drop(shard)
+			}
+			n.grantee.Claim(shard, s.epoch, s.inherit)
+		}
+	}
+}
+
+// open starts to serve the shards that the lease has come to cover.
+func (n *Node) open() {
+	for shard, s := range n.placement.shards {
+		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) {
 			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
 			must(0, n.Owner.Open(shard, s.epoch, s.inherit, n.Clock()))
 			n.epochs[shard] = s.epoch
@@ -133,5 +198,6 @@ func (n *Node) follow(p placement) {
 
 func (n *Node) drop(shard int) {
 	n.Owner.Drop(shard, n.Clock())
+	n.grantee.Forget(shard)
 	n.epochs[shard] = 0
 }

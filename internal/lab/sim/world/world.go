@@ -1,5 +1,5 @@
-// Package world runs the production owners and holders in one goroutine, in virtual time. It supplies what their
-// shells and etcd supply in a real cluster: clocks, connections, leases and placement, and the faults of each.
+// Package world runs the production owners, holders and leases in one goroutine, in virtual time. It supplies what their
+// shells and etcd supply in a real cluster: clocks, connections and placement, and the faults of each.
 // All chance comes from one seed, so a run can be repeated exactly.
 package world
 

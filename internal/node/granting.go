@@ -1,0 +1,71 @@
+package node
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+
+	"rowlock/internal/placement"
+	"rowlock/internal/placement/controller"
+	"rowlock/internal/placement/granting"
+	"rowlock/internal/placement/membership"
+	"rowlock/internal/placement/record"
+)
+
+// A grantor is the node's granting.Service, and the cluster that it grants for.
+type grantor struct {
+	*granting.Service
+	cluster record.Cluster
+}
+
+// grantLeases grants leases and replaces owners whenever this node is on the list of those that do, until the incarnation ends.
+func (n *node) grantLeases(in *placement.Incarnation) {
+	cfg := granting.Config{In: in, Addr: n.self.Addr, Peers: n.network.peers, InTouch: n.asker.inTouch}
+	if len(n.cfg.Etcd) > 0 {
+		n.tasks.Go(func() { granting.Choose(cfg, n.service, n.log) })
+	}
+	for ctx := in.Context(); ctx.Err() == nil; {
+		if m, changed := in.View.Map(); !m.Grantors().Has(n.self.Addr) {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		s := granting.New(cfg)
+		// Before it reads etcd: what is saved from now on stops it, and what was saved earlier it will read.
+		if old := n.grantor.Swap(&grantor{s, in.Cluster()}); old != nil {
+			old.Retire()
+		}
+		var controlling sync.WaitGroup
+		controlling.Go(func() { controller.Run(in, s, n.log) })
+		s.Run()
+		controlling.Wait()
+	}
+}
+
+// service returns the node's granting.Service, or nil if it grants no leases.
+func (n *node) service() *granting.Service {
+	if g := n.grantor.Load(); g != nil && g.Context().Err() == nil {
+		return g.Service
+	}
+	return nil
+}
+
+// stopPromising is this coordinator's part in rule 6 of package lease. It comes before anyone is told that d has been saved.
+func (n *node) stopPromising(old, d membership.Disk) {
+	switch g := n.grantor.Load(); {
+	case g == nil:
+	case d.Cluster.ID != g.cluster.ID, d.Promised != old.Promised && d.Promised > g.cluster.Generation:
+		g.Retire()
+	case d.Cluster.Group == g.cluster.Group:
+		g.Supersede(d.Coordinators.Version)
+	}
+}
+
+func (n *node) getOverdue(*http.Request) ([]string, error) {
+	if s := n.service(); s != nil {
+		return s.Overdue(), nil
+	}
+	return nil, errors.New("this node grants no leases")
+}

@@ -1,0 +1,157 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/api"
+	"rowlock/internal/lab/local"
+	"rowlock/internal/lab/proxy"
+	"rowlock/internal/lease"
+	"rowlock/internal/placement/etcdtest"
+	"rowlock/internal/placement/record"
+)
+
+// holdEverywhere takes a lock in each of so many shards. The function that it returns checks that none was lost.
+func (c cluster) holdEverywhere(shards int) (wantKept func()) {
+	client := c.dial()
+	var held []*rowlock.Txn
+	for shard := range shards {
+		txn, _ := c.hold(client, rowlock.Table(100*shards+shard))
+		held = append(held, txn)
+	}
+	return func() {
+		c.Helper()
+		for _, txn := range held {
+			c.must(txn.Validate(c.Context()))
+		}
+	}
+}
+
+func (c cluster) logged(node int, text string) bool {
+	log, _ := os.ReadFile(c.Nodes()[node].Log)
+	return strings.Contains(string(log), text)
+}
+
+func TestWhileEtcdIsAwayEveryoneKeepsServingAndAFailoverWaits(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
+	lost := rowlock.Table(c.status().Nodes[3].Shards[0])
+	wantKept := c.holdEverywhere(4)
+	var heals []func()
+	for _, n := range c.Nodes() {
+		heals = append(heals, network.Add(proxy.Fault{Port: n.Listen.Etcd, Block: true}), network.Add(proxy.Fault{Port: n.Listen.Peer, Block: true}))
+	}
+	time.Sleep(2 * lease.Max)
+	if s, _ := c.admin.Status(t.Context(), c.addr(0)); s.Quorum {
+		t.Fatal("etcd still has a quorum")
+	}
+	wantKept()
+	before := c.fences(4)
+
+	c.must(c.Kill(3))
+	ctx, cancel := context.WithTimeout(t.Context(), lease.Max)
+	defer cancel()
+	if _, err := c.dialVia(0).Begin().Lock(ctx, lost, rowlock.Exclusive, rowlock.Int(2)); err == nil {
+		t.Error("a shard changed hands without etcd")
+	}
+	for _, heal := range heals {
+		heal()
+	}
+	c.fencesRose(before)
+}
+
+func TestStalledDisksCostNoLeaseAndHoldUpNoFailover(t *testing.T) {
+	t.Parallel()
+	c, _ := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
+	nodes, before := c.status().Nodes, c.fences(4)
+	bystander, _ := c.hold(c.dial(), rowlock.Table(400+nodes[0].Shards[0]))
+	ctx, resume := context.WithCancel(t.Context())
+	var disks sync.WaitGroup
+	var stalled atomic.Int64
+	for _, n := range c.Nodes()[:3] {
+		disks.Go(func() { stalled.Add(int64(local.DelayWrites(ctx, n.Dir, time.Hour))) })
+	}
+	time.Sleep(100 * time.Millisecond)
+	c.must(c.Kill(3))
+	c.fencesRose(before)
+	time.Sleep(lease.Max)
+	c.must(bystander.Validate(t.Context()))
+	resume()
+	if disks.Wait(); stalled.Load() < 2 {
+		t.Errorf("only %d coordinators were waiting for their disks", stalled.Load())
+	}
+}
+
+func TestAnOwnerWhosePortIsDeadIsReplacedAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
+	table := rowlock.Table(c.status().Nodes[3].Shards[0])
+	old, fence := c.hold(c.dial(), table)
+	heal := network.Add(proxy.Fault{Port: c.Nodes()[3].Listen.Addr, Block: true})
+	if _, next := c.hold(c.dialVia(0), table); old.Err() == nil || next <= fence {
+		t.Errorf("the key has a new holder with fence %#x, and the old one (%#x) has the error %v", next, fence, old.Err())
+	}
+	if err := c.admin.Ready(t.Context(), c.Nodes()[3].Listen.HTTP); err == nil {
+		t.Error("the node says that it is ready")
+	}
+	c.eventually("the lapse is logged", func() bool { return c.logged(3, "cannot connect to this node") })
+	heal()
+	c.awaitEven()
+}
+
+func TestClientsThatCannotReachAnOwnerDeposeNobody(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 3, Shards: 3})
+	wantKept := c.holdEverywhere(3)
+	heal := network.Add(proxy.Fault{From: []string{""}, To: []string{"n1"}, Block: true}) // this process is no host
+	time.Sleep(lease.Max + time.Second)
+	heal()
+	wantKept()
+}
+
+func TestTheLeaseIsAClusterSetting(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	wantKept := c.holdEverywhere(3)
+	for _, bad := range []api.TableChange{{Table: record.Default, LeaseMs: new(int64(3001))}, {Table: "7", LeaseMs: new(int64(1000))}} {
+		if _, err := c.admin.SetTable(t.Context(), c.addr(0), bad); err == nil {
+			t.Errorf("table %s took a lease of %d ms", bad.Table, *bad.LeaseMs)
+		}
+	}
+	c.command("lease", "--addr", c.addr(0), "3s")
+	c.eventually("the lease is longer", func() bool { return c.status().Nodes[2].Stats.LeaseMs > 2500 })
+
+	// At the default this pause would be a failover.
+	c.must(c.Signal(2, syscall.SIGSTOP))
+	time.Sleep(time.Second)
+	c.must(c.Signal(2, syscall.SIGCONT))
+	wantKept()
+
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2)
+	c.status()
+	tables, err := c.admin.Tables(t.Context(), c.addr(0))
+	if c.must(err); tables.Lease() != 3*time.Second {
+		t.Errorf("after a full stop the lease is %v", tables.Lease())
+	}
+}
+
+func TestWithAnExternalEtcdARollingRestartAbortsNobody(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: "http://" + etcdtest.Start(t)})
+	wantKept := c.holdEverywhere(4)
+	for i := range 4 {
+		c.term(i)
+		c.start(i)
+		c.status()
+	}
+	wantKept()
+}
