@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/keyspace"
 	"rowlock/internal/lab/history"
 	"rowlock/internal/lab/workload"
@@ -119,6 +120,15 @@ type queues struct{}
 
 func (queues) Run(ctx context.Context, env *workload.Env) {
 	const lanes = 4
+	// The checker judges these rules only well clear of faults, and on a busy machine it takes a holder for idle only after 2 s.
+	// Random draws seldom put so slow a convoy in the calm at the end.
+	var last sync.WaitGroup
+	defer last.Wait()
+	last.Go(func() {
+		if sleep(ctx, env.End.Sub(clock.Now())-time.Second) {
+			newPlot(ctx, env).convoy(1, history.Options{Yield: true}, 2500*ms, 5*time.Second)
+		}
+	})
 	var yielded [lanes]*history.Txn
 	repeat(ctx, env, lanes, func(lane int, r *rand.Rand, _ *history.Txn) {
 		p := newPlot(ctx, env)
