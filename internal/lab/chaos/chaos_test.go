@@ -27,10 +27,26 @@ import (
 	"rowlock/internal/lab/workload"
 )
 
+// quietKinds leave every process running, and most of the network whole.
+var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packets", "dead-port"}
+
+func TestPromisesHoldUnderQuietFaults(t *testing.T) {
+	t.Parallel()
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: quietKinds,
+		Nodes: 4, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log(r); !r.Held() {
+		t.Fail()
+	}
+}
+
 // Other packages' tests run beside this one, on as few as two cores, and stall it more than its history shows.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard,
+		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) }),
 		Nodes: 5, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)

@@ -99,3 +99,24 @@ func (r *run) cut(s step, what string, from, to []string) error {
 	defer r.network.Cut(from, to)
 	return r.hold(s, what)
 }
+
+// stallEtcd silences etcd alone, as a disk would that holds up every write. The machines stay up.
+func (r *run) stallEtcd(s step) error {
+	var faults []proxy.Fault
+	for _, n := range r.cluster.Nodes() {
+		faults = append(faults, proxy.Fault{Port: n.Listen.Etcd, Block: true}, proxy.Fault{Port: n.Listen.Peer, Block: true})
+	}
+	return r.hold(s, "all", faults...)
+}
+
+// losePackets loses 2% of all that the nodes send each other, and of what one of them exchanges with the clients.
+func (r *run) losePackets(s step) error {
+	const loss = 0.02
+	return r.hold(s, nodeName(s.node), proxy.Fault{From: r.nodeNames, To: r.nodeNames, Loss: loss},
+		proxy.Fault{From: s.host(), To: r.clientNames, Loss: loss}, proxy.Fault{From: r.clientNames, To: s.host(), Loss: loss})
+}
+
+// deadPort lets nothing through the port that clients use, while the node still reaches etcd.
+func (r *run) deadPort(s step) error {
+	return r.hold(s, nodeName(s.node), proxy.Fault{Port: r.cluster.Nodes()[s.node].Listen.Addr, Block: true})
+}

@@ -29,7 +29,7 @@ type kind struct {
 
 const ms = time.Millisecond
 
-// Lengths lie on both sides of a client's lease (1.5 s) and of a node's (about 3 s).
+// Lengths lie on both sides of a client's lease (1.5 s) and of a node's (0.5 to 3 s).
 var kinds = []kind{
 	{"kill-node", 6, mortalNode, 10 * ms, 4000 * ms, (*run).kill},
 	{"kill-leader", 3, theLeader, 10 * ms, 4000 * ms, (*run).kill},
@@ -52,6 +52,11 @@ var kinds = []kind{
 	{"partition-client", 7, anyClient, 200 * ms, 4000 * ms, (*run).partitionClient},
 	{"cut-before-reply", 10, anyClient, 5 * ms, 300 * ms, (*run).cutClient},
 	{"lose-quorum", 1, anyNode, 1000 * ms, 5000 * ms, (*run).loseQuorum},
+	{"slow-disks", 2, anyNode, 1000 * ms, 6000 * ms, (*run).slowDisks},
+	{"stall-disks", 2, anyNode, 1000 * ms, 6000 * ms, (*run).stallDisks},
+	{"stall-etcd", 2, anyNode, 1000 * ms, 6000 * ms, (*run).stallEtcd},
+	{"lose-packets", 3, anyNode, 1000 * ms, 6000 * ms, (*run).losePackets},
+	{"dead-port", 3, anyNode, 500 * ms, 6000 * ms, (*run).deadPort},
 }
 
 // Kinds lists the names of the faults.
