@@ -61,13 +61,14 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Failures** | |
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
 | [doubt](doubt.md) | a release in doubt waits for the owner, and doubt ends with the lease |
-| [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |
+| [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
+| [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [named-coordinators](named-coordinators.md) | an operator names them, and etcd never starts from a disk |
 | [coordinator-healing](coordinator-healing.md) | replaced: never trust a disk while there is a choice |
 | [short-gaps](short-gaps.md) | replaced: call an election when a voter returns, so that healing fits between faults |
 | [heirs](heirs.md) | replaced: coordinators agree beforehand who may replace them |
-| [many-nodes](many-nodes.md) | renewals share a transaction, and nobody rereads the map |
+| [many-nodes](many-nodes.md) | nobody rereads the map; replaced: renewals share a transaction |
 | [planned-moves](planned-moves.md) | freeze, stage, swap |
 | [placement](placement.md) | by count, until load says otherwise |
 | **Speed** | |

@@ -1,5 +1,7 @@
 # A thousand nodes: renewals share a transaction
 
+**Partly replaced** by [leases-from-memory](leases-from-memory.md): there are no renewals in etcd to merge any more.
+
 **Problem.** On a busy machine 1,000 nodes did not form a cluster in a minute, and at 200 a failover took up to 5.3 s. We blamed the 2,500 writes a second that one etcd member takes until all have joined.
 
 **That guess was mostly wrong.** On 32 quiet cores the same code formed 1,000 in 11 s, and at 200 failed over in 3.2 s (3.5 s for twenty). Confined to 8 cores it failed as before.

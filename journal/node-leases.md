@@ -1,5 +1,7 @@
 # A node's lease is a conditional write, not an etcd lease
 
+**Replaced** by [leases-from-memory](leases-from-memory.md): a lease is no longer a write to etcd.
+
 **Problem.** A shard may go to a new owner only when nobody trusts the old one, and losing a minority of etcd, its leader included,
 must cost the healthy nodes nothing.
 
