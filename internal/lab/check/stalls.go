@@ -34,7 +34,8 @@ func (s *stalls) note(e *history.Event) {
 }
 
 // delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, so
-// rule 17 lets it add as much as that lease. Each fault is therefore listed again for each such client that it touches.
+// rule 17 lets it add as much as that lease. Such a fault is therefore listed again for each such client that it touches.
+// One that is over within a second ends nothing under the default lease either, so a longer lease excuses no more of it.
 func (c *Checker) delays() (all stalls) {
 	longer := map[int32]time.Duration{}
 	for _, p := range c.pulses {
@@ -44,7 +45,9 @@ func (c *Checker) delays() (all stalls) {
 	}
 	hosts := slices.Sorted(maps.Keys(longer))
 	for _, o := range c.stalls {
-		all = append(all, o)
+		if all = append(all, o); min(o.to, c.now).Sub(o.from) <= time.Second {
+			continue
+		}
 		for _, host := range hosts {
 			if o.host == 0 || o.host == host {
 				all = append(all, stall{fmt.Sprintf("%s under a lease of %v", o.note, longer[host]), host, longer[host], o.period})
