@@ -61,6 +61,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [node-leases](node-leases.md) | a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [named-coordinators](named-coordinators.md) | an operator names them, and etcd never starts from a disk |
+| [the-only-coordinator](the-only-coordinator.md) | it is never moved, and coordinators that were given up ask their seeds before they start |
 | [coordinator-healing](coordinator-healing.md) | replaced: never trust a disk while there is a choice |
 | [short-gaps](short-gaps.md) | replaced: call an election when a voter returns, so that healing fits between faults |
 | [heirs](heirs.md) | replaced: coordinators agree beforehand who may replace them |

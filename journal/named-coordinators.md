@@ -45,7 +45,7 @@ It also brought something that we had not looked for. Nobody ever reads what etc
 which took 0.6 to 1.0 s in 14 moves at 4,000 transactions a second, and cost no node its lease. Until someone does that, three coordinators with one dead cannot survive the restart of another.
 
 **Every lock goes with the raft group.** Before, when two of three coordinators restarted within a lease, the other owners kept their locks. Now everyone is aborted, and the new group outwaits the old leases.
-For the same reason, restarting the only coordinator aborts everyone. A cluster of two used to hand that job to the other node, and now needs a `move-coordinator` first.
+For the same reason, restarting the only coordinator aborts everyone. A cluster of two used to hand that job to the other node, and [now cannot](the-only-coordinator.md).
 
 Old is 92dde55. Times are on one busy machine, and ranges are over three runs.
 

@@ -54,8 +54,8 @@ func init() {
 		Long: `Give the cluster a new id, and make the running nodes at these addresses its coordinators: one, three or five of them.
 Use it only when "rowlock status" says that the cluster waits for coordinators, and you cannot start nodes at their addresses, or their folders are lost.
 
-Each old coordinator that does not answer must be named with --stopped. That is your promise that it has stopped, and is not just out of reach.
-If the promise is false, two clusters may grant the same locks.
+Each old coordinator that does not answer must be named with --stopped. That is your promise that it is not just out of reach,
+and that it will never start again with its data folder or a copy of that: empty the folder first. If the promise is false, two clusters may grant the same locks.
 
 Every transaction is aborted. The other nodes, and the clients, follow by themselves once they reach a node that has the new id.
 Table settings are those of the latest data folder in reach, the node's at --addr included, and epochs start well above its highest.
@@ -63,7 +63,7 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 		Example: "  rowlock recover --addr 10.0.0.1:7400 10.0.0.1:7400 10.0.0.4:7400 10.0.0.5:7400 --stopped n2,n3",
 		Args:    namesCoordinators,
 	}
-	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the old coordinators, by name or address, that you know to have stopped")
+	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the old coordinators, by name or address, that have stopped, and will never start from their folders again")
 	cmd.Flags().Uint64Var(&r.SkipEpochs, "skip-epochs", 10_000, "how many epochs a shard may have gone through that no folder in reach knows of")
 	cmd.Flags().Int64Var(&r.AboveFence, "above-fence", 0, "make every new fence larger than this one")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
@@ -73,6 +73,9 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 		f, err := t.Recover(ctx, t.addr, r)
 		if err != nil {
 			return err
+		}
+		if len(r.Stopped) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "do not start %s again except with an empty data folder, or the old cluster may start too\n", strings.Join(r.Stopped, " or "))
 		}
 		return reportFounded(ctx, cmd, t, args[0], f)
 	})
@@ -85,7 +88,7 @@ func init() {
 		Long: `Make the node at the address TO, which must have joined the cluster, a coordinator in the place of FROM, a name or an address.
 FROM may be running or dead, but a quorum must be alive. Nobody is aborted. If FROM runs, it stays an ordinary node.
 
-A new machine at a coordinator's old address needs no command.`,
+A cluster's only coordinator cannot be moved. A new machine at a coordinator's old address needs no command.`,
 		Args: cobra.ExactArgs(2),
 	}
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {

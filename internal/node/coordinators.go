@@ -108,9 +108,13 @@ func (n *node) recoverCluster(ctx context.Context, r api.Recover) (api.Founded, 
 	})
 	for _, c := range silent {
 		if !slices.Contains(r.Stopped, c.Name) && !slices.Contains(r.Stopped, c.Addr) {
-			return api.Founded{}, api.Invalid(fmt.Errorf("the coordinator %s does not answer, and may still serve out of reach: make sure that it has stopped, "+
+			return api.Founded{}, api.Invalid(fmt.Errorf("the coordinator %s does not answer, and may still serve out of reach: make sure that it has stopped for good, "+
 				"and then name it with --stopped", c.Name))
 		}
+	}
+	if old := latest.Coordinators.All(); len(old) == 1 && len(silent) == 0 && !slices.Equal(addrsOf(old), addrsOf(nodesOf(hellos))) {
+		return api.Founded{}, api.Invalid(fmt.Errorf("%s is the only coordinator, and an old copy of its folder could start a second cluster beside any other: "+
+			"name it alone, or stop it for good and name it with --stopped", old[0].Name))
 	}
 	first, err := latest.Recovered(nodesOf(hellos), r.SkipEpochs, r.AboveFence)
 	if err != nil {

@@ -5,14 +5,17 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"rowlock"
 	"rowlock/internal/api"
+	"rowlock/internal/folder"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/placement/membership"
 	"rowlock/internal/wire"
 )
 
@@ -47,25 +50,128 @@ func (c cluster) copyDisk(i int) (restore func()) {
 }
 
 func TestMovingEveryCoordinatorAbortsNobody(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 6})
+	check := c.occupy(6)
+	for i := range 3 {
+		c.move(i, i, 3+i)
+	}
+	c.wantCoordinators("n3 n4 n5")
+	check()
+
+	// The new ones start again without the old.
+	c.setBudget("7", 70)
+	c.kill(everyNode(6)...)
+	c.start(3, 4, 5)
+	c.status()
+	c.wantBudget(3, "7", 70)
+}
+
+// n0's old disk says that it may start alone, and n1 is out of its reach. So no command may have made n1 a coordinator.
+func TestAnOldDiskOfTheOnlyCoordinatorStartsNoSecondCluster(t *testing.T) {
+	for name, try := range map[string]func(cluster) error{
+		"a move": func(c cluster) error {
+			_, err := c.admin.MoveCoordinator(c.Context(), c.addr(0), api.MoveCoordinator{From: "n0", To: c.addr(1)})
+			return err
+		},
+		"a recovery": func(c cluster) error {
+			c.kill(0)
+			c.empty(0)
+			c.start(0)
+			c.waitsFor(0, "are empty", 0)
+			_, err := c.admin.Recover(c.Context(), c.addr(1), api.Recover{Coordinators: []string{c.addr(1)}, SkipEpochs: 10_000})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, network := startBehindProxies(t, local.Config{Nodes: 2, Shards: 2})
+			c.setBudget("7", 70)
+			goBack, wantKept := c.copyDisk(0), c.makeHistory(2)
+			if err := try(c); err == nil {
+				c.status()
+			} else if !strings.Contains(err.Error(), "only coordinator") {
+				t.Fatal(err)
+			}
+			heal := network.apart([]int{0}, []int{1})
+			c.kill(0)
+			goBack()
+			c.start(0)
+			c.hold(c.dialVia(0), 2)
+			if s, err := c.admin.Status(t.Context(), c.addr(1)); err != nil || s.Quorum {
+				t.Fatalf("n0 grants by itself, and n1 has the status %+v (%v)", s, err)
+			}
+			heal()
+			wantKept()
+		})
+	}
+}
+
+func TestTheOnlyCoordinatorIsRecoveredAtItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 2})
+	fences := c.fences(2)
+	c.kill(0)
+	c.empty(0)
+	c.start(0)
+	c.waitsFor(0, "are empty", 0)
+	c.command("recover", c.addr(0))
+	c.fencesRose(fences)
+}
+
+// They are enough to start the old cluster, and none of them took part in the recovery. Only their seeds know of it.
+func TestStoppedCoordinatorsThatAllReturnFollowTheRecovery(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		t.Run(itoa(size), func(t *testing.T) {
 			t.Parallel()
-			c := start(t, local.Config{Nodes: 2 * size, Coordinators: size, Shards: 6})
-			check := c.occupy(6)
-			for i := range size {
-				c.move(i, i, size+i)
-			}
-			c.wantCoordinators(map[int]string{1: "n1", 3: "n3 n4 n5"}[size])
-			check()
-
-			// The new ones start again without the old.
-			c.setBudget("7", 70)
-			c.kill(everyNode(2 * size)...)
-			c.start(everyNode(2 * size)[size:]...)
-			c.status()
-			c.wantBudget(size, "7", 70)
+			c := start(t, local.Config{Nodes: size + 1, Coordinators: size, Shards: 4})
+			fences := c.fences(4)
+			c.kill(everyNode(size)...)
+			c.command("recover", c.addr(size), "--stopped", strings.Join(c.Seeds()[:size], ","))
+			id := c.status().Cluster
+			before, _ := os.ReadFile(c.Nodes()[0].Log)
+			c.start(everyNode(size)...)
+			// To ask for a status would make the node ask around.
+			c.eventually("n0 joins "+id, func() bool {
+				log, _ := os.ReadFile(c.Nodes()[0].Log)
+				since := string(log[len(before):])
+				if strings.Contains(since, "starting etcd afresh") {
+					t.Fatalf("n0 has started the cluster that %s replaced", id)
+				}
+				return strings.Contains(since, "msg=joined")
+			})
+			c.wantCoordinators("n" + itoa(size))
+			c.fencesRose(fences)
 		})
 	}
+}
+
+// After several disks have gone back, a node can tell of a raft group that the coordinators have forgotten, with a higher generation
+// than their own. If that stayed on their disks, nothing would count as saved any more.
+func TestACheckpointThatEtcdHasForgottenDoesNotStayOnDisks(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Shards: 4})
+	path := func(i int) string { return filepath.Join(c.Nodes()[i].Dir, "node.json") }
+	read := func(i int) (d membership.Disk) {
+		_, err := folder.Read(path(i), &d)
+		c.must(err)
+		return d
+	}
+	c.kill(3)
+	forgotten := read(3)
+	forgotten.Cluster.Group, forgotten.Cluster.Generation = "forgotten", 1000
+	// n3 cannot write its folder, so it goes on telling of that.
+	c.must(errors.Join(folder.Write(path(3), forgotten), os.Mkdir(path(3)+".new", 0o700)))
+	c.start(3)
+	c.status()
+	for i := range 3 {
+		// The command is refused, but only once the node has asked around.
+		localtest.WantMistake(t, "recover --addr "+c.addr(i)+" "+c.addr(3), "needs no recovery")
+	}
+	c.setBudget("7", 70)
+	c.eventually("every coordinator has etcd's checkpoint", func() bool {
+		return !slices.ContainsFunc(everyNode(3), func(i int) bool { return read(i).Tables["7"].Budget != 70 })
+	})
 }
 
 func TestACoordinatorThatIsGoneIsMovedWithOneCommand(t *testing.T) {

@@ -48,12 +48,6 @@ func readDisk(cfg Config) (membership.Disk, error) {
 		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s TLS, and that changes only by a backup and a restore", cfg.Dir, with(d.TLS))
 	case cfg.Single && !d.Coordinators.Has(self.Addr):
 		return d.Disk, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
-	default:
-		for _, n := range listed {
-			if n.Addr == self.Addr && (n.Etcd != self.Etcd || n.Peer != self.Peer) {
-				return d.Disk, fmt.Errorf("the coordinator at %s has etcd's ports at %s and %s, and they change only by a move", n.Addr, n.Etcd, n.Peer)
-			}
-		}
 	}
 	return d.Disk, nil
 }

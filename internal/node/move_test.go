@@ -63,21 +63,6 @@ func TestARollingRestartAbortsNobody(t *testing.T) {
 	}
 }
 
-// Every lock would go with the only coordinator, so it is moved first.
-func TestARollingRestartOfTwoAbortsNobody(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 2, Shards: 10})
-	check := c.occupy(10)
-	for _, i := range []int{1, 0} {
-		c.term(i)
-		c.must(c.StartNode(i))
-		c.status()
-		c.move(i, 1-i, i)
-	}
-	c.awaitEven()
-	check()
-}
-
 func TestDrainingMovesShardsAndLeavesACoordinatorItsVote(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Shards: 8})

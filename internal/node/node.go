@@ -131,7 +131,13 @@ func (n *node) run(ctx context.Context) error {
 	go web.Serve(n.network.web(gate.early))
 	go web.Serve(n.network.web(n.network.http))
 
-	n.tasks.Go(func() { n.keeper.Run(ctx) })
+	n.tasks.Go(func() {
+		// Coordinators that were given up, and all return, would start their old cluster. Only another node can tell them of its successor.
+		if len(n.cfg.Etcd) == 0 {
+			n.greet(ctx, n.cfg.Join)
+		}
+		n.keeper.Run(ctx)
+	})
 	if err := n.discover(ctx); err != nil {
 		return err
 	}
@@ -272,7 +278,12 @@ func (n *node) renews() bool {
 func (n *node) saveCheckpoints(in *placement.Incarnation) {
 	for ctx := in.Context(); ctx.Err() == nil; {
 		m, changed := in.View.Map()
-		if err := n.keeper.Learn(m.Checkpoint(in.Cluster())); err != nil {
+		err := n.keeper.Learn(m.Checkpoint(in.Cluster()))
+		if err == nil && n.keeper.Disk().Cluster.Group != in.Cluster().Group {
+			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
+			_, err = n.keeper.Refresh(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
 			n.log.Error("cannot save a checkpoint", "err", err)
 			clock.Sleep(ctx, time.Second)
 			continue

@@ -151,6 +151,25 @@ func TestAnEmptiedCoordinatorThatStartsFirstFoundsNoSecondCluster(t *testing.T) 
 	}
 }
 
+// A member at another port would stay among the voters for good, since a coordinator removes only those at its own.
+func TestACoordinatorWithOtherPortsDoesNotVoteAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	c, ps, join := byHand(t)
+	ps[2].kill()
+	c.must(os.RemoveAll(ps[2].dir))
+	for range 2 { // with an empty folder, and then with what it has learnt
+		ps[2].run(append(join, "--peer-listen", c.newProcess().addr)...).await("the log names the ports", func(api.Status) bool {
+			log, _ := os.ReadFile(ps[2].log)
+			if strings.Contains(string(log), "now votes") {
+				t.Fatal("it votes")
+			}
+			return strings.Contains(string(log), "start it with those ports")
+		})
+		ps[2].kill()
+	}
+	ps[2].run(join...).awaitReady(3)
+}
+
 // A coordinator's address, and so its etcd's, is taken by a node of another cluster.
 func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
 	t.Parallel()

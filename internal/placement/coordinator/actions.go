@@ -160,7 +160,7 @@ func (k *Keeper) finishMove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if voters := slices.DeleteFunc(members, func(m store.Member) bool { return m.Learner }); len(voters) < min(len(list.Nodes), 2) {
+	if voters := slices.DeleteFunc(members, func(m store.Member) bool { return m.Learner }); len(voters) < 2 {
 		return errors.New("the move waits for a second voter")
 	}
 	if err := placement.ChangeCoordinators(ctx, group, list, list.Finish()); err != nil {

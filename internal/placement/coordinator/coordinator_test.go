@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,6 +40,7 @@ type rig struct {
 	*Keeper
 	peerPort  http.Handler
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
+	relayed   sync.Map // the connections that its peer port has made to its members
 }
 
 func listen(t *testing.T) net.Listener {
@@ -51,7 +53,13 @@ func listen(t *testing.T) net.Listener {
 func (r *rig) serve(etcd, peer net.Listener) {
 	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "member"})
 	relay.FlushInterval, relay.ErrorLog = -1, log.New(io.Discard, "", 0)
-	relay.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) { return r.DialPeer() }}
+	relay.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		conn, err := r.DialPeer()
+		if err == nil {
+			r.relayed.Store(conn, nil)
+		}
+		return conn, err
+	}}
 	r.peerPort = relay
 	go http.Serve(peer, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if f := r.intercept.Load(); f == nil || !(*f)(w, request) {
@@ -271,8 +279,60 @@ func TestANodeIsSeatedAgainAfterAMemberThatNobodyEverReached(t *testing.T) {
 	stepUntil(t, "a new member votes", func() bool { return r.Report().Serves() && r.memberID() != old }, r)
 }
 
-// Its peers have all been replaced by new members, which it does not know.
+// cutOffMember stops raft's messages to and from one rig's present member, until heal is called.
+func cutOffMember(one *rig, all []*rig) (heal func()) {
+	id := one.member.Load().Server.MemberID().String()
+	for _, r := range all {
+		r.intercept.Store(new(func(w http.ResponseWriter, request *http.Request) bool {
+			refused := r == one || request.Header.Get("X-Server-From") == id
+			if refused {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return refused
+		}))
+	}
+	for _, r := range all {
+		for conn := range r.relayed.Range {
+			conn.(net.Conn).Close()
+		}
+	}
+	return func() {
+		for _, r := range all {
+			r.intercept.Store(nil)
+		}
+	}
+}
+
+// Only its peers tell a member that it was removed, and they may all have been replaced as well, in a group that lives on.
 func TestAVoterThatOutlivedItsPeersIsSeatedAgain(t *testing.T) {
+	t.Parallel()
+	rigs := voters(t, 5)
+	r, peers, old, group := rigs[4], rigs[:4], rigs[4].memberID(), rigs[4].Report().Group
+	r.cfg.Store = store.New(insecure.NewCredentials())
+	t.Cleanup(r.cfg.Store.Close)
+	var endpoints []string
+	for _, peer := range peers {
+		endpoints = append(endpoints, peer.cfg.Self.Etcd)
+	}
+	r.cfg.Store.SetMembers(endpoints)
+
+	heal := cutOffMember(r, rigs)
+	remove(t, r, old)
+	for _, peer := range peers {
+		peer.stop()
+		seat(t, peers...)
+	}
+	if stale := r.Report(); len(stale.Voters) != 5 || slices.ContainsFunc(peers, func(p *rig) bool { return slices.Contains(stale.Voters, p.Report().Party()) }) {
+		t.Fatalf("it has heard of the changes: %+v", stale.Voters)
+	}
+	heal()
+	stepUntil(t, "a new member votes", func() bool { return r.Report().Serves() && r.memberID() != old }, r)
+	if got := r.Report().Group; got != group {
+		t.Errorf("the group %s became %s", group, got)
+	}
+}
+
+func TestAVoterWhosePeersHaveAllRestartedIsSeatedAgain(t *testing.T) {
 	t.Parallel()
 	rigs := voters(t, 3)
 	r, old := rigs[2], rigs[2].memberID()

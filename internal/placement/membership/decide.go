@@ -89,6 +89,11 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 
 func whileIdle(self State, states []State) Decision {
 	list := self.Disk.Coordinators
+	for _, n := range list.All() {
+		if n.Addr == self.Node.Addr && (n.Etcd != self.Node.Etcd || n.Peer != self.Node.Peer) {
+			return because(Wait, "the others know %s by etcd's ports at %s and %s: start it with those ports", describe(n), n.Etcd, n.Peer)
+		}
+	}
 	for _, s := range states {
 		if s.Phase == Accepted && slices.Contains(s.Plan.Parties, self.Party()) {
 			return Decision{Action: Accept, Plan: s.Plan}

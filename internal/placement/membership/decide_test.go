@@ -107,6 +107,58 @@ func TestAGenerationIsAboveEveryPlanThatWasAccepted(t *testing.T) {
 	}
 }
 
+// moving returns the states of a, b, c and d just after a power loss, while d is taking c's place. All have saved that.
+func moving(t *testing.T) (states []State, before record.Checkpoint) {
+	states = coordinators("gggg")
+	before = states[0].Disk.Checkpoint
+	before.Coordinators.Nodes = before.Coordinators.Nodes[:3]
+	list, err := before.Coordinators.Begin("c", states[3].Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range states {
+		states[i].Disk.Coordinators = list
+		states[i].Disk.Revision++
+	}
+	return states, before
+}
+
+// A change may have been saved by a and d alone, or before the move by a and c. If a's disk is bad, only that other one has it.
+func TestAPlanDuringAMoveLeavesOutNobody(t *testing.T) {
+	states, _ := moving(t)
+	if d := Decide(states[0], states[1:], 0); d.Action != Accept {
+		t.Fatalf("with all four: got %+v", d)
+	}
+	for silent := 1; silent < 4; silent++ {
+		if d := Decide(states[0], slices.Delete(slices.Clone(states), silent, silent+1)[1:], time.Hour); d.Action != Wait {
+			t.Errorf("a plan leaves out %s: %+v", states[silent].Node.Name, d)
+		}
+	}
+}
+
+// While only a has the new list, one bad disk leaves three old coordinators that would start without d.
+func TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove(t *testing.T) {
+	for saved := range 4 {
+		states, before := moving(t)
+		for i := range 3 {
+			states[i] = states[i].Join("last").Vote()
+			if states[i].HasLeader = true; i >= saved {
+				states[i].Disk.Checkpoint = before
+			}
+		}
+		voting := states[3].Join("last").Vote()
+		voting.HasLeader = true
+		for next, newcomer := range map[Action]State{Join: states[3], FinishMove: voting} {
+			if saved < 2 {
+				next = Wait
+			}
+			if d := Decide(newcomer, states[:3], time.Hour); d.Action != next {
+				t.Errorf("the newcomer is %s, and %d have saved the move: got %v, want %v", newcomer.Phase, saved, d.Action, next)
+			}
+		}
+	}
+}
+
 // Every lock goes with the group, so an election that takes long is no reason to give it up.
 func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 	for restarted, want := range []Action{Wait, Wait, Stop} {

@@ -27,7 +27,8 @@
 //  5. A change counts as saved once a majority of the coordinators have it on disk while they vote. A table's setting is
 //     acknowledged only then, and an owner opens no epoch that is more than record.EpochMargin above a saved one.
 //  6. The newcomer of a move neither joins nor finishes the move until a majority of the old list have saved the new one.
-//     The move is not finished while the group has a single voter, unless the cluster has a single coordinator.
+//     The move is not finished while the group has a single voter.
+//  7. A cluster's only coordinator is never moved. It starts alone, and no disk of its own could tell it that it had been.
 //
 // # There is one group at a time
 //
@@ -41,6 +42,9 @@
 // None of that reads a disk, except for the list of coordinators. Until a coordinator is moved, it holds however many disks are
 // old or empty. After a move, the parties of a plan by the old list include two of rule 6's majority, so with one bad disk
 // one of them knows better. It assumes that one process at a time has an address.
+//
+// "rowlock recover" changes the list too. The coordinators that answer it take the new ID, and if there is only one, it stays
+// the only one. For those that do not answer, an operator promises that their folders will never be used again.
 //
 // # Nothing that was saved is lost
 //

@@ -12,16 +12,18 @@ import (
 )
 
 // TestPlantedBugsAreCaught weakens one rule at a time, in a copy of the source, and requires that some schedule fails.
+// For two rules the schedules do not come upon the sequence that it takes, and a test that spells it out must fail instead.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority starts", "decide.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups|fences fall|setting is lost"},
-		{"a move leaves out a node", "decide.go", "if list.Moving() {\n\t\treturn 0", "if list.Moving() {\n\t\treturn 1", "two groups|fences fall|setting is lost"},
+		{"a move leaves out a node", "decide.go", "if list.Moving() {\n\t\treturn 0", "if list.Moving() {\n\t\treturn 1", "TestAPlanDuringAMoveLeavesOutNobody"},
 		{"the first party's checkpoint is taken", "state.go", "own == c.Cluster.ID && c.After(d.Checkpoint)", "own == c.Cluster.ID && c.Cluster.Generation > d.Cluster.Generation", "setting is lost"},
 		{"no epochs are skipped", "decide.go", "p.From.Epoch+record.EpochMargin", "p.From.Epoch", "fences fall"},
 		{"one new party makes a cluster new", "decide.go", "return s.New }) >= list.Majority()", "return s.New }) >= 1", "fences fall"},
 		{"a minority saves", "state.go", ">= c.Coordinators.Majority()", ">= c.Coordinators.Majority()-1", "fences fall|setting is lost"},
 		{"idle coordinators save", "state.go", "s.Phase == Voting && s.Group == c.Cluster.Group && ", "", "fences fall|setting is lost"},
-		{"a move need not be saved", "decide.go", "\t}) >= list.Majority()\n}", "\t}) >= 0\n}", "two groups|fences fall|setting is lost"},
+		{"a move need not be saved", "decide.go", "\t}) >= list.Majority()\n}", "\t}) >= 0\n}", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
+		{"the only coordinator is moved", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case false:", "two groups"},
 		{"a member outlives its quorum", "decide.go", "superseded || quorumIsDead(self, states)", "superseded", "not healed"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
@@ -31,13 +33,17 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if err != nil || strings.Count(string(source), bug.old) != 1 {
 				t.Fatalf("%s does not have %q exactly once (%v)", bug.file, bug.old, err)
 			}
-			changed, overlay := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
+			changed, overlay := filepath.Join(t.TempDir(), filepath.Base(bug.file)), filepath.Join(t.TempDir(), "overlay.json")
 			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
 			os.WriteFile(overlay, replace, 0o600)
 			os.WriteFile(changed, []byte(strings.Replace(string(source), bug.old, bug.new, 1)), 0o600)
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "SeededSchedules", ".", "-seeds", "30000",
+			test, failure := "SeededSchedules", `seed \d+.*(`+bug.want+`).*`
+			if strings.HasPrefix(bug.want, "Test") {
+				test, failure = bug.want, "--- FAIL: "+bug.want
+			}
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-seeds", "30000",
 				"-heal="+strconv.FormatBool(bug.want == "not healed")).CombinedOutput()
-			found := regexp.MustCompile(`seed \d+.*(` + bug.want + `).*`).Find(out)
+			found := regexp.MustCompile(failure).Find(out)
 			if t.Logf("%s", found); found == nil {
 				t.Errorf("it was not caught as %q:\n%s", bug.want, out)
 			}

@@ -58,7 +58,7 @@ type world struct {
 	*rand.Rand
 	now      time.Duration
 	size     int
-	anyDisks bool     // many disks may be bad at once, and then no coordinator is moved
+	anyDisks bool     // many disks may be bad at once, and then no coordinator of three or five is moved
 	unlucky  *machine // if set, the power often fails just as this one starts a group, and it is slow to come back
 	machines []*machine
 	groups   []*group
@@ -459,7 +459,7 @@ func (w *world) fault() {
 	case dice < 17:
 		w.now += time.Duration(w.IntN(12)) * time.Second // for every time limit
 	default:
-		if g := w.live(m); g != nil && !w.anyDisks {
+		if g := w.live(m); g != nil && (!w.anyDisks || w.size == 1) {
 			if next, err := g.holds.Coordinators.Begin(pick(w, w.machines).Node.Addr, m.Node); err == nil {
 				w.trace("%v move %s to %s", w.now, next.Move.From.Name, m.Node.Name)
 				g.holds.Coordinators = next

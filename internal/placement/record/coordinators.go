@@ -65,6 +65,9 @@ func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
 		return c, fmt.Errorf("%s is not a coordinator", from)
 	case c.Has(to.Addr):
 		return c, fmt.Errorf("%s is a coordinator already", to.Name)
+	case len(c.Nodes) == 1:
+		return c, fmt.Errorf("%s is the only coordinator, and cannot be moved, because an old copy of its folder could then start a second cluster: "+
+			"take a backup, and restore it into a new cluster", from)
 	}
 	next := Coordinators{Version: c.Version + 1, Nodes: slices.Clone(c.Nodes), Move: Move{From: c.Nodes[i], To: to}}
 	next.Nodes[i] = to
