@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"rowlock/internal/keyspace"
@@ -97,6 +98,10 @@ func liveHeap() int64 {
 	runtime.GC() // pools let go on the second
 	runtime.ReadMemStats(&m)
 	return int64(m.HeapAlloc)
+}
+
+func without[T comparable](s []T, v T) []T {
+	return slices.DeleteFunc(s, func(o T) bool { return o == v })
 }
 
 // edges takes a whole Walk.

@@ -236,10 +236,6 @@ func (w *world) checkStamp(s sighting, hard bool, stamp uint32) {
 	}
 }
 
-func without[T comparable](s []T, v T) []T {
-	return slices.DeleteFunc(s, func(o T) bool { return o == v })
-}
-
 // checkPairs: a walk over all the calls of a transaction has one hard edge to each of its blockers, and every soft edge.
 func (w *world) checkPairs(edges map[sighting]Edge) {
 	for _, t := range w.txns {
