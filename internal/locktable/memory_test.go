@@ -139,6 +139,46 @@ func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
 	}
 }
 
+// With gates, first calls wait outside from the start, or go back out when the long holder that they waited for has gone.
+func TestCallsOutsideAGateAreChargedAndAllGetInWithinMemory(t *testing.T) {
+	const limit = 8 << 20
+	for name, holders := range map[string]int64{"from the start": mostCredit, "after a long wait": 0} {
+		t.Run(name, func(t *testing.T) {
+			r, before := newRig(t, 10_000, limit), liveHeap()
+			settlement := r.Begin()
+			r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -1<<20, -1))
+			r.SetState(settlement, Long)
+			for i := range holders { // they use up the credit
+				r.lock(r.Begin(), keyspace.Exclusive, keyspace.Int(-1<<30-i))
+			}
+			for i := int64(1); r.memory.Used() < limit*3/4; i++ {
+				r.open(Waiting, append([]keyspace.Key{keyspace.Int(-i)}, r.scattered(29, keyspace.Int)...)...)
+			}
+			r.finish(settlement)
+			heap, charged := liveHeap()-before, r.memory.Used()
+			if outside, _ := r.KeptOut(); outside < len(r.txns)/2 || charged < heap*85/100 {
+				t.Errorf("%d of %d are outside, and %d bytes are charged for a heap of %d", outside, len(r.txns), charged, heap)
+			}
+			r.config.Done = func(txn *Txn, _ uint64, res Result) {
+				r.want(Granted, res)
+				r.granted = append(r.granted, txn)
+			}
+			for len(r.granted) > 0 || r.keptOut > 0 {
+				if len(r.granted) == 0 {
+					r.Admit()
+				} else {
+					r.Release(r.granted[0])
+					r.granted = r.granted[1:]
+				}
+				r.drain()
+			}
+			if len(r.txns) > int(holders) || r.memory.Peak() > limit {
+				t.Errorf("%d transactions are left, and the peak was %d of %d bytes", len(r.txns), r.memory.Peak(), limit)
+			}
+		})
+	}
+}
+
 func TestSettlementOfEightMillionKeysStaysSmall(t *testing.T) {
 	const rows, budget = 8_000_000, 10_000
 	for name, c := range map[string]struct{ keys, parts int }{"calls of 1000": {1000, 1}, "one call": {4000, rows / 4000}} {

@@ -61,8 +61,8 @@ func (s *Shard) look(c *call) {
 	} else if c.scout {
 		s.post(c, &a, p)
 		return
-	} else if o := c.obstacle(p.need); c.goesBackOut(o) {
-		s.keepOut(c, &a, p)
+	} else if o := c.obstacle(p.need); c.goesBackOut(o) && s.admit(cost(p.need), 0) {
+		s.keepOut(c, &a, p) // it is now charged for a whole reservation, so with no memory left it stays inside
 		return
 	} else if o.claim != nil {
 		s.park(c, &a, p, o)
