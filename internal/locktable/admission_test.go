@@ -101,13 +101,15 @@ func (w *world) checkGate() {
 	if w.jammed() {
 		most = min(most, trialCredit)
 	}
-	if g.credit() > most || g.credit() < most && !w.ledger.capped && !w.contended() {
+	if g.credit() > most || g.credit() < most && !w.ledger.capped {
 		w.Fatalf("the gate has a credit of %d, want %d", g.credit(), most)
 	}
 }
 
 // noteCrowd follows each step. A newcomer joins whatever crowd there is when it is let in, which may be its second time.
+// The crowd that caps the credit may be gone again once the step's wake-ups are done.
 func (w *world) noteCrowd() {
+	w.ledger.capped = w.ledger.capped || w.contended()
 	for _, c := range w.waiting {
 		if !c.txn.holder && (c.outside() || c.real().stuck() || c.real().shrunk > 0) {
 			c.mayReenter = true
