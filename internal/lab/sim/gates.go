@@ -12,7 +12,7 @@ import (
 // after 100 ms, and then the clock lets the next in.
 const gateBound = 500 * time.Millisecond
 
-// auditGates looks for a call that is kept outside though its transaction holds a lock, or though no holder in its shard waits.
+// auditGates looks for a call that is kept outside though its transaction holds a lock, or though no holder behind that gate waits.
 func (r *run) auditGates() {
 	var since map[*ask]time.Duration
 	for _, v := range r.views {
@@ -21,7 +21,7 @@ func (r *run) auditGates() {
 				continue
 			}
 			holds := w.ask.txn.has != [maxTables]claim{}
-			if !holds && slices.ContainsFunc(v.holds, func(h hold) bool { return len(h.txn.calls) > 0 }) {
+			if !holds && slices.ContainsFunc(v.holds, func(h hold) bool { return r.shareGate(h.table, w.ask.table) && len(h.txn.calls) > 0 }) {
 				continue
 			}
 			if since == nil {
@@ -33,4 +33,9 @@ func (r *run) auditGates() {
 		}
 	}
 	r.keptOut = since
+}
+
+// shareGate reports whether one gate admits to both tables, in a shard that has both.
+func (r *run) shareGate(a, b int) bool {
+	return a == b || r.tables[a].id.IsSharded() && r.tables[b].id.IsSharded()
 }
