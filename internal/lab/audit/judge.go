@@ -32,7 +32,7 @@ type court struct {
 	outcomes       map[string]int
 	leases         map[string]time.Duration // by client
 	flood          floodLevels
-	crowded        map[rowlock.Table][]*event // by gate: see crowdedTimes
+	crowded        map[gate][]*event // see crowdedTimes
 
 	slowestFailover time.Duration
 	doubts          []time.Duration // how far each reading of the common clock may be off
@@ -116,15 +116,19 @@ func judge(dir string) *court {
 			byTable[c.Table] = append(byTable[c.Table], c)
 		}
 	}
-	byGate := map[rowlock.Table][]*claim{}
-	for table, claims := range byTable {
+	byGate := map[gate][]*claim{}
+	for _, claims := range byTable {
 		slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.From, b.From) })
-		byGate[gateOf(table)] = append(byGate[gateOf(table)], claims...)
+		for _, c := range claims {
+			for _, at := range c.gates() {
+				byGate[at] = append(byGate[at], c)
+			}
+		}
 	}
-	j.crowded = map[rowlock.Table][]*event{}
-	for gate, claims := range byGate {
+	j.crowded = map[gate][]*event{}
+	for at, claims := range byGate {
 		slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.From, b.From) })
-		j.crowded[gate] = j.crowdedTimes(claims)
+		j.crowded[at] = j.crowdedTimes(at, claims)
 	}
 	for _, claims := range byTable {
 		j.judgeCalls(claims)

@@ -22,18 +22,18 @@ const (
 )
 
 // crowdedTimes returns when the transactions with these claims may have been a jam (8 holders that wait) or a burst (16 at once).
-// Sharded tables are taken together, and make do with 2 and 8.
-func (j *court) crowdedTimes(claims []*claim) (times []*event) {
+// The sharded tables of a shard make do with 2 and 4.
+func (j *court) crowdedTimes(at gate, claims []*claim) (times []*event) {
 	type change struct {
 		at               time.Duration
 		present, waiting int
 	}
 	var changes []change
 	seen, jam, burst := map[string]bool{}, 8, 16
+	if at.table.IsSharded() {
+		jam, burst = 2, 4
+	}
 	for _, c := range claims {
-		if c.Table.IsSharded() {
-			jam, burst = 2, 8
-		}
 		if seen[c.Txn] {
 			continue
 		}
@@ -60,14 +60,27 @@ func (j *court) crowdedTimes(claims []*claim) (times []*event) {
 
 func (e *event) queues() bool { return e.Op == "lock" || e.Op == "range" }
 
-// gateOf names the tables that admit newcomers together.
-func gateOf(table rowlock.Table) rowlock.Table { return min(table, rowlock.Sharded(0)) }
+// A gate admits newcomers to one whole table, or to all the sharded tables of one shard.
+type gate struct {
+	table rowlock.Table
+	shard int
+}
+
+func (c *claim) gates() (all []gate) {
+	if !c.Table.IsSharded() {
+		return []gate{{table: c.Table}}
+	}
+	for _, key := range c.Keys.list() {
+		all = append(all, gate{rowlock.Sharded(0), c.Table.ShardOf(key, shards)})
+	}
+	return all
+}
 
 // keptOut reports whether c came before its transaction's first grant, to a table that was jammed or in a burst.
 func (j *court) keptOut(c *claim) bool {
 	holder := slices.ContainsFunc(j.txns[c.Txn], func(o *event) bool { return o.Got != 0 && o.To < c.From })
-	return !holder && c.queues() && slices.ContainsFunc(j.crowded[gateOf(c.Table)], func(t *event) bool {
-		return t.From < c.To && c.From < t.To+jamMemory
+	return !holder && c.queues() && slices.ContainsFunc(c.gates(), func(at gate) bool {
+		return slices.ContainsFunc(j.crowded[at], func(t *event) bool { return t.From < c.To && c.From < t.To+jamMemory })
 	})
 }
 

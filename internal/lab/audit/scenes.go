@@ -121,16 +121,25 @@ func coarsening(s *stage) {
 }
 
 // Rules 8 and 10: a replacement waits for a gap while its transaction gains a key, and blocks nobody outside.
-// The gap's holder is idle, so the replacement leaves the rest of its range alone too.
+// Behind an idle holder, both calls leave their other keys alone anyway. Only once three more have followed
+// does the replacement reserve its whole range, and then nothing but rule 10 keeps key 40 free.
 func outside(s *stage) {
 	a, gap, third := s.enter(), s.enter(), s.enter()
 	s.lock(a, true, span(10, 16))
 	s.lock(gap, true, of(20))
 	cover := s.later(a, "lock", s.table, true, of(29, 30), long)
 	time.Sleep(queued)
-	behind := s.later(third, "lock", s.table, true, of(20, 40), long)
+	behind := s.later(third, "lock", s.table, true, span(20, 23)|of(40), long)
 	time.Sleep(queued)
-	s.probe("timely", true, 0, of(9, 25, 31, 40))
+	for key := 21; key <= 23; key++ {
+		s.probe("timely", true, 0, of(9, 25, 31, 40))
+		next := s.enter()
+		s.lock(next, true, of(key))
+		s.want("wrong", gap.release(long), "")
+		gap = next
+		time.Sleep(queued)
+	}
+	s.probe("timely", true, of(25), of(9, 31, 40))
 	s.lock(a, true, of(5))
 	s.want("wrong", gap.release(long), "")
 	s.want("timely", <-cover, "")
