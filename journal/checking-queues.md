@@ -10,7 +10,7 @@
 
 | promise | `internal/lab/check` | `internal/lab/audit` |
 | --- | --- | --- |
-| a first call waits with its keys free only in a jam or a burst | within a second of the wait, its table had 16 transactions, counting twice each that may have waited as a holder | within a second, it had 16 transactions or 8 holders that waited |
+| a first call waits with its keys free only in a jam or a burst | within a second of the wait, its table had 16 transactions, or 8 holders at once of which one did wait (4 and 2 for the sharded tables of a shard). A burst does not excuse being passed over | within a second, it had 16 transactions or 8 holders that waited (4 and 2 likewise) |
 | a call is passed a bounded number of times | a call for one key is passed at most 64 times for itself and for each that was ahead of it | scene passing: at least once, and at most 64 times |
 | a long wait holds up nobody on its other keys | no call is blocked only by calls that wait elsewhere for a holder that has been idle for 300 ms | scenes yielding and outside |
 | a yield is allowed | the option is on, the priority is not raised, it has under 1,000 keys, and it is at most the third | the same |
@@ -45,9 +45,18 @@ Each group was built into one binary, and run for about 15 s.
 | every second transaction ignores its waiters | 5 late yields | scene yielding, 110 of 110, together with the row above |
 | priority and the count of three are ignored; any queue counts as stuck | 128 of 458 yields | 25 of 102 not allowed, and 21 not stuck |
 
+## A second reading
+
+- **The new rules hid rule 10.** A call behind an idle holder leaves its other keys alone, whatever the rule for ranges does. With awaited ranges made
+  to confine nobody, the scene outside passed 65 times of 65. It now lets three long holders follow one another first, and fails 35 times of 35.
+- **Tests of memory ran with the gates off, and missed a breach of rule 11.** Calls that went back outside after a long wait were charged for a whole
+  reservation, unchecked: a peak of 11.95 MB under a limit of 8.39. With no memory for that, a call now stays inside.
+- **Sixteen idle holders excused any wait of a first call**, and so did two calls for several keys of a sharded table, even if neither had waited.
+
 ## What they cannot see
 
 - The passes of a call for several keys, which may leave some of them unreserved. The lock table's model has those.
-- On sharded tables two waiting holders are a jam, so under load nearly any first call there has an excuse. The audit does not even know a key's shard.
+- At a busy table a first call always has an excuse. Such calls do not count as evidence: in one run they were 49,485 of the 92,090 that were
+  granted beside a range. Holders' calls and `TryLock` are judged there as before.
 - A yield that loses the race with a grant counts toward the three, and no client sees it. So `check` demands a yield only of a first attempt with at most three calls.
 - Within 8 s of a fault, any obstacle that was in the way may have been stuck behind a shard that was away.

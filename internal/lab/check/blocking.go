@@ -102,14 +102,15 @@ func (c *Checker) judgeWait(k *call) {
 	// A retry asks its obstacle's shard whether that has gone, and this table says nothing of that shard.
 	blocked := k.toldOfConflict() || k.passedOver() && !(k.mayAwait() && c.faultNear(period{k.asked, end}, outage))
 	k.judged = end
+	k.overtaken = k.first && !k.mayAwait() && k.passedOver() && !c.faultNear(period{k.asked, end}, outage)
 	c.judgePasses(k, end)
-	// The evidence is the calls that a wrong lock could have blocked, whether or not one did.
+	// The evidence is the calls that a wrong lock could have blocked, whether or not one did, and that would have had no excuse.
 	promise := Freed
 	if slices.ContainsFunc(k.table.spans, func(r *claim) bool { return r.txn != k.txn }) {
 		promise = Outside
 	}
 	if !blocked {
-		if k.granted() {
+		if k.granted() && !c.mayBeKeptOut(k) {
 			c.report.Verdicts[promise].Evidence++
 			c.countBesideLongWait(k)
 		}

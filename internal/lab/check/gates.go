@@ -11,10 +11,9 @@ import (
 )
 
 // A first call may wait with its keys free only while its table is jammed or in a burst. A jam takes 8 holders that
-// wait, and a burst 16 transactions. So a table's load counts each transaction that may be in it, and a second time
-// if it may have waited as a holder. The sharded tables of one shard count as one, and there 2 holders can be a jam.
+// wait at once, and a burst 16 transactions. The sharded tables of one shard count as one, and there it takes a quarter of that.
 const (
-	crowdedLoad = 16
+	leastJam, leastBurst = 8, 16
 	// jamMemory is how long a table may stay wary of newcomers: they come a few at a time until some have finished.
 	jamMemory = time.Second
 )
@@ -33,16 +32,36 @@ type gateID struct {
 }
 
 type gate struct {
-	load, crowded int
-	thinned       clock.Time // when its load last fell below crowded
+	present, waiting level // transactions, and those of them that may be waiting as holders
 }
+
+// A level is a count, and when it was last high enough to explain a wait.
+type level struct {
+	count, high int
+	wasHigh     clock.Time
+}
+
+func (l *level) note(now clock.Time) {
+	if l.count >= l.high {
+		l.wasHigh = max(l.wasHigh, now)
+	}
+}
+
+func (l *level) lower(now clock.Time) {
+	l.note(now)
+	l.count--
+}
+
+func (l *level) highSince(t clock.Time) bool { return l.count >= l.high || l.wasHigh > t }
 
 // A visitor is a transaction, as the gates see it.
 type visitor struct {
 	id     history.TxnID
 	source int
 	gates  []*gate
-	waits  int // its calls that may have waited while it held locks
+	calls  int        // those not seen to be granted
+	waits  bool       // one of them may be waiting while it holds locks
+	asked  clock.Time // since when it has had such calls
 	gone   clock.Time
 
 	firstGates [3]*gate
@@ -54,35 +73,35 @@ func newGates(shards int) gates {
 
 // of yields the gates that a call passes, some more than once.
 func (gs *gates) of(ask *history.Event, yield func(*gate)) {
-	at := func(id gateID, crowded int) *gate {
+	at := func(id gateID, share int) *gate {
 		if gs.all[id] == nil {
-			gs.all[id] = &gate{crowded: crowded}
+			gs.all[id] = &gate{present: level{high: leastBurst / share}, waiting: level{high: leastJam / share}}
 		}
 		return gs.all[id]
 	}
 	if !ask.Table.IsSharded() {
-		yield(at(gateID{table: ask.Table}, crowdedLoad))
+		yield(at(gateID{table: ask.Table}, 1))
 		return
 	}
 	for _, key := range ask.Keys {
-		yield(at(gateID{keyspace.Sharded(0), ask.Table.ShardOf(key, gs.shards)}, crowdedLoad/4))
+		yield(at(gateID{keyspace.Sharded(0), ask.Table.ShardOf(key, gs.shards)}, 4))
 	}
 }
 
-func (g *gate) add(n int, now clock.Time) {
-	was := g.load
-	if g.load += n; was >= g.crowded && g.load < g.crowded {
-		g.thinned = now
+// noteGrant forgets a call that has proved not to have waited. A slow one may have, at an owner that has since failed.
+func (v *visitor) noteGrant(e *history.Event) {
+	waited := e.Waited > 0 || e.At.Latest.Sub(v.asked) >= longAfter
+	if v.calls--; !v.waits {
+		return
 	}
-}
-
-func (v *visitor) weight() int { return 1 + min(v.waits, 1) }
-
-func (v *visitor) addWaits(n int, now clock.Time) {
-	was := v.weight()
-	v.waits += n
+	v.waits = v.calls > 0
 	for _, g := range v.gates {
-		g.add(v.weight()-was, now)
+		if waited {
+			g.waiting.note(e.At.Latest)
+		}
+		if !v.waits {
+			g.waiting.count--
+		}
 	}
 }
 
@@ -100,8 +119,8 @@ func (gs *gates) note(e *history.Event) {
 			}
 		}
 	case v == nil:
-	case e.Kind == history.Answer && e.Call > 1 && e.Outcome == history.OK && e.Waited == 0:
-		v.addWaits(-min(v.waits, 1), now)
+	case e.Kind == history.Answer && e.Outcome == history.OK && v.calls > 0:
+		v.noteGrant(e)
 	case e.Kind == history.Released && e.Outcome == history.OK:
 		v.gone = now
 		gs.remove(v)
@@ -115,20 +134,31 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 		v = &visitor{id: ask.Txn, source: ask.Source, gone: never}
 		v.gates, gs.visitors[v.id] = v.firstGates[:0], v
 	}
-	if len(v.gates) > 0 || ask.Table.IsSharded() && len(ask.Keys) > 1 { // such a call holds its keys in one shard while it waits in the next
-		v.addWaits(1, ask.At.Latest)
+	if v.calls++; v.calls == 1 {
+		v.asked = ask.At.Earliest
+	}
+	// A call for several keys of a sharded table holds those of one shard while it waits in the next.
+	if !v.waits && (len(v.gates) > 0 || ask.Table.IsSharded() && len(ask.Keys) > 1) {
+		v.waits = true
+		for _, g := range v.gates {
+			g.waiting.count++
+		}
 	}
 	gs.of(ask, func(g *gate) {
 		if !slices.Contains(v.gates, g) {
 			v.gates = append(v.gates, g)
-			g.add(v.weight(), ask.At.Latest)
+			if g.present.count++; v.waits {
+				g.waiting.count++
+			}
 		}
 	})
 }
 
 func (gs *gates) remove(v *visitor) {
 	for _, g := range v.gates {
-		g.add(-v.weight(), v.gone)
+		if g.present.lower(v.gone); v.waits {
+			g.waiting.lower(v.gone)
+		}
 	}
 	v.gates = nil
 	delete(gs.visitors, v.id)
@@ -136,10 +166,14 @@ func (gs *gates) remove(v *visitor) {
 
 // mayBeKeptOut reports whether k is a call that can have waited outside its table, and that table has been crowded since.
 // Any call that precedes the first grant may be the first to reach an owner.
+// A burst is let in in order, so it does not explain why later first calls have passed this one over.
 func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 	if !k.opening || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
-	c.gates.of(k.ask, func(g *gate) { crowded = crowded || g.load >= g.crowded || g.thinned > k.asked.Add(-jamMemory) })
+	since := k.asked.Add(-jamMemory)
+	c.gates.of(k.ask, func(g *gate) {
+		crowded = crowded || g.waiting.highSince(since) || g.present.highSince(since) && !k.overtaken
+	})
 	return crowded
 }

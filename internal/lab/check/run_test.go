@@ -39,7 +39,7 @@ func TestRunStartsAgainIfATransactionUsesBothSides(t *testing.T) {
 func TestACallIsPassedOverByThoseOnTheOtherSide(t *testing.T) {
 	script := "1 A ask x -1\n"
 	for i := 1; i <= stuckTicks; i++ {
-		script += fmt.Sprintf("%d %c ask x %d\n%d %[2]c got fence=%[3]d\n%[4]d %[2]c released nil\n", 110*i, 'a'+i, i, 110*i+1)
+		script += fmt.Sprintf("%d %c ask x %d\n%d %[2]c got fence=%[3]d\n", 110*i, 'a'+i, i, 110*i+1)
 	}
 	if report := judge(t, script+"2000 A got fence=99", 2); report.Verdicts[Freed].Violations != 1 {
 		t.Error(report)

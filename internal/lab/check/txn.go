@@ -63,6 +63,7 @@ type call struct {
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
 	first       bool   // of its transaction
 	opening     bool   // it was asked before its transaction had been granted anything
+	overtaken   bool   // it is a first call that others passed over, with no fault near
 	waits       bool   // it is in txn.waits
 	reported    bool   // as part of a cycle that stood too long
 	excused     bool   // as part of one that stood over 2 s
