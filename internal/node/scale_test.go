@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/api"
 	"rowlock/internal/lab/local"
 	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/lease"
 	"rowlock/internal/placement"
 	"rowlock/internal/placement/etcdtest"
 )
@@ -92,7 +93,8 @@ func (c cluster) logEntries() int64 {
 // and the least that a surviving node had left of its lease meanwhile.
 func BenchmarkFailover(b *testing.B) {
 	c := start(b, local.Config{Nodes: *nodes, Shards: *shards})
-	plain := func(n api.NodeStatus) bool { return !n.Leader && !n.Controller }
+	time.Sleep(lease.Max)
+	plain := func(n api.NodeStatus) bool { return !n.Leader && !n.Controller && len(n.Shards) > 0 }
 	for _, fault := range []struct {
 		name   string
 		signal syscall.Signal
@@ -179,6 +181,13 @@ func (c cluster) failOver(victims []api.NodeStatus, signal syscall.Signal) (took
 		c.must(c.StartNode(index(name)))
 	}
 	c.awaitEven()
+	// A node that has stood still, or was a standby a moment ago, has a longer lease, and a coordinator that has restarted must wait.
+	time.Sleep(lease.Max)
+	c.eventually("the victims have the usual lease", func() bool {
+		return !slices.ContainsFunc(c.status().Nodes, func(n api.NodeStatus) bool {
+			return down[n.Name] && len(n.Shards) > 0 && n.Stats.LeaseMs > lease.Default.Milliseconds()
+		})
+	})
 	return took, leastLeft
 }
 
