@@ -1,0 +1,102 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+const ms = time.Millisecond
+
+// A bench is one node that owns shard 0, and three coordinators, on one clock.
+type bench struct {
+	Grantee
+	grantors map[string]*Grantor
+	now      clock.Time
+}
+
+func newBench() *bench {
+	b := &bench{grantors: map[string]*Grantor{"a": {}, "b": {}, "c": {}}, now: clock.Time(time.Hour)}
+	b.Follow(List{"g", 1}, []string{"a", "b", "c"}, Default)
+	b.place(List{"g", 1}, 1)
+	b.Claim(0, 1, false)
+	b.run(time.Second, "a", "b", "c")
+	return b
+}
+
+func (b *bench) place(list List, epoch uint64) {
+	for _, g := range b.grantors {
+		g.Follow(Placement{List: list, Epochs: []uint64{epoch}}, b.now)
+	}
+}
+
+// run has the node ask on time, and those coordinators answer at once. It returns the length last asked for.
+func (b *bench) run(d time.Duration, answering ...string) (length time.Duration) {
+	for end := b.now.Add(d); b.now < end; b.now = b.now.Add(ms) {
+		if b.now < b.Due() {
+			continue
+		}
+		r := b.Ask(false, b.now)
+		for _, addr := range answering {
+			b.Receive(addr, b.grantors[addr].Answer(r, b.now), b.now)
+		}
+		length = time.Duration(r.LengthNs)
+	}
+	return length
+}
+
+func TestEveryLapseHasItsCause(t *testing.T) {
+	for want, trouble := range map[string]func(*bench){
+		"stood still":                      func(b *bench) { b.now = b.now.Add(time.Second); b.run(ms, "a", "b", "c") },
+		"c does not answer":                func(b *bench) { b.run(time.Second, "a") },
+		"a later epoch":                    func(b *bench) { b.place(List{"g", 1}, 2); b.run(time.Second, "a", "b", "c") },
+		"a grants nothing under version 1": func(b *bench) { b.place(List{"g", 2}, 1); b.run(time.Second, "a", "b", "c") },
+	} {
+		b := newBench()
+		b.run(time.Second, "a", "b")
+		if causes := b.Lapses(); len(causes) > 0 {
+			t.Fatalf("it lapsed with a majority: %q", causes)
+		}
+		trouble(b)
+		if causes := b.Lapses(); len(causes) != 1 || !strings.Contains(causes[0], want) {
+			t.Errorf("the causes are %q, want %q", causes, want)
+		}
+	}
+}
+
+func TestAStarvedNodeTakesALongerLeaseForAWhile(t *testing.T) {
+	b := newBench()
+	b.now = b.Due().Add(200 * ms)
+	if length := b.run(time.Second, "a", "b"); length != 2*time.Second {
+		t.Errorf("after standing still for 200 ms it asks for %v", length)
+	}
+	if length := b.run(starvedFor+Max, "a", "b"); length != Default {
+		t.Errorf("long after, it asks for %v", length)
+	}
+}
+
+func TestACoordinatorDoesNotBlameOthersForItsOwnTrouble(t *testing.T) {
+	var w Watch
+	now := clock.Time(time.Hour)
+	run := func(d time.Duration, inTouch bool) []string {
+		for end := now.Add(d); now < end; {
+			now = now.Add(TickEvery)
+			w.Tick(inTouch, now)
+		}
+		return w.Overdue()
+	}
+	w.Expect("n", now)
+	w.Heard("n", Default, now)
+	if now = now.Add(time.Minute); run(Default, true) != nil {
+		t.Error("its own pause counts")
+	}
+	if run(time.Minute, false) != nil || run(Default, true) != nil {
+		t.Error("the time that it was cut off counts")
+	}
+	if overdue := run(grace+TickEvery, true); !slices.Equal(overdue, []string{"n"}) {
+		t.Errorf("after a lease and its grace, %q are overdue", overdue)
+	}
+}
