@@ -53,3 +53,54 @@ the 64 shards, with few conflicts. Each fault was made five times, and the worst
 | it is cut off | 0.76 s | 0.93 s | 1 s | **6.5x** (121 ms) in the first run, and up to 2.2x in the others |
 | etcd's leader is killed | 0.51 s | 0.61 s | 1 s | 1.2x |
 | it is paused | 0.79 s | 0.98 s | 1 s | 1.3x |
+| an owner with settlements is killed | 1.51 s | **2.03 s** | 2 s | 1.4x |
+| it is paused | 1.82 s | **2.29 s** | 2 s | 2.1x |
+
+The slowest transaction takes longer than the shards were away, by up to a quarter of that. We suppose that these are the ones that need two lost shards, and so stand in a second backlog, but have not checked.
+
+A settlement here is 12,000 keys, in every shard. With those held, nobody was aborted or in doubt when the coordinators' disks were capped at 28 operations a second for 32 s while a setting was changed twelve times
+(the p99 was 19 and 23 ms, as it was otherwise), when five owners each paused for a second, or in 40 s at 2% packet loss. With short holders only, 35 s at 2% loss found 7 of about 60,000 looks in doubt,
+and aborted none. Nor did three pauses of 0.3 s. In all these runs no node was replaced that had not been made to fail.
+
+On one busy machine, with eight nodes and the generator on 12 shared cores, five times each:
+
+| fault | away | slowest | others' p99 before, and in the worst half second |
+| --- | --- | --- | --- |
+| killed | 0.48 s | 0.57 s | 1.0 to 1.6 ms; 2.9 to **13.5 ms** |
+| paused | 0.75 s | 0.94 s | 1.0 to 2.7 ms; 2.4 to **15.8 ms** |
+| etcd's leader killed | 0.51 s | 0.52 s | 0.9 to 1.8 ms; 1.7 to **7.6 ms** |
+| it is paused | 0.75 s | **1.01 s** | 1.1 to 6.4 ms; 2.1 to 16.2 ms |
+| its port is dead (four nodes, no load) | 0.76 s | | |
+
+So the others' p99 is not within 3x there, although it is now milliseconds where it was 400 to 1,300.
+
+### The default
+
+On the separate machines, twice each, and five times at 0.5 s. `HeldUntil` is the least that 64 idle holders saw in a few seconds of load.
+
+| lease | killed: away, slowest | paused: away, slowest | `HeldUntil` reaches at least |
+| --- | --- | --- | --- |
+| 0.4 s | 0.40, 0.48 s | 0.66, 0.76 s | 0.22 s |
+| **0.5 s** | 0.55, 0.65 s | 0.79, 0.98 s | 0.27 s |
+| 1 s | 1.03, 1.28 s | 1.18, 1.45 s | 0.58 s |
+| 3 s | 3.01, 3.73 s | 2.96, 3.64 s | 0.82 s |
+
+0.4 s meets the 0.6 s for a killed owner, which 0.5 s misses by 0.05 s. We keep 0.5 s: at 0.4 s a pause of 0.3 s comes within 12 ms of a lapse, and it is the false failover that costs transactions.
+
+### Many nodes
+
+`go test ./internal/node -run XX -bench 'Idle|Failover' -nodes N`, with no clients and no TLS, on 12 shared cores. Each is the worst of three at 200 nodes, which had 256 shards, and of two at 1,000, which had 64.
+
+| | 200 nodes | 1,000 nodes |
+| --- | --- | --- |
+| kill one | 0.51 s | 0.91 s |
+| pause one | 0.79 s | **1.95 s** |
+| kill 20, the controller among them | 0.54 s | 1.25 s |
+| the five coordinators together, idle | **173% of a core**, 2.1 MB/s; it was 62%, 4.2 MB/s | not measured |
+
+At 1,000 the machine had over four runnable threads for each core, so we take it that the victims had the longer lease of a starved node. The coordinators cost more than before, since an owner asks five of them ten times a second.
+
+The benchmark at first struck again as soon as the last victim was back, and took up to 3 s. A node that has just stood still has a lease of 3 s, one that was a standby a moment ago has 1.5 s,
+and a coordinator that has restarted gives no first lease for 3 s. So **a second fault soon after the first can still take 3 s.**
+
+Not measured: a 30-minute night on 200 machines, 1,000 clients, TLS, cycles at 10% loss, and the soak of 1,000 faults.
