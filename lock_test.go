@@ -75,6 +75,30 @@ func TestAReplacementWaitsForTheGapsAndBlocksNothingOutside(t *testing.T) {
 	wantOutcome(t, straddling, nil)
 }
 
+// A long wait leaves its other keys free in any case. Once three more long holders have followed, only rule 10 does.
+func TestAnAwaitedRangeBlocksNothingOutsideWhenItIsReservedWhole(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newTable()
+	a, gap, straddler := c.Begin(), c.Begin(), c.Begin()
+	lock(t, gap, table, x, 12)
+	awaiting := startRange(t, a, table, x, 10, 20)
+	wantWaiting(t, awaiting)
+	straddling := start(t, straddler, table, x, 12, 13, 99)
+	wantWaiting(t, straddling)
+	for _, key := range []int64{13, 12, 13} {
+		next := c.Begin()
+		lock(t, next, table, x, key)
+		release(t, gap)
+		gap = next
+		wantWaiting(t, awaiting, straddling)
+	}
+	wantFree(t, c, table, 9, 21, 99)
+	release(t, gap)
+	wantOutcome(t, awaiting, nil)
+	release(t, a)
+	wantOutcome(t, straddling, nil)
+}
+
 func TestSharedKeysStopAtTheLimit(t *testing.T) {
 	t.Parallel()
 	c, table := dial(t, shared), newTable()
