@@ -51,6 +51,8 @@ Each group was built into one binary, and run for about 15 s.
   to confine nobody, the scene outside passed 65 times of 65. It now lets three long holders follow one another first, and fails 35 times of 35.
 - **Tests of memory ran with the gates off, and missed a breach of rule 11.** Calls that went back outside after a long wait were charged for a whole
   reservation, unchecked: a peak of 11.95 MB under a limit of 8.39. With no memory for that, a call now stays inside.
+- **A call yielded for its own grant in a second way**, once in 524 yields of the audit. It had been stuck, and was granted while its client was paused.
+  The client asked again, but still remembered the obstacle.
 - **Sixteen idle holders excused any wait of a first call**, and so did two calls for several keys of a sharded table, even if neither had waited.
 
 ## What they cannot see

@@ -86,6 +86,9 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		if r.op == wire.Op_ROLLBACK {
 			r.op = wire.Op_CHECK // it is done, and a second answer would come after those of later calls
 		}
+		if r.call != nil {
+			h.setQueuing(st.txn, r.call, queuing{}) // or it would yield to an obstacle that has gone, for its own grant
+		}
 		h.resend(r)
 		return false
 	case st.belief == doubted && h.now >= st.shard.trustedUntil():

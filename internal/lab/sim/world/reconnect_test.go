@@ -167,6 +167,33 @@ func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
 	}
 }
 
+// The same, if the call was stuck before it was granted: that obstacle has gone.
+func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
+	for seed := range uint64(60) {
+		d := newBed(seed, time.Millisecond)
+		late, idle, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
+		late.MayYield = true
+		granted := 0
+		idle.lock(0, keyspace.Exclusive, 0, func(error) {})
+		d.run(200 * time.Millisecond)
+		for range 2 { // only a holder, or one with several calls, is told what it waits for
+			late.lock(0, keyspace.Exclusive, 0, func(err error) {
+				if err == nil {
+					granted++
+				}
+			})
+		}
+		d.run(10 * time.Millisecond)
+		d.Pause(&late.client.Process, d.Between(time.Second, 4*time.Second))
+		idle.release()
+		d.run(10 * time.Millisecond)
+		rival.lock(0, keyspace.Exclusive, 0, func(error) { rival.release() })
+		if d.run(10 * time.Second); granted != 2 {
+			t.Errorf("seed %d: %d of 2 calls were granted", seed, granted)
+		}
+	}
+}
+
 // A holder waits in the backlog of a shard that is away, and then makes a second call. Neither may be started twice.
 func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
 	o := &overload{bed: newBed(1, time.Millisecond)}
