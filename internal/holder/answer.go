@@ -30,7 +30,8 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		r.remove()
 		if r.op == wire.Op_ROLLBACK {
 			st.level = max(r.level, st.pendingLevel())
-			if st.setEntries(reply.Retained); len(reply.Retained) == 0 {
+			// A stake in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
+			if st.setEntries(reply.Retained); len(reply.Retained) == 0 && st.belief == held {
 				st.believe(none)
 			}
 		}
