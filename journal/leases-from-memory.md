@@ -41,6 +41,8 @@ All of these were found by tests of overload that were written for the 3 s lease
 moves them, recovers the cluster and changes the setting, with clocks 2% apart. A million schedules had 2.0 million failovers, 0.6 million planned moves and 1.2 million renewals after a lapse, and no violation.
 Sixteen planted bugs, at least one for each rule, were each caught within 22,000 schedules. The [simulator](simulator.md) runs the same code under real owners and clients, and also requires a reason for every failover.
 
+The simulator also found a defect of the new doubt, in 3 seeds of 250,000: a rollback that was answered in doubt and left nothing in its shard ended the doubt without waking the calls that waited for that. Such a stake now stays in doubt.
+
 ## Figures
 
 Eight nodes on separate four-core machines, three of them coordinators too, with round trips of about 2 ms. Two more machines send 40,000 transactions a second through `Run`, each to one or two of
@@ -102,5 +104,8 @@ At 1,000 the machine had over four runnable threads for each core, so we take it
 
 The benchmark at first struck again as soon as the last victim was back, and took up to 3 s. A node that has just stood still has a lease of 3 s, one that was a standby a moment ago has 1.5 s,
 and a coordinator that has restarted gives no first lease for 3 s. So **a second fault soon after the first can still take 3 s.**
+
+**Misses that an independent check found.** An owner that can send but hears nothing is replaced only after 2.55 s. That is the price of the last row of the table of what went wrong: it asks for a longer lease as soon as
+an answer is overdue, and the coordinators promise it. Our 0.76 s for a dead port is of a proxy that stops both ways at once. And two owners that were killed together took 0.76 s where one took 0.47, because the first one's shards were given to the second.
 
 Not measured: a 30-minute night on 200 machines, 1,000 clients, TLS, cycles at 10% loss, and the soak of 1,000 faults.
