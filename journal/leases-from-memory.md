@@ -42,6 +42,7 @@ moves them, recovers the cluster and changes the setting, with clocks 2% apart. 
 Sixteen planted bugs, at least one for each rule, were each caught within 22,000 schedules. The [simulator](simulator.md) runs the same code under real owners and clients, and also requires a reason for every failover.
 
 The simulator also found a defect of the new doubt, in 3 seeds of 250,000: a rollback that was answered in doubt and left nothing in its shard ended the doubt without waking the calls that waited for that. Such a stake now stays in doubt.
+After that, at 03d0b11, seeds 1 to 1,000,000 broke no promise of exclusion, fences, doubt or failover. Six broke others, and are open: three a rule of yielding (25347, 568388, 746490), and three sent a needless `FORK` (186890, 304860, 842982).
 
 ## Figures
 
