@@ -59,7 +59,7 @@ type visitor struct {
 	id     history.TxnID
 	source int
 	gates  []*gate
-	calls  int        // those not seen to be granted
+	calls  int        // those not seen to be granted, or refused for a conflict
 	waits  bool       // one of them may be waiting while it holds locks
 	asked  clock.Time // since when it has had such calls
 	gone   clock.Time
@@ -88,8 +88,8 @@ func (gs *gates) of(ask *history.Event, yield func(*gate)) {
 	}
 }
 
-// noteGrant forgets a call that has proved not to have waited. A slow one may have, at an owner that has since failed.
-func (v *visitor) noteGrant(e *history.Event) {
+// noteAnswer forgets a call that has proved not to have waited. A slow one may have, at an owner that has since failed.
+func (v *visitor) noteAnswer(e *history.Event) {
 	waited := e.Waited > 0 || e.At.Latest.Sub(v.asked) >= longAfter
 	if v.calls--; !v.waits {
 		return
@@ -119,8 +119,8 @@ func (gs *gates) note(e *history.Event) {
 			}
 		}
 	case v == nil:
-	case e.Kind == history.Answer && e.Outcome == history.OK && v.calls > 0:
-		v.noteGrant(e)
+	case e.Kind == history.Answer && (e.Outcome == history.OK || e.Outcome == history.Conflict) && v.calls > 0:
+		v.noteAnswer(e)
 	case e.Kind == history.Released && e.Outcome == history.OK:
 		v.gone = now
 		gs.remove(v)
