@@ -116,10 +116,16 @@ func (r *run) auditFailovers() {
 		if failover.Kind != world.Failover {
 			continue
 		}
+		// The coordinators may have waited for as long as any lease, and before that for the end of their own trouble or etcd's.
+		since := failover.From - lease.Max - aftermath
+		for _, f := range slices.Backward(r.Faults) {
+			if f.A == world.Etcd && f.To >= since {
+				since = min(since, f.From)
+			}
+		}
 		var apart time.Duration
 		for _, f := range r.Faults {
-			// It may have waited for etcd, and the coordinators for as long as any lease.
-			if f == failover || !f.Among(failover.A|world.Etcd) || f.From > failover.From || f.To+4*f.Extra+lease.Max+aftermath < failover.From {
+			if !silences(f, failover.A) || f.From > failover.From || f.To+4*f.Extra < since {
 				continue
 			}
 			if apart += min(f.To, failover.From) - f.From + 4*f.Extra; f.Kind == world.Crash {
@@ -130,4 +136,12 @@ func (r *run) auditFailovers() {
 			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)
 		}
 	}
+}
+
+// silences reports whether f can keep the coordinators from hearing one of the nodes. Their own trouble, and etcd's, must depose nobody.
+func silences(f *world.Fault, nodes world.Hosts) bool {
+	if f.Kind == world.Failover || f.Kind == world.Moving || f.Kind == world.Stale {
+		return false
+	}
+	return f.A != world.Etcd && f.Among(nodes|world.Etcd)
 }
