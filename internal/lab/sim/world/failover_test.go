@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/deadlock"
 	"rowlock/internal/holder"
 	"rowlock/internal/keyspace"
 )
@@ -118,5 +119,28 @@ func TestAClientFarAwayIsServed(t *testing.T) {
 	}
 	if d.run(3 * time.Second); granted < 20 {
 		t.Errorf("%d of 20 calls were granted", granted)
+	}
+}
+
+// A kill takes back the locks of a client that is cut off, though that client's own lease is longer.
+// The shard's next promise then says nothing about them.
+func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	away := d.AddClient(time.Minute)
+	d.run(time.Second)
+	held, taken := d.begin(away), false
+	held.lock(0, keyspace.Exclusive, 0, func(error) {})
+	d.run(100 * time.Millisecond)
+	d.Partition(away.Host, ^away.Host, 6*time.Second)
+	n := d.Nodes[0]
+	n.After(0, func() { n.Owner.Kill(deadlock.TxnID{Client: away.Holder.ID(), Seq: held.Seq}, "killed", n.Clock()) })
+	d.begin(d.Clients[0]).lock(0, keyspace.Exclusive, 0, func(err error) { taken = err == nil })
+	for end := d.Now + 10*time.Second; d.Now < end; d.Step() {
+		if taken && held.Trusted(away.Clock()) {
+			t.Fatal("it trusts a lock that another has been granted")
+		}
+	}
+	if !taken || held.Cause() == nil {
+		t.Errorf("the lock was taken: %v, and its first holder has ended with %v", taken, held.Cause())
 	}
 }
