@@ -93,7 +93,7 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 		return
 	}
 	visit := func(r *claim, at keyspace.Range) step {
-		if r.call != nil && c.holdsUp(r.call) {
+		if r.call != nil && (c.passesRange(r, need) || c.holdsUp(r.call)) {
 			return next
 		}
 		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last

@@ -11,7 +11,7 @@ import (
 type band uint64
 
 const (
-	inTurn  band = iota // later calls, unless they go first. Ranges are always reserved in this band, and bind all later calls
+	inTurn  band = iota // later calls, unless they go first. Ranges are always indexed in this band: see passesRange
 	ahead               // those, and earlier newcomers too
 	overdue             // all later calls
 	bands
@@ -32,9 +32,15 @@ func (b band) before(age uint64, h *holding) filter {
 
 func onlyKeys(need []piece) bool { return len(need) == 1 && need[0].kind == exactKeys }
 
-// goesFirst reports whether c passes the calls for exact keys that are not overdue.
+// goesFirst reports whether c passes the calls that are not overdue.
 func (c *call) goesFirst(need []piece) bool {
 	return (c.holding.txn.holder || c.overdue()) && onlyKeys(need)
+}
+
+// passesRange reports whether c goes before the earlier call that has reserved the range r. It never passes a replacement,
+// for a settlement that waits holds up far more than c does.
+func (c *call) passesRange(r *claim, need []piece) bool {
+	return r.kind == explicitRange && r.call.band != overdue && c.goesFirst(need)
 }
 
 func (b Bounds) passes() uint8 { return cmp.Or(b.Passes, maxPasses) }
@@ -107,7 +113,8 @@ func (s *Shard) becomeHolder(t *Txn) {
 	}
 }
 
-// countPasses must come just before c is granted need. It counts that against the oldest call that c passes at each key.
+// countPasses must come just before c is granted need. It counts that against the oldest call that c passes at each key,
+// and against the oldest range.
 func (s *Shard) countPasses(c *call, need []piece) {
 	tb := c.holding.table
 	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {
@@ -117,15 +124,24 @@ func (s *Shard) countPasses(c *call, need []piece) {
 		return
 	}
 	grant, mode := s.tick(), need[0].mode
-	tb.reserved.conflicts(&need[0], others(c.holding), func(_ *claim, at keyspace.Range) step {
-		if w := c.oldestPassed(at.Lo, mode); w != nil && w.passedBy != grant && !w.overdue() {
+	count := func(w *call) {
+		if w != nil && w.passedBy != grant && !w.overdue() {
 			w.passedBy = grant
 			if w.passed++; w.overdue() {
 				s.wake(w)
 			}
 		}
+	}
+	var oldestRange *call
+	tb.reserved.conflicts(&need[0], others(c.holding), func(r *claim, at keyspace.Range) step {
+		if r.kind == exactKeys {
+			count(c.oldestPassed(at.Lo, mode))
+		} else if r.age < c.age && c.passesRange(r, need) && (oldestRange == nil || r.age < oldestRange.age) {
+			oldestRange = r.call
+		}
 		return nextKey
 	})
+	count(oldestRange)
 }
 
 // oldestPassed returns the oldest call before c whose reservation of k conflicts with mode and does not bind c.

@@ -51,13 +51,17 @@ func (w *world) goesFirst(c *mcall, need mlocks) bool {
 	return (c.txn.holder || w.isOverdue(c)) && c.onlyKeys(need)
 }
 
+func (ls mlocks) replacements() mlocks {
+	return ls.where(func(l mlock) bool { return l.kind == coarseRange })
+}
+
 // binding returns the part of o's reservation that c must leave alone.
 func (w *world) binding(o, c *mcall, need mlocks) mlocks {
 	reserved, earlier := w.reserved(o.real()), o.id < c.id
 	switch {
 	case o.txn == c.txn || c.passes:
 	case earlier && w.goesFirst(c, need) && o.real().band != overdue:
-		return reserved.ranges()
+		return reserved.replacements()
 	case earlier:
 		return reserved
 	case o.real().band == ahead && !w.goesFirst(c, need) && c.onlyKeys(need):
@@ -125,6 +129,13 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 			passed[others[i]] = true
 			others[i].passed++
 		}
+	}
+	i := slices.IndexFunc(others, func(o *mcall) bool {
+		asked := w.reserved(o.real()).where(func(l mlock) bool { return l.kind == explicitRange })
+		return o.real().band != overdue && asked.conflict(need)
+	})
+	if i >= 0 && others[i].id < c.id && !passed[others[i]] && w.goesFirst(c, need) {
+		others[i].passed++
 	}
 }
 

@@ -201,7 +201,7 @@ func (s *Shard) reserve(c *call, w window, b band) {
 		parts = clipAll(parts, w.span)
 	}
 	c.reserved = s.replaceClaims(c, &c.holding.table.reserved, c.reserved, parts, b)
-	if w.sealed || c.age == s.youngest {
+	if w.sealed && b != overdue || c.age == s.youngest { // holders may pass the range that seals it, but not an overdue call
 		return
 	}
 	for i := range parts {

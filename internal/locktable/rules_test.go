@@ -91,7 +91,11 @@ func (w *world) rangesInTheWay(c *mcall) (may, sure mlocks) {
 	sure = w.heldByOthers(c.txn).ranges().where(blocks(need))
 	may = slices.Clone(sure)
 	for _, o := range w.ahead(c) {
-		if awaited := w.verdict(o).need.ranges().where(blocks(need)); len(awaited) > 0 {
+		awaited := w.verdict(o).need.ranges().where(blocks(need))
+		if w.goesFirst(c, need) && o.real().band != overdue {
+			awaited = awaited.replacements()
+		}
+		if len(awaited) > 0 {
 			may = append(may, awaited...)
 			if !c.mayPass() && !w.isConfined(o) {
 				sure = append(sure, awaited...)

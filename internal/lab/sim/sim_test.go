@@ -20,6 +20,8 @@ func sweep(t *testing.T, first uint64, seeds int) Counts {
 
 func TestEveryPromiseHolds(t *testing.T) {
 	counts := sweep(t, 1, *seeds)
+	// Holders pass most calls anyway, so it takes twice the seeds to see as many queues reordered.
+	counts.Passes += sweep(t, uint64(1+*seeds), *seeds).Passes
 	// A workload that no longer reached these would pass for nothing.
 	for _, n := range []int{counts.Moves, counts.Coarsened, counts.Staged, counts.Victims, counts.Passes, counts.Aborts, counts.Unavailable,
 		counts.KeptOut, counts.Yields, counts.Returned} {

@@ -108,7 +108,7 @@ func TestBystandersDoNotFeelALongWait(t *testing.T) {
 				s.keys = append(s.keys, keyspace.Int(row))
 			}
 			c.run(10 * time.Millisecond)
-			paused.run([]statement{s, {2, keyspace.Exclusive, s.keys[:1]}}, func(error) { paused.release() })
+			paused.run([]statement{s, {table: 2, mode: keyspace.Exclusive, keys: s.keys[:1]}}, func(error) { paused.release() })
 			c.run(10 * time.Millisecond)
 			c.Pause(&client.Process, 3500*time.Millisecond)
 			ahead.release()

@@ -12,11 +12,12 @@ import (
 	"rowlock/internal/keyspace"
 )
 
-// A statement is one call for keys.
+// A statement is one call: for keys, or for the range between two of them.
 type statement struct {
-	table keyspace.Table
-	mode  keyspace.Mode
-	keys  []keyspace.Key
+	table   keyspace.Table
+	mode    keyspace.Mode
+	keys    []keyspace.Key
+	isRange bool
 }
 
 // A ledger runs short transactions that neither yield nor retry, and holds their locks for 4 ms.
@@ -33,7 +34,7 @@ type ledger struct {
 func newLedger(shape string, roundTrip time.Duration) *ledger {
 	l := &ledger{bed: newBed(1, roundTrip)}
 	l.Jitter, l.zipf = roundTrip/4, rand.NewZipf(l.Rand, 1.1, 10, 1e6)
-	l.draw = map[string]func() []statement{"skewed": l.skewed, "deep": l.deep}[shape]
+	l.draw = map[string]func() []statement{"skewed": l.skewed, "deep": l.deep, "mixed": l.mixed}[shape]
 	return l
 }
 
@@ -74,13 +75,37 @@ func (l *ledger) deep() (all []statement) {
 	return all
 }
 
+// mixed makes one to three calls in 40 tables, of which the first gets a tenth. One call in 25 is for a short range.
+func (l *ledger) mixed() (all []statement) {
+	key := func() int64 {
+		if l.OneIn(10) {
+			return l.Rand.Int64N(100)
+		}
+		return l.Rand.Int64N(50_000)
+	}
+	for range 1 + l.Rand.IntN(3) {
+		s := l.statement(l.Rand.IntN(1+l.Rand.IntN(40)), 1+l.Rand.IntN(1+l.Rand.IntN(10)), key)
+		if lo := key(); l.OneIn(25) {
+			s.keys, s.isRange = []keyspace.Key{keyspace.Int(lo), keyspace.Int(lo + l.Rand.Int64N(8))}, true
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
 func (t *txn) run(statements []statement, then func(error)) {
 	if len(statements) == 0 {
 		then(nil)
 		return
 	}
 	c, s := new(holder.Call), statements[0]
-	t.start(c, c.SetLock(64, s.table, s.mode, false, s.keys), func(err error) {
+	var invalid error
+	if s.isRange {
+		invalid = c.SetRange(64, s.table, s.mode, s.keys[0], s.keys[1])
+	} else {
+		invalid = c.SetLock(64, s.table, s.mode, false, s.keys)
+	}
+	t.start(c, invalid, func(err error) {
 		if err != nil {
 			then(err)
 		} else {
@@ -207,11 +232,11 @@ func TestAQueueForAHotKeyKeepsNobodyOut(t *testing.T) {
 	t.Parallel()
 	l := newLedger("deep", time.Millisecond)
 	own := func(table int) statement {
-		return statement{keyspace.Table(table), keyspace.Exclusive, []keyspace.Key{keyspace.Int(int64(l.seq))}}
+		return statement{table: keyspace.Table(table), mode: keyspace.Exclusive, keys: []keyspace.Key{keyspace.Int(int64(l.seq))}}
 	}
 	for range 500 {
 		w := l.begin(l.anyClient())
-		w.run([]statement{own(0), {1, keyspace.Exclusive, []keyspace.Key{keyspace.Int(0)}}}, func(error) { l.After(4*time.Millisecond, w.release) })
+		w.run([]statement{own(0), {table: 1, mode: keyspace.Exclusive, keys: []keyspace.Key{keyspace.Int(0)}}}, func(error) { l.After(4*time.Millisecond, w.release) })
 	}
 	l.run(200 * time.Millisecond)
 	l.draw = func() []statement { return []statement{own(0), own(1)} }
@@ -219,5 +244,19 @@ func TestAQueueForAHotKeyKeepsNobodyOut(t *testing.T) {
 	l.run(100 * time.Millisecond)
 	if rate, p99 := l.measure(time.Second); rate < 4500 || p99 > 4*time.Millisecond {
 		t.Errorf("bystanders completed %.0f a second, with a p99 of %v", rate, p99)
+	}
+}
+
+// If holders had to queue behind the ranges, they would stand in order of arrival after all, and the pile would never go.
+func TestAFewRangesDoNotKeepAJamAlive(t *testing.T) {
+	t.Parallel()
+	l := newLedger("mixed", 4*time.Millisecond)
+	l.slowFailovers()
+	l.arrive(8000)
+	_, before := l.measure(time.Second)
+	l.Pause(&l.Nodes[0].Process, 2500*time.Millisecond)
+	l.run(7 * time.Second)
+	if _, after := l.measure(time.Second); after > 2*before {
+		t.Errorf("the p99 was %v, and is %v", before, after)
 	}
 }
