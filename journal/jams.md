@@ -59,6 +59,23 @@ The figures here are single runs, in simulated time or on noisy 8-core virtual m
 4. **A sharded table has too few holders in each shard to judge.** With a gate for each table and shard, `deep --sharded` completed 300 a second from 1,000 callers. With one for each shard it completes 14,800.
 5. **Reports are load too.** When an idle holder turned long, 3,000 waiters were told at once and told their other owners, and a simulated slow owner lost leases. Second notices are now paced, and reports wait for room on the link.
 
+## A few ranges brought the jam back
+
+At first, calls for ranges kept their place in the order of arrival, and holders queued behind them. None of our workloads asked for short ranges.
+[An independent check](checking-the-promises.md) did, in one call of 25, and after 12 s of heavy packet loss on 8 machines its cluster was still jammed 40 s later.
+A waiting range stands behind newcomers and before holders, so it chains them together again. We first suspected CPU, but the simulator showed the same with no cost
+for a message, and not without the ranges. These are single runs in simulated time, of the traffic that `world/jam_test.go` calls `mixed` or one much like it:
+
+| who passes | 40,000 a second, after a stall of 2.5 s | thousands a second from 1,000, 3,000 and 10,000 callers |
+| --- | --- | --- |
+| nobody passes a range | still jammed 4.5 s later | 122, not run, 24 |
+| a holder's range passes keys | still jammed, if messages cost CPU | not run |
+| **a holder's keys pass a range, 64 times** | clear within 1.5 s, as without ranges | 163, 55, 37 |
+| both, and a holder's range passes ranges | clear within 1.5 s | 166, 104, 75 |
+
+The third row is built. The last is better with thousands of callers, but was only a patch, in which a range's grant counted as no pass, so that it could starve others. It is the next thing to build.
+Nobody passes a settlement's replacement.
+
 ## Smaller choices
 
 - **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.
@@ -76,5 +93,6 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 - Sharded tables have 64 gates, and each lets a few in. A burst of thousands of callers, or a long stall of transactions that may not yield, still makes a knot that takes seconds to undo.
 - When 100,000 callers start at once, the client stands still for about a second, and the gates' clocks let in too many meanwhile.
 - A transaction that has taken a private lock goes first everywhere else. Thousands of those can pile up on the hottest keys in a stall, and take 2 to 4 s to clear.
+- With short ranges among the calls, the rate still falls as callers are added past a thousand: see above.
 
-[performance.md](../docs/performance.md) has the figures for these.
+[performance.md](../docs/performance.md#on-a-rough-night) has the figures.

@@ -250,12 +250,12 @@ func TestAQueueForAHotKeyKeepsNobodyOut(t *testing.T) {
 // If holders had to queue behind the ranges, they would stand in order of arrival after all, and the pile would never go.
 func TestAFewRangesDoNotKeepAJamAlive(t *testing.T) {
 	t.Parallel()
-	l := newLedger("mixed", 4*time.Millisecond)
+	l := newLedger("mixed", 6*time.Millisecond)
 	l.slowFailovers()
 	l.arrive(8000)
 	_, before := l.measure(time.Second)
-	l.Pause(&l.Nodes[0].Process, 2500*time.Millisecond)
-	l.run(7 * time.Second)
+	l.Slow(Everyone, Everyone, 60*time.Millisecond, 5*time.Second)
+	l.run(8 * time.Second)
 	if _, after := l.measure(time.Second); after > 2*before {
 		t.Errorf("the p99 was %v, and is %v", before, after)
 	}
