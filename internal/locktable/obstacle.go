@@ -34,6 +34,8 @@ type obstacle struct {
 	claim  *claim
 	key    keyspace.Key // where; for a range, the first key that it blocks
 	window window
+
+	instead bool // claim is a slow holder's, taken in place of a call ahead. The window is that call's doing, and may open unnoticed.
 }
 
 // obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
@@ -53,9 +55,11 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
-	} else if !first && c.holding.txn.holder && !o.window.confined && o.cause().age == 0 {
+	} else if (!first || o.window.confined) && c.holding.txn.holder && o.claim.call != nil && o.cause().age == 0 {
 		// The queue ahead may be waiting for this very transaction, and would seem to move for as long as a slow holder stays.
-		if slow := (obstacle{}); c.findHolder(need, &slow) && slow.cause().age != 0 {
+		// A call that is stuck reserves the key that stops it, so one that is confined can be stuck only inside its window (rule 10).
+		slow := obstacle{window: o.window, instead: true}
+		if c.findHolder(need, &slow) && slow.cause().age != 0 && (!o.window.confined || o.window.span.Contains(slow.key)) {
 			return slow
 		}
 	}
