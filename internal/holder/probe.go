@@ -150,17 +150,25 @@ func (s *shard) answerTime(now clock.Time) time.Duration {
 // tendWaits looks after a transaction that owes a probe, or that has several calls out. Such a one can close
 // a cycle with no new wait, by gaining a lock. Calls that are merely on their way cost no message.
 func (h *Holder) tendWaits(t *Txn) {
-	var old, young int
+	var old, young, unheard int
 	for _, st := range t.stakes {
 		for _, r := range st.tellingWaits() {
 			switch {
 			case r == nil:
 			case h.now.Sub(r.since) < st.shard.answerTime(h.now):
 				young++
+			case st.shard.bound && st.shard.link.silent(h.now):
+				unheard++
 			default:
 				old++
 			}
 		}
+	}
+	// A silent link explains why a call has no answer. Unless another call waits, the transaction is looked at again when that ends.
+	if old > 0 {
+		old += unheard
+	} else {
+		young += unheard
 	}
 	if old > 1 || old > 0 && (t.changed || t.forked != 0) {
 		h.fork(t)
