@@ -25,6 +25,7 @@ type Link struct {
 	conn       Conn // nil between connections
 	generation uint64
 	welcomed   bool
+	dialFailed bool  // since the last welcome
 	trouble    error // why it last failed, or why the node serves nothing
 	overload   error // for those who are refused, made once
 
@@ -165,7 +166,7 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 func (h *Holder) DialFailed(addr string, err error) {
 	l := h.link(addr)
 	if !l.welcomed {
-		l.trouble = err
+		l.trouble, l.dialFailed = err, true
 	}
 	// Dials that fail do not pile up as slow ones do, and a busy owner may need all that is left of the lease to answer.
 	if down := h.now.Sub(l.broke); l.conn == nil && lastChance < down && down < DefaultLease {
@@ -293,7 +294,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			h.drop(l, err)
 			return
 		}
-		l.welcomed, l.attempts = true, 0
+		l.welcomed, l.attempts, l.dialFailed = true, 0, false
 	}
 	if l.echoed(clock.Time(r.Echo), now); l.silent(now) {
 		h.renew(l) // even if it is idle, or it would stay under suspicion

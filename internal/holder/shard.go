@@ -21,7 +21,7 @@ type shard struct {
 	place  int   // in link.shards, if so
 
 	away      bool       // it has not been well for awayAfter
-	reached   bool       // it has been well at some time
+	tried     bool       // its first connection has been made, or has failed
 	trusted   clock.Time // what earlier connections promised
 	kept      clock.Time // how long their lock tables keep the locks
 	leased    clock.Time // and how far they renewed the client's lease
@@ -40,8 +40,9 @@ type shard struct {
 }
 
 // awayAfter allows for the first connection to a shard, which takes a few round trips when nothing is wrong.
+// One that replaces a connection that ended while the shard was not in use takes as long, and counts as a first.
 func (s *shard) awayAfter() time.Duration {
-	if s.reached {
+	if s.tried {
 		return TickEvery
 	}
 	return wire.LongAfter
@@ -106,6 +107,7 @@ func (h *Holder) want(s *shard) {
 	}
 	s.wanted, h.wanted = true, append(h.wanted, s)
 	if !s.bound {
+		s.tried = s.tried && s.link.welcomed
 		h.tend(s)
 	}
 }
@@ -140,9 +142,10 @@ func (h *Holder) tend(s *shard) bool {
 			h.shed(s)
 		}
 	}
+	s.tried = s.tried || s.link != nil && s.link.dialFailed
 	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
 	if s.well(h.now) {
-		s.downSince, s.reached = 0, true
+		s.downSince, s.tried = 0, true
 		return true
 	}
 	h.noteDown(s)
