@@ -45,7 +45,7 @@ The simulator also found a defect of the new doubt, in 3 seeds of 250,000: a rol
 After that, at 03d0b11, seeds 1 to 1,000,000 broke no promise of exclusion, fences, doubt or failover. Six broke others. Five are fixed, and one is open:
 
 - **25347, a yield that never came.** A call that queued behind an awaited range did not notice an idle holder of its own key, and that range waited for the call's own transaction.
-  The call is now stuck behind that holder, if the key lies inside the range. For a key outside it the gap remains: a stuck call reserves its key, and rule 10 forbids that there.
+  The call is now stuck behind that holder, if the range is shared and the key lies inside it. Otherwise the gap remains: a stuck call reserves its key, and the model showed that to break rule 10 in both other cases.
 - **568388, a needless word that a call was stuck.** A connection had ended while it was idle. Making it again took longer than the 20 ms after which a shard is away. It now gets the 100 ms of a first connection, unless a dial fails.
 - **186890, 304860 and 842982, a needless `FORK`.** TCP was still backing off after a one-way partition, and the client took calls on a link that it knew to be silent for calls that wait.
 - **746490, a yield to a shard that is "well", is open.** The shard had no open owner, so the yield was right. A partition had put off the failover that follows a recovery until after the 4.12 s that the oracle allows for one.

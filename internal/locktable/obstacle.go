@@ -55,9 +55,10 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
-	} else if (!first || o.window.confined) && c.holding.txn.holder && o.claim.call != nil && o.cause().age == 0 {
+	} else if (!first || o.window.confined) && c.holding.txn.holder && !o.window.sealed && o.claim.call != nil && o.cause().age == 0 {
 		// The queue ahead may be waiting for this very transaction, and would seem to move for as long as a slow holder stays.
 		// A call that is stuck reserves the key that stops it, so one that is confined can be stuck only inside its window (rule 10).
+		// A sealed window will not do, since the search for ranges has stopped at the first.
 		slow := obstacle{window: o.window, instead: true}
 		if c.findHolder(need, &slow) && slow.cause().age != 0 && (!o.window.confined || o.window.span.Contains(slow.key)) {
 			return slow
