@@ -43,7 +43,7 @@ func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
 	d.run(5 * time.Millisecond)
 
 	var outcome error
-	x.lock(0, keyspace.Exclusive, 12, func(err error) { outcome = err })
+	x.lockRange(0, keyspace.Exclusive, 12, 12, func(err error) { outcome = err }) // a holder's call for keys would pass the range
 	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
 		t.Errorf("the call has not yielded: %v", outcome)
 	}
