@@ -220,7 +220,8 @@ func TestACycleOfQueueOrderIsResolvedByPassing(t *testing.T) {
 	p, q, a, b, c, _ := scene(t)
 	lock(t, a, p, s, 1)
 	lock(t, c, q, x, 1)
-	writing := startRange(t, b, p, x, 1, 1) // c holds a lock, and would pass a call for exact keys at once
+	lock(t, b, p, s, 1)
+	writing := start(t, b, p, x, 1) // c holds a lock, and would pass anything but an upgrade at once
 	wantWaiting(t, writing)
 	queued := start(t, c, p, s, 1)
 	wantWaiting(t, queued)

@@ -29,8 +29,9 @@
 //  3. A waiting call reserves its need, and that binds later calls. So they cannot keep taking its keys in turn.
 //     A newcomer that joins a crowded table reserves its keys one by one, as each stops it, which comes to the same
 //     in the end and makes no convoy.
-//  4. Holders go first, since others may be waiting for what they hold. Their calls for exact keys are bound only by
-//     replacements and by overdue calls. While such a call is parked on a held claim, it binds earlier newcomers too.
+//  4. Holders go first, since others may be waiting for what they hold. Their calls are bound only by replacements
+//     and by overdue calls, but a replacement itself keeps its turn. While a holder's call for exact keys is parked on
+//     a held claim, it binds earlier newcomers too.
 //  5. Each grant that passes others counts against the oldest of them at each key, and the oldest range. After 64 that call is overdue:
 //     it reserves all that it needs, binds every later call, and goes first itself. An upgrade is overdue from the start.
 //  6. A call that a range blocks, held or awaited and not passed, is confined: it reserves only inside that range, its window.

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"slices"
 
 	"rowlock/internal/keyspace"
 )
@@ -32,9 +33,10 @@ func (b band) before(age uint64, h *holding) filter {
 
 func onlyKeys(need []piece) bool { return len(need) == 1 && need[0].kind == exactKeys }
 
-// goesFirst reports whether c passes the calls that are not overdue.
+// goesFirst reports whether c passes the calls that are not overdue. A replacement keeps its turn, for it would pass thousands at once.
 func (c *call) goesFirst(need []piece) bool {
-	return (c.holding.txn.holder || c.overdue()) && onlyKeys(need)
+	replaces := slices.ContainsFunc(need, func(p piece) bool { return p.kind == coarseRange })
+	return (c.holding.txn.holder || c.overdue()) && len(need) > 0 && !replaces
 }
 
 // passesRange reports whether c goes before the earlier call that has reserved the range r. It never passes a replacement,
@@ -72,7 +74,7 @@ func (c *call) dueBand() band {
 	switch {
 	case c.overdue():
 		return overdue
-	case c.behind == nil && c.goesFirst(c.need):
+	case c.behind == nil && c.goesFirst(c.need) && onlyKeys(c.need):
 		return ahead
 	}
 	return inTurn
@@ -133,14 +135,17 @@ func (s *Shard) countPasses(c *call, need []piece) {
 		}
 	}
 	var oldestRange *call
-	tb.reserved.conflicts(&need[0], others(c.holding), func(r *claim, at keyspace.Range) step {
+	visit := func(r *claim, at keyspace.Range) step {
 		if r.kind == exactKeys {
 			count(c.oldestPassed(at.Lo, mode))
 		} else if r.age < c.age && c.passesRange(r, need) && (oldestRange == nil || r.age < oldestRange.age) {
 			oldestRange = r.call
 		}
 		return nextKey
-	})
+	}
+	for i := range need {
+		tb.reserved.conflicts(&need[i], others(c.holding), visit)
+	}
 	count(oldestRange)
 }
 

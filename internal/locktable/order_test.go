@@ -48,7 +48,7 @@ func (c *mcall) onlyKeys(need mlocks) bool {
 }
 
 func (w *world) goesFirst(c *mcall, need mlocks) bool {
-	return (c.txn.holder || w.isOverdue(c)) && c.onlyKeys(need)
+	return (c.txn.holder || w.isOverdue(c)) && c.onlyKeys(need.replacements())
 }
 
 func (ls mlocks) replacements() mlocks {
@@ -117,6 +117,13 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 	if c.onlyKeys(need) {
 		need = need.keys() // it may restate a range that it has
 	}
+	// takes reports whether l conflicts with what is reserved, at a key that is new to the transaction if l is a range.
+	takes := func(l mlock, reserved mlocks) bool {
+		return slices.ContainsFunc(reserved, func(r mlock) bool {
+			common := mlocks{{lo: max(l.lo, r.lo), hi: min(l.hi, r.hi)}}
+			return l.conflicts(r) && (l.kind == exactKeys || len(common.beyond(c.txn.held)) > 0)
+		})
+	}
 	if len(need) > 0 && (c.txn.holder || c.seen == nil) {
 		if i := slices.IndexFunc(others, (*mcall).outside); i >= 0 {
 			others[i].passedOutside++
@@ -125,16 +132,17 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 	passed := map[*mcall]bool{}
 	for _, l := range need {
 		i := slices.IndexFunc(others, func(o *mcall) bool { return w.reserved(o.real()).keys().conflict(mlocks{l}) })
-		if i >= 0 && others[i].id < c.id && !passed[others[i]] && w.goesFirst(c, need) {
+		if i >= 0 && takes(l, w.reserved(others[i].real()).keys()) && others[i].id < c.id && !passed[others[i]] && w.goesFirst(c, need) {
 			passed[others[i]] = true
 			others[i].passed++
 		}
 	}
-	i := slices.IndexFunc(others, func(o *mcall) bool {
-		asked := w.reserved(o.real()).where(func(l mlock) bool { return l.kind == explicitRange })
-		return o.real().band != overdue && asked.conflict(need)
-	})
-	if i >= 0 && others[i].id < c.id && !passed[others[i]] && w.goesFirst(c, need) {
+	asked := func(o *mcall) mlocks {
+		return w.reserved(o.real()).where(func(l mlock) bool { return l.kind == explicitRange })
+	}
+	i := slices.IndexFunc(others, func(o *mcall) bool { return o.real().band != overdue && asked(o).conflict(need) })
+	if i >= 0 && others[i].id < c.id && !passed[others[i]] && w.goesFirst(c, need) &&
+		slices.ContainsFunc(need, func(l mlock) bool { return takes(l, asked(others[i])) }) {
 		others[i].passed++
 	}
 }

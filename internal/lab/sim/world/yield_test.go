@@ -41,9 +41,14 @@ func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
 	middle.lock(1, keyspace.Exclusive, 1, ignore)
 	reader.lockRange(0, keyspace.Shared, 6, 12, ignore)
 	d.run(5 * time.Millisecond)
+	for i := range 64 { // holders pass the range until it is overdue
+		passer := d.begin(d.Clients[4])
+		passer.lock(2, keyspace.Exclusive, i, func(error) { passer.lock(0, keyspace.Exclusive, 7+i%5, func(error) { passer.release() }) })
+	}
+	d.run(40 * time.Millisecond)
 
 	var outcome error
-	x.lockRange(0, keyspace.Exclusive, 12, 12, func(err error) { outcome = err }) // a holder's call for keys would pass the range
+	x.lock(0, keyspace.Exclusive, 12, func(err error) { outcome = err })
 	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
 		t.Errorf("the call has not yielded: %v", outcome)
 	}
