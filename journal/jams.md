@@ -66,15 +66,16 @@ At first, calls for ranges kept their place in the order of arrival, and holders
 A waiting range stands behind newcomers and before holders, so it chains them together again. We first suspected CPU, but the simulator showed the same with no cost
 for a message, and not without the ranges. These are single runs in simulated time, of the traffic that `world/jam_test.go` calls `mixed` or one much like it:
 
-| who passes | 40,000 a second, after a stall of 2.5 s | thousands a second from 1,000, 3,000 and 10,000 callers |
+| who passes | 40,000 a second, after a stall of 2.5 s | 8,000 a second with a round trip of 10 ms, after 12 s of a slow network |
 | --- | --- | --- |
-| nobody passes a range | still jammed 4.5 s later | 122, not run, 24 |
+| nobody passes a range, and a range passes nobody | still jammed 4.5 s later | not run |
 | a holder's range passes keys | still jammed, if messages cost CPU | not run |
-| **a holder's keys pass a range, 64 times** | clear within 1.5 s, as without ranges | 163, 55, 37 |
-| both, and a holder's range passes ranges | clear within 1.5 s | 166, 104, 75 |
+| a holder's keys pass a range (`97898bc`) | clear within 1.5 s, as without ranges | 400 a second, for good |
+| **a holder passes, whatever either asks for** | clear within 1.5 s, in a trial that did not bound the passing | clear after about 10 s, against 4 s without ranges |
 
-The third row is built. The last is better with thousands of callers, but was only a patch, in which a range's grant counted as no pass, so that it could starve others. It is the next thing to build.
-Nobody passes a settlement's replacement.
+We built the third row first and thought that we were done, since it cured the first case. The independent check then jammed it again, with 62,000 calls waiting.
+The last row is also the simplest rule, and it passed that check: the p99 was back 9 s after the loss had ended, and no `Run` failed.
+Only a settlement's replacement still keeps its turn: it passes nobody, and nobody passes it.
 
 ## Smaller choices
 
@@ -93,6 +94,6 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 - Sharded tables have 64 gates, and each lets a few in. A burst of thousands of callers, or a long stall of transactions that may not yield, still makes a knot that takes seconds to undo.
 - When 100,000 callers start at once, the client stands still for about a second, and the gates' clocks let in too many meanwhile.
 - A transaction that has taken a private lock goes first everywhere else. Thousands of those can pile up on the hottest keys in a stall, and take 2 to 4 s to clear.
-- With short ranges among the calls, the rate still falls as callers are added past a thousand: see above.
+- With short ranges among the calls, the simulated rate fell from 166,000 a second with 1,000 callers to 75,000 with 10,000, in a trial of the present rule.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.

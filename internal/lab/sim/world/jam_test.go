@@ -247,15 +247,15 @@ func TestAQueueForAHotKeyKeepsNobodyOut(t *testing.T) {
 	}
 }
 
-// If holders had to queue behind the ranges, they would stand in order of arrival after all, and the pile would never go.
+// If ranges kept their turn, or holders queued behind them, all would stand in order of arrival again, and the pile would never go.
 func TestAFewRangesDoNotKeepAJamAlive(t *testing.T) {
 	t.Parallel()
-	l := newLedger("mixed", 6*time.Millisecond)
+	l := newLedger("mixed", 10*time.Millisecond)
 	l.slowFailovers()
 	l.arrive(8000)
 	_, before := l.measure(time.Second)
-	l.Slow(Everyone, Everyone, 60*time.Millisecond, 5*time.Second)
-	l.run(8 * time.Second)
+	l.Slow(Everyone, Everyone, 100*time.Millisecond, 12*time.Second)
+	l.run(27 * time.Second)
 	if _, after := l.measure(time.Second); after > 2*before {
 		t.Errorf("the p99 was %v, and is %v", before, after)
 	}
