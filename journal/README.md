@@ -96,3 +96,4 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |
 | [checking-queues](checking-queues.md) | holding real processes to the rules of queues and yielding |
 | [checking-the-promises](checking-the-promises.md) | an independent check |
+| [checked-from-outside](checked-from-outside.md) | the same for queues, yielding and short leases, with a load of its own: it found a jam |
