@@ -75,7 +75,8 @@
 // Rule 10 needs one more wake-up: a range that appears over a waiting call must confine it. So grant and reserve
 // wake those who want keys in a new range. They skip calls whose window already lies in an exclusive range, since a
 // reservation there holds up nobody who is not held up anyway. A confined call is parked on the cause of its window,
-// so it is looked at when that goes.
+// so it is looked at when that goes. A call that has passed a range under rule 9 is not woken when the range stops waiting
+// for it: it is confined at its next look, and until then reserves what it would if there were no range.
 //
 // # Nobody starves
 //

@@ -201,11 +201,13 @@ func (s *Shard) reserve(c *call, w window, b band) {
 		parts = clipAll(parts, w.span)
 	}
 	c.reserved = s.replaceClaims(c, &c.holding.table.reserved, c.reserved, parts, b)
-	if w.sealed && b != overdue || c.age == s.youngest { // holders may pass the range that seals it, but not an overdue call
+	if c.age == s.youngest {
 		return
 	}
 	for i := range parts {
-		if w.inRange() || parts[i].kind != exactKeys {
+		// The range that seals c has confined the others already, but for the holders that pass it.
+		bindsHolders := b == overdue || parts[i].kind == coarseRange
+		if (w.inRange() || parts[i].kind != exactKeys) && (!w.sealed || bindsHolders) {
 			s.confine(c.holding, &parts[i], c.age)
 		}
 	}
