@@ -106,7 +106,7 @@ func (fs *figures) addCounts(class string, t *Tally) {
 	}
 }
 
-// pileFigures describe the bystanders that were open when the stall ended. That pile is gone once at most twice as many
+// pileFigures describe the bystanders that piled up during the stall. That pile is gone once at most twice as many
 // are open as ever were before the stall. It is served at the rate at which transactions complete until then, new ones included.
 func (r *Result) pileFigures(fs *figures) {
 	var sum Flow
@@ -115,8 +115,15 @@ func (r *Result) pileFigures(fs *figures) {
 		sum.add(f)
 		usual = max(usual, sum.open())
 	}
-	sum = r.flow(0, r.Stall.End)
-	fs.add("pile", float64(sum.open()))
+	// The probe that ends a stall can hear of the last shard after the others have, so the pile is taken at its highest.
+	pile := r.flow(0, r.Stall.End)
+	highest := pile.open()
+	for _, f := range within(r.Ticks, tick, r.Stall.Start, r.Stall.End) {
+		sum.add(f)
+		highest = max(highest, sum.open())
+	}
+	sum = pile
+	fs.add("pile", float64(highest))
 	at, goneAfter := r.Stall.End, math.Inf(1)
 	for ; sum.open() > 2*usual && at < r.Config.Duration; at += tick {
 		sum.add(r.flow(at, at+tick))
