@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rowlock/internal/certs"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
-	"rowlock/internal/driver"
-	"rowlock/internal/holder"
-	"rowlock/internal/wire"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/wire"
 )
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.

@@ -11,9 +11,9 @@ import (
 	"go.uber.org/goleak"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // shared is a cluster of real processes for the tests that harm no node. Each takes tables of its own.

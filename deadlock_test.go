@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // chain makes n transactions that each hold key 0 of a table of their own, on several clients.

@@ -9,12 +9,12 @@ import (
 )
 
 func TestImportsPointOneWay(t *testing.T) {
-	const core = "./internal/keyspace ./internal/locktable ./internal/deadlock ./internal/owner ./internal/holder ./internal/lease"
+	const core = "./internal/core/..."
 	for _, rule := range []struct{ what, packages, list, banned string }{
-		{"the core does no I/O", core, "Imports", `^(net|os|syscall|io|log)(/|$)|etcd|internal/(transport|server|driver|node|placement)`},
-		{"the coordinators' decisions do no I/O", "./internal/placement/membership", "Imports", `^(net|os|syscall|io|log|math/rand|crypto)(/|$)|etcd|internal/clock`},
-		{"the client has no server in it", ".", "Deps", `etcd|grpc|^net/http|internal/(locktable|owner|server|node|placement|api|lab)`},
-		{"a node has no laboratory in it", "./internal/node", "Deps", `internal/lab`},
+		{"the core does no I/O", core, "Imports", `^(net|os|syscall|io|log)(/|$)|etcd|internal/(net/transport|client|node|cluster)`},
+		{"the coordinators' decisions do no I/O", "./internal/cluster/membership", "Imports", `^(net|os|syscall|io|log|math/rand|crypto)(/|$)|etcd|internal/clock`},
+		{"the client has no server in it", ".", "Deps", `etcd|grpc|^net/http|internal/(core/(locktable|owner)|node|cluster)|^rowlock/lab`},
+		{"a node has no laboratory in it", "./internal/node", "Deps", `^rowlock/lab`},
 		{"the binary has no peers in it", "./cmd/rowlock", "Deps", `pgx|rueidis|chromedp`},
 	} {
 		out, err := exec.Command("go", append([]string{"list", "-f", `{{join .` + rule.list + ` "\n"}}`}, strings.Fields(rule.packages)...)...).Output()
@@ -29,7 +29,7 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 
 	// The core uses package time for durations and package clock for instants, and must not read either.
-	files, err := exec.Command("go", append([]string{"list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`}, strings.Fields(core+" ./internal/placement/membership")...)...).Output()
+	files, err := exec.Command("go", append([]string{"list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`}, strings.Fields(core+" ./internal/cluster/membership")...)...).Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // A cable carries one client's connections. Pulling it loses what is under way and tells neither end.

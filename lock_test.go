@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/lab/local"
+	"rowlock/lab/local"
 )
 
 const s, x = rowlock.Shared, rowlock.Exclusive

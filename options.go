@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/holder"
-	"rowlock/internal/wire"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
 )
 
 // An Option configures a Client.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/lab/local/localtest"
 )
 
 // These tests have a budget of 3 unless they set another.

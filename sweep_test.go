@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 func TestSweepsGoOnWithoutTheNodeThatShouldLeadThem(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
-	"rowlock/internal/driver"
-	"rowlock/internal/holder"
+	"rowlock/internal/core/holder"
 )
 
 // A Txn is a transaction. Its methods may be called concurrently, and several calls may wait at once.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // A night has a settlement that holds rows 1 to 9 of the journal as a range.

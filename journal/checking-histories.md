@@ -9,7 +9,7 @@ count of how often it could have been broken, so that "held" and "not tested" lo
 
 ## What proves what
 
-`internal/lab/check` keeps two estimates of each hold. A *certain* one runs from the grant's return to the last time that
+`lab/check` keeps two estimates of each hold. A *certain* one runs from the grant's return to the last time that
 `Err` or `Validate` was **called** and returned nil. A *possible* one runs from the call until `Release` returned nil.
 
 | promise | a violation is |
@@ -67,7 +67,7 @@ The simulator's planted bugs, each built into the real binary and run with `rowl
 | a Lock after its Release | in one run of three: blocked after release, and a table that could not be locked at the end |
 | a node that overrates its lease by 1 s | **missed** in two runs. It probably needs a longer partition than they drew. The simulator catches it |
 
-To build one: `go test -tags planted -run BuildWithABug ./internal/lab/sim -bug conflicts-ignored -binary $PWD/planted`.
+To build one: `go test -tags planted -run BuildWithABug ./lab/sim -bug conflicts-ignored -binary $PWD/planted`.
 
 Two clusters that do not know of each other, recorded against a remote clock, are caught in `go test`.
 

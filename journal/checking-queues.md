@@ -8,7 +8,7 @@
 
 ## What proves what
 
-| promise | `internal/lab/check` | `internal/lab/audit` |
+| promise | `lab/check` | `lab/audit` |
 | --- | --- | --- |
 | a first call waits with its keys free only in a jam or a burst | within a second of the wait, its table had 16 transactions, or 8 holders at once of which one did wait (4 and 2 for the sharded tables of a shard). A burst does not excuse being passed over | within a second, it had 16 transactions or 8 holders that waited (4 and 2 likewise) |
 | a call is passed a bounded number of times | a call for one key is passed at most 64 times for itself and for each that was ahead of it | scene passing: at least once, and at most 64 times |

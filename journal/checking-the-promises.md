@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Problem.** The other checkers were written beside the code, and can share its blind spots. `internal/lab/audit` was written from the customer's requirements, the contract and
+**Problem.** The other checkers were written beside the code, and can share its blind spots. `lab/audit` was written from the customer's requirements, the contract and
 the documents, before reading the lock manager. It uses only the public client, the public API and the command line. After each round of fixes, someone who wrote none of them lists the promises again,
 runs it, and reads every change to a checker or a fault test. A run that fails is never repeated to get a pass.
 
@@ -45,12 +45,12 @@ A *scene* is a script with one right outcome, played again and again among the r
 
 ## Running it
 
-    go run ./internal/lab/audit --seed 3 --duration 5m                                                # every fault
-    go run ./internal/lab/audit --seed 41 --crowds --duration 4m                                      # with backlogs and retries
-    go run ./internal/lab/audit --seed 2 --duration 150s --faults 'drain|term|short|long-lease|hog'   # those that may abort nobody
-    go run ./internal/lab/audit --seed 17 --duration 3m --tls --api --restore                         # mutual TLS, callers in JSON, restores
-    go run ./internal/lab/audit --lies                                                                # the checks can fail
-    go test -tags audit ./internal/lab/audit                                                          # the contract's names and commands, from another module
+    go run ./lab/audit --seed 3 --duration 5m                                                # every fault
+    go run ./lab/audit --seed 41 --crowds --duration 4m                                      # with backlogs and retries
+    go run ./lab/audit --seed 2 --duration 150s --faults 'drain|term|short|long-lease|hog'   # those that may abort nobody
+    go run ./lab/audit --seed 17 --duration 3m --tls --api --restore                         # mutual TLS, callers in JSON, restores
+    go run ./lab/audit --lies                                                                # the checks can fail
+    go test -tags audit ./lab/audit                                                          # the contract's names and commands, from another module
 
 Five nodes under `rowlock up` have 16 shards and a budget of 8. Five client processes record every call and answer. Two have the default lease, one has 5 s, and the seed draws a longer and a shorter one, and whether there is TLS. They run about 2,000 random transactions a second
 on 104 tables of 64 keys (whole, gap-keeping and sharded), with every kind of call, concurrent calls, savepoints and timeouts. The seed fixes the choices, not the timing.
@@ -59,7 +59,7 @@ on 104 tables of 64 keys (whole, gap-keeping and sharded), with every kind of ca
 connections are cut, deaf or mute, for 0.9 s (less under a short lease) or for 1 to 4 s; a client with a longer lease is silenced past it; the long lease is paused for 3 s; a transaction fills a node's lock memory; and several at once.
 With `--restore`, every node and disk is also lost, and a backup from before the first fault is restored at once.
 
-**Excuses** are counted, and `go test ./internal/lab/audit` has records on both sides of the subtler ones. A fault excuses only a scene that was slow or lost a member, and errors on its own client or shards. A long lease excuses up to 3.5 s of a cycle that it is on.
+**Excuses** are counted, and `go test ./lab/audit` has records on both sides of the subtler ones. A fault excuses only a scene that was slow or lost a member, and errors on its own client or shards. A long lease excuses up to 3.5 s of a cycle that it is on.
 Several faults at once excuse a cycle of any length, and so does a stall of the check's own processes. Nothing excuses exclusion, fences, the bound or a needless block.
 
 **Lies.** `--lies` puts 19, one at a time, between the client and the record: shared for exclusive, an extra key, a late release, and so on. There is none for "the cluster recovers", the hog's own figures, what is left at the end, or the scenes marked †.

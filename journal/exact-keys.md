@@ -8,7 +8,7 @@
 All three keep the keys of a big call as a *sorted run*: one array, indexed by its bounds alone, so that coarsening drops ten
 arrays and not 10,000 entries. They differ in where the keys of small calls go. The benchmark's calls of 10 show what runs save.
 
-    go test ./internal/locktable -run xxx -bench 'Short|Settlement|Range' -cpu 2
+    go test ./internal/core/locktable -run xxx -bench 'Short|Settlement|Range' -cpu 2
 
 Medians of three, with the range. The three ran side by side on a 32-core VM whose load was near 100, so only large ratios count.
 

@@ -10,7 +10,7 @@ and that must cost next to nothing.
 ## Options
 
 1. **Probes** that follow the edges, from an owner to the holder's client and on to where that waits, and then go back to confirm.
-   They use only the links that keep the cycle's locks alive. `internal/deadlock/doc.go` has the design and the proofs. Chosen.
+   They use only the links that keep the cycle's locks alive. `internal/core/deadlock/doc.go` has the design and the proofs. Chosen.
 2. **Detectors.** Each owner sends a snapshot of its waits older than 2 ms to three detectors, every 10 or 100 ms. An edge counts
    once two snapshots in a row have had it. Built in e26e961, removed in 50d775d.
 3. *Probes that carry their path.* Their bytes grow with the square of the ring. Rejected on paper, not measured.
@@ -23,7 +23,7 @@ Both ran in the simulator's world: the production owners and clients, 16 nodes, 
 timers and round trips, and no computing, so a real cluster is slower, most of all where there are many messages. Only "cores" is real:
 the CPU of the whole simulation for each simulated second, in two runs on a heavily loaded VM. All figures are from e26e961.
 
-    go test ./internal/lab/sim/world -bench . -benchtime 1x -cpu 1       # at e26e961, add: -snapshots 10ms
+    go test ./lab/sim/world -bench . -benchtime 1x -cpu 1       # at e26e961, add: -snapshots 10ms
 
 | round trip 1 ms | probes | detectors, 10 ms | detectors, 100 ms |
 | --- | --- | --- | --- |

@@ -22,7 +22,7 @@ Both have since become 80 ms shorter, because at a busy owner a victim's release
 
 ## Every rule is needed
 
-Each was taken out in turn, and `go test ./internal/gateway` run. The figure is how long a rival held the key while
+Each was taken out in turn, and `go test ./internal/node/gateway` run. The figure is how long a rival held the key while
 the caller still trusted it.
 
 | without | overlap |
@@ -58,7 +58,7 @@ With all rules, in one run with Node's stock gRPC client on a heavily loaded VM:
 
 ## What it costs
 
-    go test ./internal/gateway -run xxx -bench Transaction
+    go test ./internal/node/gateway -run xxx -bench Transaction
 
 Three keys locked and released, 256 callers, everything on 4 cores of a VM at a load of 85: three runs, good only for their ratios.
 

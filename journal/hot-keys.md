@@ -11,7 +11,7 @@ Commit 3179c3f has all three orders in the real lock table; 767cce8 removes two.
 calls wait for its transaction. The benchmark is a closed loop in simulated time, so it repeats exactly and measures only the order:
 1 to 30 keys in two of 64 tables, tables and keys from Zipf 0.99, round trips of 100 to 300 µs, ten seconds, one seed.
 
-    go test ./internal/locktable -run xxx -bench HotKeys -benchtime 1x
+    go test ./internal/core/locktable -run xxx -bench HotKeys -benchtime 1x
 
 | clients | order | txn/s | p50, ms | p99, ms | worst, ms |
 | --- | --- | --- | --- | --- | --- |

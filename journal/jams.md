@@ -31,7 +31,7 @@ Its admission shut a table while over a quarter of the holders waited, and other
 
 ## Both sides, on the real code
 
-`d87e4bd` has the losers, selected by `-ldflags '-X rowlock/internal/locktable.Trial=NAME'`. Seven nodes and the generator shared 8 cores. All three runs, in turn:
+`d87e4bd` has the losers, selected by `-ldflags '-X rowlock/internal/core/locktable.Trial=NAME'`. Seven nodes and the generator shared 8 cores. All three runs, in turn:
 
 | | with admission | `no-admission` |
 | --- | --- | --- |

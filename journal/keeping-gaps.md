@@ -8,7 +8,7 @@ The default is a single range. A table may instead keep gaps: a replacement is t
 budget, so that the other half fills with exact keys before the next one. The widest gaps stay open. Gaps that others hold may displace only
 the narrower half of those, since others soon leave and a closed gap stays closed.
 
-    go test ./internal/locktable -run xxx -bench Gaps -benchtime 1x
+    go test ./internal/core/locktable -run xxx -bench Gaps -benchtime 1x
 
 3M rows of 100M in calls of 1,000, at the default budget, with the highest row first. "Blocked" is the share of 100,000 one-row
 transactions, uniform over the table, that then wait although their row was not settled. Times are the lock table's alone, from single runs

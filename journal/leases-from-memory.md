@@ -4,7 +4,7 @@
 **Options.** Keep the writes and shorten them; promises from memory with tokens, as in PaxosLease; promises from memory that refuse an epoch once a higher one is known.
 **Choice.** The last, with a lease of 0.5 s that an owner lengthens by itself when a short one would cost more than it saves.
 **Deciding number.** At 40,000 transactions a second a killed owner's shards are away for 0.55 s at most, and a silent one's for 0.79 s, where it was 3 s.
-**It stands.** It replaces [node-leases](node-leases.md), and the merged renewals of [many-nodes](many-nodes.md). `go doc ./internal/lease` has the rules and the proof.
+**It stands.** It replaces [node-leases](node-leases.md), and the merged renewals of [many-nodes](many-nodes.md). `go doc ./internal/core/lease` has the rules and the proof.
 
 ## What the plan had, and this has not
 
@@ -37,7 +37,7 @@ All of these were found by tests of overload that were written for the 3 s lease
 
 ## Checks
 
-`internal/lease` runs the real code against an adversary that loses, delays and repeats messages, shows each process as old a map as it likes, takes shards from healthy owners, restarts one or all coordinators,
+`internal/core/lease` runs the real code against an adversary that loses, delays and repeats messages, shows each process as old a map as it likes, takes shards from healthy owners, restarts one or all coordinators,
 moves them, recovers the cluster and changes the setting, with clocks 2% apart. A million schedules had 2.0 million failovers, 0.6 million planned moves and 1.2 million renewals after a lapse, and no violation.
 Sixteen planted bugs, at least one for each rule, were each caught within 22,000 schedules. The [simulator](simulator.md) runs the same code under real owners and clients, and also requires a reason for every failover.
 

@@ -5,8 +5,8 @@ from a 32-core virtual machine with a load average of 25 to 170, so they compare
 
 ## One look, or many glances
 
-`go test ./internal/inspect -run - -bench Report -cpu 4` fills a node, asks for reports, and meanwhile takes the mutex
-every 25 µs. The first row is the same code with both slice constants in `internal/server/survey.go` set to an hour
+`go test ./internal/node/inspect -run - -bench Report -cpu 4` fills a node, asks for reports, and meanwhile takes the mutex
+every 25 µs. The first row is the same code with both slice constants in `internal/node/server/survey.go` set to an hour
 (one run). The last is four runs.
 
 | | `locks`, 100,000 open | `top`, 100,000 open | `waits`, 50,000 waiting | longest stall | p99 stall |

@@ -22,7 +22,7 @@ then; from the whole span, half of them would not have waited at all.
 
 Timing from the schedule charges the generator's lateness to the service. So it is printed (`lateness_p99_us`), and was
 measured alone, as the delay after each Poisson arrival in an otherwise idle program
-(`go test ./internal/lab/workload -run - -bench Lateness`; ranges of 3 to 7 runs):
+(`go test ./lab/workload -run - -bench Lateness`; ranges of 3 to 7 runs):
 
 | waiting, at 40,000 a second | p50, µs | p99, µs |
 | --- | --- | --- |

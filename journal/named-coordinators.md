@@ -2,7 +2,7 @@
 
 - **Problem.** Coordinators chose and replaced each other, and started from their disks on timers. A second cluster could still form, in four ways that were reproduced and in more with two bad disks.
 - **Options.** Add cases to that design; name the coordinators, and restart etcd from the freshest disks; or name them, and start a new raft group from a small checkpoint whenever the quorum is lost for good.
-- **Choice.** The third (3e5ab79). `go doc ./internal/placement/membership` has the rules and the proof.
+- **Choice.** The third (3e5ab79). `go doc ./internal/cluster/membership` has the rules and the proof.
 - **Deciding number.** Until a coordinator is moved, exclusion reads no disk at all. 300,000 seeded schedules, with a million raft groups, had no second group, no fence that fell and no setting lost.
 - **Status.** It stands. It replaces [coordinator-healing](coordinator-healing.md), [heirs](heirs.md) and [short-gaps](short-gaps.md).
 
@@ -59,7 +59,7 @@ Old is 92dde55. Times are on one busy machine, and ranges are over three runs.
 | one of five, while another is paused (two runs) | not measured | **8 and 18 s** |
 | five coordinators of 50 idle nodes, share of a core | 25 to 31% | 21 to 28% |
 | of 200 idle nodes (one run) | 60% | 56% |
-| lines in `internal/placement` and `internal/node`, without tests | 5,891 | 5,930 |
+| lines in `internal/cluster/placement` and `internal/node`, without tests | 5,891 | 5,930 |
 
 A new member of etcd asks every other for its version, and waits seconds for one that is silent. The old code avoided that by writing the member's first log itself. Meanwhile the node serves its shards, and the quorum stands.
 

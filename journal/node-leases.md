@@ -10,7 +10,7 @@ That covers a deposed leader that still *renews*. Reading etcd 3.7.4 raised the 
 A leader that wakes from a pause finds every lease overdue. Its check that it still leads passes if its raft loop has ticked lately,
 which it has just done. The revocations are ordinary proposals, and a member that has meanwhile stepped down forwards them.
 
-We tried it (`go run -mod=mod ./internal/lab/leaseprobe 12`, at 794c5f0): three members, 40 leases of 3 s kept alive and confirmed
+We tried it (`go run -mod=mod ./lab/leaseprobe 12`, at 794c5f0): three members, 40 leases of 3 s kept alive and confirmed
 through a follower, the leader stopped for 4 s and then resumed.
 
 | trials | leases lost during the pause | lost after it | time since a confirmed renewal (one lease a trial) |
@@ -27,7 +27,7 @@ The loss is measured; the mechanism is our reading of the source.
 2. *Patch etcd.* No help with an external one.
 3. *Renew with the controller, in memory.* No disk, but a dead controller costs two leases in a row.
 4. *Renew by writing the node's record; end a lease by deleting the record if it is unchanged.* Chosen. The two meet in one log, so a judge
-   with old news simply fails its comparison. Terms and leaders do not enter the argument, which is three lines in `internal/placement/keys.go`.
+   with old news simply fails its comparison. Terms and leaders do not enter the argument, which is three lines in `internal/cluster/placement/keys.go`.
 
 Only 4 was built, besides the probe. Its price is a write for each renewal, 2.5 a second a node, so a disk that stalls for 2.5 s under
 a majority of coordinators stops all grants. An external etcd needs automatic compaction; the embedded one compacts every 10 s.

@@ -12,7 +12,7 @@ every transaction with several calls out. Seed 388836 (at 9528e6d) held a verdic
 3. *Freeze the weight while any call is out.* Everyone then agrees, but a settlement that had a call waiting when it began counts as empty. That breaks rule 14,
    and `TestACycleAfterAHolderCoarsenedOverTheKey` expects otherwise. On paper only.
 4. **The victim's client refuses a verdict that names a weight it has outgrown**, and asks again. Chosen. That client is the one place that knows
-   every weight the transaction has shown, and whether it has been aborted. The proof is five lines, in `internal/deadlock/doc.go`, and has no time in it.
+   every weight the transaction has shown, and whether it has been aborted. The proof is five lines, in `internal/core/deadlock/doc.go`, and has no time in it.
 
 All three patches went, and sweeps now see transactions that wait in several places.
 
@@ -25,7 +25,7 @@ Alone, option 4 never breaks a cycle whose members keep gaining keys: every verd
 
 Only transactions that gain keys while another call waits pay anything.
 
-- A second search. Virtual times at a round trip of 10 ms, with every member gaining a key each round trip (`go test ./internal/lab/sim/world -v -run Outgrow`):
+- A second search. Virtual times at a round trip of 10 ms, with every member gaining a key each round trip (`go test ./lab/sim/world -v -run Outgrow`):
 
   | members | 2 | 3 | 8 | 50 |
   | --- | --- | --- | --- | --- |

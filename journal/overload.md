@@ -32,7 +32,7 @@ It now refuses once the line has grown for a second and would take a second to d
 **Problem.** With 400 clients on [200 machines](../docs/scale.md#recorded-histories), cycles stood for up to 16 s at one overloaded owner. So they did in two spells of the soak, where calls were also passed over for seconds.
 Real runs were too noisy to tell the causes apart, so the simulator's nodes got a cost for each message (97075b1). It showed three, and one was news: **four clients were enough**, if their transactions came to that owner second.
 
-    go test ./internal/lab/sim/world -run 'Overloaded|SentAgain|Dial|Stall|Route' -v
+    go test ./lab/sim/world -run 'Overloaded|SentAgain|Dial|Stall|Route' -v
 
 | a message costs 100 µs; twice the load | before: share of capacity, aborts, slowest ring | after |
 | --- | --- | --- |
@@ -137,7 +137,7 @@ Every run, in order, on 8 cores of a busy machine. Each row adds to the one abov
 | **1c79f53**: and of one that was slow before the break. Six runs | 0 in all | 0 in all | 0 in all |
 | 1c79f53, without breaks | 0 | 0 | 0 |
 
-    go test ./internal/lab/sim/world -run 'InAFlood|SmallHolders' -v
+    go test ./lab/sim/world -run 'InAFlood|SmallHolders' -v
 
 | simulated, 200 clients and 20,000 waiters | before | after |
 | --- | --- | --- |

@@ -14,7 +14,7 @@ cost the square of the nodes.
 Only the controller was built. Its job is a key that rides on the renewals, and goes to the first coordinator to renew once it is 1.2 s old (to any node after 1.6 s). It reads all members four times a second,
 more often while one is late. Other nodes follow only the map. Forming still sends every shard's record to every node: shards × nodes events, once.
 
-## The rules (`internal/placement/balance`)
+## The rules (`internal/cluster/balance`)
 
 - A new shard goes to the node with the fewest for its capacity, counted *before* it is added. Counting after would give a node of capacity 4 three shards while small nodes
   had none. Ties go to the larger node, so the low shards, where the first tables live, start apart and on the large nodes.

@@ -11,7 +11,7 @@ queue behind them. The range would become a table lock by contagion (rule 10).
 3. *A call that a range blocks reserves nothing.* Simple, but a stream of shared ranges starves a writer inside them.
 4. *It reserves only inside the range*, and keeps its age for when the range goes. Chosen.
 
-The first three break the contract, so they were not built. The rules and the proof are in `internal/locktable/doc.go`.
+The first three break the contract, so they were not built. The rules and the proof are in `internal/core/locktable/doc.go`.
 
 The contract leaves one starvation, and so do we: a call that always has some other range in its way, such as a wide range under a stream
 of narrow ones, reserves only inside each in turn.
@@ -21,7 +21,7 @@ of narrow ones, reserves only inside each in turn.
 A waiting call is parked on one cause, and looked at only when that changes. The cause is the *nearest* call ahead, not the holder, so a
 hand-over wakes one call. A range that widens needs only its new flanks, and takes over the old range's waiters without waking them.
 
-    go test ./internal/locktable -run xxx -bench 'HandOver|Crowd|Blockers' -cpu 2
+    go test ./internal/core/locktable -run xxx -bench 'HandOver|Crowd|Blockers' -cpu 2
 
 Single runs on a heavily loaded VM:
 

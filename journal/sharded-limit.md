@@ -13,7 +13,7 @@ With the excuse taken out, the simulator fails on 154 of its first 3,000 seeds.
 | **Guess high, and take a census only if the guess is refused** | Nothing changes away from the limit. Near it, a call pays a round trip to each shard that it or an earlier call still names. |
 
 The census asks each owner for two figures in one step, the entries held and the named keys not held, so a grant that races it cannot change their sum.
-Calls are admitted in the order in which they began, and the last one admitted has counted all before it. `internal/holder/census.go` has the rest.
+Calls are admitted in the order in which they began, and the last one admitted has counted all before it. `internal/core/holder/census.go` has the rest.
 
 **Result.** No violation in 20,000 seeds, with an oracle that counts each key once, ignores refused calls, and no longer allows a sharded table two keys of slack.
 

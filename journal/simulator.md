@@ -5,11 +5,11 @@ of a lease. Real processes meet a few faults a second at best, and never the sam
 
     rowlock sim --seeds 100000                                       # two minutes on 9 cores of a busy VM
     rowlock sim --seed 42 | less                                     # one seed, message by message
-    go test -tags planted -run Planted -v ./internal/lab/sim         # the checks can fail
+    go test -tags planted -run Planted -v ./lab/sim         # the checks can fail
 
 ## Choices
 
-**It runs the production `owner.Owner` and `holder.Holder`**, through encoded messages. `internal/lab/sim/world` stands in for their shells and for etcd.
+**It runs the production `owner.Owner` and `holder.Holder`**, through encoded messages. `lab/sim/world` stands in for their shells and for etcd.
 The alternative, the whole program on a fake clock, was not built: goroutines and etcd cannot be replayed from a seed.
 So it says nothing of the shells, of TLS or of package placement, and since computing takes no time in it, nothing of overload. It missed the
 storm of probes in a knot of upgraders, which `rowlock chaos` found on real processes.
@@ -53,7 +53,7 @@ The last came after 130,000 clean seeds of the same run. A clean 100,000 shows t
 
 ## Planted bugs
 
-Each is a few substituted lines in `internal/lab/sim/testdata/planted`, compiled in with `go test -overlay`.
+Each is a few substituted lines in `lab/sim/testdata/planted`, compiled in with `go test -overlay`.
 
 | bug | the promise seen broken | seeds that catch it |
 | --- | --- | --- |

@@ -26,11 +26,11 @@ Both cures are kept. Neither helps where the cycles are real and longer than two
 1. *Ration harder.* When the allowance ran low, a probe took one edge in place of all. Those walks were free, and were part of what buried the renewals. Removed in 9d07fbe.
 2. *Detectors alone* (e26e961). They win long rings, but fail in a partition, and pay for every waiter all the time.
 3. **Probes, and a sweep when they are too slow.** Chosen. An owner asks for one when an allowance runs out or a probe has made 32 hops. One node gathers
-   the edges of all owners, chooses victims, has only the edges of their cycles checked again, and delivers the verdicts. `internal/deadlock/doc.go` has the proofs.
+   the edges of all owners, chooses victims, has only the edges of their cycles checked again, and delivers the verdicts. `internal/core/deadlock/doc.go` has the proofs.
 
 Waiters are admitted strongest first, and one that would close a cycle is a victim. So each victim has a cycle of its own among survivors, and none dies for nothing.
 Waiters who only stand in a queue come last, and pass in place of dying. On random graphs with 15 edges a waiter, the choice takes 0.7 ms for 500, 5 ms for 2,000
-and 81 ms for 10,000 (`go test ./internal/deadlock -bench .`). It searches from both ends; from one it took 1, 13 and 423 ms. It is quadratic at worst, but in memory and not in messages.
+and 81 ms for 10,000 (`go test ./internal/core/deadlock -bench .`). It searches from both ends; from one it took 1, 13 and 423 ms. It is quadratic at worst, but in memory and not in messages.
 
 ## Measured
 
@@ -57,7 +57,7 @@ No lease was lost. The gridlock above, in pairs of runs on that VM. The host sto
 
 In virtual time, which counts no computing and is the same on every machine; 16 nodes, 16 clients, a round trip of 1 ms:
 
-    go test ./internal/lab/sim/world -bench . -benchtime 1x -cpu 1
+    go test ./lab/sim/world -bench . -benchtime 1x -cpu 1
 
 | | probes alone | with sweeps |
 | --- | --- | --- |
@@ -148,7 +148,7 @@ but never by the 250 ms that made it back off. Now it times one request on each 
 Small rings at 5,000 transactions a second had a p99 of 12 and 36 ms before, and 16 and 28 ms after.
 
 A client that has the CPU is hardly slowed: compare the last row below with nudges compiled out. But the chain is dear while it stands.
-It is cheaper now: fresh probes end after 32 hops, and a member that a long probe has just passed starts its own half as often. Messages are from `go test ./internal/lab/sim/world -bench Chain`;
+It is cheaper now: fresh probes end after 32 hops, and a member that a long probe has just passed starts its own half as often. Messages are from `go test ./lab/sim/world -bench Chain`;
 the rest is three nodes and the clients on 4 cores, three runs each.
 
 | | before | now | no detection |

@@ -35,7 +35,7 @@ Most thin runs had 1 to 3 cores stolen, and the slowest thick one 5, so latencie
 Frames: 2.8 times the rate, and a third of the server's CPU on either kind of link. gRPC hands each message from its reader to ours and from ours to its writer. It does not say
 which messages arrived together, so each takes the mutex alone. And it owns the socket, so one thread cannot poll them all, which is where half the gain on thin links comes from.
 
-The price is `internal/transport`, and a protocol that only the Go client speaks. Other languages go through a node's gRPC API.
+The price is `internal/net/transport`, and a protocol that only the Go client speaks. Other languages go through a node's gRPC API.
 
 ## What the loser found
 

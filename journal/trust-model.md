@@ -26,7 +26,7 @@ server, so even `curl`, which knows no roles, does not take a client for a node.
 **A link's owner is its token, not its certificate.** A hundred database nodes may share one certificate, and must not touch each other's
 transactions. The certificate is looked at once, in the handshake. A lock pays one stored time and, for a new transaction, one comparison.
 
-**Routes are closed unless listed** (`internal/access`). A role given beside each route would be easier to read, and one that was forgotten would be open.
+**Routes are closed unless listed** (`internal/node/access`). A role given beside each route would be easier to read, and one that was forgotten would be open.
 
 **etcd's ports are relayed.** The plan was to hand etcd the same files. Its source says otherwise: it reads its CAs once, takes any number
 of unfinished handshakes, and its TLS listener stops for good at the first failed `accept`, which a flood can cause. So the node ends TLS

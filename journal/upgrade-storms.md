@@ -51,7 +51,7 @@ Four nodes and the generator, with one node stopped by SIGSTOP for 1 s; alternat
 *Waited.* *Length* has the somewhat better tail here, but it would send any transaction that works for 60 ms away for up to 2 s at its second deadlock, with no crowd in sight.
 Time in a queue is the crowd's own sign. The lock table and the protocol are unchanged.
 
-`go test ./internal/lab/sim/world -run xxx -bench Storm -benchtime 1x` has 16 nodes and 12,000 transfers. Its first seed, with the factor at 0 and at 32:
+`go test ./lab/sim/world -run xxx -bench Storm -benchtime 1x` has 16 nodes and 12,000 transfers. Its first seed, with the factor at 0 and at 32:
 
 | round trip | 0.3 ms | 0.6 ms | 1 ms |
 | --- | --- | --- | --- |

@@ -20,7 +20,7 @@ In a model, bystanders' p99 over calm, beside a settlement that one transaction 
 
 ## Both sides, on the real code
 
-`d87e4bd` has the losers, selected by `-ldflags '-X rowlock/internal/locktable.Trial=eager-yield'` and `-X rowlock/internal/holder.Trial=hasty-yield`. On 8 cores; all three runs, in turn:
+`d87e4bd` has the losers, selected by `-ldflags '-X rowlock/internal/core/locktable.Trial=eager-yield'` and `-X rowlock/internal/core/holder.Trial=hasty-yield`. On 8 cores; all three runs, in turn:
 
 | | behind something long | eager |
 | --- | --- | --- |

@@ -1,5 +1,5 @@
 package main
 
-import "rowlock/internal/lab/bench"
+import "rowlock/lab/bench"
 
 func init() { root.AddCommand(bench.Command(bench.Rowlock(""))) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/certs"
+	"rowlock/internal/net/certs"
 )
 
 func init() {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/lab/chaos"
-	"rowlock/internal/lab/history"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
+	"rowlock/lab/chaos"
+	"rowlock/lab/history"
 )
 
 func init() {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/lab/check"
-	"rowlock/internal/lab/history"
+	"rowlock/lab/check"
+	"rowlock/lab/history"
 )
 
 var errBroken = errors.New("a promise was broken")

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
 )
 
 func init() {

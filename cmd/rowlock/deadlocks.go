@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
+	"rowlock/internal/node/api"
 )
 
 func init() {

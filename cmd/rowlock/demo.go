@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/lab/demo"
+	"rowlock/lab/demo"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/lab/drill"
+	"rowlock/lab/drill"
 )
 
 func failoverCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
-	"rowlock/internal/keyspace"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
 )
 
 const defaultAddr = "127.0.0.1:7400"

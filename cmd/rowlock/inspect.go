@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
+	"rowlock/internal/node/api"
 )
 
 // inspectCommand adds a command that asks about the whole cluster, and returns the query that its flags fill in.

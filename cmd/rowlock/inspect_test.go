@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // The first page of docs/troubleshooting.md, by a blocker whose label would clear the operator's screen.

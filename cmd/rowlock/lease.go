@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
-	"rowlock/internal/lease"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/node/api"
 )
 
 func init() {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node"
-	"rowlock/internal/owner"
-	"rowlock/internal/room"
+	"rowlock/internal/node/room"
 )
 
 func init() {

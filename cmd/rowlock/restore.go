@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/folder"
 	"rowlock/internal/node"
-	"rowlock/internal/placement/record"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock"
-	"rowlock/internal/shell"
+	"rowlock/internal/client/shell"
 )
 
 func init() {

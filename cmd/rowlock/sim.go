@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/lab/sim"
+	"rowlock/lab/sim"
 )
 
 func init() {

@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
+	"rowlock/internal/node/api"
 )
 
 func init() {

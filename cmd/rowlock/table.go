@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/api"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/lab/local"
 	"rowlock/internal/node"
+	"rowlock/lab/local"
 )
 
 func init() {

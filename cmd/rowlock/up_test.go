@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"testing"
 
-	"rowlock/internal/api"
 	"rowlock/internal/folder"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // upProcess is a running "rowlock up".

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/lab/echo"
+	"rowlock/lab/echo"
 )
 
 func serveEchoCommand() *cobra.Command {

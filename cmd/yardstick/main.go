@@ -18,10 +18,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"rowlock/internal/lab/bench"
-	"rowlock/internal/lab/cores"
-	"rowlock/internal/lab/peer"
-	"rowlock/internal/lab/yardstick"
+	"rowlock/lab/bench"
+	"rowlock/lab/cores"
+	"rowlock/lab/peer"
+	"rowlock/lab/yardstick"
 )
 
 var self, _ = os.Executable() // if it is unknown, running it fails

@@ -16,10 +16,10 @@ import (
 
 	"rowlock"
 	"rowlock/examples/ledger/books"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
-	"rowlock/internal/lab/peer"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/peer"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/lab/local/localtest"
-	"rowlock/internal/lab/peer"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/peer"
 )
 
 func TestMain(m *testing.M) {

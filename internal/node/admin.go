@@ -9,10 +9,10 @@ import (
 	"net/http"
 	"strconv"
 
-	"rowlock/internal/api"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
 )
 
 func (n *node) routes() *http.ServeMux {

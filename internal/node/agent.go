@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/locktable"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
-	"rowlock/internal/server"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/node/server"
 )
 
 // An agent makes the lock server hold what the map says that one incarnation owns.

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
-	"rowlock/internal/lab/proxy"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/proxy"
 )
 
 // These tests mostly wait for leases to run out, so even two cores can carry four at once.

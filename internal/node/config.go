@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"rowlock/internal/keyspace"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/keyspace"
 )
 
 // DefaultLockMemory applies if a Config leaves that out.

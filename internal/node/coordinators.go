@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/keyspace"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
 )
 
 // What an operator does to the coordinators: names them, names them anew after a lost quorum, and moves one.

@@ -11,12 +11,12 @@ import (
 	"testing"
 
 	"rowlock"
-	"rowlock/internal/api"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/folder"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
-	"rowlock/internal/placement/membership"
-	"rowlock/internal/wire"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 func (c cluster) move(via, from, to int) {

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"rowlock/internal/api"
-	"rowlock/internal/certs"
 	"rowlock/internal/clock"
-	"rowlock/internal/placement/membership"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/api"
 )
 
 // How nodes find their cluster without a quorum. A greeting only asks: a node learns from the answers to its own.

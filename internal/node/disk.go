@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/folder"
-	"rowlock/internal/placement/membership"
-	"rowlock/internal/placement/record"
 )
 
 // What is in a data folder.

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node"
-	"rowlock/internal/placement/record"
-	"rowlock/internal/wire"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
 )
 
 func TestAShardThatRunsOutOfEpochsStopsNoNode(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/wire"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
 )
 
 func TestLosingTheLeaderAbortsOnlyItsOwnTransactions(t *testing.T) {

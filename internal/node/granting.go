@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"sync"
 
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/controller"
-	"rowlock/internal/placement/granting"
-	"rowlock/internal/placement/membership"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/controller"
+	"rowlock/internal/cluster/granting"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
 )
 
 // A grantor is the node's granting.Service, and the cluster that it grants for.

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node"
-	"rowlock/internal/placement/etcdtest"
-	"rowlock/internal/placement/record"
-	"rowlock/internal/wire"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
 )
 
 func TestACoordinatorWithItsOwnAnOldOrAnEmptyDiskCatchesUp(t *testing.T) {

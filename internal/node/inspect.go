@@ -6,11 +6,11 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"rowlock/internal/api"
-	"rowlock/internal/console"
-	"rowlock/internal/inspect"
-	"rowlock/internal/metrics"
-	"rowlock/internal/placement"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/console"
+	"rowlock/internal/node/inspect"
+	"rowlock/internal/node/metrics"
 )
 
 // inspectionRoutes adds what operators watch the cluster with. Only the two POSTs change anything.

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/lease"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
-	"rowlock/internal/server"
-	"rowlock/internal/wire"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/server"
 )
 
 // mostUnanswered is how many requests a coordinator is sent before it answers one. A node that is heard but

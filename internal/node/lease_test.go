@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/proxy"
-	"rowlock/internal/lease"
-	"rowlock/internal/placement/etcdtest"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/proxy"
 )
 
 // holdEverywhere takes a lock in each of so many shards. The function that it returns checks that none was lost.

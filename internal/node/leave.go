@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
 )
 
 // stall is how long a node that is draining waits for the next sign of progress.

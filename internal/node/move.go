@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
 )
 
 // A planned move, from A to B:

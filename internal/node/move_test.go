@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
 )
 
 // occupy gives each of the first n tables a holder and a waiter. The function

@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"rowlock/internal/api"
-	"rowlock/internal/certs"
-	"rowlock/internal/placement/coordinator"
-	"rowlock/internal/room"
+	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/room"
 )
 
 // A network is every way in which a node listens or dials.

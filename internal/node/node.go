@@ -16,17 +16,17 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/access"
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/folder"
-	"rowlock/internal/gateway"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/coordinator"
-	"rowlock/internal/placement/record"
-	"rowlock/internal/placement/store"
-	"rowlock/internal/room"
-	"rowlock/internal/server"
-	"rowlock/internal/transport"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/node/access"
+	"rowlock/internal/node/gateway"
+	"rowlock/internal/node/room"
+	"rowlock/internal/node/server"
 )
 
 var (

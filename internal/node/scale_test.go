@@ -12,12 +12,12 @@ import (
 	"github.com/prometheus/procfs"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
-	"rowlock/internal/lease"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/etcdtest"
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 var (

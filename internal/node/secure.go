@@ -14,8 +14,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
-	"rowlock/internal/certs"
-	"rowlock/internal/room"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/room"
 )
 
 // loadCerts returns nil if the node has none, and otherwise checks that others will accept them.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/server"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/server"
 )
 
 func (n *node) getStats(r *http.Request) (api.Stats, error) {

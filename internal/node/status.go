@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"rowlock/internal/api"
-	"rowlock/internal/lease"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/node/api"
 )
 
 // ready says why this node should not be counted on just now.

@@ -3,9 +3,9 @@ package node
 import (
 	"testing"
 
-	"rowlock/internal/api"
-	"rowlock/internal/placement"
-	"rowlock/internal/placement/record"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
 )
 
 func TestARemovedCoordinatorIsNotTakenAtItsWord(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/api"
-	"rowlock/internal/lab/local"
-	"rowlock/internal/lab/local/localtest"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 // A process is a node that a test starts as an operator would, with its own flags.

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rowlock/internal/api"
 	"rowlock/internal/clock"
-	"rowlock/internal/deadlock"
-	"rowlock/internal/server"
-	"rowlock/internal/wire"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/server"
 )
 
 const (

@@ -1,0 +1,136 @@
+package driver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+)
+
+// dialTimeout ends one attempt. The holder starts others meanwhile.
+const dialTimeout = 3 * time.Second
+
+// A read that wakes this many callers marks its connection as busy.
+const busyBatch = 3
+
+// A conn is a holder.Conn on a real connection.
+type conn struct {
+	driver      *Driver
+	stream      *transport.Conn
+	link        *holder.Link
+	closing     atomic.Bool
+	busy        atomic.Bool  // its last read woke several callers
+	linger      atomic.Int64 // holder.Link.Linger, as of then
+	lingerUntil atomic.Int64 // the clock.Time when that is too old to go by
+}
+
+func (c *conn) Send(r *wire.Request) {
+	if c.stream.Queue(r) {
+		c.driver.dirty = append(c.driver.dirty, c)
+	}
+}
+
+func (c *conn) Close() {
+	c.closing.Store(true)
+	c.driver.dirty = append(c.driver.dirty, c)
+}
+
+func (c *conn) flush(mayYield bool) {
+	if c.closing.Load() {
+		c.stream.Close()
+	} else if linger := time.Duration(c.linger.Load()); linger > 0 && clock.Now() < clock.Time(c.lingerUntil.Load()) {
+		time.AfterFunc(linger, c.stream.Flush)
+	} else {
+		if mayYield && c.busy.Load() {
+			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
+			runtime.Gosched()
+		}
+		c.stream.Flush()
+	}
+}
+
+// connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
+func (d *Driver) connect(addr string) {
+	defer signal(d.answer)
+	began := time.Now()
+	stream, err := d.open(addr)
+	c := &conn{driver: d, stream: stream}
+	d.With(func(h *holder.Holder, now clock.Time) {
+		if err != nil {
+			h.DialFailed(addr, err)
+		} else if d.ctx.Err() == nil {
+			c.link = h.Connected(addr, c, time.Since(began), now)
+		}
+	})
+	if c.link != nil {
+		err = c.read()
+		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+	} else if err == nil {
+		stream.Close()
+	}
+}
+
+func (d *Driver) open(addr string) (_ *transport.Conn, err error) {
+	ctx, cancel := context.WithTimeout(d.ctx, dialTimeout)
+	defer cancel()
+	var raw net.Conn
+	if d.config.Dial != nil {
+		raw, err = d.config.Dial(ctx, addr)
+	} else {
+		// No keep-alives: a link that is in use has its lease, and one that is not should be silent.
+		raw, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var config *tls.Config
+	if d.config.TLS != nil {
+		config = d.config.TLS()
+	}
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return transport.Client(ctx, raw, config)
+}
+
+func (c *conn) read() error {
+	var (
+		reply   wire.Reply
+		message []byte
+		err     error
+	)
+	// It takes one message, and those that arrived with it.
+	receive := func(h *holder.Holder, now clock.Time) {
+		before := len(c.driver.finished)
+		for more := true; more; message, more = c.stream.Next() {
+			reply = wire.Reply{}
+			if err = reply.UnmarshalVT(message); err != nil {
+				return
+			}
+			h.Receive(c.link, c, &reply, now)
+		}
+		c.busy.Store(len(c.driver.finished)-before >= busyBatch)
+		c.linger.Store(int64(c.link.Linger()))
+		c.lingerUntil.Store(int64(now.Add(holder.TickEvery)))
+	}
+	for first := true; ; first = false {
+		if message, err = c.stream.Read(); err != nil {
+			return fmt.Errorf("the connection broke: %w", err)
+		}
+		if c.driver.With(receive); err != nil {
+			return fmt.Errorf("malformed reply: %w", err)
+		}
+		if first {
+			signal(c.driver.answer)
+		}
+	}
+}

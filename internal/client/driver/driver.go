@@ -1,0 +1,168 @@
+// Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
+//
+// One goroutine at a time has the holder, and runs the others' steps along with its own (turn.go).
+// Each connection has a goroutine that reads its replies.
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
+)
+
+// Config is what never changes while a Driver runs.
+type Config struct {
+	Seeds   []string
+	Cluster string // as in holder.Config
+	Lease   time.Duration
+	TLS     func() *tls.Config                                       // nil for none
+	Dial    func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
+	Ended   func(*holder.Txn)                                        // called during a step
+}
+
+// A Driver runs one client. Its methods are safe for concurrent use.
+type Driver struct {
+	config  Config
+	shards  int
+	ctx     context.Context // ends when the driver has closed
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	closing sync.Once
+	kick    chan struct{}
+	busy    chan struct{} // the holder has put work off
+	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
+
+	inbox atomic.Pointer[Call] // newest first
+	taken atomic.Bool          // someone has the turn, and with it the fields below
+
+	holder   *holder.Holder
+	asleep   bool    // no ticks until a kick
+	dirty    []*conn // those that need a flush or a close after the turn
+	finished []*Call // those whose callers are to be woken then
+}
+
+// Start returns once a seed has answered, or all have failed.
+func Start(ctx context.Context, config Config) (*Driver, error) {
+	d := &Driver{config: config, kick: make(chan struct{}, 1), busy: make(chan struct{}, 1), answer: make(chan struct{}, 1)}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	token := make([]byte, wire.TokenLen)
+	_, _ = rand.Read(token) // it never fails
+	seeds := slices.Clone(config.Seeds)
+	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	d.holder = holder.New(holder.Config{Token: token, Seeds: seeds, Cluster: config.Cluster, Lease: config.Lease}, (*env)(d))
+	d.running.Go(d.tick)
+	if err := d.awaitSeed(ctx); err != nil {
+		d.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Driver) awaitSeed(ctx context.Context) error {
+	for {
+		select {
+		case <-d.answer:
+		case <-ctx.Done():
+		}
+		var all bool
+		var why error
+		d.With(func(h *holder.Holder, _ clock.Time) {
+			d.shards = h.Shards()
+			all, why = h.Unreachable()
+		})
+		switch {
+		case d.shards > 0:
+			return nil
+		case all:
+			return fmt.Errorf("%w: no seed can be reached: %w", holder.ErrUnavailable, why)
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: none of %d seeds, such as %s, has answered: %w",
+				holder.ErrUnavailable, len(d.config.Seeds), d.config.Seeds[0], ctx.Err())
+		}
+	}
+}
+
+// ID returns the client's id.
+func (d *Driver) ID() uint64 { return d.holder.ID() }
+
+// Shards returns how many shards the cluster has.
+func (d *Driver) Shards() int { return d.shards }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// tick gives the holder the time for as long as it has any use for it.
+func (d *Driver) tick() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.kick:
+			timer.Reset(holder.TickEvery)
+		case <-d.busy:
+			// Each slice wakes hundreds of callers, and until they have run nobody in the process reads a socket.
+			time.Sleep(time.Millisecond)
+			d.With((*holder.Holder).Work)
+		case <-timer.C:
+			d.With(func(h *holder.Holder, now clock.Time) {
+				h.Tick(now)
+				if d.asleep = h.Idle(); !d.asleep {
+					timer.Reset(holder.TickEvery)
+				}
+			})
+		}
+	}
+}
+
+// closePatience is how long Close waits for owners to confirm that the open transactions are released.
+const closePatience = 500 * time.Millisecond
+
+// Close aborts and releases what is open, and returns when every goroutine has ended.
+func (d *Driver) Close() {
+	d.closing.Do(func() {
+		var open int
+		d.With(func(h *holder.Holder, now clock.Time) {
+			h.Close(now)
+			open = h.Open()
+		})
+		for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
+			time.Sleep(time.Millisecond)
+			d.With(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
+		}
+		d.With(func(h *holder.Holder, now clock.Time) {
+			d.cancel()
+			h.Hangup(now)
+		})
+		d.running.Wait()
+	})
+}
+
+// env is the Driver as the holder sees it, during a step.
+type env Driver
+
+func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.(*Call)) }
+
+func (e *env) Ended(t *holder.Txn) { e.config.Ended(t) }
+
+func (e *env) Dial(addr string) {
+	if e.ctx.Err() == nil {
+		e.running.Go(func() { (*Driver)(e).connect(addr) })
+	}
+}

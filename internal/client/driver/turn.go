@@ -1,0 +1,87 @@
+package driver
+
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+)
+
+// A mutex would do, until goroutines queue on it. Then each hand-over waits for a thread to wake, the holder stands
+// idle most of the time, and replies and renewals fall behind the very callers that wait for them. So nobody waits
+// for the holder. A step goes into the inbox, and whoever has the turn runs all that is there.
+
+// roundsPerTurn keeps a goroutine from serving the others for good.
+const roundsPerTurn = 3
+
+// With calls f with the holder to itself, perhaps on another goroutine.
+func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
+	c := NewCall()
+	defer c.Free()
+	c.step = f
+	d.submit(c, false)
+	<-c.done
+}
+
+// submit has c started. mayYield says that this goroutine has nothing to do until it is answered.
+func (d *Driver) submit(c *Call, mayYield bool) {
+	for c.next = d.inbox.Load(); !d.inbox.CompareAndSwap(c.next, c); {
+		c.next = d.inbox.Load()
+	}
+	d.takeTurn(mayYield)
+}
+
+func (d *Driver) takeTurn(mayYield bool) {
+	if d.taken.Load() || d.taken.Swap(true) {
+		return // whoever has it looks at the inbox again after giving it up
+	}
+	for round := 0; round < roundsPerTurn && d.inbox.Load() != nil; round++ {
+		d.runInbox()
+	}
+	var fewConns [8]*conn
+	var fewCalls [32]*Call
+	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
+	kick := d.asleep && !d.holder.Idle()
+	d.asleep = d.asleep && !kick
+	busy := d.holder.Busy()
+	if d.taken.Store(false); d.inbox.Load() != nil {
+		go d.takeTurn(false)
+	}
+
+	// Wake-ups and system calls were put off until now.
+	for _, c := range finished {
+		c.done <- struct{}{}
+	}
+	if kick {
+		signal(d.kick)
+	}
+	if busy {
+		signal(d.busy)
+	}
+	for _, c := range dirty {
+		c.flush(mayYield)
+	}
+}
+
+// runInbox goes oldest first. The clock is read after the steps were submitted, and never goes back for the holder.
+func (d *Driver) runInbox() {
+	var oldest *Call
+	for c := d.inbox.Swap(nil); c != nil; {
+		c.next, oldest, c = oldest, c, c.next
+	}
+	for now := clock.Now(); oldest != nil; {
+		c, t, step := oldest, oldest.txn, oldest.step
+		oldest, c.next, c.txn, c.step = c.next, nil, nil, nil
+		if step != nil {
+			step(d.holder, now)
+			d.finished = append(d.finished, c)
+		} else {
+			d.holder.Start(t, &c.Call, now)
+		}
+	}
+}
+
+func take[T any](into []T, from *[]T) []T {
+	into = append(into, *from...)
+	clear(*from)
+	*from = (*from)[:0]
+	return into
+}

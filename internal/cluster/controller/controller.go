@@ -1,0 +1,127 @@
+// Package controller replaces owners that are overdue, and places shards.
+//
+// Every coordinator runs it. Any of them fails over, so that none need be elected first, and only the first that is fit does the rest.
+// It is on no lock's path, and safety does not need it to be alone: each of its writes is conditional on what it had read.
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/granting"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+)
+
+// smoothing is the time constant of a shard's load.
+const smoothing = 5 * time.Second
+
+type controller struct {
+	in      *placement.Incarnation
+	service *granting.Service
+	cluster record.Cluster
+	log     *slog.Logger
+
+	last    clock.Time // the round before
+	joined  int64      // the newest member's revision
+	quiet   clock.Time // when members last came or went
+	moved   clock.Time // when a shard last changed hands
+	shards  []history
+	shunned map[string]clock.Time // by ID: until when, after a move to it failed
+}
+
+// roundEvery is how often the controller looks at the balance. A failover does not wait for that.
+const roundEvery = 100 * time.Millisecond
+
+// Run does the controller's job until the service ends.
+func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger) {
+	now, cluster := clock.Now(), in.Cluster()
+	c := &controller{in: in, service: service, cluster: cluster, log: log, last: now, quiet: now, moved: now,
+		shards: make([]history, cluster.Shards), shunned: map[string]clock.Time{}}
+	for ctx := service.Context(); ctx.Err() == nil; {
+		if err := c.round(ctx); err != nil {
+			log.Debug("a controller's round failed", "err", err)
+		}
+		select {
+		case <-service.Suspicion():
+		case <-time.After(roundEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// A round is what the controller knows for one decision.
+type round struct {
+	*placement.Map
+	now     clock.Time
+	overdue map[string]bool // by ID: those that this round ends
+	members []record.Member // the rest
+	index   map[string]int  // by ID
+	fit     []bool          // by index: it asks for its lease on time, and its node has no newer incarnation
+	nodes   int             // how many are fit
+	floor   uint64
+}
+
+func (c *controller) round(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
+	defer cancel()
+	overdue := c.service.Poll(ctx)
+	census := c.service.Census()
+	m, _ := c.in.View.Map()
+	// A map that is later than the census may name members that the census does not. A failover cannot wait for that to pass.
+	if len(overdue) == 0 && (!c.service.Controls() || m.Version != census.Version) {
+		return nil
+	}
+	r := c.observe(census, m, overdue)
+	changes := placement.End(slices.Sorted(maps.Keys(overdue)))
+	if m.HighestEpoch() > 0 || r.nodes >= c.cluster.Expect {
+		changes = append(changes, c.place(r)...)
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	if err := c.in.Apply(ctx, changes...); err != nil {
+		return err
+	}
+	for _, member := range census.Members {
+		if overdue[member.ID] {
+			c.log.Warn("a majority of the coordinators find a node overdue", "lost", member.Name, "incarnation", member.ID, "shards", len(m.Owned(member.ID)))
+		}
+	}
+	return c.service.Refresh(ctx)
+}
+
+func (c *controller) observe(census placement.Census, m *placement.Map, overdue map[string]bool) round {
+	r := round{Map: m, now: clock.Now(), overdue: overdue, index: map[string]int{}, floor: c.cluster.Floor}
+	r.members = slices.DeleteFunc(slices.Clone(census.Members), func(m record.Member) bool { return overdue[m.ID] })
+	if len(overdue) > 0 {
+		c.quiet = r.now
+	}
+	slices.SortFunc(r.members, func(a, b record.Member) int { return record.CompareNames(a.Name, b.Name) })
+	newest := map[string]int64{}
+	for i, m := range r.members {
+		r.index[m.ID], r.floor, newest[m.Addr] = i, max(r.floor, m.Floor), max(newest[m.Addr], m.Joined)
+		if m.Joined > c.joined {
+			c.joined, c.quiet = m.Joined, r.now
+		}
+	}
+	for _, m := range r.members {
+		fit := c.service.Fit(m.ID) && m.Joined == newest[m.Addr]
+		if r.fit = append(r.fit, fit); fit {
+			r.nodes++
+		}
+	}
+	weight := 1 - math.Exp(-r.now.Sub(c.last).Seconds()/smoothing.Seconds())
+	for i, s := range m.Shards {
+		if _, ok := r.index[s.Owner.ID]; ok {
+			c.shards[i].load += weight * (c.service.Load(s.Owner.ID, i) - c.shards[i].load)
+		}
+	}
+	c.last = r.now
+	return r
+}

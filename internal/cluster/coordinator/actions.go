@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+
+	"google.golang.org/grpc/credentials/insecure"
+
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+)
+
+// found starts the member of the accepted plan.
+func (k *Keeper) found() error {
+	if err := k.update(membership.State.Found); err != nil {
+		return err
+	}
+	plan := k.state.Load().Plan
+	k.cfg.Log.Info("starting etcd afresh from a checkpoint", "generation", plan.Generation, "voters", len(plan.Parties), "epochs_above", plan.Floor)
+	peers := map[string][]url.URL{}
+	for _, p := range plan.Parties {
+		peers[p.Attempt] = []url.URL{k.cfg.url(p.Peer)}
+	}
+	return k.start(peers, plan.Group)
+}
+
+// start gives up the attempt if etcd does not start.
+func (k *Keeper) start(peers map[string][]url.URL, newGroup string) error {
+	m, err := startMember(k.cfg, k.state.Load().Attempt, peers, newGroup)
+	if err != nil {
+		k.stop()
+		return fmt.Errorf("cannot start etcd: %w", err)
+	}
+	if k.member.Store(m); k.cfg.Certs != nil {
+		k.cfg.Log.Info("this node's etcd member has started with a CA bundle", "sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(m.bundle))))
+	}
+	return nil
+}
+
+// join puts a learner in the place of the members that this address had.
+func (k *Keeper) join(ctx context.Context) error {
+	known := k.Disk().Coordinators
+	c, err := k.confirm(ctx, known)
+	if err != nil {
+		return err
+	}
+	group := k.cfg.Store.In(c.Cluster.Group)
+	if err := removeMembers(ctx, group, func(m store.Member) bool { return m.URLs[0].Host == k.cfg.Self.Peer }); err != nil {
+		return err
+	}
+	if err := k.update(func(s membership.State) membership.State { return s.Join(c.Cluster.Group) }); err != nil {
+		return err
+	}
+	var members []store.Member
+	attempt := k.state.Load().Attempt
+	own := k.cfg.learnerURLs(attempt)
+	err = group.AddLearner(ctx, own)
+	if err == nil {
+		// A move that takes this node off the list after this point will find the learner, and remove it.
+		_, err = k.confirm(ctx, known)
+	}
+	if err == nil {
+		members, err = group.Members(ctx)
+	}
+	if err != nil {
+		k.stop()
+		return err
+	}
+	peers := map[string][]url.URL{attempt: own}
+	for _, m := range members {
+		if !slices.Equal(m.URLs, own) {
+			peers[cmp.Or(m.Name, fmt.Sprint(m.ID))] = m.URLs // a learner has no name at first
+		}
+	}
+	return k.start(peers, "")
+}
+
+// confirm saves a quorum's checkpoint, and fails unless that has the list of coordinators by which a decision was taken.
+func (k *Keeper) confirm(ctx context.Context, known record.Coordinators) (record.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	c, err := k.Refresh(ctx)
+	switch list := c.Coordinators; {
+	case err != nil:
+		return c, err
+	case list.Version != known.Version || list.Move != known.Move || !list.Has(k.cfg.Self.Addr):
+		return c, errors.New("the coordinators have changed")
+	}
+	return c, nil
+}
+
+func removeMembers(ctx context.Context, group *store.Store, which func(store.Member) bool) error {
+	members, err := group.Members(ctx)
+	for _, m := range members {
+		if err == nil && which(m) {
+			err = group.Remove(ctx, m.ID)
+		}
+	}
+	return err
+}
+
+// vote takes a member that has started to the point where it votes and serves.
+func (k *Keeper) vote(ctx context.Context) (err error) {
+	s, m := k.state.Load(), k.member.Load()
+	if !m.ready() {
+		return k.announceAgain(m)
+	}
+	if s.Phase == membership.Founding {
+		// Until this write no group is named in etcd, so it goes straight to the one member that is known to be right.
+		own := store.New(insecure.NewCredentials())
+		defer own.Close()
+		own.SetMembers([]string{m.clientTarget()})
+		err = placement.Found(ctx, own, s.Plan.First())
+	} else {
+		err = k.cfg.Store.In(s.Group).Promote(ctx, uint64(m.Server.MemberID()))
+	}
+	if err != nil {
+		return err
+	}
+	k.cfg.Log.Info("this node now votes as a coordinator")
+	return k.update(membership.State.Vote)
+}
+
+// announceAgain restarts a learner whose announcement went unheard. Its folder is safe: it has never voted, and this attempt wrote all of it.
+func (k *Keeper) announceAgain(m *member) error {
+	if k.state.Load().Phase != membership.Joining || !m.unheard() {
+		return errors.New("its etcd member is catching up")
+	}
+	k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
+	k.member.Store(nil)
+	m.stop()
+	attempt := k.state.Load().Attempt
+	if err := k.start(map[string][]url.URL{attempt: k.cfg.learnerURLs(attempt)}, ""); err != nil {
+		return err
+	}
+	k.member.Load().restarts = m.restarts + 1
+	return nil
+}
+
+// finishMove is the newcomer's last step, once it votes.
+func (k *Keeper) finishMove(ctx context.Context) error {
+	c, err := k.confirm(ctx, k.Disk().Coordinators)
+	if err != nil || !c.Coordinators.Moving() {
+		return err
+	}
+	list, group := c.Coordinators, k.cfg.Store.In(k.state.Load().Group)
+	old := func(m store.Member) bool { return m.URLs[0].Host == list.Move.From.Peer }
+	k.member.Load().takeLeadFrom(ctx, list.Move.From.Peer)
+	if err := removeMembers(ctx, group, old); err != nil {
+		return err
+	}
+	members, err := group.Members(ctx)
+	if err != nil {
+		return err
+	}
+	if voters := slices.DeleteFunc(members, func(m store.Member) bool { return m.Learner }); len(voters) < 2 {
+		return errors.New("the move waits for a second voter")
+	}
+	if err := placement.ChangeCoordinators(ctx, group, list, list.Finish()); err != nil {
+		return err
+	}
+	_, err = k.Refresh(ctx)
+	return err
+}

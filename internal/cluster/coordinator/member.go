@@ -1,0 +1,221 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/net/certs"
+)
+
+func init() {
+	wal.SegmentSizeBytes = 8 << 20 // etcd sets aside two of these; the whole state is far smaller
+}
+
+// A member is an embedded etcd. It listens on no advertised port: the node does, and relays to DialEtcd and DialPeer.
+type member struct {
+	*embed.Etcd
+	bundle   string     // the CAs that it started with
+	outdated clock.Time // since when there have been others
+	caughtUp clock.Time // since when it has had a leader, and has listed itself
+	restarts int
+}
+
+func (c Config) url(addr string) url.URL {
+	if c.Certs == nil {
+		return url.URL{Scheme: "http", Host: addr}
+	}
+	return url.URL{Scheme: "https", Host: addr}
+}
+
+// learnerURLs are the peer URLs of a member that joins a live group. The second leads nowhere, and only makes them unique.
+// A new member asks any one other for the ID that goes with its URLs, and one that has fallen behind would otherwise name
+// the member that this address had before. That one's votes would then be forgotten.
+func (c Config) learnerURLs(attempt string) []url.URL {
+	return []url.URL{c.url(c.Self.Peer), {Scheme: "unix", Host: attempt + ":0"}}
+}
+
+// startMember starts the one of peers that has the given name: as a founder of newGroup, or if that is empty, as a learner that has been added.
+func startMember(c Config, name string, peers map[string][]url.URL, newGroup string) (*member, error) {
+	cfg, m := embed.NewConfig(), new(member)
+	cfg.Name, cfg.Dir = name, filepath.Join(c.Dir, name)
+	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = []url.URL{c.url(c.Self.Etcd)}, peers[name]
+	cfg.ListenClientUrls, cfg.ListenPeerUrls = []url.URL{c.url("127.0.0.1:0")}, []url.URL{c.url("127.0.0.1:0")}
+	if c.Certs != nil {
+		m.bundle = c.Certs.Bundle()
+		if err := secure(cfg, c); err != nil {
+			return nil, err
+		}
+	}
+
+	var named []string
+	for name, urls := range peers {
+		for _, u := range urls {
+			named = append(named, name+"="+u.String())
+		}
+	}
+	cfg.InitialCluster, cfg.InitialClusterToken = strings.Join(named, ","), newGroup
+	if newGroup == "" {
+		cfg.ClusterState = embed.ClusterStateFlagExisting
+	}
+
+	// No later process reads what this member writes, so a failover need not wait for a disk.
+	cfg.UnsafeNoFsync = true
+	// An election takes 0.2 to 0.4 s, and so is over before a leader's shards can be given to others. A needless one costs no lease.
+	cfg.TickMs, cfg.ElectionMs = 20, 200
+	// The check wants every link five seconds old. Learners, and the rules for removal, do its job.
+	cfg.StrictReconfigCheck = false
+	cfg.MaxLearners = 16 // one that died must not keep out the others
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 5000, 2500
+	cfg.EnableGRPCGateway = false
+	guard := new(stopGuard)
+	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(guard.intercept),
+		grpc.StaticStreamWindowSize(1 << 20), grpc.StaticConnWindowSize(1 << 20), // or every request costs a ping
+	}
+	// etcd would describe each slow request, for a log that nobody keeps, just when it is short of CPU.
+	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Minute, time.Minute
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log))
+	var err error
+	if m.Etcd, err = embed.StartEtcd(cfg); err != nil {
+		return nil, err
+	}
+	guard.server.Store(m.Server)
+	return m, nil
+}
+
+// maxSocketFolder leaves room for a name within the 104 bytes of a socket's path.
+const maxSocketFolder = 88
+
+// secure makes etcd dial its peers with TLS, and listen only where other users of the machine cannot reach.
+func secure(cfg *embed.Config, c Config) (err error) {
+	in := func(name string) string { return filepath.Join(c.Certs.Dir, name) }
+	cfg.PeerTLSInfo = transport.TLSInfo{
+		CertFile: in(certs.CertFile), KeyFile: in(certs.KeyFile), TrustedCAFile: in(certs.BundleFile),
+		AllowedCNs: []string{certs.Node.CommonName()}, MinVersion: tls.VersionTLS13,
+	}
+	cfg.TlsMinVersion = "TLS1.3"
+	dir := c.Dir + ".sockets"
+	if len(dir) > maxSocketFolder {
+		dir, err = os.MkdirTemp("", "rowlock-etcd-")
+	} else if err = os.RemoveAll(dir); err == nil {
+		err = os.Mkdir(dir, 0o700)
+	}
+	// A member that is slow to close removes its sockets late, so the next has other names.
+	socket := func() []url.URL { return []url.URL{{Scheme: "unix", Host: filepath.Join(dir, newAttempt()[:8])}} }
+	cfg.ListenClientUrls, cfg.ListenPeerUrls = socket(), socket()
+	return err
+}
+
+// quietLogger passes on only what etcd says before it ends the process, unless log is at debug level.
+func quietLogger(log *slog.Logger) *zap.Logger {
+	level := zapcore.DPanicLevel
+	if log.Enabled(context.Background(), slog.LevelDebug) {
+		level = zapcore.InfoLevel
+	}
+	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
+	return zap.New(zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level)).Named("etcd")
+}
+
+// stop ends the member and frees its folder, at once. Close alone would wait seconds for watches to end.
+func (m *member) stop() {
+	m.Server.HardStop()
+	for _, l := range m.Clients {
+		l.Close()
+	}
+	for _, l := range m.Peers {
+		l.Close()
+	}
+	go m.Close()
+}
+
+// voters lists them in the order of their IDs. A member's name is its attempt.
+func (m *member) voters() (voters []membership.Party) {
+	for _, v := range m.Server.Cluster().Members() {
+		if u, err := url.Parse(v.PeerURLs[0]); err == nil && !v.IsLearner {
+			voters = append(voters, membership.Party{Peer: u.Host, Attempt: v.Name})
+		}
+	}
+	return voters
+}
+
+// ready reports whether the member has applied its own announcement. It serves no client before that.
+func (m *member) ready() bool {
+	select {
+	case <-m.Server.ReadyNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+// unheard reports whether the announcement is overdue. It can come as part of a snapshot, or be lost with a leader, and etcd would
+// repeat it only after 6 s. Each restart doubles the wait, or a slow cluster would never have the time to answer.
+func (m *member) unheard() bool {
+	if !m.Server.IsMemberExist(m.Server.MemberID()) || m.Server.Lead() == 0 || m.Server.AppliedIndex() == 0 {
+		m.caughtUp = 0
+		return false
+	}
+	m.caughtUp = cmp.Or(m.caughtUp, clock.Now())
+	return clock.Now().Sub(m.caughtUp) > 100*time.Millisecond<<m.restarts
+}
+
+// takeLeadFrom spares an election when the member at peer is about to be removed. If it fails, there is one.
+func (m *member) takeLeadFrom(ctx context.Context, peer string) {
+	isThere := func(u string) bool { return strings.HasSuffix(u, "//"+peer) }
+	if leader := m.Server.Cluster().Member(m.Server.Leader()); leader != nil && slices.ContainsFunc(leader.PeerURLs, isThere) {
+		ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		defer cancel()
+		_ = m.Server.MoveLeader(ctx, uint64(leader.ID), uint64(m.Server.MemberID()))
+	}
+}
+
+// clientTarget is the member's own client socket, as gRPC names it.
+func (m *member) clientTarget() string {
+	addr := m.Clients[0].Addr()
+	if addr.Network() == "unix" {
+		return "unix:" + addr.String()
+	}
+	return addr.String()
+}
+
+// DialEtcd connects to the client socket of this node's member, if that serves.
+func (k *Keeper) DialEtcd() (net.Conn, error) {
+	m := k.member.Load()
+	if m == nil || !m.ready() {
+		return nil, errNoMember
+	}
+	return dial(m.Clients[0].Addr())
+}
+
+// DialPeer connects to its raft socket.
+func (k *Keeper) DialPeer() (net.Conn, error) {
+	m := k.member.Load()
+	if m == nil {
+		return nil, errNoMember
+	}
+	return dial(m.Peers[0].Addr())
+}
+
+var errNoMember = errors.New("this node has no member of etcd")
+
+func dial(addr net.Addr) (net.Conn, error) { return net.Dial(addr.Network(), addr.String()) }

@@ -1,0 +1,40 @@
+// Package etcdtest runs a real etcd of one member inside a test.
+package etcdtest
+
+import (
+	"net/url"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"rowlock/internal/cluster/store"
+)
+
+// Start returns the address of an empty etcd that lasts until the test ends. All have the same cluster ID of etcd's own.
+func Start(t testing.TB) string {
+	t.Helper()
+	cfg, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	cfg.Dir, cfg.ListenClientUrls, cfg.ListenPeerUrls = t.TempDir(), anyPort, anyPort
+	cfg.TickMs, cfg.ElectionMs, cfg.UnsafeNoFsync, cfg.EnableGRPCGateway = 20, 200, true, false
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	e, err := embed.StartEtcd(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	<-e.Server.ReadyNotify()
+	t.Cleanup(func() {
+		e.Server.HardStop()
+		go e.Close() // it waits seconds for watches to end
+	})
+	return e.Clients[0].Addr().String()
+}
+
+// Store returns a store of the given members, which lasts until the test ends.
+func Store(t testing.TB, addrs ...string) *store.Store {
+	s := store.New(insecure.NewCredentials())
+	s.SetMembers(addrs)
+	t.Cleanup(s.Close)
+	return s
+}

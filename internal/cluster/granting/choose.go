@@ -1,0 +1,108 @@
+package granting
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+)
+
+const (
+	chooseEvery = 250 * time.Millisecond
+	// A grantor that has not reached etcd for this long is replaced. It is longer than a failover takes,
+	// because after a change of the list no shard can begin empty for lease.Mandate and lease.Max.
+	heartbeatLimit = lease.Max
+	mostChosen     = 3
+)
+
+// A chooser keeps the list of grantors in a cluster that has an external etcd, and so no coordinators that an operator has named.
+// It judges them by heartbeats in etcd. If it went by whom it can reach, a node that is cut off would take the list from the rest.
+type chooser struct {
+	cfg  Config
+	seen map[string]heartbeat // by address
+}
+
+type heartbeat struct {
+	revision int64
+	since    clock.Time
+}
+
+// Choose runs on every node of such a cluster, until the incarnation ends. service returns the node's own, or nil.
+func Choose(cfg Config, service func() *Service, log *slog.Logger) {
+	c := chooser{cfg: cfg}
+	for ctx := cfg.In.Context(); ctx.Err() == nil; clock.Sleep(ctx, chooseEvery) {
+		m, _ := cfg.In.View.Map()
+		if !m.Chosen.Has(cfg.Addr) && cfg.InTouch() {
+			c.seen = nil
+			continue
+		}
+		nodes, err := c.review(ctx, m, service())
+		if err != nil {
+			c.seen = nil // while etcd is away, nobody is to blame
+		} else if len(nodes) > 0 && !slices.Equal(nodes, m.Chosen.Nodes) {
+			log.Info("choosing the nodes that grant leases", "nodes", nodes)
+			call, cancel := context.WithTimeout(ctx, placement.CallLimit)
+			_ = cfg.In.Apply(call, placement.Choose(m, nodes)) // the next review shows what came of it
+			cancel()
+		}
+	}
+}
+
+// review returns the list as it should be: one node or three, with as many of the present ones as will stay.
+func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nodes []record.Node, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if s != nil {
+		err = c.cfg.In.Heartbeat(ctx, c.cfg.Addr)
+	}
+	var alive []record.Node
+	if err == nil {
+		alive, err = c.alive(ctx, m.Chosen.Nodes)
+	}
+	if err != nil || s == nil && len(alive) > 0 {
+		return nil, err // one that is alive will see to it
+	}
+	if s == nil {
+		self := c.cfg.In.Self()
+		return []record.Node{self.Node}, nil
+	}
+	census := s.Census()
+	for _, node := range alive {
+		if !slices.ContainsFunc(census.Members, func(m record.Member) bool { return m.Addr == node.Addr && m.Leaving }) {
+			nodes = append(nodes, node)
+		}
+	}
+	for _, member := range census.Members {
+		if s.Fit(member.ID) && !member.Leaving && !record.Among(nodes, member.Addr) {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	if len(nodes) < mostChosen {
+		return nodes[:min(len(nodes), 1)], nil
+	}
+	return nodes[:mostChosen], nil
+}
+
+func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record.Node, err error) {
+	revisions, err := c.cfg.In.Heartbeats(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, seen := clock.Now(), map[string]heartbeat{}
+	for _, node := range list {
+		last, known := c.seen[node.Addr]
+		if !known || last.revision != revisions[node.Addr] {
+			last = heartbeat{revisions[node.Addr], now}
+		}
+		if seen[node.Addr] = last; now.Sub(last.since) < heartbeatLimit {
+			alive = append(alive, node)
+		}
+	}
+	c.seen = seen
+	return alive, nil
+}

@@ -1,0 +1,227 @@
+// Package granting gives a coordinator's lease.Grantor and lease.Watch their connections and their clock.
+// Nothing between a request and its reply waits for etcd or for a disk.
+package granting
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/node/api"
+)
+
+// censusEvery is how often a coordinator asks etcd whether the members have changed.
+const censusEvery = 100 * time.Millisecond
+
+// Config describes the node that grants.
+type Config struct {
+	In      *placement.Incarnation
+	Addr    string
+	Peers   api.Client
+	InTouch func() bool // as lease.Grantee.InTouch
+}
+
+// A Service grants leases for as long as its node is on the list of those that do.
+type Service struct {
+	cfg       Config
+	stop      context.CancelFunc
+	ctx       context.Context
+	suspicion chan struct{}
+	links     sync.WaitGroup
+
+	mu      sync.Mutex
+	grantor lease.Grantor
+	watch   lease.Watch
+	current *placement.Map // as the grantor has followed it; nil before the first read through a quorum
+	census  placement.Census
+	members map[string]*member // by ID
+}
+
+// A member is what the Service knows of an incarnation, besides what the Watch does.
+type member struct {
+	record.Member
+	hangUp context.CancelFunc
+	quorum bool
+	loads  map[uint32]float64
+}
+
+// New returns a Service that promises nothing until it is run. Retire and Supersede must be able to reach it from before then.
+func New(cfg Config) *Service {
+	s := &Service{cfg: cfg, suspicion: make(chan struct{}, 1), members: map[string]*member{}}
+	s.ctx, s.stop = context.WithCancel(cfg.In.Context())
+	return s
+}
+
+// Context ends when the Service does.
+func (s *Service) Context() context.Context { return s.ctx }
+
+// Retire ends the Service. It has made its last promise when this returns.
+func (s *Service) Retire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.grantor.Retire()
+	s.stop()
+}
+
+// Supersede is lease.Grantor.Supersede.
+func (s *Service) Supersede(version int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.grantor.Supersede(version)
+}
+
+// Run returns when the Service is retired, its incarnation ends, or its node leaves the list.
+func (s *Service) Run() {
+	defer s.links.Wait()
+	defer s.Retire()
+	for s.Refresh(s.ctx) != nil {
+		if clock.Sleep(s.ctx, 10*time.Millisecond) != nil {
+			return
+		}
+	}
+	s.links.Go(func() {
+		for clock.Sleep(s.ctx, censusEvery) == nil {
+			_ = s.Refresh(s.ctx) // while etcd is away, the members are taken to be as they were
+		}
+	})
+	ticker := time.NewTicker(lease.TickEvery)
+	defer ticker.Stop()
+	for {
+		m, changed := s.cfg.In.View.Map()
+		if !m.Grantors().Has(s.cfg.Addr) {
+			return
+		}
+		s.tick()
+		select {
+		case <-ticker.C:
+		case <-changed:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) tick() {
+	inTouch := s.cfg.InTouch()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follow()
+	if s.watch.Tick(inTouch, clock.Now()); len(s.watch.Overdue()) > 0 {
+		s.suspect()
+	}
+}
+
+func (s *Service) suspect() {
+	select {
+	case s.suspicion <- struct{}{}:
+	default:
+	}
+}
+
+// follow shows the grantor the view, which must have been refreshed since New.
+func (s *Service) follow() {
+	m, _ := s.cfg.In.View.Map()
+	if m == s.current {
+		return
+	}
+	p := lease.Placement{List: s.cfg.In.List(m), Unused: m.HighestEpoch() == 0 && s.cfg.In.Cluster().Floor == 0,
+		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr, Unnamed: m.External()}
+	for _, shard := range m.Shards {
+		p.Epochs = append(p.Epochs, shard.Epoch)
+	}
+	s.current = m
+	s.grantor.Follow(p, clock.Now())
+}
+
+// Refresh reads the members and the map through a quorum, as far as they have changed, and connects to the members that are new.
+func (s *Service) Refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
+	defer cancel()
+	sent := clock.Now()
+	census, err := s.Census().Refresh(ctx, s.cfg.In.Store())
+	if m, _ := s.cfg.In.View.Map(); err == nil && m.Version < census.Version {
+		_, err = s.cfg.In.View.Refresh(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follow()
+	s.grantor.Confirm(sent)
+	if old := s.census; census.Revision > old.Revision && s.ctx.Err() == nil {
+		if s.census = census; census.Changed != old.Changed {
+			s.connectAll()
+		}
+	}
+	return nil
+}
+
+func (s *Service) connectAll() {
+	listed := map[string]bool{}
+	for _, m := range s.census.Members {
+		if listed[m.ID] = true; s.members[m.ID] == nil {
+			ctx, hangUp := context.WithCancel(s.ctx)
+			known := &member{Member: m, hangUp: hangUp}
+			s.members[m.ID] = known
+			s.watch.Expect(m.ID, clock.Now())
+			s.links.Go(func() { s.stayConnected(ctx, known) })
+		}
+	}
+	for id, m := range s.members {
+		if !listed[id] {
+			m.hangUp()
+			s.watch.Forget(id)
+			delete(s.members, id)
+		}
+	}
+}
+
+// Census returns the members as they were last read. The caller must not change them.
+func (s *Service) Census() placement.Census {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.census
+}
+
+// Fit reports whether an incarnation could take a shard: it asks on time, and would hear of the shard from etcd.
+func (s *Service) Fit(id string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fit(s.members[id])
+}
+
+func (s *Service) fit(m *member) bool {
+	return m != nil && m.quorum && s.watch.Punctual(m.ID, clock.Now())
+}
+
+// Load returns the calls a second that an incarnation last reported for a shard.
+func (s *Service) Load(id string, shard int) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m := s.members[id]; m != nil {
+		return m.loads[uint32(shard)]
+	}
+	return 0
+}
+
+// Controls reports whether this is the first grantor on the list that is fit, as far as it can tell.
+func (s *Service) Controls() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current == nil || s.ctx.Err() != nil {
+		return false
+	}
+	for _, node := range s.current.Grantors().Nodes {
+		for _, m := range s.members {
+			if m.Addr == node.Addr && s.fit(m) {
+				return m.ID == s.cfg.In.ID
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,87 @@
+package granting
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"syscall"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+)
+
+const (
+	// dialWithin is short of TCP's second attempt, so that a lost packet or a healed network costs no more than it must.
+	// A node that is only slow gets twice as long each time.
+	dialWithin = 400 * time.Millisecond
+	// silentLimit ends a connection that TCP may be backing off from. It is also the most that a dial is given.
+	silentLimit = 2 * time.Second
+)
+
+// stayConnected answers a member's requests until ctx ends. The coordinator dials, and to the port that clients use,
+// so that an owner whom clients cannot reach gets no lease and is replaced.
+func (s *Service) stayConnected(ctx context.Context, m *member) {
+	for within := dialWithin; ctx.Err() == nil; {
+		dial, cancel := context.WithTimeout(ctx, within)
+		link, err := s.cfg.Peers.DialLease(dial, s.cfg.Addr, m.Member)
+		timedOut := dial.Err() != nil
+		switch cancel(); {
+		case err == nil:
+			s.serve(ctx, m, link)
+			within = dialWithin
+			clock.Sleep(ctx, 5*time.Millisecond) // a process that is ending closes its connections and its port in any order
+		case timedOut:
+			within = min(2*within, silentLimit)
+		default:
+			if isGone(err) {
+				s.noteGone(m)
+			}
+			clock.Sleep(ctx, 40*time.Millisecond)
+		}
+	}
+}
+
+func isGone(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Status == http.StatusGone || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+func (s *Service) noteGone(m *member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watch.Gone(m.ID)
+	s.suspect()
+}
+
+func (s *Service) serve(ctx context.Context, m *member, link *api.LeaseLink) {
+	hangUp := func() { link.Close() }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	silent := time.AfterFunc(silentLimit, hangUp)
+	defer silent.Stop()
+	for {
+		var r wire.LeaseRequest
+		if link.Receive(&r) != nil || link.Send(s.answer(m, &r)) != nil {
+			return
+		}
+		silent.Reset(silentLimit)
+	}
+}
+
+func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follow()
+	now := clock.Now()
+	if m.quorum, m.loads = r.Quorum, r.Loads; !s.stranded(m, r) {
+		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
+	}
+	return s.grantor.Answer(r, now)
+}
+
+// stranded reports whether a member alone is cut off from etcd, and so cannot open a shard that it owns, or finish its move.
+func (s *Service) stranded(m *member, r *wire.LeaseRequest) bool {
+	return !r.Quorum && s.cfg.In.HasQuorum() && len(r.Claims) < len(s.current.Owned(m.ID))
+}

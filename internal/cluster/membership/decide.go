@@ -1,0 +1,254 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/cluster/record"
+)
+
+// Stopping is always safe, so these decide only how soon the coordinators try something else.
+const (
+	// acceptPatience is how long a party waits for the others to accept.
+	acceptPatience = 3 * time.Second
+	// stuck is longer than any election, and than the 6 s after which etcd repeats a new member's lost announcement.
+	stuck = 10 * time.Second
+)
+
+// An Action is what a coordinator does next. Most have a method of State.
+type Action int
+
+// The actions.
+const (
+	Rest       Action = iota // all is as it should be
+	Wait                     // for what Decision.Why says
+	Join                     // add a learner to the live group
+	Accept                   // Decision.Plan
+	Found                    // start the member of the accepted plan
+	Vote                     // finish founding, or have the learner promoted
+	FinishMove               // remove the old coordinator's member, and end the move
+	Stop                     // the member, if any, and begin a new attempt
+)
+
+// A Decision is an Action, and what goes with it.
+type Decision struct {
+	Action Action
+	Plan   *Plan
+	Why    string // for an operator
+}
+
+func because(a Action, format string, args ...any) Decision {
+	return Decision{Action: a, Why: fmt.Sprintf(format, args...)}
+}
+
+// Settled reports whether Decide would say Rest, whatever the others answer.
+func (s State) Settled() bool {
+	list := s.Disk.Coordinators
+	if !record.Among(list.All(), s.Node.Addr) {
+		return s.Phase == Idle
+	}
+	return s.Serves() && list.Move.To.Addr != s.Node.Addr
+}
+
+// Decide says what a node does next. The answers are other nodes' states, each at some time since its last decision.
+// It has been in its phase, or else without a leader, for waited.
+func Decide(self State, answers []State, waited time.Duration) Decision {
+	if self.Settled() {
+		return Decision{Action: Rest}
+	}
+	states := []State{self}
+	for _, s := range answers {
+		if s.Disk.Cluster.ID == self.Disk.Cluster.ID && s.Node.Addr != self.Node.Addr {
+			states, self.Disk = append(states, s), self.Disk.Learn(s.Disk.Checkpoint)
+		}
+	}
+	switch named := record.Among(self.Disk.Coordinators.All(), self.Node.Addr); {
+	case !named && self.Phase == Idle:
+		return Decision{Action: Rest}
+	case !named:
+		return because(Stop, "it is no longer a coordinator")
+	case self.Phase == Idle:
+		return whileIdle(self, states)
+	case self.Phase == Accepted:
+		return whileAccepted(self, states, waited)
+	case self.Phase == Joining:
+		return whileJoining(self, states, waited)
+	case !self.HasLeader:
+		return whileLeaderless(self, states, waited)
+	case self.Phase == Founding:
+		return Decision{Action: Vote}
+	case self.Disk.Coordinators.Move.To.Addr != self.Node.Addr:
+		return Decision{Action: Rest}
+	case !moveIsSaved(self.Disk.Checkpoint, states):
+		return awaitMove(self)
+	}
+	return Decision{Action: FinishMove}
+}
+
+func whileIdle(self State, states []State) Decision {
+	list := self.Disk.Coordinators
+	for _, n := range list.All() {
+		if n.Addr == self.Node.Addr && (n.Etcd != self.Node.Etcd || n.Peer != self.Node.Peer) {
+			return because(Wait, "the others know %s by etcd's ports at %s and %s: start it with those ports", describe(n), n.Etcd, n.Peer)
+		}
+	}
+	for _, s := range states {
+		if s.Phase == Accepted && slices.Contains(s.Plan.Parties, self.Party()) {
+			return Decision{Action: Accept, Plan: s.Plan}
+		}
+	}
+	leadsToQuorum := func(s State) bool { return s.Serves() && !quorumIsDead(s, states) }
+	switch {
+	case !slices.ContainsFunc(states, leadsToQuorum):
+		return plan(self, states)
+	case !list.Has(self.Node.Addr):
+		return because(Wait, "%s is taking its place as a coordinator", list.Move.To.Name)
+	case list.Move.To.Addr == self.Node.Addr && !moveIsSaved(self.Disk.Checkpoint, states):
+		return awaitMove(self)
+	}
+	return Decision{Action: Join}
+}
+
+// moveIsSaved is rule 6.
+func moveIsSaved(c record.Checkpoint, states []State) bool {
+	list := c.Coordinators
+	old := slices.DeleteFunc(list.All(), func(n record.Node) bool { return n == list.Move.To })
+	return count(old, states, func(s State) bool {
+		return s.Disk.Cluster.Generation == c.Cluster.Generation && s.Disk.Coordinators.Version >= list.Version
+	}) >= list.Majority()
+}
+
+func awaitMove(self State) Decision {
+	return because(Wait, "it takes the place of %s once a majority of the old coordinators have saved that", self.Disk.Coordinators.Move.From.Name)
+}
+
+// plan is rules 2 and 4. The first party makes the plan, so that there is as a rule only one.
+func plan(self State, states []State) Decision {
+	list, p := self.Disk.Coordinators, &Plan{From: self.Disk.Checkpoint}
+	var parties []State
+	var missing, empty []string
+	for _, n := range list.All() {
+		s, ok := stateOf(n, states)
+		if !ok || s.Phase != Idle {
+			missing = append(missing, describe(n))
+			continue
+		}
+		if parties = append(parties, s); !s.Disk.CaughtUp {
+			empty = append(empty, describe(n))
+		}
+		p.Parties = append(p.Parties, s.Party())
+		p.Generation = max(p.Generation, s.Disk.Promised+1, p.From.Cluster.Generation+1)
+		p.From.Epoch = max(p.From.Epoch, s.Disk.Epoch)
+	}
+	switch {
+	case len(missing) > spare(list):
+		return awaitSilent(list, states, missing)
+	case count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
+		return because(Wait, "too few coordinators have their data folders to be sure of the last epoch, for those of %s are empty: "+
+			"start them with their own folders, or run \"rowlock recover\"", strings.Join(empty, ", "))
+	case parties[0].Node.Addr != self.Node.Addr:
+		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))
+	}
+	p.Group, p.Floor = self.Disk.Cluster.ID+"/"+self.Attempt, p.From.Epoch+record.EpochMargin
+	if count(list.Nodes, parties, func(s State) bool { return s.New }) >= list.Majority() {
+		p.Floor = p.From.Epoch
+	}
+	return Decision{Action: Accept, Plan: p}
+}
+
+// spare is how many coordinators a plan may leave out: what is left over by one more than a majority.
+func spare(list record.Coordinators) int {
+	if list.Moving() {
+		return 0
+	}
+	return max(len(list.Nodes)-list.Majority()-1, 0)
+}
+
+func describe(n record.Node) string {
+	if n.Name == n.Addr {
+		return n.Name
+	}
+	return n.Name + " (" + n.Addr + ")"
+}
+
+// awaitSilent tells an operator whom the coordinators wait for. If all answer, it is only for those that are busy.
+func awaitSilent(list record.Coordinators, states []State, busy []string) Decision {
+	var silent []string
+	for _, n := range list.All() {
+		if _, ok := stateOf(n, states); !ok {
+			silent = append(silent, describe(n))
+		}
+	}
+	if len(silent) <= spare(list) {
+		return because(Wait, "etcd has no leader yet: waiting for %s", strings.Join(busy, ", "))
+	}
+	whom := strings.Join(silent, ", ")
+	if spare(list) > 0 {
+		whom = "all but one of " + whom
+	}
+	return because(Wait, "waiting for %s: start the node at each address, if need be with an empty folder, "+
+		"or if that cannot be done and they have stopped for good, run \"rowlock recover\"", whom)
+}
+
+// whileAccepted is the second half of rule 3.
+func whileAccepted(self State, states []State, waited time.Duration) Decision {
+	accepted, refused := 0, false
+	for _, s := range states {
+		switch {
+		case s.Group == self.Group && s.Phase != Accepted:
+			return Decision{Action: Found} // that one has seen them all accept
+		case s.Group == self.Group:
+			accepted++
+		case slices.ContainsFunc(self.Plan.Parties, func(p Party) bool { return p.Peer == s.Node.Peer }):
+			refused = refused || s.Phase != Idle || !slices.Contains(self.Plan.Parties, s.Party())
+		}
+	}
+	switch {
+	case accepted == len(self.Plan.Parties):
+		return Decision{Action: Found}
+	case refused || waited > acceptPatience:
+		return because(Stop, "not every coordinator has accepted the plan to start etcd afresh")
+	}
+	return because(Wait, "the coordinators are agreeing to start etcd afresh")
+}
+
+// whileJoining does not ask the learner about its group: it keeps a dead leader for ever, and replays the voters of the past.
+func whileJoining(self State, states []State, waited time.Duration) Decision {
+	inGroup := func(s State) bool { return s.Group == self.Group && s.Phase != Joining }
+	allAnswer := len(states) >= len(self.Disk.Coordinators.All())-spare(self.Disk.Coordinators)
+	if waited > stuck || allAnswer && !slices.ContainsFunc(states, inGroup) {
+		return because(Stop, "its learner has not caught up")
+	}
+	return Decision{Action: Vote}
+}
+
+// whileLeaderless keeps a member for as long as its group may yet elect a leader, since every lock goes with the group.
+func whileLeaderless(self State, states []State, waited time.Duration) Decision {
+	// Members that were changing their voters can each need a vote that the other will never give.
+	differs := func(s State) bool {
+		return s.Group == self.Group && s.Phase == Voting && !slices.Equal(s.Voters, self.Voters)
+	}
+	superseded := self.Disk.Cluster.Group != self.Group
+	switch {
+	case superseded || quorumIsDead(self, states):
+		return because(Stop, "its raft group has lost its quorum for good")
+	case waited > stuck && slices.ContainsFunc(states, differs):
+		return because(Stop, "it has no leader, and is not sure who votes")
+	}
+	return awaitSilent(self.Disk.Coordinators, states, []string{"an election"})
+}
+
+// quorumIsDead reports whether too few of the voters that a member knows can still be running. It may have a leader for a moment yet.
+func quorumIsDead(member State, states []State) bool {
+	dead := 0
+	for _, voter := range member.Voters {
+		named := slices.ContainsFunc(member.Disk.Coordinators.All(), func(n record.Node) bool { return n.Peer == voter.Peer })
+		restarted := slices.ContainsFunc(states, func(s State) bool { return s.Node.Peer == voter.Peer && s.Attempt != voter.Attempt })
+		if restarted || !named {
+			dead++
+		}
+	}
+	return dead > 0 && len(member.Voters)-dead <= len(member.Voters)/2
+}

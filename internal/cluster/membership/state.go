@@ -1,0 +1,171 @@
+package membership
+
+import (
+	"slices"
+
+	"rowlock/internal/cluster/record"
+)
+
+// A Disk is what a node keeps in its data folder. It is written before anyone is told of it.
+type Disk struct {
+	record.Checkpoint
+	Promised uint64 `json:"promised,omitempty"` // the highest generation of a plan that it has accepted
+	// CaughtUp means that the folder has at some time been a coordinator's, and held all that was saved.
+	// Without it the checkpoint is only hearsay, and the folder counts as empty.
+	CaughtUp bool `json:"caught_up,omitempty"`
+}
+
+// Learn takes in a checkpoint from any source. It ignores one of another cluster, unless that has replaced its own.
+func (d Disk) Learn(c record.Checkpoint) Disk {
+	switch own := d.Cluster.ID; {
+	case own == "" || c.Cluster.Replaces(own):
+		return Disk{Checkpoint: c}
+	case own == c.Cluster.ID && c.After(d.Checkpoint):
+		return d.Overwrite(c)
+	}
+	return d
+}
+
+// Overwrite takes in a checkpoint of its own cluster even if it seems older, and forgets no epoch and no generation.
+func (d Disk) Overwrite(c record.Checkpoint) Disk {
+	c.Epoch = max(c.Epoch, d.Epoch)
+	d.Promised, d.Checkpoint = max(d.Promised, d.Cluster.Generation), c
+	return d
+}
+
+// A Phase says what a node has of a member of etcd.
+type Phase string
+
+// The phases, as the package's comment draws them.
+const (
+	Idle     Phase = "idle"
+	Accepted Phase = "accepted"
+	Founding Phase = "founding"
+	Joining  Phase = "joining"
+	Voting   Phase = "voting"
+)
+
+// A Party is one attempt of one coordinator. It has at most one member of etcd, ever.
+type Party struct {
+	Peer    string `json:"peer"` // where it speaks raft
+	Attempt string `json:"attempt"`
+}
+
+// A Plan describes a new raft group, whose first voters are the parties.
+type Plan struct {
+	Parties    []Party           `json:"parties"`
+	From       record.Checkpoint `json:"from"`
+	Group      string            `json:"group"`
+	Generation uint64            `json:"generation"`
+	Floor      uint64            `json:"floor"`
+}
+
+// First returns what the new group's etcd begins with.
+func (p Plan) First() record.Checkpoint {
+	c := p.From
+	if c.Cluster.Generation > 0 {
+		c.Cluster.Expect = 0 // some of the nodes that founded the cluster may be gone by now
+	}
+	c.Cluster.Group, c.Cluster.Generation, c.Cluster.Floor, c.Revision = p.Group, p.Generation, p.Floor, 0
+	return c
+}
+
+// A State is one node's. Only its Disk outlives the process.
+type State struct {
+	Node record.Node `json:"node"`
+	Disk Disk        `json:"disk"`
+	// New means that this process was given a new cluster's first checkpoint, and has had no member since.
+	// If a majority say so, no epoch has been used, and none need be skipped.
+	New bool `json:"new,omitempty"`
+
+	Attempt string `json:"attempt"` // random, and new each time that it becomes idle
+	Phase   Phase  `json:"phase"`
+	Group   string `json:"group,omitempty"` // unless it is idle
+	Plan    *Plan  `json:"plan,omitempty"`  // while it has accepted one, or is founding
+
+	// These are its member's view, which may lag.
+	Voters    []Party `json:"voters,omitempty"`
+	HasLeader bool    `json:"has_leader,omitempty"`
+}
+
+// A Report is what a node tells the others: its State, and two things that no decision here depends on.
+type Report struct {
+	State
+	Stopping bool   `json:"stopping,omitempty"` // it means to stop its member, and counts on the others to stay
+	Waiting  string `json:"waiting,omitempty"`  // why it has no member that serves, and what an operator can do
+}
+
+// Party names this attempt.
+func (s State) Party() Party { return Party{s.Node.Peer, s.Attempt} }
+
+// Serves reports whether it votes in a group that had a quorum a moment ago.
+func (s State) Serves() bool { return s.Phase == Voting && s.HasLeader }
+
+// Init takes the first checkpoint of a cluster, from "rowlock init" or "rowlock recover". It reports false if the node belongs to another.
+func (s State) Init(c record.Checkpoint) (State, bool) {
+	if s.Disk = s.Disk.Learn(c); s.Disk.Cluster.ID != c.Cluster.ID {
+		return s, false
+	}
+	if s.Disk.Cluster.Generation == 0 && c.Coordinators.Has(s.Node.Addr) {
+		s.Disk.CaughtUp, s.New = true, true
+	}
+	return s, true
+}
+
+// Stop begins a new attempt. The member, if any, must have stopped.
+func (s State) Stop(attempt string) State {
+	return State{Node: s.Node, Disk: s.Disk, New: s.New, Attempt: attempt, Phase: Idle}
+}
+
+// Accept binds this attempt to a plan.
+func (s State) Accept(p *Plan) State {
+	s.Disk = s.Disk.Learn(p.From)
+	s.Disk.Promised = max(s.Disk.Promised, p.Generation)
+	s.Phase, s.Group, s.Plan = Accepted, p.Group, p
+	return s
+}
+
+// Found comes before the member of the accepted plan starts.
+func (s State) Found() State {
+	s.Disk = s.Disk.Learn(s.Plan.First())
+	s.Disk.CaughtUp, s.Phase, s.New = true, Founding, false
+	return s
+}
+
+// Join comes before a learner is added to a group, and after its quorum's checkpoint has been saved.
+func (s State) Join(group string) State {
+	s.Disk.CaughtUp, s.Phase, s.Group, s.New = true, Joining, group, false
+	return s
+}
+
+// Vote comes once the member votes, and etcd holds the cluster.
+func (s State) Vote() State {
+	s.Phase, s.Plan = Voting, nil
+	return s
+}
+
+// Saved reports whether, by these states, all up to the checkpoint's revision is saved, and so is its epoch (rule 5).
+func Saved(c record.Checkpoint, states []State) bool {
+	return count(c.Coordinators.Nodes, states, func(s State) bool {
+		has := s.Disk.Cluster.Group == c.Cluster.Group && s.Disk.Revision >= c.Revision && s.Disk.Epoch >= c.Epoch
+		return s.Phase == Voting && s.Group == c.Cluster.Group && has
+	}) >= c.Coordinators.Majority()
+}
+
+func stateOf(n record.Node, states []State) (State, bool) {
+	i := slices.IndexFunc(states, func(s State) bool { return s.Node.Addr == n.Addr })
+	if i < 0 {
+		return State{}, false
+	}
+	return states[i], true
+}
+
+// count returns how many of the nodes have answered with a state that satisfies is.
+func count(nodes []record.Node, states []State, is func(State) bool) (n int) {
+	for _, node := range nodes {
+		if s, ok := stateOf(node, states); ok && is(s) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
+)
+
+// A Change is one conditional write. Its outcome is learnt by reading, never from an error.
+type Change struct {
+	when []clientv3.Cmp
+	then []clientv3.Op
+	err  error // why it cannot be made
+}
+
+func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
+	if s.Epoch > wire.MaxEpoch {
+		return Change{err: fmt.Errorf("shard %d: %w", shard, record.ErrOutOfEpochs)}
+	}
+	return Change{when: append(when, unchanged(shardKey(shard), old.Revision)), then: []clientv3.Op{put(shardKey(shard), s)}}
+}
+
+// Assign gives a shard, empty, to a live owner, provided that the old owner's incarnation has ended.
+// The new epoch is above floor.
+func Assign(shard int, old record.Shard, to record.Owner, floor uint64) Change {
+	c := FailOver(shard, old, to, floor)
+	c.when = append(c.when, unchanged(memberPrefix+old.Owner.ID, 0))
+	return c
+}
+
+// FailOver is Assign for a shard whose owner is being ended in the same write. That owner may still have a lease: the new one waits for its own.
+func FailOver(shard int, old record.Shard, to record.Owner, floor uint64) Change {
+	return replace(shard, old, record.Shard{Owner: to, Epoch: max(old.Epoch, floor) + 1}, exists(memberPrefix+to.ID))
+}
+
+// End ends incarnations that a majority of the coordinators find overdue.
+func End(ids []string) (changes []Change) {
+	for batch := range slices.Chunk(ids, 20) { // see Apply
+		var c Change
+		for _, id := range batch {
+			c.then = append(c.then, clientv3.OpDelete(memberPrefix+id))
+		}
+		changes = append(changes, c)
+	}
+	return changes
+}
+
+// Propose asks a shard's owner to hand it over. With the zero Owner, it withdraws the request.
+func Propose(shard int, old record.Shard, to record.Owner) Change {
+	s := old
+	s.Next = to
+	return replace(shard, old, s)
+}
+
+// HandOver gives a frozen shard, locks and all, to a live owner that has its state. Only the
+// shard's owner may make this change, and it may name itself.
+func HandOver(shard int, old record.Shard, to record.Owner) Change {
+	return replace(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true}, exists(memberPrefix+to.ID))
+}
+
+// Apply makes each change whose conditions hold, provided that this incarnation is alive.
+// When it returns nil, the view shows what happened.
+func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {
+	for batch := range slices.Chunk(changes, 100) { // etcd takes 128 operations at once, with those of any one change
+		ops := []clientv3.Op{clientv3.OpPut(versionKey, "")}
+		if slices.ContainsFunc(batch, Change.endsMembers) {
+			ops = append(ops, clientv3.OpPut(censusKey, ""))
+		}
+		for _, c := range batch {
+			if c.err != nil {
+				return c.err
+			}
+			ops = append(ops, clientv3.OpTxn(c.when, c.then, nil))
+		}
+		resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{exists(in.key())}, ops)
+		if err != nil {
+			return err
+		} else if !resp.Succeeded {
+			in.Hurry()
+			return ErrEnded
+		}
+	}
+	_, err := in.View.Refresh(ctx)
+	return err
+}
+
+func (c Change) endsMembers() bool { return len(c.then) > 0 && c.then[0].IsDelete() }

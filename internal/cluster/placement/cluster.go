@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+)
+
+// Found fills an empty etcd from a checkpoint. It changes nothing in one that holds a cluster.
+func Found(ctx context.Context, s *store.Store, c record.Checkpoint) error {
+	var writes []clientv3.Op
+	for table, settings := range c.Tables {
+		writes = append(writes, put(tablePrefix+table, settings))
+	}
+	// The cluster's own record comes last, so nobody joins before the tables are there.
+	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
+		put(coordinatorsKey, c.Coordinators), clientv3.OpPut(versionKey, "")}
+	for _, batch := range append(slices.Collect(slices.Chunk(writes, 100)), last) { // etcd takes 128 operations at once
+		if _, err := s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, 0)}, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadCluster returns the record of the cluster with the given ID, or of any if that is empty, from a quorum.
+// That is how a node learns which raft group is alive. An etcd that holds another cluster, or none, counts as silent.
+func ReadCluster(ctx context.Context, s *store.Store, id string) (record.Cluster, error) {
+	return store.Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (c record.Cluster, err error) {
+		resp, err := store.KV(conn).Get(ctx, clusterKey)
+		if err != nil {
+			return c, err
+		} else if len(resp.Kvs) == 0 {
+			return c, errors.New("the etcd that answers holds no cluster")
+		}
+		if err = json.Unmarshal(resp.Kvs[0].Value, &c); err == nil && id != "" && c.ID != id {
+			err = fmt.Errorf("the etcd that answers holds the cluster %s, not %s", c.ID, id)
+		}
+		return c, err
+	})
+}
+
+// ReadCheckpoint returns the present state of the cluster with the given ID, from a quorum.
+func ReadCheckpoint(ctx context.Context, s *store.Store, id string) (record.Checkpoint, error) {
+	cluster, err := ReadCluster(ctx, s, id)
+	if err != nil {
+		return record.Checkpoint{}, err
+	}
+	m, err := NewView(s.In(cluster.Group), cluster.Shards).Refresh(ctx)
+	return m.Checkpoint(cluster), err
+}
+
+// ChangeCoordinators replaces the list of coordinators, if it is still old. The outcome is learnt by reading.
+func ChangeCoordinators(ctx context.Context, s *store.Store, old, next record.Coordinators) error {
+	same := clientv3.Compare(clientv3.Value(coordinatorsKey), "=", string(put(coordinatorsKey, old).ValueBytes()))
+	_, err := s.Txn(ctx, []clientv3.Cmp{same}, []clientv3.Op{put(coordinatorsKey, next), clientv3.OpPut(versionKey, "")})
+	return err
+}

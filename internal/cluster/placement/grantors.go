@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"context"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+)
+
+// Grantors returns the nodes that grant leases: the coordinators, or with an external etcd, those that the nodes have chosen.
+func (m *Map) Grantors() record.Coordinators {
+	if m.External() {
+		return m.Chosen
+	}
+	return m.Coordinators
+}
+
+// External reports whether the cluster has an external etcd, and so no coordinators.
+func (m *Map) External() bool { return len(m.Coordinators.Nodes) == 0 }
+
+// List names m's grantors to package lease.
+func (in *Incarnation) List(m *Map) lease.List {
+	return lease.List{Group: in.cfg.Cluster.Group, Version: m.Grantors().Version}
+}
+
+// Choose replaces the grantors of a cluster that has an external etcd, provided that the map is still m.
+func Choose(m *Map, nodes []record.Node) Change {
+	return Change{when: []clientv3.Cmp{unchanged(versionKey, m.Version)},
+		then: []clientv3.Op{put(chosenKey, record.Coordinators{Version: m.Chosen.Version + 1, Nodes: nodes})}}
+}
+
+// Heartbeat shows that the grantor at addr reaches an external etcd.
+func (in *Incarnation) Heartbeat(ctx context.Context, addr string) error {
+	_, err := in.cfg.Store.Do(ctx, clientv3.OpPut(heartbeatPrefix+addr, ""))
+	return err
+}
+
+// Heartbeats returns the revision of the last from each address.
+func (in *Incarnation) Heartbeats(ctx context.Context) (map[string]int64, error) {
+	resp, err := in.cfg.Store.Do(ctx, clientv3.OpGet(heartbeatPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	last := map[string]int64{}
+	for _, kv := range found(resp, 0) {
+		last[strings.TrimPrefix(string(kv.Key), heartbeatPrefix)] = kv.ModRevision
+	}
+	return last, nil
+}

@@ -1,0 +1,242 @@
+package placement
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+)
+
+const (
+	// CallLimit is how long one call to etcd is waited for.
+	CallLimit = 3 * time.Second
+	// checkEvery is how often an incarnation reads its own record. No lease depends on that.
+	checkEvery = 500 * time.Millisecond
+	// quorumLasts is how long ago a check may have been answered for the node to say that etcd has a quorum. It outlasts an election.
+	quorumLasts = 2 * time.Second
+)
+
+// The reasons for which an incarnation ends.
+var (
+	ErrEnded      = errors.New("a majority of the coordinators found it overdue")
+	ErrRolledBack = errors.New("etcd has forgotten something that it acknowledged")
+	ErrResigned   = errors.New("it resigned")
+)
+
+// Config describes a node to its incarnation.
+type Config struct {
+	Store   *store.Store
+	Cluster record.Cluster
+	// Self returns the node's current record, but for its ID.
+	Self func() record.Member
+}
+
+// An Incarnation is one unbroken membership of a node. What it owns, no later one inherits.
+type Incarnation struct {
+	ID   string
+	View *View
+
+	cfg   Config
+	hurry chan struct{}
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	done  sync.WaitGroup
+
+	mu      sync.Mutex
+	last    check
+	checked chan struct{} // closed at the next check
+}
+
+// A check is a read of the incarnation's record, through a quorum, that found it there and up to date.
+type check struct {
+	sent     clock.Time
+	revision int64
+}
+
+// Join starts an incarnation, which lasts until ctx ends or its record is deleted.
+// It waits for a quorum for as long as it takes.
+func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
+	cfg.Store = cfg.Store.In(cfg.Cluster.Group)
+	for ctx.Err() == nil {
+		in := &Incarnation{ID: rand.Text()[:16], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
+			hurry: make(chan struct{}, 1), checked: make(chan struct{})}
+		in.ctx, in.end = context.WithCancelCause(ctx)
+		if err := in.register(); err != nil {
+			in.end(err)
+			continue
+		}
+		in.done.Go(in.keepChecking)
+		in.done.Go(func() { in.View.follow(in.ctx) })
+		return in, nil
+	}
+	return nil, ctx.Err()
+}
+
+// register creates the record. A late copy of that write could bring an ended incarnation back to
+// life, so each is conditional on the map being as it was: ending an incarnation changes the map.
+func (in *Incarnation) register() error {
+	for {
+		ctx, cancel := context.WithTimeout(in.ctx, CallLimit)
+		m, err := in.View.Refresh(ctx)
+		var resp *clientv3.TxnResponse
+		if err == nil {
+			resp, err = in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), 0), unchanged(versionKey, m.Version)},
+				[]clientv3.Op{in.record(), clientv3.OpPut(censusKey, "")}, clientv3.OpGet(in.key()))
+		}
+		cancel()
+		if err != nil {
+			return err
+		}
+		if resp.Succeeded || len(found(resp, 0)) > 0 {
+			return in.check()
+		}
+	}
+}
+
+// Cluster returns the cluster that it joined.
+func (in *Incarnation) Cluster() record.Cluster { return in.cfg.Cluster }
+
+// Store returns the way to the raft group that it joined, and to no other.
+func (in *Incarnation) Store() *store.Store { return in.cfg.Store }
+
+// Self returns the node's current record.
+func (in *Incarnation) Self() record.Member {
+	m := in.cfg.Self()
+	m.ID = in.ID
+	return m
+}
+
+func (in *Incarnation) key() string { return memberPrefix + in.ID }
+
+func (in *Incarnation) record() clientv3.Op { return put(in.key(), in.Self()) }
+
+func (in *Incarnation) keepChecking() {
+	for in.ctx.Err() == nil {
+		select {
+		case <-time.After(checkEvery):
+		case <-in.hurry:
+		case <-in.ctx.Done():
+			return
+		}
+		switch err := in.check(); {
+		case errors.Is(err, store.ErrNoQuorum):
+			in.Hurry()
+		case err != nil:
+			in.end(err)
+		}
+	}
+}
+
+// check learns whether the incarnation still lives and the view is current, and writes the record if the node has changed it.
+func (in *Incarnation) check() error {
+	ctx, cancel := context.WithTimeout(in.ctx, CallLimit)
+	defer cancel()
+	for {
+		last, _ := in.lastCheck()
+		seen, _ := in.View.Map()
+		sent, want := clock.Now(), in.record()
+		resp, err := in.cfg.Store.Do(ctx, clientv3.OpGet(in.key()), clientv3.OpGet(versionKey))
+		if err != nil {
+			return err
+		}
+		own, version := found(resp, 0), modified(resp, 1)
+		switch {
+		case resp.Header.Revision < last.revision || version < seen.Version:
+			return ErrRolledBack
+		case len(own) == 0:
+			return ErrEnded
+		case string(own[0].Value) == string(want.ValueBytes()):
+			in.View.expect(version, resp.Header.Revision)
+			in.noteCheck(check{sent, resp.Header.Revision})
+			return nil
+		}
+		if _, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), own[0].ModRevision)}, []clientv3.Op{want, clientv3.OpPut(censusKey, "")}); err != nil {
+			return err
+		}
+	}
+}
+
+func (in *Incarnation) noteCheck(c check) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.last = c
+	close(in.checked)
+	in.checked = make(chan struct{})
+}
+
+func (in *Incarnation) lastCheck() (check, <-chan struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.last, in.checked
+}
+
+// Hurry checks now. That publishes a change in the node's record, and moves the view off a member of etcd that has gone silent.
+func (in *Incarnation) Hurry() {
+	select {
+	case in.hurry <- struct{}{}:
+	default:
+	}
+}
+
+// Check returns nil once a check that began after the call has been answered.
+func (in *Incarnation) Check(ctx context.Context) error {
+	for began := clock.Now(); ; {
+		last, checked := in.lastCheck()
+		if last.sent >= began {
+			return in.ctx.Err()
+		}
+		in.Hurry()
+		select {
+		case <-checked:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-in.ctx.Done():
+			return context.Cause(in.ctx)
+		}
+	}
+}
+
+// HasQuorum reports whether a quorum of etcd has lately answered it.
+func (in *Incarnation) HasQuorum() bool {
+	last, _ := in.lastCheck()
+	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < quorumLasts
+}
+
+// Context ends when the incarnation does, with the reason as its cause.
+func (in *Incarnation) Context() context.Context { return in.ctx }
+
+// Wait returns why the incarnation ended, once it has.
+func (in *Incarnation) Wait() error {
+	in.done.Wait()
+	return context.Cause(in.ctx)
+}
+
+// Resign ends the incarnation, provided that it owns no shard.
+func (in *Incarnation) Resign(ctx context.Context) error {
+	for {
+		m, err := in.View.Refresh(ctx)
+		if err != nil {
+			return err
+		}
+		if len(m.Owned(in.ID)) > 0 {
+			return errors.New("it still owns shards")
+		}
+		// The map must be as it was: a shard handed over just now comes with its clients' locks.
+		resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)},
+			[]clientv3.Op{clientv3.OpDelete(in.key()), clientv3.OpPut(versionKey, ""), clientv3.OpPut(censusKey, "")})
+		if err != nil {
+			return err
+		}
+		if resp.Succeeded {
+			in.end(ErrResigned)
+			return nil
+		}
+	}
+}

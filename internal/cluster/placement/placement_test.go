@@ -1,0 +1,250 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+)
+
+type member struct {
+	*Incarnation
+	t        *testing.T
+	store    *store.Store
+	draining atomic.Bool
+}
+
+var testCluster = record.Cluster{ID: "c", Group: "g", Shards: 2}
+
+func newCluster(t *testing.T) (etcd string) {
+	t.Parallel()
+	etcd = etcdtest.Start(t)
+	must(t, Found(t.Context(), etcdtest.Store(t, etcd), record.Checkpoint{Cluster: testCluster}))
+	return etcd
+}
+
+func join(t *testing.T, etcd ...string) *member {
+	m := &member{t: t, store: etcdtest.Store(t, etcd...)}
+	var err error
+	m.Incarnation, err = Join(t.Context(), Config{
+		Store: m.store, Cluster: testCluster, Self: func() record.Member { return record.Member{Draining: m.draining.Load()} },
+	})
+	must(t, err)
+	return m
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (m *member) owner() record.Owner { return record.Owner{ID: m.ID} }
+
+// shard applies changes, and returns shard 0.
+func (m *member) shard(changes ...Change) record.Shard {
+	m.t.Helper()
+	must(m.t, m.Apply(m.t.Context(), changes...))
+	current, _ := m.View.Map()
+	return current.Shards[0]
+}
+
+func (m *member) census() Census {
+	c, err := ReadCensus(m.t.Context(), m.Store())
+	must(m.t, err)
+	return c
+}
+
+func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	if got := b.shard(Assign(0, s, b.owner(), 0)); got != s {
+		t.Fatalf("a live owner's shard became %+v", got)
+	}
+
+	before := b.census()
+	next := b.shard(append(End([]string{a.ID}), FailOver(0, s, b.owner(), 0))...)
+	if next.Owner != b.owner() || next.Epoch != 2 || next.Inherit {
+		t.Fatalf("after a failover, the shard is %+v", next)
+	}
+	after, err := before.Refresh(t.Context(), b.Store())
+	if must(t, err); len(after.Members) != 1 || after.Changed != next.Revision {
+		t.Fatalf("the failover was at revision %d, and the census is %+v", next.Revision, after)
+	}
+	if err := a.Wait(); !errors.Is(err, ErrEnded) {
+		t.Fatalf("the old owner ended with %v", err)
+	}
+}
+
+// Every coordinator makes the same failover, and the slowest acts on what it knew before the others did.
+func TestAControllerWithOldNewsIssuesNoEpoch(t *testing.T) {
+	etcd := newCluster(t)
+	a, b, c := join(t, etcd), join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	first := b.shard(append(End([]string{a.ID}), FailOver(0, s, b.owner(), 0))...)
+	if late := c.shard(append(End([]string{a.ID}), FailOver(0, s, c.owner(), 0))...); late != first {
+		t.Fatalf("%+v became %+v", first, late)
+	}
+}
+
+func TestAMemberWritesOnlyWhenItsRecordChanges(t *testing.T) {
+	a := join(t, newCluster(t))
+	before := a.census()
+	must(t, a.Check(t.Context()))
+	if after := a.census(); after.Revision != before.Revision {
+		t.Fatal("a check wrote to etcd")
+	}
+	a.draining.Store(true)
+	must(t, a.Check(t.Context()))
+	after, err := before.Refresh(t.Context(), a.Store())
+	if must(t, err); !after.Members[0].Draining {
+		t.Fatalf("the census is %+v", after)
+	}
+}
+
+func TestOnlyOneOutcomeOfAMoveHappens(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := a.shard(Assign(0, record.Shard{}, a.owner(), 41))
+	s = a.shard(Propose(0, s, b.owner()))
+	kept := a.shard(HandOver(0, s, a.owner()))
+	if late := a.shard(HandOver(0, s, b.owner())); late != kept || kept.Epoch != 43 || !kept.Inherit || kept.Next.ID != "" {
+		t.Fatalf("kept %+v, and then a late swap left %+v", kept, late)
+	}
+}
+
+func TestAnOwnerCannotResignAndTheResignedOwnNothing(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	if a.Resign(t.Context()) == nil {
+		t.Fatal("an owner resigned")
+	}
+	must(t, b.Resign(t.Context()))
+	if got := a.shard(HandOver(0, s, b.owner())); got != s {
+		t.Fatalf("a shard went to an ended incarnation: %+v", got)
+	}
+	if err := b.Apply(t.Context(), Propose(0, s, a.owner())); !errors.Is(err, ErrEnded) {
+		t.Fatalf("an ended incarnation's write returned %v", err)
+	}
+}
+
+func TestAnIncarnationEndsIfEtcdForgetsWhatItHasSeen(t *testing.T) {
+	a := join(t, newCluster(t))
+	for range 5 {
+		a.draining.Store(!a.draining.Load())
+		must(t, a.Check(t.Context()))
+	}
+	// An etcd that knows the incarnation, but is at an earlier revision.
+	past := etcdtest.Start(t)
+	_, err := etcdtest.Store(t, past).Do(t.Context(), clientv3.OpPut(a.key(), "{}"), clientv3.OpPut(store.GroupKey, testCluster.Group))
+	must(t, err)
+	a.store.SetMembers([]string{past})
+	if err := a.Wait(); !errors.Is(err, ErrRolledBack) {
+		t.Fatalf("it ended with %v", err)
+	}
+}
+
+func TestASilentMemberStopsNeitherChecksNorTheView(t *testing.T) {
+	etcd := newCluster(t)
+	silent, err := net.Listen("tcp", "127.0.0.1:0") // connects, and never answers
+	must(t, err)
+	defer silent.Close()
+	a, b := join(t, etcd), join(t, etcd)
+	a.store.SetMembers([]string{silent.Addr().String()})
+	a.store.SetMembers([]string{silent.Addr().String(), etcd})
+
+	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	must(t, a.Check(ctx))
+	for m, changed := a.View.Map(); m.Shards[0] != s; m, changed = a.View.Map() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			t.Fatal("the view did not catch up")
+		}
+	}
+}
+
+func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
+	etcd := newCluster(t)
+	b, own := join(t, etcd), etcdtest.Store(t, etcd)
+	view := NewView(own, 2)
+	_, err := view.Refresh(t.Context())
+	must(t, err)
+	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
+	must(t, b.Check(t.Context()))
+	now := b.census().Revision
+	_, err = store.Race(t.Context(), b.store, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.CompactResponse, error) {
+		resp, err := store.KV(conn).Compact(ctx, now)
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			err = nil // by a copy of this call
+		}
+		return resp, err
+	})
+	must(t, err)
+
+	go view.follow(t.Context())
+	for m, changed := view.Map(); m.Shards[0] != s; m, changed = view.Map() {
+		select {
+		case <-changed:
+		case <-time.After(time.Minute):
+			t.Fatal("the view did not catch up")
+		}
+	}
+}
+
+// Both strangers have the same cluster ID of etcd's own, as an etcd has that is emptied and started again.
+func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
+	own := newCluster(t)
+	empty, other := etcdtest.Start(t), etcdtest.Start(t)
+	must(t, Found(t.Context(), etcdtest.Store(t, other), record.Checkpoint{Cluster: record.Cluster{ID: "d", Group: "h", Shards: 2}}))
+	for range 50 { // so that its revisions would be news
+		_, err := etcdtest.Store(t, other).Do(t.Context(), put(shardKey(0), record.Shard{Epoch: 99}), clientv3.OpPut(versionKey, ""))
+		must(t, err)
+	}
+	a := join(t, own)
+	for _, stranger := range []string{empty, other} {
+		before, err := etcdtest.Store(t, stranger).Do(t.Context())
+		must(t, err)
+		a.store.SetMembers([]string{stranger})
+		for what, call := range map[string]func(context.Context) error{
+			"a check":   a.Check,
+			"a refresh": func(ctx context.Context) error { _, err := a.View.Refresh(ctx); return err },
+			"a listing": func(ctx context.Context) error { _, err := a.Store().Members(ctx); return err },
+			"a search":  func(ctx context.Context) error { _, err := ReadCluster(ctx, a.store, testCluster.ID); return err },
+			"a setting": func(ctx context.Context) error {
+				_, err := a.Store().Do(ctx, put(tablePrefix+"7", record.Settings{Budget: 7}))
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			if call(ctx) == nil {
+				t.Errorf("%s was answered", what)
+			}
+			cancel()
+		}
+		after, err := etcdtest.Store(t, stranger).Do(t.Context())
+		if must(t, err); after.Header.Revision != before.Header.Revision {
+			t.Error("the stranger was written to")
+		}
+	}
+	a.store.SetMembers([]string{own})
+	must(t, a.Check(t.Context()))
+	if m, _ := a.View.Map(); m.HighestEpoch() != 0 {
+		t.Errorf("the view has the stranger's shards: %+v", m.Shards)
+	}
+}

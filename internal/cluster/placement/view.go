@@ -1,0 +1,189 @@
+package placement
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+)
+
+// A Map is the shards, the table settings and the coordinators, as they were at one revision.
+// It is never changed once it has been handed out.
+type Map struct {
+	Version      int64 // the revision of the last change
+	Shards       []record.Shard
+	Tables       record.Tables
+	Coordinators record.Coordinators
+	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
+}
+
+// HighestEpoch returns the highest epoch of any shard.
+func (m *Map) HighestEpoch() (highest uint64) {
+	for _, s := range m.Shards {
+		highest = max(highest, s.Epoch)
+	}
+	return highest
+}
+
+// Checkpoint returns what must outlive the raft group that holds the map.
+func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
+	// The margin counts only once it has been used, or a group that kept failing to start would use up all epochs.
+	before := c.Floor - min(c.Floor, record.EpochMargin)
+	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Epoch: max(m.HighestEpoch(), before), Tables: m.Tables}
+}
+
+// Owned lists the shards of the incarnation with the given ID.
+func (m *Map) Owned(id string) (shards []int) {
+	for i, s := range m.Shards {
+		if s.Owner.ID == id {
+			shards = append(shards, i)
+		}
+	}
+	return shards
+}
+
+// A View follows the map. It may lag, but it never goes back.
+type View struct {
+	store *store.Store
+
+	mu      sync.Mutex
+	current *Map
+	through int64 // a revision up to which current misses nothing
+	changed chan struct{}
+	rewatch context.CancelFunc
+}
+
+// NewView returns a view in which no shard is placed, until it is refreshed.
+func NewView(s *store.Store, shards int) *View {
+	return &View{store: s, current: &Map{Shards: make([]record.Shard, shards)}, changed: make(chan struct{}), rewatch: func() {}}
+}
+
+// Map returns the latest map, and a channel that is closed when there is a later one.
+func (v *View) Map() (*Map, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.current, v.changed
+}
+
+// Refresh returns a map with every change that was made before the call.
+func (v *View) Refresh(ctx context.Context) (*Map, error) {
+	m, _ := v.Map()
+	// Keys of the map are never deleted, so those written since are all that is missing.
+	resp, err := v.store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)}, nil,
+		clientv3.OpGet(mapPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(m.Version+1)))
+	if err != nil {
+		return m, err
+	}
+	if !resp.Succeeded {
+		v.apply(found(resp, 0))
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.through = max(v.through, resp.Header.Revision)
+	return v.current, nil
+}
+
+// follow keeps a view that has been refreshed current, until ctx ends. A new watch takes up where the last
+// left off: to refresh, etcd reads every shard, and all nodes would ask for that just when it is slow.
+func (v *View) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		watch, cancel := context.WithCancel(ctx)
+		v.mu.Lock()
+		v.rewatch = cancel
+		after := max(v.through, v.current.Version)
+		v.mu.Unlock()
+		err := v.store.Watch(watch, mapPrefix, after, func(events []*clientv3.Event) {
+			kvs := make([]*mvccpb.KeyValue, len(events))
+			for i, e := range events {
+				kvs[i] = e.Kv
+			}
+			v.apply(kvs)
+		})
+		cancel()
+		try, done := context.WithTimeout(ctx, CallLimit)
+		if errors.Is(err, store.ErrForgotten) {
+			v.Refresh(try)
+		} else {
+			v.store.Do(try, clientv3.OpGet(versionKey)) // finds a member that answers
+		}
+		done()
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// expect says which version the map had at a revision. A watch that brings nothing of it soon is stuck.
+func (v *View) expect(version, revision int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	had := v.current.Version
+	if had >= version {
+		v.through = max(v.through, revision)
+		return
+	}
+	time.AfterFunc(v.store.Patience()+50*time.Millisecond, func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if v.current.Version == had {
+			v.rewatch()
+		}
+	})
+}
+
+func (v *View) apply(kvs []*mvccpb.KeyValue) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	old, m := v.current, *v.current
+	shared, tables := true, record.Tables{}
+	for _, kv := range kvs {
+		if kv.ModRevision <= old.Version {
+			continue // the watch and a refresh can both bring a change
+		}
+		key := string(kv.Key)
+		if number, ok := strings.CutPrefix(key, shardPrefix); ok {
+			if i, err := strconv.Atoi(number); err == nil && i >= 0 && i < len(m.Shards) {
+				if shared {
+					m.Shards, shared = slices.Clone(m.Shards), false
+				}
+				m.Shards[i] = decode(kv, record.Shard{Revision: kv.ModRevision})
+			}
+		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
+			tables[table] = decode(kv, record.Settings{})
+		} else if key == coordinatorsKey {
+			m.Coordinators = decode(kv, record.Coordinators{})
+		} else if key == chosenKey {
+			m.Chosen = decode(kv, record.Coordinators{})
+		}
+		m.Version = max(m.Version, kv.ModRevision)
+	}
+	if m.Version == old.Version {
+		return
+	}
+	if len(tables) > 0 {
+		m.Tables = record.Tables{}
+		maps.Copy(m.Tables, old.Tables)
+		maps.Copy(m.Tables, tables)
+		maps.DeleteFunc(m.Tables, func(_ string, s record.Settings) bool { return s == record.Settings{} })
+	}
+	v.current = &m
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+// decode panics on a damaged record: taking a shard's for empty would hand the shard out twice.
+func decode[T any](kv *mvccpb.KeyValue, v T) T {
+	if err := json.Unmarshal(kv.Value, &v); err != nil {
+		panic("damaged record " + string(kv.Key) + ": " + err.Error())
+	}
+	return v
+}

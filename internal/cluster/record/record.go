@@ -1,0 +1,114 @@
+// Package record defines what a cluster keeps in etcd. It does no I/O.
+package record
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rowlock/internal/net/wire"
+)
+
+// A Cluster is what never changes while one raft group of etcd lasts.
+type Cluster struct {
+	ID     string   `json:"id"`               // the operator's name for it, a slash, and a random part
+	Former []string `json:"former,omitempty"` // the IDs that "rowlock recover" has replaced with this one
+	Shards int      `json:"shards"`
+	Secret []byte   `json:"secret"` // seals deadlock probes
+
+	// The coordinators start a new raft group whenever the last has lost its quorum for good.
+	Group      string `json:"group"`      // names it uniquely
+	Generation uint64 `json:"generation"` // counts them; 0 before the first
+	Expect     int    `json:"expect"`     // no shard is placed before this many nodes have joined
+	Floor      uint64 `json:"floor"`      // every epoch is higher; 0 only if nothing came before this group
+}
+
+// Name returns the part of the ID that the operator chose.
+func (c Cluster) Name() string {
+	name, _, _ := strings.Cut(c.ID, "/")
+	return name
+}
+
+// Replaces reports whether c was recovered from the cluster with the given ID.
+func (c Cluster) Replaces(id string) bool { return slices.Contains(c.Former, id) }
+
+// A Node says how to reach one node. Its Addr identifies it across restarts.
+type Node struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	HTTP string `json:"http,omitempty"`
+	Etcd string `json:"etcd,omitempty"` // where its etcd would serve clients, if it were a coordinator
+	Peer string `json:"peer,omitempty"` // and where it would speak raft
+}
+
+// CompareNames puts n2 before n10.
+func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
+
+// A Member is one incarnation of a node.
+type Member struct {
+	Node
+	ID       string  `json:"id"`
+	Capacity float64 `json:"capacity"`
+	Draining bool    `json:"draining,omitempty"`
+	Leaving  bool    `json:"leaving,omitempty"` // it is draining because it is about to stop
+	Floor    uint64  `json:"floor,omitempty"`   // it has reason to think that epochs up to this were used and forgotten
+
+	Joined int64 `json:"-"` // the revision at which it was first written
+}
+
+// An Owner names an incarnation in a shard's record, with enough to reach it.
+type Owner struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+}
+
+// Owner returns m as a shard's record names it.
+func (m Member) Owner() Owner { return Owner{m.ID, m.Name, m.Addr} }
+
+// A Shard says who may serve one shard. The zero Shard has never been placed.
+type Shard struct {
+	Owner   Owner  `json:"owner"`
+	Epoch   uint64 `json:"epoch"`
+	Inherit bool   `json:"inherit,omitempty"` // the locks of the epoch before are still held
+	Next    Owner  `json:"next,omitzero"`     // the owner should hand it over to this one
+
+	Revision int64 `json:"-"`
+}
+
+// ErrOutOfEpochs is what an operator is told of a shard that is OutOfEpochs.
+var ErrOutOfEpochs = errors.New("it has run out of epochs, so it cannot move, and nobody serves it once its owner is lost; " +
+	"see RowlockEpochsRunningOut in docs/troubleshooting.md")
+
+// OutOfEpochs reports whether the fences of the shard's next epoch, which must also be above floor, would not fit an int64.
+func (s Shard) OutOfEpochs(floor uint64) bool { return max(s.Epoch, floor) >= wire.MaxEpoch }
+
+// A Backup is all that is worth keeping of a cluster: locks do not outlive their owners.
+type Backup struct {
+	Shards int    `json:"shards"`
+	Epoch  uint64 `json:"epoch"` // the highest of any shard
+	Tables Tables `json:"tables"`
+}
+
+// Skip returns b as a cluster restored from it should start: past the given number of
+// epochs that may have been used since it was taken, and past the epoch of fence.
+func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
+	if b.Shards < 1 {
+		return b, errors.New("not a rowlock backup")
+	}
+	b.Epoch = max(b.Epoch+min(epochs, wire.MaxEpoch), uint64(max(fence, 0))>>wire.FenceCountBits)
+	if b.Epoch >= wire.MaxEpoch {
+		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, wire.MaxEpoch)
+	}
+	return b, nil
+}
+
+// First returns the checkpoint from which a new cluster starts, with a new ID and b's contents.
+func (b Backup) First(name string, coordinators []Node) Checkpoint {
+	cluster := Cluster{ID: name + "/" + rand.Text()[:12], Shards: b.Shards, Secret: make([]byte, 32)}
+	rand.Read(cluster.Secret)
+	return Checkpoint{Cluster: cluster, Coordinators: Coordinators{Version: 1, Nodes: coordinators}, Epoch: b.Epoch, Tables: b.Tables}
+}

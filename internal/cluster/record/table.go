@@ -1,0 +1,63 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/lease"
+)
+
+// The coarsening policies.
+const (
+	SingleRange = "single-range"
+	KeepGaps    = "keep-gaps"
+)
+
+// Default stands in for a table, and names the settings of the whole cluster.
+const Default = "default"
+
+// Settings are a table's. A zero field is left to the cluster's default.
+type Settings struct {
+	Name       string `json:"name,omitempty"`
+	Budget     int    `json:"budget,omitempty"`
+	ExactLimit int    `json:"exact_limit,omitempty"`
+	Policy     string `json:"policy,omitempty"`
+	LeaseMs    int64  `json:"lease_ms,omitempty"` // the cluster's, so only under Default
+}
+
+// Check says what is wrong with s, if anything.
+func (s Settings) Check() error {
+	switch {
+	case s.Budget < 0 || s.ExactLimit < 0:
+		return errors.New("a budget or an exact limit cannot be negative")
+	case s.ExactLimit != 0 && s.ExactLimit < s.Budget:
+		return fmt.Errorf("the exact limit (%d) cannot be below the budget (%d)", s.ExactLimit, s.Budget)
+	case s.Policy != "" && s.Policy != SingleRange && s.Policy != KeepGaps:
+		return fmt.Errorf("the policy is %s or %s, not %q", SingleRange, KeepGaps, s.Policy)
+	case s.LeaseMs != 0 && (s.LeaseMs < lease.Min.Milliseconds() || s.LeaseMs > lease.Max.Milliseconds()):
+		return fmt.Errorf("the lease is from %v to %v, not %d ms", lease.Min, lease.Max, s.LeaseMs)
+	case len(s.Name) > 128:
+		return errors.New("a table's name has at most 128 bytes")
+	}
+	return nil
+}
+
+// Tables holds the settings that were made, under Default or a table's String.
+type Tables map[string]Settings
+
+// Of returns the settings in force for a table, with every gap filled.
+func (ts Tables) Of(table string) Settings {
+	s, d := ts[table], ts[Default]
+	s.Budget = cmp.Or(s.Budget, d.Budget, keyspace.DefaultBudget)
+	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
+	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
+	return s
+}
+
+// Lease returns how long an owner is trusted.
+func (ts Tables) Lease() time.Duration {
+	return cmp.Or(time.Duration(ts[Default].LeaseMs)*time.Millisecond, lease.Default)
+}

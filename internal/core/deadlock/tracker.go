@@ -1,0 +1,127 @@
+package deadlock
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+const (
+	// Fresh probes start at once up to a burst, and then one a gap.
+	freshBurst = 8
+	freshGap   = 20 * time.Millisecond
+	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
+	roundGap = 400 * time.Millisecond
+	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.
+	crumbLife = 30 * time.Second
+	maxCrumbs = 4096
+)
+
+// A Tracker is the client's half of detection, for one transaction.
+//
+// Its methods return the probe to send, or nil. One with a Confirmation goes to the shard of its Hop,
+// and any other to every shard where the transaction waits.
+type Tracker struct {
+	round   uint32
+	started clock.Time // the last periodic probe
+	credit  clock.Time // fresh probes are paid for up to here
+	owed    bool
+	// A long periodic probe has passed, and called for a sweep. Until this time, its own are half as frequent.
+	overtaken clock.Time
+
+	crumbs, oldCrumbs map[search]*wire.Hop
+	rotated           clock.Time
+	confirmed         map[uint64]clock.Time // by a cycle's path
+}
+
+// Rest forgets what only mattered while the transaction waited.
+func (t *Tracker) Rest() { *t = Tracker{round: t.round} }
+
+// Owed reports whether a fresh probe was put off, so that Start should be called again soon.
+func (t *Tracker) Owed() bool { return t.owed }
+
+// Start begins a probe from self, unless too many have begun lately.
+func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Probe {
+	if fresh {
+		if t.owed = t.credit.Sub(now) >= freshBurst*freshGap; t.owed {
+			return nil
+		}
+		t.credit = max(t.credit, now).Add(freshGap)
+	} else if since := now.Sub(t.started); since < roundGap || since < 2*roundGap && now < t.overtaken {
+		return nil
+	} else {
+		t.started = now
+	}
+	t.round++
+	return &wire.Probe{Origin: self.Id, Round: t.round, Fresh: fresh}
+}
+
+// Receive takes a probe that has reached self, which is waiting. It may change and return p.
+func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wire.Probe {
+	id, s := IDOf(self.Id), searchOf(p)
+	switch {
+	case p.Confirmation != nil:
+		if p.Hop = p.Confirmation.Closing; id != s.origin {
+			p.Hop = t.crumb(s)
+		}
+		if p.Hop == nil {
+			return nil
+		}
+		return p
+	case id == s.origin:
+		weigh(self, p)
+		return t.confirm(p, now)
+	case id.outranks(s.origin):
+		if !p.Fresh {
+			return nil
+		}
+		return t.Start(self, true, now)
+	case t.crumb(s) != nil || t.crumb(search{s.origin, s.round, false}) != nil:
+		return nil
+	}
+	if !p.Fresh && p.Length > longPath {
+		t.overtaken = now.Add(2 * roundGap)
+	}
+	t.leaveCrumb(s, p.Hop, now)
+	weigh(self, p)
+	return p
+}
+
+// weigh is done when a probe arrives, at its origin too. The grant that made the edge it came by was ahead of it on
+// the same link, and so is counted. Weighed at the start, an origin could lose for the lack of those very keys.
+func weigh(self *wire.Member, p *wire.Probe) {
+	if !p.Soft && (p.Target == nil || Weaker(self, p.Target)) {
+		p.Target = self
+	}
+}
+
+// confirm turns round a probe that has come home.
+func (t *Tracker) confirm(p *wire.Probe, now clock.Time) *wire.Probe {
+	if !p.Soft {
+		// Several rounds can be on their way round a long ring, and one confirmation will do.
+		if sent, known := t.confirmed[p.Path]; known && now.Sub(sent) < min(time.Duration(p.Length)*time.Millisecond, roundGap/2) {
+			return nil
+		}
+		if t.confirmed == nil || len(t.confirmed) >= maxCrumbs {
+			t.confirmed = map[uint64]clock.Time{}
+		}
+		t.confirmed[p.Path] = now
+	}
+	p.Confirmation = &wire.Confirmation{Closing: p.Hop}
+	return p
+}
+
+func (t *Tracker) crumb(s search) *wire.Hop {
+	if hop := t.crumbs[s]; hop != nil {
+		return hop
+	}
+	return t.oldCrumbs[s]
+}
+
+func (t *Tracker) leaveCrumb(s search, hop *wire.Hop, now clock.Time) {
+	if t.crumbs == nil || len(t.crumbs) >= maxCrumbs || now.Sub(t.rotated) > crumbLife {
+		t.oldCrumbs, t.crumbs, t.rotated = t.crumbs, map[search]*wire.Hop{}, now
+	}
+	t.crumbs[s] = hop
+}

@@ -1,0 +1,103 @@
+package holder
+
+import (
+	"fmt"
+	"slices"
+
+	"rowlock/internal/net/wire"
+)
+
+// A client knows three instants of each shard. It is trusted until the first: the owner has promised that nobody else is granted
+// the client's locks. They are kept until the second: the lock table will not take them back, but a failover may replace the table.
+// At the third, the client's own lease ends.
+//
+// From the first on a transaction is in doubt: it may have its locks or not. Nothing that would let its caller rely on them
+// finishes until that is over, and that includes Release, whose nil says that they lasted.
+//
+// Until the second, any new promise for the same table ends the doubt of all, because a table that has a lease has never been
+// replaced (see package lease). With a short lease that is common, and costs no message. After it, each transaction must ask.
+
+// checkTrust must come before anything that relies on a lock in s, and before the trust in s is extended.
+func (h *Holder) checkTrust(s *shard) {
+	if s.believers > 0 && h.now >= s.trustedUntil() {
+		s.unchecked = true
+		for _, st := range s.stakes {
+			if st.belief == held {
+				st.believe(doubted)
+			}
+		}
+	}
+	if s.unchecked {
+		if s.doubtEnds = s.leasedUntil(); h.now >= s.keptUntil() {
+			h.checkStakes(s)
+		}
+	}
+	if s.doubters > 0 && h.now >= s.doubtEnds {
+		cause := fmt.Errorf("its lease on shard %d ran out", s.number)
+		for _, st := range slices.Clone(s.stakes) {
+			if st.belief == doubted {
+				h.lose(st, cause)
+			}
+		}
+	}
+}
+
+func (h *Holder) checkStakes(s *shard) {
+	s.unchecked = false
+	for _, st := range s.stakes {
+		if st.belief == doubted && !st.checking && h.now < s.doubtEnds {
+			st.checking = true
+			h.ask(&request{stake: st, op: wire.Op_CHECK})
+		}
+	}
+}
+
+// resumeTrust follows an extension of the trust in s, which checkTrust came before.
+func (h *Holder) resumeTrust(s *shard) {
+	if !s.unchecked || h.now >= s.trustedUntil() {
+		return
+	}
+	s.unchecked = false
+	for _, st := range slices.Clone(s.stakes) {
+		if st.belief == doubted && !st.checking {
+			h.endDoubt(st)
+		}
+	}
+}
+
+// endDoubt follows the owner's word that it has kept the locks of st.
+func (h *Holder) endDoubt(st *stake) {
+	t := st.txn
+	if st.believe(held); t.releasing {
+		h.release(st)
+		return
+	}
+	for _, c := range slices.Clone(t.calls) {
+		if c.answered && c.txn != nil {
+			h.finishIfAnswered(c)
+		}
+	}
+}
+
+// doubt returns a stake that is in doubt, or nil.
+func (t *Txn) doubt() *stake {
+	for _, st := range t.stakes {
+		if st.belief == doubted {
+			return st
+		}
+	}
+	return nil
+}
+
+// finishIfAnswered ends a call that has succeeded, once nothing of it is unanswered and no lock is in doubt.
+func (h *Holder) finishIfAnswered(c *Call) {
+	if len(c.requests) > 0 {
+		return
+	}
+	t := c.txn
+	c.answered = true
+	// Reading the clock can abort the transaction, which finishes c.
+	if t.Safe(h.now) || h.ended(t) == nil && t.doubt() == nil {
+		h.finish(c, nil)
+	}
+}

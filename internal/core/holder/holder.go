@@ -1,0 +1,209 @@
+// Package holder is a client's half of the protocol: its transactions, the way to each shard, and how long
+// it may trust what it was granted.
+//
+// It does no I/O and reads no clock. An event and the time go in, and actions come out through Env and Conn.
+// One event is handled at a time.
+//
+// It never learns what a transaction holds, only where it has asked (a stake, noted before anything is sent),
+// and it releases by transaction. So an unknown outcome needs no resolving, and a settlement costs it nothing.
+//
+// A request goes only to a node that has announced the shard's epoch on the present connection, and stays with
+// its stake until it is answered. Whenever a shard is announced anew, all that is unanswered goes again, in order.
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+const (
+	// DefaultLease leaves half a second of the 2 s in which a dead member's cycle must end.
+	DefaultLease = 1500 * time.Millisecond
+	// TickEvery is how often Tick must be called while the Holder is not Idle.
+	TickEvery = 20 * time.Millisecond
+	// WithdrawPatience is how long a caller waits after Withdraw, to hear whether the grant won the race, before Abandon.
+	WithdrawPatience = 150 * time.Millisecond
+
+	renewEvery = wire.RenewEvery
+	// A node that has owed an answer this long is sent no new transactions, and is soon dialled again:
+	// TCP would take over a second to retransmit.
+	silentAfter = 300 * time.Millisecond
+	// After this long without a shard, a transaction that holds locks elsewhere stops waiting for it.
+	// It is past the second that a broken connection may take, and short of the lease.
+	giveUpAfter = 1250 * time.Millisecond
+	// Or this long, if its owner is catching up. That is short of the 2 s that a cycle may last.
+	giveUpAtLast = 1750 * time.Millisecond
+	// An aborted transaction keeps its locks this long, to undo its work. The contract allows a second,
+	// and the release must fit in that too: at a busy owner one has taken 150 ms.
+	undoGrace = 820 * time.Millisecond
+)
+
+// Env is what a Holder acts on. None of its methods may block or call the Holder.
+type Env interface {
+	// Dial makes one attempt to connect, and reports it by Connected or DialFailed. Attempts may overlap.
+	Dial(addr string)
+	// Finished hands a call back, with its outcome. The Holder does not touch it again.
+	Finished(*Call)
+	// Ended says that a transaction has been aborted or released.
+	Ended(*Txn)
+}
+
+// Config is what never changes while a client runs.
+type Config struct {
+	Token   []byte // wire.TokenLen secret bytes
+	Seeds   []string
+	Cluster string // the name that its cluster must have; if empty, that of the first seed to answer
+	Lease   time.Duration
+	Window  int // unless 0, the most that a link's window may grow to; the simulator narrows it to fill it
+	Slice   int // unless 0, how many calls one step may fail; the simulator narrows that too
+}
+
+// A Holder is all the state of one client.
+type Holder struct {
+	config Config
+	env    Env
+	id     uint64
+	now    clock.Time // of the event being handled
+	ticked clock.Time
+	closed bool
+
+	cluster string
+	shards  []shard  // empty until a node has answered
+	wanted  []*shard // those in use, or that were lately
+
+	links      map[string]*Link
+	roster     []*Link // the same, in an order that a replay repeats
+	turn       int     // whom to ask next for routes
+	nextLookup clock.Time
+	generation uint64
+
+	txns     map[uint64]*Txn // those with stakes
+	watched  []*Txn          // those that Tick must look at
+	failing  []*Txn          // those that have ended, and have calls left for Work to fail
+	unused   []*stake
+	lastID   uint64
+	lastCall uint64
+
+	probing  probing
+	scouting scouting
+	ease     ease
+
+	// Scratch space, so that a request allocates nothing.
+	out wire.Request
+}
+
+// New returns a Holder that starts to look for its seeds at the first Tick.
+func New(config Config, env Env) *Holder {
+	h := &Holder{config: config, env: env, id: wire.ClientID(config.Token), links: map[string]*Link{}, txns: map[uint64]*Txn{}}
+	for _, seed := range config.Seeds {
+		h.link(seed)
+	}
+	return h
+}
+
+// ID returns the client's part of its transactions' ids.
+func (h *Holder) ID() uint64 { return h.id }
+
+// Shards returns how many the cluster has, or 0 until a node has said. No call may start before that.
+func (h *Holder) Shards() int { return len(h.shards) }
+
+// Open returns how many transactions have asked for something and are not yet confirmed as released.
+func (h *Holder) Open() int { return len(h.txns) }
+
+// Idle reports whether Tick has nothing to do until another call starts.
+func (h *Holder) Idle() bool { return len(h.shards) > 0 && len(h.wanted) == 0 && len(h.watched) == 0 }
+
+// Tick does what time alone has made due.
+func (h *Holder) Tick(now clock.Time) {
+	h.now = now
+	if gap := now.Sub(h.ticked); gap > renewEvery {
+		h.excusePause(gap - TickEvery)
+	}
+	h.probing.noteTick(now.Sub(h.ticked))
+	h.ticked = now
+
+	var missing []uint32
+	// Tending a shard can add others.
+	for i := 0; i < len(h.wanted); i++ {
+		if s := h.wanted[i]; !h.tend(s) {
+			missing = append(missing, s.number)
+		}
+	}
+	h.wanted = slices.DeleteFunc(h.wanted, func(s *shard) bool { return !s.stillWanted(now) })
+	if len(missing) > 0 || len(h.shards) == 0 {
+		h.lookup(missing)
+	}
+
+	h.startRounds(1)
+	watched := h.watched
+	h.watched = nil
+	for _, t := range watched {
+		t.watched = false
+		h.tendTxn(t)
+	}
+	h.sendScouts()
+	h.probing.ticking = !h.Idle()
+}
+
+// excusePause keeps the client from blaming its own pause on the nodes. Leases are not excused.
+func (h *Holder) excusePause(pause time.Duration) {
+	excuse := func(since *clock.Time) {
+		if *since != 0 {
+			*since = min(since.Add(pause), h.now)
+		}
+	}
+	for _, l := range h.roster {
+		excuse(&l.owedSince)
+		excuse(&l.window.gate.standing)
+		for i := range l.window.gate.holders {
+			p := &l.window.gate.holders[i]
+			excuse(&p.since)
+			excuse(&p.asked)
+		}
+	}
+	for _, s := range h.wanted {
+		excuse(&s.downSince)
+	}
+}
+
+// Close aborts every transaction and starts to release them. Open reaches 0 when that is done.
+func (h *Holder) Close(now clock.Time) {
+	for h.now, h.closed = now, true; h.Busy(); {
+		h.Work(now)
+	}
+	for _, s := range h.wanted {
+		for s.backlog.line.Len() > 0 {
+			h.abort(s.backlog.oldest().txn, ErrClosed)
+		}
+		for _, w := range s.sortedWatches() {
+			for w.line.Len() > 0 {
+				h.abort(w.oldest(), ErrClosed)
+			}
+		}
+		for _, st := range slices.Clone(s.stakes) {
+			h.abort(st.txn, ErrClosed)
+			h.takeLocks(st.txn)
+		}
+	}
+}
+
+// Hangup follows Close. It closes every connection, and fails the releases that have not been confirmed.
+func (h *Holder) Hangup(now clock.Time) {
+	h.now = now
+	for _, l := range h.roster {
+		h.hangup(l)
+	}
+	for _, s := range h.wanted {
+		for _, st := range s.stakes {
+			st.believe(lost)
+			if st.txn.err == errReleased {
+				st.txn.err = s.unavailable()
+			}
+			st.txn.lostLocks = true
+			h.finishReleases(st.txn)
+		}
+	}
+}

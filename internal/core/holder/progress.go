@@ -1,0 +1,117 @@
+package holder
+
+import (
+	"slices"
+
+	"rowlock/internal/net/wire"
+)
+
+// Only the client knows both where a transaction holds locks and what it waits for. It tells the former about the latter,
+// which is how an owner knows that a table is jammed, and whom to ask to yield.
+
+// A queuing is what an owner has said of a call: that it stands in a queue, and behind which long obstacle, if any.
+type queuing struct {
+	queued, deep bool
+	obstacle     *wire.Obstacle
+}
+
+// waits counts a transaction's calls by what each would make of its progress, if it could not yield.
+type waits [wire.Progress_STUCK_DEEP + 1]int32
+
+func (t *Txn) count(q queuing, n int32) {
+	switch {
+	case q.obstacle != nil && q.deep:
+		t.waits[wire.Progress_STUCK_DEEP] += n
+	case q.obstacle != nil:
+		t.waits[wire.Progress_STUCK] += n
+	case q.deep:
+		t.waits[wire.Progress_BLOCKED_DEEP] += n
+	case q.queued:
+		t.waits[wire.Progress_BLOCKED] += n
+	}
+}
+
+func (h *Holder) setQueuing(t *Txn, c *Call, q queuing) {
+	if c.queuing != q {
+		t.count(c.queuing, -1)
+		t.count(q, +1)
+		c.queuing = q
+		h.progressChanged(t)
+	}
+}
+
+// queued handles an owner's word that a call waits.
+func (h *Holder) queued(t *Txn, reply *wire.Reply) {
+	if r := t.request(reply.Id); r != nil && r.call != nil && r.waits() {
+		h.setQueuing(t, r.call, queuing{true, reply.Deep, reply.Obstacle})
+	}
+}
+
+// progress is that of the call that is worst off.
+func (t *Txn) progress() wire.Progress {
+	if t.isLarge() {
+		return wire.Progress_RUNNING // so it soon counts as long, and stays so: thousands may be parked on it
+	}
+	p := wire.Progress_STUCK_DEEP
+	for p > wire.Progress_RUNNING && t.waits[p] == 0 {
+		p--
+	}
+	if t.heldBack != nil || slices.ContainsFunc(t.stakes, (*stake).waitsForShard) {
+		p = max(p, wire.Progress_STUCK)
+	}
+	if t.mayYield() {
+		return min(p, wire.Progress_YIELDING)
+	}
+	return p
+}
+
+func (st *stake) waitsForShard() bool {
+	return st.shard.away && slices.ContainsFunc(st.requests, func(r *request) bool { return r.call != nil && r.call.locks() })
+}
+
+func (h *Holder) progressChanged(t *Txn) {
+	// That a transaction need no longer yield can wait for the next tick. By then most have been released, which says as much.
+	if p := t.progress(); p != wire.Progress_RUNNING || t.said != wire.Progress_YIELDING {
+		h.report(t, p)
+	} else if t.reported {
+		h.watch(t)
+	}
+}
+
+// report tells the owners that have room for it, and leaves the others to a later tick, when it may no longer be needed.
+// Thousands of transactions can become stuck at once, and what they say must not keep an owner from their renewals.
+func (h *Holder) report(t *Txn, p wire.Progress) {
+	t.said, t.reported = p, p != wire.Progress_RUNNING
+	for _, st := range t.stakes {
+		switch s := st.shard; {
+		case !st.hasLocks() || t.releasing || st.progress == p && !st.unsure:
+		case s.open(h.now) && h.now >= s.link.window.strained:
+			st.progress, st.reported, st.unsure = p, true, false
+			s.link.window.sent(h.now)
+			out := h.newRequest(wire.Op_PROGRESS)
+			out.Progress = p
+			h.sendFor(st, out)
+		default:
+			t.reported = true
+			h.watch(t)
+		}
+	}
+}
+
+// reportAgain is for a stake whose shard has been announced anew: what was last said may never have arrived.
+func (h *Holder) reportAgain(st *stake) {
+	if st.reported {
+		st.unsure, st.txn.reported = true, true
+		h.watch(st.txn)
+	}
+}
+
+// setAway notes whether calls to s wait for something long: the shard itself.
+func (h *Holder) setAway(s *shard, away bool) {
+	if s.away != away {
+		s.away = away
+		for _, st := range s.awaited() {
+			h.progressChanged(st.txn)
+		}
+	}
+}

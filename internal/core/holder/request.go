@@ -1,0 +1,334 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// A request is something that a stake's shard has yet to answer. It can outlive the call that made it.
+type request struct {
+	stake     *stake
+	call      *Call  // nil if nobody waits for the answer
+	scout     *scout // if it is one
+	op        wire.Op
+	id        uint64
+	level     uint32
+	since     clock.Time // when it last left, or else when it was made
+	leftAlone bool       // as its transaction's only call, so no QUEUED is owed for it
+	sent      bool
+	putOff    bool  // it is at the gate
+	alone     bool  // it is all that its transaction has asked
+	locked    int64 // the weight that it showed
+	reserve   tally // keys of a sharded table that it may yet be granted
+	total     int   // the sum for the owner to check; the same each time that it is sent
+	counted   bool  // total is from a census, and no guess
+}
+
+// waits reports whether r may be standing in a queue.
+func (r *request) waits() bool {
+	return r.sent && (r.op == wire.Op_SCOUT || (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && !r.call.noWait)
+}
+
+// Start begins c for t. It ends with Env.Finished, perhaps before Start returns.
+func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
+	h.now, c.txn = now, t
+	if c.op == wire.Op_RELEASE {
+		h.startRelease(c)
+		return
+	}
+	if err := h.ended(t); err != nil {
+		h.finish(c, err)
+		return
+	}
+	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
+		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
+		t.spoilCensuses()
+	}
+	// A backlog takes a holder only with its one call. That must leave after c is counted, or it would go straight back.
+	if h.addCall(t, c); t.heldBack != nil && len(t.stakes) > 0 {
+		t.leaveBacklog()
+		h.progressChanged(t)
+		h.nextPart(t.calls[0])
+	}
+	if c.locks() {
+		if c.level, c.weight = t.level, t.Locked(); !h.awaitObstacle(c) && !h.holdBack(c) {
+			h.nextPart(c)
+		}
+		return
+	}
+	for _, st := range t.stakes {
+		if c.op == wire.Op_ROLLBACK && st.asked && st.level > c.level || c.op == wire.Op_CHECK && st.belief != none {
+			h.ask(&request{stake: st, call: c, op: c.op, level: c.level})
+		}
+	}
+	h.finishIfAnswered(c)
+}
+
+func (h *Holder) addCall(t *Txn, c *Call) {
+	if t.calls == nil {
+		t.calls = t.callList[:0]
+	}
+	h.lastCall++
+	c.serial, t.calls, t.sharded = h.lastCall, append(t.calls, c), t.sharded || c.table.IsSharded()
+}
+
+func (t *Txn) removeCall(c *Call) {
+	if i, found := slices.BinarySearchFunc(t.calls, c.serial, func(c *Call, serial uint64) int { return cmp.Compare(c.serial, serial) }); found {
+		t.calls = slices.Delete(t.calls, i, i+1)
+	}
+}
+
+// nextPart asks for the parts from c.next that are granted together, or finishes c if there are none.
+func (h *Holder) nextPart(c *Call) {
+	if c.isFailing() {
+		return
+	}
+	if c.next == len(c.parts) || c.op == wire.Op_LOCK_AVAILABLE && len(c.Picked) >= c.limit {
+		h.finishIfAnswered(c)
+		return
+	}
+	h.askShard(c, c.parts[c.next].shard, c.op)
+}
+
+func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
+	t, s := c.txn, &h.shards[shard]
+	if c.waitsInBacklog(s, h.now) {
+		h.joinBacklog(t, s)
+		h.progressChanged(t)
+		return
+	}
+	if s.hopeless(h.now) && t.cannotWaitFor(s) {
+		h.want(s)
+		h.refuse(c, s, s.unavailable())
+		return
+	}
+	if s.gateIsJammed(h.now) && t.stopsFor(s) {
+		s.link.window.gate.refused = h.now
+		h.refuse(c, s, s.overload())
+		return
+	}
+	if len(c.scouts) > 0 && op == wire.Op_LOCK {
+		h.recallScouts(c, shard)
+	}
+	st := h.stake(t, s)
+	st.level = max(st.level, c.level)
+	r := &st.firstRequest
+	if r.stake != nil {
+		r = new(request)
+	}
+	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now, alone: !st.asked && len(t.stakes) == 1 && len(t.calls) == 1}
+	if c.table.IsSharded() && op != wire.Op_COUNT {
+		r.admit()
+	}
+	if h.ask(r); s.away {
+		h.progressChanged(t)
+	}
+	if len(t.calls) > 1 {
+		t.changed = true
+		h.watch(t)
+	} else if len(c.scouts) > 0 || !r.alone && c.hasShardsAhead() {
+		h.watch(t)
+	}
+}
+
+func (h *Holder) ask(r *request) {
+	h.lastID++
+	r.id = h.lastID
+	r.stake.requests = append(r.stake.requests, r)
+	if r.call != nil {
+		r.call.requests = append(r.call.requests, r)
+	}
+	h.transmit(r)
+}
+
+// resend starts a big call over, since its parts were only staged.
+func (h *Holder) resend(r *request) {
+	if r.op == wire.Op_LOCK {
+		r.call.next = r.call.firstPart()
+	}
+	h.sendRequest(r)
+	if !r.waits() || r.scout != nil {
+		return
+	}
+	t := r.stake.txn
+	if r.stake.forkedUpTo = 0; len(t.calls) > 1 {
+		t.changed = true
+		h.watch(t)
+	}
+}
+
+func (h *Holder) transmit(r *request) {
+	st := r.stake
+	if !st.shard.bound || h.stopAtGate(r) {
+		return
+	}
+	r.putOff = false
+	h.letIn(st) // a stake's requests leave in order
+	h.sendRequest(r)
+}
+
+func (h *Holder) sendRequest(r *request) {
+	st := r.stake
+	out := h.newRequest(r.op)
+	out.Id, out.Level = r.id, r.level
+	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
+		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
+		if r.op == wire.Op_COUNT {
+			out.Keys = c.census.question
+		} else {
+			out.Keys, out.Part, out.More = c.partOut(), uint32(c.next-c.firstPart()), c.continues(c.next+1)
+		}
+		if out.Alone, r.leftAlone = r.alone, r.alone; !r.alone {
+			h.weigh(t, out)
+			r.locked, out.Holds = out.Locked, st.hasLocks()
+		}
+		out.Limit, out.MayYield = uint32(c.limit-len(c.Picked)), t.mayYield()
+		if c.table.IsSharded() {
+			r.fillInSums(out)
+		}
+	} else if r.op == wire.Op_WITHDRAW {
+		out.Table = uint64(r.reserve.table)
+	} else if r.op == wire.Op_SCOUT {
+		r.scout.fillIn(out, h.now)
+		h.weigh(t, out)
+		r.locked, out.Holds = out.Locked, st.hasLocks()
+	}
+	if l := st.shard.link; !st.asked {
+		l.window.sent(h.now)
+		l.window.review(&l.roundTrips, h.now)
+	}
+	r.sent, r.putOff, r.since, st.asked = true, false, h.now, true
+	h.sendFor(st, out)
+}
+
+// sendFor addresses out to the shard of st, and drops it if that is not bound.
+func (h *Holder) sendFor(st *stake, out *wire.Request) {
+	if s := st.shard; s.bound {
+		out.Txn, out.Shard, out.Epoch = st.txn.Seq, s.number, s.epoch
+		h.send(s.link, out)
+	}
+}
+
+// findRequest returns where the request with that id is among those of st, if it is.
+func (st *stake) findRequest(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(st.requests, id, func(r *request, id uint64) int { return cmp.Compare(r.id, id) })
+}
+
+// isOut reports whether r, which c made, is still unanswered. Once its stake is released it is not, and its memory may be in other use.
+func (r *request) isOut(c *Call) bool {
+	if r.call != c && (r.scout == nil || r.scout.of != c) {
+		return false
+	}
+	_, found := r.stake.findRequest(r.id)
+	return found
+}
+
+func (r *request) remove() {
+	if i, found := r.stake.findRequest(r.id); found {
+		r.stake.requests = slices.Delete(r.stake.requests, i, i+1)
+	}
+	if r.call != nil {
+		r.call.requests = slices.DeleteFunc(r.call.requests, func(o *request) bool { return o == r })
+	}
+}
+
+// Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
+// finishes when it has; until then the caller may still Abandon it.
+func (h *Holder) Withdraw(c *Call, now clock.Time) {
+	h.now = now
+	switch h.recallScouts(c, len(h.shards)); {
+	case c.txn == nil:
+	case c.isFailing():
+		h.abandon(c, c.txn.failure)
+	case c.answered && c.locks():
+		h.finish(c, nil) // the grant has won the race
+	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
+		h.letIn(c.requests[0].stake) // it may have been granted while its connection was down
+		h.withdraw(c.requests[0])
+	case len(c.requests) == 0:
+		h.cutShort(c, ErrWithdrawn)
+	default:
+		h.abandon(c, ErrWithdrawn)
+	}
+}
+
+// Abandon finishes c, unless it has finished. What it asked for is withdrawn, rolled back or released in the background.
+func (h *Holder) Abandon(c *Call, now clock.Time) {
+	if h.now = now; c.txn != nil {
+		h.abandon(c, ErrWithdrawn)
+	}
+}
+
+func (h *Holder) withdraw(r *request) {
+	if r.op != wire.Op_WITHDRAW {
+		r.op = wire.Op_WITHDRAW
+		h.transmit(r)
+	}
+}
+
+func (h *Holder) abandon(c *Call, err error) {
+	for len(c.requests) > 0 {
+		r := c.requests[0]
+		if !r.isOut(c) {
+			c.requests = slices.Delete(c.requests, 0, 1)
+			continue
+		}
+		if c.op == wire.Op_CHECK || c.locks() && !r.sent {
+			r.remove()
+			continue
+		}
+		c.requests, r.call = slices.Delete(c.requests, 0, 1), nil
+		if c.locks() {
+			h.withdraw(r)
+		}
+	}
+	h.finish(c, err)
+}
+
+func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
+	// The end of one call can start a census, and so end another.
+	for i := len(t.calls) - 1; i >= 0; i = min(i, len(t.calls)) - 1 {
+		if c := t.calls[i]; which(c) {
+			h.abandon(c, err)
+		}
+	}
+}
+
+// cutShort fails c, unless it is a LockAvailable that has taken some keys: those are its answer.
+func (h *Holder) cutShort(c *Call, err error) {
+	if len(c.Picked) > 0 {
+		err = nil
+	}
+	h.finish(c, err)
+}
+
+func (h *Holder) finish(c *Call, err error) {
+	t := c.txn
+	t.removeCall(c)
+	if len(c.scouts) > 0 {
+		h.recallScouts(c, len(h.shards))
+	}
+	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
+		t.leaveBacklog()
+	}
+	if t.watching != nil && len(t.calls) == 0 {
+		h.tellWatchers(t.leaveWatch())
+	}
+	if err == ErrWithdrawn && c.yield != nil {
+		err, t.gaveWayTo = c.yield, &obstacle{c.yield.Shard, c.yield.Stuck.Holder}
+	}
+	if h.setQueuing(t, c, queuing{}); t.reported {
+		h.watch(t) // it may have been waiting for a shard
+	}
+	if len(t.calls) == 0 {
+		if t.pin = nil; t.tracker != nil {
+			t.tracker.Rest()
+		}
+	}
+	c.Err, c.txn, c.census, c.unscouted, c.refused, t.idleSince = err, nil, nil, nil, nil, 0
+	h.env.Finished(c)
+	h.startCensus(t)
+}

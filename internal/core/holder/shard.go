@@ -1,0 +1,321 @@
+package holder
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+)
+
+// A shard is what the client knows of one: where it is, and who has a stake in it.
+type shard struct {
+	number uint32
+	epoch  uint64
+	origin uint64
+	link   *Link // the owner of that epoch, or nil
+	bound  bool  // link has announced the epoch on its present connection
+	place  int   // in link.shards, if so
+
+	away      bool       // it has not been well for awayAfter
+	tried     bool       // its first connection has been made, or has failed
+	trusted   clock.Time // what earlier connections promised
+	kept      clock.Time // how long their lock tables keep the locks
+	leased    clock.Time // and how far they renewed the client's lease
+	doubtEnds clock.Time // when the stakes that are in doubt are given up
+	downSince clock.Time // 0 while all is well
+	resent    clock.Time // when the last request left that was sent again on binding
+
+	backlog   backlog
+	watches   map[deadlock.TxnID]*watch // by obstacle
+	stakes    []*stake
+	believers int // stakes that hold locks and have no doubt of it
+	doubters  int
+	unchecked bool // some of those may not have asked the owner
+	lastUse   clock.Time
+	wanted    bool
+}
+
+// awayAfter allows for the first connection to a shard, which takes a few round trips when nothing is wrong.
+// One that replaces a connection that ended while the shard was not in use takes as long, and counts as a first.
+func (s *shard) awayAfter() time.Duration {
+	if s.tried {
+		return TickEvery
+	}
+	return wire.LongAfter
+}
+
+func (s *shard) trustedUntil() clock.Time {
+	if s.bound {
+		return max(s.trusted, s.link.trusted)
+	}
+	return s.trusted
+}
+
+func (s *shard) keptUntil() clock.Time {
+	if s.bound {
+		return max(s.kept, s.link.kept)
+	}
+	return s.kept
+}
+
+func (s *shard) leasedUntil() clock.Time {
+	if s.bound {
+		return max(s.leased, s.link.leased)
+	}
+	return s.leased
+}
+
+// well is false until the owner has read all that it was sent again. A new connection alone proves nothing:
+// one after another could renew the lease and never get as far as the call that closes a cycle.
+func (s *shard) well(now clock.Time) bool {
+	return s.bound && s.link.echo >= s.resent && !s.link.silent(now)
+}
+
+func (s *shard) downFor(now clock.Time) time.Duration {
+	if s.downSince == 0 || s.well(now) {
+		return 0
+	}
+	return now.Sub(s.downSince)
+}
+
+// hopeless gives more time to an owner that is behind and in touch: after a break, its queue can use up all that was left.
+func (s *shard) hopeless(now clock.Time) bool {
+	down := s.downFor(now)
+	if down < giveUpAfter {
+		return false
+	}
+	l := s.link
+	catchingUp := l != nil && (s.bound || !l.welcomed) && !l.needsDial(now) && now.Sub(l.window.strained) < troubleRemembered
+	return !catchingUp || down >= giveUpAtLast
+}
+
+func (s *shard) inUse() bool {
+	return len(s.stakes) > 0 || s.backlog.line.Len() > 0 || len(s.watches) > 0
+}
+
+// want has Tick tend s from now on.
+func (h *Holder) want(s *shard) {
+	if s.lastUse = h.now; s.wanted {
+		return
+	}
+	if h.Idle() {
+		h.ticked = h.now // the time without ticks was no pause
+	}
+	s.wanted, h.wanted = true, append(h.wanted, s)
+	if !s.bound {
+		s.tried = s.tried && s.link.welcomed
+		h.tend(s)
+	}
+}
+
+// stillWanted keeps up the search for a missing shard for a while after its last call has given up.
+func (s *shard) stillWanted(now clock.Time) bool {
+	if !s.inUse() && (s.downSince == 0 || now.Sub(s.lastUse) > giveUpAfter) {
+		s.wanted, s.downSince, s.away = false, 0, false
+	}
+	return s.wanted
+}
+
+func (s *shard) unavailable() error {
+	switch {
+	case s.link == nil:
+		return fmt.Errorf("%w: shard %d has no owner yet", ErrUnavailable, s.number)
+	case s.link.trouble != nil:
+		return fmt.Errorf("%w: shard %d, last at %s: %s", ErrUnavailable, s.number, s.link.addr, s.link.trouble.Error())
+	}
+	return fmt.Errorf("%w: shard %d, last at %s, does not answer", ErrUnavailable, s.number, s.link.addr)
+}
+
+// tend keeps up a wanted shard's lease and connection, and reports whether all is well with it.
+func (h *Holder) tend(s *shard) bool {
+	h.checkTrust(s)
+	if s.bound && s.inUse() {
+		h.renew(s.link)
+		h.letThrough(s.link)
+		h.clearGate(&s.link.window)
+		if b := &s.backlog; b.review(b.line.Len(), h.now < s.link.window.strained, h.now) {
+			b.lost = 0
+			h.shed(s)
+		}
+	}
+	s.tried = s.tried || s.link != nil && s.link.dialFailed
+	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
+	if s.well(h.now) {
+		s.downSince, s.tried = 0, true
+		return true
+	}
+	h.noteDown(s)
+	if s.link != nil {
+		h.dial(s.link)
+	}
+	if s.hopeless(h.now) {
+		// Had the lease not been renewed, it would by now have ended those that hold locks here.
+		err, pastLease := s.unavailable(), s.downFor(h.now) >= h.config.Lease
+		for _, st := range s.awaited() {
+			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, pastLease) })
+		}
+	}
+	return false
+}
+
+// awaited leaves out the releases that go on in the background, which pile up while a shard is away.
+func (s *shard) awaited() (stakes []*stake) {
+	for _, st := range s.stakes {
+		if len(st.txn.calls) > 0 {
+			stakes = append(stakes, st)
+		}
+	}
+	return stakes
+}
+
+func (h *Holder) noteDown(s *shard) {
+	if s.downSince == 0 && s.wanted {
+		if s.downSince = h.now; s.bound && s.link.silent(h.now) {
+			// An idle link may have been silent for long, but nobody has tried another connection yet.
+			s.downSince = max(s.link.owedSince, h.now.Add(-silentAfter-TickEvery))
+		}
+	}
+}
+
+// route takes in hearsay about where shards are. An older epoch is never news. The same one can be:
+// the owner may have been found through a seed, whose address need not always lead to the same node.
+func (h *Holder) route(routes []*wire.Route) {
+	for _, r := range routes {
+		if int(r.Shard) >= len(h.shards) {
+			continue
+		}
+		s := &h.shards[r.Shard]
+		if r.Epoch < s.epoch || r.Epoch == s.epoch && s.bound {
+			continue
+		}
+		h.unbind(s)
+		if s.epoch, s.link = r.Epoch, h.link(r.Addr); s.wanted {
+			h.dial(s.link)
+		}
+	}
+}
+
+func (h *Holder) unbind(s *shard) {
+	if s.bound {
+		h.noteDown(s)
+		s.trusted, s.kept, s.leased, s.bound = s.trustedUntil(), s.keptUntil(), s.leasedUntil(), false
+		shards, last := s.link.shards, len(s.link.shards)-1
+		shards[s.place], shards[last].place = shards[last], s.place
+		s.link.shards = shards[:last]
+		s.link.window.forget(s)
+	}
+}
+
+// unbindLeavers unbinds the shards that an announcement says have left l, or have begun another epoch there.
+func (h *Holder) unbindLeavers(l *Link, r *wire.Reply) {
+	if !r.OnlyChanges {
+		h.unbindMissing(l, r.Serving)
+		return
+	}
+	for _, a := range r.Serving {
+		if int(a.Shard) >= len(h.shards) {
+			continue
+		}
+		if s := &h.shards[a.Shard]; s.link == l && s.epoch != a.Epoch {
+			h.unbind(s)
+		}
+	}
+}
+
+func (h *Holder) unbindMissing(l *Link, served []*wire.Served) {
+	epochs := make(map[uint32]uint64, len(served))
+	for _, a := range served {
+		epochs[a.Shard] = a.Epoch
+	}
+	for _, s := range slices.Clone(l.shards) {
+		if epochs[s.number] != s.epoch {
+			h.unbind(s)
+		}
+	}
+}
+
+func (h *Holder) bindAll(l *Link, served []*wire.Served) {
+	for _, a := range served {
+		if int(a.Shard) >= len(h.shards) || a.Epoch == 0 {
+			continue
+		}
+		// A node that goes by two addresses has fenced the older connection.
+		if s := &h.shards[a.Shard]; a.Epoch > s.epoch || a.Epoch == s.epoch && (!s.bound || l.generation > s.link.generation) {
+			h.bind(s, l, a)
+		}
+	}
+}
+
+// startAfresh is for a shard that has lost its state. That settles every release, and undoes every request.
+func (h *Holder) startAfresh(s *shard) {
+	var cause error // made only if needed: a failover brings thousands of shards to a client that uses none of them
+	for _, st := range slices.Clone(s.stakes) {
+		if st.hasLocks() {
+			if cause == nil {
+				cause = fmt.Errorf("shard %d lost its state", s.number)
+			}
+			h.lose(st, cause)
+		}
+	}
+	for _, st := range slices.Clone(s.stakes) {
+		if t := st.txn; st.belief >= releasing {
+			h.removeStake(st)
+			h.finishReleases(t)
+		}
+	}
+	h.takeBack(s)
+	s.trusted, s.kept, s.leased = 0, 0, 0
+}
+
+func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
+	h.unbind(s)
+	h.checkTrust(s)
+	if a.Origin != s.origin {
+		h.startAfresh(s)
+	}
+	s.epoch, s.origin, s.link, s.bound = a.Epoch, a.Origin, l, true
+	s.place, l.shards = len(l.shards), append(l.shards, s)
+	if s.resent = 0; h.resendAll(s) {
+		l.renewed = h.now
+		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply
+		s.resent = l.sent
+	} else if s.downSince = 0; s.inUse() {
+		h.renew(l)
+	}
+	h.resumeTrust(s)
+	for _, w := range s.sortedWatches() {
+		h.sendWatch(w)
+	}
+	if h.setAway(s, false); s.backlog.line.Len() > 0 {
+		h.serveBacklog(s)
+	}
+}
+
+// resendAll keeps the order in which the requests were made, and reports whether there were any.
+func (h *Holder) resendAll(s *shard) bool {
+	var all []*request
+	for _, st := range s.stakes {
+		all = append(all, st.requests...)
+		h.reportAgain(st)
+	}
+	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
+	w := &s.link.window
+	for _, r := range all {
+		if r.call != nil {
+			h.setQueuing(r.stake.txn, r.call, queuing{}) // the owner will say again
+		}
+		if r.putOff = false; r.alone && r.op != wire.Op_WITHDRAW {
+			w.gate.again.join(r, h.now)
+		} else if !h.stopAtGate(r) {
+			h.resend(r)
+		}
+	}
+	if len(w.gate.again) > leastUnstrained {
+		w.size = min(w.limit(), leastUnstrained) // it doubles for as long as the owner keeps up
+	}
+	return len(all) > 0
+}

@@ -1,0 +1,352 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// A Txn is one transaction. Its exported fields are set before its first call, and the rest is the Holder's.
+type Txn struct {
+	Seq      uint64 // unique within the client
+	Label    string
+	Priority int64
+	Born     int64 // on a clock that clients roughly share; it only ranks victims
+	Carried  int64 // keys locked by earlier attempts
+	MayYield bool
+	// Persistent says that a failure would only be retried, so the transaction would rather wait in a backlog than be refused.
+	Persistent bool
+	Data       any // the caller's
+
+	stakes    []*stake  // not yet confirmed as released
+	calls     []*Call   // not yet handed back, oldest first
+	heldBack  *heldBack // its place in a backlog, if it has one
+	level     uint32
+	locked    int64
+	err       error // why it ended
+	failure   error // what the calls get that were out then
+	releaseAt clock.Time
+	safeUntil atomic.Int64 // see Safe
+	releasing bool
+	lostLocks bool
+
+	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
+
+	sharded   bool // it has called on a sharded table, so some call may have scouts or a census
+	waits     waits
+	said      wire.Progress // as last reported
+	reported  bool          // an owner may think that it waits, or has yet to be told
+	yields    int           // with those of earlier attempts
+	gaveWayTo *obstacle     // when it last yielded, or was refused
+	awaits    *obstacle     // that of an earlier attempt, until it has gone
+	watching  *watching
+
+	watched  bool
+	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
+	tracker  *deadlock.Tracker
+	inLine   bool       // it is in probing.nudged
+	blocking clock.Time // until when it is taken to block someone
+	scouting txnScouting
+	pin      *pin
+	forked   clock.Time // when owners were last sent a FORK
+
+	// Most transactions' lists fit here.
+	stakeList [3]*stake
+	callList  [1]*Call
+}
+
+// Locked returns how many keys t has locked, with those of its earlier attempts.
+func (t *Txn) Locked() int64 { return t.Carried + t.locked }
+
+// Savepoint returns the level that a rollback keeps. Calls from here on are above it.
+func (t *Txn) Savepoint() uint32 {
+	t.level++
+	return t.level - 1
+}
+
+// A stake is a transaction's business with one shard.
+type stake struct {
+	txn      *Txn
+	shard    *shard
+	index    int // in shard.stakes
+	belief   belief
+	asked    bool // something may have reached an owner
+	checking bool // it is in doubt, and only the owner's answer can end that
+	atGate   bool // some request may be
+	reported bool // its owner has been told of the transaction's progress
+	unsure   bool // but may not have heard
+	progress wire.Progress
+	level    uint32
+	tenure   int64
+	locked   int64
+	entries  map[keyspace.Table]int // sharded tables only
+	requests []*request             // unanswered, oldest first
+
+	// The last FORK: the requests that it followed, and the weight that it showed.
+	forkedUpTo   uint64
+	forkedWeight int64
+
+	firstRequest request
+	requestList  [1]*request
+}
+
+// What a transaction believes about its locks in a shard.
+type belief uint8
+
+const (
+	none      belief = iota // it has been told of none
+	held                    // they are safe while the shard is trusted
+	doubted                 // the trust ran out before the lease
+	releasing               // it has no more use for them
+	lost                    // as releasing, but nobody waits for the confirmation
+)
+
+func (st *stake) believe(b belief) {
+	st.shard.count(st.belief, -1)
+	st.shard.count(b, +1)
+	st.belief, st.checking = b, false
+	st.txn.noteSafety()
+}
+
+func (s *shard) count(b belief, n int) {
+	switch b {
+	case held:
+		s.believers += n
+	case doubted:
+		s.doubters += n
+	}
+}
+
+func (st *stake) hasLocks() bool { return st.belief == held || st.belief == doubted }
+
+func (h *Holder) stake(t *Txn, s *shard) *stake {
+	for _, st := range t.stakes {
+		if st.shard == s {
+			return st
+		}
+	}
+	var st *stake
+	if n := len(h.unused); n > 0 {
+		st, h.unused = h.unused[n-1], h.unused[:n-1]
+	} else {
+		st = new(stake)
+	}
+	if len(t.stakes) == 0 {
+		t.stakes = t.stakeList[:0]
+		h.txns[t.Seq] = t
+	}
+	st.txn, st.shard, st.index, st.requests = t, s, len(s.stakes), st.requestList[:0]
+	t.stakes, s.stakes = append(t.stakes, st), append(s.stakes, st)
+	h.want(s)
+	return st
+}
+
+const maxUnusedStakes = 4096
+
+func (h *Holder) removeStake(st *stake) {
+	s, t := st.shard, st.txn
+	last := len(s.stakes) - 1
+	s.stakes[st.index], s.stakes[last].index = s.stakes[last], st.index
+	s.stakes = slices.Delete(s.stakes, last, last+1)
+	t.stakes = slices.DeleteFunc(t.stakes, func(o *stake) bool { return o == st })
+	if len(t.stakes) == 0 {
+		delete(h.txns, t.Seq)
+	}
+	// The caller's garbage collector sets the tail of its waits, so the usual stake makes no garbage. One that never
+	// asked anything can go in the middle of a walk over its shard's stakes, and is left to the collector.
+	if st.requests = nil; st.asked && len(h.unused) < maxUnusedStakes {
+		*st = stake{}
+		h.unused = append(h.unused, st)
+	}
+}
+
+// Safe reports that Err would return nil, without the Holder and from any goroutine. False says nothing.
+func (t *Txn) Safe(now clock.Time) bool { return now < clock.Time(t.safeUntil.Load()) }
+
+// noteSafety must follow whatever could shorten the time for which Err is sure to be nil.
+func (t *Txn) noteSafety() {
+	var until clock.Time
+	for _, st := range t.stakes {
+		switch trusted := st.shard.trustedUntil(); {
+		case t.err != nil || st.belief == doubted:
+			t.safeUntil.Store(0)
+			return
+		case st.belief == held && (until == 0 || trusted < until):
+			until = trusted
+		}
+	}
+	t.safeUntil.Store(int64(until))
+}
+
+// Err returns nil only if every lock that t was granted is still safe to rely on.
+func (h *Holder) Err(t *Txn, now clock.Time) error {
+	h.now = now
+	if err := h.ended(t); err != nil {
+		return err
+	}
+	if st := t.doubt(); st != nil {
+		return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, st.shard.number)
+	}
+	return nil
+}
+
+// HeldUntil returns how long t's locks are certain to last unless it gives them up, or what Err returns.
+// That is no longer than the grace that it would get if it were aborted at once.
+func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
+	until, err := now.Add(undoGrace), h.Err(t, now)
+	for _, st := range t.stakes {
+		if st.belief == held {
+			until = min(until, st.shard.trustedUntil())
+		}
+	}
+	return until, err
+}
+
+// Trusted reports whether Err would return nil. Unlike Err it changes nothing, so it suits an observer.
+func (t *Txn) Trusted(now clock.Time) bool {
+	return t.err == nil && !slices.ContainsFunc(t.stakes, func(st *stake) bool {
+		return st.belief == doubted || st.belief == held && now >= st.shard.trustedUntil()
+	})
+}
+
+// Cause returns why t has ended, or nil. It too changes nothing, and so Env.Ended may call it.
+func (t *Txn) Cause() error { return t.err }
+
+// ended returns why t can make no more calls.
+func (h *Holder) ended(t *Txn) error {
+	for i := 0; t.keptLocks() && i < len(t.stakes); i++ {
+		h.checkTrust(t.stakes[i].shard)
+	}
+	if h.closed {
+		h.abort(t, ErrClosed)
+	}
+	return t.err
+}
+
+// keptLocks reports whether, for all that is known, t has lost nothing. A deadlock's victim keeps its locks for a while.
+func (t *Txn) keptLocks() bool {
+	return t.err == nil || t.err == errReleased || errors.Is(t.err, deadlock.Err) && !t.lostLocks
+}
+
+// abort ends t but leaves it its locks for a moment, to undo its work.
+func (h *Holder) abort(t *Txn, cause error) {
+	if t.err != nil {
+		return
+	}
+	t.err = fmt.Errorf("%w: %w", ErrAborted, cause)
+	t.noteSafety()
+	h.env.Ended(t)
+	err := t.err
+	if errors.Is(cause, deadlock.Err) {
+		err = cause
+	}
+	h.failAll(t, err)
+	if len(t.stakes) > 0 {
+		t.releaseAt = h.now.Add(undoGrace)
+		h.watch(t)
+	}
+}
+
+// lose aborts a transaction that can no longer rely on a stake. The owner may have the locks yet, so they are released.
+func (h *Holder) lose(st *stake, cause error) {
+	t := st.txn
+	if t.err == errReleased {
+		t.err = fmt.Errorf("%w: %w", ErrAborted, cause) // its release was waiting for the end of a doubt
+	}
+	h.abort(t, cause)
+	t.lostLocks = true
+	h.release(st)
+	st.believe(lost)
+	h.finishReleases(t)
+}
+
+// takeLocks releases a transaction that has not asked for that.
+func (h *Holder) takeLocks(t *Txn) {
+	if !t.releasing {
+		t.lostLocks = true
+		h.releaseAll(t)
+	}
+}
+
+func (h *Holder) startRelease(c *Call) {
+	t := c.txn
+	ends := h.ended(t) == nil
+	if ends {
+		t.err, t.failure = errReleased, errReleased
+		t.noteSafety()
+		h.env.Ended(t)
+	}
+	h.addCall(t, c)
+	if h.releaseAll(t); ends {
+		h.failAll(t, errReleased) // afterwards, so that none of them needs a withdrawal of its own
+	}
+	h.finishReleases(t)
+}
+
+func (h *Holder) releaseAll(t *Txn) {
+	if !t.releasing {
+		t.releasing = true
+		for i := len(t.stakes) - 1; i >= 0; i-- {
+			h.release(t.stakes[i])
+		}
+	}
+}
+
+func (h *Holder) release(st *stake) {
+	if st.belief >= releasing {
+		return
+	}
+	if st.belief == doubted && st.txn.keptLocks() {
+		return // once the record has gone, the owner could no longer say whether the locks had lasted
+	}
+	if st.believe(releasing); !st.asked {
+		h.removeStake(st)
+		return
+	}
+	// No lock request is ever sent again after this, and those already sent are ahead of it on the link.
+	st.requests = st.requests[:0]
+	st.firstRequest = request{stake: st, op: wire.Op_RELEASE}
+	h.ask(&st.firstRequest)
+}
+
+func (h *Holder) finishReleases(t *Txn) {
+	if !t.releasing || slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.belief != lost }) {
+		return
+	}
+	err := t.err
+	if t.keptLocks() {
+		err = nil
+	}
+	for len(t.calls) > 0 && t.calls[len(t.calls)-1].op == wire.Op_RELEASE {
+		h.finish(t.calls[len(t.calls)-1], err)
+	}
+}
+
+func (h *Holder) watch(t *Txn) {
+	if !t.watched {
+		t.watched, h.watched = true, append(h.watched, t)
+	}
+}
+
+func (h *Holder) tendTxn(t *Txn) {
+	if t.reported {
+		h.report(t, t.progress())
+	}
+	switch {
+	case t.err == nil:
+		h.startCensus(t)
+		h.planScouts(t)
+		h.tendWaits(t)
+	case t.releasing:
+	case h.now >= t.releaseAt:
+		h.takeLocks(t)
+	default:
+		h.watch(t)
+	}
+}

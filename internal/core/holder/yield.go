@@ -1,0 +1,264 @@
+package holder
+
+import (
+	"cmp"
+	"container/list"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+)
+
+// A transaction that holds a busy key and waits for something long would pass that wait on to all who want the key.
+// So once someone does, its call fails, and the work is done again when the obstacle has gone.
+
+// ErrYield is what every YieldError unwraps to.
+var ErrYield = errors.New("rowlock: transaction yields")
+
+// A YieldError says what a call waited for, and whom its transaction held up meanwhile.
+type YieldError struct {
+	Stuck  deadlock.Wait // the call's own wait; it has no Holder and no Keys if the shard did not answer
+	Shard  int           // where that was
+	HeldUp deadlock.Wait // the other's wait for a lock of this transaction
+}
+
+func (e *YieldError) Error() string {
+	if e.Stuck.Holder == (deadlock.TxnID{}) {
+		return fmt.Sprintf("%v: it waits for shard %d, which does not answer, while %s", ErrYield, e.Shard, e.HeldUp)
+	}
+	return fmt.Sprintf("%v: %s, while %s", ErrYield, e.Stuck, e.HeldUp)
+}
+
+func (e *YieldError) Unwrap() error { return ErrYield }
+
+// maxYields keeps a transaction from starving: after so many, counting those of earlier attempts, it waits like any other.
+const maxYields = 3
+
+func (t *Txn) mayYield() bool {
+	return t.MayYield && t.yields < maxYields && t.Priority <= 0 && !t.isLarge()
+}
+
+// isLarge reports whether t has much to lose. Each call that is out counts as a key.
+func (t *Txn) isLarge() bool { return t.locked+int64(len(t.calls)) >= heavy }
+
+// An obstacle is what an attempt gave way to: a holder in a shard, or if there is none, the shard itself.
+type obstacle struct {
+	shard  int
+	holder deadlock.TxnID
+}
+
+// Retry makes t, which has made no call, another attempt at the work of earlier.
+func (t *Txn) Retry(earlier *Txn) {
+	t.Born, t.Carried, t.yields = earlier.Born, earlier.Locked(), earlier.yields
+	t.awaits = cmp.Or(earlier.gaveWayTo, earlier.awaits)
+}
+
+// refuse fails c because s is away or overloaded. A retry that is sure to follow will wait for its turn there before it
+// locks anything. Otherwise thousands would take their other locks again and again, and keep every owner overloaded.
+func (h *Holder) refuse(c *Call, s *shard, err error) {
+	if c.txn.Persistent {
+		c.txn.gaveWayTo = &obstacle{shard: int(s.number)}
+	}
+	h.abandon(c, err)
+}
+
+// Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
+func (t *Txn) Awaits() bool { return t.awaits != nil }
+
+// wantedBy handles an owner's word that someone waits for a lock of t. All its calls that are stuck fail, as one yield.
+func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
+	if t.err != nil || t.isLarge() {
+		return
+	}
+	mayYield, yields := t.mayYield(), t.yields
+	for _, c := range slices.Clone(t.calls) {
+		if c.txn != t || !c.locks() || len(c.requests) == 0 && t.heldBack == nil {
+			continue
+		}
+		silent := h.unanswered(c)
+		if silent && c.shardAwaited() == reply.Shard {
+			continue // that shard has just spoken, and the lock that is wanted may be the late grant of this very call
+		}
+		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
+		if starts {
+			t.yields = yields + 1
+			h.startYield(c, reply)
+		}
+		// Unless the owner is silent it is asked who won the race, so that a call that fails has left nothing.
+		if c.yield != nil && silent {
+			h.abandon(c, ErrWithdrawn)
+		} else if starts {
+			h.Withdraw(c, h.now)
+		}
+	}
+}
+
+// shardAwaited returns where c has a request out, or waits in the backlog.
+func (c *Call) shardAwaited() uint32 {
+	if len(c.requests) > 0 {
+		return c.requests[0].stake.shard.number
+	}
+	return uint32(c.parts[c.next].shard)
+}
+
+// unanswered reports whether c waits for its shard, or has gone without any word for long.
+func (h *Holder) unanswered(c *Call) bool {
+	if len(c.requests) == 0 {
+		return true // it is in a backlog
+	}
+	r := c.requests[0]
+	s := r.stake.shard
+	// A shard that has spoken again counts as away until the next tick.
+	if away := s.away && (!s.bound || s.link.silent(h.now)); away || c.queued && c.yield == nil {
+		return away
+	}
+	wordIsOwed := !r.leftAlone || c.yield != nil
+	return wordIsOwed && s.link != nil && h.now.Sub(r.since) > wire.LongAfter+s.link.slowness
+}
+
+func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
+	t, obstacle := c.txn, c.obstacle
+	if obstacle == nil {
+		wait := deadlock.Wait{Waiter: deadlock.TxnID{Client: h.id, Seq: t.Seq}, Label: t.Label, Table: c.table, Mode: c.mode}
+		obstacle = &wire.Obstacle{Shard: c.shardAwaited(), Wait: wait.Wire()}
+	}
+	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
+	for _, st := range t.stakes {
+		if st.shard.number == wanted.Shard {
+			out := h.newRequest(wire.Op_YIELD)
+			out.Obstacle = obstacle
+			h.sendFor(st, out)
+		}
+	}
+}
+
+// A watch is the transactions that wait, holding nothing, for the obstacle that their earlier attempts yielded to.
+// One request stands for them all, and its answer lets a few go on: the owner sets the pace.
+type watch struct {
+	shard  *shard
+	holder deadlock.TxnID
+	line   list.List // of *Txn, oldest first
+	told   int       // how long the owner takes the line to be
+}
+
+type watching struct {
+	watch *watch
+	place *list.Element
+}
+
+// awaitObstacle reports whether a call that locks has been put aside until the obstacle of an earlier attempt has gone.
+// A call that cannot wait ends that for the whole transaction, which could otherwise hold a lock while no owner sees its wait.
+func (h *Holder) awaitObstacle(c *Call) bool {
+	t := c.txn
+	switch {
+	case t.awaits == nil:
+		return false
+	case t.watching != nil && !c.waits():
+		w := t.watching.watch
+		h.resume(t)
+		h.tellWatchers(w)
+	case t.heldBack != nil && !c.waits():
+		h.resume(t)
+	case t.watching != nil || t.heldBack != nil:
+	case !c.waits() || t.awaits.shard >= len(h.shards):
+		t.awaits = nil
+		return false
+	case t.awaits.holder != deadlock.TxnID{}:
+		h.joinWatch(t, &h.shards[t.awaits.shard], t.awaits.holder)
+	case h.shards[t.awaits.shard].takesNewcomers(h.now):
+		t.awaits = nil
+		return false
+	default:
+		h.joinBacklog(t, &h.shards[t.awaits.shard])
+	}
+	return true
+}
+
+func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
+	if w := s.watches[holder]; w != nil {
+		t.watching = &watching{w, w.line.PushBack(t)}
+		h.tellWatchers(w)
+		return
+	}
+	w := &watch{shard: s, holder: holder}
+	if t.watching = (&watching{w, w.line.PushBack(t)}); s.watches == nil {
+		s.watches = map[deadlock.TxnID]*watch{}
+	}
+	s.watches[holder] = w
+	h.want(s)
+	h.sendWatch(w)
+}
+
+func (t *Txn) leaveWatch() *watch {
+	w := t.watching.watch
+	if w.line.Remove(t.watching.place); w.line.Len() == 0 {
+		delete(w.shard.watches, w.holder)
+	}
+	t.watching = nil
+	return w
+}
+
+func (h *Holder) sendWatch(w *watch) {
+	if s := w.shard; s.bound {
+		out := h.newWatchRequest(wire.Op_WATCH, w)
+		out.Limit = min(out.Total, wire.MaxReturning)
+		h.send(s.link, out)
+	}
+}
+
+// tellWatchers keeps the number that operators see within a sixteenth of the truth. A line of 50,000 costs 150 messages.
+func (h *Holder) tellWatchers(w *watch) {
+	if s, change := w.shard, w.line.Len()-w.told; s.bound && 16*max(change, -change) > w.told {
+		h.send(s.link, h.newWatchRequest(wire.Op_WATCHERS, w))
+	}
+}
+
+func (h *Holder) newWatchRequest(op wire.Op, w *watch) *wire.Request {
+	w.told = w.line.Len()
+	out := h.newRequest(op)
+	out.Shard, out.Epoch, out.Total = w.shard.number, w.shard.epoch, uint32(w.told)
+	out.Obstacle = &wire.Obstacle{Wait: &wire.Wait{Holder: w.holder.Wire()}}
+	return out
+}
+
+// sortedWatches keeps the order of a map from deciding anything.
+func (s *shard) sortedWatches() []*watch {
+	if len(s.watches) == 0 {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(s.watches), func(a, b *watch) int { return a.holder.Compare(b.holder) })
+}
+
+func (w *watch) oldest() *Txn { return w.line.Front().Value.(*Txn) }
+
+// gone handles an owner's word that an obstacle has gone.
+func (h *Holder) gone(reply *wire.Reply) {
+	if int(reply.Obstacle.GetShard()) >= len(h.shards) {
+		return
+	}
+	w := h.shards[reply.Obstacle.GetShard()].watches[deadlock.IDOf(reply.Obstacle.GetWait().GetHolder())]
+	if w == nil {
+		return
+	}
+	for n := reply.Entries; n > 0 && w.line.Len() > 0; n-- {
+		h.resume(w.oldest())
+	}
+	if w.line.Len() > 0 {
+		h.sendWatch(w)
+	}
+}
+
+// resume starts the calls of a transaction that has awaited an obstacle.
+func (h *Holder) resume(t *Txn) {
+	if t.watching != nil {
+		t.leaveWatch()
+	} else {
+		t.leaveBacklog()
+	}
+	if t.awaits = nil; t.err == nil && (len(t.calls) > 1 || !h.holdBack(t.calls[0])) {
+		h.startCalls(t)
+	}
+}

@@ -1,0 +1,266 @@
+package lease
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+const (
+	// A node asks this many times in the cluster's lease, so that several requests in a row can be late.
+	asksPerLease = 5
+	// slowest is how often a node asks that owns nothing, and only shows that it is alive.
+	slowest = 300 * time.Millisecond
+	// A node that has been held up for as long as lies between two requests is starved, of CPU or of network.
+	// For starvedFor it asks for so many times that delay.
+	starvedFactor = 10
+	starvedFor    = 10 * time.Second
+)
+
+// A Grantee is one node's lease. It lasts as long as the node's lock server does, since what clients were told outlives an incarnation.
+type Grantee struct {
+	list         List
+	coordinators []coordinator
+	setting      time.Duration
+
+	claims     []*claim   // by shard, ascending
+	contact    promises   // of nothing: they show only that a majority answers
+	until      clock.Time // see Until
+	asked      clock.Time // the furthest that any request has reached
+	due        clock.Time
+	unanswered []clock.Time // when the first few requests left that no majority has answered
+
+	starved      time.Duration // the length that it asks for on that account
+	starvedUntil clock.Time
+
+	lapsed bool
+	lapses []string
+}
+
+type coordinator struct {
+	addr     string
+	answered clock.Time // when the latest request left that it has not refused
+	refused  bool
+}
+
+type claim struct {
+	shard    int
+	epoch    uint64
+	first    bool
+	served   bool
+	promises promises
+}
+
+// promises holds the end of each coordinator's latest, on this node's clock, and the furthest that a majority's have ever reached.
+type promises struct {
+	each  []clock.Time
+	until clock.Time
+}
+
+func (p *promises) add(from, of int, until clock.Time) {
+	if p.each == nil {
+		p.each = make([]clock.Time, of)
+	}
+	p.each[from] = max(p.each[from], until)
+	p.until = max(p.until, byMajority(p.each))
+}
+
+// byMajority returns the latest instant that a majority of times have reached.
+func byMajority(times []clock.Time) clock.Time {
+	if len(times) == 0 {
+		return 0
+	}
+	var few [5]clock.Time
+	sorted := append(few[:0], times...)
+	slices.Sort(sorted)
+	return sorted[(len(sorted)-1)/2]
+}
+
+// Follow takes in the coordinators and the cluster's lease. It must be shown a map before anything in that map is claimed.
+func (g *Grantee) Follow(list List, coordinators []string, setting time.Duration) {
+	if g.setting = setting; list == g.list {
+		return
+	}
+	g.list, g.coordinators, g.due = list, nil, 0
+	for _, addr := range coordinators {
+		g.coordinators = append(g.coordinators, coordinator{addr: addr})
+	}
+	g.contact.each, g.unanswered = nil, nil
+	for _, c := range g.claims {
+		c.promises.each = nil
+	}
+}
+
+func (g *Grantee) find(shard int) (int, bool) {
+	return slices.BinarySearchFunc(g.claims, shard, func(c *claim, shard int) int { return cmp.Compare(c.shard, shard) })
+}
+
+// Claim asks from now on for an epoch of a shard, which begins empty unless it is inherited. The node must serve no other epoch of it.
+func (g *Grantee) Claim(shard int, epoch uint64, inherited bool) {
+	if i, found := g.find(shard); found && g.claims[i].epoch == epoch {
+		return
+	}
+	g.Forget(shard)
+	i, _ := g.find(shard)
+	g.claims, g.due = slices.Insert(g.claims, i, &claim{shard: shard, epoch: epoch, first: !inherited}), 0
+}
+
+// Forget stops asking for a shard, which the node must have stopped serving.
+func (g *Grantee) Forget(shard int) {
+	if i, found := g.find(shard); found {
+		g.claims = slices.Delete(g.claims, i, i+1)
+	}
+}
+
+// Covers reports whether Until applies to the shard as claimed, now and until it is forgotten. Only then may it be served.
+func (g *Grantee) Covers(shard int) bool {
+	i, found := g.find(shard)
+	return found && g.claims[i].served
+}
+
+// Until returns the instant before which no other node can serve a shard that the lease covers. It never goes back.
+func (g *Grantee) Until() clock.Time { return g.until }
+
+// InTouch reports whether a majority of the coordinators have answered one of its last few requests.
+func (g *Grantee) InTouch(now clock.Time) bool {
+	return now.Sub(g.answered()) < 2*slowest
+}
+
+func (g *Grantee) answered() clock.Time {
+	var few [5]clock.Time
+	times := few[:0]
+	for _, c := range g.coordinators {
+		times = append(times, c.answered)
+	}
+	return byMajority(times)
+}
+
+// Due returns when Ask should next be called.
+func (g *Grantee) Due() clock.Time { return g.due }
+
+func (g *Grantee) interval() time.Duration { return min(g.setting/asksPerLease, slowest) }
+
+// Ask returns the next request, for all coordinators. With long, it is for Long at least.
+func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
+	g.noteLapse(now)
+	if g.due != 0 {
+		g.noteDelay(now.Sub(g.due), now)
+	}
+	// Waiting for the late answer itself would put the longer lease off by a round trip, just when those are long.
+	if len(g.unanswered) > 0 {
+		g.noteDelay(now.Sub(g.unanswered[0]), now)
+	}
+	if g.answered() != 0 && len(g.unanswered) < asksPerLease {
+		g.unanswered = append(g.unanswered, now)
+	}
+	length := g.setting
+	if long || len(g.claims) == 0 {
+		length = max(length, Long)
+	}
+	if now < g.starvedUntil {
+		length = max(length, g.starved)
+	}
+	// It shortens its lease no faster than time passes, or a new shard would have to wait until it reached as far as the others.
+	left := g.asked.Sub(now)
+	length = min(max(length, left+left/49+1), Max)
+	g.asked = max(g.asked, now.Add(clock.Discount(length)))
+
+	r := &wire.LeaseRequest{Group: g.list.Group, Version: int64(g.list.Version), Sent: int64(now), LengthNs: int64(length)}
+	for _, c := range g.claims {
+		r.Claims = append(r.Claims, &wire.Claim{Shard: uint32(c.shard), Epoch: c.epoch, First: c.first})
+	}
+	if g.due = now.Add(slowest); len(g.claims) > 0 {
+		g.due = now.Add(g.interval())
+	}
+	return r
+}
+
+func (g *Grantee) noteDelay(delay time.Duration, now clock.Time) {
+	if delay <= g.interval() {
+		return
+	}
+	if now >= g.starvedUntil {
+		g.starved = 0
+	}
+	g.starved, g.starvedUntil = max(g.starved, Long, starvedFactor*delay), now.Add(starvedFor)
+}
+
+// Receive takes the reply of the coordinator at addr to a request of this Grantee's.
+func (g *Grantee) Receive(addr string, r *wire.LeaseReply, now clock.Time) {
+	g.noteLapse(now)
+	from := slices.IndexFunc(g.coordinators, func(c coordinator) bool { return c.addr == addr })
+	if from < 0 || (List{r.Group, int(r.Version)}) != g.list {
+		return
+	}
+	if g.coordinators[from].refused = r.Refused; r.Refused {
+		return
+	}
+	sent := clock.Time(r.Sent)
+	g.coordinators[from].answered = max(g.coordinators[from].answered, sent)
+	for len(g.unanswered) > 0 && g.unanswered[0] <= g.answered() {
+		g.noteDelay(now.Sub(g.unanswered[0]), now)
+		g.unanswered = g.unanswered[1:]
+	}
+	until := sent.Add(clock.Discount(time.Duration(r.LengthNs)))
+	g.contact.add(from, len(g.coordinators), until)
+	for _, promised := range r.Promised {
+		if i, found := g.find(int(promised.Shard)); found && g.claims[i].epoch == promised.Epoch {
+			g.claims[i].promises.add(from, len(g.coordinators), until)
+		}
+	}
+	if r.RetryNs > 0 {
+		g.due = min(g.due, now.Add(time.Duration(r.RetryNs)+time.Millisecond))
+	}
+	g.extend(now)
+}
+
+// extend is rule 3.
+func (g *Grantee) extend(now clock.Time) {
+	until := g.contact.until
+	for _, c := range g.claims {
+		if c.promises.until > now && c.promises.until >= g.until {
+			c.first, c.served = false, true
+		}
+		if c.served {
+			until = min(until, c.promises.until)
+		}
+	}
+	if g.until = max(g.until, until); now < g.until {
+		g.lapsed = false
+	}
+}
+
+// Lapses returns the cause of each lapse since the last call.
+func (g *Grantee) Lapses() (causes []string) {
+	causes, g.lapses = g.lapses, nil
+	return causes
+}
+
+func (g *Grantee) noteLapse(now clock.Time) {
+	if !g.lapsed && g.until != 0 && now >= g.until {
+		g.lapsed, g.lapses = true, append(g.lapses, g.whyLapsed(now))
+	}
+}
+
+func (g *Grantee) whyLapsed(now clock.Time) string {
+	if late := now.Sub(g.due); g.due != 0 && late > g.interval() {
+		return fmt.Sprintf("this node stood still, and was %v late in asking", late.Round(time.Millisecond))
+	}
+	if now < g.contact.until {
+		return "the coordinators know of a later epoch of one of its shards"
+	}
+	var causes []string
+	for i, c := range g.coordinators {
+		if c.refused {
+			causes = append(causes, fmt.Sprintf("%s grants nothing under version %d of the list of coordinators", c.addr, g.list.Version))
+		} else if g.contact.each == nil || now >= g.contact.each[i] {
+			causes = append(causes, c.addr+" does not answer, or cannot connect to this node")
+		}
+	}
+	return strings.Join(causes, "; ")
+}

@@ -1,0 +1,412 @@
+package lease
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+var (
+	seeds = flag.Int("seeds", 20_000, "how many schedules to try")
+	first = flag.Int("first", 0, "the first seed; with -seeds 1 -v, it is traced")
+)
+
+// This runs Grantors and Grantees against an adversary. It loses, delays and repeats messages, cuts any one way, shows every
+// process as old a map as it likes, restarts any of them, and takes a shard from a healthy owner at any moment.
+// Package sim runs the same code under real owners and clients, with faults that are more like life.
+const (
+	simShards    = 2
+	simNodes     = 3
+	simAddresses = 9
+	simSteps     = 250
+)
+
+// A process has a clock that runs just within the 2% of another's that clock.Discount allows.
+type process struct{ origin, rate float64 }
+
+func (p process) at(now time.Duration) clock.Time { return clock.Time(p.origin + p.rate*float64(now)) }
+func (p process) when(t clock.Time) time.Duration {
+	return time.Duration((float64(t) - p.origin) / p.rate)
+}
+
+// A simMap is etcd's map at one revision.
+type simMap struct {
+	list    List
+	members []int // addresses
+	old     []int // during a move, the list before
+	joining int   // and its newcomer; otherwise -1
+	setting time.Duration
+	shards  [simShards]simShard
+}
+
+type simShard struct {
+	owner   *simNode
+	epoch   uint64
+	inherit bool
+}
+
+type simNode struct {
+	process
+	Grantee
+	view   int
+	tables [simShards]simTable
+}
+
+// A simTable is a lock table. Its origin is the epoch in which it began empty.
+type simTable struct {
+	origin, epoch uint64
+	serving       bool
+}
+
+type simCoordinator struct {
+	process
+	Grantor
+	view int // -1 until it has read through a quorum
+}
+
+type schedule struct {
+	*rand.Rand
+	trace   func(string, ...any)
+	now     time.Duration
+	unnamed bool
+	maps    []simMap
+	nodes   [simNodes]*simNode
+	at      [simAddresses]*simCoordinator
+	late    []func() // messages under way
+
+	trusted [simShards]map[uint64]time.Duration // by origin: until when clients may trust that table
+	served  [simShards]simTable                 // the latest
+	broken  string
+	seen    counts
+}
+
+type counts struct{ failovers, moves, resumes int }
+
+func (s *schedule) newProcess() process {
+	return process{float64(time.Hour) * (1 + s.Float64()), 1 + []float64{-0.0099, 0.0099}[s.IntN(2)]}
+}
+
+func (s *schedule) latest() simMap { return s.maps[len(s.maps)-1] }
+
+func (s *schedule) write(what string, m simMap) {
+	s.maps = append(s.maps, m)
+	s.trace("etcd: %s: %v %v, joining %d, %v", what, m.list, m.members, m.joining, m.shards)
+	// Most news travels fast, or hardly any lease would be granted.
+	for i, n := range s.nodes {
+		if s.IntN(4) > 0 {
+			s.learn(n, len(s.maps)-1)
+			s.trace("  node %d has heard", i)
+		}
+	}
+	for addr := range s.at {
+		if s.IntN(2) > 0 {
+			s.follow(addr)
+		}
+	}
+}
+
+// learn does what a node's agent does.
+func (s *schedule) learn(n *simNode, view int) {
+	n.view = max(n.view, view)
+	m := s.maps[n.view]
+	var addrs []string
+	for _, addr := range m.members {
+		addrs = append(addrs, address(addr))
+	}
+	n.Follow(m.list, addrs, m.setting)
+	for shard, record := range m.shards {
+		t := &n.tables[shard]
+		if t.epoch >= record.epoch {
+			continue
+		}
+		inherit := record.inherit && t.epoch == record.epoch-1 && t.origin != 0
+		if record.owner != n || !inherit {
+			*t = simTable{}
+		}
+		if record.owner == n {
+			n.Claim(shard, record.epoch, inherit)
+		} else {
+			n.Forget(shard)
+		}
+	}
+}
+
+func address(addr int) string { return "abcdefghi"[addr : addr+1] }
+
+// follow has a coordinator catch up with etcd. One of an old raft group hears nothing more.
+func (s *schedule) follow(addr int) {
+	c, m := s.at[addr], s.latest()
+	if c == nil || c.view >= 0 && s.maps[c.view].list.Group != m.list.Group {
+		return
+	}
+	c.view = len(s.maps) - 1
+	p := Placement{List: m.list, Unused: true, Joining: m.joining == addr, Unnamed: s.unnamed}
+	for _, record := range m.shards {
+		p.Epochs, p.Unused = append(p.Epochs, record.epoch), p.Unused && record.epoch == 0
+	}
+	c.Follow(p, c.at(s.now))
+	c.Confirm(c.at(s.now))
+	s.trace("  coordinator %d has read etcd", addr)
+}
+
+func (s *schedule) restart(addr int) {
+	s.trace("coordinator %d starts", addr)
+	if s.at[addr] = (&simCoordinator{process: s.newProcess(), view: -1}); s.IntN(4) > 0 {
+		s.follow(addr)
+	}
+}
+
+// send delivers a message now, later, both or never.
+func (s *schedule) send(reliable bool, deliver func()) {
+	if reliable || s.IntN(2) == 0 {
+		deliver()
+	}
+	if !reliable && s.IntN(3) == 0 {
+		s.late = append(s.late, deliver)
+	}
+}
+
+func (s *schedule) ask(i int, reliable bool) {
+	n := s.nodes[i]
+	r := n.Ask(s.IntN(16) == 0, n.at(s.now))
+	for _, addr := range s.maps[n.view].members {
+		s.send(reliable, func() {
+			if c := s.at[addr]; c != nil {
+				reply := c.Answer(r, c.at(s.now))
+				s.trace("coordinator %d to node %d: %v", addr, i, reply)
+				s.send(reliable || s.IntN(2) == 0, func() { s.receive(n, addr, reply) })
+			}
+		})
+	}
+}
+
+func (s *schedule) receive(n *simNode, from int, reply *wire.LeaseReply) {
+	if !slices.Contains(s.nodes[:], n) {
+		return
+	}
+	now := n.at(s.now)
+	lapsed := n.Until() <= now
+	n.Receive(address(from), reply, now)
+	for shard, record := range s.maps[n.view].shards {
+		t := &n.tables[shard]
+		if record.owner == n && t.epoch < record.epoch && n.Covers(shard) {
+			if t.epoch, t.serving = record.epoch, true; t.origin == 0 {
+				t.origin = record.epoch
+			}
+		} else if t.serving && lapsed && now < n.Until() {
+			s.seen.resumes++
+		}
+		if t.serving && now < n.Until() {
+			s.serve(shard, *t, n.when(n.Until()))
+		}
+	}
+}
+
+// serve judges a grant from t, which its client may trust until the given time.
+func (s *schedule) serve(shard int, t simTable, until time.Duration) {
+	s.trace("shard %d is served from %+v until %v", shard, t, until)
+	for origin, trusted := range s.trusted[shard] {
+		if origin != t.origin && trusted > s.now {
+			s.broken = "two tables are trusted at once"
+		}
+	}
+	switch last := s.served[shard]; {
+	case t.epoch < last.epoch && s.broken == "":
+		s.broken = "an old table is trusted again"
+	case t.origin != last.origin && last.origin != 0:
+		s.seen.failovers++
+	case t.origin == last.origin && t.epoch != last.epoch:
+		s.seen.moves++
+	}
+	s.served[shard], s.trusted[shard][t.origin] = t, max(s.trusted[shard][t.origin], until)
+}
+
+func (s *schedule) pass() {
+	near := func(d time.Duration) time.Duration { return d - d/25 + time.Duration(s.Int64N(int64(d/12))) }
+	s.now += []time.Duration{time.Millisecond, 5 * time.Millisecond, 100 * time.Millisecond, 100 * time.Millisecond,
+		near(Default), near(s.latest().setting), near(Long), near(Max), near(Mandate)}[s.IntN(9)]
+}
+
+func (s *schedule) assign() {
+	m, shard := s.latest(), s.IntN(simShards)
+	m.shards[shard] = simShard{owner: s.nodes[s.IntN(simNodes)], epoch: m.shards[shard].epoch + 1}
+	s.write("a failover", m)
+}
+
+// handOver freezes a shard and stages it elsewhere. The swap comes at any later time, and is conditional.
+func (s *schedule) handOver() {
+	from, to, shard := s.nodes[s.IntN(simNodes)], s.nodes[s.IntN(simNodes)], s.IntN(simShards)
+	if owner := s.latest().shards[shard].owner; slices.Contains(s.nodes[:], owner) && s.IntN(8) > 0 {
+		from = owner
+	}
+	t := &from.tables[shard]
+	if !t.serving || to != from && (to.tables[shard].serving || s.maps[to.view].shards[shard].epoch != t.epoch) {
+		return
+	}
+	t.serving = false
+	from.Forget(shard)
+	to.tables[shard] = *t
+	epoch := t.epoch
+	s.send(s.IntN(2) == 0, func() {
+		if m := s.latest(); m.shards[shard].epoch == epoch {
+			m.shards[shard] = simShard{owner: to, epoch: epoch + 1, inherit: true}
+			s.write("a planned move", m)
+		}
+	})
+}
+
+// changeList takes one step of a move, as package membership allows it. With an external etcd any list may follow any other.
+func (s *schedule) changeList() {
+	m := s.latest()
+	version := m.list.Version
+	switch {
+	case s.unnamed:
+		m.members = s.Perm(simAddresses)[:1+2*s.IntN(2)]
+	case m.joining < 0:
+		if m.joining = s.IntN(simAddresses); slices.Contains(m.members, m.joining) {
+			return
+		}
+		m.old, m.members = m.members, slices.Clone(m.members)
+		m.members[s.IntN(len(m.members))] = m.joining
+	default:
+		for _, i := range s.Perm(len(m.old))[:len(m.old)/2+1] {
+			s.at[m.old[i]].Supersede(version)
+		}
+		m.joining = -1
+	}
+	m.list.Version++
+	s.write("a new list", m)
+}
+
+// recover starts a new raft group. Only a majority of the old coordinators have stopped, and those of the new list.
+func (s *schedule) recover() {
+	m := s.latest()
+	if s.unnamed {
+		return
+	}
+	lists := [][]int{m.members}
+	if m.joining >= 0 {
+		lists = append(lists, m.old)
+	}
+	for _, list := range lists {
+		for _, i := range s.Perm(len(list))[:len(list)/2+1] {
+			s.at[list[i]].Retire()
+		}
+	}
+	m.list, m.joining, m.members = List{m.list.Group + "'", m.list.Version + s.IntN(2)}, -1, s.Perm(simAddresses)[:len(m.members)]
+	for shard := range m.shards {
+		m.shards[shard] = simShard{owner: s.nodes[s.IntN(simNodes)], epoch: m.shards[shard].epoch + 100}
+	}
+	s.write("a new raft group", m)
+	for _, addr := range m.members {
+		s.restart(addr)
+	}
+}
+
+func (s *schedule) actions() []func() {
+	node := func() int { return s.IntN(simNodes) }
+	weighted := []struct {
+		weight int
+		do     func()
+	}{
+		{14, s.pass},
+		{10, func() { s.ask(node(), true) }},
+		{20, func() { s.ask(node(), false) }},
+		{8, func() {
+			if n := len(s.late); n > 0 {
+				s.late[n-1-s.IntN(min(n, 8))]()
+			}
+		}},
+		{3, func() { s.learn(s.nodes[node()], len(s.maps)-1-s.IntN(min(len(s.maps), 2))) }},
+		{6, func() { s.follow(s.IntN(simAddresses)) }},
+		{4, s.assign},
+		{6, s.handOver},
+		{2, s.changeList},
+		{1, s.recover},
+		{2, func() { m := s.latest(); s.restart(m.members[s.IntN(len(m.members))]) }},
+		{1, func() {
+			for _, addr := range s.latest().members {
+				s.restart(addr)
+			}
+		}},
+		{1, func() {
+			i := node()
+			s.nodes[i] = &simNode{process: s.newProcess()}
+			s.learn(s.nodes[i], len(s.maps)-1)
+		}},
+		{1, func() {
+			m := s.latest()
+			m.setting = []time.Duration{Min, Default, time.Second, Max}[s.IntN(4)]
+			s.write("a new setting", m)
+		}},
+	}
+	// Each seed has a mix of its own, and leaves some faults out, since one often hides another.
+	var bag []func()
+	for i, a := range weighted {
+		if factor := []int{0, 1, 1, 3}[s.IntN(4)]; factor > 0 || i < 7 {
+			bag = append(bag, slices.Repeat([]func(){a.do}, a.weight*max(factor, 1))...)
+		}
+	}
+	return bag
+}
+
+func runSchedule(seed int, trace func(string, ...any)) *schedule {
+	s := &schedule{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+	s.trace = func(format string, args ...any) {
+		if trace != nil {
+			trace("%v: %s", s.now, fmt.Sprintf(format, args...))
+		}
+	}
+	s.unnamed = s.IntN(5) == 0
+	s.maps = []simMap{{list: List{"g", 1}, members: []int{0, 1, 2, 3, 4}[:[]int{1, 3, 3, 5}[s.IntN(4)]], joining: -1, setting: Default}}
+	for addr := range s.at {
+		s.restart(addr)
+	}
+	for i := range s.nodes {
+		s.nodes[i] = &simNode{process: s.newProcess()}
+		s.learn(s.nodes[i], 0)
+	}
+	for shard := range s.trusted {
+		s.trusted[shard] = map[uint64]time.Duration{}
+	}
+	bag := s.actions()
+	for step := 0; step < simSteps && s.broken == ""; step++ {
+		bag[s.IntN(len(bag))]()
+	}
+	return s
+}
+
+func TestSeededSchedules(t *testing.T) {
+	var trace func(string, ...any)
+	if *seeds == 1 {
+		trace = t.Logf
+	}
+	var mu sync.Mutex
+	var all counts
+	var workers sync.WaitGroup
+	for worker, of := 0, runtime.GOMAXPROCS(0); worker < of; worker++ {
+		workers.Go(func() {
+			for seed := *first + worker; seed < *first+*seeds && !t.Failed(); seed += of {
+				s := runSchedule(seed, trace)
+				if s.broken != "" {
+					t.Errorf("seed %d: %s", seed, s.broken)
+				}
+				mu.Lock()
+				all = counts{all.failovers + s.seen.failovers, all.moves + s.seen.moves, all.resumes + s.seen.resumes}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if t.Logf("%+v", all); *seeds > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes) < *seeds/2 {
+		t.Error("too little happened")
+	}
+}

@@ -1,0 +1,244 @@
+package locktable
+
+import (
+	"slices"
+	"sync"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A table is the claims on one table's keys. It exists only while it is used.
+type table struct {
+	id       keyspace.Table
+	held     layer
+	wanted   layer // all that waiting calls need
+	reserved layer // the part of that which later calls must leave alone
+	users    int   // holdings and claims
+	waiters  int
+	sealed   int        // waiters
+	slot     slot       // in Shard.contended
+	inBand   [bands]int // waiters
+
+	gate    *gate // its own, unless it is sharded
+	ownGate gate
+	keptOut int // waiters
+
+	// A table that keeps gaps looks for hundreds of ranges at once, and cannot read a hash table for each.
+	treeOnly bool
+}
+
+// A holding is what one transaction has in one table.
+type holding struct {
+	txn         *Txn
+	table       *table
+	claims      roster[*claim]
+	open        [2]*claim      // by mode: the claim that the keys of small calls are added to
+	bounds      keyspace.Range // around all claims, if there are any; perhaps wider
+	tally       tally
+	records     int // the entries of all claims
+	locked      int64
+	owesCredit  bool  // to its gate
+	keepsCredit bool  // it has joined a convoy, and brings back only the one that it took
+	counted     State // as it counts in its table: Long for not at all
+}
+
+// A tally counts what a holding retains.
+type tally struct {
+	keys, exclusive int // distinct exact keys, and those of them that are held exclusive
+	ranges          [2]int
+	coarse          int
+	twice           bool // some key may be in two claims: upgraded, or asked for at two levels
+}
+
+func (t tally) entries() int { return t.keys + 2*(t.ranges[0]+t.ranges[1]+t.coarse) }
+
+// counted is the entries that count against the limit: the bound leaves room for two endpoints more.
+func (t tally) counted() int { return t.entries() - 2*min(t.coarse, 1) }
+
+// budgeted is the entries that count against the budget.
+func (t tally) budgeted() int { return t.counted() - (t.keys - t.exclusive) - 2*t.ranges[0] }
+
+// addKeys counts n more records of keys.
+func (t *tally) addKeys(mode keyspace.Mode, n int, fresh novelty) {
+	if t.keys += fresh.keys; mode == keyspace.Exclusive {
+		t.exclusive += fresh.exclusive
+	}
+	t.twice = t.twice || fresh.keys < n
+}
+
+func (t *tally) addRanges(mode keyspace.Mode, k kind, n int) {
+	if k == coarseRange {
+		t.coarse += n
+	} else {
+		t.ranges[mode-keyspace.Shared] += n
+	}
+}
+
+var (
+	tables   = sync.Pool{New: func() any { return new(table) }}
+	holdings = sync.Pool{New: func() any { return new(holding) }}
+)
+
+// find returns the holding of t in a table, or nil.
+func (t *Txn) find(id keyspace.Table) *holding {
+	if t.byTable != nil {
+		return t.byTable[id]
+	}
+	for _, h := range t.holdings {
+		if h.table.id == id {
+			return h
+		}
+	}
+	return nil
+}
+
+// holding returns the holding of t in a table, or nil if there is no memory for a new one.
+func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
+	if h := t.find(id); h != nil {
+		return h
+	}
+	if !s.admit(holdingBytes+tableBytes, max(t.entries, len(t.holdings))) {
+		return nil
+	}
+	tb := s.tables[id]
+	if tb == nil {
+		tb = tables.Get().(*table)
+		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
+		if tb.ownGate, tb.gate = s.config.Bounds.newGate(false), &tb.ownGate; id.IsSharded() {
+			tb.gate = &s.shardedGate
+		}
+		s.mostTables = max(s.mostTables, len(s.tables))
+		s.used += tableBytes
+	}
+	tb.users++
+	h := holdings.Get().(*holding)
+	h.txn, h.table, h.counted = t, tb, Long
+	s.used += holdingBytes
+	if t.holdings = append(t.holdings, h); t.byTable != nil {
+		t.byTable[id] = h
+	} else if len(t.holdings) > 16 {
+		t.byTable = map[keyspace.Table]*holding{}
+		for _, h := range t.holdings {
+			t.byTable[h.table.id] = h
+		}
+	}
+	return h
+}
+
+func (s *Shard) freeHolding(h *holding) {
+	for _, c := range h.claims {
+		s.drop(c.value)
+	}
+	s.uncount(h)
+	s.leaveTable(h.table)
+	s.used -= holdingBytes
+	*h = holding{claims: emptied(h.claims)}
+	holdings.Put(h)
+}
+
+func (s *Shard) leaveTable(tb *table) {
+	if tb.users--; tb.users > 0 {
+		return
+	}
+	delete(s.tables, tb.id)
+	s.used -= tableBytes
+	tables.Put(tb)
+	if s.mostTables > 1024 && len(s.tables) < s.mostTables/8 { // a map never shrinks by itself
+		smaller := make(map[keyspace.Table]*table, len(s.tables))
+		for id, tb := range s.tables {
+			smaller[id] = tb
+		}
+		s.tables, s.mostTables = smaller, len(smaller)
+	}
+}
+
+// holdKeys records ascending keys as held. The caller keeps the tally.
+func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, level uint32) {
+	for part := range slices.Chunk(keys, maxClaim) {
+		p, tails := keysPiece(part, mode), tailBytes(part...)
+		open := &h.open[mode-keyspace.Shared]
+		c := *open
+		if c == nil || c.level != level || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
+			if c = s.hold(h, &p, level); !c.run {
+				*open = c
+			}
+		}
+		s.copyKeys(c, part, tails)
+		h.bounds = hull(h.bounds, p.span)
+		h.resize(len(part))
+	}
+}
+
+// hold gives h a new claim.
+func (s *Shard) hold(h *holding, p *piece, level uint32) *claim {
+	c := s.newClaim(&h.table.held, h, p, s.tick())
+	c.level = level
+	if len(h.claims) == 0 {
+		h.bounds = p.span
+	}
+	h.bounds = hull(h.bounds, p.span)
+	h.claims.add(c, &c.slot)
+	h.resize(c.entries())
+	return c
+}
+
+// letGo takes a claim away from h.
+func (s *Shard) letGo(h *holding, c *claim) {
+	if open := &h.open[c.mode-keyspace.Shared]; *open == c {
+		*open = nil
+	}
+	h.claims.remove(&c.slot)
+	h.resize(-c.entries())
+	s.drop(c)
+}
+
+func (h *holding) resize(entries int) {
+	h.records += entries
+	h.txn.entries += entries
+}
+
+// fewClaims is how many claims or keys are quicker to look through than to look up.
+const fewClaims = 64
+
+// meet visits the claims of h that meet p, in any mode, and reports false if it was told to stop.
+func (h *holding) meet(p *piece, visit visitor) bool {
+	if len(h.claims) == 0 || !h.bounds.Overlaps(p.span) {
+		return true
+	}
+	if h.records > fewClaims && (p.kind == exactKeys || len(h.claims) > fewClaims) {
+		return h.table.held[0].meet(p, own(h), visit) && h.table.held[1].meet(p, own(h), visit)
+	}
+	for _, c := range h.claims {
+		if !c.value.meet(p, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+// blocks reports whether h holds something that conflicts with need.
+func (h *holding) blocks(need []piece) bool {
+	_, found := h.conflict(need)
+	return found
+}
+
+func (h *holding) holdsKey(k keyspace.Key) bool {
+	return len(h.claims) > 0 && h.blocks([]piece{keysPiece([]keyspace.Key{k}, keyspace.Exclusive)})
+}
+
+// conflict returns a key or range on which h conflicts with need.
+func (h *holding) conflict(need []piece) (where keyspace.Range, found bool) {
+	for i := 0; i < len(need) && !found; i++ {
+		p := &need[i]
+		found = !h.meet(p, func(c *claim, at keyspace.Range) step {
+			if !c.mode.Conflicts(p.mode) {
+				return next
+			}
+			if where = at; p.kind == exactKeys {
+				where.Hi = at.Lo
+			}
+			return stop
+		})
+	}
+	return where, found
+}

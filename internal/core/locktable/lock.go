@@ -1,0 +1,290 @@
+package locktable
+
+import (
+	"math"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A Request is a call, or one part of a big one.
+type Request struct {
+	ID      uint64
+	Table   keyspace.Table
+	Mode    keyspace.Mode
+	Keys    []keyspace.Key // ascending and distinct; only borrowed
+	IsRange bool
+	Range   keyspace.Range
+	Holder  bool   // its transaction holds locks elsewhere, or has other calls out
+	NoWait  bool   // Conflict instead of Waiting
+	Scout   bool   // it only waits: see scout.go
+	Level   uint32 // the savepoint level
+
+	// A big call comes in parts, with keys that ascend across them. Part 0 starts it, or starts it again.
+	Part uint32
+	More bool
+
+	Elsewhere int // for a sharded table: the entries that the transaction may retain in it on other shards
+}
+
+// A Status says how a request went.
+type Status uint8
+
+// Only Granted changes what a transaction holds.
+const (
+	Granted    Status = iota
+	Waiting           // Config.Done will be told
+	Staged            // more parts are to come
+	Conflict          // it would have had to wait
+	OverLimit         // it does not fit the table's exact limit
+	OverMemory        // the node is short of lock memory
+	Invalid
+)
+
+func (s Status) String() string {
+	return [...]string{"granted", "waiting", "staged", "conflict", "over the limit", "over memory", "invalid"}[s]
+}
+
+// A Result is the answer to a request.
+type Result struct {
+	Status    Status
+	Entries   int   // retained in the table; a range is 2
+	Locked    int64 // the keys that the transaction has locked in this shard so far, folded ones included
+	Limit     int   // the limit that refused it
+	Gap       bool  // it waits only because of someone's coarsened range, held or awaited
+	Coarsened bool  // this grant made a replacement
+}
+
+func (r *Request) valid() bool {
+	if r.Mode != keyspace.Shared && r.Mode != keyspace.Exclusive || r.Elsewhere < 0 {
+		return false
+	}
+	if r.Scout && (!r.Table.IsSharded() || r.Part > 0 || r.More) {
+		return false
+	}
+	if r.IsRange {
+		return !r.Table.IsSharded() && !r.Range.Hi.Less(r.Range.Lo) && len(r.Keys) == 0 && r.Part == 0 && !r.More
+	}
+	return keyspace.Ascending(r.Keys)
+}
+
+func (r *Request) ask() ask {
+	a := ask{keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
+	if r.Table.IsSharded() {
+		a.elsewhere = min(r.Elsewhere, math.MaxInt32)
+	}
+	return a
+}
+
+// Lock grants a call, queues it, or refuses it. A call that is already waiting keeps its place.
+func (s *Shard) Lock(t *Txn, r *Request) Result {
+	defer s.reconcile()
+	c := t.call(r.ID)
+	if c != nil && c.age != 0 {
+		if r.Holder {
+			s.becomeHolder(t)
+		}
+		return c.waitingResult()
+	}
+	continues := c != nil && c.continuedBy(r)
+	if c != nil && !continues {
+		s.withdraw(c)
+	}
+	if !continues && (r.Part != 0 || !r.valid()) {
+		return Result{Status: Invalid, Locked: t.locked}
+	}
+	h := s.holding(t, r.Table)
+	if h == nil {
+		return Result{Status: OverMemory, Locked: t.locked}
+	}
+	s.noteRequest(t, r)
+	a := r.ask()
+	if r.Scout {
+		return s.tryScout(h, &a, r.ID)
+	}
+	if r.More || continues {
+		if !continues {
+			c = &call{ask: a, id: r.ID, holding: h}
+			c.keys = nil
+			t.addCall(c)
+		}
+		if res := s.stage(c, r.Keys); res.Status != Staged || r.More {
+			return res
+		}
+		c.elsewhere = a.elsewhere
+		a = c.ask
+		s.withdraw(c)
+	}
+	return s.try(h, &a, r)
+}
+
+func (c *call) continuedBy(r *Request) bool {
+	return r.Part == c.parts && r.valid() && r.Table == c.holding.table.id && r.Mode == c.mode && r.Level == c.level &&
+		len(r.Keys) > 0 && c.last.Less(r.Keys[0])
+}
+
+// stage adds a part to c. What is sure to be coarsened is folded now, so that a call of any size takes little memory.
+func (s *Shard) stage(c *call, part []keyspace.Key) Result {
+	h := c.holding
+	if len(part) == 0 {
+		s.withdraw(c)
+		return h.result(Invalid)
+	}
+	c.parts, c.last = c.parts+1, part[len(part)-1]
+	part, _ = s.sift(h, &c.ask, part)
+	before := cap(c.keys)
+	c.keys = append(c.keys, part...)
+	bytes := max(c.bytes, callBytes) + keyBytes*int64(cap(c.keys)-before) + tailBytes(part...)
+
+	limits := s.config.Limits(h.table.id)
+	if c.mustFold(h.table.id, limits) {
+		s.fold(h, &c.ask, limits)
+		bytes = c.cost()
+	}
+	// Keys within the holding's bounds may yet prove to be upgrades, or fall into a replacement.
+	if from, to := within(c.keys, h.bounds); len(c.keys)-(to-from) > limits.exact() {
+		s.withdraw(c)
+		return h.overLimit(limits.exact())
+	}
+	if bytes > c.bytes && !s.admit(bytes-c.bytes, h.txn.entries-c.entries+c.size()) {
+		s.withdraw(c)
+		return h.result(OverMemory)
+	}
+	s.resize(c, c.size(), bytes)
+	return h.result(Staged)
+}
+
+// try is the first look at a call.
+func (s *Shard) try(h *holding, a *ask, r *Request) Result {
+	p := s.plan(h, a)
+	if p.limit != 0 {
+		return h.overLimit(p.limit)
+	}
+	if !r.NoWait && !h.txn.holder && h.table.gate.closed() {
+		return s.tryOutside(h, a, p, r.ID)
+	}
+	arrival := s.arrival(h)
+	o := arrival.obstacle(p.need)
+	switch {
+	case o.claim == nil && s.admitGrant(h, p):
+		s.countPasses(arrival, p.need)
+		return s.grant(h, a, p)
+	case o.claim != nil && r.NoWait:
+		return h.result(Conflict)
+	case o.claim == nil || !s.admitWait(h, a, p):
+		return h.result(OverMemory)
+	}
+	c := &call{id: r.ID, holding: h}
+	s.enqueue(c)
+	c.noteUpgrade(p.need, o)
+	s.park(c, a, p, o)
+	return c.waitingResult()
+}
+
+func (s *Shard) tryOutside(h *holding, a *ask, p *plan, id uint64) Result {
+	if !s.admitWait(h, a, p) {
+		return h.result(OverMemory)
+	}
+	c := &call{id: id, holding: h}
+	s.enqueue(c)
+	s.keepOut(c, a, p)
+	return c.waitingResult()
+}
+
+// arrival stands for a call of h that has not had to wait yet, and is younger than all that have.
+func (s *Shard) arrival(h *holding) *call {
+	c := &s.scratch.call
+	c.holding, c.age = h, latest
+	return c
+}
+
+func (s *Shard) admitGrant(h *holding, p *plan) bool {
+	growth := p.tally.entries() - h.tally.entries()
+	if len(p.keys) == 0 && growth <= 0 {
+		return true
+	}
+	return s.admit(cost(p.need), h.txn.entries+growth)
+}
+
+func (s *Shard) admitWait(h *holding, a *ask, p *plan) bool {
+	if a.mustFold(h.table.id, s.config.Limits(h.table.id)) {
+		a = &ask{}
+	}
+	entries := h.txn.entries + a.size() + 2*len(h.txn.calls)
+	if p.tally.entries() < h.tally.entries() {
+		entries = 0 // it waits in order to shrink
+	}
+	return s.admit(a.cost()+2*cost(p.need), entries)
+}
+
+func (h *holding) overLimit(limit int) Result {
+	r := h.result(OverLimit)
+	r.Limit = limit
+	return r
+}
+
+func (c *call) waitingResult() Result {
+	r := c.holding.result(Waiting)
+	r.Gap = c.gap
+	return r
+}
+
+// LockAvailable locks the first keys of r, up to limit, that can be had without waiting, and returns their positions.
+// Here the keys are in the caller's order. If they would make a replacement that has to wait, it takes only those
+// that fit without one.
+func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res Result) {
+	defer s.reconcile()
+	req := *r
+	req.Keys, req.NoWait = sorted(slices.Clone(r.Keys)), true
+	if !req.valid() || r.IsRange || r.More || r.Part != 0 {
+		return nil, Result{Status: Invalid, Locked: t.locked}
+	}
+	h := s.holding(t, r.Table)
+	if h == nil {
+		return nil, Result{Status: OverMemory, Locked: t.locked}
+	}
+	s.noteRequest(t, r)
+	for _, mayCoarsen := range []bool{true, false} {
+		picked, req.Keys = s.pick(h, r, limit, mayCoarsen), req.Keys[:0]
+		for _, i := range picked {
+			req.Keys = append(req.Keys, r.Keys[i])
+		}
+		a := req.ask()
+		a.keys = sorted(a.keys)
+		if res = s.try(h, &a, &req); res.Status != Conflict {
+			break
+		}
+	}
+	if res.Status != Granted {
+		return nil, res
+	}
+	return picked, res
+}
+
+func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked []int) {
+	limits, after, a := s.config.Limits(r.Table), h.tally, r.ask()
+	for i := 0; i < len(r.Keys) && len(picked) < limit; i++ {
+		key, fresh := s.sift(h, &a, r.Keys[i:i+1])
+		if len(key) > 0 {
+			with := after
+			with.addKeys(r.Mode, 1, fresh)
+			fits := mayCoarsen || with.budgeted() <= limits.Budget && with.counted() <= limits.exact()
+			if !fits || s.arrival(h).obstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
+				continue
+			}
+			after = with
+		}
+		picked = append(picked, i)
+	}
+	return picked
+}
+
+// Missing returns how many of keys, which are ascending and distinct, t does not hold in any mode.
+func (s *Shard) Missing(t *Txn, table keyspace.Table, keys []keyspace.Key) int {
+	h := t.find(table)
+	if h == nil {
+		return len(keys)
+	}
+	missing, _ := s.sift(h, &ask{mode: keyspace.Shared, level: math.MaxUint32}, keys)
+	return len(missing)
+}

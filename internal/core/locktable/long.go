@@ -1,0 +1,184 @@
+package locktable
+
+import "rowlock/internal/core/keyspace"
+
+// A State says how soon a transaction can be expected to let go of its locks. The owner judges that, for it has a clock
+// and hears from the client.
+type State uint8
+
+// A wait is deep if the holder that it waits for is waiting too.
+const (
+	Running     State = iota
+	Blocked           // it stands in a queue that is moving, in any shard
+	BlockedDeep       // likewise, in a deep wait
+	Yielding          // it is stuck behind something long, and will let go as soon as it hears that someone waits
+	Stuck             // it is stuck, and may not yield
+	StuckDeep         // likewise, in a deep wait
+	Long              // it is idle, or at work on something large
+)
+
+func (st State) String() string {
+	return [...]string{"running", "blocked", "blocked", "yielding", "stuck", "stuck", "long"}[st]
+}
+
+// Active reports whether the transaction is on its way to its end.
+func (st State) Active() bool { return st < Yielding }
+
+// slow reports whether a wait for the transaction is a long one.
+func (st State) slow() bool { return st > Yielding }
+
+func (st State) waits() bool { return st != Running && st != Long }
+
+// A TxnID is the owner's name for a transaction. It is only passed on.
+type TxnID struct{ Client, Seq uint64 }
+
+// State returns the state of t.
+func (t *Txn) State() State { return t.state }
+
+// SetState changes the state of t, unless t has coarsened: a settlement is Long for good. Work must follow.
+func (s *Shard) SetState(t *Txn, st State) {
+	was := t.state
+	if t.coarsened || st == was {
+		return
+	}
+	t.state = st
+	for _, h := range t.holdings {
+		if s.recount(h); h.table.waiters > 0 && !(was.Active() && st.Active()) {
+			for _, c := range h.claims {
+				s.wakeAll(&c.value.parked)
+			}
+		}
+	}
+	if st.slow() && !was.slow() && t.entries <= fewClaims {
+		s.wakeParkedElsewhere(t)
+	}
+}
+
+// wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked elsewhere.
+// Whom they are parked on may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
+func (s *Shard) wakeParkedElsewhere(t *Txn) {
+	looks := fewClaims
+	t.meetWaiters(func(w *claim, _ keyspace.Range) step {
+		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.scout {
+			s.wake(c)
+		}
+		if looks--; looks == 0 {
+			return stop
+		}
+		return next
+	})
+}
+
+// A cause is the slow holder that a call waits for, directly or through the calls that it is parked behind.
+// The zero cause is none. It has no pointers, since it can outlive the holder until the call's next look.
+type cause struct {
+	holder TxnID
+	age    uint64 // of the holder's claim
+}
+
+func (c *call) stuck() bool { return c.cause.age != 0 }
+
+func (o *obstacle) cause() cause {
+	switch {
+	case o.claim == nil:
+	case o.claim.call != nil:
+		return o.claim.call.cause
+	case o.claim.holding.txn.state.slow():
+		return cause{o.claim.holding.txn.ID, o.claim.age}
+	}
+	return cause{}
+}
+
+// deep reports whether the holder in the way is waiting too.
+func (o *obstacle) deep() bool {
+	switch {
+	case o.claim == nil:
+		return false
+	case o.claim.call != nil:
+		return o.claim.call.deep
+	}
+	return o.claim.holding.txn.state.waits()
+}
+
+// maxLongHolders is how many slow holders may follow one another, each having taken a key that a call
+// had left unreserved, before that call reserves all that it needs.
+const maxLongHolders = 3
+
+func (c *call) outOfPatience() bool { return c.longHolders >= maxLongHolders }
+
+// noteCause reports whether c has become stuck, has ceased to be, or is stuck behind another holder.
+func (c *call) noteCause(why cause) (changed bool) {
+	was := c.cause
+	if c.cause.age = why.age; why.age == 0 {
+		return was.age != 0 // it remembers the holder, which may turn slow again
+	}
+	if c.cause.holder = why.holder; why.holder != was.holder && why.age > c.age && !c.outOfPatience() {
+		c.longHolders++
+	}
+	return was.age == 0 || why.holder != was.holder
+}
+
+// dueWindow returns where c, which has just been parked on o, may reserve.
+func (c *call) dueWindow(o obstacle) window {
+	if c.stuck() && (!o.window.confined || o.instead) && !c.outOfPatience() {
+		return window{span: only(o.key), confined: true, stuck: true}
+	}
+	return o.window
+}
+
+// A Stop says where a waiting call is held up.
+type Stop struct {
+	Table keyspace.Table
+	Mode  keyspace.Mode  // the call's
+	Keys  keyspace.Range // the key that stops it or, unless it asks for keys there, its window in a range
+}
+
+func (c *call) stop() Stop {
+	keys := only(c.key)
+	if c.window.confined && c.window.span.Contains(c.key) { // ranges that have nothing in common leave no window
+		keys = c.window.span
+		if from, to := within(c.keys, keys); from < to {
+			keys = only(c.keys[from])
+		}
+	}
+	return Stop{c.holding.table.id, c.mode, keys}
+}
+
+// A Queuing is what a waiting call's client needs to know of it.
+type Queuing struct {
+	Deep   bool // as of its last look: a call is not woken when a holder begins or ends a short wait
+	Stuck  bool // it waits for something long, which is Holder
+	Holder TxnID
+	At     Stop
+}
+
+// Queuing describes a waiting call.
+func (t *Txn) Queuing(call uint64) Queuing {
+	c := t.call(call)
+	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop()}
+}
+
+// Waiter returns a transaction that waits for a lock of t, or nil. It looks up all that t holds, so it is nil for a large one.
+func (t *Txn) Waiter() (waiter *Txn, at Stop) {
+	if t.entries > maxClaim {
+		return nil, Stop{}
+	}
+	t.meetWaiters(func(w *claim, keys keyspace.Range) step {
+		waiter, at = w.holding.txn, Stop{w.holding.table.id, w.mode, keys}
+		return stop
+	})
+	return waiter, at
+}
+
+// meetWaiters visits what others want of the locks of t.
+func (t *Txn) meetWaiters(visit visitor) {
+	for _, h := range t.holdings {
+		for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
+			c := h.claims[i].value
+			p := piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind}
+			if !h.table.wanted.conflicts(&p, others(h), visit) {
+				return
+			}
+		}
+	}
+}

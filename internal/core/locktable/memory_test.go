@@ -1,0 +1,224 @@
+package locktable
+
+import (
+	"runtime"
+	"sync"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// ownersShare is what the table charges for each transaction on behalf of its owner, who is absent here.
+const ownersShare = 200
+
+func TestAccountingFollowsTheHeap(t *testing.T) {
+	many := func(n int, status Status, keys func(r *rig, i int) []keyspace.Key) func(*rig) {
+		return func(r *rig) {
+			for i := range n {
+				r.open(status, keys(r, i)...)
+			}
+		}
+	}
+	hot := func(r *rig, i int) []keyspace.Key {
+		return append([]keyspace.Key{keyspace.Int(-1)}, r.scattered(i%30, keyspace.Int)...)
+	}
+	for name, fill := range map[string]func(*rig){
+		"short":     many(10_000, Granted, func(r *rig, i int) []keyspace.Key { return r.scattered(1+i%30, keyspace.Int) }),
+		"long keys": many(5000, Granted, func(r *rig, i int) []keyspace.Key { return r.scattered(1+i%30, longKey) }),
+		"scattered": many(200, Granted, func(r *rig, _ int) []keyspace.Key { return r.scattered(1000, keyspace.Int) }),
+		"runs": many(1000, Granted, func(_ *rig, i int) []keyspace.Key {
+			return ascending(make([]keyspace.Key, 1000), int64(i)*2000)
+		}),
+		"longest keys": many(3000, Granted, func(r *rig, _ int) []keyspace.Key {
+			return r.scattered(3, func(n int64) keyspace.Key {
+				return keyspace.Bytes(keyspace.Int(n).Append(make([]byte, keyspace.MaxKeyLen-8)))
+			})
+		}),
+		"ranges": func(r *rig) {
+			for i := range int64(10_000) {
+				r.want(Granted, r.lockRange(r.Begin(), keyspace.Shared, i, i+5))
+			}
+		},
+		"tables": func(r *rig) {
+			for i := range 5000 {
+				r.want(Granted, r.Lock(r.Begin(), &Request{Table: keyspace.Table(i), Mode: keyspace.Shared, Keys: hot(r, 0)}))
+			}
+		},
+		"waiters behind a key": func(r *rig) {
+			r.open(Granted, keyspace.Int(-1))
+			many(5000, Waiting, hot)(r)
+		},
+		"waiters behind a range": func(r *rig) {
+			r.want(Granted, r.lockRange(r.Begin(), keyspace.Exclusive, -5, -1))
+			many(5000, Waiting, hot)(r)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, before := newRig(t, 10_000, 1<<30).withoutGates(), liveHeap()
+			fill(r)
+			r.drain()
+			heap, charged := liveHeap()-before, r.memory.Used()-ownersShare*int64(len(r.txns))
+			t.Logf("heap %d, charged %d: %.2f", heap, charged, float64(charged)/float64(heap))
+			if charged < heap*85/100 || charged > heap*115/100 {
+				t.Errorf("charged %d bytes for a heap of %d", charged, heap)
+			}
+			for len(r.txns) > 0 {
+				r.Release(r.txns[len(r.txns)-1].value)
+			}
+			r.drain()
+			if left := liveHeap() - before; r.memory.Used() != 0 || left > heap/50 {
+				t.Errorf("%d bytes are still charged, and %d of %d are still on the heap", r.memory.Used(), left, heap)
+			}
+			runtime.KeepAlive(r)
+		})
+	}
+}
+
+func TestShortTransactionsGetThroughWhenMemoryIsFull(t *testing.T) {
+	const limit = 16 << 20
+	r := newRig(t, 10_000, limit).withoutGates()
+	settlement := r.open(Granted, ascending(make([]keyspace.Key, 10_000), -1<<40)...)
+	for _, size := range []int{9000, 1000, 100, 40} {
+		for {
+			txn := r.Begin()
+			if res := r.lock(txn, keyspace.Exclusive, r.scattered(size, keyspace.Int)...); res.Status != Granted {
+				r.want(OverMemory, res)
+				r.finish(txn)
+				break
+			}
+		}
+	}
+	for range 300 {
+		r.open(Granted, r.scattered(30, keyspace.Int)...)
+	}
+	for r.Begin() != nil { // now not even those fit
+	}
+	if res := r.lock(settlement, keyspace.Exclusive, keyspace.Int(-1<<39)); !res.Coarsened {
+		t.Errorf("a call that gives memory back was answered %+v", res)
+	}
+	if !r.memory.Reserve(limit/50) || r.memory.Peak() > limit {
+		t.Errorf("no room was kept for links, or the peak of %d passed the limit", r.memory.Peak())
+	}
+}
+
+func TestShardsShareOneMemory(t *testing.T) {
+	const limit = 8 << 20
+	memory := NewMemory(limit)
+	var shards sync.WaitGroup
+	for range 4 {
+		r := newRig(t, 10_000, 0)
+		r.config.Memory = memory
+		shards.Go(func() {
+			defer r.Close()
+			for txn := r.Begin(); txn != nil; txn = r.Begin() {
+				if r.lock(txn, keyspace.Exclusive, r.scattered(30, keyspace.Int)...); r.calls%3 == 0 {
+					r.finish(txn)
+				}
+			}
+		})
+	}
+	if shards.Wait(); memory.Used() != 0 || memory.Peak() > limit || memory.Peak() < limit*9/10 {
+		t.Errorf("%d bytes are left, after a peak of %d", memory.Used(), memory.Peak())
+	}
+}
+
+func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
+	const limit = 8 << 20
+	r := newRig(t, 10_000, limit).withoutGates()
+	r.open(Granted, keyspace.Int(-1))
+	settlement := r.Begin()
+	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -5))
+	for status := Waiting; status == Waiting; {
+		keys := append([]keyspace.Key{keyspace.Int(-7), keyspace.Int(-1)}, r.scattered(28, keyspace.Int)...)
+		if status = OverMemory; r.memory.Used() < limit*95/100 {
+			status = r.lock(r.Begin(), keyspace.Exclusive, keys...).Status
+		}
+	}
+	if r.finish(settlement); r.memory.Peak() > limit {
+		t.Errorf("the peak was %d of %d bytes", r.memory.Peak(), limit)
+	}
+}
+
+// With gates, first calls wait outside from the start, or go back out when the long holder that they waited for has gone.
+func TestCallsOutsideAGateAreChargedAndAllGetInWithinMemory(t *testing.T) {
+	const limit = 8 << 20
+	for name, holders := range map[string]int64{"from the start": mostCredit, "after a long wait": 0} {
+		t.Run(name, func(t *testing.T) {
+			r, before := newRig(t, 10_000, limit), liveHeap()
+			settlement := r.Begin()
+			r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -1<<20, -1))
+			r.SetState(settlement, Long)
+			for i := range holders { // they use up the credit
+				r.lock(r.Begin(), keyspace.Exclusive, keyspace.Int(-1<<30-i))
+			}
+			for i := int64(1); r.memory.Used() < limit*3/4; i++ {
+				r.open(Waiting, append([]keyspace.Key{keyspace.Int(-i)}, r.scattered(29, keyspace.Int)...)...)
+			}
+			r.finish(settlement)
+			heap, charged := liveHeap()-before, r.memory.Used()
+			if outside, _ := r.KeptOut(); outside < len(r.txns)/2 || charged < heap*85/100 {
+				t.Errorf("%d of %d are outside, and %d bytes are charged for a heap of %d", outside, len(r.txns), charged, heap)
+			}
+			r.config.Done = func(txn *Txn, _ uint64, res Result) {
+				r.want(Granted, res)
+				r.granted = append(r.granted, txn)
+			}
+			for len(r.granted) > 0 || r.keptOut > 0 {
+				if len(r.granted) == 0 {
+					r.Admit()
+				} else {
+					r.Release(r.granted[0])
+					r.granted = r.granted[1:]
+				}
+				r.drain()
+			}
+			if len(r.txns) > int(holders) || r.memory.Peak() > limit {
+				t.Errorf("%d transactions are left, and the peak was %d of %d bytes", len(r.txns), r.memory.Peak(), limit)
+			}
+		})
+	}
+}
+
+func TestSettlementOfEightMillionKeysStaysSmall(t *testing.T) {
+	const rows, budget = 8_000_000, 10_000
+	for name, c := range map[string]struct{ keys, parts int }{"calls of 1000": {1000, 1}, "one call": {4000, rows / 4000}} {
+		t.Run(name, func(t *testing.T) {
+			r, keys := newRig(t, budget, 1<<30), make([]keyspace.Key, c.keys)
+			txn, res := r.Begin(), Result{}
+			for i := range rows / c.keys {
+				part := i % c.parts
+				res = r.Lock(txn, &Request{Table: 1, Mode: keyspace.Exclusive, Keys: ascending(keys, int64(2*i*c.keys)), Part: uint32(part), More: part < c.parts-1})
+				if r.drain(); res.Entries > budget+2 {
+					t.Fatalf("%+v", res)
+				}
+			}
+			if res.Status != Granted || res.Locked != rows || r.memory.Peak() > 1<<20 {
+				t.Fatalf("%+v, with a peak of %d bytes", res, r.memory.Peak())
+			}
+			r.open(Granted, keyspace.Int(-1), keyspace.Int(2*rows-1))
+			for _, k := range []int64{0, 1, rows + 1, 2*rows - 2} {
+				r.open(Waiting, keyspace.Int(k))
+			}
+			if r.finish(txn); len(r.granted) != 4 {
+				t.Fatalf("%d of 4 calls were granted after the release", len(r.granted))
+			}
+		})
+	}
+}
+
+func TestExactKeysAreSmallAndGoAtOnce(t *testing.T) {
+	const rows = 300_000
+	r, keys, before := newRig(t, rows, 1<<30), make([]keyspace.Key, 10), liveHeap()
+	txn := r.Begin()
+	for i := range int64(rows / 10) {
+		r.want(Granted, r.lock(txn, keyspace.Exclusive, ascending(keys, i*20)...))
+	}
+	if each := (liveHeap() - before) / rows; each > 64 {
+		t.Errorf("a key takes %d bytes", each)
+	}
+	r.Release(txn)
+	r.open(Granted, keys...)
+	if !r.Work() {
+		t.Error("one slice of work freed all the keys")
+	}
+}

@@ -1,0 +1,170 @@
+package locktable
+
+import "rowlock/internal/core/keyspace"
+
+// A window is the part of a table in which a call may reserve.
+type window struct {
+	span     keyspace.Range
+	confined bool // otherwise it is the whole table
+	stuck    bool // no range is the cause, but a long wait for one key
+	sealed   bool // it lies in an exclusive range, where the reservation holds up nobody who is not held up anyway
+}
+
+func (w *window) inRange() bool { return w.confined && !w.stuck }
+
+func (w *window) narrow(r keyspace.Range) {
+	if w.confined {
+		r = intersect(w.span, r)
+	}
+	w.span, w.confined = r, true
+}
+
+func (c *call) setWindow(w window) {
+	tb := c.holding.table
+	if c.window.sealed {
+		tb.sealed--
+	}
+	if c.window = w; w.sealed {
+		tb.sealed++
+	}
+}
+
+// An obstacle is why a call cannot be granted: one claim, held or reserved, and the window that ranges leave the call.
+type obstacle struct {
+	claim  *claim
+	key    keyspace.Key // where; for a range, the first key that it blocks
+	window window
+
+	instead bool // claim is a slow holder's, taken in place of a call ahead. The window is that call's doing, and may open unnoticed.
+}
+
+// obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
+// its window opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
+// A call that goes first prefers a holder to a call ahead: see dueBand.
+func (c *call) obstacle(need []piece) (o obstacle) {
+	tb := c.holding.table
+	if c.findRanges(need, keyspace.Exclusive, &o); o.claim == nil {
+		c.findRanges(need, keyspace.Shared, &o)
+	}
+	first := c.goesFirst(need)
+	if first && o.claim == nil && c.findHolder(need, &o) {
+		return o
+	}
+	if !o.window.sealed && !c.passes && tb.reserved.size() > 0 {
+		c.findCallAhead(need, &o)
+	}
+	if !first && o.claim == nil {
+		c.findHolder(need, &o)
+	} else if (!first || o.window.confined) && c.holding.txn.holder && !o.window.sealed && o.claim.call != nil && o.cause().age == 0 {
+		// The queue ahead may be waiting for this very transaction, and would seem to move for as long as a slow holder stays.
+		// A call that is stuck reserves the key that stops it, so one that is confined can be stuck only inside its window (rule 10).
+		// A sealed window will not do, since the search for ranges has stopped at the first.
+		slow := obstacle{window: o.window, instead: true}
+		if c.findHolder(need, &slow) && slow.cause().age != 0 && (!o.window.confined || o.window.span.Contains(slow.key)) {
+			return slow
+		}
+	}
+	return o
+}
+
+// findHolder looks for a held claim in conflict with need. Among the first few it prefers the one
+// that will be there longest. Any that it misses is found when the others have gone.
+func (c *call) findHolder(need []piece, o *obstacle) (found bool) {
+	looks := 32
+	for i := 0; o.claim == nil && i < len(need); i++ {
+		c.holding.table.held.conflicts(&need[i], others(c.holding), func(held *claim, at keyspace.Range) step {
+			state := held.holding.txn.state
+			if o.claim == nil || state > o.claim.holding.txn.state {
+				o.claim, o.key = held, at.Lo
+			}
+			if looks--; looks == 0 || state == Long {
+				return stop
+			}
+			return next
+		})
+	}
+	return o.claim != nil
+}
+
+func (c *call) earlier() filter { return inTurn.before(c.age, c.holding) }
+
+// findRanges narrows o to the ranges of one mode, awaited or held, that block need.
+func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
+	awaited, held := c.holding.table.reserved.of(mode).ranges, c.holding.table.held.of(mode).ranges
+	if c.passes {
+		awaited = nil
+	}
+	if awaited == nil && held == nil {
+		return
+	}
+	visit := func(r *claim, at keyspace.Range) step {
+		if r.call != nil && (c.passesRange(r, need) || c.holdsUp(r.call)) {
+			return next
+		}
+		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
+			o.claim, o.key = r, at.Lo
+		}
+		if o.window.narrow(r.span); mode == keyspace.Exclusive {
+			o.window.sealed = true
+			return stop
+		}
+		return next
+	}
+	for _, p := range need {
+		if mode.Conflicts(p.mode) && !(awaited.meet(p, c.earlier(), visit) && held.meet(p, others(c.holding), visit)) {
+			return
+		}
+	}
+}
+
+// findCallAhead looks for calls whose reservations of keys bind c. Whoever is behind a confined call is confined with it.
+func (c *call) findCallAhead(need []piece, o *obstacle) {
+	tb := c.holding.table
+	// Only a shared range can confine a call ahead without blocking this one itself.
+	firstWillDo := tb.held[0].ranges == nil && tb.reserved[0].ranges == nil
+	visit := func(r *claim, at keyspace.Range) step {
+		if c.holdsUp(r.call) {
+			if c.holding.holdsKey(at.Lo) {
+				return nextKey // an upgrade: all who queue for this key wait for it in the end
+			}
+			return next
+		}
+		theirs := r.call.window
+		if o.claim == nil || theirs.inRange() && !o.window.confined {
+			o.claim, o.key = r, at.Lo
+		}
+		if theirs.inRange() {
+			o.window.narrow(theirs.span)
+		}
+		if firstWillDo {
+			return stop
+		}
+		return nextKey
+	}
+	for b := range bands {
+		f, any := c.binding(b, need)
+		for i := 0; any && i < len(need); i++ {
+			indexes := tb.reserved.against(need[i].mode)
+			for j := len(indexes) - 1; j >= 0; j-- {
+				if !indexes[j].meetKeys(&need[i], f, visit) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// holdsUp reports whether w waits for the transaction of c anyway, so that queueing behind w would close a cycle.
+// It looks only a few calls ahead; a Walk finds the longer cycles.
+func (c *call) holdsUp(w *call) bool {
+	h := c.holding
+	if len(h.claims) == 0 && len(h.txn.calls) == 0 {
+		return false
+	}
+	for steps := 0; w != nil && w.holding != nil && steps < 4; w, steps = w.next(), steps+1 {
+		if w.holding == h || h.blocks(w.need) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,190 @@
+package locktable
+
+import (
+	"cmp"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A band says whom a call's reservation of exact keys binds. It is the top of the claim's age,
+// so that a search for the reservations of one band does not visit the others.
+type band uint64
+
+const (
+	inTurn  band = iota // later calls, unless they go first. Ranges are always indexed in this band: see passesRange
+	ahead               // those, and earlier newcomers too
+	overdue             // all later calls
+	bands
+
+	bandAges = 1 << 61
+	// latest is the age of a call that has not had to wait yet.
+	latest = bandAges - 1
+)
+
+// maxPasses is how often a call is passed, as the oldest at some key, before it is overdue.
+// An overdue call makes holders wait for a newcomer, so too few bring back the jam: 16 were enough, and 4 were not.
+const maxPasses = 64
+
+// before selects the claims in b of the calls of other transactions that are older than age.
+func (b band) before(age uint64, h *holding) filter {
+	return filter{from: uint64(b) * bandAges, before: uint64(b)*bandAges + age, holding: h}
+}
+
+func onlyKeys(need []piece) bool { return len(need) == 1 && need[0].kind == exactKeys }
+
+// goesFirst reports whether c passes the calls that are not overdue. A replacement keeps its turn, for it would pass thousands at once.
+func (c *call) goesFirst(need []piece) bool {
+	replaces := slices.ContainsFunc(need, func(p piece) bool { return p.kind == coarseRange })
+	return (c.holding.txn.holder || c.overdue()) && len(need) > 0 && !replaces
+}
+
+// passesRange reports whether c goes before the earlier call that has reserved the range r. It never passes a replacement,
+// for a settlement that waits holds up far more than c does.
+func (c *call) passesRange(r *claim, need []piece) bool {
+	return r.kind == explicitRange && r.call.band != overdue && c.goesFirst(need)
+}
+
+func (b Bounds) passes() uint8 { return cmp.Or(b.Passes, maxPasses) }
+
+func (c *call) overdue() bool { return c.passed >= c.holding.txn.shard.config.Bounds.passes() }
+
+// noteUpgrade makes a call that has just come overdue at once, if it waits for the other readers of a key that its transaction reads.
+// A reader that passed it would most likely upgrade too, and the two would deadlock.
+func (c *call) noteUpgrade(need []piece, o obstacle) {
+	if onlyKeys(need) && o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && c.holding.holdsKey(o.key) {
+		c.passed = c.holding.txn.shard.config.Bounds.passes()
+	}
+}
+
+// binding returns which reservations of exact keys in a band c must leave alone, if any.
+func (c *call) binding(b band, need []piece) (f filter, any bool) {
+	switch {
+	case c.holding.table.inBand[b] == 0, b != overdue && c.goesFirst(need):
+		return f, false
+	case b == ahead && onlyKeys(need):
+		return b.before(latest, c.holding), true
+	}
+	return b.before(c.age, c.holding), true
+}
+
+// dueBand returns the band in which c, which has just been parked, is to reserve. A call gets ahead of earlier ones
+// only while it is parked on a holder. Otherwise it could be behind a range that is itself behind one of those.
+func (c *call) dueBand() band {
+	switch {
+	case c.overdue():
+		return overdue
+	case c.behind == nil && c.goesFirst(c.need) && onlyKeys(c.need):
+		return ahead
+	}
+	return inTurn
+}
+
+func (c *call) setBand(b band) {
+	tb := c.holding.table
+	tb.inBand[c.band]--
+	tb.inBand[b]++
+	c.band = b
+}
+
+// next returns the call that c is parked on, or nil. A later call that has since fallen behind another
+// no longer counts: it has woken c. So a walk along next always ends.
+func (c *call) next() *call {
+	if w := c.behind; w != nil && (w.age < c.age || w.behind == nil) {
+		return w
+	}
+	return nil
+}
+
+// noteRequest must come before a call of t is looked at. A second call makes t a holder, since either may be granted first.
+func (s *Shard) noteRequest(t *Txn, r *Request) {
+	if r.Holder || t.waiting > 0 {
+		s.becomeHolder(t)
+	}
+}
+
+// becomeHolder makes the calls of t go first from now on, and lets in one that is kept out.
+func (s *Shard) becomeHolder(t *Txn) {
+	if !t.holder {
+		t.holder = true
+		for _, c := range t.calls {
+			if c.age != 0 {
+				s.wake(c)
+			}
+		}
+	}
+}
+
+// countPasses must come just before c is granted need. It counts that against the oldest call that c passes at each key,
+// and against the oldest range.
+func (s *Shard) countPasses(c *call, need []piece) {
+	tb := c.holding.table
+	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {
+		s.countPassOutside(tb.gate)
+	}
+	if !c.goesFirst(need) || tb.waiters == 0 {
+		return
+	}
+	grant, mode := s.tick(), need[0].mode
+	count := func(w *call) {
+		if w != nil && w.passedBy != grant && !w.overdue() {
+			w.passedBy = grant
+			if w.passed++; w.overdue() {
+				s.wake(w)
+			}
+		}
+	}
+	var oldestRange *call
+	visit := func(r *claim, at keyspace.Range) step {
+		if r.kind == exactKeys {
+			count(c.oldestPassed(at.Lo, mode))
+		} else if r.age < c.age && c.passesRange(r, need) && (oldestRange == nil || r.age < oldestRange.age) {
+			oldestRange = r.call
+		}
+		return nextKey
+	}
+	for i := range need {
+		tb.reserved.conflicts(&need[i], others(c.holding), visit)
+	}
+	count(oldestRange)
+}
+
+// oldestPassed returns the oldest call before c whose reservation of k conflicts with mode and does not bind c.
+func (c *call) oldestPassed(k keyspace.Key, mode keyspace.Mode) (oldest *call) {
+	indexes := c.holding.table.reserved.against(mode)
+	for i := range indexes {
+		for _, b := range [...]band{inTurn, ahead} {
+			if r := indexes[i].oldest(k, b.before(c.age, c.holding)); r != nil && (oldest == nil || r.call.age < oldest.age) {
+				oldest = r.call
+			}
+		}
+	}
+	return oldest
+}
+
+// Calls that go first do not wait for each other, so any number can be parked on one holder of a hot key. Each hand-over
+// would wake them all. So a writer that is stopped by the same key as an earlier one becomes its
+// companion: whoever stops the one there stops the other, and only the earlier need be looked at. Readers are granted together.
+
+// parkOnHolder parks c on a held claim that stops it at c.key, or beside a call that is.
+func (c *call) parkOnHolder(held *claim, mayAccompany bool) {
+	c.link.leave()
+	at := held.parked.last()
+	for steps := 0; mayAccompany && steps < 8 && at.call != nil; at, steps = at.prev, steps+1 {
+		if w := at.call; w.key == c.key && w.age < c.age && w.leads {
+			c.accompanies = true
+			w.companions.join(c)
+			w.companions.take(&c.companions)
+			return
+		}
+	}
+	held.parked.join(c)
+}
+
+// leaveCompanions wakes the first companion of c, and hands it the others.
+func (s *Shard) leaveCompanions(c *call) {
+	if first := c.companions.first(); first != nil {
+		s.wake(first)
+		first.companions.take(&c.companions)
+	}
+}

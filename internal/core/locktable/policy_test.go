@@ -1,0 +1,195 @@
+package locktable
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// These benchmarks measure what a policy does to transactions, not how fast the code is.
+
+// zipf draws a rank below n, with exponent 0.99.
+func (r *rig) zipf(n float64) int64 {
+	return int64(math.Pow((math.Pow(n+1, 0.01)-1)*r.rand.Float64()+1, 100)) - 1
+}
+
+// A hotTxn locks 1 to 30 keys in two tables, one call each in table order, and releases.
+type hotTxn struct {
+	*Txn
+	calls []Request
+	began time.Duration
+	next  time.Duration // when its next message arrives
+}
+
+func (r *rig) newHotTxn(now time.Duration) *hotTxn {
+	t := &hotTxn{Txn: r.Begin(), began: now, next: now}
+	tables := []int64{r.zipf(64), r.zipf(64)}
+	slices.Sort(tables)
+	for _, table := range slices.Compact(tables) {
+		t.calls = append(t.calls, Request{Table: keyspace.Table(table), Mode: keyspace.Exclusive})
+	}
+	for i := range 1 + r.rand.IntN(30) {
+		call := &t.calls[i%len(t.calls)]
+		call.Keys = slices.Compact(sorted(append(call.Keys, keyspace.Int(r.zipf(1e7)))))
+	}
+	t.Data = t
+	return t
+}
+
+// BenchmarkHotKeys runs so many clients in a closed loop, in simulated time, with round trips of 100 to 300 µs.
+func BenchmarkHotKeys(b *testing.B) {
+	for _, clients := range []int{16, 64, 512} {
+		b.Run(fmt.Sprintf("clients=%d", clients), func(b *testing.B) {
+			const length = 10 * time.Second
+			var latencies steps
+			for b.Loop() {
+				latencies = newRig(b, 10_000, 1<<30).runHot(clients, length)
+			}
+			b.ReportMetric(float64(len(latencies))/length.Seconds(), "txn/s")
+			latencies.report(b, "txn")
+		})
+	}
+}
+
+func (r *rig) runHot(clients int, length time.Duration) (latencies steps) {
+	var underWay []*hotTxn // by arrival
+	answer := func(t *hotTxn, now time.Duration) {
+		t.next = now + 100*time.Microsecond + time.Duration(r.rand.Int64N(200_000))
+		underWay = slices.Insert(underWay, sort.Search(len(underWay), func(i int) bool { return underWay[i].next > t.next }), t)
+	}
+	for range clients {
+		answer(r.newHotTxn(0), 0)
+	}
+	for underWay[0].next < length {
+		t, now := underWay[0], underWay[0].next
+		if underWay = underWay[1:]; len(t.calls) == 0 {
+			r.Release(t.Txn)
+			latencies = append(latencies, now-t.began)
+			answer(r.newHotTxn(now), now)
+		} else {
+			if r.Lock(t.Txn, &t.calls[0]).Status == Granted {
+				answer(t, now)
+			}
+			t.calls = t.calls[1:]
+		}
+		r.drain()
+		for _, granted := range r.granted {
+			answer(granted.Data.(*hotTxn), now)
+		}
+		r.granted = r.granted[:0]
+	}
+	return latencies
+}
+
+const tableRows = 100_000_000
+
+// settlements are the rows of a settlement of the given size, ascending, in a table of 100M rows.
+var settlements = map[string]func(r *rig, rows int64) []int64{
+	"dense": func(_ *rig, rows int64) []int64 { return block(nil, 0, rows) },
+	"clustered": func(_ *rig, rows int64) (all []int64) {
+		for i := range int64(100) {
+			all = block(all, i*tableRows/100, rows/100)
+		}
+		return all
+	},
+	"outlier": func(_ *rig, rows int64) []int64 { return append(block(nil, 0, rows), tableRows-1) },
+	"scattered": func(r *rig, rows int64) (all []int64) {
+		for i := range rows {
+			all = append(all, i*(tableRows/rows)+r.rand.Int64N(tableRows/rows))
+		}
+		return all
+	},
+}
+
+func block(rows []int64, from, n int64) []int64 {
+	for i := range n {
+		rows = append(rows, from+i)
+	}
+	return rows
+}
+
+// settle locks rows in calls of 1,000: the last row first, as a fee account would be, and the rest ascending or at random.
+func (r *rig) settle(rows []int64, random bool) (t *Txn, held steps) {
+	rows = append([]int64{rows[len(rows)-1]}, rows[:len(rows)-1]...)
+	if random {
+		rest := rows[1:]
+		r.rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	}
+	t, keys := r.Begin(), []keyspace.Key(nil)
+	for call := range slices.Chunk(rows, 1000) {
+		keys = keys[:0]
+		for _, row := range call {
+			keys = append(keys, keyspace.Int(row))
+		}
+		sorted(keys)
+		held.time(func() {
+			res := r.lock(t, keyspace.Exclusive, keys...)
+			if r.want(Granted, res); res.Entries > r.limits.Budget+2 {
+				r.Fatalf("%d entries are retained", res.Entries)
+			}
+		})
+		held.drain(r)
+	}
+	return t, held
+}
+
+// gapShare returns the share of one-row transactions, spread over the table, that a settlement blocks only by a gap.
+func (r *rig) gapShare(rows []int64, tries int) float64 {
+	blocked := 0
+	for range tries {
+		row, t := r.rand.Int64N(tableRows), r.Begin()
+		_, settled := slices.BinarySearch(rows, row)
+		if r.lock(t, keyspace.Exclusive, keyspace.Int(row)).Status == Waiting && !settled {
+			blocked++
+		}
+		r.finish(t)
+	}
+	return float64(blocked) / float64(tries)
+}
+
+func TestKeepingGapsFreesTheTable(t *testing.T) {
+	for _, shape := range []string{"clustered", "outlier"} {
+		for _, random := range []bool{false, true} {
+			var share [2]float64
+			for i, keep := range []bool{false, true} {
+				r := newRig(t, 10_000, 1<<30)
+				r.limits.KeepGaps = keep
+				rows := settlements[shape](r, 40_000)
+				r.settle(rows, random)
+				share[i] = r.gapShare(rows, 2000)
+			}
+			if share[0] < 0.9 || share[1] > share[0]/100 {
+				t.Errorf("%s, random %v: gaps block %v with one range, and %v with several", shape, random, share[0], share[1])
+			}
+		}
+	}
+}
+
+// BenchmarkGaps settles 3M rows under each policy.
+func BenchmarkGaps(b *testing.B) {
+	for _, shape := range []string{"dense", "clustered", "outlier", "scattered"} {
+		for variant := range 4 {
+			random, keep := variant&2 != 0, variant&1 != 0
+			b.Run(fmt.Sprintf("%s,random=%v,keep=%v", shape, random, keep), func(b *testing.B) {
+				for b.Loop() {
+					r := newRig(b, 10_000, 1<<30)
+					r.limits.KeepGaps = keep
+					rows := settlements[shape](r, 3_000_000)
+					_, held := r.settle(rows, random)
+					var sum time.Duration
+					for _, d := range held {
+						sum += d
+					}
+					b.ReportMetric(100*r.gapShare(rows, 100_000), "%gap-blocked")
+					b.ReportMetric(float64(sum)/1e6, "shard-ms")
+					held.report(b, "step")
+				}
+			})
+		}
+	}
+}

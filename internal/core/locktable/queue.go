@@ -1,0 +1,359 @@
+package locktable
+
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A call is a request that is waiting, or whose parts are still arriving.
+type call struct {
+	ask
+	id      uint64
+	holding *holding
+	age     uint64 // zero while it is staged
+	bytes   int64
+	entries int
+
+	parts uint32       // how many have been staged
+	last  keyspace.Key // the last key that they had
+
+	need     []piece          // as of the last look
+	cover    []keyspace.Range // likewise: the replacement
+	key      keyspace.Key     // likewise: where it was stopped
+	cause    cause
+	window   window
+	band     band
+	stops    []keyspace.Key // if not nil, it reserves only these: see noteStop
+	wanted   []*claim
+	reserved []*claim
+
+	link       link
+	behind     *call // the call that it is parked on, if it is not parked on a held claim
+	followers  line  // the calls that are parked on it
+	companions line  // see parkOnHolder
+
+	passedBy      uint64 // the last grant that was counted in passed
+	shrunk        uint32
+	gathered      uint32 // the shard's, at the last look
+	passed        uint8  // see countPasses
+	passedOutside uint8  // see countPassOutside
+	longHolders   uint8  // see noteCause
+	passes        bool   // it ignores reservations
+	stale         bool   // need is out of date until the next look
+	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
+	accompanies   bool
+	side          side
+	deep          bool // the holder in its way was waiting too
+	gap           bool
+	scout         bool
+}
+
+// look grants a waiting call, fails it, or parks it again.
+func (s *Shard) look(c *call) {
+	h, a := c.holding, c.ask
+	defer s.entered(h.table.gate, c)
+	p := s.plan(h, &a)
+	var r Result
+	if p.limit != 0 {
+		s.withdraw(c)
+		r = h.overLimit(p.limit)
+	} else if c.scout {
+		s.post(c, &a, p)
+		return
+	} else if o := c.obstacle(p.need); c.goesBackOut(o) && s.admit(cost(p.need), 0) {
+		s.keepOut(c, &a, p) // it is now charged for a whole reservation, so with no memory left it stays inside
+		return
+	} else if o.claim != nil {
+		s.park(c, &a, p, o)
+		return
+	} else {
+		s.countPasses(c, p.need)
+		s.withdraw(c) // which frees more memory than the grant takes
+		r = s.grant(h, &a, p)
+	}
+	s.config.Done(h.txn, c.id, r)
+}
+
+// park makes c wait for its obstacle, and brings its claims up to date.
+func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
+	c.stale, c.gathered = false, s.gathered
+	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
+	if slices.ContainsFunc(c.cover, func(r keyspace.Range) bool { return covering(p.cut.cover, r) < 0 }) {
+		c.shrunk++
+	}
+	c.cover = p.cut.cover
+	newCause := c.noteCause(o.cause())
+	c.noteParked()
+	changed := c.need == nil || len(a.keys) != len(c.keys) || !slices.EqualFunc(c.need, p.need, samePiece)
+	stopped := s.noteStop(c, p, o, changed)
+	if changed {
+		s.want(c, a, p)
+	}
+	s.join(c, o, newCause)
+	if w, b := c.dueWindow(o), c.dueBand(); changed || stopped || w != c.window || b != c.band {
+		s.reserve(c, w, b)
+	}
+	if newCause {
+		s.wakeAll(&c.followers)
+	}
+	changedDepth := c.deep != o.deep()
+	if c.deep = o.deep(); (newCause || changedDepth) && c.holding.txn.holder && s.config.Queuing != nil {
+		s.config.Queuing(c.holding.txn, c.id)
+	}
+	if o.claim != nil && c.behind == nil && !o.claim.holding.txn.state.Active() && s.config.Wanted != nil {
+		s.config.Wanted(o.claim.holding.txn, c.holding.txn, c.stop())
+	}
+}
+
+// join puts c in the line of its obstacle. It keeps its companions only if nothing has changed that concerns them.
+func (s *Shard) join(c *call, o obstacle, newCause bool) {
+	leads := o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && onlyKeys(c.need) && c.mode == keyspace.Exclusive
+	if !leads || o.key != c.key || newCause {
+		s.leaveCompanions(c)
+	}
+	c.key, c.leads, c.accompanies, c.behind = o.key, leads, false, nil
+	switch {
+	case o.claim == nil:
+		s.wake(c)
+	case o.claim.call != nil:
+		c.behind = o.claim.call
+		c.behind.followers.join(c)
+		s.hurry(c.behind)
+	default:
+		// An upgrade is no companion, for its own transaction could be what stops the other.
+		c.parkOnHolder(o.claim, leads && !c.holding.holdsKey(o.key))
+	}
+}
+
+const (
+	defaultCrowd = 32 // waiting calls in one table
+	maxStops     = 64
+)
+
+// noteStop keeps a call that joins a crowd from reserving any keys but those that have stopped it, and reports
+// whether that has changed. Reserving them all would put everyone who wants any of them behind its longest queue,
+// and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
+func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
+	simple := o.claim != nil && !o.window.confined && onlyKeys(p.need) && len(p.keys) <= maxStops && !c.goesFirst(p.need) && !c.outOfPatience()
+	switch joins := c.need == nil && (c.stops != nil || c.holding.table.waiters > s.crowd); {
+	case !joins && c.stops == nil:
+		return false
+	case !simple || changed && !joins:
+		c.stops = nil
+		return true
+	}
+	at, known := slices.BinarySearchFunc(c.stops, o.key, keyspace.Key.Compare)
+	if !known {
+		c.stops = slices.Concat(c.stops[:at], []keyspace.Key{o.key}, c.stops[at:]) // the old claim still uses the old list
+	}
+	return !known
+}
+
+func samePiece(a, b piece) bool {
+	return a.span == b.span && a.mode == b.mode && a.kind == b.kind && slices.Equal(a.keys, b.keys)
+}
+
+func (c *call) onlyCoarseHolders(need []piece) bool {
+	return !slices.ContainsFunc(need, func(p piece) bool {
+		return !c.holding.table.held.conflicts(&p, others(c.holding), func(held *claim, _ keyspace.Range) step {
+			if held.kind == coarseRange {
+				return next
+			}
+			return stop
+		})
+	})
+}
+
+// keep makes c keep its own copy of what it asks for.
+func (s *Shard) keep(c *call, a *ask) {
+	c.ask = *a
+	if limits := s.config.Limits(c.holding.table.id); c.mustFold(c.holding.table.id, limits) {
+		s.fold(c.holding, &c.ask, limits)
+	}
+	c.keys = append([]keyspace.Key(nil), c.keys...)
+}
+
+// want does that for what it needs too.
+func (s *Shard) want(c *call, a *ask, p *plan) {
+	c.need = append([]piece{}, p.need...)
+	s.keep(c, a)
+	if len(p.keys) > 0 && len(p.cut.cover) == 0 {
+		c.need[0].keys = c.keys
+	}
+	s.resize(c, c.size(), c.cost()+pieceBytes*int64(cap(c.need)+len(c.cover)))
+	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need, inTurn)
+}
+
+// reserve makes c reserve what it needs inside w.
+func (s *Shard) reserve(c *call, w window, b band) {
+	parts := c.need
+	if c.stops != nil {
+		parts = []piece{keysPiece(c.stops, c.mode)}
+	}
+	if c.window.confined && !s.admit(cost(parts), 0) {
+		parts = nil // with no memory left, it does without
+	}
+	c.setWindow(w)
+	c.setBand(b)
+	s.wakeAll(&c.followers)
+	if w.confined {
+		parts = clipAll(parts, w.span)
+	}
+	c.reserved = s.replaceClaims(c, &c.holding.table.reserved, c.reserved, parts, b)
+	if c.age == s.youngest {
+		return
+	}
+	for i := range parts {
+		// The range that seals c has confined the others already, but for the holders that pass it.
+		bindsHolders := b == overdue || parts[i].kind == coarseRange
+		if (w.inRange() || parts[i].kind != exactKeys) && (!w.sealed || bindsHolders) {
+			s.confine(c.holding, &parts[i], c.age)
+		}
+	}
+}
+
+// replaceClaims replaces the old claims of c in a layer with claims on pieces. They share the keys of c.
+func (s *Shard) replaceClaims(c *call, l *layer, old []*claim, pieces []piece, b band) []*claim {
+	for _, r := range old {
+		s.drop(r)
+	}
+	var made []*claim
+	add := func(p piece, b band) {
+		r := s.newClaim(l, c.holding, &p, uint64(b)*bandAges+c.age)
+		r.call, r.keys = c, p.keys
+		s.indexKeys(r, 0)
+		made = append(made, r)
+	}
+	for _, p := range pieces {
+		if p.kind != exactKeys {
+			add(p, inTurn)
+		}
+		for part := range slices.Chunk(p.keys, maxClaim) {
+			add(keysPiece(part, p.mode), b)
+		}
+	}
+	return made
+}
+
+// confine wakes the calls younger than age that want something in p, which a range has just come to block.
+func (s *Shard) confine(h *holding, p *piece, age uint64) {
+	if h.table.sealed+h.table.keptOut == h.table.waiters {
+		return // which keeps the hand-over of a hot range from visiting its whole queue
+	}
+	h.table.wanted.conflicts(p, others(h), func(r *claim, _ keyspace.Range) step {
+		if r.age > age && !r.call.window.sealed {
+			s.wake(r.call)
+		}
+		return next
+	})
+}
+
+// replan wakes the waiting calls of a holding that has changed.
+func (s *Shard) replan(h *holding) {
+	if h.txn.ending {
+		return // they are all about to be withdrawn
+	}
+	for _, c := range h.txn.calls {
+		if c.holding == h {
+			s.outdate(c)
+		}
+	}
+}
+
+// replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
+// Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
+func (s *Shard) replanAfterGain(h *holding) {
+	if h.txn.waiting == 0 || h.txn.ending {
+		return
+	}
+	room := s.config.Limits(h.table.id).Budget - h.tally.counted()
+	for _, c := range h.txn.calls {
+		if c.holding == h && (c.behind != nil || c.accompanies || c.isRange || c.cover != nil || len(c.keys)+c.elsewhere > room) {
+			s.outdate(c)
+		}
+	}
+}
+
+func (s *Shard) outdate(c *call) {
+	if c.age != 0 && !c.stale {
+		c.stale = true
+		s.wake(c)
+	}
+}
+
+func (s *Shard) wake(c *call) { s.due.join(c) }
+
+// wakeAll wakes a line. Most of a long one goes to the backlog, so that it delays no other wake-up.
+func (s *Shard) wakeAll(q *line) {
+	for range 16 {
+		c := q.first()
+		if c == nil {
+			return
+		}
+		s.wake(c)
+	}
+	s.backlog.take(q)
+}
+
+// cancel is withdraw for a call that is not being looked at.
+func (s *Shard) cancel(c *call) {
+	g := c.holding.table.gate
+	s.withdraw(c)
+	s.entered(g, c)
+}
+
+// withdraw removes every trace of c.
+func (s *Shard) withdraw(c *call) {
+	h := c.holding
+	if c.age != 0 {
+		if c.followers.first() != nil {
+			s.replan(h) // the other calls of h may have passed those followers
+		}
+		c.link.leave()
+		s.dropClaims(c)
+		c.setSide(uncounted)
+		h.table.inBand[c.band]--
+		h.txn.waiting--
+		if h.table.waiters--; h.table.waiters == 0 {
+			s.contended.remove(&h.table.slot)
+		}
+	}
+	s.resize(c, 0, 0)
+	h.txn.removeCall(c)
+	c.holding, c.behind = nil, nil
+}
+
+// dropClaims ends all that c wants and reserves, and wakes those who wait on it.
+func (s *Shard) dropClaims(c *call) {
+	s.wakeAll(&c.followers)
+	s.leaveCompanions(c)
+	c.wanted, c.reserved = s.replaceClaims(c, nil, c.wanted, nil, inTurn), s.replaceClaims(c, nil, c.reserved, nil, inTurn)
+	c.setWindow(window{})
+}
+
+// enqueue gives c the next age. It is to be parked in the same step.
+func (s *Shard) enqueue(c *call) {
+	h := c.holding
+	c.age = s.tick()
+	s.youngest = c.age
+	h.txn.addCall(c)
+	if h.txn.waiting++; h.txn.waiting > 1 {
+		s.forks.add(h.txn, &h.txn.forkSlot)
+	}
+	h.table.waiters++
+	h.table.inBand[c.band]++
+	s.contended.add(h.table, &h.table.slot)
+}
+
+func (a *ask) size() int { return len(a.keys) + 2*len(a.folded) }
+
+func (a *ask) cost() int64 {
+	return callBytes + keyBytes*int64(cap(a.keys)+2*cap(a.folded)) + tailBytes(a.keys...)
+}
+
+func (s *Shard) resize(c *call, entries int, bytes int64) {
+	c.holding.txn.entries += entries - c.entries
+	s.used += bytes - c.bytes
+	c.entries, c.bytes = entries, bytes
+}

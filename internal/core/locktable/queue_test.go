@@ -1,0 +1,243 @@
+package locktable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// Under traffic that never leaves its keys free, a call is granted once those ahead of it have gone (rule 4).
+func TestNobodyStarves(t *testing.T) {
+	one, all := []keyspace.Key{keyspace.Int(0)}, ascending(make([]keyspace.Key, 8), 0)
+	oneOfAll := func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Exclusive, all[r.rand.IntN(len(all))]) }
+	writer := func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Exclusive, one...) }
+	for name, c := range map[string]struct{ traffic, call func(*rig, *Txn) Result }{
+		"a writer among readers": {func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Shared, one...) }, writer},
+		"a writer among shared ranges": {func(r *rig, t *Txn) Result {
+			return r.lockRange(t, keyspace.Shared, -r.rand.Int64N(9), r.rand.Int64N(9))
+		}, writer},
+		"many keys among hot keys": {oneOfAll, func(r *rig, t *Txn) Result { return r.lock(t, keyspace.Exclusive, all...) }},
+		"a range":                  {oneOfAll, func(r *rig, t *Txn) Result { return r.lockRange(t, keyspace.Shared, 0, 99) }},
+		"a replacement": {oneOfAll, func(r *rig, t *Txn) Result {
+			return r.lock(t, keyspace.Exclusive, ascending(make([]keyspace.Key, 20), -5)...)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const ahead = 30
+			r := newRig(t, 10, 1<<30)
+			arrive := func() {
+				if txn := r.Begin(); c.traffic(r, txn).Status == Granted {
+					r.granted = append(r.granted, txn)
+				}
+			}
+			for range ahead {
+				arrive()
+			}
+			patient := r.Begin()
+			r.want(Waiting, c.call(r, patient))
+			for gone := 0; !slices.Contains(r.granted, patient); gone++ {
+				if gone == ahead {
+					t.Fatal("all who came first have gone, and it still waits")
+				}
+				arrive()
+				first := r.granted[0]
+				r.granted = r.granted[1:]
+				r.finish(first)
+			}
+		})
+	}
+}
+
+func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
+	r, keys := newRig(t, 10, 1<<30), ascending(make([]keyspace.Key, 4), 0)
+	r.open(Granted, keyspace.Int(-1))
+	for range defaultCrowd {
+		r.open(Waiting, keyspace.Int(-1))
+	}
+	holder := r.open(Granted, keys[0])
+	patient := r.open(Waiting, keys...)
+	for i := range keys {
+		r.open(Waiting, keys[i])
+		previous := holder
+		if i+1 < len(keys) {
+			holder = r.open(Granted, keys[i+1])
+		}
+		r.finish(previous)
+	}
+	if !slices.Equal(r.granted, []*Txn{patient}) {
+		t.Fatalf("%d calls were granted, and it should be just the one that was stopped by each key in turn", len(r.granted))
+	}
+}
+
+func TestAMoveChangesNobodysReservations(t *testing.T) {
+	r := newRig(t, 10, 1<<30)
+	r.open(Granted, keyspace.Int(-1))
+	first := r.open(Granted, keyspace.Int(1))
+	for range defaultCrowd {
+		r.open(Waiting, keyspace.Int(-1))
+	}
+	r.open(Waiting, keyspace.Int(1), keyspace.Int(2), keyspace.Int(3))
+	r.open(Granted, keyspace.Int(2))
+	r.finish(first)
+
+	_, state := r.Export()
+	var err error
+	if r.Shard, _, err = Import(r.config, state); err != nil {
+		t.Fatal(err)
+	}
+	r.drain()
+	r.open(Waiting, keyspace.Int(1)) // free, but it has stopped the call once already
+	r.open(Granted, keyspace.Int(3))
+}
+
+func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
+	const crowd = 5000
+	r := newRig(t, 10_000, 1<<30).withoutGates()
+	settlement := r.Begin()
+	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, 0, crowd))
+	for i := range int64(crowd) {
+		r.open(Waiting, keyspace.Int(i))
+	}
+	holder, bystander := r.open(Granted, keyspace.Int(-1)), r.open(Waiting, keyspace.Int(-1))
+	r.Release(settlement)
+	r.Work()
+	r.open(Waiting, keyspace.Int(crowd-1)) // free, but someone has been waiting for it
+	r.Release(holder)
+	if r.drain(); len(r.granted) != crowd+1 || slices.Index(r.granted, bystander) > 50 {
+		t.Errorf("%d calls were granted, the bystander's as number %d", len(r.granted), slices.Index(r.granted, bystander))
+	}
+}
+
+func TestWideningWakesNobodyInside(t *testing.T) {
+	r, keys := newRig(t, 10, 1<<30), make([]keyspace.Key, 11)
+	settlement := r.open(Granted, ascending(keys, 0)...)
+	waiter := r.open(Waiting, keyspace.Int(-1), keyspace.Int(5))
+	var stamps []uint32
+	for i := range int64(3) {
+		r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+		r.want(Granted, r.lock(settlement, keyspace.Exclusive, ascending(keys, 100*(i+1))...))
+		if r.nextDue() != nil {
+			t.Fatal("a call was woken")
+		}
+	}
+	if len(stamps) != 3 || len(slices.Compact(stamps)) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+// A simulator replays a shard from a seed, down to which call is refused for lack of memory.
+func TestSameStepsGiveSameAnswers(t *testing.T) {
+	replay := func() string {
+		var log strings.Builder
+		r := newRig(t, 100, 1<<19)
+		r.config.Done = func(t *Txn, call uint64, res Result) { fmt.Fprintln(&log, call, res) }
+		var txns []*Txn
+		for i := range 3000 {
+			if txn := r.Begin(); txn != nil {
+				txn.Data, txns = i, append(txns, txn)
+			}
+			txn, from := txns[r.rand.IntN(len(txns))], r.rand.Int64N(100_000)
+			res := r.lock(txn, keyspace.Mode(1+i%2), ascending(make([]keyspace.Key, 1+r.rand.IntN(80)), from)...)
+			r.edgesOfEachCall(txn, func(e Edge) { fmt.Fprintln(&log, e.Blocker.Data, e.Keys) })
+			if i%50 == 0 {
+				r.blockers(func(t *Txn) { fmt.Fprintln(&log, t.Data) })
+			}
+			if len(txns) > 300 {
+				r.Release(txns[0])
+				txns = txns[1:]
+			}
+			fmt.Fprintln(&log, res, r.Work(), r.memory.Used())
+		}
+		return log.String()
+	}
+	if first := replay(); first != replay() {
+		t.Error("two runs differ")
+	} else if !strings.Contains(first, OverMemory.String()) {
+		t.Error("memory never ran out")
+	}
+}
+
+// Tables come and go around the one that a Listing is in, and so do its holders and waiters.
+func TestAListingInSlicesFindsEveryLastingBlockerOnce(t *testing.T) {
+	for _, waitersEach := range []int{1, 5} { // fewer keys wanted than held, and more
+		r := newRig(t, 10_000, 1<<30).withoutGates()
+		found, passing := map[*Txn]int{}, [][2]*Txn{}
+		churn := func() {
+			if i := r.rand.IntN(20); i < len(passing) {
+				r.finish(passing[i][1])
+				r.finish(passing[i][0])
+				passing = slices.Delete(passing, i, i+1)
+			}
+			r.calls++
+			pair, request := [2]*Txn{r.Begin(), r.Begin()}, Request{Table: keyspace.Table(1 + r.calls%2*r.calls), Mode: keyspace.Exclusive, Keys: r.scattered(1, keyspace.Int)}
+			r.want(Granted, r.Lock(pair[0], &request))
+			r.want(Waiting, r.Lock(pair[1], &request))
+			passing = append(passing, pair)
+		}
+		for i := range 2000 {
+			keys := r.scattered(3, keyspace.Int)
+			found[r.open(Granted, keys...)] = 0
+			for range waitersEach {
+				r.open(Waiting, keys[0])
+			}
+			if i%100 == 0 {
+				churn()
+			}
+		}
+		steps := 0
+		for l := r.ListBlockers(); !l.Done(); steps++ {
+			l.Step(func(t *Txn) {
+				if n, lasting := found[t]; lasting {
+					found[t] = n + 1
+				}
+			})
+			churn()
+		}
+		for _, n := range found {
+			if n != 1 || steps < 20 {
+				t.Fatalf("a blocker was found %d times, in %d steps", n, steps)
+			}
+		}
+	}
+}
+
+func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
+	r, keys := newRig(t, 10_000, 1<<30).withoutGates(), ascending(make([]keyspace.Key, 1000), 0)
+	settlement := r.Begin()
+	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -1))
+	r.open(Waiting, keyspace.Int(-1))
+	r.open(Granted, keys[0])
+	r.open(Waiting, keys...)
+	r.Gather(settlement, false)
+	r.finish(settlement)
+	looks := 0
+	for _, k := range keys[1:] {
+		if r.open(Waiting, k); r.nextDue() != nil {
+			looks++
+		}
+		r.drain()
+	}
+	if looks > 1 {
+		t.Errorf("it was looked at %d times", looks)
+	}
+}
+
+func TestAScoutThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	txn := r.Begin()
+	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(1)}, Scout: true}))
+	r.want(Granted, r.Lock(txn, &Request{ID: 2, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(2)}}))
+	_, state := r.Export()
+	var status Status
+	var err error
+	r.config.Done = func(_ *Txn, _ uint64, res Result) { status = res.Status }
+	if r.Shard, _, err = Import(r.config, state); err != nil {
+		t.Fatal(err)
+	}
+	if r.drain(); status != OverLimit {
+		t.Error("it was not refused")
+	}
+}

@@ -1,0 +1,127 @@
+package locktable
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A rig is one shard with an owner that only keeps count.
+type rig struct {
+	*Shard
+	testing.TB
+	memory  *Memory
+	limits  Limits
+	granted []*Txn // after a wait
+	calls   uint64
+	rand    *rand.Rand
+}
+
+func newRig(tb testing.TB, budget int, memory int64) *rig {
+	r := &rig{TB: tb, memory: NewMemory(memory), limits: Limits{Budget: budget}, rand: rand.New(rand.NewPCG(1, 2))}
+	r.Shard = NewShard(Config{
+		Memory: r.memory,
+		Limits: func(keyspace.Table) Limits { return r.limits },
+		Done:   func(t *Txn, _ uint64, _ Result) { r.granted = append(r.granted, t) },
+	})
+	return r
+}
+
+// withoutGates is for tests that open thousands of transactions at once, and have no clock to admit them by.
+func (r *rig) withoutGates() *rig {
+	r.config.Bounds = Bounds{Credit: 1 << 30, Few: 1 << 30}
+	return r
+}
+
+func (r *rig) lock(t *Txn, mode keyspace.Mode, keys ...keyspace.Key) Result {
+	r.calls++
+	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys})
+}
+
+func (r *rig) lockRange(t *Txn, mode keyspace.Mode, lo, hi int64) Result {
+	r.calls++
+	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, IsRange: true, Range: keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(hi)}})
+}
+
+func (r *rig) want(status Status, res Result) {
+	if res.Status != status {
+		r.Helper()
+		r.Fatalf("got %+v, want %v", res, status)
+	}
+}
+
+// open begins a transaction that locks keys exclusive.
+func (r *rig) open(status Status, keys ...keyspace.Key) *Txn {
+	t := r.Begin()
+	r.want(status, r.lock(t, keyspace.Exclusive, keys...))
+	return t
+}
+
+func (r *rig) finish(t *Txn) {
+	r.Release(t)
+	r.drain()
+}
+
+func (r *rig) drain() {
+	for r.Work() {
+	}
+}
+
+// ascending fills keys with every other number from the given one on.
+func ascending(keys []keyspace.Key, from int64) []keyspace.Key {
+	for i := range keys {
+		keys[i] = keyspace.Int(from + 2*int64(i))
+	}
+	return keys
+}
+
+// scattered returns n ascending keys from all over the non-negative numbers.
+func (r *rig) scattered(n int, key func(int64) keyspace.Key) []keyspace.Key {
+	keys := make([]keyspace.Key, n)
+	for i := range keys {
+		keys[i] = key(r.rand.Int64())
+	}
+	return sorted(keys)
+}
+
+func longKey(n int64) keyspace.Key {
+	return keyspace.Bytes(fmt.Appendf(nil, "/accounts/eu-west/%020d", n))
+}
+
+func liveHeap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // pools let go on the second
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func without[T comparable](s []T, v T) []T {
+	return slices.DeleteFunc(s, func(o T) bool { return o == v })
+}
+
+// edges takes a whole Walk.
+func (s *Shard) edges(t *Txn, w Walk, yield func(Edge)) {
+	for !w.Done() {
+		for _, e := range w.Step(t, nil) {
+			yield(e)
+		}
+	}
+}
+
+// edgesOfEachCall yields a holder for every call that it blocks.
+func (s *Shard) edgesOfEachCall(t *Txn, yield func(Edge)) {
+	for _, c := range t.calls {
+		s.edges(t, Walk{Call: c.id}, yield)
+	}
+}
+
+func (s *Shard) blockers(yield func(*Txn)) {
+	for l := s.ListBlockers(); !l.Done(); {
+		l.Step(yield)
+	}
+}

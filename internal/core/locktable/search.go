@@ -1,0 +1,194 @@
+package locktable
+
+import (
+	"math"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A search visits the held claims that conflict with a need. A key can have any number of readers, and a range any
+// number of holders, so it stops when its effort is spent, and goes on from there in a later step. It keeps only
+// positions, so the table may change meanwhile. It may then visit a claim twice, or miss one that has moved.
+type search struct {
+	piece, key int // a piece's keys are looked up one at a time
+	lookup     lookup
+}
+
+// A lookup is the part of a search that is about one key or one range.
+type lookup struct {
+	index   int // among those of the conflicting modes
+	stage   stage
+	paused  bool  // in the middle of the stage
+	from    place // where to go on in a tree
+	left    int   // how many segments of the hash table, or claims, are still to come
+	bucket  int   // where to go on in the last of those segments
+	visited int   // keys
+}
+
+type stage uint8
+
+const (
+	inRanges stage = iota
+	inHash
+	inTree
+	inRuns
+	// A range that covers most of a table would meet each claim once for every key. So a lookup that has met
+	// many keys leaves off, and asks every claim of the index instead.
+	inAllClaims
+	noMoreStages
+)
+
+// An effort is what is left of a slice. One unit is about one claim looked at.
+type effort int
+
+// A finder is shown a claim that has not been dropped, and where it meets the need.
+type finder func(held *claim, at keyspace.Range)
+
+// run reports whether the search is over. If not, e is spent.
+func (s *search) run(held *layer, need []piece, e *effort, meet finder) bool {
+	for ; s.piece < len(need); s.piece, s.key = s.piece+1, 0 {
+		p := &need[s.piece]
+		for ; s.key < max(len(p.keys), 1); s.key, s.lookup = s.key+1, (lookup{}) {
+			span := p.span
+			if p.kind == exactKeys {
+				span = only(p.keys[s.key])
+			}
+			if *e <= 0 || !s.lookup.run(held.against(p.mode), span, e, meet) {
+				return false
+			}
+			*e--
+		}
+	}
+	return true
+}
+
+func (l *lookup) run(indexes []index, r keyspace.Range, e *effort, meet finder) bool {
+	for ; l.index < len(indexes); *l = (lookup{index: l.index + 1}) {
+		for x := &indexes[l.index]; x.size > 0 && l.stage != noMoreStages; {
+			if l.paused = !l.runStage(x, r, e, meet); l.paused {
+				return false
+			}
+			l.stage = l.nextStage(x, r)
+		}
+	}
+	return true
+}
+
+func (l *lookup) nextStage(x *index, r keyspace.Range) stage {
+	switch {
+	case l.stage != inAllClaims && l.metManyKeys(x, r):
+		return inAllClaims
+	case l.stage == inRuns:
+		return noMoreStages
+	}
+	return l.stage + 1
+}
+
+func (l *lookup) metManyKeys(x *index, r keyspace.Range) bool {
+	return r.Lo != r.Hi && l.visited > max(fewClaims, len(x.claims)/4)
+}
+
+func (l *lookup) runStage(x *index, r keyspace.Range, e *effort, meet finder) (over bool) {
+	if !l.paused {
+		l.from, l.left = place{key: keyspace.Bytes(nil), age: math.MaxUint64}, math.MaxInt
+	}
+	switch l.stage {
+	case inRanges:
+		return l.inSpans(x.ranges, r, e, meet)
+	case inHash:
+		return l.inHash(x, r, e, meet)
+	case inTree:
+		return l.inTree(x, r, e, meet)
+	case inRuns:
+		return l.inSpans(x.runs, r, e, meet)
+	}
+	for l.left = min(l.left, len(x.claims)); l.left > 0 && *e > 0; l.left-- {
+		offer(x.claims[l.left-1], r, e, meet)
+	}
+	return l.left == 0
+}
+
+// offer shows c to meet if it has anything in r.
+func offer(c *claim, r keyspace.Range, e *effort, meet finder) {
+	if *e--; c == nil || c.holding == nil {
+		return
+	}
+	if !c.run && !r.Covers(c.span) {
+		*e -= effort(c.len() / 8) // its keys are in no order
+	}
+	c.meet(&piece{span: r, kind: explicitRange}, func(_ *claim, at keyspace.Range) step {
+		meet(c, at)
+		return stop
+	})
+}
+
+func (l *lookup) inSpans(n *spanNode, r keyspace.Range, e *effort, meet finder) (over bool) {
+	for ; n != nil && !n.reach.Less(r.Lo); n = n.right {
+		at := place{n.claim.span.Lo, n.claim.age, n.claim.id}
+		switch {
+		case at.less(&l.from):
+		case !l.inSpans(n.left, r, e, meet):
+			return false
+		case r.Hi.Less(at.key):
+			return true
+		case r.Lo.Compare(n.claim.span.Hi) > 0:
+		case *e <= 0:
+			l.from = at
+			return false
+		default:
+			offer(n.claim, r, e, meet)
+		}
+	}
+	return true
+}
+
+// inHash reads the segments from the last, because one that is dissolved leaves its keys to those before it.
+func (l *lookup) inHash(x *index, r keyspace.Range, e *effort, meet finder) (over bool) {
+	visit := func(c *claim, at keyspace.Range) step {
+		*e, l.visited = *e-1, l.visited+1
+		meet(c, at)
+		return next
+	}
+	if !x.hash.overlaps(r) {
+		return true
+	}
+	if r.Lo == r.Hi {
+		return x.hash.meet(x.claims, &piece{keys: []keyspace.Key{r.Lo}, span: r}, others(nil), visit)
+	}
+	for l.left = min(l.left, len(x.hash.segments)); l.left > 0 && !l.metManyKeys(x, r); {
+		buckets := x.hash.segments[l.left-1].buckets
+		if l.bucket >= len(buckets) {
+			l.left, l.bucket = l.left-1, 0
+		} else if *e <= 0 {
+			return false
+		} else {
+			meetBuckets(buckets[l.bucket:l.bucket+minBuckets], x.claims, r, others(nil), visit)
+			*e, l.bucket = *e-4, l.bucket+minBuckets
+		}
+	}
+	return true
+}
+
+func (l *lookup) inTree(x *index, r keyspace.Range, e *effort, meet finder) (over bool) {
+	if x.root == nil {
+		return true
+	}
+	if l.from.key.Less(r.Lo) {
+		l.from = place{key: r.Lo, age: math.MaxUint64}
+	}
+	for at := x.seek(l.from.key, l.from.age); at.leaf != nil && !l.metManyKeys(x, r); at = at.next() {
+		here := x.placeOf(at.entry())
+		if r.Hi.Less(here.key) {
+			break
+		}
+		if *e <= 0 {
+			l.from = here
+			return false
+		}
+		*e, l.visited = *e-1, l.visited+1
+		if c := x.claims[here.id]; c.holding != nil {
+			meet(c, only(here.key))
+		}
+	}
+	return true
+}

@@ -1,0 +1,234 @@
+package locktable
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+)
+
+// Limits are a table's settings. They are read on each use, and lowering one takes no lock away.
+type Limits struct {
+	Budget     int  // exclusive entries that stay exact; at least 1
+	ExactLimit int  // entries in all; a value below the budget means the budget
+	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
+}
+
+// Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions
+// reaches them. A zero stands for the usual value.
+type Bounds struct {
+	Passes uint8 // in place of maxPasses
+	Credit int   // in place of mostCredit
+	Few    int   // see gate.few
+}
+
+// Config is what a shard needs from its owner.
+type Config struct {
+	Memory *Memory
+	Limits func(keyspace.Table) Limits
+	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
+	Slice  int    // unless 0, in place of DefaultSlice
+	Bounds Bounds
+	// Done is told, from Work or MakeWay, that a waiting call was granted or has failed. It must not re-enter the shard.
+	Done func(t *Txn, call uint64, r Result)
+	// Queuing, unless nil, is told when what Txn.Queuing says of a holder's call has changed. It may ask that, and no more.
+	Queuing func(t *Txn, call uint64)
+	// Wanted, unless nil, is told that a call has been parked on a holder that is not Active. It must not re-enter the shard.
+	Wanted func(holder, waiter *Txn, at Stop)
+	// Now, unless nil, dates what ClosedGates reports. It decides nothing.
+	Now func() clock.Time
+}
+
+// A Shard is all the tables of one shard. It is not safe for concurrent use.
+type Shard struct {
+	config      Config
+	tables      map[keyspace.Table]*table
+	mostTables  int
+	txns        roster[*Txn]
+	forks       roster[*Txn]   // those that are, or have been, waiting in several places
+	contended   roster[*table] // those with waiting calls
+	closed      roster[*gate]  // those with calls outside
+	shardedGate gate
+	nextClosed  int
+	keptOut     int
+
+	due, backlog line     // calls to look at again
+	herd         line     // likewise, but not yet
+	gathered     uint32   // how often calls have joined it
+	dropped      []*claim // still in their indexes
+	unordered    roster[*index]
+
+	clock    uint64 // orders calls and claims
+	crowd    int    // see noteStop
+	youngest uint64 // the age of the last call to wait
+
+	used, charged int64 // bytes: in use, and taken from config.Memory
+
+	scratch struct {
+		plan plan
+		call call
+		has  []uint8
+		keys []keyspace.Key
+	}
+}
+
+// A Txn is one transaction's state in one shard. It must not be used after Release.
+type Txn struct {
+	Data any // the owner's
+	ID   TxnID
+
+	shard     *Shard
+	holdings  []*holding
+	byTable   map[keyspace.Table]*holding // only if there are many
+	calls     []*call                     // by id
+	entries   int                         // held and asked for, in all tables: its size, when memory is short
+	locked    int64
+	seen      uint64 // the last Walk that reported a hard edge to it
+	seenAhead uint64 // the last that reported a soft one
+	listed    uint64 // the last Listing that found it
+	waiting   int32
+	shed      uint32 // how often it has let go of locks
+	slot      slot
+	forkSlot  slot
+	forked    bool
+	ending    bool // see Dismantle
+	holder    bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
+	coarsened bool
+	state     State
+}
+
+var txns = sync.Pool{New: func() any { return new(Txn) }}
+
+// NewShard returns an empty shard.
+func NewShard(c Config) *Shard {
+	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}, shardedGate: c.Bounds.newGate(true)}
+}
+
+func (s *Shard) tick() uint64 {
+	s.clock++
+	return s.clock
+}
+
+// Begin returns a new transaction, or nil if memory is exhausted.
+func (s *Shard) Begin() *Txn {
+	if !s.admit(txnBytes, 0) {
+		return nil
+	}
+	s.used += txnBytes
+	t := txns.Get().(*Txn)
+	t.shard = s
+	s.txns.add(t, &t.slot)
+	return t
+}
+
+// DefaultSlice is how many claims or calls a Walk, or Dismantle, looks at in one step. That takes some tens of microseconds.
+const DefaultSlice = 256
+
+func (s *Shard) slice() int { return cmp.Or(s.config.Slice, DefaultSlice) }
+
+// findCall returns where the call with that id is among those of t, or would be.
+func (t *Txn) findCall(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(t.calls, id, func(c *call, id uint64) int { return cmp.Compare(c.id, id) })
+}
+
+func (t *Txn) call(id uint64) *call {
+	if i, found := t.findCall(id); found {
+		return t.calls[i]
+	}
+	return nil
+}
+
+func (t *Txn) addCall(c *call) {
+	i, _ := t.findCall(c.id)
+	t.calls = slices.Insert(t.calls, i, c)
+}
+
+func (t *Txn) removeCall(c *call) {
+	i, _ := t.findCall(c.id)
+	copy(t.calls[i:], t.calls[i+1:])
+	t.calls = pop(t.calls)
+}
+
+// Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.
+func (s *Shard) Withdraw(t *Txn, call uint64) bool {
+	c := t.call(call)
+	if c != nil {
+		s.cancel(c)
+		s.reconcile()
+	}
+	return c != nil
+}
+
+// Rollback frees the locks and upgrades that t asked for at levels above the given one. A coarsened range stays.
+// Calls at those levels must have been withdrawn.
+func (s *Shard) Rollback(t *Txn, level uint32) {
+	if level == math.MaxUint32 {
+		return
+	}
+	later := cut{mode: keyspace.Exclusive, level: level + 1, everywhere: true}
+	for _, h := range t.holdings {
+		if lost := later.lost(nil, h); len(lost) > 0 {
+			h.tally = later.tally(h, lost)
+			s.apply(&later, h, lost)
+			s.replan(h)
+			s.recount(h)
+			t.shed++
+		}
+	}
+	s.reconcile()
+}
+
+// Dismantle takes one slice of its calls and locks from a transaction that is too large to release in one step,
+// and reports whether it still is. Once it has reported that, t must only be dismantled further or released.
+// withdrawn is told of each call that it ends.
+func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
+	if !t.ending && t.entries+len(t.calls)+len(t.holdings) <= s.slice() {
+		return false
+	}
+	t.ending = true
+	for n := s.slice(); n > 0 && len(t.holdings) > 0; n-- {
+		switch h := t.holdings[len(t.holdings)-1]; {
+		case len(t.calls) > 0:
+			c := t.calls[len(t.calls)-1]
+			s.cancel(c)
+			withdrawn(c.id)
+		case len(h.claims) > 0:
+			s.letGo(h, h.claims[len(h.claims)-1].value)
+			t.shed++
+		default:
+			delete(t.byTable, h.table.id)
+			t.holdings = pop(t.holdings)
+			s.freeHolding(h)
+		}
+	}
+	s.reconcile()
+	return len(t.holdings) > 0
+}
+
+// Release ends t and withdraws its calls. From then on nothing of it blocks anyone; Work frees its memory.
+func (s *Shard) Release(t *Txn) {
+	for len(t.calls) > 0 {
+		s.cancel(t.calls[len(t.calls)-1])
+	}
+	for _, h := range t.holdings {
+		s.freeHolding(h)
+	}
+	s.txns.remove(&t.slot)
+	s.forks.remove(&t.forkSlot)
+	*t = Txn{holdings: emptied(t.holdings), calls: emptied(t.calls)}
+	txns.Put(t)
+	s.used -= txnBytes
+	s.reconcile()
+}
+
+// Memory returns the bytes that the shard uses.
+func (s *Shard) Memory() int64 { return s.used }
+
+// Close gives all memory back. Neither s nor its transactions may be used again.
+func (s *Shard) Close() {
+	s.config.Memory.Free(s.charged)
+	*s = Shard{config: s.config}
+}

@@ -1,0 +1,282 @@
+package locktable
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A snapshot is a shard's state as it travels. It has only what was granted and asked;
+// tallies, needs and reservations are worked out again. Keys are in the form of keyspace.Pack.
+type snapshot struct {
+	Txns  []savedTxn
+	Calls []savedCall // oldest first
+}
+
+type savedTxn struct {
+	ID                        TxnID
+	Forked, Holder, Coarsened bool
+	State                     State
+	Shed                      uint32
+	Holdings                  []savedHolding
+}
+
+type savedHolding struct {
+	Table  keyspace.Table
+	Locked int64
+	Claims []savedClaim
+}
+
+type savedClaim struct {
+	Kind  kind
+	Mode  keyspace.Mode
+	Level uint32
+	Keys  []byte // or a range's ends
+}
+
+type savedCall struct {
+	Txn                 int
+	ID                  uint64
+	Table               keyspace.Table
+	Mode                keyspace.Mode
+	Level, Shrunk       uint32
+	IsRange, Passes     bool
+	Scout, Outside      bool
+	Passed, LongHolders uint8
+	PassedOutside       uint8
+	LongHolder          TxnID
+	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
+	Stops               []byte
+	Locked              int64
+	Elsewhere           int
+}
+
+var (
+	errSnapshot = errors.New("locktable: malformed snapshot")
+	errNoRoom   = errors.New("locktable: the snapshot does not fit in lock memory")
+)
+
+func packRanges(ranges ...keyspace.Range) []byte {
+	var ends []keyspace.Key
+	for _, r := range ranges {
+		ends = append(ends, r.Lo, r.Hi)
+	}
+	return keyspace.Pack(nil, ends)
+}
+
+func unpackRanges(b []byte) (ranges []keyspace.Range, ok bool) {
+	ends, err := keyspace.Unpack(nil, b)
+	for ; len(ends) >= 2 && !ends[1].Less(ends[0]); ends = ends[2:] {
+		ranges = append(ranges, keyspace.Range{Lo: ends[0], Hi: ends[1]})
+	}
+	return ranges, err == nil && len(ends) == 0 && len(ranges) > 0
+}
+
+// Export returns the transactions of s, and a state from which Import makes the same ones in the same order.
+// Staged parts are left out. It changes nothing.
+func (s *Shard) Export() (txns []*Txn, state []byte) {
+	var snap snapshot
+	var waiting []*call
+	for _, m := range s.txns {
+		t := m.value
+		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.shed}
+		for _, h := range t.holdings {
+			saved.Holdings = append(saved.Holdings, h.save())
+		}
+		txns, snap.Txns, waiting = append(txns, t), append(snap.Txns, saved), append(waiting, t.calls...)
+	}
+	waiting = slices.DeleteFunc(waiting, func(c *call) bool { return c.age == 0 })
+	slices.SortFunc(waiting, func(a, b *call) int { return cmp.Compare(a.age, b.age) })
+	for _, c := range waiting {
+		snap.Calls = append(snap.Calls, c.save())
+	}
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(snap); err != nil {
+		panic(err) // only a type that gob cannot encode would get here
+	}
+	return txns, b.Bytes()
+}
+
+func (h *holding) save() savedHolding {
+	saved := savedHolding{Table: h.table.id, Locked: h.locked}
+	var keys []keyspace.Key
+	for _, m := range h.claims {
+		c := m.value
+		if keys = sorted(c.appendKeys(keys[:0])); c.kind != exactKeys {
+			keys = append(keys, c.span.Lo, c.span.Hi)
+		}
+		saved.Claims = append(saved.Claims, savedClaim{c.kind, c.mode, c.level, keyspace.Pack(nil, keys)})
+	}
+	return saved
+}
+
+func (c *call) save() savedCall {
+	saved := savedCall{
+		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Elsewhere: c.elsewhere,
+		Stops: keyspace.Pack(nil, c.stops), Scout: c.scout, Outside: c.side == outside,
+		Passed: c.passed, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
+		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
+	}
+	if c.isRange {
+		saved.Ranges = packRanges(c.span)
+	}
+	if len(c.cover) > 0 {
+		saved.Shrunk++ // its replacement is worked out afresh
+	}
+	return saved
+}
+
+// Import makes a shard from a state that Export returned. Work must follow.
+func Import(c Config, state []byte) (*Shard, []*Txn, error) {
+	var snap snapshot
+	if err := gob.NewDecoder(bytes.NewReader(state)).Decode(&snap); err != nil {
+		return nil, nil, fmt.Errorf("%w: %v", errSnapshot, err)
+	}
+	s := NewShard(c)
+	s.crowd = math.MaxInt                        // no call is joining: each reserves as it did
+	s.config.Queuing, s.config.Wanted = nil, nil // the owner does not know the transactions yet
+	txns, err := s.restore(&snap)
+	s.crowd, s.config = defaultCrowd, c
+	if err != nil {
+		s.Close()
+		return nil, nil, err
+	}
+	s.reconcile()
+	return s, txns, nil
+}
+
+func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
+	for _, saved := range snap.Txns {
+		t := s.Begin()
+		if t == nil {
+			return nil, errNoRoom
+		}
+		if saved.State > Long {
+			return nil, errSnapshot
+		}
+		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
+		if t.shed = saved.Shed; saved.Forked {
+			t.Fork()
+		}
+		for _, h := range saved.Holdings {
+			if err := s.restoreHolding(t, h); err != nil {
+				return nil, err
+			}
+		}
+		txns = append(txns, t)
+	}
+	for _, saved := range snap.Calls {
+		if saved.Txn < 0 || saved.Txn >= len(txns) {
+			return nil, errSnapshot
+		}
+		if err := s.restoreCall(txns[saved.Txn], saved); err != nil {
+			return nil, err
+		}
+	}
+	return txns, nil
+}
+
+func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
+	if t.find(saved.Table) != nil {
+		return errSnapshot
+	}
+	h := s.holding(t, saved.Table)
+	if h == nil {
+		return errNoRoom
+	}
+	h.locked, t.locked = saved.Locked, t.locked+saved.Locked
+	for _, c := range saved.Claims {
+		p, ok := c.piece(saved.Table)
+		if !ok || !h.table.held.conflicts(&p, others(h), func(*claim, keyspace.Range) step { return stop }) {
+			return errSnapshot
+		}
+		if s.reconcile(); !s.admit(cost([]piece{p}), 0) {
+			return errNoRoom
+		}
+		if p.kind != exactKeys {
+			s.hold(h, &p, c.Level)
+			h.tally.addRanges(p.mode, p.kind, 1)
+			continue
+		}
+		_, fresh := s.alreadyHeld(h, &ask{mode: keyspace.Exclusive + 1}, p.keys) // in a mode that no range satisfies, so that all count
+		if slices.ContainsFunc(p.keys, func(k keyspace.Key) bool { return fresh.keys < len(p.keys) && h.hasTwin(k, c) }) {
+			return errSnapshot
+		}
+		s.holdKeys(h, p.keys, p.mode, c.Level)
+		h.tally.addKeys(p.mode, len(p.keys), fresh)
+	}
+	s.recount(h)
+	return nil
+}
+
+// hasTwin reports whether h has k exact in the same mode and at the same level as c, which no shard ever does.
+func (h *holding) hasTwin(k keyspace.Key, c savedClaim) bool {
+	p := keysPiece([]keyspace.Key{k}, c.Mode)
+	return !h.meet(&p, func(held *claim, _ keyspace.Range) step {
+		if held.kind == exactKeys && held.mode == c.Mode && held.level == c.Level {
+			return stop
+		}
+		return next
+	})
+}
+
+func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {
+	r := Request{Table: id, Mode: c.Mode, IsRange: c.Kind != exactKeys}
+	if r.IsRange {
+		ranges, ok := unpackRanges(c.Keys)
+		if !ok || c.Kind != explicitRange && (c.Kind != coarseRange || c.Mode != keyspace.Exclusive || c.Level != 0) {
+			return p, false
+		}
+		return piece{span: ranges[0], mode: c.Mode, kind: c.Kind}, r.valid()
+	}
+	var err error
+	if r.Keys, err = keyspace.Unpack(nil, c.Keys); err != nil || len(r.Keys) == 0 {
+		return p, false
+	}
+	return keysPiece(r.Keys, c.Mode), r.valid()
+}
+
+func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
+	keys, err := keyspace.Unpack(nil, saved.Keys)
+	ranges, ok := unpackRanges(saved.Ranges)
+	h := t.find(saved.Table)
+	if err != nil || !ok || h == nil || t.call(saved.ID) != nil {
+		return errSnapshot
+	}
+	r := Request{Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Elsewhere: saved.Elsewhere, Scout: saved.Scout}
+	a := r.ask()
+	a.folded, a.locked = ranges[1:], saved.Locked
+	if !r.valid() || len(a.folded) > 0 && (a.mode != keyspace.Exclusive || a.isRange || saved.Table.IsSharded()) {
+		return errSnapshot
+	}
+	p := s.plan(h, &a)
+	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
+		return errNoRoom
+	}
+	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, scout: saved.Scout}
+	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
+	c.passedOutside = min(saved.PassedOutside, maxPasses)
+	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
+	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }
+	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
+		c.stops = stops
+	}
+	if s.enqueue(c); c.scout {
+		s.post(c, &a, p)
+	} else if saved.Outside && !t.holder {
+		s.keepOut(c, &a, p)
+	} else {
+		s.park(c, &a, p, c.obstacle(p.need))
+	}
+	if p.limit != 0 {
+		s.outdate(c) // it has no need worked out, and is to be refused
+	}
+	return nil
+}

@@ -1,0 +1,316 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// call handles the requests that name keys.
+func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
+	req, problem := o.parse(s, r)
+	if problem != "" {
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_INVALID)
+		reply.Text = problem
+		o.send(l, reply)
+		return
+	}
+	if o.turnsAway(l, s, rec, req, r) {
+		return
+	}
+	s.calls++
+	o.counts.Calls++
+	if limit := o.limitPassed(l.client, rec, req.Table); limit != "" {
+		o.counts.Refused++
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY)
+		reply.Text = limit
+		o.send(l, reply)
+		return
+	}
+	if rec == nil {
+		locks := s.locks.Begin()
+		if locks == nil {
+			o.counts.Refused++
+			o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OVER_MEMORY))
+			return
+		}
+		rec = o.newRecord(l.client, s, r.Txn, locks)
+		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
+		rec.onlyScouted = true
+	}
+	rec.lastCall, rec.lastID, rec.onlyScouted = o.now, max(rec.lastID, r.Id), rec.onlyScouted && req.Scout
+	if !req.Scout {
+		rec.mayYield = r.MayYield
+	}
+	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasHerd() {
+		s.locks.MakeWay(rec.locks, req)
+		req, _ = o.parse(s, r) // a grant uses the same scratch space
+	}
+	switch r.Op {
+	case wire.Op_COUNT:
+		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
+		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys)), retainedIn(rec, req.Table)
+		o.send(l, reply)
+	case wire.Op_LOCK_AVAILABLE:
+		if r.Total > 0 {
+			// What was granted here since the client last heard is in Elsewhere too, as room for its other calls.
+			req.Elsewhere = min(req.Elsewhere, max(0, int(r.Total)-rec.locks.Entries(req.Table)))
+		}
+		o.lockAvailable(l, rec, req, int(r.Limit))
+	default:
+		o.lock(l, rec, req, r)
+	}
+}
+
+// limitPassed words the limit on one caller that a call in table would pass, if any. rec is nil for a transaction's first call here.
+func (o *Owner) limitPassed(c *client, rec *record, table keyspace.Table) string {
+	switch {
+	case rec == nil && len(c.records) >= o.config.MaxTxns:
+		return fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", len(c.records))
+	case rec != nil && rec.locks.Tables() >= wire.MaxTables && !rec.locks.Uses(table):
+		return fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
+			"split the work, or put several tables' keys into one", wire.MaxTables, table, rec.shard.number)
+	}
+	return ""
+}
+
+// parse checks what a client can get wrong, or says what that was.
+func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem string) {
+	keys, err := keyspace.Unpack(o.keys[:0], r.Keys)
+	o.keys = keys
+	req := &o.request
+	*req = locktable.Request{
+		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
+		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Scout: r.Op == wire.Op_SCOUT,
+	}
+	switch {
+	case err != nil:
+		return nil, err.Error()
+	case len(keys) == 0 && (r.Op != wire.Op_COUNT || !req.Table.IsSharded()):
+		return nil, "no keys"
+	case r.Mode != uint32(keyspace.Shared) && r.Mode != uint32(keyspace.Exclusive):
+		return nil, "unknown mode"
+	case len(r.Label) > wire.MaxLabel:
+		return nil, "the label is too long"
+	case !s.contains(req.Table, keys, o.config.Shards):
+		return nil, "the keys belong to another shard"
+	}
+	if req.Table.IsSharded() {
+		req.Elsewhere = int(r.Elsewhere)
+	}
+	switch r.Op {
+	case wire.Op_LOCK_RANGE:
+		if len(keys) != 2 || keys[1].Less(keys[0]) || req.Table.IsSharded() || r.More || r.Part > 0 {
+			return nil, "a range needs a whole table, and two ends in order"
+		}
+		req.IsRange, req.Range, req.Keys = true, keyspace.Range{Lo: keys[0], Hi: keys[1]}, nil
+	case wire.Op_LOCK_AVAILABLE:
+		if r.More || r.Part > 0 || !keyspace.Ascending(slices.SortedFunc(slices.Values(keys), keyspace.Key.Compare)) {
+			return nil, "the keys must be distinct, and in one part"
+		}
+	default:
+		if !keyspace.Ascending(keys) {
+			return nil, "the keys are not in ascending order"
+		}
+	}
+	return req, ""
+}
+
+func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
+	if w := rec.waitingCall(req.ID); w != nil {
+		w.link = l                           // asked again after a reconnect or a move: it keeps its place
+		rec.shard.locks.Lock(rec.locks, req) // but its transaction may have become a holder
+		if !r.Alone && !req.Scout {
+			o.tellAgain(rec, w)
+		}
+		o.stand(rec, w, r)
+		return
+	}
+	if r.Total > 0 && r.Part == 0 {
+		if limits := o.limits(req.Table); int(r.Total) > max(limits.Budget, limits.ExactLimit) {
+			refusal := locktable.Result{Status: locktable.OverLimit, Limit: max(limits.Budget, limits.ExactLimit)}
+			o.send(l, o.outcome(rec, req.ID, req.Table, refusal))
+			return
+		}
+	}
+	result := rec.shard.locks.Lock(rec.locks, req)
+	if result.Status != locktable.Waiting {
+		o.send(l, o.outcome(rec, req.ID, req.Table, result))
+		return
+	}
+	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
+	rec.shard.waiting++
+	rec.branched = false
+	if !req.Scout {
+		o.counts.Waits++
+		o.noteWait(rec, req.ID, req.Table)
+	}
+	if result.Gap {
+		o.counts.GapWaits++
+	}
+	if !r.Alone && !req.Scout {
+		o.tellQueued(rec, w)
+	}
+	o.stand(rec, w, r)
+}
+
+// stand seeks the cycles of a call that waits, also when it is asked again: while its link was down it could not be chosen,
+// so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
+func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
+	if rec.weigh(r); r.Op == wire.Op_SCOUT {
+		o.postScout(rec, w)
+	}
+	if r.Holds {
+		o.breakPairs(rec, &locktable.Walk{})
+	}
+	if !r.Alone {
+		o.newWaits = append(o.newWaits, newWait{rec, r.Id, o.now})
+	}
+}
+
+// waitEnded is how a lock table reports a call that has waited.
+func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) {
+	rec := recordOf(t)
+	w := o.stopWaiting(rec, id)
+	reply := o.outcome(rec, id, w.table, result)
+	reply.WaitedNs = int64(o.now.Sub(w.since))
+	o.send(w.link, reply)
+}
+
+// maxPicks is how many of a transaction's LOCK_AVAILABLE calls are remembered in case they come again.
+const maxPicks = 16
+
+func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limit int) {
+	// The first time may have taken keys that the client has not heard of. Ask for just those again.
+	positions := []uint32(nil)
+	if i := slices.IndexFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == req.ID }); i >= 0 {
+		var keys []keyspace.Key
+		for _, position := range rec.picks[i].Picked {
+			if int(position) < len(req.Keys) {
+				keys, positions = append(keys, req.Keys[position]), append(positions, position)
+			}
+		}
+		req.Keys, rec.picks = keys, slices.Delete(rec.picks, i, i+1)
+	} else if !o.config.Memory.Admits(pickBytes * int64(len(req.Keys))) {
+		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverMemory}))
+		return
+	}
+	picked, result := rec.shard.locks.LockAvailable(rec.locks, req, limit)
+	reply := o.outcome(rec, req.ID, req.Table, result)
+	for _, i := range picked {
+		position := uint32(i)
+		if positions != nil {
+			position = positions[i]
+		}
+		reply.Picked = append(reply.Picked, position)
+	}
+	if len(picked) > 0 {
+		rec.picks = append(slices.Delete(rec.picks, 0, max(0, len(rec.picks)+1-maxPicks)), &wire.Picks{Id: req.ID, Picked: reply.Picked})
+	}
+	o.chargePicks(rec)
+	o.send(l, reply)
+}
+
+const pickBytes = 4
+
+// chargePicks makes lock memory pay for rec's picks, which outlive a rollback of their keys.
+func (o *Owner) chargePicks(rec *record) {
+	var bytes int64
+	for _, p := range rec.picks {
+		bytes += 96 + pickBytes*int64(cap(p.Picked))
+	}
+	o.config.Memory.Free(rec.picksCharged - bytes)
+	rec.picksCharged = bytes
+}
+
+// amend handles the requests that take something back, or only ask what is left.
+func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
+	if r.Op == wire.Op_WITHDRAW {
+		reply.Status = wire.Status_WITHDRAWN
+	}
+	if rec != nil {
+		reply.Tenure = rec.tenure
+		switch r.Op {
+		case wire.Op_WITHDRAW:
+			o.withdraw(rec, r.Id)
+			reply.Retained = retainedIn(rec, keyspace.Table(r.Table))
+		case wire.Op_ROLLBACK:
+			// Done again after later calls, it would free their locks too.
+			if r.Id > rec.lastID {
+				rec.shard.locks.Rollback(rec.locks, r.Level)
+				o.endWatches(rec)
+				o.noteRollback(rec)
+			}
+			reply.Retained = retained(rec)
+		}
+	}
+	o.send(l, reply)
+}
+
+// retainedIn says what rec has in a table, if that is sharded: only then does its client keep count.
+func retainedIn(rec *record, table keyspace.Table) []*wire.Retained {
+	if !table.IsSharded() {
+		return nil
+	}
+	return []*wire.Retained{{Table: uint64(table), Entries: uint64(rec.locks.Entries(table))}}
+}
+
+func retained(rec *record) (tables []*wire.Retained) {
+	for i := range rec.locks.Tables() {
+		table := rec.locks.TableAt(i)
+		if entries := rec.locks.Entries(table); entries > 0 {
+			tables = append(tables, &wire.Retained{Table: uint64(table), Entries: uint64(entries)})
+		}
+	}
+	return tables
+}
+
+func (o *Owner) newAnswer(txn, id uint64, status wire.Status) *wire.Reply {
+	reply := o.newReply(wire.Kind_ANSWER)
+	reply.Txn, reply.Id, reply.Status = txn, id, status
+	return reply
+}
+
+// outcome words a lock table's result for the client.
+func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result locktable.Result) *wire.Reply {
+	reply := o.newAnswer(rec.txn, id, wire.Status_OK)
+	switch result.Status {
+	case locktable.Granted:
+		o.noteGrant(rec)
+		o.setSettlement(rec, result.Locked >= settlementKeys)
+		reply.Fence, reply.Tenure = rec.shard.nextFence(), rec.tenure
+		reply.Entries, reply.Locked, reply.Ranges = uint64(result.Entries), result.Locked, o.packRanges(rec, table)
+		if result.Coarsened {
+			o.counts.Coarsenings++
+		}
+	case locktable.Staged:
+		reply.Status = wire.Status_STAGED
+	case locktable.Conflict:
+		reply.Status = wire.Status_CONFLICT
+	case locktable.OverLimit:
+		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
+		o.counts.Refused++
+	case locktable.OverMemory:
+		reply.Status, reply.Tenure = wire.Status_OVER_MEMORY, rec.tenure
+		o.counts.Refused++
+	default:
+		reply.Status, reply.Text = wire.Status_INVALID, "a part of the call is out of order"
+	}
+	return reply
+}
+
+func (o *Owner) packRanges(rec *record, table keyspace.Table) []byte {
+	if o.ranges = rec.shard.locks.Ranges(rec.locks, table, o.ranges[:0]); len(o.ranges) == 0 {
+		return nil
+	}
+	o.keys = o.keys[:0]
+	for _, r := range o.ranges {
+		o.keys = append(o.keys, r.Lo, r.Hi)
+	}
+	o.packed = keyspace.Pack(o.packed[:0], o.keys)
+	return o.packed
+}

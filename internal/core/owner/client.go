@@ -1,0 +1,150 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// reapGrace lets a client that has lost its lease tell its transactions before anyone else gets their locks.
+const reapGrace = 50 * time.Millisecond
+
+// A Conn is where a link's replies go. None of its methods may block or call the Owner.
+type Conn interface {
+	// Send must be done with the reply when it returns.
+	Send(*wire.Reply)
+	// Congested reports that the peer is behind with reading, so that what can be dropped should be.
+	Congested() bool
+	Close()
+}
+
+// A Link is one connection from a client.
+type Link struct {
+	conn   Conn
+	client *client // nil until HELLO
+	closed bool
+	echo   int64         // the client's clock in its latest request
+	heard  clock.Time    // when that request arrived
+	lease  time.Duration // what it earned
+	refund time.Duration // how long it was certainly under way
+
+	told       uint64        // how many changes of shards it has been told of
+	unanswered int           // requests since the last reply
+	queued     time.Duration // what the latest request spent in queues
+	behind     bool
+	returning  int // its watches in Owner.returning
+}
+
+// NewLink returns the Link to pass to Receive with the requests that arrive on conn.
+func NewLink(conn Conn) *Link { return &Link{conn: conn} }
+
+// A client outlives its connections for as long as it has records here.
+type client struct {
+	id         uint64
+	link       *Link // nil between connections
+	generation uint64
+	lease      time.Duration
+	expires    clock.Time
+	way        clock.Floor // kept here, or a connection that began in a queue would take that for the usual
+	itsClock   clock.Reckoning
+	records    map[recordKey]*record
+	list       []*record // the same, in an order that a replay repeats
+}
+
+func (o *Owner) client(id uint64) *client {
+	c := o.clients[id]
+	if c == nil {
+		c = &client{id: id, records: map[recordKey]*record{}}
+		o.clients[id] = c
+		o.roster = append(o.roster, c)
+	}
+	return c
+}
+
+func (o *Owner) hello(l *Link, r *wire.Request) {
+	lease := time.Duration(r.Hello.GetLeaseNs())
+	if len(r.Hello.GetToken()) != wire.TokenLen || wire.CheckLease(lease) != nil {
+		o.refuse(l, "HELLO has a bad token or lease")
+		return
+	}
+	c := o.client(wire.ClientID(r.Hello.Token))
+	if r.Hello.Generation <= c.generation {
+		o.refuse(l, "the client has opened a newer connection")
+		return
+	}
+	// Whatever is still under way on the old connection must not land after what comes on the new one.
+	o.Disconnect(c.link)
+	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
+	o.renew(l, r)
+
+	reply := o.newReply(wire.Kind_WELCOME)
+	reply.Cluster = &wire.Cluster{Id: o.config.Cluster, Shards: uint32(o.config.Shards), Former: o.config.Former}
+	reply.Serving, l.told = o.served(), o.announcing.changes
+	if o.lapsed {
+		reply.Text = noLease
+	}
+	if r.Hello.WantRoutes {
+		reply.Routes = o.lookup(nil)
+	}
+	o.send(l, reply)
+	o.repeatKills(c)
+}
+
+// renew lets a client that cannot hear run out of lease like one that cannot speak. It may hold locks that it
+// was never told of, and no probe gets through it, so nothing else would end a cycle that it is on.
+func (o *Owner) renew(l *Link, r *wire.Request) {
+	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
+	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
+	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)
+}
+
+// A client counts its lease from when it sent a request, so a queue here would come out of the time that it has for a break.
+// An owner that is behind gives that back, up to this much. Any other leaves it as slack.
+const mostRefund = 300 * time.Millisecond
+
+// Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
+func (o *Owner) Disconnect(l *Link) {
+	if l == nil || l.closed {
+		return
+	}
+	l.closed = true
+	l.conn.Close()
+	if l.client != nil {
+		l.client.link = nil
+	}
+}
+
+func (o *Owner) refuse(l *Link, why string) {
+	if l != nil && !l.closed {
+		l.conn.Send(&wire.Reply{Kind: wire.Kind_REFUSED, Text: why})
+		o.Disconnect(l)
+	}
+}
+
+// newReply returns scratch space that is valid until the next call.
+func (o *Owner) newReply(kind wire.Kind) *wire.Reply {
+	o.reply = wire.Reply{Kind: kind}
+	return &o.reply
+}
+
+// send adds the lease here, in the order of events. Added when the reply is written, it could make
+// a grant that has since been reaped look current.
+func (o *Owner) send(l *Link, r *wire.Reply) {
+	if l == nil || l.closed {
+		return
+	}
+	if l.told != o.announcing.changes {
+		o.tellChanges(l)
+	}
+	r.Echo, r.Behind, l.unanswered = l.echo, l.behind, 0
+	kept := max(0, min(l.lease, wire.MaxTrust))
+	if o.ignoresKill(l.client) {
+		kept = 0
+	}
+	r.KeptMs, r.LeaseNs = kept.Milliseconds(), int64(max(0, min(kept, o.leaseEnd.Sub(l.heard))))
+	if r.QueuedNs = 0; l.behind && r.LeaseNs > 0 {
+		r.QueuedNs = int64(l.refund)
+	}
+	l.conn.Send(r)
+}

@@ -1,0 +1,96 @@
+package owner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/net/wire"
+)
+
+func watchFor(client byte, txn uint64) *wire.Request {
+	holder := &wire.TxnID{Client: wire.ClientID(slices.Repeat([]byte{client}, wire.TokenLen)), Seq: txn}
+	return &wire.Request{Op: wire.Op_WATCH, Epoch: 1, Limit: wire.MaxReturning, Obstacle: &wire.Obstacle{Wait: &wire.Wait{Holder: holder}}}
+}
+
+func TestAFloodOfWatchesTakesNoMemoryAndDelaysNobodyForLong(t *testing.T) {
+	o := serving(t, time.Hour)
+	stranger, _ := connect(o, 1, at(0))
+	bystander, in := connect(o, 2, at(0))
+	before := o.config.Memory.Used()
+	for txn := range uint64(10_000) {
+		o.Receive(stranger, watchFor(9, txn), at(0))
+	}
+	if taken := o.config.Memory.Used() - before; taken > 16<<10 {
+		t.Errorf("the watches take %d bytes", taken)
+	}
+	o.Receive(bystander, watchFor(9, 1), at(0))
+	for now := time.Duration(0); now < 500*time.Millisecond; now += time.Millisecond {
+		o.Tick(at(now))
+	}
+	if !slices.ContainsFunc(in.replies, func(r *wire.Reply) bool { return r.Kind == wire.Kind_GONE }) {
+		t.Error("the bystander's retries are still held back")
+	}
+}
+
+// A stranger blocks one bystander and waits for another. Whatever it says of its progress, of yields and of watches,
+// both keep their places, and nothing is left once all have gone.
+func FuzzProgress(f *testing.F) {
+	var seeds [][]byte
+	add := func(r *wire.Request) {
+		r.Txn, r.Epoch = 1, 1
+		encoded, _ := r.MarshalVT()
+		seeds = append(seeds, encoded)
+	}
+	for _, p := range []wire.Progress{-1, 0, 2, 3, 5, 6, 256 + 3} {
+		add(&wire.Request{Op: wire.Op_PROGRESS, Progress: p})
+	}
+	for client := range byte(3) {
+		add(watchFor(client, 1))
+	}
+	add(&wire.Request{Op: wire.Op_WATCH, Limit: 1 << 31})
+	add(&wire.Request{Op: wire.Op_WATCHERS, Total: 1 << 31, Obstacle: watchFor(1, 1).Obstacle})
+	add(&wire.Request{Op: wire.Op_YIELD})
+	add(&wire.Request{Op: wire.Op_YIELD, Obstacle: &wire.Obstacle{Shard: 1 << 31, Wait: &wire.Wait{}}})
+	add(&wire.Request{Op: wire.Op_ROLLBACK, Id: 3})
+	for _, a := range seeds {
+		for _, b := range seeds {
+			f.Add(a, b, a)
+		}
+	}
+	f.Fuzz(func(t *testing.T, a, b, c []byte) {
+		o := serving(t, time.Hour)
+		var links [3]*Link // each waits for the one before, and the stranger is in the middle
+		var inboxes [3]*inbox
+		for i := range links {
+			links[i], inboxes[i] = connect(o, byte(1+i), at(0))
+			o.Receive(links[i], lockKey(int64(i), 1), at(0))
+			wait := lockKey(int64(max(0, i-1)), 1)
+			wait.Id = 2
+			o.Receive(links[i], wait, at(0))
+		}
+		for i, message := range [][]byte{a, b, c} {
+			var request wire.Request
+			if now := at(time.Duration(i) * 150 * time.Millisecond); request.UnmarshalVT(message) == nil {
+				o.Receive(links[1], &request, now)
+				o.Tick(now)
+			}
+		}
+		for _, i := range []int{0, 2} {
+			failed := func(r *wire.Reply) bool {
+				return r.Kind == wire.Kind_KILL || r.Kind == wire.Kind_WANTED || r.Kind == wire.Kind_ANSWER && r.Status != wire.Status_OK
+			}
+			if inboxes[i].closed || len(links[i].client.list) != 1 || slices.ContainsFunc(inboxes[i].replies, failed) {
+				t.Fatalf("a bystander was told %v", inboxes[i].replies)
+			}
+		}
+		for now := time.Minute; now < time.Minute+time.Second; now += 100 * time.Millisecond {
+			for o.Tick(at(now)); o.Busy(); {
+				o.Work(at(now))
+			}
+		}
+		if stats := o.Stats(at(time.Hour / 2)); stats.Txns+stats.Waiters+len(o.returning) > 0 || stats.Memory != 0 || o.timers.next != &o.timers {
+			t.Fatalf("left behind: %+v", stats)
+		}
+	})
+}

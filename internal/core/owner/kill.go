@@ -1,0 +1,108 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+)
+
+// killPatience is how long a client has to say that it knows of a kill, and then how long to release by itself.
+const killPatience = 2 * time.Second
+
+type killing struct {
+	id     deadlock.TxnID
+	reason string
+	since  clock.Time
+	known  bool       // its client has said so
+	due    clock.Time // when the locks go if the client has not released them
+}
+
+// Kill ends a transaction, and reports whether it has anything on this node. Its client is told, and releases it.
+// A client that does not say that it knows gets no more lease until it does, and the locks go when it can no longer
+// trust them. Cutting it off instead would fail its other transactions, and keep probes from the cycles that they are on.
+func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) bool {
+	o.begin(now)
+	if len(o.recordsOf(id)) == 0 {
+		return false
+	}
+	if o.killing(id) == nil {
+		o.killed = append(o.killed, killing{id: id, reason: reason, since: now, due: now.Add(killPatience + wire.MaxTrust + reapGrace)})
+	}
+	o.enforceKills()
+	return true
+}
+
+func (o *Owner) killing(id deadlock.TxnID) *killing {
+	if i := slices.IndexFunc(o.killed, func(k killing) bool { return k.id == id }); i >= 0 {
+		return &o.killed[i]
+	}
+	return nil
+}
+
+func (o *Owner) enforceKills() {
+	for i := range o.killed {
+		k := &o.killed[i]
+		records := o.recordsOf(k.id)
+		if len(records) > 0 && !k.known {
+			o.tellKill(records[0].client, k)
+		}
+		if o.now >= k.due {
+			for _, rec := range records {
+				o.schedule(rec.shard)
+				o.gatherHerd(rec)
+				o.end(rec)
+			}
+		}
+	}
+	o.killed = slices.DeleteFunc(o.killed, func(k killing) bool { return len(o.recordsOf(k.id)) == 0 })
+}
+
+func (o *Owner) tellKill(c *client, k *killing) {
+	reply := o.newReply(wire.Kind_KILL)
+	reply.Txn, reply.Text = k.id.Seq, k.reason
+	o.send(c.link, reply)
+}
+
+// repeatKills is for a client that has just connected. It may have been away all the time that it was being told.
+func (o *Owner) repeatKills(c *client) {
+	for i := range o.killed {
+		if k := &o.killed[i]; k.id.Client == c.id {
+			o.tellKill(c, k)
+		}
+	}
+}
+
+// killKnown notes that a client has ended the transaction, so that no lease makes it trust those locks again.
+func (o *Owner) killKnown(c *client, txn uint64) {
+	if k := o.killing(deadlock.TxnID{Client: c.id, Seq: txn}); k != nil && !k.known && txn != 0 {
+		k.known, k.due = true, o.now.Add(killPatience)
+	}
+}
+
+// ignoresKill reports whether c must be given no lease.
+func (o *Owner) ignoresKill(c *client) bool {
+	return slices.ContainsFunc(o.killed, func(k killing) bool {
+		return k.id.Client == c.id && !k.known && o.now.Sub(k.since) >= killPatience
+	})
+}
+
+// deferKill is for locks that arrive with a shard, which their client may trust on the last owner's word.
+func (o *Owner) deferKill(id deadlock.TxnID) {
+	if k := o.killing(id); k != nil && !k.known {
+		k.due = max(k.due, o.now.Add(stretch(int64(wire.MaxTrust))+reapGrace))
+	}
+}
+
+func (o *Owner) recordsOf(id deadlock.TxnID) (records []*record) {
+	for _, s := range o.shards {
+		if s != nil {
+			if rec := o.find(id, s); rec != nil {
+				records = append(records, rec)
+			}
+		}
+	}
+	return records
+}

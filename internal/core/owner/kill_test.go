@@ -1,0 +1,114 @@
+package owner
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// A killScene has one transaction with a lock, which was killed at time 0. Its client never releases it.
+type killScene struct {
+	*Owner
+	id      deadlock.TxnID
+	link    *Link
+	in      *inbox
+	elapsed time.Duration
+	trusted clock.Time // the end of the last lease given while the lock was there
+}
+
+func newKillScene(t *testing.T, o *Owner) *killScene {
+	s := &killScene{Owner: o}
+	s.link, s.in = connect(o, 1, at(0))
+	o.Receive(s.link, lockKey(1, 1), at(0))
+	if s.id = o.shards[0].records[0].id(); !o.Kill(s.id, "stuck", at(0)) {
+		t.Fatal("there was nothing to kill")
+	}
+	return s
+}
+
+func (s *killScene) holds() bool { return len(s.recordsOf(s.id)) > 0 }
+
+// renew returns the lease that it earns. With a txn, it also says that the client knows of that one's kill.
+func (s *killScene) renew(txn uint64) time.Duration {
+	s.Receive(s.link, &wire.Request{Op: wire.Op_RENEW, Txn: txn, Sent: int64(at(s.elapsed))}, at(s.elapsed))
+	lease := time.Duration(s.in.last().LeaseNs)
+	if lease > 0 && s.holds() {
+		s.trusted = at(s.elapsed + lease)
+	}
+	return lease
+}
+
+// runUntil keeps renewing, and stops early if the lock goes.
+func (s *killScene) runUntil(end time.Duration, txn uint64) {
+	for s.elapsed < end && s.holds() {
+		s.elapsed += 50 * time.Millisecond
+		s.renew(txn)
+		s.Tick(at(s.elapsed))
+	}
+}
+
+func TestAClientThatMissedAKillIsToldWhenItConnects(t *testing.T) {
+	s := newKillScene(t, serving(t, time.Hour))
+	s.Disconnect(s.link)
+	if _, in := connect(s.Owner, 1, at(time.Millisecond)); in.last().Kind != wire.Kind_KILL || in.last().Text != "stuck" {
+		t.Fatalf("it was sent %v", in.replies)
+	}
+}
+
+func TestAClientThatIgnoresAKillLosesItsTrustAndThenTheLocks(t *testing.T) {
+	s := newKillScene(t, serving(t, time.Hour))
+	s.runUntil(3*time.Second, 0)
+	s.link, s.in = connect(s.Owner, 1, at(s.elapsed))
+	if s.in.replies[0].LeaseNs+s.in.last().LeaseNs > 0 || s.renew(s.id.Seq+1) > 0 {
+		t.Fatalf("a new link, or word of another kill, earned a lease: %v", s.in.replies)
+	}
+	if s.runUntil(5*time.Second, 0); s.holds() || at(s.elapsed) <= s.trusted {
+		t.Fatalf("after %v: holds %v, trusted for another %v", s.elapsed, s.holds(), s.trusted.Sub(at(s.elapsed)))
+	}
+	if s.in.closed || s.renew(0) == 0 {
+		t.Fatal("its other transactions cannot go on")
+	}
+}
+
+func TestAClientThatLearnsOfAKillLateIsServedAtOnceAndHasTimeToUndo(t *testing.T) {
+	s := newKillScene(t, serving(t, time.Hour))
+	s.runUntil(3900*time.Millisecond, 0)
+	if s.renew(0) > 0 || s.renew(s.id.Seq) == 0 || s.in.closed {
+		t.Fatalf("it was sent %v", s.in.last())
+	}
+	if s.runUntil(4900*time.Millisecond, 0); !s.holds() {
+		t.Fatalf("the lock went after %v", s.elapsed)
+	}
+	if s.runUntil(7*time.Second, s.id.Seq); s.holds() {
+		t.Fatal("saying so again and again keeps the lock")
+	}
+}
+
+func TestAKillWaitsOutTheLeaseThatAShardsLastOwnerGave(t *testing.T) {
+	var owners [2]*Owner
+	for shard := range owners {
+		owners[shard] = New(Config{Shards: 2, Memory: locktable.NewMemory(1 << 20)})
+		owners[shard].SetLease(at(time.Hour), at(0))
+		if err := owners[shard].Open(shard, 1, false, at(0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s := newKillScene(t, owners[0])
+	s.runUntil(3900*time.Millisecond, 0)
+	now, lock := at(s.elapsed), lockKey(1, 1)
+	lock.Table, lock.Shard = 1, 1
+	l, granted := connect(owners[1], 1, now)
+	owners[1].Receive(l, lock, now)
+	trusted := now.Add(time.Duration(granted.last().LeaseNs))
+	snapshot, _ := owners[1].Freeze(1, now)
+	if err := s.Stage(snapshot, now); err != nil || s.Open(1, 2, true, now) != nil || len(s.recordsOf(s.id)) != 2 {
+		t.Fatal("the move failed", err)
+	}
+	if s.runUntil(7*time.Second, 0); s.holds() || at(s.elapsed) <= trusted {
+		t.Fatalf("after %v: holds %v, trusted for another %v", s.elapsed, s.holds(), trusted.Sub(at(s.elapsed)))
+	}
+}

@@ -1,0 +1,274 @@
+// Package owner is a node's half of the protocol: it turns the requests on its links into steps of its
+// lock tables, and keeps the leases and epochs that make their answers safe to believe.
+//
+// It does no I/O and reads no clock. An event and the time go in, and replies come out through Conn.
+// One event is handled at a time, and none for long (see task).
+//
+// Three rules keep a client from believing in a lock that is gone:
+//
+//  1. Every reply carries a lease, which ends before the client's locks are reaped and before the node's own does.
+//  2. That lease covers only the shards last announced on the same connection.
+//  3. Whenever a request may have been dropped, its connection is closed or its epoch is over. So the client sends
+//     again everything that is unanswered, in order, and nothing can overtake what was dropped.
+package owner
+
+import (
+	"cmp"
+	"container/list"
+	"fmt"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// round is how often holders are nudged, and what has expired is looked for.
+const round = 250 * time.Millisecond
+
+// Config is what never changes while a node runs.
+type Config struct {
+	Cluster string
+	Former  []string // the ids of the clusters that it was recovered from
+	Shards  int
+	Memory  *locktable.Memory
+	Secret  []byte // the same on every node
+	Seed    uint64 // for hashing keys
+	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
+	IdleLimit time.Duration
+	// MaxTxns is how many transactions one client may have here, each counted once for each of its shards. 0 is the default.
+	MaxTxns int
+	// Slice is about how many claims, calls or clients one step of a task deals with. 0 is the default; the simulator narrows it.
+	Slice  int
+	Bounds locktable.Bounds // zero, except in tests
+}
+
+// An Owner is all the lock state of one node.
+type Owner struct {
+	config Config
+	limits func(keyspace.Table) locktable.Limits
+	now    clock.Time // of the event being handled
+
+	leaseEnd    clock.Time
+	lapsed      bool
+	resumeBy    clock.Time // unless 0, the lapse is so new that links are kept: see Stalled
+	settlements int        // records that are
+	slowUntil   clock.Time
+
+	shards []*shard // by number; nil where the node has no state
+	herds  []*shard // those that are letting one go
+	closed []*shard // those that keep calls out of a table
+	routes []*wire.Route
+
+	clients      map[uint64]*client
+	roster       []*client // the same, in an order that a replay repeats
+	nextRound    clock.Time
+	nextReap     clock.Time
+	nextHerdStep clock.Time
+	nextAdmit    clock.Time
+
+	timers     timer     // the head of a ring, the first to end first
+	untold     []newWait // calls whose clients are to be told again what they wait for
+	notices    deadlock.Allowance
+	returning  []watch
+	nextReturn clock.Time
+	yields     []Yield // the most recent
+
+	tasks      []*task // in the order of their turns
+	announcing announcing
+	reaping    reaping
+	reading    reading
+
+	flow    flow
+	swamped swamped
+
+	allowances
+	scouts     list.List // of posts, the oldest first
+	probeCost  time.Duration
+	relay      *deadlock.Relay
+	newWaits   []newWait         // oldest first
+	unlisted   []*shard          // those whose blockers this round has yet to find
+	listing    locktable.Listing // of the first
+	lister     task
+	unnudged   []bookmark // the rest of this round's blockers
+	postponed  postponedProbes
+	wantsSweep bool
+	killed     []killing
+	deadlocks  []Deadlock // the most recent
+	counts     Counts
+
+	contention contention
+
+	// Scratch space, so that a common request allocates nothing.
+	reply   wire.Reply
+	request locktable.Request
+	keys    []keyspace.Key
+	ranges  []keyspace.Range
+	packed  []byte
+	edges   []locktable.Edge
+	unused  []*record
+}
+
+// DefaultMaxTxns lets a client's 100,000 transactions each use ten of a node's shards.
+const DefaultMaxTxns = 1_000_000
+
+// New returns an Owner with no lease and no shards.
+func New(config Config) *Owner {
+	config.MaxTxns = cmp.Or(config.MaxTxns, DefaultMaxTxns)
+	config.Slice = cmp.Or(config.Slice, locktable.DefaultSlice)
+	o := &Owner{
+		config: config,
+		limits: func(keyspace.Table) locktable.Limits {
+			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
+		},
+		lapsed:    true,
+		probeCost: deadlock.MessageCost,
+		shards:    make([]*shard, config.Shards),
+		routes:    make([]*wire.Route, config.Shards),
+		clients:   map[uint64]*client{},
+		relay:     deadlock.NewRelay(config.Secret),
+	}
+	o.announcing.changed = make([]uint32, config.Shards)
+	o.announcing.slice, o.reaping.slice, o.reading.slice, o.lister.slice = o.announceSlice, o.reapSlice, o.readSlice, o.listSlice
+	o.timers.prev, o.timers.next = &o.timers, &o.timers
+	return o
+}
+
+// SetLimits changes the budgets and exact limits of tables.
+func (o *Owner) SetLimits(limits func(keyspace.Table) locktable.Limits) { o.limits = limits }
+
+// Due returns when Tick should next be called.
+func (o *Owner) Due() clock.Time {
+	if o.resumeBy != 0 {
+		return o.resumeBy
+	}
+	due := min(o.nextRound, o.nextReap)
+	if len(o.newWaits) > 0 {
+		// Waits that fall due close together share one wake-up.
+		due = min(due, o.newWaits[0].since.Add(probeDelay+probeDelay/2))
+	}
+	if first := o.timers.next; first.record != nil {
+		due = min(due, first.ends.Add(time.Millisecond)) // likewise
+	}
+	if len(o.closed) > 0 {
+		due = min(due, o.nextAdmit)
+	}
+	if len(o.untold) > 0 {
+		due = min(due, o.notices.Due().Add(time.Millisecond))
+	}
+	if len(o.returning) > 0 {
+		due = min(due, o.nextReturn)
+	}
+	if len(o.herds) > 0 {
+		due = min(due, o.nextHerdStep)
+	}
+	return o.resumeAt(due)
+}
+
+// Tick does what time alone has made due.
+func (o *Owner) Tick(now clock.Time) {
+	if o.Stalled(now) {
+		return
+	}
+	if now >= o.nextReap || now >= o.nextRound {
+		o.reap()
+	}
+	o.reviewHolders()
+	o.tellUntold()
+	o.letReturn()
+	if len(o.closed) > 0 && now >= o.nextAdmit {
+		o.admit()
+	}
+	if len(o.herds) > 0 && now >= o.nextHerdStep {
+		o.tendHerds()
+	}
+	o.resume()
+	o.nudgeForNewWaits()
+	if now >= o.nextRound {
+		o.nextRound = now.Add(round)
+		o.nudgeBlockers()
+		o.enforceKills()
+	}
+}
+
+// Receive handles one request.
+func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
+	if o.Stalled(now) {
+		o.closeLinks()
+	}
+	if l.closed {
+		return
+	}
+	if (r.Op == wire.Op_HELLO) != (l.client == nil) {
+		o.refuse(l, "a link begins with one HELLO")
+		return
+	}
+	if r.Op == wire.Op_HELLO {
+		o.hello(l, r)
+		return
+	}
+	o.flow.count++
+	o.noteRoundTrip(l, r)
+	o.renew(l, r)
+	switch r.Op {
+	case wire.Op_RENEW:
+		o.killKnown(l.client, r.Txn)
+		o.send(l, o.newReply(wire.Kind_RENEWED))
+	case wire.Op_LOOKUP:
+		reply := o.newReply(wire.Kind_ROUTES)
+		reply.Routes = o.lookup(r.Shards)
+		o.send(l, reply)
+	default:
+		if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
+			o.step(l, s, r)
+			o.work(s)
+		}
+	}
+	if l.unanswered++; l.unanswered > mostUnanswered {
+		o.send(l, o.newReply(wire.Kind_RENEWED))
+	}
+}
+
+// Calls that wait get no reply, and a client must not take a node that is reading thousands of them for a silent one.
+const mostUnanswered = 64
+
+func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
+	rec := l.client.records[recordKey{r.Txn, s.number}]
+	if rec != nil && rec.ending != nil && r.Op != wire.Op_RELEASE {
+		// It was being reaped or killed, and its client has come back. What is left of it must not be taken for the whole.
+		o.release(rec)
+		rec = nil
+	}
+	switch r.Op {
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT, wire.Op_SCOUT:
+		o.call(l, s, rec, r)
+	case wire.Op_WITHDRAW, wire.Op_ROLLBACK, wire.Op_CHECK:
+		o.amend(l, rec, r)
+	case wire.Op_RELEASE:
+		o.answerRelease(l, rec, r)
+	case wire.Op_FORK:
+		if rec != nil {
+			o.fork(rec, r)
+		}
+	case wire.Op_PROGRESS:
+		if rec != nil && rec.holds {
+			o.noteProgress(rec, r.Progress)
+		}
+	case wire.Op_YIELD:
+		if rec != nil {
+			o.noteYield(rec, r.Obstacle)
+		}
+	case wire.Op_WATCH:
+		o.watch(l, s, r)
+	case wire.Op_WATCHERS:
+		o.countWatchers(l, s, r)
+	case wire.Op_PROBE:
+		if rec != nil && deadlock.Plausible(r.Probe) {
+			o.probe(rec, r.Probe)
+		}
+	default:
+		o.refuse(l, fmt.Sprintf("unknown operation %d", r.Op))
+	}
+}

@@ -1,0 +1,166 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// A lock table needs to know how soon each holder will let go: whether it is running, stands in a queue, or is long
+// (locktable.State). No owner can see that alone. So the owner where a call waits tells its client (QUEUED), the client
+// tells the owners where the transaction holds locks (PROGRESS), and one that runs on for wire.LongAfter is long.
+//
+// A holder that is stuck behind a long one and may not yield is long too, so the word passes down a chain of waiters.
+
+// A timer is a record's place among those whose state is to be reviewed. All run equally long, so they end in order.
+type timer struct {
+	prev, next *timer
+	ends       clock.Time
+	record     *record
+}
+
+func (t *timer) stop() {
+	if t.next != nil {
+		t.prev.next, t.next.prev = t.next, t.prev
+		t.prev, t.next = nil, nil
+	}
+}
+
+func (o *Owner) restartTimer(rec *record) {
+	rec.timer.stop()
+	rec.timer = timer{prev: o.timers.prev, next: &o.timers, ends: o.now.Add(wire.LongAfter), record: rec}
+	rec.timer.prev.next, o.timers.prev = &rec.timer, &rec.timer
+}
+
+// noteGrant starts the timer of a record that has become a holder.
+func (o *Owner) noteGrant(rec *record) {
+	if !rec.holds && rec.locks.HoldsAny() {
+		rec.holds = true
+		o.restartTimer(rec)
+	}
+}
+
+// noteRollback stops the timer of a record that holds nothing any more. Its client says no more of it,
+// so it would turn long while it stood in a queue, and be long from the instant of its next grant.
+func (o *Owner) noteRollback(rec *record) {
+	if !rec.locks.HoldsAny() {
+		rec.holds, rec.said = false, locktable.Running
+		rec.timer.stop()
+		o.setState(rec, locktable.Running)
+	}
+}
+
+// noteProgress takes a client's word for the state of its transaction. The two are numbered alike.
+func (o *Owner) noteProgress(rec *record, p wire.Progress) {
+	rec.said = min(locktable.State(p), locktable.Long)
+	if rec.said.Active() {
+		o.restartTimer(rec)
+	} else {
+		rec.timer.stop()
+		rec.mayYield = rec.said == locktable.Yielding
+	}
+	o.setState(rec, rec.said)
+}
+
+func (o *Owner) setState(rec *record, state locktable.State) {
+	if state != rec.locks.State() {
+		rec.wantedBy = nil
+		rec.shard.locks.SetState(rec.locks, state)
+	}
+}
+
+// reviewHolders makes those long that have not let go in time. One that stands in a queue is believed for as long as
+// its client is heard from: a paused client cannot say that the call has been granted.
+func (o *Owner) reviewHolders() {
+	for effort := o.config.Slice; effort > 0; {
+		rec := o.timers.next.record
+		if rec == nil || o.now < rec.timer.ends {
+			return
+		}
+		effort -= 4 + rec.locks.Tables() // one that turns long is also searched for waiters
+		state := locktable.Long
+		if rec.timer.stop(); rec.said.Active() && rec.said != locktable.Running {
+			if o.restartTimer(rec); o.hears(rec.client) {
+				state = rec.said
+			}
+		}
+		o.setState(rec, state)
+		o.schedule(rec.shard)
+	}
+}
+
+func (o *Owner) hears(c *client) bool {
+	return c.link != nil && o.now.Sub(c.link.heard) < wire.RenewEvery+wire.LongAfter
+}
+
+// queuingChanged is how a lock table reports that a call has become stuck or deep, or has ceased to be.
+func (o *Owner) queuingChanged(t *locktable.Txn, call uint64) {
+	rec := recordOf(t)
+	if w := rec.waitingCall(call); w != nil { // or it is the call's first look, and stand follows
+		o.tellAgain(rec, w)
+	}
+}
+
+// noticeCost is what a second QUEUED for one call is charged, in probes. The first is paid for by the call, which flow
+// control has let through. But one holder that turns long can change thousands, and each notice brings reports to other owners.
+const noticeCost = 10
+
+func (o *Owner) tellAgain(rec *record, w *waitingCall) {
+	if !w.untold {
+		w.untold, o.untold = true, append(o.untold, newWait{rec, w.id, o.now})
+		o.tellUntold()
+	}
+}
+
+func (o *Owner) tellUntold() {
+	for effort := o.config.Slice; effort > 0 && len(o.untold) > 0 && o.notices.Allows(o.now); effort-- {
+		next := o.untold[0]
+		o.untold = o.untold[1:]
+		if w := next.record.waitingCall(next.call); w != nil && w.untold {
+			o.notices.Spend(noticeCost*o.probeCost, o.now)
+			o.tellQueued(next.record, w)
+		}
+	}
+}
+
+// tellQueued tells a holder's client what its call waits for.
+func (o *Owner) tellQueued(rec *record, w *waitingCall) {
+	if w.scout != nil {
+		return
+	}
+	reply := o.newReply(wire.Kind_QUEUED)
+	q := rec.locks.Queuing(w.id)
+	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
+	if q.Stuck {
+		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
+	}
+	o.send(w.link, reply)
+}
+
+func describeStop(waiter *record, holder deadlock.TxnID, at locktable.Stop) deadlock.Wait {
+	return deadlock.Wait{Waiter: waiter.id(), Holder: holder, Label: waiter.label, Table: at.Table, Mode: at.Mode, Keys: at.Keys}
+}
+
+// admitEvery is how often newcomers are let into a table that no holder leaves.
+const admitEvery = 10 * time.Millisecond
+
+// noteClosed has Tick admit to the tables of s, for as long as calls are kept out of any.
+func (o *Owner) noteClosed(s *shard) {
+	if calls, _ := s.locks.KeptOut(); calls > 0 && !s.closed {
+		s.closed, o.closed = true, append(o.closed, s)
+	}
+}
+
+func (o *Owner) admit() {
+	closed := o.closed
+	o.closed, o.nextAdmit = nil, o.now.Add(admitEvery)
+	for _, s := range closed {
+		if s.closed = false; o.serves(s) {
+			s.locks.Admit()
+			o.schedule(s)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package owner
+
+import (
+	"container/list"
+	"slices"
+	"sort"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// A record is one transaction in one shard, from its first call there until its release.
+type record struct {
+	client *client // nil once released
+	txn    uint64
+	shard  *shard
+	index  int // in shard.records
+	listed int // in client.list
+	place  int // in shard.weighed, from 1; or 0
+	locks  *locktable.Txn
+	tenure int64
+	lastID uint64 // of the latest call; a client's ids rise
+	label  string
+	// When last looked at, it had many blockers; and several.
+	wide, branched bool
+	onlyScouted    bool // its client has been granted nothing here, and knows so
+
+	began, lastCall, nudged clock.Time
+
+	weight weight
+	ending *ending // set while it is being released
+
+	holds      bool // it has been granted something
+	mayYield   bool
+	settlement bool            // it has locked settlementKeys
+	said       locktable.State // by its client, last
+	timer      timer
+	wantedBy   *wire.Wait // whom its client was told of, since its state last changed
+	heldUp     *wire.Wait // whom its client was last told of, until it answers with YIELD
+	watches    []watch    // of those that have yielded to it
+
+	waiting      []waitingCall // by id
+	picks        []*wire.Picks
+	picksCharged int64
+}
+
+type recordKey struct {
+	txn   uint64
+	shard int
+}
+
+type waitingCall struct {
+	id    uint64
+	table keyspace.Table
+	since clock.Time
+	scout *list.Element // in Owner.scouts, if it is one: its call waits elsewhere, and is counted there
+	// The connection that asked. A client asks again on a new one, and must not get two answers.
+	link   *Link
+	untold bool // it is in Owner.untold
+	told   bool // by QUEUED
+}
+
+// A weight is what ranks a transaction as a victim, as its client last showed it.
+type weight struct {
+	known                  bool
+	priority, locked, born int64
+}
+
+func (rec *record) weigh(r *wire.Request) {
+	if !r.Weighed {
+		return
+	}
+	rec.weight = weight{true, r.Priority, r.Locked, r.Born}
+	if s := rec.shard; rec.place == 0 {
+		s.weighed = append(s.weighed, rec)
+		rec.place = len(s.weighed)
+	}
+}
+
+// mayChoose reports whether a call can be chosen from here: it waits, its weight is known, and its client can be told.
+func (rec *record) mayChoose(call uint64) bool {
+	w := rec.waitingCall(call)
+	return w != nil && rec.weight.known && w.link != nil && !w.link.closed
+}
+
+// ranked reports whether rec has just one call waiting, which can be chosen.
+func (rec *record) ranked() bool { return len(rec.waiting) == 1 && rec.mayChoose(rec.waiting[0].id) }
+
+// member describes a record whose weight is known.
+func (rec *record) member() *wire.Member {
+	return &wire.Member{Id: rec.id().Wire(), Priority: rec.weight.priority, Locked: rec.weight.locked, Born: rec.weight.born}
+}
+
+func (rec *record) id() deadlock.TxnID { return deadlock.TxnID{Client: rec.client.id, Seq: rec.txn} }
+
+func recordOf(t *locktable.Txn) *record { return t.Data.(*record) }
+
+const maxUnusedRecords = 1024
+
+func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn) *record {
+	var rec *record
+	if n := len(o.unused); n > 0 {
+		rec, o.unused = o.unused[n-1], o.unused[:n-1]
+	} else {
+		rec = new(record)
+	}
+	*rec = record{client: c, txn: txn, shard: s, index: len(s.records), listed: len(c.list), locks: locks, began: o.now, lastCall: o.now}
+	locks.Data, locks.ID = rec, locktable.TxnID(rec.id())
+	s.records, c.list = append(s.records, rec), append(c.list, rec)
+	c.records[recordKey{txn, s.number}] = rec
+	return rec
+}
+
+func (o *Owner) forget(rec *record) {
+	s := rec.shard
+	s.waiting, s.watches = s.waiting-len(rec.waiting), s.watches-len(rec.watches)
+	for i := range rec.waiting {
+		o.unpostScout(&rec.waiting[i])
+	}
+	last := len(s.records) - 1
+	s.records[rec.index], s.records[last].index = s.records[last], rec.index
+	s.records = slices.Delete(s.records, last, last+1)
+	if last := len(s.weighed) - 1; rec.place > 0 {
+		s.weighed[rec.place-1], s.weighed[last].place = s.weighed[last], rec.place
+		s.weighed = slices.Delete(s.weighed, last, last+1)
+	}
+	c, last := rec.client, len(rec.client.list)-1
+	c.list[rec.listed], c.list[last].listed = c.list[last], rec.listed
+	c.list[last], c.list = nil, c.list[:last]
+	delete(c.records, recordKey{rec.txn, s.number})
+	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
+		o.config.Memory.Free(bytes)
+	}
+	rec.timer.stop()
+	o.setSettlement(rec, false)
+	*rec = record{}
+	if len(o.unused) < maxUnusedRecords {
+		o.unused = append(o.unused, rec)
+	}
+}
+
+// findCall returns where a call is among those that wait, or would be.
+func (rec *record) findCall(id uint64) (at int, found bool) {
+	at = sort.Search(len(rec.waiting), func(i int) bool { return rec.waiting[i].id >= id })
+	return at, at < len(rec.waiting) && rec.waiting[at].id == id
+}
+
+func (rec *record) waitingCall(id uint64) *waitingCall {
+	if i, found := rec.findCall(id); found {
+		return &rec.waiting[i]
+	}
+	return nil
+}
+
+func (rec *record) addWaiting(w waitingCall) *waitingCall {
+	i, _ := rec.findCall(w.id)
+	rec.waiting = slices.Insert(rec.waiting, i, w)
+	return &rec.waiting[i]
+}
+
+// stopWaiting returns what was known of the call, and nothing if it was not waiting.
+func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
+	i, found := rec.findCall(id)
+	if !found {
+		return waitingCall{}
+	}
+	w := rec.waiting[i]
+	rec.waiting = slices.Delete(rec.waiting, i, i+1)
+	if rec.shard.waiting--; w.scout != nil {
+		o.unpostScout(&w)
+	} else {
+		rec.lastCall = o.now
+		o.noteWaited(o.now.Sub(w.since))
+	}
+	return w
+}
+
+func (o *Owner) withdraw(rec *record, id uint64) waitingCall {
+	rec.shard.locks.Withdraw(rec.locks, id)
+	return o.stopWaiting(rec, id)
+}
+
+func (o *Owner) fork(rec *record, r *wire.Request) {
+	rec.locks.Fork()
+	// Only its first call can have been alone.
+	if rec.weigh(r); len(rec.waiting) > 0 && !rec.waiting[0].told {
+		o.tellQueued(rec, &rec.waiting[0])
+	}
+}

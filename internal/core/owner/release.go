@@ -1,0 +1,98 @@
+package owner
+
+import "rowlock/internal/net/wire"
+
+// An ending is the release of a transaction that has too many calls or locks for one step. It is acknowledged when the
+// last of them has gone, so rule 16 holds as for any other.
+type ending struct {
+	task
+	link *Link // where the RELEASE came from, if one has
+	id   uint64
+}
+
+// answerRelease releases rec, which is nil if the transaction has nothing here, and says so when that is done.
+func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) {
+	if rec != nil && rec.ending == nil {
+		o.gatherHerd(rec)
+	}
+	if rec == nil || o.end(rec) {
+		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))
+	} else {
+		rec.ending.link, rec.ending.id = l, r.Id
+	}
+}
+
+// end does one slice of releasing rec, and reports whether that was all. If not, a task does the rest.
+func (o *Owner) end(rec *record) (over bool) {
+	if !rec.shard.locks.Dismantle(rec.locks, func(call uint64) { o.stopWaiting(rec, call) }) {
+		o.release(rec)
+		return true
+	}
+	if rec.ending == nil {
+		e := new(ending)
+		e.slice = func() bool {
+			if rec.ending != e {
+				return false // it has been released, and the record may be another's
+			}
+			o.schedule(rec.shard)
+			return !o.end(rec)
+		}
+		rec.ending = e
+		o.enqueue(&e.task)
+	}
+	return false
+}
+
+// release ends rec in one step, however large it is.
+func (o *Owner) release(rec *record) {
+	txn, e := rec.txn, rec.ending
+	rec.shard.locks.Release(rec.locks)
+	o.endWatches(rec)
+	if o.forget(rec); e != nil {
+		o.send(e.link, o.newAnswer(txn, e.id, wire.Status_OK))
+	}
+}
+
+// reaping is a pass over the roster. It frees the locks of clients whose lease has ended, and forgets those that have nothing here.
+// A client that comes back in the middle keeps the records that are left, each of which has lasted without a break.
+type reaping struct {
+	task
+	left int // the clients at the front of the roster that it has yet to come to
+}
+
+func (o *Owner) reap() {
+	o.nextReap, o.reaping.left = o.now.Add(round), len(o.roster)
+	o.run(&o.reaping.task)
+}
+
+func (o *Owner) reapSlice() (more bool) {
+	r := &o.reaping
+	for effort := o.config.Slice; effort > 0 && r.left > 0; effort-- {
+		switch c := o.roster[r.left-1]; {
+		case len(c.list) == 0:
+			if r.left--; c.link == nil {
+				o.forgetClient(r.left)
+			}
+		case o.now < c.expires:
+			o.nextReap, r.left = min(o.nextReap, c.expires), r.left-1
+		default:
+			// Its waiting calls go too, and only a new connection makes it ask again.
+			o.refuse(c.link, "the client's lease ran out")
+			rec := c.list[len(c.list)-1]
+			if o.schedule(rec.shard); rec.ending == nil {
+				o.counts.Reaped++
+			}
+			if effort -= 4; !o.end(rec) {
+				return true
+			}
+		}
+	}
+	return r.left > 0
+}
+
+func (o *Owner) forgetClient(place int) {
+	last := len(o.roster) - 1
+	delete(o.clients, o.roster[place].id)
+	o.roster[place], o.roster[last] = o.roster[last], nil
+	o.roster = o.roster[:last]
+}

@@ -1,0 +1,135 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+type shard struct {
+	number  int
+	epoch   uint64
+	origin  uint64
+	serving bool // else frozen here, or staged from elsewhere, at this epoch
+	fence   int64
+
+	locks   *locktable.Shard
+	records []*record
+	weighed []*record // those that have had a waiting call that could be a victim: all that a sweep need look at
+	task    task      // for what the lock table has put off
+	closed  bool      // it is in Owner.closed
+	waiting int
+	watches int // of its records
+	pace    pace
+	calls   uint64
+}
+
+func (s *shard) nextFence() int64 {
+	s.fence++
+	if uint64(s.fence>>wire.FenceCountBits) != s.epoch {
+		// Years away at any rate, and a restart brings a new epoch.
+		panic("owner: the epoch has run out of fences")
+	}
+	return s.fence
+}
+
+func (s *shard) contains(table keyspace.Table, keys []keyspace.Key, shards int) bool {
+	if !table.IsSharded() {
+		keys = keys[:1]
+	}
+	return !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return table.ShardOf(k, shards) != s.number })
+}
+
+func (o *Owner) shard(number int) *shard {
+	if number < 0 || number >= len(o.shards) {
+		return nil
+	}
+	return o.shards[number]
+}
+
+func (o *Owner) serves(s *shard) bool { return s != nil && s.serving && !o.lapsed }
+
+func (o *Owner) tableConfig() locktable.Config {
+	return locktable.Config{
+		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Bounds: o.config.Bounds, Done: o.waitEnded,
+		Queuing: o.queuingChanged, Wanted: o.wanted, Now: func() clock.Time { return o.now },
+		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
+	}
+}
+
+// Open starts to serve a shard. With inherit it serves the state that was frozen or staged in the epoch before.
+// Without, it starts empty. Either way the node's lease must cover that epoch, as far as SetLease has ever reached.
+func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) error {
+	o.begin(now)
+	s := o.shard(number)
+	switch {
+	case number < 0 || number >= len(o.shards) || epoch == 0 || epoch > wire.MaxEpoch:
+		return fmt.Errorf("there is no shard %d of epoch %d", number, epoch)
+	case s != nil && s.epoch >= epoch:
+		return fmt.Errorf("shard %d is already at epoch %d", number, s.epoch)
+	case inherit && (s == nil || s.serving || s.epoch != epoch-1):
+		return fmt.Errorf("the state of shard %d at epoch %d is not here", number, epoch-1)
+	case !inherit:
+		o.Drop(number, now)
+		s = &shard{number: number, origin: epoch, locks: locktable.NewShard(o.tableConfig())}
+		o.shards[number] = s
+	}
+	s.epoch, s.fence, s.serving = epoch, int64(epoch)<<wire.FenceCountBits, true
+	o.schedule(s)
+	o.announce(number)
+	return nil
+}
+
+// Drop forgets a shard, whatever state it is in.
+func (o *Owner) Drop(number int, now clock.Time) {
+	o.begin(now)
+	s := o.shard(number)
+	if s == nil {
+		return
+	}
+	o.shards[number] = nil
+	o.stopServing(s)
+	for len(s.records) > 0 {
+		o.forget(s.records[len(s.records)-1])
+	}
+	s.locks.Close()
+}
+
+func (o *Owner) stopServing(s *shard) {
+	if s.serving {
+		s.serving = false
+		o.announce(s.number)
+	}
+}
+
+// SetRoutes notes where shards are, for clients that ask. Those of shards that have just left are announced.
+func (o *Owner) SetRoutes(routes []*wire.Route, now clock.Time) {
+	o.begin(now)
+	var left []int
+	for _, r := range routes {
+		if int(r.Shard) >= len(o.routes) || r.Epoch <= o.routes[r.Shard].GetEpoch() || r.Addr == "" {
+			continue
+		}
+		o.routes[r.Shard] = r
+		if s := o.shards[r.Shard]; s != nil && s.epoch < r.Epoch {
+			left = append(left, s.number)
+		}
+	}
+	o.announce(left...)
+}
+
+func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {
+	if len(shards) == 0 {
+		routes = slices.Clone(o.routes)
+	}
+	for _, number := range shards[:min(len(shards), len(o.routes))] {
+		if int(number) < len(o.routes) {
+			routes = append(routes, o.routes[number])
+		}
+	}
+	return slices.DeleteFunc(routes, func(r *wire.Route) bool { return r == nil })
+}

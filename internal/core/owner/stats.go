@@ -1,0 +1,91 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/locktable"
+)
+
+// Counts are totals since the node started.
+type Counts struct {
+	Calls       uint64
+	Waits       uint64 // calls that had to wait
+	GapWaits    uint64 // those that waited only because of a coarsened range
+	Coarsenings uint64
+	Refused     uint64 // calls over a limit, or over the lock memory
+	Probes      uint64 // detection messages sent, nudges included
+	Sweeps      uint64 // sweeps that have asked this node for its waits
+	Deadlocks   uint64 // victims chosen here
+	Passes      uint64 // cycles resolved by changing the order of a queue
+	Yields      uint64 // holders that yielded to a waiter here
+	Reaped      uint64 // records whose client's lease ran out
+}
+
+// Stats describe a node at one instant.
+type Stats struct {
+	Counts
+	Memory, PeakMemory     int64
+	Txns, Waiters, Clients int
+	Outside                int          // of the waiters, those that have yet to be admitted to their table
+	Shards                 []ShardStats // those that it serves
+	Swamped                bool         // in the last few seconds
+}
+
+// ShardStats describe one shard. Calls are counted from when it came to this node.
+type ShardStats struct {
+	Shard         int
+	Epoch, Calls  uint64
+	Txns, Waiters int
+	Memory        int64
+}
+
+// Stats takes time in proportion to the shards, not the locks.
+func (o *Owner) Stats(now clock.Time) Stats {
+	o.begin(now)
+	stats := Stats{Counts: o.counts, Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Clients: len(o.clients)}
+	stats.Swamped = now.Sub(o.swamped.until) < 5*time.Second
+	for _, s := range o.shards {
+		if s == nil {
+			continue
+		}
+		stats.Txns += len(s.records)
+		stats.Waiters += s.waiting
+		outside, _ := s.locks.KeptOut()
+		stats.Outside += outside
+		if o.serves(s) {
+			stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.calls, len(s.records), s.waiting, s.locks.Memory()})
+		}
+	}
+	return stats
+}
+
+// A Deadlock is one that this node broke.
+type Deadlock struct {
+	At clock.Time
+	*deadlock.Error
+}
+
+const maxDeadlocks = 64
+
+func (o *Owner) remember(e *deadlock.Error) {
+	o.counts.Deadlocks++
+	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-maxDeadlocks):], Deadlock{o.now, e})
+}
+
+// Deadlocks returns the most recent ones, oldest first.
+func (o *Owner) Deadlocks() []Deadlock { return slices.Clone(o.deadlocks) }
+
+// Txns yields the transactions in a shard, and reports whether the shard is open here: neither frozen nor staged.
+func (o *Owner) Txns(shard int, yield func(deadlock.TxnID, *locktable.Txn)) (open bool) {
+	s := o.shard(shard)
+	if s == nil {
+		return false
+	}
+	for _, rec := range s.records {
+		yield(rec.id(), rec.locks)
+	}
+	return s.serving
+}

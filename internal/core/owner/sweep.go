@@ -1,0 +1,212 @@
+package owner
+
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// A reply holds about maxGathered edges, shared out among the waiters. Any part of the graph has only real cycles,
+// and each sweep takes another part.
+const (
+	maxGathered = 1 << 17
+	leastShare  = 4
+)
+
+// WantsSweep reports whether probes have been too slow since it was last called.
+func (o *Owner) WantsSweep() (wanted bool) {
+	wanted, o.wantsSweep = o.wantsSweep, false
+	return wanted
+}
+
+// A SweepJob answers one request of a sweep in small steps, between which the node carries on.
+// Its Reply may be sent at any point: what is missing from it only hides cycles.
+type SweepJob struct {
+	Request *wire.SweepRequest
+	Reply   wire.SweepReply
+
+	turn              uint64 // varies what is left out, if anything must be
+	share             int    // the most edges of one call
+	gathered          int
+	crowded           bool // branching had run out when it began
+	shard, left       int  // as in a Survey
+	delivered, passed int
+
+	// The waiter whose edges are being read, if its shard is not nil.
+	waiter bookmark
+	walk   locktable.Walk
+	room   int // how many more of them may be reported
+	wide   int // how many of Request.Wide have been begun
+}
+
+// Sweep takes one step, which deals with at most one transaction and one slice of its edges, and reports whether there are more.
+func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
+	o.begin(now)
+	switch r := j.Request; {
+	case r.Gather:
+		return o.gather(j)
+	case len(j.Reply.Checked) < len(r.Checks):
+		o.giveWay()
+		wait := new(wire.Wait)
+		if waiter, e := o.sightAgain(r.Checks[len(j.Reply.Checked)]); waiter != nil {
+			wait = describe(waiter, e).Wire()
+		}
+		j.Reply.Checked = append(j.Reply.Checked, wait)
+	case j.delivered < len(r.Verdicts):
+		verdict := r.Verdicts[j.delivered]
+		if victim, e := o.sightAgain(verdict); victim != nil {
+			o.abort(victim, e.Call, verdict.Proof)
+			o.work(victim.shard)
+		}
+		j.delivered++
+	case j.passed < len(r.Passes):
+		hop := r.Passes[j.passed]
+		if rec := o.waiterOf(hop); rec != nil {
+			o.pass(rec, hop.Call)
+			o.work(rec.shard)
+		}
+		j.passed++
+	default:
+		return false
+	}
+	return true
+}
+
+func (o *Owner) gather(j *SweepJob) (more bool) {
+	if j.share == 0 {
+		o.counts.Sweeps++
+		waiting := 1
+		for _, s := range o.shards {
+			if s != nil {
+				waiting += s.waiting
+			}
+		}
+		if wide := len(j.Request.Wide); wide > 0 {
+			waiting = wide
+		}
+		j.crowded = !o.branching.Allows(o.now)
+		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
+	}
+	if j.waiter.shard != nil {
+		o.report(j, o.reopen(j.waiter))
+		return true
+	}
+	if j.gathered >= maxGathered {
+		return false
+	}
+	if len(j.Request.Wide) > 0 {
+		return o.nextWide(j)
+	}
+	for range skippedAtOnce {
+		if j.shard == len(o.shards) {
+			return false
+		}
+		s := o.shards[(j.turn+uint64(j.shard))%uint64(len(o.shards))]
+		if !o.serves(s) || s.waiting == 0 || len(s.weighed) == 0 {
+			j.shard, j.left = j.shard+1, 0
+			continue
+		}
+		if j.left == 0 || j.left > len(s.weighed) {
+			j.left = len(s.weighed)
+		}
+		j.left--
+		rec := s.weighed[j.left]
+		if j.left == 0 {
+			j.shard++
+		}
+		if len(rec.waiting) > 0 {
+			j.waiter, j.walk, j.room = rec.bookmark(), locktable.Walk{}, min(j.share, o.config.Slice)*len(rec.waiting)
+			o.report(j, rec)
+			break
+		}
+	}
+	return true
+}
+
+// nextWide turns to the next waiter of a second gathering. Each sweep begins at another, and at another candidate.
+func (o *Owner) nextWide(j *SweepJob) (more bool) {
+	wide, among := j.Request.Wide, j.Request.Among
+	if j.wide == len(wide) {
+		return false
+	}
+	start := keyspace.Mix(j.turn) >> 1
+	hop := wide[(start+uint64(j.wide))%uint64(len(wide))]
+	j.wide++
+	if s := o.shard(int(hop.GetShard())); o.serves(s) {
+		j.waiter, j.room = bookmark{deadlock.IDOf(hop.GetWaiter()), s}, j.share+o.config.Slice
+		j.walk = locktable.Walk{Candidates: len(among), Among: func(i int) *locktable.Txn {
+			if rec := o.find(deadlock.IDOf(among[(start+uint64(i))%uint64(len(among))]), s); rec != nil {
+				return rec.locks
+			}
+			return nil
+		}}
+	}
+	return true
+}
+
+// report adds one slice of the edges of the job's waiter, which is nil if it has gone.
+func (o *Owner) report(j *SweepJob, rec *record) {
+	if rec == nil {
+		j.waiter = bookmark{}
+		return
+	}
+	edges := o.readEdges(rec, &j.walk)
+	taken, first := min(len(edges), j.room), uint64(0)
+	if taken < len(edges) {
+		first = (j.turn + rec.txn) * uint64(taken) // so that each sweep takes the next so many, round and round
+	}
+	for i := range uint64(taken) {
+		if e := edges[(first+i)%uint64(len(edges))]; rec.mayChoose(e.Call) {
+			j.add(rec, e)
+		}
+	}
+	if j.room -= taken; j.room == 0 || j.walk.Done() {
+		j.waiter = bookmark{}
+	}
+	if j.room == 0 && !j.walk.Done() && len(j.Request.Wide) == 0 {
+		j.Reply.Wide = append(j.Reply.Wide, &wire.Hop{Waiter: rec.id().Wire(), Shard: uint32(rec.shard.number)})
+	}
+	if j.crowded && len(edges) > 1 && !edges[0].Soft {
+		o.giveWay()
+	}
+	o.work(rec.shard) // reading the edges can let a call pass
+}
+
+// add reports one edge, with the others of its call if it follows them.
+func (j *SweepJob) add(rec *record, e locktable.Edge) {
+	var w *wire.Waiter
+	if n := len(j.Reply.Waiters); n > 0 {
+		w = j.Reply.Waiters[n-1]
+	}
+	if w == nil || w.Call != e.Call || deadlock.IDOf(w.Member.Id) != rec.id() {
+		w = &wire.Waiter{Member: rec.member(), Call: e.Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: e.Soft}
+		j.Reply.Waiters = append(j.Reply.Waiters, w)
+	}
+	holder := recordOf(e.Blocker).id()
+	w.HolderClients, w.HolderSeqs, w.Stamps = append(w.HolderClients, holder.Client), append(w.HolderSeqs, holder.Seq), append(w.Stamps, e.Stamp)
+	j.gathered++
+}
+
+// sightAgain returns an edge and its waiter, or nil unless the edge has stood since it was gathered, and the waiter can be told.
+func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
+	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.mayChoose(was.Hop.Call) {
+		if holder := o.find(deadlock.IDOf(was.Holder), waiter.shard); holder != nil {
+			if e, found := waiter.locks.EdgeTo(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
+				return waiter, e
+			}
+		}
+	}
+	return nil, locktable.Edge{}
+}
+
+// waiterOf returns nil unless the call still waits, in the same epoch.
+func (o *Owner) waiterOf(hop *wire.Hop) *record {
+	if s := o.shard(int(hop.GetShard())); o.serves(s) && s.epoch == hop.GetEpoch() {
+		if rec := o.find(deadlock.IDOf(hop.GetWaiter()), s); rec != nil && rec.waitingCall(hop.GetCall()) != nil {
+			return rec
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// Only a client can make its transaction yield. An owner has two parts in that: it says who waits for a holder that
+// may be stuck (WANTED), and it tells those that have yielded when their obstacle has gone (WATCH and GONE).
+
+// wanted is how a lock table reports that a call has been parked on a holder that is not active.
+// Only the first waiter is worth a message.
+func (o *Owner) wanted(holder, waiter *locktable.Txn, at locktable.Stop) {
+	if rec := recordOf(holder); rec.mayYield && rec.wantedBy == nil {
+		o.tellWanted(rec, recordOf(waiter), at)
+	}
+}
+
+// remindWanted goes with each round's nudge. It covers the waiters that are parked elsewhere, and a holder that has become stuck since.
+func (o *Owner) remindWanted(rec *record) {
+	if rec.mayYield && rec.locks.State() != locktable.Running {
+		if waiter, at := rec.locks.Waiter(); waiter != nil {
+			o.tellWanted(rec, recordOf(waiter), at)
+		}
+	}
+}
+
+func (o *Owner) tellWanted(rec, waiter *record, at locktable.Stop) {
+	rec.wantedBy = describeStop(waiter, rec.id(), at).Wire()
+	rec.heldUp = rec.wantedBy
+	if rec.locks.State() == locktable.Yielding {
+		o.restartTimer(rec) // if it does not keep its word, it is long
+	}
+	reply := o.newReply(wire.Kind_WANTED)
+	reply.Txn, reply.Shard, reply.Waiter = rec.txn, uint32(rec.shard.number), rec.wantedBy
+	o.send(rec.client.link, reply)
+}
+
+// A Yield is one that a waiter at this node brought about.
+type Yield struct {
+	At     clock.Time
+	HeldUp deadlock.Wait // its Holder is the one that yielded
+	// What it was stuck behind, by its client's word. Stuck has no Holder if the shard was away.
+	Shard int
+	Stuck deadlock.Wait
+}
+
+const maxYields = 64
+
+// noteYield believes one YIELD for each WANTED, so that a client cannot invent yields and push out those of others.
+// Who yielded and who waited are this node's own knowledge. Only the obstacle is the client's word.
+func (o *Owner) noteYield(rec *record, obstacle *wire.Obstacle) {
+	if rec.heldUp == nil {
+		return
+	}
+	stuck := deadlock.WaitOf(deadlock.WaitOf(obstacle.GetWait()).Wire()) // which cuts its keys short
+	stuck.Waiter, stuck.Label = rec.id(), rec.label
+	y := Yield{At: o.now, HeldUp: deadlock.WaitOf(rec.heldUp), Shard: int(obstacle.GetShard()), Stuck: stuck}
+	rec.heldUp = nil
+	o.counts.Yields++
+	o.yields = append(o.yields[max(0, len(o.yields)+1-maxYields):], y)
+}
+
+// Yields returns the most recent ones, oldest first.
+func (o *Owner) Yields() []Yield { return slices.Clone(o.yields) }
+
+// A watch stands for those of one client that have yielded to one obstacle. However many they are, they cost the owner no more.
+type watch struct {
+	link   *Link
+	shard  int
+	holder deadlock.TxnID
+	count  int // how many it asks to let come back
+	total  int // how many wait in all, by the client's word; only operators are shown it
+}
+
+const watchBytes = 64
+
+func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
+	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning)), int(r.Total)}
+	rec := o.find(w.holder, s)
+	if old := watchOf(rec, l); old != nil {
+		*old = w
+		return
+	}
+	switch {
+	case !o.config.Memory.Reserve(watchBytes):
+		o.tellGone(w) // they come back too soon, and wait in the queue
+	case rec != nil:
+		rec.watches, s.watches = append(rec.watches, w), s.watches+1
+	default:
+		o.queueReturn(w)
+		o.letReturn()
+	}
+}
+
+// watchOf returns the watch that the client of l has on rec, which may be nil.
+func watchOf(rec *record, l *Link) *watch {
+	for i := 0; rec != nil && i < len(rec.watches); i++ {
+		if w := &rec.watches[i]; w.link.client.id == l.client.id {
+			return w
+		}
+	}
+	return nil
+}
+
+func (o *Owner) countWatchers(l *Link, s *shard, r *wire.Request) {
+	if w := watchOf(o.find(deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), s), l); w != nil {
+		w.total = int(r.Total)
+	}
+}
+
+// yielded returns how many transactions have yielded to rec and wait for it to go. Those of a client that has gone do not count.
+func (rec *record) yielded() (total int) {
+	for _, w := range rec.watches {
+		if !w.link.closed {
+			total += w.total
+		}
+	}
+	return total
+}
+
+// endWatches follows when rec has let go of locks.
+func (o *Owner) endWatches(rec *record) {
+	rec.shard.watches -= len(rec.watches)
+	for _, w := range rec.watches {
+		o.queueReturn(w)
+	}
+	rec.watches = nil
+}
+
+// mostReturning is one link's share of the line. A client can invent obstacles, and must not fill that line, or the node's memory.
+const mostReturning = 64
+
+func (o *Owner) queueReturn(w watch) {
+	if w.link.returning == mostReturning {
+		o.config.Memory.Free(watchBytes)
+		o.tellGone(w)
+		return
+	}
+	w.link.returning++
+	o.returning = append(o.returning, w)
+}
+
+// letReturn lets those that have yielded come back at the pace of a herd. Each starts from the beginning and takes
+// the busiest keys again, so all at once they would be a jam of their own. Only this node sees all clients' share of them.
+func (o *Owner) letReturn() {
+	if len(o.returning) > 0 && len(o.herds) > 0 {
+		o.nextReturn = max(o.nextReturn, o.now.Add(herdStep)) // a herd holds locks, so it goes first
+	}
+	for len(o.returning) > 0 && o.now >= o.nextReturn {
+		w := o.returning[0]
+		o.returning[0], o.returning = watch{}, o.returning[1:]
+		w.link.returning--
+		o.config.Memory.Free(watchBytes)
+		gap := max(longestWakeGap, o.swampedBy()/swampedCalls)
+		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
+		o.tellGone(w)
+	}
+}
+
+func (o *Owner) tellGone(w watch) {
+	reply := o.newReply(wire.Kind_GONE)
+	reply.Entries, reply.Obstacle = uint64(w.count), &wire.Obstacle{Shard: uint32(w.shard), Wait: &wire.Wait{Holder: w.holder.Wire()}}
+	o.send(w.link, reply)
+}

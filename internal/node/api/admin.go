@@ -1,0 +1,161 @@
+package api
+
+import (
+	"context"
+	"net/url"
+
+	"rowlock/internal/cluster/record"
+)
+
+// Status describes the whole cluster, as far as one node can learn it.
+type Status struct {
+	Cluster string `json:"cluster"`
+	From    string `json:"from"` // the node that answered
+	// Ready means that every shard serves, none is moving, and every coordinator votes.
+	Ready   bool   `json:"ready"`
+	Quorum  bool   `json:"quorum"`
+	Problem string `json:"problem,omitempty"` // why it is not ready
+	// Jams lists the longest first. They do not change Ready, which is what a script waits for between two restarts.
+	Jams []Jam `json:"jams"`
+
+	Shards  int `json:"shards"`
+	Serving int `json:"serving"` // shards that their owners confirmed
+	Moving  int `json:"moving"`
+
+	Coordinators record.Coordinators `json:"coordinators"` // as they are named, whether or not they vote
+	Defaults     record.Settings     `json:"defaults"`
+	Nodes        []NodeStatus        `json:"nodes"`
+	Unanswered   []string            `json:"unanswered"` // names of nodes
+}
+
+// NodeStatus is one node's part of a Status.
+type NodeStatus struct {
+	Name        string  `json:"name"`
+	Addr        string  `json:"addr"`
+	HTTP        string  `json:"http"`
+	Capacity    float64 `json:"capacity"`
+	Shards      []int   `json:"shards"` // that it owns; a node with none is a standby
+	Draining    bool    `json:"draining"`
+	Coordinator bool    `json:"coordinator"` // it votes in etcd
+	Leader      bool    `json:"leader"`      // it leads etcd
+	Controller  bool    `json:"controller"`  // it places shards
+	Stats       *Stats  `json:"stats"`       // nil if it did not answer
+}
+
+// Status asks the node at addr about the whole cluster. It works without a quorum.
+func (c Client) Status(ctx context.Context, addr string) (Status, error) {
+	return get[Status](ctx, c, addr, "/v1/status")
+}
+
+// Owner says where a whole table lives.
+type Owner struct {
+	Shard int    `json:"shard"`
+	Node  string `json:"node"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Owner asks the node at addr who owns a table, given as its String.
+func (c Client) Owner(ctx context.Context, addr, table string) (Owner, error) {
+	return get[Owner](ctx, c, addr, "/v1/owner?table="+url.QueryEscape(table))
+}
+
+// Tables returns all the table settings that were made.
+func (c Client) Tables(ctx context.Context, addr string) (record.Tables, error) {
+	return get[record.Tables](ctx, c, addr, "/v1/tables")
+}
+
+// A TableChange sets the fields that are not nil. A zero value goes back to the default.
+type TableChange struct {
+	Table      string  `json:"table"` // its String, or record.Default
+	Name       *string `json:"name,omitempty"`
+	Budget     *int    `json:"budget,omitempty"`
+	ExactLimit *int    `json:"exact_limit,omitempty"`
+	Policy     *string `json:"policy,omitempty"`
+	LeaseMs    *int64  `json:"lease_ms,omitempty"` // only for record.Default
+}
+
+// Apply returns s as c changes it.
+func (c TableChange) Apply(s record.Settings) record.Settings {
+	set(&s.Name, c.Name)
+	set(&s.Budget, c.Budget)
+	set(&s.ExactLimit, c.ExactLimit)
+	set(&s.Policy, c.Policy)
+	set(&s.LeaseMs, c.LeaseMs)
+	return s
+}
+
+func set[T any](field, to *T) {
+	if to != nil {
+		*field = *to
+	}
+}
+
+// SetTable changes a table's settings on the live cluster, and returns all of them.
+func (c Client) SetTable(ctx context.Context, addr string, change TableChange) (record.Tables, error) {
+	return post[record.Tables](ctx, c, addr, "/v1/tables", change)
+}
+
+// A Drain asks a node to hand over all its shards and take no more, or to take its share again.
+type Drain struct {
+	Undo bool `json:"undo"`
+}
+
+// Drain returns once the node at addr owns nothing.
+func (c Client) Drain(ctx context.Context, addr string, d Drain) error {
+	_, err := post[struct{}](ctx, c, addr, "/v1/drain", d)
+	return err
+}
+
+// An Init founds a cluster.
+type Init struct {
+	Coordinators []string        `json:"coordinators"` // their addresses
+	Shards       int             `json:"shards"`
+	Defaults     record.Settings `json:"defaults"`
+	Expect       int             `json:"expect"` // how many nodes must join before shards are placed; by default as many as there are coordinators
+}
+
+// Founded describes a cluster whose coordinators have been told of it. It serves a moment later.
+type Founded struct {
+	Cluster string `json:"cluster"`
+	Epoch   uint64 `json:"epoch"` // its epochs are above this
+}
+
+// Init has the node at addr found a cluster.
+func (c Client) Init(ctx context.Context, addr string, r Init) (Founded, error) {
+	return post[Founded](ctx, c, addr, "/v1/init", r)
+}
+
+// A Recover replaces a cluster whose coordinators cannot start.
+type Recover struct {
+	Coordinators []string `json:"coordinators"` // the addresses of the new cluster's
+	Stopped      []string `json:"stopped"`      // the old ones, by name or address, that the operator knows to have stopped
+	SkipEpochs   uint64   `json:"skip_epochs"`
+	AboveFence   int64    `json:"above_fence"`
+}
+
+// Recover has the node at addr recover its cluster.
+func (c Client) Recover(ctx context.Context, addr string, r Recover) (Founded, error) {
+	return post[Founded](ctx, c, addr, "/v1/recover", r)
+}
+
+// A MoveCoordinator makes a node a coordinator in the place of another.
+type MoveCoordinator struct {
+	From string `json:"from"` // a name or an address
+	To   string `json:"to"`   // the address of a node that has joined
+}
+
+// MoveCoordinator returns the new list of coordinators, once the move is over.
+func (c Client) MoveCoordinator(ctx context.Context, addr string, r MoveCoordinator) (record.Coordinators, error) {
+	return post[record.Coordinators](ctx, c, addr, "/v1/coordinators/move", r)
+}
+
+// Backup returns what a new cluster needs to take this one's place.
+func (c Client) Backup(ctx context.Context, addr string) (record.Backup, error) {
+	return get[record.Backup](ctx, c, addr, "/v1/backup")
+}
+
+// Ready returns nil if the node at addr holds its lease, serves its shards, and votes if it should.
+func (c Client) Ready(ctx context.Context, addr string) error {
+	_, err := get[string](ctx, c, addr, "/readyz")
+	return err
+}

@@ -1,0 +1,143 @@
+// Package api is the admin interface of a node: JSON over HTTP, on either of its ports.
+// It holds the messages and a client, and imports no server code.
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"rowlock/internal/net/certs"
+)
+
+// Every POST names the version of this interface, and a node refuses any but its own.
+// A browser cannot send the header across origins, so no web page can drive a node.
+const (
+	VersionHeader = "Rowlock-Version"
+	Version       = "1"
+)
+
+// ProgramHeader shows that a request comes from no web page, whatever name it calls the node by.
+const ProgramHeader = "Sec-Rowlock-Program"
+
+// ClusterHeader has the ID of the cluster that a request is meant for. A node of any other refuses it with http.StatusConflict.
+const ClusterHeader = "Rowlock-Cluster"
+
+// A Client calls any node. The zero Client is ready to use, without TLS.
+type Client struct {
+	HTTP    *http.Client
+	Cluster func() string // if set, names the only cluster whose nodes may answer
+	secure  bool
+}
+
+// NewClient returns a Client that presents the certificates in dir, or none if that is empty.
+func NewClient(dir string) (Client, error) {
+	if dir == "" {
+		return Client{}, nil
+	}
+	folder, err := certs.Load(dir, nil)
+	return Over(&http.Transport{}, folder), err
+}
+
+// Over returns a Client that uses t, with TLS unless folder is nil.
+func Over(t *http.Transport, folder *certs.Folder) Client {
+	if folder != nil {
+		t.DialTLSContext = folder.Dial
+	}
+	return Client{HTTP: &http.Client{Transport: t}, secure: folder != nil}
+}
+
+// An Error is a node's refusal, as opposed to its silence.
+type Error struct {
+	Status  int
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Invalid is the refusal of a request that is wrong in itself, or nil if err is.
+func Invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Error{Status: http.StatusBadRequest, Message: err.Error()}
+}
+
+// ErrNotJoined is what a node says to most questions until it is part of a cluster.
+var ErrNotJoined = errors.New("this node has not joined: it waits for a cluster, or for a quorum of its coordinators")
+
+// NoAnswer begins the error of a call to a node that is silent, also when another node passes that on.
+const NoAnswer = "no answer from"
+
+var plain = &http.Client{Transport: &http.Transport{}}
+
+func get[T any](ctx context.Context, c Client, addr, path string) (T, error) {
+	var reply T
+	err := c.do(ctx, http.MethodGet, addr, path, nil, &reply)
+	return reply, err
+}
+
+func post[T any](ctx context.Context, c Client, addr, path string, request any) (T, error) {
+	var reply T
+	body, err := json.Marshal(request)
+	if err == nil {
+		err = c.do(ctx, http.MethodPost, addr, path, bytes.NewReader(body), &reply)
+	}
+	return reply, err
+}
+
+func (c Client) do(ctx context.Context, method, addr, path string, body io.Reader, reply any) error {
+	req, err := c.newRequest(ctx, method, addr, path, body)
+	if err != nil {
+		return err
+	}
+	resp, err := c.send(req, http.StatusOK)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return json.NewDecoder(resp.Body).Decode(reply)
+}
+
+func (c Client) newRequest(ctx context.Context, method, addr, path string, body io.Reader) (*http.Request, error) {
+	scheme := "http://"
+	if c.secure {
+		scheme = "https://"
+	}
+	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, body)
+	if err != nil {
+		return nil, fmt.Errorf("bad address %q", addr)
+	}
+	req.Header.Set(VersionHeader, Version)
+	req.Header.Set(ProgramHeader, "1")
+	if c.Cluster != nil {
+		req.Header.Set(ClusterHeader, c.Cluster())
+	}
+	return req, nil
+}
+
+// send returns the response if it has the status wanted.
+func (c Client) send(req *http.Request, want int) (*http.Response, error) {
+	hc := c.HTTP
+	if hc == nil {
+		hc = plain
+	}
+	resp, err := hc.Do(req)
+	if ue, ok := errors.AsType[*url.Error](err); ok && certs.Refused(err) {
+		return nil, fmt.Errorf("TLS with %s failed: %w", req.Host, ue.Err)
+	} else if ok {
+		return nil, fmt.Errorf(NoAnswer+" %s: %w", req.Host, ue.Err)
+	}
+	if resp.StatusCode != want {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
+		return nil, &Error{resp.StatusCode, strings.TrimSpace(string(text))}
+	}
+	return resp, nil
+}

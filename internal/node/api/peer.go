@@ -1,0 +1,73 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
+)
+
+// A Greeting asks a node what it knows. It needs no quorum, and changes nothing but whom that node may ask in turn.
+type Greeting struct {
+	Name string `json:"name"` // of the cluster that the caller is for
+	Addr string `json:"addr"`
+}
+
+// A Hello answers a Greeting. By it a new node joins, one that was away finds the coordinators, and those agree on what to do.
+type Hello struct {
+	membership.Report
+	Name    string         `json:"name"` // of the cluster that it is for, even while it belongs to none
+	Leaving bool           `json:"leaving,omitempty"`
+	Backup  *record.Backup `json:"backup,omitempty"` // what "rowlock restore" has left in its folder
+}
+
+// Hello greets the node at addr, whatever its cluster. The caller must check which that is.
+func (c Client) Hello(ctx context.Context, addr string, g Greeting) (Hello, error) {
+	c.Cluster = nil
+	return post[Hello](ctx, c, addr, "/v1/hello", g)
+}
+
+// Adopt gives the node at addr the first checkpoint of a cluster. It refuses if it has another, unless this one replaces that.
+func (c Client) Adopt(ctx context.Context, addr string, first record.Checkpoint) error {
+	c.Cluster = nil
+	_, err := post[struct{}](ctx, c, addr, "/v1/adopt", first)
+	return err
+}
+
+// HandOver gives the snapshot of a shard, frozen at epoch, to its next owner, and returns nil
+// once that may take over. With no snapshot it only asks whether the next owner is ready for one.
+func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) error {
+	step := "stage"
+	if snapshot == nil {
+		step = "offer"
+	}
+	path := fmt.Sprintf("/v1/handover/%s?shard=%d&epoch=%d&to=%s", step, shard, epoch, url.QueryEscape(to.ID))
+	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &struct{}{})
+}
+
+// AskForSweep has the node at addr look for deadlocks on all owners soon.
+func (c Client) AskForSweep(ctx context.Context, addr string) error {
+	return c.do(ctx, http.MethodPost, addr, "/v1/node/sweep", nil, &struct{}{})
+}
+
+// SweepStep has the owner at addr take one step of a sweep.
+func (c Client) SweepStep(ctx context.Context, addr string, r *wire.SweepRequest) (*wire.SweepReply, error) {
+	var encoded []byte
+	var reply wire.SweepReply
+	request, err := r.MarshalVT()
+	if err == nil {
+		err = c.do(ctx, http.MethodPost, addr, "/v1/node/sweep/step", bytes.NewReader(request), &encoded)
+	}
+	if err == nil {
+		err = reply.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &reply, nil
+}

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"rowlock"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+func tableFrom(number uint64, sharded bool) (rowlock.Table, error) {
+	if number > math.MaxInt64 {
+		return 0, fmt.Errorf("%w: table %d is not below 2^63", rowlock.ErrInvalid, number)
+	} else if sharded {
+		return rowlock.Sharded(number), nil
+	}
+	return rowlock.Table(number), nil
+}
+
+func modeFrom(mode pb.Mode) (rowlock.Mode, error) {
+	switch mode {
+	case pb.Mode_SHARED:
+		return rowlock.Shared, nil
+	case pb.Mode_EXCLUSIVE:
+		return rowlock.Exclusive, nil
+	}
+	return 0, fmt.Errorf("%w: the mode must be SHARED or EXCLUSIVE", rowlock.ErrInvalid)
+}
+
+func modeTo(mode rowlock.Mode) pb.Mode {
+	if mode == rowlock.Shared {
+		return pb.Mode_SHARED
+	}
+	return pb.Mode_EXCLUSIVE
+}
+
+func keysFrom(asked []*pb.Key) ([]rowlock.Key, error) {
+	keys := make([]rowlock.Key, len(asked))
+	for i, k := range asked {
+		switch {
+		case k == nil || k.Int == nil && k.Bytes == nil:
+			return nil, fmt.Errorf("%w: a key needs int or bytes", rowlock.ErrInvalid)
+		case k.Int == nil:
+			keys[i] = rowlock.Bytes(k.Bytes)
+		case k.Bytes != nil && rowlock.Bytes(k.Bytes) != rowlock.Int(*k.Int):
+			return nil, fmt.Errorf("%w: a key's int and bytes differ", rowlock.ErrInvalid)
+		default:
+			keys[i] = rowlock.Int(*k.Int)
+		}
+	}
+	return keys, nil
+}
+
+func keyTo(k rowlock.Key) *pb.Key {
+	key := &pb.Key{Bytes: k.Append([]byte{})}
+	if n, ok := k.Int(); ok {
+		key.Int = &n
+	}
+	return key
+}
+
+func rangeTo(r rowlock.Range) *pb.Range { return &pb.Range{Lo: keyTo(r.Lo), Hi: keyTo(r.Hi)} }
+
+func grantTo(g rowlock.Grant, table rowlock.Table, keys []rowlock.Key) *pb.Grant {
+	grant := &pb.Grant{Entries: uint32(g.Entries), WaitedMs: uint32(g.Waited.Milliseconds())}
+	for _, r := range g.Ranges {
+		grant.Ranges = append(grant.Ranges, rangeTo(r))
+	}
+	if !table.IsSharded() {
+		grant.Fence = g.Fence
+		return grant
+	}
+	for _, k := range keys {
+		grant.Fences = append(grant.Fences, g.FenceOf(k))
+	}
+	return grant
+}
+
+// codes is in order, since an error can be of several kinds.
+var codes = []struct {
+	kind error
+	code connect.Code
+}{
+	{rowlock.ErrDeadlock, connect.CodeAborted},
+	{rowlock.ErrAborted, connect.CodeAborted},
+	{rowlock.ErrUnavailable, connect.CodeUnavailable},
+	{rowlock.ErrConflict, connect.CodeFailedPrecondition},
+	{rowlock.ErrYield, connect.CodeFailedPrecondition}, // not ABORTED, which says that the locks are lost
+	{rowlock.ErrLimit, connect.CodeResourceExhausted},
+	{rowlock.ErrInvalid, connect.CodeInvalidArgument},
+	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
+	{context.Canceled, connect.CodeCanceled},
+}
+
+// status gives an error of the client its code.
+func status(err error) error {
+	for _, c := range codes {
+		if !errors.Is(err, c.kind) {
+			continue
+		}
+		failure := connect.NewError(c.code, errors.New(brief(err)))
+		if m := detailOf(err); m != nil {
+			if detail, err := connect.NewErrorDetail(m); err == nil {
+				failure.AddDetail(detail)
+			}
+		}
+		return failure
+	}
+	return err
+}
+
+func detailOf(err error) proto.Message {
+	if d, ok := errors.AsType[*rowlock.DeadlockError](err); ok {
+		return deadlockTo(d)
+	} else if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+		return &pb.Yield{Stuck: waitTo(y.Stuck), Shard: uint32(y.Shard), HeldUp: waitTo(y.HeldUp)}
+	}
+	return nil
+}
+
+// gRPC sends a status in trailers, of which many clients take only 8 KiB. These keep a long cycle within that.
+const (
+	maxMessage = 400
+	maxWaits   = 8
+)
+
+func brief(err error) string {
+	text := err.Error()
+	if len(text) > maxMessage {
+		text = text[:maxMessage] + "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+func deadlockTo(d *rowlock.DeadlockError) *pb.Deadlock {
+	deadlock := &pb.Deadlock{Length: uint32(d.Length)}
+	for _, w := range d.Cycle[:min(len(d.Cycle), maxWaits)] {
+		deadlock.Cycle = append(deadlock.Cycle, waitTo(w))
+	}
+	return deadlock
+}
+
+func waitTo(w rowlock.Wait) *pb.Wait {
+	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modeTo(w.Mode)}
+	if w.Holder != (rowlock.TxnID{}) {
+		wait.Holder, wait.Keys = w.Holder.String(), rangeTo(w.Keys)
+	}
+	return wait
+}

@@ -1,0 +1,155 @@
+// Package gateway serves the public API of proto/rowlock/v1, as gRPC and as HTTP/JSON. The node acts as
+// its callers' client, which adds one link to the chain of leases:
+//
+//	etcd --> a shard's owner --> the gateway's client --> the caller
+//
+// The gateway keeps a transaction for a lease after it last heard of it. Separately, each reply promises the
+// caller an instant until which the locks are safe. Four rules keep that promise true:
+//
+//  1. It is never later than rowlock.Txn.HeldUntil, which allows for the gateway's death, its pauses, and an abort.
+//  2. It is never later than the end of the caller's lease.
+//  3. A grant is not reported until the promises already made hold for it too. So replies may arrive in any order.
+//  4. A gateway that closes waits for its promises to run out before it releases anything.
+//
+// The instant travels as a time since the request arrived. The caller counts it from when it sent the request,
+// which can only be earlier.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	"rowlock"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// maxRequestBytes fits about 100,000 integer keys.
+const maxRequestBytes = 1 << 20
+
+// minMemory leaves one caller room for a thousand transactions, and a call of 10,000 keys.
+const minMemory = 32 << 20
+
+// Config describes a Gateway.
+type Config struct {
+	Seeds   []string
+	Options []rowlock.Option // for Dial
+	Ready   func() error     // what health checks report
+	Memory  int64            // the most to spend on transactions and requests; one caller gets half
+}
+
+// A Gateway sends nothing and starts nothing until a caller begins a transaction.
+type Gateway struct {
+	config Config
+	// Calls that wait must not crowd out the requests that would end their wait, so each kind has its own room.
+	txns, calls, upkeep *quota
+	sessions            *registry
+
+	dialling sync.Mutex
+	client   atomic.Pointer[rowlock.Client]
+	closed   atomic.Bool
+}
+
+// New returns a Gateway, to be mounted and in the end closed.
+func New(config Config) *Gateway {
+	config.Memory = max(config.Memory, minMemory)
+	return &Gateway{
+		config: config, sessions: newRegistry(),
+		txns: newQuota("open transactions", config.Memory/4), calls: newQuota("calls for locks", config.Memory/2),
+		upkeep: newQuota("requests", config.Memory/4),
+	}
+}
+
+// Mount adds the API, its reflection and its health checks to mux.
+func (g *Gateway) Mount(mux *http.ServeMux) {
+	// A compressed request could cost any amount, so none is taken.
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	mount := func(path string, h http.Handler) { mux.Handle(path, g.admit(h)) }
+	mount(pb.NewLocksHandler(service{g}, options))
+	mount(grpchealth.NewHandler(health(g.config.Ready), options))
+	reflector := grpcreflect.NewStaticReflector(pb.LocksName, grpchealth.HealthV1ServiceName)
+	mount(grpcreflect.NewHandlerV1(reflector, options))
+	mount(grpcreflect.NewHandlerV1Alpha(reflector, options))
+}
+
+// EnableGRPC makes s speak HTTP/2, with or without TLS, beside HTTP/1.
+func EnableGRPC(s *http.Server) {
+	s.Protocols = new(http.Protocols)
+	s.Protocols.SetHTTP1(true)
+	s.Protocols.SetHTTP2(true)
+	s.Protocols.SetUnencryptedHTTP2(true)
+	// At the default of 250 streams, a connection's waiting calls would hold up its KeepAlives. The quotas bound them.
+	s.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 1 << 20}
+}
+
+var errClosing = errors.New("this node is stopping")
+
+func (g *Gateway) dial(ctx context.Context) (*rowlock.Client, error) {
+	if c := g.client.Load(); c != nil && !g.closed.Load() {
+		return c, nil
+	}
+	// The deadline starts before the queue for the mutex, so that failures do not add up.
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	g.dialling.Lock()
+	defer g.dialling.Unlock()
+	if g.closed.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errClosing)
+	}
+	if g.client.Load() == nil {
+		c, err := rowlock.Dial(ctx, g.config.Seeds, g.config.Options...)
+		if err != nil {
+			return nil, err
+		}
+		g.client.Store(c)
+	}
+	return g.client.Load(), nil
+}
+
+// Close aborts the open transactions, and releases them once their callers no longer trust them: within a second.
+func (g *Gateway) Close() {
+	g.dialling.Lock()
+	g.closed.Store(true)
+	g.dialling.Unlock()
+	for _, s := range g.sessions.open() {
+		time.Sleep(time.Until(s.lastPromise()))
+	}
+	if c := g.client.Load(); c != nil {
+		c.Close()
+	}
+}
+
+type health func() error
+
+func (ready health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	switch {
+	case r.Service != "" && r.Service != pb.LocksName:
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such service"))
+	case ready() != nil:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}
+
+// Watch has the handler look again every second. It tells the caller only of changes.
+func (health) Watch(_ context.Context, _ *grpchealth.CheckRequest, look func()) (stop func(), _ error) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for {
+			select {
+			case <-time.After(time.Second):
+				look()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return stop, nil
+}

@@ -1,0 +1,149 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"rowlock"
+	"rowlock/internal/node/gateway"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+)
+
+// shared is a cluster of real processes with a budget of 3, for the tests that harm no node.
+var shared *local.Cluster
+
+const (
+	patience = 10 * time.Second
+	minute   = 60_000 // a lease for tests that send no KeepAlive
+)
+
+func TestMain(m *testing.M) { localtest.Share(m, &shared, local.Config{Nodes: 2, Budget: 3}) }
+
+var lastTable atomic.Uint64
+
+func newTable() uint64 { return 1000 + lastTable.Add(1) }
+
+func soon(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// must unwraps a result whose failure ends the test: must(f())(t).
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+}
+
+// second drops a result.
+func second[T any](_ T, err error) error { return err }
+
+func wantCode(t testing.TB, err error, want connect.Code) {
+	t.Helper()
+	if err == nil || connect.CodeOf(err) != want {
+		t.Fatalf("got %v, want %s", err, want)
+	}
+}
+
+func h2c(t testing.TB) *http.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{StrictMaxConcurrentRequests: true}, MaxConnsPerHost: 1}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+// locksAt speaks gRPC over one connection.
+func locksAt(t testing.TB, addr string) pb.LocksClient {
+	return pb.NewLocksClient(h2c(t), "http://"+addr, connect.WithGRPC())
+}
+
+func sharedLocks(t testing.TB) pb.LocksClient { return locksAt(t, shared.Nodes()[0].HTTP) }
+
+// serve runs a gateway to the shared cluster in this process, under TLS.
+func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClient) {
+	config.Seeds = shared.Seeds()
+	g, mux := gateway.New(config), http.NewServeMux()
+	g.Mount(mux)
+	server := httptest.NewUnstartedServer(mux)
+	gateway.EnableGRPC(server.Config)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	t.Cleanup(g.Close)
+	return g, pb.NewLocksClient(server.Client(), server.URL, connect.WithGRPC())
+}
+
+func native(t testing.TB, cluster *local.Cluster) *rowlock.Client {
+	c := must(rowlock.Dial(soon(t), cluster.Seeds()))(t)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func keys(ns ...int64) (keys []*pb.Key) {
+	for _, n := range ns {
+		keys = append(keys, &pb.Key{Int: proto.Int64(n)})
+	}
+	return keys
+}
+
+func exclusive(txn string, table uint64, ns ...int64) *pb.LockRequest {
+	return &pb.LockRequest{Txn: txn, Table: table, Mode: pb.Mode_EXCLUSIVE, Keys: keys(ns...)}
+}
+
+func begin(t testing.TB, locks pb.LocksClient, leaseMs uint32) string {
+	t.Helper()
+	return must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: leaseMs}))(t).Txn
+}
+
+// held asks the Go client whether someone has key.
+func held(t testing.TB, c *rowlock.Client, table uint64, key int64) bool {
+	t.Helper()
+	txn := c.Begin()
+	defer txn.Release(soon(t))
+	_, err := txn.TryLock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(key))
+	if err != nil && !errors.Is(err, rowlock.ErrConflict) {
+		t.Fatal(err)
+	}
+	return err != nil
+}
+
+// rival has txn wait for key, and returns a function that says when it got it.
+func rival(t testing.TB, txn *rowlock.Txn, table uint64, key int64) (granted func() time.Time) {
+	var at time.Time
+	outcome, ctx := make(chan error, 1), soon(t)
+	go func() {
+		_, err := txn.Lock(ctx, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(key))
+		at = time.Now()
+		outcome <- err
+	}()
+	return func() time.Time {
+		t.Helper()
+		if err := <-outcome; err != nil {
+			t.Fatalf("the rival: %v", err)
+		}
+		return at
+	}
+}
+
+func wantAfterTrust(t testing.TB, granted, trusted time.Time) {
+	t.Helper()
+	if granted.Before(trusted) {
+		t.Fatalf("a rival was granted the key %v before the caller stopped trusting it", trusted.Sub(granted))
+	}
+	t.Logf("a rival was granted the key %v after the caller stopped trusting it", granted.Sub(trusted))
+}

@@ -1,0 +1,158 @@
+package gateway_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock"
+	"rowlock/internal/node/gateway"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// renew returns the instant that one KeepAlive lets the caller trust its locks until.
+func renew(t testing.TB, locks pb.LocksClient, txn string) time.Time {
+	t.Helper()
+	sent := time.Now()
+	renewal := must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{txn}}))(t).Renewals[0]
+	if renewal.Ended != "" {
+		t.Fatal(renewal.Ended)
+	}
+	return sent.Add(time.Duration(renewal.TrustMs) * time.Millisecond)
+}
+
+func TestALiveCallerKeepsItsLocksAndASilentOneLosesThem(t *testing.T) {
+	t.Parallel()
+	locks, c, table := sharedLocks(t), native(t, shared), newTable()
+	txn := begin(t, locks, 0)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	granted := rival(t, c.Begin(), table, 1)
+	var trusted time.Time
+	for _, pause := range []time.Duration{250, 250, 1000, 250, 250} {
+		time.Sleep(pause * time.Millisecond)
+		trusted = renew(t, locks, txn)
+	}
+	wantAfterTrust(t, granted(), trusted)
+	wantCode(t, second(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn})), connect.CodeAborted)
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
+}
+
+func TestAWaitingCallRenewsNothingAndTrustEndsWithAShortLease(t *testing.T) {
+	t.Parallel()
+	locks, c, table := sharedLocks(t), native(t, shared), newTable()
+	must(c.Begin().Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	txn := begin(t, locks, 500)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	granted, trusted := rival(t, c.Begin(), table, 1), renew(t, locks, txn)
+	wantCode(t, second(locks.Lock(soon(t), exclusive(txn, table, 2))), connect.CodeAborted)
+	wantAfterTrust(t, granted(), trusted)
+}
+
+// The caller's last news is good, and it never reads the answer that makes it the victim.
+func TestAVictimThatCannotBeToldHasStoppedTrustingInTime(t *testing.T) {
+	t.Parallel()
+	locks, table := sharedLocks(t), newTable()
+	txn, winner := begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	go locks.Lock(t.Context(), exclusive(txn, table, 2))
+	trusted := renew(t, locks, txn)
+	wantAfterTrust(t, rival(t, winner, table, 1)(), trusted)
+}
+
+// Its lease is shorter than a victim's time to undo, so it is the node that releases it, and the client sees nothing amiss.
+func TestAVictimThatFallsSilentIsNotToldThatItsLocksLasted(t *testing.T) {
+	t.Parallel()
+	locks, table := sharedLocks(t), newTable()
+	winner := native(t, shared).Begin(rowlock.WithPriority(1))
+	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	txn := begin(t, locks, 500)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	granted := rival(t, winner, table, 1)
+	wantCode(t, second(locks.Lock(soon(t), exclusive(txn, table, 2))), connect.CodeAborted)
+	granted()
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
+}
+
+func TestAGatewayThatClosesKeepsItsPromises(t *testing.T) {
+	t.Parallel()
+	g, locks := serve(t, gateway.Config{})
+	table, txn := newTable(), begin(t, locks, minute)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	granted, trusted := rival(t, native(t, shared).Begin(), table, 1), renew(t, locks, txn)
+	g.Close()
+	wantAfterTrust(t, granted(), trusted)
+	wantCode(t, second(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn})), connect.CodeAborted)
+	wantCode(t, second(locks.Begin(soon(t), &pb.BeginRequest{})), connect.CodeUnavailable)
+}
+
+// A fading link lets one more write through, and delays what comes back.
+type fading struct {
+	net.Conn
+	faded  *atomic.Bool
+	writes atomic.Int32
+}
+
+func (f *fading) Write(b []byte) (int, error) {
+	if f.faded.Load() && f.writes.Add(1) > 1 {
+		return len(b), nil
+	}
+	return f.Conn.Write(b)
+}
+
+func (f *fading) Read(b []byte) (int, error) {
+	n, err := f.Conn.Read(b)
+	if f.faded.Load() {
+		time.Sleep(time.Second)
+	}
+	return n, err
+}
+
+// A grant arrives with a third of its lease left, from an owner that is never heard again. Meanwhile the caller
+// has been promised more than that, for what it held before.
+func TestAPromiseHoldsForLocksGrantedAfterIt(t *testing.T) {
+	t.Parallel()
+	var faded atomic.Bool
+	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if faded.Load() {
+			return nil, net.ErrClosed
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return &fading{Conn: conn, faded: &faded}, err
+	})}})
+	table, warm, txn := newTable(), begin(t, locks, minute), begin(t, locks, minute)
+	must(locks.Lock(soon(t), exclusive(warm, table, 1)))(t)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: warm}))(t)
+
+	faded.Store(true)
+	outcome := make(chan error, 1)
+	go func() { outcome <- second(locks.Lock(t.Context(), exclusive(txn, table, 1))) }()
+	time.Sleep(850 * time.Millisecond)
+	granted, trusted := rival(t, native(t, shared).Begin(), table, 1), renew(t, locks, txn)
+	if err := <-outcome; err == nil {
+		wantAfterTrust(t, granted(), trusted)
+	} else {
+		wantCode(t, err, connect.CodeAborted)
+		granted()
+	}
+}
+
+func TestAnUnusedGatewayOpensNoLink(t *testing.T) {
+	t.Parallel()
+	var dials atomic.Int32
+	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})}})
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: "unknown"})), connect.CodeAborted)
+	if time.Sleep(100 * time.Millisecond); dials.Load() != 0 {
+		t.Fatal("it dialled before any transaction began")
+	}
+	if begin(t, locks, 0); dials.Load() == 0 {
+		t.Fatal("it began a transaction without dialling")
+	}
+}

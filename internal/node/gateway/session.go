@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/net/certs"
+)
+
+// A session is a transaction that the gateway holds for a caller.
+type session struct {
+	gateway *Gateway
+	handle  string
+	who     certs.Identity // only that certificate's holder can use the handle
+	txn     *rowlock.Txn
+	lease   time.Duration
+	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
+	yielded atomic.Bool
+
+	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
+	rolling sync.Mutex
+
+	mu         sync.Mutex
+	expires    time.Time
+	reaper     *time.Timer
+	promised   time.Time // the caller may trust its locks until then
+	ended      error
+	reaped     bool // its locks were released before its caller asked
+	account    account
+	shards     int // how many the account has paid for
+	savepoints []rowlock.Savepoint
+	rollbacks  uint32 // how many are complete
+}
+
+func (g *Gateway) begin(from arrival, txn *rowlock.Txn, lease time.Duration) (*session, error) {
+	s := &session{gateway: g, handle: rand.Text(), who: from.who, txn: txn, lease: lease, account: account{quota: g.txns, caller: from.caller}}
+	if err := s.account.take(txnCost); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expires, s.reaper = time.Now().Add(lease), time.AfterFunc(lease, s.reap)
+	g.sessions.add(s)
+	return s, nil
+}
+
+// resume returns the session that a request names, and renews its lease.
+func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
+	s, err := g.sessions.find(ctx, handle)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expires = time.Now().Add(s.lease)
+	return s, s.ended
+}
+
+// reap releases the transaction of a caller that has been silent for a whole lease.
+func (s *session) reap() {
+	s.mu.Lock()
+	if left := time.Until(s.expires); left > 0 && s.ended == nil {
+		s.reaper.Reset(left)
+		s.mu.Unlock()
+		return
+	}
+	s.reaped = s.ended == nil
+	s.end(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
+	s.mu.Unlock()
+	_ = s.txn.Release(context.Background()) // if a shard is away, the client carries on
+	s.forget(true)
+}
+
+// end stops all further promises. The first cause stays. s.mu is held.
+func (s *session) end(cause error) {
+	if s.ended == nil {
+		if s.ended = s.txn.Err(); !errors.Is(s.ended, rowlock.ErrAborted) {
+			s.ended = cause
+		}
+	}
+}
+
+func (s *session) forget(failed bool) {
+	s.gateway.sessions.finish(s, failed)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reaper.Stop()
+	s.account.close()
+	s.savepoints = nil
+}
+
+func (s *session) release(ctx context.Context) error {
+	s.mu.Lock()
+	s.end(errReleased)
+	cause, reaped := s.ended, s.reaped
+	s.mu.Unlock()
+	err := s.txn.Release(ctx)
+	if err != nil && !errors.Is(err, rowlock.ErrAborted) {
+		return err // not confirmed: the caller may ask again, and otherwise the reaper tidies up
+	}
+	s.forget(cause != errReleased || err != nil || s.yielded.Load())
+	// The client knows if it has lost a lock, but takes the reaper's release for the caller's own.
+	if err == nil && reaped {
+		return cause
+	}
+	return err
+}
+
+// explain puts the reaper's reason in place of the client's, which only knows that it was told to release.
+func (s *session) explain(err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended != nil && errors.Is(err, rowlock.ErrInvalid) {
+		return s.ended
+	}
+	return err
+}
+
+// promise returns how many milliseconds after its request's arrival the caller may trust its locks.
+// It also reports whether every earlier promise holds for all that the transaction has now.
+func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended != nil {
+		return 0, false, s.ended
+	} else if s.gateway.closed.Load() {
+		return 0, false, fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing)
+	}
+	until, err := s.txn.HeldUntil()
+	if inDoubt(err) {
+		return 0, false, nil
+	} else if err != nil {
+		return 0, false, err
+	}
+	if s.expires.Before(until) {
+		until = s.expires
+	}
+	trust := max(0, clock.Discount(until.Sub(arrived)))
+	if covered = !until.Before(s.promised); covered {
+		s.promised = until
+	}
+	return uint32(trust.Milliseconds()), covered, nil
+}
+
+// inDoubt reports whether the error of Txn.Err says only that an owner has yet to answer. The transaction lives on.
+func inDoubt(err error) bool {
+	return errors.Is(err, rowlock.ErrUnavailable) && !errors.Is(err, rowlock.ErrAborted)
+}
+
+// promiseAll is promise after a grant. The new lock may be in a shard whose lease ends before
+// an instant already promised. That lease is then renewed or runs out, in under a second.
+func (s *session) promiseAll(arrived time.Time) (uint32, error) {
+	for {
+		if ms, covered, err := s.promise(arrived); covered || err != nil {
+			return ms, err
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (s *session) lastPromise() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.promised
+}
+
+// admitCall checks a call's place among the rollbacks, and pays for the shards that it may add.
+func (s *session) admitCall(rollbacks uint32, shards int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended != nil {
+		return s.ended
+	} else if rollbacks != s.rollbacks {
+		return s.outOfTurn(rollbacks)
+	}
+	shards = min(shards, s.gateway.client.Load().Shards()-s.shards)
+	err := s.account.take(int64(shards) * shardCost)
+	if err == nil {
+		s.shards += shards
+	}
+	return err
+}
+
+func (s *session) outOfTurn(rollbacks uint32) error {
+	return fmt.Errorf("%w: the request says rollbacks = %d, and %d are complete", rowlock.ErrInvalid, rollbacks, s.rollbacks)
+}
+
+// savepoint returns a number from 1, so that a forgotten field is refused.
+func (s *session) savepoint() (uint32, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended != nil {
+		return 0, s.ended
+	} else if err := s.account.take(savepointCost); err != nil {
+		return 0, err
+	}
+	s.savepoints = append(s.savepoints, s.txn.Savepoint())
+	return uint32(len(s.savepoints)), nil
+}
+
+func (s *session) rollBack(ctx context.Context, savepoint, number uint32) error {
+	s.rolling.Lock()
+	defer s.rolling.Unlock()
+	s.mu.Lock()
+	done, savepoints := s.rollbacks, s.savepoints
+	s.mu.Unlock()
+	switch {
+	case savepoint < 1 || int64(savepoint) > int64(len(savepoints)):
+		return fmt.Errorf("%w: the transaction has no savepoint %d", rowlock.ErrInvalid, savepoint)
+	case number < 1 || number > done+1:
+		return s.outOfTurn(number)
+	case number <= done:
+		return nil
+	}
+	if err := s.txn.RollbackTo(ctx, savepoints[savepoint-1]); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rollbacks = number
+	return nil
+}

@@ -1,0 +1,71 @@
+package gateway_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+func TestACallerYieldsAndItsRetryAwaitsTheObstacle(t *testing.T) {
+	t.Parallel()
+	locks, c, accounts, entries := sharedLocks(t), native(t, shared), newTable(), newTable()
+	settlement, payment := c.Begin(), c.Begin(rowlock.WithLabel("payment"))
+	must(settlement.Lock(soon(t), rowlock.Table(entries), rowlock.Exclusive, rowlock.Int(500)))(t)
+	refund := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, Label: "refund", MayYield: true}))(t)
+	must(locks.Lock(soon(t), exclusive(refund.Txn, accounts, 42)))(t)
+	paid := rival(t, payment, accounts, 42)
+
+	_, err := locks.Lock(soon(t), exclusive(refund.Txn, entries, 500))
+	wantCode(t, err, connect.CodeFailedPrecondition)
+	failure, _ := errors.AsType[*connect.Error](err)
+	if len(failure.Details()) != 1 {
+		t.Fatalf("%v has %d details", err, len(failure.Details()))
+	}
+	y := must(failure.Details()[0].Value())(t).(*pb.Yield)
+	if s, h := y.Stuck, y.HeldUp; s.Waiter != refund.Id || s.Holder != settlement.ID().String() || s.Table != entries || s.Keys.Lo.GetInt() != 500 ||
+		int(y.Shard) != rowlock.Table(entries).Shard(c.Shards()) ||
+		h.Waiter != payment.ID().String() || h.Label != "payment" || h.Holder != refund.Id || h.Table != accounts || h.Keys.Lo.GetInt() != 42 {
+		t.Fatalf("it was told %v", y)
+	}
+	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: refund.Txn}))(t) // it is not aborted
+	for range 2 {
+		must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: refund.Txn}))(t)
+	}
+	wantCode(t, second(locks.Lock(soon(t), exclusive(refund.Txn, accounts, 42))), connect.CodeInvalidArgument)
+	paid()
+	must(0, payment.Release(soon(t)))(t)
+
+	// The account is free. A retry waits all the same, and so does the retry of one that gave up waiting.
+	hasty := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, RetryOf: refund.Txn, LockTimeoutMs: 50}))(t).Txn
+	wantCode(t, second(locks.Lock(soon(t), exclusive(hasty, accounts, 42))), connect.CodeDeadlineExceeded)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: hasty}))(t)
+	retry := must(locks.Begin(soon(t), &pb.BeginRequest{RetryOf: hasty, MayYield: true}))(t).Txn
+	granted := make(chan error, 1)
+	go func() { granted <- second(locks.Lock(t.Context(), exclusive(retry, accounts, 42))) }()
+	for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(100 * time.Millisecond) { // longer than its lease
+		renewal := must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{retry}}))(t).Renewals[0]
+		if renewal.Ended != "" || len(granted) > 0 || held(t, c, accounts, 42) {
+			t.Fatalf("the retry does not wait, holding nothing: %v", renewal)
+		}
+	}
+	must(0, settlement.Release(soon(t)))(t)
+	must(0, <-granted)(t)
+	must(locks.Lock(soon(t), exclusive(retry, entries, 500)))(t)
+}
+
+func TestACallerYieldsOnlyIfItAskedTo(t *testing.T) {
+	t.Parallel()
+	locks, c, accounts, entries := sharedLocks(t), native(t, shared), newTable(), newTable()
+	must(c.Begin().Lock(soon(t), rowlock.Table(entries), rowlock.Exclusive, rowlock.Int(500)))(t)
+	txn := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, LockTimeoutMs: 1500}))(t).Txn
+	must(locks.Lock(soon(t), exclusive(txn, accounts, 42)))(t)
+	paid := rival(t, c.Begin(), accounts, 42)
+	wantCode(t, second(locks.Lock(soon(t), exclusive(txn, entries, 500))), connect.CodeDeadlineExceeded)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
+	paid()
+}

@@ -1,0 +1,170 @@
+// Package inspect answers an operator's questions about the whole cluster, and ends transactions.
+//
+// The node that is asked asks the others at once. Each surveys itself in short slices, and boils what it saw
+// down to a report of bounded size. The reports are merged, and the nodes that gave none are named.
+// Nothing here needs a quorum.
+package inspect
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/server"
+)
+
+// Config is what an Inspector needs from its node.
+type Config struct {
+	Name   string
+	Server func() *server.Server // nil until the node has joined
+	// Members lists the nodes with their shards, and says how many shards there are.
+	Members func(context.Context) (nodes []api.NodeStatus, shards int, err error)
+	Status  func(context.Context) (api.Status, error)
+	Peers   api.Client
+	Log     *slog.Logger
+}
+
+// An Inspector is safe for concurrent use.
+type Inspector struct {
+	config Config
+
+	mu       sync.Mutex // held while an overview is made
+	overview api.Overview
+	madeAt   time.Time
+}
+
+// New returns an Inspector that does nothing until it is asked.
+func New(config Config) *Inspector { return &Inspector{config: config} }
+
+const (
+	surveyTime  = 1500 * time.Millisecond  // after which a node reports what it has seen
+	patience    = surveyTime + time.Second // with one node
+	askedAtOnce = 256
+)
+
+// askAll calls ask for all nodes at once. It returns the answers, those who gave them, and the names of the rest.
+func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, unanswered []string) {
+	all, errs := make([]T, len(nodes)), make([]error, len(nodes))
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, askedAtOnce)
+	for i, n := range nodes {
+		slots <- struct{}{}
+		wg.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			all[i], errs[i] = ask(ctx, n.Addr)
+		})
+	}
+	wg.Wait()
+	unanswered = []string{}
+	for i, n := range nodes {
+		if errs[i] != nil {
+			unanswered = append(unanswered, n.Name)
+		} else {
+			answers, from = append(answers, all[i]), append(from, n)
+		}
+	}
+	return answers, from, unanswered
+}
+
+func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts api.Parts, q api.Query) ([]api.Report, []api.NodeStatus, api.Coverage) {
+	reports, from, unanswered := askAll(ctx, nodes, func(ctx context.Context, addr string) (api.Report, error) {
+		return in.config.Peers.Report(ctx, addr, parts, q)
+	})
+	c := api.Coverage{Unanswered: unanswered, Unfinished: []string{}}
+	for i, r := range reports {
+		if r.Unfinished {
+			c.Unfinished = append(c.Unfinished, from[i].Name)
+		}
+	}
+	return reports, from, c
+}
+
+// owners checks q, and lists the nodes that can hold something that it selects.
+func (in *Inspector) owners(ctx context.Context, q api.Query) ([]api.NodeStatus, error) {
+	f, err := filterOf(q)
+	if err != nil {
+		return nil, err
+	}
+	nodes, shards, err := in.config.Members(ctx)
+	return slices.DeleteFunc(nodes, func(n api.NodeStatus) bool {
+		return len(n.Shards) == 0 || f.Table != nil && !f.Table.IsSharded() && !slices.Contains(n.Shards, f.Table.Shard(shards))
+	}), err
+}
+
+func filterOf(q api.Query) (owner.Filter, error) {
+	f := owner.Filter{Label: q.Label, Older: q.Older}
+	if q.Table != "" {
+		table, err := keyspace.ParseTable(q.Table)
+		if err != nil {
+			return f, api.Invalid(err)
+		}
+		f.Table = &table
+	}
+	if q.Key != "" {
+		f.Key = new(keyspace.ParseKey(q.Key))
+	}
+	if len(q.Txns) > 0 {
+		f.Txns = map[deadlock.TxnID]bool{}
+	}
+	for _, text := range q.Txns {
+		id, err := deadlock.ParseTxnID(text)
+		if err != nil {
+			return f, api.Invalid(err)
+		}
+		f.Txns[id] = true
+	}
+	return f, nil
+}
+
+// A ranking keeps the first few of any number of items, in little space.
+type ranking[T any] struct {
+	most  int
+	order func(a, b T) int
+	items []T
+	full  bool // items[most-1] is the one to beat
+}
+
+func (r *ranking[T]) wants(item T) bool { return !r.full || r.order(item, r.items[r.most-1]) < 0 }
+
+func (r *ranking[T]) add(item T) {
+	if !r.wants(item) {
+		return
+	}
+	if r.items = append(r.items, item); len(r.items) == 2*r.most {
+		r.items, r.full = r.list(), true
+	}
+}
+
+func (r *ranking[T]) list() []T { return first(r.items, r.most, r.order) }
+
+// first sorts items and returns at most n. It never returns nil, which JSON would show as null.
+func first[T any](items []T, n int, order func(a, b T) int) []T {
+	if items == nil {
+		return []T{}
+	}
+	slices.SortStableFunc(items, order)
+	return items[:min(len(items), n)]
+}
+
+// union returns the names that are in either list, once each.
+func union(a, b []string) []string {
+	all := append(append([]string{}, a...), b...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func convert[A, B any](from []A, f func(A) B) []B {
+	to := make([]B, len(from))
+	for i, a := range from {
+		to[i] = f(a)
+	}
+	return to
+}

@@ -1,0 +1,77 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/node/api"
+)
+
+// killTimeout is twice what an owner needs to take the locks of a client that will not let go.
+const killTimeout = 10 * time.Second
+
+// Kill tells every owner to end a transaction, and tells them again until none has anything of it.
+// That also follows it to a shard's next owner.
+func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
+	if _, _, err := parseKill(k); err != nil {
+		return api.Killed{}, err
+	}
+	result, start := api.Killed{}, time.Now()
+	defer func() {
+		in.config.Log.Warn("asked to kill a transaction", "txn", k.Txn, "reason", k.Reason, "found", result.Found, "remaining", result.Remaining)
+	}()
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
+		nodes, err := in.owners(ctx, api.Query{})
+		if err != nil {
+			return result, err
+		}
+		nodes = slices.DeleteFunc(nodes, func(n api.NodeStatus) bool { return slices.Contains(result.Unanswered, n.Name) })
+		has, from, unanswered := askAll(ctx, nodes, func(ctx context.Context, addr string) (bool, error) {
+			return in.config.Peers.KillHere(ctx, addr, k)
+		})
+		result.Unanswered, result.Remaining = union(result.Unanswered, unanswered), []string{}
+		for i, n := range from {
+			if has[i] {
+				result.Remaining = append(result.Remaining, n.Name)
+			}
+		}
+		result.Found = union(result.Found, result.Remaining)
+		result.TookMs = millis(time.Since(start))
+		if len(result.Remaining) == 0 || time.Since(start) > killTimeout {
+			return result, ctx.Err()
+		}
+		time.Sleep(pause)
+	}
+}
+
+// KillHere tells this node's owner, and reports whether the transaction still has anything here.
+func (in *Inspector) KillHere(_ context.Context, k api.Kill) (has bool, err error) {
+	id, reason, err := parseKill(k)
+	if err != nil {
+		return false, err
+	}
+	srv := in.config.Server()
+	if srv == nil {
+		return false, api.ErrNotJoined
+	}
+	srv.With(func(o *owner.Owner, now clock.Time) { has = o.Kill(id, reason, now) })
+	return has, nil
+}
+
+func parseKill(k api.Kill) (id deadlock.TxnID, reason string, err error) {
+	if id, err = deadlock.ParseTxnID(k.Txn); err != nil {
+		return id, "", api.Invalid(err)
+	}
+	if len(k.Reason) > 256 {
+		return id, "", api.Invalid(errors.New("a reason has at most 256 bytes"))
+	}
+	if reason = "killed by an operator"; k.Reason != "" {
+		reason += ": " + k.Reason
+	}
+	return id, reason, nil
+}

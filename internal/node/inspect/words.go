@@ -1,0 +1,62 @@
+package inspect
+
+import (
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/node/api"
+)
+
+// These put an owner's findings in the words of the admin interface.
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func keyOf(k keyspace.Key) api.Key {
+	b := k.Append(nil)
+	return api.Key{Text: k.String(), Hex: hex.EncodeToString(b[:min(len(b), 64)])}
+}
+
+func rangeOf(r keyspace.Range) api.Range { return api.Range{Lo: keyOf(r.Lo), Hi: keyOf(r.Hi)} }
+
+func txnOf(s owner.Sighting) api.Txn {
+	t := api.Txn{ID: s.ID.String(), Label: s.Label, AgeMs: millis(s.Age), IdleMs: millis(s.Idle)}
+	if s.From != nil {
+		t.Client = s.From.String()
+	}
+	return t
+}
+
+func (in *Inspector) holdingOf(h owner.Held) api.Holding {
+	keyspace.Sort(h.Sample)
+	return api.Holding{
+		Txn: txnOf(h.Txn), Node: in.config.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
+		Shared: h.Shared, Exclusive: h.Exclusive, Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
+		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes,
+		Ranges: convert(h.Ranges, func(r locktable.HeldRange) api.HeldRange {
+			return api.HeldRange{Range: rangeOf(r.Range), Mode: r.Mode.String(), Coarsened: r.Coarsened}
+		}),
+	}
+}
+
+func (in *Inspector) waitOf(w owner.Waiting) api.Wait {
+	wait := api.Wait{
+		Waiter: txnOf(w.Waiter), Node: in.config.Name, Table: w.Table.String(),
+		Mode: w.Mode.String(), Keys: rangeOf(w.Keys), WaitedMs: millis(w.Waited), Gap: w.Gap, Queued: w.Queued, Outside: w.Outside,
+	}
+	if !w.Outside {
+		wait.Blocker = txnOf(w.Blocker)
+	}
+	return wait
+}
+
+func stepOf(w deadlock.Wait) api.Step {
+	return api.Step{
+		Waiter: w.Waiter.String(), Label: w.Label, Holder: w.Holder.String(),
+		Table: w.Table.String(), Mode: w.Mode.String(), Keys: rangeOf(w.Keys),
+	}
+}

@@ -1,0 +1,156 @@
+// Package metrics shows a node to Prometheus.
+//
+// Everything is read when it is scraped, so a lock pays nothing for it. The only label with many values is the
+// shard. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
+// at the root of a convoy. Any client may read the metrics, so they never have a key or a transaction's label.
+package metrics
+
+import (
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/server"
+)
+
+// A Node is what the lock server does not know about its node.
+type Node struct {
+	Name, Version string
+	Server        *server.Server // nil until the node has joined
+	LockMemory    int64
+	LeaseLeft     time.Duration
+	Shards, Owned int // in the cluster, and of those this node's
+	Moves         uint64
+	HighestEpoch  uint64    // of any shard in the cluster
+	CertExpires   time.Time // zero without TLS
+
+	Quorum, Ready, Draining bool
+	Coordinator, Leader     bool
+	Coordinators            int // that the cluster should have; 0 with an external etcd
+}
+
+// Handler serves /metrics, and calls read once for each scrape.
+func Handler(read func() Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(read), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+}
+
+type collector func() Node
+
+// Describe says nothing, which leaves the registry to check each scrape.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (read collector) Collect(ch chan<- prometheus.Metric) {
+	n, out := read(), sink(ch)
+	out.add(prometheus.GaugeValue, "build_info", "The node's name and version.", 1,
+		prometheus.Labels{"node": n.Name, "version": n.Version, "goversion": runtime.Version()})
+	out.flag("ready", "Whether /readyz succeeds.", n.Ready)
+	out.flag("quorum", "Whether a quorum of etcd has lately answered the node.", n.Quorum)
+	out.flag("draining", "Whether the node is handing over its shards, or has.", n.Draining)
+	out.flag("coordinator", "Whether the node votes in etcd.", n.Coordinator)
+	out.flag("coordinator_leader", "Whether the node leads etcd.", n.Leader)
+	out.gauge("coordinators", "The coordinators that the cluster should have; 0 with an external etcd.", float64(n.Coordinators))
+	out.gauge("lease_left_seconds", "What is left of the node's lease. At 0 it grants nothing.", n.LeaseLeft.Seconds())
+	out.gauge("cluster_shards", "The shards of the whole cluster.", float64(n.Shards))
+	out.gauge("epochs_left", "How many more times the shard with the highest epoch can get a new owner.", float64(wire.MaxEpoch-n.HighestEpoch))
+	out.gauge("owned_shards", "The shards that this node should serve.", float64(n.Owned))
+	out.gauge("lock_memory_limit_bytes", "The most memory that the node spends on locks.", float64(n.LockMemory))
+	out.counter("moves_total", "Shards that the node has handed over with their locks.", n.Moves)
+	out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires; 0 without TLS.", float64(max(0, n.CertExpires.Unix())))
+	if n.Server != nil {
+		stats := n.Server.Stats()
+		out.state(stats)
+		out.counts(stats.Counts)
+		out.waits(n.Server)
+		out.jams(n.Server.Jams())
+		out.survey(n.Server)
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+func (out sink) state(s server.Stats) {
+	out.gauge("serving_shards", "The shards that this node serves.", float64(len(s.Shards)))
+	out.gauge("lock_memory_bytes", "Lock memory in use.", float64(s.Memory))
+	out.gauge("lock_memory_peak_bytes", "The most lock memory that has been in use.", float64(s.PeakMemory))
+	out.gauge("transactions", "Open transactions, counted once in each shard that they use.", float64(s.Txns))
+	out.gauge("waiting_calls", "Calls that are waiting.", float64(s.Waiters))
+	out.gauge("outside_calls", "Of the waiting calls, those that have yet to be admitted to their table.", float64(s.Outside))
+	out.gauge("clients", "Clients that are connected, or still hold locks.", float64(s.Clients))
+	for _, shard := range s.Shards {
+		labels := prometheus.Labels{"shard": strconv.Itoa(shard.Shard)}
+		out.add(prometheus.CounterValue, "shard_calls_total", "Calls for locks, since the shard came to this node.", float64(shard.Calls), labels)
+		out.add(prometheus.GaugeValue, "shard_waiting_calls", "Calls that are waiting in the shard.", float64(shard.Waiters), labels)
+		out.add(prometheus.GaugeValue, "shard_epoch", "The shard's epoch, which rises with each new owner.", float64(shard.Epoch), labels)
+	}
+}
+
+func (out sink) counts(c owner.Counts) {
+	out.counter("calls_total", "Calls for locks.", c.Calls)
+	out.counter("waits_total", "Calls that had to wait.", c.Waits)
+	out.counter("gap_waits_total", "Calls that had to wait only because of a coarsened range.", c.GapWaits)
+	out.counter("coarsenings_total", "Times that a transaction's keys were replaced by a range.", c.Coarsenings)
+	out.counter("refused_calls_total", "Calls refused for a table's exact limit, or for want of lock memory.", c.Refused)
+	out.counter("deadlocks_total", "Deadlocks whose victim was waiting here.", c.Deadlocks)
+	out.counter("yields_total", "Transactions that yielded because a call waited for them here.", c.Yields)
+	out.counter("queue_reorders_total", "Cycles resolved by changing the order of a queue, with no victim.", c.Passes)
+	out.counter("probes_total", "Messages sent to find deadlocks.", c.Probes)
+	out.counter("sweeps_total", "Times that this node was asked for all its waits, because probes were too slow somewhere.", c.Sweeps)
+	out.counter("reaped_transactions_total", "Transactions whose client's lease ran out, counted once in each shard.", c.Reaped)
+}
+
+func (out sink) waits(srv *server.Server) {
+	var times owner.WaitTimes
+	srv.With(func(o *owner.Owner, _ clock.Time) { times = o.WaitTimes() })
+	buckets, total := map[float64]uint64{}, uint64(0)
+	for i, n := range times.Counts {
+		if total += n; i < owner.WaitBuckets {
+			buckets[owner.WaitBound(i).Seconds()] = total
+		}
+	}
+	desc := prometheus.NewDesc("rowlock_wait_seconds", "How long calls waited, of those that had to and no longer do.", nil, nil)
+	out <- prometheus.MustNewConstHistogram(desc, total, times.Sum.Seconds(), buckets)
+}
+
+func (out sink) jams(jams []owner.Jam) {
+	var longest time.Duration
+	if len(jams) > 0 {
+		longest = jams[0].Lasted
+	}
+	out.gauge("jammed_tables", "Tables that have kept calls outside for a second or more, without a break.", float64(len(jams)))
+	out.gauge("longest_jam_seconds", "How long the longest of those jams has lasted; 0 if there is none.", longest.Seconds())
+}
+
+func (out sink) add(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	desc := prometheus.NewDesc("rowlock_"+name, help, nil, labels)
+	metric, err := prometheus.NewConstMetric(desc, kind, value)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	out <- metric
+}
+
+func (out sink) gauge(name, help string, value float64) {
+	out.add(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (out sink) counter(name, help string, value uint64) {
+	out.add(prometheus.CounterValue, name, help, float64(value), nil)
+}
+
+func (out sink) flag(name, help string, on bool) {
+	value := 0.0
+	if on {
+		value = 1
+	}
+	out.gauge(name, help, value)
+}

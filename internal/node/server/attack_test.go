@@ -1,0 +1,205 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"rowlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// as opens a link for the client with the given number.
+func (r *rig) as(client int) *rawLink {
+	l, own := r.connect(), make([]byte, wire.TokenLen)
+	own[0], own[1], own[2] = 1, byte(client), byte(client>>8)
+	l.send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: own, Generation: 1, LeaseNs: int64(time.Minute)}})
+	return l
+}
+
+// settle returns once the node has handled all that was sent.
+func (l *rawLink) settle() {
+	l.send(&wire.Request{Op: wire.Op_RENEW})
+	l.await(wire.Kind_RENEWED)
+}
+
+// padded returns m with a field that no version knows, which protobuf keeps and passes on.
+func padded[M interface{ UnmarshalVT([]byte) error }](m M, bytes int) M {
+	_ = m.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, bytes)))
+	return m
+}
+
+func TestNoRequestReachesAnotherClientsTransaction(t *testing.T) {
+	r := newRig(t)
+	l, victim := r.hello(1), r.txn.ID()
+	for op := wire.Op_LOCK; op <= wire.Op_PROBE; op++ {
+		for epoch := range uint64(3) {
+			for id := range uint64(3) {
+				request := lockRequest(victim.Seq, id, keyspace.Int(1))
+				request.Op, request.Epoch, request.NoWait = op, epoch, true
+				request.Weighed, request.Holds, request.Priority = true, true, 1<<62
+				request.Probe = &wire.Probe{Origin: victim.Wire(), Target: &wire.Member{Id: victim.Wire(), Priority: 1 << 62}, Confirmation: &wire.Confirmation{Lapped: true}}
+				l.send(request)
+			}
+		}
+	}
+	l.settle()
+	// Nor does the id that everyone can see stand in for the token.
+	impostor, guess := r.connect(), protowire.AppendFixed64(make([]byte, 8), victim.Client)
+	impostor.send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: guess, Generation: 1 << 62, LeaseNs: int64(time.Second)}})
+	impostor.send(&wire.Request{Op: wire.Op_RELEASE, Txn: victim.Seq, Id: 1, Epoch: 1})
+	impostor.await(wire.Kind_ANSWER)
+}
+
+// A client passes probes on. One that had been fattened would be too big for a request, and cost it its link.
+func TestAFatProbeCostsNobodyTheirLink(t *testing.T) {
+	r := newRig(t)
+	blocker := r.as(1)
+	blocker.send(lockRequest(1, 1, keyspace.Int(5)))
+	blocker.await(wire.Kind_ANSWER)
+	ctx, cancel := context.WithCancel(t.Context())
+	outcome := make(chan error)
+	go func() {
+		_, err := r.txn.Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(5))
+		outcome <- err
+	}()
+	blocker.await(wire.Kind_NUDGE)
+	links := func() (all map[*link]struct{}) {
+		r.server.mu.Lock()
+		defer r.server.mu.Unlock()
+		return maps.Clone(r.server.links)
+	}
+	forger := r.hello(1)
+	forger.send(lockRequest(1, 1, keyspace.Int(1)))
+	forger.settle()
+	before := links()
+	for round := range uint32(200) {
+		request := &wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: &wire.Probe{Round: round, Fresh: true}}
+		request.Probe.Origin = padded(r.txn.ID().Wire(), wire.MaxRequest-60-int(round))
+		forger.send(request)
+		forger.settle()
+	}
+	r.must(r.txn.Validate(t.Context()))
+	if !maps.Equal(before, links()) {
+		t.Error("a link was closed")
+	}
+	if cancel(); !errors.Is(<-outcome, context.Canceled) {
+		t.Error("the waiting call did not wait")
+	}
+}
+
+func heap() int64 {
+	runtime.GC()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestWhatAClientMakesANodeKeepIsCharged(t *testing.T) {
+	var keys []keyspace.Key
+	for i := range 1500 {
+		keys = append(keys, keyspace.Int(int64(100+i)))
+	}
+	for name, attack := range map[string]func(l *rawLink, txn uint64){
+		"a padded call that waits": func(l *rawLink, txn uint64) {
+			request := lockRequest(txn, 1, keyspace.Int(1))
+			request.Weighed, request.Holds = true, true
+			l.send(padded(request, 16_000))
+		},
+		"picks that were rolled back": func(l *rawLink, txn uint64) {
+			for id := range uint64(2) {
+				request := lockRequest(txn, 1+2*id, keys...)
+				request.Op, request.Limit, request.Level = wire.Op_LOCK_AVAILABLE, uint32(len(keys)), 1
+				l.send(request)
+				l.send(&wire.Request{Op: wire.Op_ROLLBACK, Txn: txn, Id: 2 + 2*id, Epoch: 1})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			l := r.hello(1)
+			heapBefore, before := heap(), r.server.Stats().Memory
+			for txn := range uint64(200) {
+				attack(l, 1+txn)
+				l.settle()
+			}
+			if grown, charged := heap()-heapBefore, r.server.Stats().Memory-before; grown > charged+1<<20 {
+				t.Errorf("the heap grew by %d bytes, and %d were charged", grown, charged)
+			}
+			for txn := range uint64(200) {
+				l.send(&wire.Request{Op: wire.Op_RELEASE, Txn: 1 + txn, Id: 9, Epoch: 1})
+			}
+			l.settle()
+			if left := r.server.Stats().Memory - before; left > 256<<10 {
+				t.Errorf("%d bytes are still charged", left)
+			}
+		})
+	}
+}
+
+func TestIdleLinksLeaveRoomForLocksAndNewcomers(t *testing.T) {
+	const memory = 4 << 20
+	r := newRigOf(t, Config{LockMemory: memory})
+	for client := range 2 * memory / r.server.footprint {
+		r.as(client).conn.Read()
+	}
+	if text := r.as(1000).await(wire.Kind_REFUSED).Text; !strings.Contains(text, "lock memory") {
+		t.Errorf("the refusal says %q", text)
+	}
+	if peak := r.server.Stats().PeakMemory; peak > memory*6/10 {
+		t.Errorf("links took %d of %d bytes", peak, memory)
+	}
+	time.Sleep(silence + 100*time.Millisecond)
+	newcomer, err := rowlock.Dial(t.Context(), []string{r.addr})
+	r.must(err)
+	defer newcomer.Close()
+	_, err = newcomer.Begin().Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
+	r.must(err)
+}
+
+func TestLimitsSayWhatWasPassed(t *testing.T) {
+	r := newRigOf(t, Config{MaxConnections: 1, MaxTxns: 2})
+	if _, err := rowlock.Dial(t.Context(), []string{r.addr}); err == nil || !strings.Contains(err.Error(), "127.0.0.1 has 1 links") {
+		t.Errorf("a second link got %v", err)
+	}
+	second, third := r.client.Begin(), r.client.Begin()
+	_, err := second.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
+	r.must(err)
+	if _, err := third.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(3)); !errors.Is(err, rowlock.ErrLimit) || !strings.Contains(err.Error(), "--max-txns") {
+		t.Errorf("a third transaction got %v", err)
+	}
+	r.must(second.Release(t.Context()))
+	_, err = third.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(3))
+	r.must(errors.Join(err, third.Release(t.Context())))
+}
+
+// Six bytes ask for the routes of every shard.
+func TestAskingForLongListsStaysWithinLockMemory(t *testing.T) {
+	const memory = 16 << 20
+	r := newRigOf(t, Config{LockMemory: memory, Shards: keyspace.MaxShards})
+	var routes []Route
+	for shard := range keyspace.MaxShards {
+		routes = append(routes, Route{shard, 1, r.addr})
+	}
+	r.server.SetRoutes(routes)
+	before, lookups := heap(), bytes.Repeat([]byte{0, 0, 0, 2, 8, byte(wire.Op_LOOKUP)}, 1000)
+	for client := range 6 {
+		l := r.as(client)
+		l.await(wire.Kind_WELCOME)
+		l.socket.Write(lookups)
+	}
+	for range 20 {
+		time.Sleep(50 * time.Millisecond)
+		if grown := heap() - before; grown > memory {
+			t.Fatalf("the heap grew by %d bytes", grown)
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package server
+
+import (
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+)
+
+// A client this far behind with its replies is not read from, and is sent no probes. Then it is only owed
+// the answers to its waiting calls, and its lease runs out unless it catches up.
+const congestedBytes = 64 << 10
+
+// maxBatch bounds how long one connection holds the mutex.
+const maxBatch = 64
+
+// A link is an owner.Conn on a real connection.
+type link struct {
+	server  *Server
+	conn    *transport.Conn
+	state   *owner.Link
+	request wire.Request
+	charged int64 // lock memory, guarded by server.mu
+	closing atomic.Bool
+	heard   atomic.Int64 // the clock.Time of its last request
+}
+
+func (l *link) Send(r *wire.Reply) {
+	if l.closing.Load() {
+		return
+	}
+	if l.conn.Queue(r) {
+		l.server.dirty = append(l.server.dirty, l)
+	}
+	if !l.charge() {
+		l.Close()
+	}
+}
+
+// charge brings the lock memory that l is charged for in line with its buffers, and reports whether they fit.
+func (l *link) charge() bool {
+	switch more := int64(l.server.footprint+2*l.conn.Backlog()) - l.charged; {
+	case more > 0 && !l.server.memory.Reserve(more):
+		return false
+	case more < 0:
+		l.server.memory.Free(-more)
+		fallthrough
+	default:
+		l.charged += more
+		return true
+	}
+}
+
+func (l *link) Congested() bool { return l.conn.Backlog() > congestedBytes }
+
+func (l *link) Close() {
+	if !l.closing.Swap(true) {
+		l.server.dirty = append(l.server.dirty, l)
+	}
+}
+
+func (l *link) flush() {
+	l.conn.Flush()
+	if l.closing.Load() {
+		l.conn.Close()
+	}
+}
+
+// silence is how long a link must have been unused to lose its place. One that carries locks is renewed sooner.
+const silence = wire.MaxTrust
+
+// yield closes a link that is not in use. Its client loses nothing, and connects again when it needs to.
+func (l *link) yield() bool {
+	idle := clock.Now().Sub(clock.Time(l.heard.Load())) > silence
+	if idle {
+		l.conn.Close()
+	}
+	return idle
+}
+
+// serve runs one connection until it ends.
+func (s *Server) serve(conn *transport.Conn) {
+	l := &link{server: s, conn: conn}
+	l.state = owner.NewLink(l)
+	l.heard.Store(int64(clock.Now()))
+	defer conn.Free()
+	place, err := s.linked.Enter(conn.Stream().RemoteAddr(), l.yield)
+	if err == nil {
+		defer place.Leave()
+	}
+	s.newcomers.Add(1)
+	s.With(func(*owner.Owner, clock.Time) {
+		s.newcomers.Add(-1)
+		switch {
+		case err != nil:
+			err = refusal(err.Error())
+		case s.links == nil:
+			err = refusal("the node is stopping")
+		case !l.charge():
+			err = refusal("the node has no lock memory left for another connection")
+		default:
+			s.links[l] = struct{}{}
+			s.running.Add(1)
+		}
+	})
+	if err == nil {
+		defer s.running.Done()
+		err = l.read()
+	}
+	if errors.As(err, new(refusal)) || errors.Is(err, transport.ErrTooBig) {
+		s.config.Log.Debug("closing a link", "from", conn.Stream().RemoteAddr(), "error", err)
+		conn.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: err.Error()})
+	}
+	s.With(func(o *owner.Owner, _ clock.Time) {
+		o.Disconnect(l.state)
+		delete(s.links, l)
+		s.memory.Free(l.charged)
+	})
+}
+
+// A refusal is an error that the client should hear of.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+var errCongested = errors.New("congested")
+
+func (l *link) read() error {
+	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(handshakeTimeout))
+	hello, err := l.conn.Read()
+	if err != nil {
+		return err
+	}
+	_ = l.conn.Stream().SetReadDeadline(time.Time{})
+	l.server.newcomers.Add(1)
+	err = l.handle(hello)
+	if l.server.newcomers.Add(-1); err != nil && err != errCongested {
+		return err
+	}
+	for {
+		l.conn.AwaitBacklog()
+		if err := l.server.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
+			return err
+		}
+	}
+}
+
+// giveWayAndHandle lets new connections have the mutex first, since a client that is back after a break has little of
+// its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with the mutex held.
+func (l *link) giveWayAndHandle(message []byte) error {
+	if l.server.newcomers.Load() > 0 {
+		runtime.Gosched()
+	}
+	return l.handle(message)
+}
+
+// handle takes one message, and those that arrived with it.
+func (l *link) handle(message []byte) error {
+	s, request := l.server, &l.request
+	now := s.lockSoon()
+	for ; s.owner.Stalled(now); now = s.lock() {
+		s.unlock()
+		time.Sleep(time.Millisecond)
+	}
+	defer s.unlock()
+	l.heard.Store(int64(now))
+	for n, more := 1, true; more; n++ {
+		*request = wire.Request{}
+		if err := request.UnmarshalVTUnsafe(message); err != nil {
+			return refusal("malformed request: " + err.Error())
+		}
+		if n == 1 && s.owner.NoteDelay(l.state, request, s.load(now), now) {
+			signal(s.delayed)
+		}
+		s.owner.Receive(l.state, request, now)
+		// Six bytes can ask for every route, so what is not yet charged for must go out first.
+		if n == maxBatch || request.Op == wire.Op_LOOKUP {
+			break
+		}
+		message, more = l.conn.Next()
+	}
+	if l.Congested() {
+		return errCongested
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+// Package bench runs a workload against a lock service, checks what was granted, and reports what it cost.
+//
+// A Result keeps raw histograms and counters, so that those of several generators can be merged.
+// Every figure that is printed is derived from them. See journal/measuring-the-headline.md.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/cores"
+	"rowlock/lab/exclusion"
+	"rowlock/lab/workload"
+)
+
+const (
+	grace   = 15 * time.Second // after the run's end, for open transactions to finish
+	dayGap  = 3 * time.Second  // between a night and its day, when several generators must agree on it
+	samples = 5                // usage is sampled at the start and after each fifth of the run
+)
+
+// Run starts a system, measures it and stops it. A wrong answer is no error here: see Result.Violations.
+func Run(ctx context.Context, c Config, start Starter) (*Result, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	for c.Seed == 0 {
+		c.Seed = uint64(rand.Uint32())
+	}
+	c = c.withCluster()
+	sys, err := startPinned(ctx, c, start)
+	if err != nil {
+		return nil, err
+	}
+	defer sys.Stop()
+	if c.RoundTrip > 0 && sys.Cluster == nil {
+		return nil, errors.New("--round-trip is only for rowlock")
+	}
+	if c.KeepAwake {
+		servers, _ := cores.Parse(c.ServerCores) // startPinned has checked it
+		stop, err := append(cores.Union(servers), cores.Allowed()...).KeepAwake()
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
+	r := runner{Config: c, sys: sys}
+	for range c.Clients {
+		conn, err := sys.Connect(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer conn.Close()
+		r.clients = append(r.clients, conn)
+	}
+	run := r.traffic
+	if c.Workload == "bulk" {
+		run = r.bulk
+	} else if c.Workload == "large-step" {
+		run = r.largeStep
+	}
+	result, err := run(ctx)
+	if err == nil {
+		err = ctx.Err()
+	}
+	return result, err
+}
+
+type runner struct {
+	Config
+	sys     *System
+	clients []workload.Client
+}
+
+func (r runner) traffic(ctx context.Context) (*Result, error) {
+	// A database has a heap of its own. With none, the collector would run many times a second.
+	ballast := make([]byte, 64<<20)
+	defer runtime.KeepAlive(ballast)
+
+	if err := r.leaveOpen(ctx); err != nil {
+		return nil, err
+	}
+	start := clock.Now().Add(r.Warmup + 100*time.Millisecond)
+	if !r.StartAt.IsZero() {
+		if start = clock.Now().Add(time.Until(r.StartAt)); start < clock.Now() {
+			return nil, fmt.Errorf("--start-at passed %v before this generator was ready", time.Since(r.StartAt).Round(time.Millisecond))
+		}
+	}
+	warmEnd := start.Add(-50 * time.Millisecond)
+	r.drive(ctx, r.warmUp(), &workload.Env{Clients: r.clients, Seed: ^r.Seed, Start: max(clock.Now(), warmEnd.Add(-r.Warmup)), End: warmEnd})
+	if r.StartAt.IsZero() {
+		start = max(start, clock.Now().Add(50*time.Millisecond)) // an overloaded warm-up ends late
+	}
+
+	result, err := r.measure(ctx, start)
+	if err == nil && len(r.Rows) > 0 && !r.NoDay && ctx.Err() == nil {
+		r.Config, start = r.day(), start.Add(r.Duration+dayGap)
+		if r.StartAt.IsZero() {
+			start = clock.Now().Add(100 * time.Millisecond)
+		}
+		result.Day, err = r.measure(ctx, start)
+	}
+	return result, err
+}
+
+func (r runner) drive(ctx context.Context, w workload.Workload, env *workload.Env) {
+	ctx, cancel := context.WithTimeout(ctx, env.End.Sub(clock.Now())+grace)
+	defer cancel()
+	env.Part, env.Parts = r.Generator, r.Of
+	w.Run(ctx, env)
+}
+
+func (r runner) newResult(start clock.Time) *Result {
+	return &Result{System: r.sys.Name, Config: r.Config, Generators: []int{r.Generator}, LocksNothing: r.sys.LocksNothing,
+		MaxEntries: r.sys.MaxEntries, Started: time.Now().Add(start.Sub(clock.Now())).UTC()}
+}
+
+func (r runner) measure(ctx context.Context, start clock.Time) (*Result, error) {
+	checker, meter := exclusion.New(), &Meter{Detailed: presetNamed(r.Workload).isRough()}
+	env := &workload.Env{Seed: r.Seed, Report: meter.Report}
+	for _, c := range r.clients {
+		env.Clients = append(env.Clients, checker.Wrap(c))
+	}
+	// Unlike the traffic, an obstacle begins before the run, so it is told to give up by a timer of its own.
+	stallCtx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	d := &disturbance{runner: r, env: env}
+	defer d.close()
+	if r.isDisturbed() {
+		if err := d.prepare(stallCtx, checker); err != nil {
+			return nil, fmt.Errorf("preparing the stall: %w", err)
+		}
+		if r.StartAt.IsZero() {
+			start = max(start, clock.Now().Add(50*time.Millisecond))
+		}
+		env.LullStart, env.LullEnd = start.Add(d.End-r.Lull), start.Add(d.End)
+	}
+	env.Start, env.End = start, start.Add(r.Duration)
+	meter.Start, meter.End = env.Start, env.End
+	defer time.AfterFunc(env.End.Sub(clock.Now())+grace, giveUp).Stop()
+
+	result := r.newResult(start)
+	var background sync.WaitGroup
+	var stallErr error
+	if r.isDisturbed() {
+		result.Stall = &d.Stall
+		background.Go(func() { stallErr = d.run(stallCtx) })
+	}
+	background.Go(func() {
+		for i := range samples {
+			select {
+			case <-time.After(start.Add(r.Duration * time.Duration(i) / samples).Sub(clock.Now())):
+				r.sample(ctx, result, false)
+			case <-ctx.Done():
+			}
+		}
+	})
+	r.drive(ctx, r.trafficBehind(d.obstacle), env)
+	background.Wait()
+	r.sample(ctx, result, false)
+	result.Elapsed, result.Tallies = clock.Now().Sub(start), meter.Tallies()
+	result.Conflicts, result.FirstConflict = checker.Violations()
+	if stallErr != nil {
+		result.Stall.Failure = stallErr.Error()
+	}
+	return result, nil
+}
+
+// sample notes everyone's usage. Only the first generator asks the servers, since they are shared.
+func (r runner) sample(ctx context.Context, result *Result, afterGC bool) {
+	result.Client = append(result.Client, ownUsage())
+	if r.Generator == 0 {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		result.Server = append(result.Server, r.sys.Usage(ctx, afterGC))
+	}
+}
+
+// leaveOpen begins this generator's share of the idle transactions. Each holds 15 keys that nobody
+// else wants, in one of the daytime tables, until its client is closed.
+func (r runner) leaveOpen(ctx context.Context) error {
+	const workers, keysEach, firstKey = 64, 15, 1 << 40
+	errs := make(chan error, workers)
+	for worker := range workers {
+		go func() {
+			var err error
+			for n := worker*r.Of + r.Generator; n < r.Open && err == nil; n += workers * r.Of {
+				keys := make([]keyspace.Key, keysEach)
+				for i := range keys {
+					keys[i] = keyspace.Int(firstKey + int64(n*keysEach+i))
+				}
+				_, err = r.clients[n/r.Of%len(r.clients)].Begin(workload.Options{}).Lock(ctx, r.short().Table(n%r.Tables), keyspace.Exclusive, keys)
+			}
+			errs <- err
+		}()
+	}
+	for range workers {
+		if err := <-errs; err != nil {
+			return fmt.Errorf("opening idle transactions: %w", err)
+		}
+	}
+	return nil
+}

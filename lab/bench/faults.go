@@ -1,0 +1,266 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
+	"rowlock/lab/exclusion"
+	"rowlock/lab/workload"
+)
+
+// The values of --fault.
+const (
+	killOwner    = "kill"    // for good
+	pauseOwner   = "pause"   // with SIGSTOP, for --stall; its shards move if that is long
+	cutOwner     = "cut"     // from this generator alone, for --stall, so its shards stay away
+	idleHolder   = "idle"    // holds the hottest keys of the two busiest tables, for --stall
+	outsideFault = "outside" // somebody else causes it, and the run only reports around it
+)
+
+// The values of --obstacle.
+const (
+	heldSettlement = "settlement"
+	idleTxn        = "idle"
+	pausedClient   = "paused"
+	shardAway      = "shard"
+)
+
+var (
+	faults    = []string{killOwner, pauseOwner, cutOwner, idleHolder, outsideFault}
+	obstacles = []string{heldSettlement, idleTxn, pausedClient, shardAway}
+)
+
+// A Stall is what a fault or an obstacle did. Its times are from the start of the run.
+type Stall struct {
+	Start time.Duration `json:"start_ns"`
+	End   time.Duration `json:"end_ns"` // when the lost shards had all granted a lock again, or the holder began to release
+
+	Failure string `json:"failure,omitempty"` // the holder lost its locks, or a shard never served again
+
+	Victim     string `json:"victim,omitempty"`
+	LostShards []int  `json:"lost_shards,omitempty"`
+
+	// Usage at the two ends of a part of the stall: its lull if it has one, and otherwise all of it.
+	Server  []Usage       `json:"server,omitempty"`
+	Client  []Usage       `json:"client,omitempty"`
+	Sampled time.Duration `json:"sampled_ns,omitempty"`
+}
+
+// A disturbance is the fault or the obstacle of one run.
+type disturbance struct {
+	runner
+	Stall
+	env      *workload.Env
+	obstacle *workload.Obstacle
+
+	// cause is called at Start, and returns when the stall is over. It sets End.
+	cause   func(context.Context) error
+	closers []func()
+}
+
+// prepare does all that must precede the run, such as locking an obstacle's rows. The disturbance must be closed.
+func (d *disturbance) prepare(ctx context.Context, checker *exclusion.Checker) error {
+	d.Start, d.End, d.obstacle = d.faultAt(), d.faultAt()+d.StallFor, d.Config.obstacle()
+	switch {
+	case d.Fault == outsideFault || d.Generator > 0:
+		d.cause = func(context.Context) error { return nil }
+	case d.Fault == idleHolder:
+		d.cause = d.holdHottestKeys
+	case d.Fault != "":
+		return d.prepareOwnerFault(ctx)
+	default:
+		return d.prepareObstacle(ctx, checker)
+	}
+	return nil
+}
+
+func (d *disturbance) close() {
+	for _, c := range slices.Backward(d.closers) {
+		c()
+	}
+}
+
+func (d *disturbance) run(ctx context.Context) error {
+	d.sleepUntil(ctx, d.Start)
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	if d.obstacle != nil {
+		sampler.Go(func() { d.sampleWaiting(ctx) })
+	}
+	return d.cause(ctx)
+}
+
+func (d *disturbance) elapsed() time.Duration { return clock.Now().Sub(d.env.Start) }
+
+func (d *disturbance) sleepUntil(ctx context.Context, since time.Duration) {
+	select {
+	case <-time.After(since - d.elapsed()):
+	case <-ctx.Done():
+	}
+}
+
+// sampleWaiting notes what everyone uses while the waiters wait. It leaves out a tenth at each end,
+// where the last transactions before a lull finish, and where the release begins.
+func (d *disturbance) sampleWaiting(ctx context.Context) {
+	length, end := d.StallFor, d.Start+d.StallFor
+	if d.Lull > 0 {
+		length = d.Lull
+	}
+	var samples Result
+	for _, at := range []time.Duration{end - length*9/10, end - length/10} {
+		d.sleepUntil(ctx, at)
+		d.Sampled = d.elapsed() - d.Sampled
+		d.sample(ctx, &samples, false)
+	}
+	d.Server, d.Client = samples.Server, samples.Client
+}
+
+func (d *disturbance) holdHottestKeys(ctx context.Context) error {
+	var holders []workload.Txn
+	var errs error
+	for number := range min(2, d.Tables) { // a transaction for each table, so that neither can be on a cycle
+		table, keys := d.short().Hottest(number)
+		holders = append(holders, d.env.Clients[0].Begin(workload.Options{}))
+		_, err := holders[number].Lock(ctx, table, keyspace.Exclusive, keys)
+		errs = errors.Join(errs, err)
+	}
+	d.sleepUntil(ctx, d.elapsed()+d.StallFor)
+	d.End = d.elapsed()
+	for _, txn := range holders {
+		errs = errors.Join(errs, txn.Release(ctx))
+	}
+	return errs
+}
+
+func (d *disturbance) prepareObstacle(ctx context.Context, checker *exclusion.Checker) error {
+	holder, pause := d.env.Clients[0], func() (resume func()) { return func() {} }
+	if d.Obstacle == pausedClient {
+		if d.sys.Cluster == nil {
+			return errors.New("only a client of rowlock can be paused")
+		}
+		// Owners cannot tell a client whose bytes are all held back from one that is paused. Its lease outlasts the pause.
+		network := newNetwork(0)
+		d.closers = append(d.closers, network.Close)
+		conn, err := d.sys.Cluster.dial(network, rowlock.WithLease(d.StallFor+10*time.Second))(ctx)
+		if err != nil {
+			return err
+		}
+		d.closers = append(d.closers, func() { conn.Close() })
+		holder, pause = checker.Wrap(conn), func() func() { return network.block(d.sys.Cluster.addrs()...) }
+	}
+	release, err := d.obstacle.Take(ctx, holder, d.env)
+	d.cause = func(ctx context.Context) error {
+		resume := pause()
+		d.sleepUntil(ctx, d.End)
+		resume()
+		return release(func() { d.End = d.elapsed() })
+	}
+	return err
+}
+
+func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
+	cluster := d.sys.Cluster
+	if cluster == nil {
+		return errors.New("only an owner of rowlock can be made to fail")
+	}
+	victim, table, err := d.pickVictim()
+	if err != nil {
+		return err
+	}
+	d.Victim, d.LostShards = victim.Name, victim.Shards
+	lost := make([]bool, cluster.status.Shards)
+	for _, shard := range victim.Shards {
+		lost[shard] = true
+	}
+	d.env.Lost = func(t keyspace.Table, k keyspace.Key) bool { return lost[t.ShardOf(k, len(lost))] }
+	if d.obstacle != nil {
+		d.obstacle.Held.Table = table
+	}
+	// A client of its own has no backlog, so it finds out when the shards are back and not when the others have caught up.
+	prober, err := d.sys.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, func() { prober.Close() })
+	d.cause = func(ctx context.Context) error {
+		undo, err := d.fail(victim)
+		if err != nil {
+			return err
+		}
+		timer := time.AfterFunc(d.StallFor, undo)
+		d.closers = append(d.closers, func() { timer.Stop() })
+		err = d.awaitShards(ctx, prober)
+		d.End = d.elapsed()
+		return err
+	}
+	return nil
+}
+
+// pickVictim returns the lowest table, and so the busiest, whose owner may fail. An owner is spared if it holds a settlement
+// or a convoy's bystanders. So is etcd's leader if there is a choice, since an election would lengthen some runs' stalls.
+func (d *disturbance) pickVictim() (api.NodeStatus, keyspace.Table, error) {
+	status := d.sys.Cluster.status
+	var spared []int
+	for _, s := range d.Settlements() {
+		spared = append(spared, s.Table.Shard(status.Shards))
+	}
+	for t := keyspace.Table(0); d.obstacle != nil && t < workload.JournalTable; t++ {
+		spared = append(spared, t.Shard(status.Shards))
+	}
+	for _, leader := range []bool{false, true} {
+		for shard := range status.Shards {
+			for _, n := range status.Nodes {
+				isSpared := slices.ContainsFunc(n.Shards, func(s int) bool { return slices.Contains(spared, s) })
+				if n.Leader == leader && !isSpared && slices.Contains(n.Shards, shard) {
+					return n, keyspace.Table(shard), nil
+				}
+			}
+		}
+	}
+	return api.NodeStatus{}, 0, errors.New("every owner has a table that must not fail: use more nodes")
+}
+
+func (d *disturbance) fail(victim api.NodeStatus) (undo func(), err error) {
+	cluster := d.sys.Cluster
+	if d.Fault == cutOwner {
+		return cluster.network.block(victim.Addr), nil
+	}
+	i := slices.Index(cluster.seeds, victim.Addr)
+	if d.Fault == killOwner {
+		return func() {}, cluster.local.Kill(i)
+	}
+	resume := func() { _ = cluster.local.Signal(i, syscall.SIGCONT) } // fails only if the node has ended
+	return resume, cluster.local.Signal(i, syscall.SIGSTOP)
+}
+
+// awaitShards returns once each lost shard has granted a lock, in a table that nobody else uses.
+func (d *disturbance) awaitShards(ctx context.Context, prober workload.Client) error {
+	errs := make([]error, len(d.LostShards))
+	var probes sync.WaitGroup
+	for i, shard := range d.LostShards {
+		probes.Go(func() {
+			table := keyspace.Table(d.sys.Cluster.status.Shards<<20 + shard)
+			for attempt := int64(0); ctx.Err() == nil; attempt++ {
+				txn := prober.Begin(workload.Options{})
+				_, err := txn.Lock(ctx, table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(attempt)})
+				_ = txn.Release(ctx) // the next attempt asks for another key
+				if err == nil {
+					return
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+			errs[i] = fmt.Errorf("shard %d never served again", shard)
+		})
+	}
+	probes.Wait()
+	return errors.Join(errs...)
+}

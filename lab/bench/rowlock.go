@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/workload"
+)
+
+// Rowlock returns the Starter of clusters whose nodes run binary, or this program if that is empty.
+func Rowlock(binary string) Starter {
+	return func(ctx context.Context, c Config) (*System, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute+time.Duration(c.Nodes)*time.Second)
+		defer cancel()
+		sys, seeds := &System{Name: "rowlock", Stop: func() {}, Cluster: &Cluster{}}, c.Addr
+		if len(seeds) == 0 {
+			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
+				LockMemory: c.LockMemory, TLS: c.TLS})
+			if err != nil {
+				return nil, err
+			}
+			seeds, sys.Stop, c.Certs = cluster.Seeds(), stop, cluster.Certs("admin")
+			sys.Cluster.local = cluster
+			for _, n := range cluster.Nodes() {
+				sys.PIDs = append(sys.PIDs, n.PID)
+			}
+		}
+		sys.Cluster.seeds, sys.Cluster.certs = seeds, c.Certs
+		if c.RoundTrip > 0 || c.Fault == cutOwner {
+			network, stop := newNetwork(c.RoundTrip), sys.Stop
+			sys.Cluster.network, sys.Stop = network, func() {
+				network.Close()
+				stop()
+			}
+		}
+		sys.Connect = sys.Cluster.dial(sys.Cluster.network)
+		if err := survey(ctx, c, seeds, sys); err != nil {
+			sys.Stop()
+			return nil, err
+		}
+		return sys, nil
+	}
+}
+
+// A Cluster is what it takes to cause faults in rowlock.
+type Cluster struct {
+	seeds   []string
+	certs   string
+	status  api.Status     // before the run; only the first generator has it
+	local   *local.Cluster // nil unless the run started it
+	network *network       // nil unless the run needs one
+}
+
+// dial returns System.Connect for clients that reach the cluster through a network, or directly if that is nil.
+func (c *Cluster) dial(through *network, opts ...rowlock.Option) func(context.Context) (Conn, error) {
+	if through != nil {
+		opts = append(opts, rowlock.WithDialer(through.dial))
+	}
+	return Dial(c.seeds, append(opts, rowlock.WithCerts(c.certs))...)
+}
+
+func (c *Cluster) addrs() (addrs []string) {
+	for _, n := range c.status.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
+}
+
+// startCluster starts a cluster in a temporary folder, which stop removes.
+func startCluster(ctx context.Context, config local.Config) (cluster *local.Cluster, stop func(), err error) {
+	if config.Dir, err = os.MkdirTemp("", "rowlock-"); err != nil {
+		return nil, nil, err
+	}
+	if cluster, err = local.Start(ctx, config); err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(config.Dir))
+	}
+	return cluster, func() {
+		cluster.Stop()
+		os.RemoveAll(config.Dir)
+	}, nil
+}
+
+// Dial returns System.Connect for servers that speak rowlock's protocol.
+func Dial(seeds []string, opts ...rowlock.Option) func(context.Context) (Conn, error) {
+	return func(ctx context.Context) (Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+		defer cancel()
+		client, err := rowlock.Dial(ctx, seeds, opts...)
+		return workload.Rowlock{Client: client}, err
+	}
+}
+
+// survey sets the policy and learns the nodes and the bound. Only the first generator does:
+// hundreds of them would each have every node asked.
+func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
+	if c.Generator > 0 {
+		return nil
+	}
+	admin, err := api.NewClient(c.Certs)
+	if err != nil {
+		return err
+	}
+	status, err := admin.Status(ctx, seeds[0])
+	if err != nil {
+		return err
+	}
+	sys.Cluster.status = status
+	for _, s := range c.Settlements() {
+		if c.Policy != "" {
+			if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: s.Table.String(), Policy: &c.Policy}); err != nil {
+				return err
+			}
+		}
+	}
+	tables, err := admin.Tables(ctx, seeds[0])
+	for _, s := range c.Settlements() {
+		sys.MaxEntries = max(sys.MaxEntries, tables.Of(s.Table.String()).ExactLimit+2)
+	}
+	sys.Usage = func(ctx context.Context, afterGC bool) Usage { return nodesUsage(ctx, admin, status.Nodes, afterGC) }
+	openConsoles(c, admin, status.Nodes, sys)
+	return err
+}
+
+func nodesUsage(ctx context.Context, admin api.Client, nodes []api.NodeStatus, afterGC bool) (sum Usage) {
+	ask := admin.Stats
+	if afterGC {
+		ask = admin.StatsAfterGC
+	}
+	var wg sync.WaitGroup
+	usages := slices.Repeat([]Usage{{Missing: 1}}, len(nodes))
+	for i, n := range nodes {
+		wg.Go(func() {
+			if s, err := ask(ctx, n.Addr); err == nil {
+				usages[i] = Usage{CPUSeconds: s.CPUSeconds, RSS: s.RSS, PeakRSS: s.PeakRSS, LiveHeap: s.LiveHeap,
+					PeakLockMemory: s.PeakMemory, Probes: s.Probes, Refused: s.Refused, Reaped: s.Reaped}
+			}
+		})
+	}
+	wg.Wait()
+	for _, u := range usages {
+		sum.Add(u)
+	}
+	return sum
+}

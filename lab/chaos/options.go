@@ -1,0 +1,79 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/history"
+	"rowlock/lab/workload"
+)
+
+// ClientOptions are the options that one process dials with. The zero value is the client's defaults.
+type ClientOptions struct {
+	Lease  time.Duration
+	Dialer bool   // its own, whose connections are no sockets, so that the client cannot write to them directly
+	Certs  string // the folder of its certificate, if the cluster has TLS
+}
+
+// longestLease outlasts every fault. The checker forgets a dead client's transactions after 20 s, so it cannot be an hour.
+const longestLease = 6 * time.Second
+
+// drawOptions deals the leases like cards, so that any three clients have a longer one, the default and a shorter one.
+func drawOptions(r *rand.Rand, clients int) []ClientOptions {
+	all := make([]ClientOptions, clients)
+	for card, i := range r.Perm(clients) {
+		leases := [...]time.Duration{between(r, holder.DefaultLease, longestLease), holder.DefaultLease, between(r, wire.MinLease, holder.DefaultLease)}
+		all[i] = ClientOptions{Lease: leases[card%len(leases)].Round(ms), Dialer: r.IntN(3) == 0}
+	}
+	return all
+}
+
+func (o ClientOptions) list() []rowlock.Option {
+	options := []rowlock.Option{rowlock.WithCerts(o.Certs)}
+	if o.Lease != 0 {
+		options = append(options, rowlock.WithLease(o.Lease))
+	}
+	if o.Dialer {
+		options = append(options, rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			if err != nil {
+				return nil, err
+			}
+			return struct{ net.Conn }{conn}, nil
+		}))
+	}
+	return options
+}
+
+func (o ClientOptions) flags() []string {
+	return []string{fmt.Sprint("--lease=", o.Lease), fmt.Sprint("--dialer=", o.Dialer), "--certs=" + o.Certs}
+}
+
+// drawTxnOptions lets every second transaction yield, and gives each other option to one in eight.
+// A settlement keeps the defaults, or it would seldom finish.
+func drawTxnOptions(o workload.Options, earlier *history.Txn) (options history.Options) {
+	if o.Class == workload.Settling {
+		return options
+	}
+	sometimes := func() bool { return rand.IntN(8) == 0 }
+	if options.Yield = rand.IntN(2) == 0; sometimes() {
+		options.Priority = rand.IntN(5) - 2
+	}
+	if sometimes() {
+		options.Others = append(options.Others, rowlock.WithLabel(strings.Repeat("é", rand.IntN(wire.MaxLabel))))
+	}
+	if sometimes() {
+		options.Others = append(options.Others, rowlock.WithLockTimeout(ms<<rand.IntN(14)))
+	}
+	if sometimes() {
+		options.RetryOf = earlier
+	}
+	return options
+}

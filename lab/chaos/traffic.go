@@ -1,0 +1,232 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/api"
+	"rowlock/lab/history"
+	"rowlock/lab/workload"
+)
+
+const (
+	nightLength = 30 * time.Second
+	// patience is how long after its night a transaction may still be open.
+	patience = 15 * time.Second
+)
+
+// Traffic is one client process's share of the load.
+type Traffic struct {
+	Seeds       []string
+	Seed        uint64
+	Part, Parts int
+	Rate        float64 // of short transactions, for all parts together; the other workloads scale with it
+	Duration    time.Duration
+	Budget      int // the cluster's
+	Tables      int // of the short transactions
+	Shards      int // the cluster's, to add traffic on sharded tables; or zero for none
+	// With hundreds of parts, a set of traps for each would be a far heavier load than Rate says.
+	NoTraps    bool // this part runs none of the workloads in traps.go and queues.go
+	OneSettler bool // part 0 runs both settlements, and not one each with part 1
+	Options    ClientOptions
+	Varied     bool // transactions draw their options, and some release without asking whether they still have their locks
+	Path       string
+	Reference  *history.Reference
+}
+
+// Progress is what a client process has done since it last said.
+type Progress struct {
+	Committed  int            `json:"committed"` // bystanders
+	Failed     map[string]int `json:"failed,omitempty"`
+	Settled    int            `json:"settled,omitempty"` // whole settlements
+	Goroutines int            `json:"goroutines"`
+	LiveHeap   int64          `json:"live_heap"`
+	Idle       bool           `json:"idle,omitempty"` // the last line: all has ended, and the clients are still open
+}
+
+// Prepare gives the tables that the traffic crowds their small budget.
+func Prepare(ctx context.Context, admin api.Client, addr string) error {
+	budget := tangledBudget
+	for table := range settings(0).Tables {
+		change := api.TableChange{Table: table.String(), Budget: &budget, ExactLimit: &budget}
+		for try := 1; ; try++ {
+			_, err := admin.SetTable(ctx, addr, change)
+			if err == nil {
+				break
+			}
+			if try == 3 || !sleep(ctx, time.Second) {
+				return fmt.Errorf("setting the budget of table %v: %w", table, err)
+			}
+		}
+	}
+	time.Sleep(500 * time.Millisecond) // owners learn of it by a watch
+	return nil
+}
+
+func settings(budget int) history.Settings {
+	s := history.Settings{Default: history.Limits{Budget: budget}, Tables: map[keyspace.Table]history.Limits{}}
+	for i := range keyspace.Table(tangledTables) {
+		s.Tables[firstTangled+i] = history.Limits{Budget: tangledBudget, ExactLimit: tangledBudget}
+	}
+	return s
+}
+
+func shardedSettings(budget, shards int) history.Settings {
+	s := settings(budget)
+	s.Shards = shards
+	return s
+}
+
+// Record runs the traffic, writes its history, and prints a Progress as a line of JSON each second.
+func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
+	end := clock.Now().Add(t.Duration)
+	out, err := history.Create(t.Path, shardedSettings(t.Budget, t.Shards), t.Reference)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, out.Close()) }()
+	out.Add(&history.Event{Kind: history.Tick, Host: int32(t.Part) + 1, Lease: t.Options.Lease})
+	tally := &tally{out: json.NewEncoder(progress)}
+	env := workload.Env{Seed: t.Seed, Part: t.Part, Parts: t.Parts, Report: tally.add}
+	var shards int
+	for range 2 { // so that a ring spans clients
+		client, err := dial(ctx, t.Seeds, end.Add(patience), t.Options.list()...)
+		if err != nil {
+			return err
+		}
+		recorder := history.NewRecorder(client, out)
+		defer recorder.Close()
+		if t.Varied {
+			recorder.MoreOptions = drawTxnOptions
+		}
+		env.Clients, shards = append(env.Clients, recorder), client.Shards()
+	}
+	if t.Shards != 0 && t.Shards != shards {
+		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		t.nights(ctx, env, end, shards)
+	}()
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ticks:
+			tally.print(false)
+		case <-done:
+			runtime.GC()
+			runtime.GC() // the first only sets aside what is in the pools
+			tally.print(true)
+			return nil
+		}
+	}
+}
+
+// dial keeps trying, as a fault may be in force.
+func dial(ctx context.Context, seeds []string, until clock.Time, options ...rowlock.Option) (*rowlock.Client, error) {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
+		client, err := rowlock.Dial(attempt, seeds, options...)
+		cancel()
+		if err == nil || ctx.Err() != nil || clock.Now() > until {
+			return client, err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// nights starts each night on time, while the last transactions of the one before finish.
+func (t Traffic) nights(ctx context.Context, env workload.Env, end clock.Time, shards int) {
+	var all sync.WaitGroup
+	for start := clock.Now(); start < end && ctx.Err() == nil; start = start.Add(nightLength) {
+		env.Start, env.End, env.Seed = start, min(start.Add(nightLength), end), keyspace.Mix(env.Seed)
+		night := env
+		load := t.load(night.End.Sub(start), shards)
+		all.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, night.End.Sub(clock.Now())+patience)
+			defer cancel()
+			load.Run(ctx, &night)
+		})
+		sleep(ctx, night.End.Sub(clock.Now()))
+	}
+	all.Wait()
+}
+
+func (t Traffic) load(length time.Duration, shards int) workload.Workload {
+	// At 40,000 a second, a whole night settles 4 and 3 million rows.
+	shorts := t.Rate * length.Seconds()
+	settlements := workload.Settlements(1+int64(shorts/0.3), 1+int64(shorts/0.4))
+	for i := range settlements {
+		settlements[i].OnFirstPart = t.OneSettler
+	}
+	load := workload.Together{
+		workload.Night(t.Rate, t.Tables, settlements...),
+		workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
+		workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
+	}
+	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
+	if !t.NoTraps {
+		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, queues{})
+	}
+	if t.Shards != 0 {
+		spread := workload.Day(t.Rate/20, t.Tables)
+		spread.Sharded = true
+		if load = append(load, spread); !t.NoTraps {
+			load = append(load, shardedTangle{2 * callers})
+		}
+	}
+	return load
+}
+
+type tally struct {
+	out *json.Encoder
+	mu  sync.Mutex
+	Progress
+}
+
+func (t *tally) add(o workload.Outcome) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case o.Class == workload.Settling && o.Err == nil:
+		t.Settled++
+	case o.Class != workload.Bystander:
+	case o.Err == nil:
+		t.Committed++
+	default:
+		if t.Failed == nil {
+			t.Failed = map[string]int{}
+		}
+		t.Failed[history.OutcomeOf(o.Err).String()]++
+	}
+}
+
+func (t *tally) print(idle bool) {
+	t.mu.Lock()
+	p := t.Progress
+	t.Progress = Progress{}
+	t.mu.Unlock()
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	p.Goroutines, p.LiveHeap, p.Idle = runtime.NumGoroutine(), int64(heap[0].Value.Uint64()), idle
+	_ = t.out.Encode(p) // the history is what counts
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,162 @@
+package chaos
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/history"
+	"rowlock/lab/workload"
+)
+
+// Ordinary traffic seldom wants a key at the very moment that it is wrongly free. These workloads always do.
+
+// A relay has every process queue for one key in each shard, and hold it for up to two leases. The moment that a
+// shard forgets the holder, a rival is granted the key, and the holder's next nil from Err proves it. Holds this
+// long also outlast any doubt about clocks on different machines.
+type relay struct {
+	shards int
+	hasty  bool // half of the holders leave it to Release to tell them of a loss
+}
+
+func (w relay) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.shards, func(lane int, r *rand.Rand, txn *history.Txn) {
+		if _, err := txn.Lock(ctx, keyspace.Table(lane), keyspace.Exclusive, []keyspace.Key{keyspace.Int(math.MinInt64)}); err != nil {
+			return
+		}
+		until := min(clock.Now().Add(between(r, 20*time.Millisecond, 3*time.Second)), env.End)
+		if w.hasty && r.IntN(2) == 0 {
+			time.Sleep(until.Sub(clock.Now()))
+			return
+		}
+		for clock.Now() < until && txn.Err() == nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+		_ = txn.Validate(ctx)
+	})
+}
+
+// A handover is a cycle that nobody waited on at first. Two transactions queue for a key that a third holds;
+// whichever is handed it then asks for a key of the other, which is now waiting for a holder that it never saw.
+type handover struct{ lanes int }
+
+func (w handover) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.lanes, func(_ int, r *rand.Rand, first *history.Txn) {
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		table, key := keyspace.Table(r.IntN(64)), []keyspace.Key{keyspace.Int(math.MinInt64/2 - r.Int64N(1<<60))}
+		lock := func(txn workload.Txn, nth int) error {
+			_, err := txn.Lock(ctx, table+keyspace.Table(nth), keyspace.Exclusive, key)
+			return err
+		}
+		if lock(first, 0) != nil {
+			return
+		}
+		var members sync.WaitGroup
+		for i := range 2 {
+			members.Go(func() {
+				txn := env.Clients[i%len(env.Clients)].Begin(workload.Options{})
+				if lock(txn, 1+i) == nil && lock(txn, 0) == nil {
+					_ = lock(txn, 2-i)
+				}
+				_ = txn.Release(ctx)
+			})
+		}
+		time.Sleep(between(r, 20*time.Millisecond, time.Second))
+		_ = first.Release(ctx)
+		members.Wait()
+	})
+}
+
+// A tangle crowds a few small tables, whose budget is small too, with everything that the contract allows: concurrent
+// calls, ranges, upgrades, calls that give up, and replacements that wait while their transaction gains keys.
+type tangle struct{ callers int }
+
+const (
+	firstTangled  = 1 << 20 // the number of its first table
+	tangledTables = 16
+	tangledBudget = 6
+	tangledKeys   = 400
+)
+
+func (w tangle) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.callers, func(_ int, r *rand.Rand, txn *history.Txn) {
+		tables := [2]keyspace.Table{firstTangled + keyspace.Table(r.IntN(tangledTables)), firstTangled + keyspace.Table(r.IntN(tangledTables))}
+		tangledTxn(ctx, r, txn, tables, r.Int64N(tangledKeys), 30*time.Millisecond)
+	})
+}
+
+// A shardedTangle does the same to a few keys of sharded tables. It holds them for long enough that calls send scouts.
+type shardedTangle struct{ callers int }
+
+func (w shardedTangle) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.callers, func(_ int, r *rand.Rand, txn *history.Txn) {
+		table := func() keyspace.Table { return keyspace.Sharded(firstTangled + r.Uint64N(4)) }
+		tangledTxn(ctx, r, txn, [2]keyspace.Table{table(), table()}, 0, 500*time.Millisecond)
+	})
+}
+
+func tangledTxn(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]keyspace.Table, near int64, longestHold time.Duration) {
+	for range 1 + r.IntN(4) {
+		var calls sync.WaitGroup
+		for range 1 + r.IntN(4)/2 {
+			own := rand.New(rand.NewPCG(r.Uint64(), 0))
+			calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near) })
+		}
+		calls.Wait()
+		time.Sleep(between(r, time.Millisecond, longestHold))
+	}
+	_ = txn.Validate(ctx)
+}
+
+func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keyspace.Table, near int64) {
+	patience := between(r, 100*time.Microsecond, 20*time.Millisecond)
+	if r.IntN(4) > 0 {
+		patience = 5 * time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	mode, keys := keyspace.Exclusive, make([]keyspace.Key, 1+r.IntN(5))
+	if r.IntN(5) == 0 {
+		mode = keyspace.Shared
+	}
+	for i := range keys {
+		keys[i] = keyspace.Int(near + r.Int64N(60))
+	}
+	switch kind := r.IntN(12); {
+	case kind == 0 && !table.IsSharded():
+		_, _ = txn.LockRange(ctx, table, mode, keyspace.Range{
+			Lo: slices.MinFunc(keys, keyspace.Key.Compare), Hi: slices.MaxFunc(keys, keyspace.Key.Compare)})
+	case kind <= 2:
+		_, _ = txn.TryLock(ctx, table, mode, keys)
+	default:
+		_, _ = txn.Lock(ctx, table, mode, keys)
+	}
+}
+
+// repeat runs one transaction after another in each lane. The history has their outcomes, so errors need no handling.
+func repeat(ctx context.Context, env *workload.Env, lanes int, run func(lane int, r *rand.Rand, txn *history.Txn)) {
+	var all sync.WaitGroup
+	for lane := range lanes {
+		all.Go(func() {
+			r := rand.New(rand.NewPCG(env.Seed, uint64(env.Part<<16+lane)))
+			for clock.Now() < env.End && ctx.Err() == nil {
+				txn := env.Clients[lane%len(env.Clients)].Begin(workload.Options{}).(*history.Txn)
+				run(lane, r, txn)
+				_ = txn.Release(ctx)
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// between draws a duration whose logarithm is uniform, so that short ones are common and long ones still occur.
+func between(r *rand.Rand, least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), r.Float64()))
+}

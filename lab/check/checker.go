@@ -1,0 +1,192 @@
+// Package check judges a history against the promises, from the clients' view alone.
+//
+// It raises no false alarm, however clients pause and however far their clocks differ, because it keeps two
+// estimates of what a transaction holds and uses each only on its safe side:
+//
+//	        Ask     Answer            last nil from Err or Validate    Release returns nil
+//	certain          |====================================|
+//	possible |------------------------------------------------------------------|
+//
+// Two certain holds must not conflict, and a cycle of certain holds must not last. A call that waited must have had a
+// possible hold in its way, and a victim a cycle of them.
+//
+// A Checker does no I/O and reads no clock. It remembers the transactions that are running, a few seconds of those
+// that waited, and a cache of fences of fixed size.
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/agenda"
+	"rowlock/lab/history"
+)
+
+const (
+	never = clock.Time(math.MaxInt64)
+
+	// linger is how long a transaction may be in the way after its Release failed or its process died:
+	// a lease, and the longest that a fault keeps its last messages under way.
+	linger = 20 * time.Second
+)
+
+// Config is what the cluster was set to, and what is wanted of the checker.
+type Config struct {
+	history.Settings
+	// Stalls is added to the 2 s that a cycle may stand, for faults that the history does not record.
+	Stalls time.Duration
+	// From is set if the events begin only RunUp before it. Earlier violations are then not counted.
+	From clock.Time
+	// List, if set, is given a line on each violation and each excused cycle, as it is found. Run calls it from two goroutines.
+	List func(line string)
+}
+
+// RunUp is how much of a history is needed to judge what follows. An older transaction is not seen,
+// so a wait for it looks like a wait for nobody.
+const RunUp = linger
+
+// A Checker is given the events of a history in order of At.Earliest. It keeps them, and never changes them.
+type Checker struct {
+	config Config
+	report Report
+	now    clock.Time
+
+	finished bool
+
+	txns   running
+	tables map[keyspace.Table]*table
+	keys   keyIndex
+	stuck  []*txn // those that have lately counted on their locks while a call was open
+	fences fenceCache
+	stalls stalls
+	pulses pulses
+	gates  gates
+
+	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
+	retired                []*txn                            // those whose waits are still remembered, oldest first
+	searches               int
+	nextScan, nextStranded clock.Time
+	blind                  []period // when a source whose last calls were lost may have been in anyone's way
+
+	warmer  warmer
+	scratch struct {
+		hashes []uint64
+		near   []*claim
+	}
+}
+
+type period struct{ from, to clock.Time }
+
+func (p period) overlaps(o period) bool { return p.from <= o.to && o.from <= p.to }
+
+// New returns a Checker that has seen nothing.
+func New(config Config) *Checker {
+	return &Checker{
+		config: config,
+		report: newReport(),
+		pulses: pulses{},
+		gates:  newGates(config.Shards),
+		txns:   running{pages: map[history.TxnID]*page{}},
+		tables: map[keyspace.Table]*table{},
+	}
+}
+
+// Add takes the next event.
+func (c *Checker) Add(e *history.Event) {
+	c.advance(e.At.Earliest)
+	c.report.count(e)
+	c.gates.note(e)
+	switch t := *c.txns.cell(e.Txn); {
+	case e.Kind == history.Ask:
+		c.ask(t, e)
+	case e.Kind == history.Stall || e.Kind == history.Unstall:
+		c.stalls.note(e)
+	case e.Kind == history.End:
+		c.pulses.note(e)
+		c.endSource(e)
+	case e.Kind == history.Tick:
+		c.pulses.note(e)
+	case t == nil: // a transaction that asked for nothing
+	case e.Kind == history.Answer:
+		c.answer(t, e)
+	case e.Kind == history.Checked || e.Kind == history.Verified:
+		c.believe(t, e)
+	case e.Kind == history.Release:
+		t.release = cmp.Or(t.release, e)
+	case e.Kind == history.Released:
+		c.released(t, e)
+	}
+}
+
+// take is Add for many, and much faster.
+func (c *Checker) take(steps []step) {
+	for steps := range slices.Chunk(steps, warmSize) {
+		c.warm(steps)
+		for _, s := range steps {
+			if s.event != nil {
+				c.Add(s.event)
+			} else if s.foreign != nil {
+				c.gates.note(s.foreign)
+			} else {
+				c.table(s.served.table).noteServed(s.served)
+			}
+		}
+	}
+}
+
+// Finish makes the judgements that were still open, and returns the verdicts. Nothing may be added after it.
+func (c *Checker) Finish() *Report {
+	for t := range c.txns.all {
+		for _, call := range t.open {
+			c.judgeWait(call)
+		}
+	}
+	c.finished = true
+	c.advance(never)
+	return &c.report
+}
+
+func (c *Checker) advance(now clock.Time) {
+	for c.agenda.DueBefore(now) {
+		_, judge := c.agenda.Pop()
+		judge()
+	}
+	if c.now = now; now >= c.nextScan && now != never {
+		c.nextScan = now.Add(scanEvery)
+		c.findStandingCycles()
+		c.findStranded()
+		c.findLateYields()
+		c.forgetWaits()
+	}
+}
+
+func (c *Checker) endSource(e *history.Event) {
+	until := e.At.Latest.Add(linger)
+	if e.Outcome != history.OK {
+		// It may have run on for as long as a kernel keeps pages unwritten.
+		c.blind = append(c.blind, period{e.At.Earliest, until.Add(35 * time.Second)})
+	}
+	for t := range c.txns.all {
+		if t.source == e.Source {
+			for _, call := range t.open {
+				c.judgeWait(call)
+			}
+			t.open = nil
+			c.retireAfter(t, until)
+		}
+	}
+}
+
+// isBlind reports whether calls that were never recorded may have been made during p.
+func (c *Checker) isBlind(p period) bool {
+	for _, b := range c.blind {
+		if b.overlaps(p) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,155 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// reportedRanges is the most ranges that a grant lists. One that lists so many may have left some out.
+const reportedRanges = 16
+
+func (h *holding) covers(span keyspace.Range) bool {
+	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return r.span.Covers(span) })
+}
+
+func (h *holding) hasExclusive(key keyspace.Key) bool {
+	within := extentOf(keyspace.Range{Lo: key, Hi: key})
+	for _, k := range h.calls {
+		if k.mode != keyspace.Exclusive || !k.extent.overlaps(within) {
+			continue
+		}
+		for nth, asked := range k.ask.Keys {
+			if asked == key && k.isStaked(nth) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func widen(r *keyspace.Range, span keyspace.Range, empty bool) {
+	if empty || span.Lo.Less(r.Lo) {
+		r.Lo = span.Lo
+	}
+	if empty || r.Hi.Less(span.Hi) {
+		r.Hi = span.Hi
+	}
+}
+
+// anticipateCoarsening claims the gaps too, if k could be the call that passes the budget.
+func (c *Checker) anticipateCoarsening(k *call) {
+	h := k.holding
+	entries := h.count + 2*len(h.ranges)
+	if h.explicit != nil {
+		entries += h.count
+	}
+	if !h.hasHull || h.table.id.IsSharded() || entries <= h.table.Budget && h.reach == nil {
+		return
+	}
+	known := h.reach
+	if known != nil {
+		known.drop()
+	}
+	h.reach = c.stakeRange(k, h.hull, keyspace.Exclusive, reach, known)
+}
+
+// checkRanges takes in the ranges that k's grant reports.
+func (c *Checker) checkRanges(k *call) {
+	h, reported := k.holding, k.answer.Ranges
+	if k.answer.Fence >= h.fence { // else a later grant's reply overtook this one
+		h.fence = k.answer.Fence
+		if !slices.EqualFunc(h.ranges, reported, func(cl *claim, r keyspace.Range) bool { return cl.span == r }) {
+			c.replaceRanges(k)
+		}
+	}
+	if len(h.ranges) > 0 {
+		c.foldKeys(h)
+	}
+	// Once every call has been answered, the grants have said all that the transaction holds.
+	if h.reach != nil && !h.unsure && len(reported) < reportedRanges &&
+		!slices.ContainsFunc(k.txn.open, func(o *call) bool { return o.holding == h }) {
+		h.reach.drop()
+		h.reach = nil
+	}
+}
+
+func (c *Checker) replaceRanges(k *call) {
+	h, old := k.holding, k.holding.ranges
+	h.ranges = nil
+	for _, r := range k.answer.Ranges {
+		if i := slices.IndexFunc(old, func(cl *claim) bool { return cl.span == r }); i >= 0 {
+			h.ranges = append(h.ranges, old[i])
+			old = slices.Delete(old, i, i+1)
+			continue
+		}
+		var known *claim
+		if len(old) > 0 && r.Covers(old[0].span) {
+			known = old[0]
+		}
+		cl := c.stakeRange(k, r, keyspace.Exclusive, coarsened, known)
+		h.ranges = append(h.ranges, cl)
+		c.checkSmallest(cl, old)
+		c.holdRange(cl)
+	}
+	for _, cl := range old {
+		if !h.covers(cl.span) && len(h.ranges) < reportedRanges {
+			c.violate(Smallest, fmt.Sprintf("the range %v is no longer covered", cl.span), cl.answer, k.answer)
+		}
+		cl.drop()
+	}
+}
+
+// checkSmallest requires a new range to end at keys that were asked for, and to leave none of them out.
+func (c *Checker) checkSmallest(r *claim, old []*claim) {
+	h, k := r.holding, r.call
+	c.report.Verdicts[Smallest].Evidence++
+	for _, end := range []keyspace.Key{r.span.Lo, r.span.Hi} {
+		endsAt := func(cl *claim) bool { return cl.mode == keyspace.Exclusive && (cl.span.Lo == end || cl.span.Hi == end) }
+		if !slices.ContainsFunc(old, endsAt) && !slices.ContainsFunc(h.explicit, endsAt) && !h.hasExclusive(end) {
+			c.violate(Smallest, fmt.Sprintf("the range ends at %v, which was never asked for exclusive", end), k.ask, k.answer)
+			return
+		}
+	}
+	if h.explicit != nil {
+		return // then a new range need not be a replacement
+	}
+	if h.entries <= h.table.Budget {
+		c.violate(Smallest, fmt.Sprintf("%d keys were coarsened under a budget of %d", h.entries, h.table.Budget), k.ask, k.answer)
+	}
+	for cl := range h.claims {
+		// Beside other calls, k may have been granted after the one that coarsened.
+		if cl.mode == keyspace.Exclusive && cl.held() && !r.span.Covers(cl.span) && (cl.call != k || !k.overlapped) {
+			c.violate(Smallest, fmt.Sprintf("the replacement leaves out key %v", cl.span), cl.ask, cl.answer, k.answer)
+			return
+		}
+	}
+}
+
+// checkBound does not take the owner's word for it: it also counts the granted keys that no range covers.
+func (c *Checker) checkBound(k *call) {
+	h, limit := k.holding, k.table.ExactLimit
+	c.report.Verdicts[Bound].Evidence++
+	c.report.MostEntries = max(c.report.MostEntries, k.answer.Entries)
+	if k.answer.Entries > limit+2 {
+		c.violate(Bound, fmt.Sprintf("%d entries are retained under a limit of %d", k.answer.Entries, limit), k.answer)
+		return
+	}
+	if h.count <= h.table.Budget || len(h.ranges) >= reportedRanges {
+		return
+	}
+	all, exclusive := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
+	for cl := range h.claims {
+		// A key inside an explicit range may cost nothing.
+		if cl.kind == exact && cl.held() && (cl.mode == keyspace.Exclusive || h.explicit == nil) {
+			all[cl.span.Lo] = true
+			if cl.mode == keyspace.Exclusive && !h.table.id.IsSharded() {
+				exclusive[cl.span.Lo] = true
+			}
+		}
+	}
+	if len(all) > limit+2 || len(exclusive) > h.table.Budget+2 {
+		c.violate(Bound, fmt.Sprintf("%d granted keys lie outside its ranges under a budget of %d", len(all), h.table.Budget), k.ask, k.answer)
+	}
+}

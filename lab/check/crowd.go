@@ -1,0 +1,161 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+)
+
+// A crowd is the claims on a key that more than one has been made on.
+//
+// Each of n waiters may be in the way of every other, and a backlog has no time or room for n² edges. So they share
+// a roll of who came and went, from which one's blockers are worked out if a judgement needs them.
+type crowd struct {
+	table   *table
+	key     keyspace.Key
+	slot    slot
+	roll    *roll
+	present int
+	grants  int          // so far
+	changes int          // arrivals and departures so far
+	holders [2][]*member // those present that were granted: shared, exclusive
+}
+
+// A roll lists members in order of arrival, and only grows. When most have left, the crowd starts another.
+type roll struct {
+	members []*member
+	granted []*member // those of them that were, in any order
+}
+
+// A member is one claim in a crowd.
+type member struct {
+	claim
+	crowd         *crowd // nil once it has left
+	arrived, left int    // in crowd.changes
+	found, grants int    // the crowd's present and grants as it arrived
+	asked         clock.Time
+	met           []stretch // has everyone who was present while it may have waited
+}
+
+type stretch struct {
+	roll *roll
+	from int
+}
+
+// gather returns the crowd of a key that has a slot, which it forms if the key had only one claim.
+func (c *Checker) gather(s *slot) *crowd {
+	if s.nth == crowded {
+		return c.keys.crowds.all[s.id]
+	}
+	k, nth := c.keys.calls.all[s.id], int(s.nth)
+	g := &crowd{table: k.table, key: k.ask.Keys[nth], roll: &roll{members: make([]*member, 0, 2)}}
+	s.id, s.nth = c.keys.crowds.add(g), crowded
+	g.slot = *s
+	if m := g.join(k, nth, c.now); k.granted() {
+		g.grant(m)
+	}
+	return g
+}
+
+func (g *crowd) join(k *call, nth int, now clock.Time) *member {
+	if len(g.roll.members) >= 2*g.present+8 {
+		g.startRoll(now)
+	}
+	g.present++
+	g.changes++
+	m := &member{claim: k.claim(nth), crowd: g, arrived: g.changes, left: math.MaxInt, found: g.present - 1, grants: g.grants, asked: k.asked}
+	g.roll.members = append(g.roll.members, m)
+	if k.members == nil {
+		k.members = make([]*member, len(k.ask.Keys))
+	}
+	if k.members[nth] = m; k.mayWait(now) {
+		m.met = []stretch{{g.roll, 0}}
+	}
+	return m
+}
+
+func (g *crowd) startRoll(now clock.Time) {
+	old := g.roll.members
+	g.roll = &roll{members: make([]*member, 0, 2*g.present+8), granted: slices.Concat(g.holders[:]...)}
+	for _, m := range old {
+		if m.crowd == nil {
+			continue
+		}
+		if g.roll.members = append(g.roll.members, m); m.mayWait(now) {
+			m.met = append(m.met, stretch{g.roll, g.present})
+		}
+	}
+}
+
+func (g *crowd) grant(m *member) {
+	holders := &g.holders[m.mode-keyspace.Shared]
+	g.grants++
+	*holders, g.roll.granted = append(*holders, m), append(g.roll.granted, m)
+}
+
+func (c *Checker) leave(m *member) {
+	g := m.crowd
+	g.changes++
+	m.crowd, m.left = nil, g.changes
+	if holders := &g.holders[m.mode-keyspace.Shared]; m.granted() {
+		i := slices.Index(*holders, m)
+		*holders = slices.Delete(*holders, i, i+1)
+	}
+	if g.present--; g.present == 0 {
+		c.keys.remove(g.slot)
+		c.keys.crowds.remove(g.slot.id)
+	}
+}
+
+// heldBy reports whether k's transaction is known to hold the key already, in k's mode or a stronger one.
+func (g *crowd) heldBy(k *call) bool {
+	if len(k.calls) == 1 {
+		return false // no other call of its has keys here
+	}
+	return slices.ContainsFunc(g.holders[k.mode-keyspace.Shared:], func(holders []*member) bool {
+		return slices.ContainsFunc(holders, func(o *member) bool { return o.txn == k.txn })
+	})
+}
+
+// rivalHolders yields the granted claims that are present and conflict with m, which is present too.
+func (m *member) rivalHolders(yield func(*claim) bool) {
+	for _, holders := range m.crowd.holders[keyspace.Exclusive-m.mode:] {
+		for _, o := range holders {
+			if o.txn != m.txn && !yield(&o.claim) {
+				return
+			}
+		}
+	}
+}
+
+// isBlockedBy reports whether o, a rival on a roll that m met, was present while m was and before its wait had ended.
+func (m *member) isBlockedBy(o *member, until clock.Time) bool {
+	return o.left > m.arrived && o.arrived < m.left && o.asked <= until && o.txn != m.txn && m.mode.Conflicts(o.mode)
+}
+
+func (m *member) blockers(until clock.Time, yield func(*claim) bool) (more bool) {
+	for _, s := range m.met {
+		for _, o := range s.roll.members[s.from:] {
+			if o.asked > until {
+				return true
+			}
+			if m.isBlockedBy(o, until) && !yield(&o.claim) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (m *member) grantedBlockers(until clock.Time, yield func(*claim) bool) (more bool) {
+	for _, s := range slices.Backward(m.met) {
+		for _, o := range slices.Backward(s.roll.granted) {
+			if m.isBlockedBy(o, until) && !yield(&o.claim) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,121 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/history"
+)
+
+const (
+	// maxPasses is how often a call may be passed while it is the oldest at its key.
+	maxPasses = 64
+	// longAfter is how soon a holder may count as long, and idleAfter how soon one that makes no call must.
+	longAfter, idleAfter = 100 * time.Millisecond, 300 * time.Millisecond
+)
+
+// judgePasses requires that a call for one key was passed at most maxPasses times for itself and for each that was ahead
+// of it. A call for more keys may leave some unreserved, and then the clients cannot tell who passed it.
+func (c *Checker) judgePasses(k *call, end clock.Time) {
+	m := k.member(0)
+	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
+		return
+	}
+	c.report.Verdicts[Passing].Evidence++
+	if m.crowd.grants-m.grants <= maxPasses*(m.found+1) || c.mayBeKeptOut(k) {
+		return
+	}
+	queued := end.Add(-k.waited())
+	if !k.granted() {
+		if queued = k.ask.At.Latest.Add(idleAfter + c.config.Stalls); k.mayAwait() || c.faultNear(period{k.asked, end}, outage) {
+			return
+		}
+	}
+	ahead, passes := 0, 0
+	var last *claim
+	for o := range k.blockers {
+		if o.asked <= queued {
+			ahead++
+		} else if o.held() && o.answer.At.Latest < end && (!k.granted() || o.answer.Fence < k.answer.Fence) {
+			passes, last = passes+1, o
+		}
+	}
+	if passes > maxPasses*(ahead+1) {
+		c.violate(Passing, fmt.Sprintf("a call with %d ahead of it was passed %d times", ahead, passes), k.ask, last.ask, last.answer, k.answer)
+	}
+}
+
+func (k *call) waited() time.Duration {
+	if k.answer == nil {
+		return 0
+	}
+	return k.answer.Waited
+}
+
+// idleSince is from when t has certainly been long for making no call.
+func (c *Checker) idleSince(t *txn) clock.Time {
+	if len(t.open) > 0 {
+		return never
+	}
+	return t.active.Add(idleAfter + c.config.Stalls)
+}
+
+// longWaitBeside returns a lock that w waits for, if w waits for nobody but its holder, that one has been idle since before
+// k was asked, and k wants none of the keys at which w can be stopped.
+func (c *Checker) longWaitBeside(k, w *call) (held *claim) {
+	if w.table.id.IsSharded() || w.entries > w.table.Budget || k.entries > k.table.Budget {
+		return nil
+	}
+	for r := range w.blockers {
+		switch {
+		case r.call == k:
+		case held != nil && r.txn != held.txn, c.idleSince(r.txn) > k.asked, k.touches(r.span):
+			return nil
+		case r.held() && r.answer.At.Before(w.ask.At) && w.certainlyWants(r):
+			held = r
+		}
+	}
+	return held
+}
+
+func (k *call) touches(span keyspace.Range) bool {
+	return slices.ContainsFunc(k.ask.Keys, span.Contains) || slices.ContainsFunc(k.ask.Ranges, span.Overlaps)
+}
+
+func (c *Checker) blockedOnlyBeside(k *call, idle *txn) bool {
+	for b := range k.blockers {
+		if r := c.longWaitBeside(k, b.call); r == nil || r.txn != idle || b.kind == reach {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Checker) countBesideLongWait(k *call) {
+	m := k.member(0)
+	if m == nil || m.found != 1 {
+		return // a crowd takes long to look through
+	}
+	if b := k.firstBlocker(); b != nil && b.answer == nil && len(b.members) <= fewClaims && c.longWaitBeside(k, b.call) != nil {
+		c.report.Verdicts[OtherKeys].Evidence++
+	}
+}
+
+// firstInTheWay is firstBlocker, but for the calls that had yielded and left nothing before k was asked.
+func (c *Checker) firstInTheWay(k *call) *claim {
+	for b := range k.blockers {
+		if b.kind == reach || b.answer == nil || !b.answer.At.Before(k.ask.At) || !c.leftNothing(b.call) {
+			return b
+		}
+	}
+	return nil
+}
+
+// leftNothing reports whether k yielded with an answer from its owner. On a sharded table, it keeps what earlier shards granted.
+func (c *Checker) leftNothing(k *call) bool {
+	return k.answer.Outcome == history.Yield && k.answer.Terms.Obstacle != history.TxnID{} && !k.table.id.IsSharded() &&
+		!c.faultNear(period{k.asked, k.answer.At.Latest}, stallLimit) && k.answer.At.Latest > c.now.Add(-linger/2) // faults are forgotten
+}

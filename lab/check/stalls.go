@@ -1,0 +1,145 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/lab/history"
+)
+
+// stallLimit is the most that one fault can add to a cycle at the default lease: after a longer silence a lease has ended it.
+const stallLimit = 1500 * time.Millisecond
+
+// stalls are the recent faults that delay messages, in the order in which they began.
+type stalls []stall
+
+type stall struct {
+	note  string
+	host  int32         // if it touches only that client
+	lease time.Duration // of that client, if it is longer than the default: see delays
+	period
+}
+
+func (s *stalls) note(e *history.Event) {
+	*s = slices.DeleteFunc(*s, func(old stall) bool { return old.to < e.At.Earliest.Add(-linger) })
+	if e.Kind == history.Stall {
+		*s = append(*s, stall{e.Note, e.Host, 0, period{e.At.Earliest, never}})
+	} else if i := slices.IndexFunc(*s, func(o stall) bool { return o.note == e.Note && o.to == never }); i >= 0 {
+		(*s)[i].to = e.At.Latest
+	}
+}
+
+// faultNear reports whether a fault was in force during p, or had ended less than before earlier.
+func (c *Checker) faultNear(p period, before time.Duration) bool {
+	p.from = p.from.Add(-before)
+	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.overlaps(p) })
+}
+
+// delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, so
+// rule 17 lets it add as much as that lease. Such a fault is therefore listed again for each such client that it touches.
+// One that is over within a second ends nothing under the default lease either, so a longer lease excuses no more of it.
+func (c *Checker) delays() (all stalls) {
+	longer := map[int32]time.Duration{}
+	for _, p := range c.pulses {
+		if p.lease > defaultLease {
+			longer[p.host] = max(longer[p.host], p.lease)
+		}
+	}
+	hosts := slices.Sorted(maps.Keys(longer))
+	for _, o := range c.stalls {
+		if all = append(all, o); min(o.to, c.now).Sub(o.from) <= time.Second {
+			continue
+		}
+		for _, host := range hosts {
+			if o.host == 0 || o.host == host {
+				all = append(all, stall{fmt.Sprintf("%s under a lease of %v", o.note, longer[host]), host, longer[host], o.period})
+			}
+		}
+	}
+	return all
+}
+
+func (s stall) touches(l link) bool {
+	host := l.waiter.ask.Host
+	return s.host == 0 || host == 0 || host == s.host
+}
+
+// touching returns those that touch a cycle.
+func (s stalls) touching(cycle []link) stalls {
+	return slices.DeleteFunc(slices.Clone(s), func(o stall) bool { return !slices.ContainsFunc(cycle, o.touches) })
+}
+
+// choices yields each way to divide s into those that touch a cycle and those that do not.
+func (s stalls) choices(yield func(touching, avoided stalls) bool) { s.choose(nil, nil, yield) }
+
+func (s stalls) choose(touching, avoided stalls, yield func(touching, avoided stalls) bool) (more bool) {
+	if len(s) == 0 {
+		return yield(touching, avoided)
+	}
+	return s[1:].choose(append(touching, s[0]), avoided, yield) &&
+		(s[0].host == 0 || s[1:].choose(touching, append(avoided, s[0]), yield))
+}
+
+// excusing returns those that came before a cycle was late.
+func (s stalls) excusing(closed clock.Time, limit time.Duration) (some stalls) {
+	for _, o := range s {
+		if o.to < closed {
+			continue
+		}
+		if o.from > closed.Add(limit+some.extra(closed)) {
+			break
+		}
+		some = append(some, o)
+	}
+	return some
+}
+
+// counted is the part of a stall that can excuse a cycle.
+func (s stall) counted(closed clock.Time) period {
+	from := max(s.from, closed)
+	return period{from, min(s.to, from.Add(max(stallLimit, s.lease)))}
+}
+
+// extra is how much longer than 2 s a cycle may be seen to stand. There are two reasons.
+//
+// A fault that was in force as the closing call was sent may have held that call up, so the cycle closed later
+// than its clients can tell. And rule 12 lets stalls that come one after another add up. One fault that comes later
+// is no excuse, since the 2 s have room for it. Time under several faults at once counts once.
+func (s stalls) extra(closed clock.Time) (extra time.Duration) {
+	if len(s) < 2 && !s.heldUp(closed) {
+		return 0
+	}
+	until := closed
+	for _, o := range s {
+		p := o.counted(closed)
+		extra, until = extra+max(p.to.Sub(max(p.from, until)), 0), max(until, p.to)
+	}
+	return extra
+}
+
+func (s stalls) heldUp(closed clock.Time) bool {
+	return len(s) > 0 && s[0].from.Sub(closed) <= scanEvery
+}
+
+// why explains extra.
+func (s stalls) why(closed clock.Time) string {
+	extra, reason := s.extra(closed), "stalls came one after another"
+	if extra == 0 {
+		return ""
+	}
+	if s.heldUp(closed) {
+		reason = "its closing call may have been held up"
+	}
+	var notes []string
+	for _, o := range s {
+		p := o.counted(closed)
+		notes = append(notes, fmt.Sprintf("%s (from %v to %v of it)", o.note, round(p.from.Sub(closed)), round(p.to.Sub(closed))))
+	}
+	return fmt.Sprintf("%v because %s: %s", round(extra), reason, strings.Join(notes, "; "))
+}
+
+func round(d time.Duration) time.Duration { return d.Round(time.Millisecond) }

@@ -1,0 +1,224 @@
+package check
+
+import (
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/history"
+)
+
+type txn struct {
+	id             history.TxnID
+	source         int
+	holdings       []*holding
+	open           []*call // asked and not answered
+	waits          []*call // those that met another claim while they may have waited
+	holds          bool    // it has been granted something
+	victim         bool
+	judged         bool // as a victim, though several of its calls may fail
+	stuck          bool
+	doubtedTooLong bool // and reported
+	search, depth  int  // the last cycleSearch that came by, and where its link is on that one's path
+
+	terms         history.Terms
+	obstacle      *visitor // that it may wait for before its first lock, if that was still there as it began
+	calls         int
+	began, active clock.Time // its first Ask, and its last Ask or Answer
+	yields        int        // at least, with those of earlier attempts
+	yielded       clock.Time // when the last of its own ended
+	lateYield     bool       // and reported
+
+	belief   *history.Event // its last nil from Err or Validate
+	lost     *history.Event // when it was first told of its abort
+	overtake *overtake      // the earliest proof that it has lost a lock
+	suspects []suspect      // waits that were wrong, if it turns out to have held its range throughout
+
+	release *history.Event
+	gone    clock.Time // from when it can block nobody
+
+	firstHoldings [3]*holding
+	firstOpen     [1]*call
+}
+
+// believedAt is the time until which t certainly counted on its locks.
+func (t *txn) believedAt() clock.Time {
+	if t.belief == nil {
+		return 0
+	}
+	return t.belief.At.Earliest.Add(-t.belief.Ago)
+}
+
+type call struct {
+	*holding
+	txn         *txn
+	ask, answer *history.Event
+	asked       clock.Time // at the earliest
+	dequeued    clock.Time // at the latest, if its owner's answer shows it
+	judged      clock.Time // when its wait is, or was
+	search      int        // the last search for a victim's cycle, or for a stranded call's queue, that came by
+	from        int        // the lowest shard at which that search for a cycle has taken it to wait
+	mode        keyspace.Mode
+	isGranted   bool
+	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
+	first       bool   // of its transaction
+	opening     bool   // it was asked before its transaction had been granted anything
+	overtaken   bool   // it is a first call that others passed over, with no fault near
+	waits       bool   // it is in txn.waits
+	reported    bool   // as part of a cycle that stood too long
+	excused     bool   // as part of one that stood over 2 s
+	stranded    bool   // and reported
+	id          uint32 // in the keyIndex
+	ringVictim  *call  // of the lone ring that it waited in
+
+	extent   extent    // of its keys
+	staked   int       // how many of them are claims
+	unstaked []bool    // which are not, if any
+	members  []*member // those that are in crowds, if any
+	kept     []*claim  // those that ranges have met, if any
+	listed   []*claim  // its blockers that no crowd tells of
+}
+
+func (k *call) granted() bool { return k.isGranted }
+
+// possiblyWaiting is when k may have been queued. Unless its owner answered, it may be until the transaction is gone.
+func (k *call) possiblyWaiting() period {
+	if k.dequeued != never {
+		return period{k.asked, k.dequeued}
+	}
+	return period{k.asked, k.txn.gone}
+}
+
+// mayWait is called when k meets another claim. It reports whether that one can be in its way.
+func (k *call) mayWait(now clock.Time) bool {
+	if k.possiblyWaiting().to < now {
+		return false
+	}
+	if !k.waits {
+		k.waits, k.txn.waits = true, append(k.txn.waits, k)
+	}
+	return true
+}
+
+func (c *Checker) ask(t *txn, e *history.Event) {
+	first := t == nil
+	if first && c.config.From != 0 && e.Call > 1 {
+		return // it began before the run-up
+	}
+	if first {
+		t = &txn{id: e.Txn, source: e.Source, gone: never, began: e.At.Earliest}
+		if e.Terms != nil {
+			t.terms, t.yields, t.obstacle = *e.Terms, e.Terms.Yields, c.gates.visitors[e.Terms.Obstacle]
+		}
+		t.holdings, t.open = t.firstHoldings[:0], t.firstOpen[:0]
+		c.txns.add(t)
+		c.report.Transactions++
+		c.report.PeakTransactions = max(c.report.PeakTransactions, c.txns.count)
+	}
+	t.calls, t.active = t.calls+1, e.At.Latest
+	h := c.holding(t, e.Table)
+	k := &h.firstCall
+	if k.ask != nil {
+		k = new(call)
+	}
+	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first, opening: !t.holds}
+	for _, other := range t.open {
+		if other.holding == h {
+			k.overlapped, other.overlapped = true, true
+		}
+	}
+	t.open = append(t.open, k)
+	if len(e.Keys) > 0 {
+		c.stakeKeys(k)
+	}
+	for _, span := range e.Ranges {
+		h.noteAsked(span, k.mode, 2)
+		h.explicit, h.count = append(h.explicit, c.stakeRange(k, span, k.mode, explicit, nil)), h.count+1
+	}
+	c.anticipateCoarsening(k)
+}
+
+func (c *Checker) answer(t *txn, e *history.Event) {
+	i := slices.IndexFunc(t.open, func(k *call) bool { return k.ask.Call == e.Call })
+	if i < 0 {
+		return
+	}
+	k := t.open[i]
+	t.open, k.answer, t.active = slices.Delete(t.open, i, i+1), e, e.At.Latest
+	if e.Outcome == history.OK || e.Outcome == history.Conflict {
+		k.dequeued = e.At.Latest
+	}
+	if e.Outcome == history.OK {
+		c.grant(k)
+	} else if e.Outcome != history.Conflict && e.Outcome != history.Limit {
+		k.unsure = true
+	}
+	c.judgeWait(k)
+	if e.Outcome == history.Deadlock {
+		c.judgeVictim(k)
+	}
+	if e.Outcome == history.Yield {
+		c.judgeYield(k)
+	}
+}
+
+func (c *Checker) grant(k *call) {
+	if lost := k.txn.lost; lost != nil && lost.At.Before(k.ask.At) {
+		c.violate(LossReported, "an aborted transaction was granted more", lost, k.ask, k.answer)
+	}
+	k.isGranted, k.txn.holds = true, true
+	for _, r := range k.explicit {
+		if r.call == k {
+			c.holdRange(r)
+		}
+	}
+	c.holdKeys(k)
+	c.checkRanges(k)
+	c.checkBound(k)
+	k.table.noteServed(service{k.table.id, k.txn.id.Client, k.asked, k.answer.At.Earliest, k.first})
+}
+
+func (c *Checker) released(t *txn, e *history.Event) {
+	if e.Outcome != history.OK {
+		c.retireAfter(t, e.At.Latest.Add(linger))
+		return
+	}
+	c.checkSilentLoss(t, e)
+	c.retireAfter(t, e.At.Latest)
+}
+
+func (c *Checker) retireAfter(t *txn, gone clock.Time) {
+	if gone >= t.gone {
+		return
+	}
+	t.gone = gone
+	c.agenda.Add(gone, func() {
+		if *c.txns.cell(t.id) != t {
+			return
+		}
+		c.txns.remove(t)
+		for _, h := range t.holdings {
+			c.dropHolding(h)
+		}
+		if len(t.waits) > 0 {
+			c.retired = append(c.retired, t)
+		}
+	})
+}
+
+// forgetWaits keeps a busy key's transactions from holding each other in memory, back to the first.
+// It lingers, since a victim that was paused learns of its cycle after the other members have finished.
+func (c *Checker) forgetWaits() {
+	for ; len(c.retired) > 0 && c.retired[0].gone.Add(linger) < c.now; c.retired = c.retired[1:] {
+		t := c.retired[0]
+		for _, k := range t.waits {
+			for _, m := range k.members {
+				if m != nil {
+					m.met = nil
+				}
+			}
+			k.listed, k.members, k.ringVictim = nil, nil, nil
+		}
+		t.waits, c.retired[0] = nil, nil
+	}
+}

@@ -1,0 +1,174 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/lab/history"
+)
+
+const (
+	maxYields = 3
+	manyKeys  = 1000
+	// yieldLimit is how long a transaction that may yield may hold someone up while it waits for an idle holder.
+	yieldLimit = time.Second
+	// outage is how long after a fault a shard may still be away, or its backlog still be served.
+	outage = 8 * time.Second
+)
+
+// mayAwait reports whether k may have been waiting, at no owner, for what an earlier attempt yielded to.
+func (k *call) mayAwait() bool { return k.opening && k.txn.terms.Yielded }
+
+// keysHeld is at least how many keys t had been granted before an instant.
+func (t *txn) keysHeld(before clock.Time) (n int) {
+	for _, h := range t.holdings {
+		for _, k := range h.calls {
+			if k.granted() && k.answer.At.Latest < before && !k.overlapped {
+				n += k.staked
+			}
+		}
+	}
+	return n
+}
+
+// judgeYield is given each call that failed with ErrYield. The error names two others, and the history must bear that out.
+func (c *Checker) judgeYield(k *call) {
+	t, wait := k.txn, period{k.asked, k.answer.At.Latest}
+	if k.asked > t.yielded { // calls that were out together may have yielded as one
+		t.yields, t.yielded = t.yields+1, wait.to
+	}
+	yields, keys := t.yields, t.keysHeld(k.asked)
+	for b := range k.holders {
+		if c.idleSince(b.txn) < c.now {
+			c.report.Verdicts[TimelyYield].Evidence++
+			break
+		}
+	}
+	c.agenda.Add(wait.to, func() {
+		why := ""
+		switch c.report.Verdicts[RealYield].Evidence++; {
+		case !t.terms.MayYield:
+			why = "without the option"
+		case t.terms.Raised:
+			why = "in spite of its priority"
+		case keys >= manyKeys:
+			why = fmt.Sprintf("with %d keys", keys)
+		case yields > maxYields:
+			why = fmt.Sprintf("%d times", yields)
+		case c.isBlind(wait) || wait.to.Sub(wait.from) > linger/2: // or the others may be forgotten
+			c.report.Unjudged++
+		case !c.heldUp(k, wait):
+			why = "though it did not hold up the one that it names"
+		case !c.wasStuck(k, wait):
+			why = "though it was not behind anything long that it names"
+		}
+		if why != "" {
+			c.violate(RealYield, fmt.Sprintf("%v yielded %s", t.id, why), k.ask, k.answer)
+		}
+	})
+}
+
+// heldUp reports whether the one that k yielded for may have waited for a lock of k's transaction. The word of that may
+// have been under way as k began.
+func (c *Checker) heldUp(k *call, wait period) bool {
+	if wait.from = wait.from.Add(-idleAfter - c.config.Stalls); c.faultNear(wait, stallLimit) {
+		wait.from = 0
+	}
+	waiter := *c.txns.cell(k.answer.Terms.HeldUp)
+	for i := len(c.retired) - 1; waiter == nil && i >= 0; i-- {
+		if c.retired[i].id == k.answer.Terms.HeldUp {
+			waiter = c.retired[i]
+		}
+	}
+	return waiter != nil && slices.ContainsFunc(waiter.waits, func(w *call) bool {
+		for b := range w.blockers {
+			if b.txn == k.txn && (b.call != k || k.overlapped || b.kind == reach || k.table.id.IsSharded()) {
+				return w.possiblyWaiting().overlaps(wait)
+			}
+		}
+		return false
+	})
+}
+
+// wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.
+func (c *Checker) wasStuck(k *call, wait period) bool {
+	named, away := k.answer.Terms.Obstacle, c.faultNear(wait, outage)
+	if named == (history.TxnID{}) {
+		return away || wait.to.Sub(wait.from) >= longAfter
+	}
+	long := func(t *txn) bool {
+		return away || wait.to.Sub(t.began) >= longAfter ||
+			slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.entries > h.table.Budget })
+	}
+	obstacle := c.seekBehind([]*call{k}, func(t *txn) bool { return t.id == named })
+	return obstacle != nil && (long(obstacle) || c.seekBehind(obstacle.waits, long) != nil)
+}
+
+// seekBehind returns such a transaction among those that some calls may have waited for, directly or not.
+func (c *Checker) seekBehind(calls []*call, wanted func(*txn) bool) *txn {
+	search, calls := c.newSearch(), slices.Clone(calls)
+	for i := 0; i < len(calls); i++ {
+		for b := range calls[i].blockers {
+			if wanted(b.txn) {
+				return b.txn
+			}
+			if b.txn.search != search {
+				b.txn.search, calls = search, append(calls, b.txn.waits...)
+			}
+		}
+	}
+	return nil
+}
+
+// mustYield reports whether t certainly may. A yield that loses the race with a grant counts too, so any call may have used one up.
+func (t *txn) mustYield() bool {
+	return t.terms.MayYield && !t.terms.Raised && !t.terms.Retry && t.calls <= maxYields && !t.isLarge() && !t.victim && t.release == nil
+}
+
+// findLateYields looks for a transaction that may yield, and has long waited for an idle holder while another waited for it.
+func (c *Checker) findLateYields() {
+	for _, t := range c.stuck {
+		if t.lateYield || !t.mustYield() {
+			continue
+		}
+		for _, k := range t.open {
+			if !k.table.id.IsSharded() && k.ask.At.Latest < c.now.Add(-yieldLimit) {
+				c.judgeLateYield(k)
+			}
+		}
+	}
+}
+
+func (c *Checker) judgeLateYield(k *call) {
+	t := k.txn
+	for b := range k.holders {
+		// All must have been so from then on, for the limit.
+		since := min(t.believedAt(), b.txn.believedAt()).Add(-yieldLimit - c.config.Stalls)
+		if c.idleSince(b.txn) > since || k.ask.At.Latest > since || !k.certainlyWants(b) || c.faultNear(period{since, c.now}, stallLimit) {
+			continue
+		}
+		if w := c.waiterFor(t, since); w != nil {
+			t.lateYield = true
+			c.violate(TimelyYield, fmt.Sprintf("%v held up %v for over %v while it waited for %v, which was idle", t.id, w.txn.id, yieldLimit, b.txn.id),
+				b.answer, k.ask, w.ask, t.belief)
+			return
+		}
+	}
+}
+
+// waiterFor returns a call that has stood in the queue for a key of t since then, or nil.
+func (c *Checker) waiterFor(t *txn, since clock.Time) *call {
+	for _, held := range t.crowded(make([]*member, 0, fewClaims)) {
+		if held.answer.At.Latest > since || held.table.id.IsSharded() {
+			continue
+		}
+		for _, o := range held.crowd.roll.members {
+			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && !o.mayAwait() && !c.mayBeKeptOut(o.call) {
+				return o.call
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package drill
+
+import (
+	"testing"
+
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+)
+
+func config(t *testing.T, nodes int) Config {
+	t.Parallel()
+	return Config{Config: local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Nodes: nodes, Shards: 16}, Rate: 300, Seed: 1}
+}
+
+// The limits on time are tripled, for a machine that is busy with other tests. `rowlock chaos failover` has no slack.
+func TestFailoverSparesBystanders(t *testing.T) {
+	for name, f := range map[string]Failover{"owner killed": {}, "leader paused": {Pause: true, Leader: true}} {
+		t.Run(name, func(t *testing.T) {
+			f.Config = config(t, 4)
+			r, err := f.Run(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if r.Limit *= 3; !r.Held() || r.Timeline[0].Count() == 0 {
+				t.Error(r)
+			}
+		})
+	}
+}
+
+func TestRollingRestartAbortsNothing(t *testing.T) {
+	r, err := Rolling{Config: config(t, 4), Rows: 8_000_000}.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Held() || r.Settled != 8_000_000 {
+		t.Error(r)
+	}
+}

@@ -1,0 +1,222 @@
+// Package exclusion checks, while a benchmark runs, that no two transactions hold one key.
+//
+// A lock is noted after its grant has arrived and forgotten before its release is sent, so two
+// conflicting notes at once mean that the service granted both. The one excuse is that either
+// transaction has been told that it lost its locks. There are no false alarms, and the check is
+// cheap enough to stay on; but it sees only this process, and misses overlaps shorter than a round trip.
+package exclusion
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/workload"
+)
+
+// A settlement's ranges are checked in full, but only a sample of its exact keys:
+// noting them all would slow the generator most beside the services that never coarsen.
+const (
+	notedPerCall = 32
+	notedPerTxn  = 2048 // past it, the older keys are forgotten
+)
+
+// A Checker watches the clients that it wraps.
+type Checker struct {
+	buckets [1 << 12]bucket
+
+	ranges  atomic.Pointer[[]rangeNote] // copied on write: every grant reads it
+	writing sync.Mutex
+
+	violations atomic.Int64
+	first      atomic.Pointer[string]
+}
+
+type bucket struct {
+	sync.Mutex
+	notes []keyNote
+}
+
+type row struct {
+	table keyspace.Table
+	key   keyspace.Key
+}
+
+type keyNote struct {
+	row
+	mode   keyspace.Mode
+	holder *txn
+}
+
+type rangeNote struct {
+	keyspace.Range
+	table  keyspace.Table
+	holder *txn
+}
+
+// New returns a Checker that has seen nothing.
+func New() *Checker {
+	c := &Checker{}
+	c.ranges.Store(new([]rangeNote))
+	return c
+}
+
+// Violations counts the conflicting grants seen so far, and describes the first.
+func (c *Checker) Violations() (int64, string) {
+	if first := c.first.Load(); first != nil {
+		return c.violations.Load(), *first
+	}
+	return 0, ""
+}
+
+// Wrap returns a client that shows c all that inner is granted.
+func (c *Checker) Wrap(inner workload.Client) workload.Client { return client{c, inner} }
+
+type client struct {
+	checker *Checker
+	inner   workload.Client
+}
+
+func (c client) Begin(o workload.Options) workload.Txn {
+	return &txn{Txn: c.inner.Begin(o), checker: c.checker, class: o.Class}
+}
+
+func (c client) Run(ctx context.Context, o workload.Options, attempt func(workload.Txn) error) error {
+	return workload.Retry(ctx, c.inner, o, func(inner workload.Txn) error {
+		t := &txn{Txn: inner, checker: c.checker, class: o.Class}
+		defer t.forget()
+		return attempt(t)
+	})
+}
+
+type txn struct {
+	workload.Txn
+	checker *Checker
+	class   workload.Class
+	rows    []row
+	ranges  map[keyspace.Table][]keyspace.Range
+}
+
+func (t *txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
+	grant, err := t.Txn.Lock(ctx, table, mode, keys)
+	if err != nil {
+		return grant, err
+	}
+	if len(grant.Ranges) > 0 && !slices.Equal(grant.Ranges, t.ranges[table]) {
+		t.noteRanges(table, grant.Ranges)
+	}
+	if len(t.rows) > notedPerTxn {
+		t.forgetRows(func(row) bool { return true })
+	}
+	t.rows = slices.Grow(t.rows, min(len(keys), notedPerCall))
+	for i := 0; i < len(keys); i += 1 + len(keys)/notedPerCall {
+		if !covered(grant.Ranges, keys[i]) {
+			t.noteRow(row{table, keys[i]}, mode)
+		}
+	}
+	return grant, nil
+}
+
+func (t *txn) Release(ctx context.Context) error {
+	t.forget()
+	return t.Txn.Release(ctx)
+}
+
+func (c *Checker) bucket(r row) *bucket {
+	return &c.buckets[(r.key.Hash()+uint64(r.table))%uint64(len(c.buckets))]
+}
+
+// noteRow writes before it reads the ranges, and noteRanges the other way round, so one sees the other.
+func (t *txn) noteRow(r row, mode keyspace.Mode) {
+	t.rows = append(t.rows, r)
+	b := t.checker.bucket(r)
+	b.Lock()
+	for _, n := range b.notes {
+		if n.row == r && n.mode.Conflicts(mode) {
+			t.conflict(n.holder, r)
+		}
+	}
+	b.notes = append(b.notes, keyNote{r, mode, t})
+	b.Unlock()
+	for _, n := range *t.checker.ranges.Load() {
+		if n.table == r.table && n.Contains(r.key) {
+			t.conflict(n.holder, r)
+		}
+	}
+}
+
+func (t *txn) noteRanges(table keyspace.Table, ranges []keyspace.Range) {
+	if t.ranges == nil {
+		t.ranges = map[keyspace.Table][]keyspace.Range{}
+	}
+	t.ranges[table] = ranges
+	for _, n := range t.publishRanges() {
+		if n.table == table && slices.ContainsFunc(ranges, n.Overlaps) {
+			t.conflict(n.holder, row{table, n.Lo})
+		}
+	}
+	t.forgetRows(func(r row) bool { return r.table == table && covered(ranges, r.key) })
+	for i := range t.checker.buckets {
+		b := &t.checker.buckets[i]
+		b.Lock()
+		for _, n := range b.notes {
+			if n.table == table && covered(ranges, n.key) {
+				t.conflict(n.holder, n.row)
+			}
+		}
+		b.Unlock()
+	}
+}
+
+// publishRanges replaces t's notes of ranges, and returns everyone's.
+func (t *txn) publishRanges() []rangeNote {
+	c := t.checker
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	notes := slices.DeleteFunc(slices.Clone(*c.ranges.Load()), func(n rangeNote) bool { return n.holder == t })
+	for table, ranges := range t.ranges {
+		for _, r := range ranges {
+			notes = append(notes, rangeNote{r, table, t})
+		}
+	}
+	c.ranges.Store(&notes)
+	return notes
+}
+
+func (t *txn) forget() {
+	t.forgetRows(func(row) bool { return true })
+	if t.ranges != nil {
+		t.ranges = nil
+		t.publishRanges()
+	}
+}
+
+func (t *txn) forgetRows(which func(row) bool) {
+	t.rows = slices.DeleteFunc(t.rows, func(r row) bool {
+		if !which(r) {
+			return false
+		}
+		b := t.checker.bucket(r)
+		b.Lock()
+		defer b.Unlock()
+		b.notes = slices.DeleteFunc(b.notes, func(n keyNote) bool { return n.holder == t && n.row == r })
+		return true
+	})
+}
+
+func (t *txn) conflict(holder *txn, r row) {
+	if holder == t || holder.Err() != nil || t.Err() != nil {
+		return
+	}
+	if t.checker.violations.Add(1) == 1 {
+		text := fmt.Sprintf("a %s was granted key %v of table %v while a %s held it", t.class, r.key, r.table, holder.class)
+		t.checker.first.Store(&text)
+	}
+}
+
+func covered(ranges []keyspace.Range, k keyspace.Key) bool {
+	return slices.ContainsFunc(ranges, func(r keyspace.Range) bool { return r.Contains(k) })
+}

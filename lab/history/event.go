@@ -1,0 +1,161 @@
+// Package history records what clients sent and got back, and reads it again in order of time.
+//
+// Each process writes one file. Its events are stamped with its own monotonic clock, and the file also holds
+// measured bounds on how far that clock is from a reference. A reader therefore learns, for every event, an interval
+// of reference time that certainly contains it. No wall clock is read anywhere.
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+)
+
+// An Instant is a moment known to lie between two readings of the reference clock.
+type Instant struct{ Earliest, Latest clock.Time }
+
+// Exactly is the Instant of a process that reads the reference clock itself, as a simulator does.
+func Exactly(t clock.Time) Instant { return Instant{t, t} }
+
+// Before reports whether i certainly came before o.
+func (i Instant) Before(o Instant) bool { return i.Latest < o.Earliest }
+
+// A Kind says what an Event records, and so which of its fields are set.
+type Kind uint8
+
+// Ask and Release are recorded before the client is called, the others after it has returned.
+const (
+	Ask      Kind = iota + 1 // a call is about to be made: Call, Table, Mode, and Keys or one of Ranges; for a first call also Terms
+	Answer                   // it returned: Call, Outcome, and if OK the Grant's Fence, Entries, Waited and Ranges; if Yield, Terms
+	Checked                  // Err returned Outcome. It was called at most Ago earlier, and before Release
+	Verified                 // the same for Validate
+	Release                  // Release is about to be called
+	Released                 // it returned Outcome
+	Stall                    // a fault that delays messages began: Note
+	Unstall                  // one such fault ended
+	Tick                     // time has passed
+	End                      // the source is over: OK if it recorded every call that it made, else Unknown
+)
+
+// An Outcome is the class of error that the client returned.
+type Outcome uint8
+
+// After any Outcome but OK, the transaction may still have been granted what it asked.
+const (
+	OK Outcome = iota
+	Deadlock
+	Aborted
+	Unavailable
+	Conflict
+	Limit
+	Invalid
+	Timeout // the context ended
+	Yield
+	Unknown
+)
+
+func (o Outcome) String() string {
+	names := [...]string{"nil", "ErrDeadlock", "ErrAborted", "ErrUnavailable", "ErrConflict", "ErrLimit", "ErrInvalid", "a timeout", "ErrYield"}
+	if int(o) < len(names) {
+		return names[o]
+	}
+	return "another error"
+}
+
+// A TxnID is the client's own name for a transaction.
+type TxnID struct{ Client, Seq uint64 }
+
+func (id TxnID) String() string { return fmt.Sprintf("%x-%d", id.Client, id.Seq) }
+
+// Terms say how a transaction was begun, as far as that bears on yielding, or else what one of its calls yielded to.
+type Terms struct {
+	MayYield, Raised bool // WithYield, and a priority above 0
+	Retry            bool // WithRetryOf
+	Yields           int  // at least so many times have its earlier attempts yielded
+
+	// Yielded is set on the Answer of a call that yielded, and on the first Ask of a retry that may wait for the same Obstacle.
+	Yielded          bool
+	Obstacle, HeldUp TxnID // there is no Obstacle if a shard did not answer
+}
+
+// An Event is one thing that a client did or saw.
+type Event struct {
+	Kind    Kind
+	Outcome Outcome
+	Mode    keyspace.Mode
+	Host    int32 // a client's place, from 1, or 0 if unknown. A Tick sets its file's; a Stall names the only one that it touches
+	Source  int   // the process; one source's events are in their true order
+	At      Instant
+	Txn     TxnID
+	Call    int // tells one transaction's calls apart
+	Table   keyspace.Table
+	Keys    []keyspace.Key
+	Ranges  []keyspace.Range
+	Fence   int64 // zero on a sharded table, where each key has its own
+	Entries int
+	Waited  time.Duration
+	Ago     time.Duration
+	Lease   time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
+	Note    string
+	Terms   *Terms // nil if all are zero
+}
+
+func (e *Event) String() string {
+	at := fmt.Sprintf("%.6fs", time.Duration(e.At.Earliest/2+e.At.Latest/2).Seconds())
+	if slack := e.At.Latest.Sub(e.At.Earliest) / 2; slack >= time.Microsecond {
+		at += " ±" + slack.Round(time.Microsecond).String()
+	}
+	if e.Kind >= Stall {
+		return at + " " + e.what()
+	}
+	return at + " " + e.Txn.String() + " " + e.what()
+}
+
+func (e *Event) what() string {
+	switch e.Kind {
+	case Ask:
+		return fmt.Sprintf("call %d asks table %v for %v %s%s", e.Call, e.Table, e.Mode, few(e.Keys), few(e.Ranges))
+	case Answer:
+		if e.Outcome == Yield {
+			return fmt.Sprintf("call %d yields to %v, for %v", e.Call, e.Terms.Obstacle, e.Terms.HeldUp)
+		}
+		if e.Outcome != OK {
+			return fmt.Sprintf("call %d fails with %v", e.Call, e.Outcome)
+		}
+		s := fmt.Sprintf("call %d is granted: fence %d (%#[2]x), %d entries, waited %v", e.Call, e.Fence, e.Entries, e.Waited)
+		if len(e.Ranges) > 0 {
+			s += ", holds " + few(e.Ranges)
+		}
+		return s
+	case Checked:
+		return fmt.Sprintf("Err, called %v before, returns %v", e.Ago, e.Outcome)
+	case Verified:
+		return fmt.Sprintf("Validate, called %v before, returns %v", e.Ago, e.Outcome)
+	case Release:
+		return "calls Release"
+	case Released:
+		return fmt.Sprintf("Release returns %v", e.Outcome)
+	case Stall:
+		return "fault begins: " + e.Note
+	case Unstall:
+		return "fault ends: " + e.Note
+	case End:
+		return fmt.Sprintf("source %d ends", e.Source)
+	}
+	return fmt.Sprintf("source %d ticks", e.Source)
+}
+
+func few[T fmt.Stringer](items []T) string {
+	const shown = 6
+	var words []string
+	for _, item := range items[:min(len(items), shown)] {
+		words = append(words, item.String())
+	}
+	if len(items) > shown {
+		words = append(words, fmt.Sprintf("... (%d in all)", len(items)))
+	}
+	return strings.Join(words, " ")
+}

@@ -1,0 +1,32 @@
+package history
+
+import (
+	"cmp"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A Header says what a file's events are to be judged by. All files of a run must agree on it.
+type Header struct {
+	Settings  Settings
+	Reference string // names the clock
+}
+
+// Settings are what the cluster was set to throughout the run.
+type Settings struct {
+	Default Limits
+	Tables  map[keyspace.Table]Limits
+	Lease   time.Duration `json:",omitempty"` // of the sources that name none, if not the default
+	Shards  int           `json:",omitempty"` // needed only if a sharded table is used, and it is not the default
+}
+
+// Limits are one table's. Zero means the contract's default.
+type Limits struct{ Budget, ExactLimit int }
+
+// Of returns a table's limits, with the defaults filled in.
+func (s Settings) Of(table keyspace.Table) Limits {
+	own := s.Tables[table]
+	budget := cmp.Or(own.Budget, s.Default.Budget, 10_000)
+	return Limits{budget, max(budget, cmp.Or(own.ExactLimit, s.Default.ExactLimit))}
+}

@@ -1,0 +1,314 @@
+// Package local runs a cluster of real node processes on this machine.
+package local
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/folder"
+	"rowlock/internal/node/api"
+)
+
+const loopback = "127.0.0.1"
+
+// Config describes a cluster. Only Dir and Nodes are needed; zero leaves the rest to the nodes' defaults.
+type Config struct {
+	Binary     string // the rowlock binary; by default this process's own
+	Dir        string // holds cluster.json, and each node's folder and log. A used one resumes its cluster.
+	Nodes      int
+	Shards     int
+	Budget     int
+	ExactLimit int
+	LockMemory int64
+	// Coordinators is how many of the first nodes a new cluster has as such. By default it is the most of 1, 3 and 5 that there are.
+	Coordinators int
+	Etcd         string // an external etcd, to use instead
+	Restart      bool   // start a node again whenever it ends
+	TLS          bool   // make certificates, and use them: see Certs
+
+	Args func(i int) []string // more flags for node i
+	Env  []string             // added to each node's environment
+	// Front, if set, is called once for each node with the addresses that it will listen on.
+	// It returns those that everyone else is told to use, such as a proxy's.
+	Front func(i int, listen Ports) (Ports, error)
+	// Host and Wrap, if set, put node i elsewhere, such as in a network namespace:
+	// it listens on Host(i), and its command line is passed through Wrap.
+	Host func(i int) string
+	Wrap func(i int, argv []string) []string
+
+	Started func(Node) // if set, is told of each new process; it must not call the Cluster
+
+	API api.Client
+	Log *slog.Logger // told when a node ends
+}
+
+// A Node is one entry of cluster.json.
+type Node struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	HTTP string `json:"http"`
+	PID  int    `json:"pid"` // of its latest process, which may have ended
+
+	Dir    string `json:"-"` // its data folder
+	Log    string `json:"-"` // the file that its output goes to
+	Listen Ports  `json:"-"` // its own addresses, behind any Front
+}
+
+// A Cluster is a set of node processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	cfg      Config
+	name     string
+	failed   chan error // the first node to end by itself before the cluster has formed
+	running  sync.WaitGroup
+	stopOnce sync.Once
+	claims   []io.Closer
+	release  func()
+
+	mu      sync.Mutex
+	nodes   []*process
+	formed  bool
+	stopped bool
+}
+
+// layout is what a folder remembers, so that nodes get the same addresses every time.
+type layout struct {
+	Name  string `json:"name"`
+	Ports []int  `json:"ports"`
+}
+
+// Start returns once every shard serves and every coordinator votes.
+func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
+	if cfg.Nodes < 1 || cfg.Dir == "" {
+		return nil, errors.New("a cluster needs a folder and at least one node")
+	}
+	if cfg.Binary == "" {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	c := &Cluster{cfg: cfg, failed: make(chan error, 1)}
+	if c.release, err = folder.Claim(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if err := c.form(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) form(ctx context.Context) error {
+	os.Remove(c.path("cluster.json")) // its presence says that the cluster serves
+	err := c.layOut()
+	if err == nil {
+		err = c.secure()
+	}
+	if err != nil {
+		return err
+	}
+	for i := range c.nodes {
+		if err := c.StartNode(i); err != nil {
+			return err
+		}
+	}
+	founded, err := c.initIfNew(ctx)
+	if err == nil {
+		err = c.WaitReady(ctx)
+	}
+	if err == nil && !founded {
+		err = c.setDefaults(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.formed = true
+	return c.publish()
+}
+
+// initIfNew does what "rowlock init" does, if no node's folder belongs to a cluster.
+func (c *Cluster) initIfNew(ctx context.Context) (founded bool, err error) {
+	if c.cfg.Etcd != "" {
+		return true, nil
+	}
+	for _, n := range c.nodes {
+		if _, err := os.Stat(filepath.Join(n.Dir, "node.json")); err == nil {
+			return false, nil
+		}
+	}
+	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes,
+		Shards: c.cfg.Shards, Defaults: record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}}
+	return true, c.until(ctx, func(ctx context.Context) error {
+		_, err := c.cfg.API.Init(ctx, c.nodes[0].Addr, init)
+		return err
+	})
+}
+
+// layOut gives each node its ports: those that it had before, if any.
+func (c *Cluster) layOut() (err error) {
+	l := layout{Name: "local-" + strings.ToLower(rand.Text()[:6])}
+	if _, err := folder.Read(c.path("layout.json"), &l); err != nil {
+		return err
+	}
+	if len(l.Ports) > c.cfg.Nodes {
+		return fmt.Errorf("%s holds a cluster of %d nodes, and cannot be resumed with fewer", c.cfg.Dir, len(l.Ports))
+	}
+	c.name = l.Name
+	for i := range c.cfg.Nodes {
+		var claim io.Closer
+		if i < len(l.Ports) {
+			claim, err = reserve(l.Ports[i])
+		} else {
+			l.Ports = append(l.Ports, 0)
+			l.Ports[i], claim, err = reserveAny()
+		}
+		if err != nil {
+			return err
+		}
+		c.claims = append(c.claims, claim)
+		p, err := c.newProcess(i, l.Ports[i])
+		if err != nil {
+			return err
+		}
+		c.nodes = append(c.nodes, p)
+	}
+	return folder.Write(c.path("layout.json"), l)
+}
+
+// setDefaults applies the limits asked for to a resumed cluster, which was founded with its own.
+func (c *Cluster) setDefaults(ctx context.Context) error {
+	if b, err := c.cfg.API.Backup(ctx, c.nodes[0].Addr); err == nil && c.cfg.Shards != 0 && c.cfg.Shards != b.Shards {
+		return fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", b.Shards, c.cfg.Shards)
+	}
+	change := api.TableChange{Table: record.Default}
+	if c.cfg.Budget != 0 {
+		change.Budget = &c.cfg.Budget
+	}
+	if c.cfg.Budget != 0 || c.cfg.ExactLimit != 0 {
+		change.ExactLimit = &c.cfg.ExactLimit
+	}
+	_, err := c.cfg.API.SetTable(ctx, c.nodes[0].Addr, change)
+	return err
+}
+
+// WaitReady returns once every running node has joined, every shard serves and every coordinator votes.
+func (c *Cluster) WaitReady(ctx context.Context) error { return c.until(ctx, c.problem) }
+
+// until repeats a call until it succeeds, or is refused as a mistake.
+func (c *Cluster) until(ctx context.Context, call func(context.Context) error) error {
+	for {
+		began := time.Now()
+		problem := call(ctx)
+		if refusal, ok := errors.AsType[*api.Error](problem); problem == nil || ok && refusal.Status == http.StatusBadRequest {
+			return problem
+		}
+		select {
+		case <-time.After(30*time.Millisecond + min(2*time.Since(began), time.Second)):
+		case err := <-c.failed:
+			return err
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready (%v): %w", problem, ctx.Err())
+		}
+	}
+}
+
+func (c *Cluster) problem(ctx context.Context) error {
+	var running []Node
+	for i, n := range c.Nodes() {
+		if c.Running(i) {
+			running = append(running, n)
+		}
+	}
+	if len(running) == 0 {
+		return errors.New("no node is running")
+	}
+	// The status is asked to its end, so that the last word on a failure is the cluster's own.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second+time.Duration(len(running))*10*time.Millisecond)
+	defer cancel()
+	// A status asks every node, so it is not asked for before there is any hope.
+	if len(running) > 16 {
+		if _, err := c.cfg.API.Owner(ctx, running[0].Addr, "4095"); err != nil {
+			return err
+		}
+	}
+	s, err := c.cfg.API.Status(ctx, running[0].Addr)
+	switch {
+	case err != nil:
+		return err
+	case !s.Ready:
+		return errors.New(s.Problem)
+	case len(s.Nodes) < len(running):
+		return fmt.Errorf("%d of %d nodes have joined", len(s.Nodes), len(running))
+	}
+	return nil
+}
+
+// publish writes cluster.json. c.mu is held.
+func (c *Cluster) publish() error {
+	if !c.formed {
+		return nil
+	}
+	return folder.Write(c.path("cluster.json"), map[string][]Node{"nodes": c.list()})
+}
+
+func (c *Cluster) path(name string) string { return filepath.Join(c.cfg.Dir, name) }
+
+func (c *Cluster) list() []Node {
+	nodes := make([]Node, len(c.nodes))
+	for i, p := range c.nodes {
+		nodes[i] = p.Node
+	}
+	return nodes
+}
+
+// Nodes lists the nodes, running or not. Node i is named "n<i>".
+func (c *Cluster) Nodes() []Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.list()
+}
+
+// ClusterName returns what its nodes are given as --cluster.
+func (c *Cluster) ClusterName() string { return c.name }
+
+// Seeds returns every node's Addr.
+func (c *Cluster) Seeds() []string {
+	var seeds []string
+	for _, n := range c.Nodes() {
+		seeds = append(seeds, n.Addr)
+	}
+	return seeds
+}
+
+// Stop ends every node and waits for them. They are killed: there is nobody left to hand
+// a shard to, and nothing on disk needs closing.
+func (c *Cluster) Stop() {
+	c.stopOnce.Do(func() {
+		c.mu.Lock()
+		c.stopped = true
+		c.mu.Unlock()
+		for i := range c.nodes {
+			c.Signal(i, os.Kill)
+		}
+		c.running.Wait()
+		os.Remove(c.path("cluster.json"))
+		for _, claim := range c.claims {
+			claim.Close()
+		}
+		c.release()
+	})
+}

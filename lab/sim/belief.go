@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/sim/world"
+)
+
+// A belief is what an application knows of one transaction from its calls alone.
+type belief struct {
+	granted  []grant
+	believed [maxTables]claim // the sum of granted
+	lost     string           // which of that its owners were without, if any, before it asked to release
+
+	certain      [maxTables]claim // what it had when HeldUntil last answered
+	certainUntil clock.Time
+
+	made    []*call           // all that lock
+	allowed []*call           // those whose keys it may be holding
+	asked   [maxTables]keySet // all that it ever asked for exclusive
+	entries [maxTables]int    // all that it ever asked for, counted as the budget does and with repeats
+	counted [maxTables]keySet // the keys that surely count toward its weight
+}
+
+type grant struct {
+	claim
+	txn   *txn
+	table int
+	level uint32
+	fence int64
+}
+
+func (b *belief) allow(c *call) {
+	b.made, b.allowed = append(b.made, c), append(b.allowed, c)
+	b.asked[c.table] |= claimOf(c.keys, c.mode).exclusive
+	if b.entries[c.table] += c.keys.len(); c.op == lockRange {
+		b.entries[c.table]++
+	}
+}
+
+func (b *belief) believe(g grant) {
+	b.granted = append(b.granted, g)
+	b.believed[g.table].add(g.claim)
+}
+
+// disown gives up what lies above a savepoint, as the rollback begins.
+func (b *belief) disown(level uint32) {
+	granted := b.granted
+	b.granted, b.believed, b.certainUntil = nil, [maxTables]claim{}, 0
+	for _, g := range granted {
+		if g.level <= level {
+			b.believe(g)
+		}
+	}
+}
+
+func (t *txn) trusted() bool {
+	return t.cause == nil && !t.client.Dead && t.Trusted(t.client.Clock())
+}
+
+// judge checks the outcome of a call.
+func (r *run) judge(c *call) {
+	t := c.txn
+	switch {
+	case c.Err != nil:
+		r.judgeFailure(c)
+	case c.locks():
+		r.judgeGrant(c)
+	case c.op == rollback:
+		t.allowed = slices.DeleteFunc(t.allowed, func(o *call) bool { return o.level > c.level && o.rollbacks <= c.rollbacks })
+	case c.op == validate:
+		r.checkErr(t, nil)
+	case c.op == release:
+		r.judgeRelease(t)
+	}
+	r.checkStanding(t)
+}
+
+func (r *run) judgeGrant(c *call) {
+	t, tb, keys := c.txn, r.tables[c.table], c.keys
+	r.counts.Grants++
+	if c.op == lockAvailable {
+		if keys = setOf(c.Picked); keys&^c.keys != 0 || len(c.Picked) > c.limit || len(c.Picked) != keys.len() {
+			r.fail(OnlyAsked, "%s, with a limit of %d, took %v", c, c.limit, c.Picked)
+		}
+		if keys == 0 {
+			return
+		}
+	}
+	t.believe(grant{claim: claimOf(keys, c.mode), table: c.table, level: c.level})
+	for _, held := range c.Ranges {
+		if c.rollbacks == t.rollbacks {
+			t.believe(grant{claim: claimOf(spanOf(held), keyspace.Exclusive), table: c.table, level: reported})
+		}
+	}
+	if c.Entries > tb.limits.ExactLimit+2 {
+		r.fail(Bound, "%s is told of %d entries", c, c.Entries)
+	}
+	if c.op != lockRange {
+		t.counted[c.table] |= keys
+	}
+	// A grant that is not trusted cannot be acted on, and may be older than those that others have heard of.
+	if !t.trusted() {
+		return
+	}
+	if !tb.id.IsSharded() {
+		r.checkFence(c, keys, c.Fence)
+		return
+	}
+	for _, k := range tb.keys {
+		if key := keySet(1) << numberOf(k); keys&key != 0 {
+			r.checkFence(c, key, c.Fences[tb.id.ShardOf(k, r.Shards)])
+		}
+	}
+}
+
+func (r *run) checkFence(c *call, keys keySet, fence int64) {
+	g := grant{claim: claimOf(keys, c.mode), txn: c.txn, fence: fence}
+	for _, earlier := range r.grants[c.table] {
+		if earlier.fence >= fence && earlier.txn != c.txn && earlier.conflicts(g.claim) {
+			r.fail(Fences, "%s has fence %d, after %s had %d", c, fence, earlier.txn, earlier.fence)
+		}
+	}
+	r.grants[c.table] = append(r.grants[c.table], g)
+}
+
+func (r *run) judgeFailure(c *call) {
+	t := c.txn
+	switch err := c.Err; {
+	case t.cause != nil || err == holder.ErrWithdrawn:
+	case errors.Is(err, holder.ErrYield):
+		r.judgeYield(c)
+	case errors.Is(err, holder.ErrUnavailable):
+		// Any node may be asked the way to a shard.
+		if r.counts.Unavailable++; !r.excused(t, t.hosts|r.nodeHosts()) {
+			r.fail(Justified, "%s: %v", c, err)
+		}
+	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):
+	case errors.Is(err, holder.ErrLimit) && r.mayBeOver(c):
+	case errors.Is(err, holder.ErrInvalid) && c.locks() && c.rollbacks < t.rollbacks:
+	default:
+		r.fail(Justified, "%s: %v", c, err)
+	}
+}
+
+// mayBeOver reports whether c could have been refused for a reason. In a sharded table a key counts once,
+// however many calls name it, and those of other calls that were refused do not count at all.
+func (r *run) mayBeOver(c *call) bool {
+	t, table := c.txn, c.table
+	entries := t.entries[table]
+	if r.tables[table].id.IsSharded() {
+		named := c.keys
+		for _, o := range t.made {
+			if o.table == table && !errors.Is(o.Err, holder.ErrLimit) {
+				named |= o.keys
+			}
+		}
+		entries = named.len()
+	}
+	return entries > r.tables[table].limits.ExactLimit || r.Memory < ampleMemory
+}
+
+func (r *run) nodeHosts() (hosts world.Hosts) {
+	for _, n := range r.Nodes {
+		hosts |= n.Host
+	}
+	return hosts
+}
+
+// Ended is for world.Observer.
+func (r *run) Ended(ended *holder.Txn) {
+	t := ended.Data.(*txn)
+	t.cause, t.endedAt = ended.Cause(), r.Now
+	r.Logf("%s ends: %v", t, t.cause)
+	switch {
+	case errors.Is(t.cause, deadlock.Err):
+		r.judgeVictim(t)
+	case t.releasing && errors.Is(t.cause, holder.ErrInvalid), t.killed, errors.Is(t.cause, holder.ErrClosed):
+	case !r.mayBeAborted(t):
+		r.fail(Justified, "%s: %v", t, t.cause)
+	default:
+		r.counts.Aborts++
+	}
+}
+
+// checkErr checks what Err or Validate has said, and that it agrees with Trusted, on which the oracle relies.
+func (r *run) checkErr(t *txn, err error) {
+	if (err == nil) != t.trusted() {
+		r.fail(ToldFirst, "Err of %s is %v, but Trusted is %t", t, err, t.trusted())
+	}
+}
+
+// ClientStepped is for world.Observer.
+func (r *run) ClientStepped(*world.Client) { r.checkBeliefs() }
+
+// checkBeliefs looks at what every client would answer if it were asked at this instant, paused or not.
+func (r *run) checkBeliefs() {
+	var all [maxTables]claim
+	var lost *txn
+	for _, t := range r.open {
+		if len(t.granted) == 0 || !t.trusted() {
+			continue
+		}
+		for i := range r.tables {
+			if all[i].conflicts(t.believed[i]) {
+				o := r.open[slices.IndexFunc(r.open, func(o *txn) bool { return o.trusted() && o.believed[i].conflicts(t.believed[i]) })]
+				r.fail(Exclusion, "in table %d, %s has %v, and %s has %v", i, o, o.believed[i], t, t.believed[i])
+			}
+			all[i].add(t.believed[i])
+		}
+		if t.lost != "" {
+			lost = t
+		}
+	}
+	if lost != nil {
+		r.fail(ToldFirst, "%s trusts its locks, but %s", lost, lost.lost)
+	}
+}

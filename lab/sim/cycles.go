@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/lab/sim/world"
+)
+
+// An edge says that a waiting call needs something that another transaction holds. The order of a queue makes none.
+type edge struct {
+	ask    *ask
+	holder *txn
+	shard  int
+	since  time.Duration
+}
+
+func (e edge) String() string {
+	return fmt.Sprintf("%s (id %d) waits for %s in table %d since %.3f s", e.ask.txn, e.ask.id, e.holder, e.ask.table, e.since.Seconds())
+}
+
+type graph struct {
+	edges, spare []edge
+	idle         map[*ask]time.Duration // since when a call has waited with no holder in the way
+}
+
+// A knot is edges that all lie on cycles, and lead to each other, at one instant.
+type knot struct{ edges []edge }
+
+// findEdges reads the graph off the views, and shows each call the knot that it is in.
+func (r *run) findEdges() {
+	g := &r.graph
+	old, edges, fresh := g.edges, g.spare[:0], false
+	for shard, v := range r.views {
+		for _, w := range v.waits {
+			w.ask.txn.involved = r.version + 1
+			for i := range v.holds {
+				h := &v.holds[i]
+				if h.table != w.ask.table || h.txn == w.ask.txn || !h.conflicts(w.need) {
+					continue
+				}
+				h.txn.involved = r.version + 1
+				h.txn.noteBlocks(w.ask, shard)
+				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
+					edges = append(edges, old[i])
+				} else if i := slices.IndexFunc(w.ask.earlier, func(e edge) bool { return e.holder == h.txn }); i >= 0 {
+					// To the application it is one wait, so asking again buys no time.
+					edges, fresh = append(edges, edge{w.ask, h.txn, shard, w.ask.earlier[i].since}), true
+					w.ask.earlier = slices.Delete(w.ask.earlier, i, i+1)
+				} else {
+					edges, fresh = append(edges, edge{w.ask, h.txn, shard, r.Now}), true
+				}
+			}
+		}
+	}
+	if g.edges, g.spare = edges, old; !fresh {
+		return
+	}
+	for _, edges := range knots(edges) {
+		k := &knot{edges}
+		for _, e := range edges {
+			if n := len(e.ask.cycles); n == 0 || !slices.Equal(e.ask.cycles[n-1].edges, edges) {
+				e.ask.cycles = append(e.ask.cycles, k)
+			}
+		}
+	}
+}
+
+// knots returns the edges that lie on cycles, by strongly connected component. It takes up to 64 waiting transactions.
+func knots(edges []edge) (found [][]edge) {
+	if len(edges) < 2 {
+		return nil
+	}
+	for _, e := range edges {
+		e.holder.place, e.ask.txn.place = -1, -1
+	}
+	n := 0
+	for _, e := range edges {
+		if e.ask.txn.place < 0 {
+			e.ask.txn.place, n = n, n+1
+		}
+	}
+	var reaches [64]uint64
+	for _, e := range edges {
+		if e.holder.place >= 0 {
+			reaches[e.ask.txn.place] |= 1 << e.holder.place
+		}
+	}
+	for via := range n {
+		for from := range n {
+			if reaches[from]>>via&1 != 0 {
+				reaches[from] |= reaches[via]
+			}
+		}
+	}
+	var components []uint64 // two transactions on cycles reach the same others only if they reach each other
+	for _, e := range edges {
+		if from := e.ask.txn.place; e.holder.place >= 0 && reaches[e.holder.place]>>from&1 != 0 {
+			i := slices.Index(components, reaches[from])
+			if i < 0 {
+				i, components, found = len(found), append(components, reaches[from]), append(found, nil)
+			}
+			found[i] = append(found[i], e)
+		}
+	}
+	return found
+}
+
+func where(edges []edge, keep func(edge) bool) (kept []edge) {
+	for _, e := range edges {
+		if keep(e) {
+			kept = append(kept, e)
+		}
+	}
+	return kept
+}
+
+// checkChoice checks that a call which an owner is failing has been on a cycle, and on one of which its transaction
+// is the weakest. Weights change while a probe goes round, so the victim counts at its lightest and the others as now.
+func (r *run) checkChoice(a *ask) {
+	v := a.txn
+	if len(a.cycles) == 0 {
+		r.fail(RealCycle, "call %d of %s never was on one", a.id, v)
+	}
+	least := v.Locked()
+	for _, c := range a.calls {
+		least = min(least, c.locked)
+	}
+	stronger := func(e edge) bool {
+		t := e.ask.txn
+		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), least), cmp.Compare(v.Born, t.Born)) >= 0
+	}
+	for _, k := range a.cycles {
+		for _, edges := range knots(where(k.edges, stronger)) {
+			if slices.ContainsFunc(edges, func(e edge) bool { return e.ask == a }) {
+				return
+			}
+		}
+	}
+	// One that has outgrown a verdict shows an old weight for a while. It must refuse what that leads to wrongly.
+	if a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges); !v.outgrew {
+		r.fail(RightVictim, "%s", a.wrong)
+	}
+}
+
+// judgeVictim follows a client's learning that t is one.
+func (r *run) judgeVictim(t *txn) {
+	r.counts.Victims++
+	if t.victim = t.asks[t.client.Reply.Id]; t.victim.wrong != "" {
+		r.fail(RightVictim, "%s", t.victim.wrong)
+	}
+	var story *deadlock.Error
+	if !errors.As(t.cause, &story) || story.Length < 2 || len(story.Cycle) != story.Length || r.txns[story.Cycle[0].Waiter] != t {
+		r.fail(RealCycle, "%s is told: %v", t, t.cause)
+	}
+	for i, w := range story.Cycle {
+		if w.Holder != story.Cycle[(i+1)%story.Length].Waiter {
+			r.fail(RealCycle, "%s is told: %v", t, t.cause)
+		}
+	}
+	keys := 0
+	for _, counted := range t.counted {
+		keys += counted.len()
+	}
+	if t.Locked()-t.Carried < int64(keys) {
+		r.fail(RightVictim, "%s weighs %d keys, and was granted %d", t, t.Locked()-t.Carried, keys)
+	}
+	ring := t.victim.cycles[0].ring()
+	if ring == "" || slices.ContainsFunc(t.victim.cycles, func(k *knot) bool { return k.ring() != ring }) {
+		return
+	}
+	if other := r.victims[ring]; other != nil {
+		r.fail(OneVictim, "%s follows %s, for %v", t, other, t.victim.cycles[0].edges)
+	}
+	r.victims[ring] = t
+}
+
+// ring names the members of k if it is one cycle of transactions and no more, and is empty otherwise.
+func (k *knot) ring() string {
+	var pairs [][2]uint64
+	for _, e := range k.edges {
+		pairs = append(pairs, [2]uint64{e.ask.txn.Seq, e.holder.Seq})
+	}
+	slices.SortFunc(pairs, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
+	pairs = slices.Compact(pairs)
+	for i := 1; i < len(pairs); i++ {
+		if pairs[i][0] == pairs[i-1][0] {
+			return ""
+		}
+	}
+	return fmt.Sprint(pairs)
+}
+
+// undoing reports whether t is a victim that has not called Release.
+func (t *txn) undoing() bool {
+	return t.victim != nil && !t.releasing && errors.Is(t.cause, deadlock.Err)
+}
+
+// audit checks what is a matter of time.
+func (r *run) audit() {
+	r.auditCycles()
+	r.auditQueues()
+	r.auditGates()
+	r.auditYields()
+	r.auditDoubt()
+	for _, t := range r.open {
+		if t.present && t.undoing() && r.Now-t.endedAt > time.Second && !r.disturbed(t.began, t.hosts) {
+			r.fail(Undo, "%s still has its locks after %v", t, r.Now-t.endedAt)
+		}
+	}
+}
+
+const cycleBound = 2 * time.Second
+
+// auditCycles looks for a cycle that has stood too long. One fault is no excuse, unless a member has a long lease.
+// Several may add their stalls.
+func (r *run) auditCycles() {
+	stands := func(e edge) bool {
+		w, h := e.ask.txn, e.holder
+		if w.cause != nil || h.cause != nil || !e.ask.wanted() {
+			return false
+		}
+		// Without an owner to free them, locks end when their clients stop trusting them.
+		return r.views[e.shard].served() || w.trusted() && h.trusted()
+	}
+	edges := where(r.graph.edges, stands)
+	for len(edges) > 1 {
+		found := knots(edges)
+		edges = nil
+		for _, k := range found {
+			since, hosts, long := time.Duration(0), world.Hosts(0), false
+			for _, e := range k {
+				since, hosts, long = max(since, e.since), hosts|e.ask.txn.hosts, long || e.ask.txn.client.Lease > holder.DefaultLease
+			}
+			faults, stalls := r.disturbance(since, hosts)
+			bound := cycleBound
+			if faults == 0 {
+				r.counts.LongestCycle = max(r.counts.LongestCycle, r.Now-since)
+			} else if faults > 1 || long {
+				bound += stalls + time.Duration(faults)*aftermath
+			}
+			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {
+				r.fail(Broken, "%v", k)
+			}
+			// There may be an older cycle among the older edges.
+			edges = append(edges, where(k, func(e edge) bool { return e.since < since })...)
+		}
+	}
+}
+
+// lapTime is the contract's other limit: a given round trip allows only so long a ring. Breaking one takes up to
+// two rounds of nudges, and then three round trips a member. It passes the bound only when messages are delayed,
+// and once the last of those has arrived the bound holds again.
+func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time.Duration {
+	oneWay, calm := r.Latency+r.Jitter, since
+	for _, f := range r.Faults {
+		if f.Among(among) && f.Extra > 0 && f.To+f.Extra > since {
+			oneWay, calm = oneWay+f.Extra, max(calm, f.To+f.Extra)
+		}
+	}
+	members := map[*txn]bool{}
+	for _, e := range cycle {
+		members[e.holder] = true
+	}
+	return min(500*time.Millisecond+time.Duration(3*len(members))*2*oneWay, calm-since+cycleBound)
+}
+
+// auditQueues looks for a missed wake-up: calls that wait inside a table where none of them waits for a holder.
+func (r *run) auditQueues() {
+	var idle map[*ask]time.Duration
+	for shard, v := range r.views {
+		for _, w := range v.waits {
+			blocked := func(e edge) bool {
+				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.scout && !e.ask.outside
+			}
+			if !v.served() || w.ask.scout || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
+				continue
+			}
+			if idle == nil {
+				idle = map[*ask]time.Duration{}
+			}
+			if idle[w.ask] = cmp.Or(r.graph.idle[w.ask], r.Now); r.Now-idle[w.ask] > 2*auditEvery {
+				r.fail(Live, "call %d of %s waits in table %d, where no holder is in anybody's way", w.ask.id, w.ask.txn, w.ask.table)
+			}
+		}
+	}
+	r.graph.idle = idle
+}

@@ -1,0 +1,100 @@
+//go:build planted
+
+package sim
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// TestPlantedBugsAreCaught builds the simulator once with each bug in testdata/planted, which never touches
+// the source tree. Run it with: go test -tags planted -run Planted -v ./lab/sim
+//
+// A file there has comments, the promise that must be seen broken, and lines to replace:
+//
+//	breaks PROMISE
+//	seeds N, if the bug seldom shows
+//	scenario NAME, if it makes a step too long: the test in package world that must catch it
+//	in PATH
+//	- text that occurs there once
+//	+ what takes its place
+func TestPlantedBugsAreCaught(t *testing.T) {
+	files, _ := filepath.Glob("testdata/planted/*")
+	if len(files) == 0 {
+		t.Fatal("there are no bugs to plant")
+	}
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			promise, seeds, sources := plant(t, file)
+			if promise == string(ShortSteps) {
+				wantLongStep(t, sources, seeds)
+				return
+			}
+			overlay := writeOverlay(t, sources)
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".", "-seeds", seeds).CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+, at \S+ s, broke "`+regexp.QuoteMeta(promise)+`".*`).FindAll(out, -1)
+			if len(caught) == 0 {
+				t.Fatalf("no seed broke %q:\n%.2000s", promise, out)
+			}
+			t.Logf("caught by %d of %s seeds, first by %s", len(caught), seeds, caught[0])
+		})
+	}
+}
+
+func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
+	out, _ := runMetered(t, sources, scenario, "./world")
+	caught := regexp.MustCompile(`a step did \d+ units of work`).FindString(out)
+	if caught == "" {
+		t.Fatalf("no step passed the bound:\n%.2000s", out)
+	}
+	t.Log(caught)
+}
+
+var (
+	bug    = flag.String("bug", "", "the file in testdata/planted for TestBuildWithABug")
+	binary = flag.String("binary", "", "the absolute path that it builds")
+)
+
+// TestBuildWithABug builds the real binary with one planted bug, for the checker to catch on real processes:
+//
+//	go test -tags planted -run BuildWithABug ./lab/sim -bug conflicts-ignored -binary $PWD/rowlock-planted
+func TestBuildWithABug(t *testing.T) {
+	if *bug == "" || *binary == "" {
+		t.Skip("it needs -bug and -binary")
+	}
+	_, _, sources := plant(t, filepath.Join("testdata/planted", *bug))
+	overlay := writeOverlay(t, sources)
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", *binary, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+// plant returns the promise that a bug breaks, the seeds to try, and the changed sources by their paths.
+func plant(t *testing.T, file string) (promise, seeds string, sources map[string]string) {
+	seeds = "500"
+	sources = map[string]string{}
+	var path, old string
+	for line := range strings.Lines(read(t, file)) {
+		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
+		case "breaks":
+			promise = rest
+		case "seeds", "scenario":
+			seeds = rest
+		case "in":
+			path, _ = filepath.Abs(filepath.Join("../..", rest))
+			sources[path] = read(t, path)
+		case "-":
+			old = rest
+		case "+":
+			if n := strings.Count(sources[path], old); n != 1 {
+				t.Fatalf("the bug no longer fits: %s has %q %d times", path, old, n)
+			}
+			sources[path] = strings.Replace(sources[path], old, rest, 1)
+		}
+	}
+	return promise, seeds, sources
+}

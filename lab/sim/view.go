@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/world"
+)
+
+// A view is the state of a shard at the node that last opened it. When that node freezes the shard or dies,
+// the view stays as it was until another opens it, since nobody can be granted anything meanwhile.
+type view struct {
+	node   *world.Node
+	owners world.Hosts // all that the shard has had
+	open   bool
+	holds  []hold
+	waits  []wait
+}
+
+func (v *view) served() bool { return v.open && v.node.Leased() }
+
+// A hold is what one transaction has in one table of a shard.
+type hold struct {
+	txn             *txn
+	table           int
+	claim                 // all of it
+	exact, explicit claim // its keys, and the ranges that it asked for
+	coarse          keySet
+	ranges          [3]int // by mode
+}
+
+type wait struct {
+	ask     *ask
+	need    claim
+	outside bool
+}
+
+// An ask is a call as one owner gets it: on a sharded table, one shard's part.
+type ask struct {
+	claim
+	txn        *txn
+	id         uint64
+	table      int
+	scout      bool // its call has yet to come to this shard
+	outside    bool // it is kept outside a gate
+	wasOutside bool
+	calls      []*call // it belongs to one of these
+	cycles     []*knot // those that it has been in
+
+	edges   []edge // as they stood when an owner failed it
+	earlier []edge // the same of the ask that it repeats, whose verdict was outgrown
+	wrong   string // why it should not have been failed
+}
+
+// wanted reports whether the application is surely still waiting for a.
+func (a *ask) wanted() bool {
+	return !slices.ContainsFunc(a.calls, func(c *call) bool { return c.done })
+}
+
+// A standing is what the views say of one transaction.
+type standing struct {
+	has      [maxTables]claim
+	present  bool // it holds or awaits something
+	involved int  // the last version in which it waited or blocked someone, plus one
+	victim   *ask // the call that an owner has failed
+	outgrew  bool // it has asked again after a verdict
+	place    int  // in the graph being built
+}
+
+// Requested is for world.Observer.
+func (r *run) Requested(c *world.Client, m *wire.Request) {
+	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
+	r.noteYieldRequest(t, m)
+	switch r.ambush(c, m); m.Op {
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_SCOUT:
+		keys, _ := keyspace.Unpack(nil, m.Keys)
+		set, mode, table := setOf(keys), keyspace.Mode(m.Mode), placeOf(keyspace.Table(m.Table))
+		if m.Op == wire.Op_LOCK_RANGE {
+			set = set.hull()
+		}
+		if t.asks[m.Id] == nil {
+			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, scout: m.Op == wire.Op_SCOUT, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
+				return c.table != table || c.mode != mode || set&^c.keys != 0
+			})}
+			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
+				t.asks[m.Id].earlier, t.outgrew = t.asks[c.Reply.Id].edges, true
+				r.counts.Outgrown++
+			}
+		}
+		t.asks[m.Id].add(claimOf(set, mode))
+	case wire.Op_PROBE, wire.Op_FORK:
+		// A client cannot tell a call that waits from one that is held up on its way.
+		stalled := func(f *world.Fault) bool { return f.Held > t.began && f.A == c.Host && f.Among(t.hosts) }
+		if t.involved == 0 && 2*(r.Latency+r.Jitter) < 9*time.Millisecond && !r.disturbed(t.began, world.Everyone) && !slices.ContainsFunc(r.Faults, stalled) {
+			r.fail(Quiet, "%s sends %s", t, m.Op)
+		}
+	}
+}
+
+// Replied is for world.Observer.
+func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
+	switch t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]; {
+	case m.Kind == wire.Kind_NUDGE || m.Kind == wire.Kind_PROBED:
+		// A confirmation that ends is answered, to a client that was waiting when it sent that.
+		answers := m.Kind == wire.Kind_NUDGE && n.Request.Txn == m.Txn && n.Request.Probe.GetConfirmation() != nil
+		// A scout that is turned away has those nudged who are in its way.
+		if q := &n.Request; m.Kind == wire.Kind_NUDGE && q.Op == wire.Op_SCOUT && q.Txn != m.Txn {
+			keys, _ := keyspace.Unpack(nil, q.Keys)
+			answers = answers || t.has[placeOf(keyspace.Table(q.Table))].conflicts(claimOf(setOf(keys), keyspace.Mode(q.Mode)))
+		}
+		if !answers && t.involved != r.version+1 {
+			r.probed = append(r.probed, t)
+		}
+	case m.Status == wire.Status_DEADLOCK:
+		r.look(n) // the cycle may have closed in this very step
+		t.victim = t.asks[m.Id]
+		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
+		r.checkChoice(t.victim)
+		if t.victim.scout {
+			r.counts.Scouted++
+		}
+		if n.Sweeping {
+			r.counts.Swept++
+		}
+	case m.Kind == wire.Kind_QUEUED && m.Obstacle != nil:
+		r.look(n) // the holder may have coarsened in this very step
+		r.checkObstacle(t, m.Obstacle)
+	case m.Kind == wire.Kind_WANTED || len(m.Ranges) > 0:
+		r.look(n) // that wait, or that coarsened range, may be gone by the end of this step
+	case m.Status == wire.Status_STAGED:
+		r.counts.Staged++
+	}
+}
+
+// Opened is for world.Observer.
+func (r *run) Opened(n *world.Node, shard int) {
+	r.views[shard].node = n
+	r.views[shard].owners |= n.Host
+	for _, t := range r.open {
+		if t.shards&(1<<shard) != 0 {
+			t.hosts |= n.Host
+		}
+	}
+}
+
+// NodeStepped is for world.Observer.
+func (r *run) NodeStepped(n *world.Node) {
+	r.look(n)
+	r.checkProbed(n)
+}
+
+// look brings the views of a node's shards up to date, and checks them if they have changed.
+func (r *run) look(n *world.Node) {
+	changed := false
+	for shard := range r.views {
+		v, s := &r.views[shard], &r.scratch
+		if v.node != n {
+			continue
+		}
+		s.holds, s.waits = s.holds[:0], s.waits[:0]
+		if v.open = n.Owner.Txns(shard, r.read); v.open && !(slices.Equal(v.holds, s.holds) && slices.Equal(v.waits, s.waits)) {
+			v.holds, v.waits, s.holds, s.waits, changed = s.holds, s.waits, v.holds, v.waits, true
+		}
+	}
+	if changed {
+		r.version++
+		r.sumUp()
+		r.findEdges()
+		r.checkBeliefs()
+	}
+}
+
+func (r *run) checkProbed(n *world.Node) {
+	for _, t := range r.probed {
+		if t.involved != r.version+1 {
+			r.fail(Quiet, "%s sends %s a probe", n.Name, t)
+		}
+	}
+	r.probed = r.probed[:0]
+}
+
+// read adds one transaction's state in a shard to r.scratch.
+func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
+	t, s := r.txns[id], &r.scratch
+	locks.Locks(func(l locktable.Lock) {
+		if n := len(s.holds); n == 0 || s.holds[n-1].txn != t || s.holds[n-1].table != placeOf(l.Table) {
+			s.holds = append(s.holds, hold{txn: t, table: placeOf(l.Table)})
+		}
+		h, c := &s.holds[len(s.holds)-1], claimOf(spanOf(l.Keys), l.Mode)
+		switch h.add(c); {
+		case !l.IsRange:
+			h.exact.add(c)
+			return
+		case l.Coarsened:
+			h.coarse, t.wasLong = h.coarse|c.all, true
+		default:
+			h.explicit.add(c)
+		}
+		h.ranges[l.Mode]++
+	})
+	locks.Waits(func(w locktable.Wait) {
+		a := t.asks[w.Call]
+		need := a.claim
+		for _, cover := range locks.Replacement(w.Call) {
+			need.add(claimOf(spanOf(cover), keyspace.Exclusive))
+		}
+		if a.outside = w.Outside; a.outside && !a.wasOutside {
+			a.wasOutside = true
+			r.counts.KeptOut++
+		}
+		s.waits = append(s.waits, wait{a, need, w.Outside})
+	})
+}
+
+// sumUp brings each transaction's standing in line with the views, and checks it.
+func (r *run) sumUp() {
+	for _, t := range r.open {
+		t.has, t.present = [maxTables]claim{}, false
+	}
+	appears := func(t *txn) {
+		if t.present = true; !slices.Contains(r.open, t) {
+			r.open = append(r.open, t)
+		}
+	}
+	for shard, v := range r.views {
+		for i := range v.holds {
+			h := &v.holds[i]
+			h.txn.noteHolds(shard, r.Now)
+			h.txn.has[h.table].add(h.claim)
+			appears(h.txn)
+			r.checkHold(h)
+		}
+		for _, w := range v.waits {
+			appears(w.ask.txn)
+			if extra := w.need.all &^ w.ask.all &^ w.ask.txn.asked[w.ask.table].hull(); extra != 0 {
+				r.fail(OnlyAsked, "%s awaits %v in table %d", w.ask.txn, extra, w.ask.table)
+			}
+		}
+	}
+	for _, t := range r.open {
+		r.checkStanding(t)
+	}
+	r.open = slices.DeleteFunc(r.open, func(t *txn) bool { return !t.present && (t.cause != nil || t.client.Dead) })
+}
+
+func (r *run) checkHold(h *hold) {
+	t, limits := h.txn, r.tables[h.table].limits
+	all := h.exact.all.len() + 2*(h.ranges[keyspace.Shared]+h.ranges[keyspace.Exclusive])
+	exclusive := h.exact.exclusive.len() + 2*h.ranges[keyspace.Exclusive]
+	sharded := r.tables[h.table].id.IsSharded()
+	if all > limits.ExactLimit+2 || !sharded && exclusive > limits.Budget+2 {
+		r.fail(Bound, "%s has %d entries in table %d, %d of them exclusive, under %+v", t, all, h.table, exclusive, limits)
+	}
+	var allowed claim
+	for _, c := range t.allowed {
+		if c.table == h.table {
+			allowed.add(claimOf(c.keys, c.mode))
+		}
+	}
+	extra := h.exact.beyond(allowed) | h.explicit.beyond(allowed) | h.coarse&^t.asked[h.table].hull()
+	if sharded || t.entries[h.table] <= limits.Budget {
+		extra |= h.coarse
+	}
+	if extra != 0 {
+		r.fail(OnlyAsked, "%s holds %v in table %d", t, extra, h.table)
+	}
+}
+
+// checkStanding compares what the owners have of t with what it has been told.
+func (r *run) checkStanding(t *txn) {
+	if t.released && t.present {
+		r.fail(Released, "%s has %v, or waits", t, t.has[:len(r.tables)])
+	}
+	for i, tb := range r.tables {
+		if missing := t.believed[i].beyond(t.has[i]); missing != 0 && t.lost == "" && !t.releasing {
+			if t.undoing() && r.Now-t.endedAt < 800*time.Millisecond && !r.disturbed(t.began, t.hosts) && !r.closing[t.client] {
+				r.fail(Undo, "%s has lost %v in table %d after %v", t, missing, i, r.Now-t.endedAt)
+			}
+			t.lost = fmt.Sprintf("at %.6f s its owner did not have %v in table %d", r.Now.Seconds(), missing, i)
+		}
+		if missing := t.certain[i].beyond(t.has[i]); missing != 0 && t.client.Clock() < t.certainUntil && !t.releasing && !r.closing[t.client] {
+			r.fail(ToldFirst, "%s has lost %v in table %d sooner than HeldUntil said", t, missing, i)
+		}
+		if n := t.has[i].all.len(); tb.id.IsSharded() && n > tb.limits.ExactLimit {
+			r.fail(Bound, "%s has %d keys in table %s, under %+v", t, n, tb.id, tb.limits)
+		}
+	}
+}

@@ -1,0 +1,270 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/world"
+)
+
+type operation string
+
+const (
+	lock          operation = "Lock"
+	lockRange     operation = "LockRange"
+	tryLock       operation = "TryLock"
+	lockAvailable operation = "LockAvailable"
+	rollback      operation = "RollbackTo"
+	validate      operation = "Validate"
+	release       operation = "Release"
+	idle          operation = "idle"
+)
+
+// A txn is a transaction of the workload, and what the oracle knows of it.
+type txn struct {
+	holder.Txn
+	belief
+	standing
+	conduct
+	client *world.Client
+	began  time.Duration
+	hosts  world.Hosts // those that it depends on: its client, etcd, and the owners of the shards that it has asked
+	shards uint64
+
+	stepsLeft int
+	lastTable int
+	lastKeys  []keyspace.Key
+	level     uint32
+	rollbacks int
+	calls     []*call // not yet finished
+	asks      map[uint64]*ask
+
+	hasty                       bool // it starts all its calls without waiting for any
+	killed, releasing, released bool
+	cause                       error // why it ended
+	endedAt                     time.Duration
+}
+
+func (t *txn) String() string { return fmt.Sprintf("%s.%d", t.client.Name, t.Seq) }
+
+// A call is one of the workload's.
+type call struct {
+	holder.Call
+	op        operation
+	txn       *txn
+	table     int
+	mode      keyspace.Mode
+	keys      keySet
+	limit     int
+	level     uint32
+	rollbacks int   // how many its transaction had begun before
+	locked    int64 // its transaction's weight when it began
+	yielded   int   // how often its transaction had by then
+	began     time.Duration
+	done      bool
+	then      func()
+}
+
+func (c *call) locks() bool { return c.keys != 0 }
+
+func (c *call) String() string {
+	switch {
+	case c.locks():
+		return fmt.Sprintf("%s %s table %d %s %v", c.txn, c.op, c.table, c.mode, c.keys)
+	case c.op == rollback:
+		return fmt.Sprintf("%s %s level %d", c.txn, c.op, c.level)
+	}
+	return fmt.Sprintf("%s %s", c.txn, c.op)
+}
+
+func (r *run) addClient() {
+	c := r.AddClient(r.drawLease())
+	r.workers = append(r.workers, r.perClient)
+	for range r.perClient {
+		c.After(0, func() { r.begin(c, nil) })
+	}
+}
+
+// begin starts a worker's next transaction, which like Run takes over the age and the keys of one that was aborted or yielded.
+func (r *run) begin(c *world.Client, last *txn) {
+	switch {
+	case r.Now > r.length:
+		r.workers[slices.Index(r.Clients, c)]--
+		return
+	case c.Holder.Shards() == 0:
+		c.After(holder.TickEvery, func() { r.begin(c, last) })
+		return
+	}
+	r.lastSeq++
+	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, stepsLeft: 1 + r.Rand.IntN(8), asks: map[uint64]*ask{}}
+	t.Seq, t.Data, t.Born, t.Priority = r.lastSeq, t, int64(r.Now), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
+	t.MayYield = r.yields && !r.OneIn(4)
+	if last != nil && (errors.Is(last.cause, holder.ErrAborted) || last.yieldedTo != nil) {
+		t.inherit(last)
+	}
+	t.Label = oneOf(r.Rand, "", "", "transfer", strings.Repeat("x", wire.MaxLabel))
+	t.hasty = r.overlap && r.OneIn(6)
+	r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: t.Seq}] = t
+	r.open = append(r.open, t)
+	r.next(t)
+}
+
+func (r *run) next(t *txn) {
+	t.client.After(oneOf(r.Rand, 0, r.Between(0, r.think), r.Between(0, r.think)), func() { r.step(t) })
+}
+
+func (r *run) step(t *txn) {
+	if r.OneIn(3) {
+		until, err := t.client.Holder.HeldUntil(&t.Txn, t.client.Clock())
+		if r.checkErr(t, err); err == nil {
+			t.certain, t.certainUntil = t.believed, until
+		}
+	}
+	if t.stepsLeft--; t.stepsLeft < 0 || t.cause != nil {
+		r.end(t)
+		return
+	}
+	if r.OneIn(3) {
+		t.level = t.Savepoint() + 1
+	}
+	c := &call{op: oneOf(r.Rand, r.operations...), txn: t, level: t.level, then: func() { r.next(t) }}
+	switch {
+	case c.op == idle && r.OneIn(8):
+		t.client.After(r.Between(0, 3*time.Second), c.then)
+		return
+	case c.op == idle || c.op == rollback && t.level == 0:
+		c.op = lock
+	}
+	r.prepare(c)
+	if r.overlap && r.OneIn(3) || t.hasty {
+		c.then = nil
+		r.next(t)
+	}
+	r.start(c)
+}
+
+// end releases t. Most transactions first wait for their calls, and some dawdle.
+func (r *run) end(t *txn) {
+	if len(t.calls) > 0 && t.Seq%4 > 0 {
+		t.calls[0].then = func() { r.next(t) }
+		return
+	}
+	var dawdle time.Duration
+	if t.cause != nil && r.OneIn(16) {
+		dawdle = r.Between(0, 1500*time.Millisecond)
+	}
+	if r.mayAmbushCommit(t) && r.OneIn(8) {
+		dawdle = r.ambushCommit(t)
+	}
+	t.client.After(dawdle, func() {
+		c := &call{op: release, txn: t}
+		c.then = func() { t.client.After(r.Between(0, r.think), func() { r.begin(t.client, t) }) }
+		c.SetRelease()
+		r.start(c)
+	})
+}
+
+func (r *run) prepare(c *call) {
+	switch c.op {
+	case rollback:
+		c.level = r.Rand.Uint32N(c.level)
+		c.SetRollback(c.level)
+		return
+	case validate:
+		c.SetValidate()
+		return
+	}
+	c.table, c.mode = r.Rand.IntN(len(r.tables)), oneOf(r.Rand, keyspace.Shared, keyspace.Exclusive, keyspace.Exclusive)
+	last := c.txn.lastKeys
+	again := len(last) > 0 && r.OneIn(3) // calls of one transaction on the same keys are where the subtleties are
+	if again {
+		c.table = c.txn.lastTable
+	}
+	tb := r.tables[c.table]
+	keys := make([]keyspace.Key, oneOf(r.Rand, 1, 1, 1, 2, 3, 1+r.Rand.IntN(len(tb.keys))))
+	for i := range keys {
+		keys[i] = oneOf(r.Rand, tb.keys...)
+	}
+	if again {
+		keys = append(keys, oneOf(r.Rand, last...))
+	}
+	c.txn.lastTable, c.txn.lastKeys = c.table, keys
+	var err error
+	switch c.keys = setOf(keys); {
+	case c.op == lockRange && !tb.id.IsSharded():
+		lo := r.Rand.IntN(len(tb.keys))
+		ends := keyspace.Range{Lo: tb.keys[lo], Hi: tb.keys[min(lo+r.Rand.IntN(8), len(tb.keys)-1)]}
+		c.keys, err = spanOf(ends), c.SetRange(r.Shards, tb.id, c.mode, ends.Lo, ends.Hi)
+	case c.op == lockAvailable:
+		c.limit = 1 + r.Rand.IntN(len(keys))
+		err = c.SetAvailable(r.Shards, tb.id, c.mode, c.limit, keys)
+	case c.op == tryLock:
+		err = c.SetLock(r.Shards, tb.id, c.mode, true, keys)
+	default:
+		c.op, err = lock, c.SetLock(r.Shards, tb.id, c.mode, false, keys)
+	}
+	if err != nil {
+		panic(err)
+	}
+	for _, k := range keys {
+		shard := tb.id.ShardOf(k, r.Shards)
+		c.txn.shards |= 1 << shard
+		c.txn.hosts |= r.views[shard].owners
+	}
+}
+
+func (r *run) start(c *call) {
+	t, p := c.txn, c.txn.client
+	r.Logf("%s", c)
+	c.Data, c.rollbacks, c.locked, t.calls = c, t.rollbacks, t.Locked(), append(t.calls, c)
+	c.began, c.yielded = r.Now, t.yielded
+	switch {
+	case c.locks():
+		if t.allow(c); c.op == tryLock || c.op == lockAvailable {
+			t.awaits = nil // a call that cannot wait ends that for its whole transaction
+		}
+	case c.op == rollback:
+		t.rollbacks++
+		t.disown(c.level)
+	case c.op == release:
+		t.releasing = true
+		if t.cause == nil && !t.trusted() {
+			r.counts.Doubted++
+		}
+	}
+	p.Holder.Start(&t.Txn, &c.Call, p.Clock())
+	if r.timeouts && r.OneIn(4) {
+		p.After(r.Between(0, oneOf(r.Rand, 4*r.Latency, 20*time.Millisecond, time.Second)), func() {
+			if !c.done {
+				r.Logf("%s: its context ends", c)
+				p.Holder.Withdraw(&c.Call, p.Clock())
+				p.After(holder.WithdrawPatience, func() { p.Holder.Abandon(&c.Call, p.Clock()) })
+			}
+		})
+	}
+}
+
+// Finished is for world.Observer.
+func (r *run) Finished(finished *holder.Call) {
+	c := finished.Data.(*call)
+	r.Logf("%s returns %v", c, c.Err)
+	if c.done {
+		r.fail(NoPanic, "%s returns twice", c)
+	}
+	c.done, c.txn.calls = true, slices.DeleteFunc(c.txn.calls, func(o *call) bool { return o == c })
+	r.judge(c)
+	if c.then != nil {
+		c.then()
+	}
+}
+
+// reported is the level of the ranges that a grant tells of. Any rollback may take one.
+const reported = math.MaxUint32

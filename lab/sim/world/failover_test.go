@@ -1,0 +1,146 @@
+//go:build unix
+
+package world
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+)
+
+// settle has a transaction lock as many rows of a table as make it a settlement.
+func (d *bed) settle(table int) *txn {
+	t := d.begin(d.Clients[1])
+	for batch := range int64(12) {
+		var keys []keyspace.Key
+		for row := range int64(1000) {
+			keys = append(keys, keyspace.Int(1000+1000*batch+row))
+		}
+		c := new(holder.Call)
+		t.start(c, c.SetLock(64, keyspace.Table(table), keyspace.Exclusive, false, keys), func(error) {})
+		d.run(10 * time.Millisecond)
+	}
+	d.run(time.Second)
+	return t
+}
+
+func (d *bed) failovers() int {
+	return len(slices.DeleteFunc(slices.Clone(d.Faults), func(f *Fault) bool { return f.Kind != Failover }))
+}
+
+// Each seed strikes at another point between two renewals.
+func TestLostShardsAreBackInTime(t *testing.T) {
+	kill := func(d *bed, n *Node) { d.Crash(&n.Process, false) }
+	cutPower := func(d *bed, n *Node) { d.Crash(&n.Process, true) }
+	for _, c := range []struct {
+		name       string
+		fail       func(*bed, *Node)
+		owners     int
+		settlement bool
+		within     time.Duration
+	}{
+		{"killed", kill, 1, false, 600 * time.Millisecond},
+		{"without power", cutPower, 1, false, time.Second},
+		{"half of all without power", cutPower, 8, false, time.Second},
+		{"cut off", func(d *bed, n *Node) { d.Partition(n.Host, ^n.Host, time.Hour) }, 1, false, time.Second},
+		{"deaf", func(d *bed, n *Node) { d.Deafen(^n.Host, n.Host, time.Hour) }, 1, false, 3500 * time.Millisecond},
+		{"killed with a settlement", kill, 1, true, 2 * time.Second},
+		{"without power, with a settlement", cutPower, 1, true, 2 * time.Second},
+	} {
+		for seed := range uint64(5) {
+			d := newBed(seed, time.Millisecond)
+			if d.run(d.Between(0, 100*time.Millisecond)); c.settlement {
+				d.settle(0)
+			}
+			began, waiting := d.Now, c.owners
+			for table, n := range d.Nodes[:c.owners] {
+				c.fail(d, n)
+				d.begin(d.Clients[0]).lock(table, keyspace.Exclusive, 0, func(err error) {
+					if waiting--; err != nil || d.Now-began > c.within {
+						t.Errorf("%s, seed %d: %v after %v", c.name, seed, err, d.Now-began)
+					}
+				})
+			}
+			if d.run(4 * time.Second); waiting > 0 || d.failovers() != c.owners {
+				t.Errorf("%s, seed %d: %d still wait, after %d failovers", c.name, seed, waiting, d.failovers())
+			}
+		}
+	}
+}
+
+func TestShortTroubleAbortsNobody(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		trouble    func(*bed)
+		settlement bool
+	}{
+		{"an owner pauses for 300 ms", func(d *bed) { d.Pause(&d.Nodes[0].Process, 300*time.Millisecond) }, false},
+		{"an owner pauses past its lease", func(d *bed) { d.Pause(&d.Nodes[0].Process, 600*time.Millisecond) }, false},
+		{"a settlement's owner pauses for a second", func(d *bed) { d.Pause(&d.Nodes[0].Process, time.Second) }, true},
+		{"a client pauses for a second", func(d *bed) { d.Pause(&d.Clients[0].Process, time.Second) }, false},
+		{"etcd stalls for five minutes", func(d *bed) { d.LoseQuorum(5 * time.Minute); d.run(5 * time.Minute) }, true},
+		{"every coordinator restarts", func(d *bed) { d.RestartCoordinators(3, 100*time.Millisecond) }, false},
+		{"a coordinator is moved", func(d *bed) { d.MoveCoordinator(time.Second) }, false},
+	} {
+		d := newBed(1, time.Millisecond)
+		held := []*txn{d.begin(d.Clients[0])}
+		held[0].lock(0, keyspace.Exclusive, 0, func(error) {})
+		if d.run(time.Second); c.settlement {
+			held = append(held, d.settle(0))
+		}
+		c.trouble(d)
+		d.run(4 * time.Second)
+		for _, txn := range held {
+			if !txn.Trusted(txn.client.Clock()) || d.failovers() > 0 {
+				t.Errorf("%s: %d failovers, and a holder has ended with %v", c.name, d.failovers(), txn.Cause())
+			}
+		}
+	}
+}
+
+// No reply can be believed at the default lease, so the owner must take a longer one.
+func TestAClientFarAwayIsServed(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	far, granted := d.Clients[0], 0
+	d.Slow(far.Host, Everyone, 500*time.Millisecond, time.Hour)
+	for key := range 20 {
+		txn := d.begin(far)
+		txn.lock(0, keyspace.Exclusive, key, func(err error) {
+			if err == nil {
+				granted++
+			}
+			txn.release()
+		})
+		d.run(500 * time.Millisecond)
+	}
+	if d.run(3 * time.Second); granted < 20 {
+		t.Errorf("%d of 20 calls were granted", granted)
+	}
+}
+
+// A kill takes back the locks of a client that is cut off, though that client's own lease is longer.
+// The shard's next promise then says nothing about them.
+func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	away := d.AddClient(time.Minute)
+	d.run(time.Second)
+	held, taken := d.begin(away), false
+	held.lock(0, keyspace.Exclusive, 0, func(error) {})
+	d.run(100 * time.Millisecond)
+	d.Partition(away.Host, ^away.Host, 6*time.Second)
+	n := d.Nodes[0]
+	n.After(0, func() { n.Owner.Kill(deadlock.TxnID{Client: away.Holder.ID(), Seq: held.Seq}, "killed", n.Clock()) })
+	d.begin(d.Clients[0]).lock(0, keyspace.Exclusive, 0, func(err error) { taken = err == nil })
+	for end := d.Now + 10*time.Second; d.Now < end; d.Step() {
+		if taken && held.Trusted(away.Clock()) {
+			t.Fatal("it trusts a lock that another has been granted")
+		}
+	}
+	if !taken || held.Cause() == nil {
+		t.Errorf("the lock was taken: %v, and its first holder has ended with %v", taken, held.Cause())
+	}
+}

@@ -1,0 +1,152 @@
+//go:build unix && !race
+
+package world
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+)
+
+// newNarrow returns a client whose windows take one call, and which is connected to the owners of both tables.
+func newNarrow(lease time.Duration) (*overload, *Client) {
+	o := &overload{bed: newBed(1, 10*time.Millisecond)}
+	o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+	o.Window = 1
+	c := o.AddClient(lease)
+	o.run(time.Second)
+	o.transact(c, true)
+	o.run(time.Second)
+	return o, c
+}
+
+func (d *bed) sever(c *Client) {
+	for _, k := range d.conns {
+		if k.client == c {
+			k.up.sever(0)
+			k.down.sever(0)
+		}
+	}
+}
+
+// A call is granted while its connection is down, and withdrawn before its turn has come to be sent again.
+func TestAGrantWinsTheRaceWithAWithdrawalAtTheGate(t *testing.T) {
+	o, c := newNarrow(holder.DefaultLease)
+	blocker := o.begin(o.Clients[0])
+	blocker.lock(o.slow, keyspace.Exclusive, -1, func(error) {})
+	o.run(50 * time.Millisecond)
+	for range 50 {
+		o.begin(c).lock(o.slow, keyspace.Shared, -1, func(error) {})
+	}
+	o.run(2 * time.Second)
+	last, call, outcome := o.begin(c), new(holder.Call), errors.New("it never ended")
+	last.start(call, call.SetLock(64, keyspace.Table(o.slow), keyspace.Shared, false, []keyspace.Key{keyspace.Int(-1)}), func(err error) { outcome = err })
+	o.run(100 * time.Millisecond)
+
+	o.sever(c)
+	blocker.release()
+	o.run(200 * time.Millisecond)
+	c.After(0, func() { c.Holder.Withdraw(call, c.Clock()) })
+	if o.run(time.Second); outcome != nil {
+		t.Errorf("a call that holds its key ended with: %v", outcome)
+	}
+}
+
+func TestAPausedClientDoesNotBlameTheOwnerForItsWaitAtTheGate(t *testing.T) {
+	o, c := newNarrow(time.Minute)
+	var txns []*txn
+	for key := range 10 {
+		txns = append(txns, o.begin(c))
+		txns[key].lock(o.other, keyspace.Exclusive, -key, func(error) {})
+	}
+	o.run(time.Second)
+	granted := 0
+	for key, txn := range txns {
+		txn.lock(o.slow, keyspace.Exclusive, -key, func(err error) {
+			if err != nil {
+				t.Error(err)
+			}
+			granted++
+		})
+	}
+	o.After(time.Millisecond, func() { o.Pause(&c.Process, 2*time.Second) })
+	if o.run(3 * time.Second); granted < len(txns) {
+		t.Errorf("%d calls of %d ended", granted, len(txns))
+	}
+}
+
+// Transactions that make two calls at once have no place in a backlog, and need not hold anything yet.
+func TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner(t *testing.T) {
+	for _, order := range []string{"other, slow", "slow, other", "other, then slow twice"} {
+		t.Run(order, func(t *testing.T) {
+			o := &overload{bed: newBed(1, time.Millisecond)}
+			o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+			transact, capacity := func(t *txn) { o.lockAtOnce(t, o.other, o.slow) }, 1.0
+			switch order {
+			case "slow, other":
+				transact = func(t *txn) { o.lockAtOnce(t, o.slow, o.other) }
+			case "other, then slow twice":
+				capacity = 4.0 / 6 // six messages instead of four
+				transact = func(t *txn) { t.lock(o.other, keyspace.Shared, 0, func(error) { o.lockAtOnce(t, o.slow, o.slow) }) }
+			}
+			idle := o.begin(o.Clients[0])
+			idle.lock(o.slow, keyspace.Exclusive, -1, func(error) {})
+			o.run(10 * time.Millisecond)
+			o.Nodes[1].Cost, o.dialled = 100*time.Microsecond, -o.World.dialled
+			for range int(4 * 2500 * overloadLasts.Seconds()) {
+				o.After(o.Between(0, overloadLasts), func() { transact(o.begin(o.anyClient())) })
+			}
+			o.run(overloadLasts)
+			err := idle.client.Holder.Err(&idle.Txn, idle.client.Clock())
+			if o.dialled += o.World.dialled; err != nil || o.aborted > 0 || o.dialled > 0 || o.share() < 0.8*capacity {
+				t.Fail()
+			}
+			t.Logf("an idle holder's Err is %v; %.2f of the owner's capacity done, %v", err, o.share()/capacity, o)
+		})
+	}
+}
+
+func (o *overload) lockAtOnce(t *txn, tables ...int) {
+	open, failure := len(tables), error(nil)
+	for _, table := range tables {
+		t.lock(table, keyspace.Exclusive, int(t.Seq), func(err error) {
+			if open, failure = open-1, errors.Join(failure, err); open == 0 {
+				o.conclude(t, failure)
+			}
+		})
+	}
+}
+
+// The calls that pile up while a connection is away for a second meet a window that has been narrowed for a herd.
+func TestAConnectionThatIsBackWithinASecondFailsNoCallAtTheGate(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond} {
+		o := &overload{bed: newBed(1, roundTrip)}
+		o.slowFailovers() // or the pause below would be one
+		o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+		c := o.Clients[0]
+		o.begin(o.Clients[1]).lock(o.slow, keyspace.Exclusive, -1, func(error) {})
+		o.run(100 * time.Millisecond)
+		for range 1000 {
+			o.begin(c).lock(o.slow, keyspace.Shared, -1, func(error) {})
+		}
+		o.run(time.Second)
+		var txns []*txn
+		for key := range 20_000 {
+			txns = append(txns, o.begin(c))
+			txns[key].lock(o.other, keyspace.Exclusive, key, func(error) {})
+		}
+		o.run(2 * time.Second)
+		o.sever(c)
+		o.Pause(&o.Nodes[1].Process, 950*time.Millisecond)
+		o.run(roundTrip)
+		for key, txn := range txns {
+			txn.lock(o.slow, keyspace.Exclusive, key, func(err error) { o.conclude(txn, err) })
+		}
+		if o.run(3 * time.Second); o.done < len(txns) {
+			t.Errorf("round trips of %v: %d done, %v", roundTrip, o.done, o)
+		}
+	}
+}

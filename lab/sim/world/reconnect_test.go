@@ -1,0 +1,242 @@
+//go:build unix && !race
+
+package world
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+)
+
+// Tens of thousands of calls wait at a slow owner when its connections break. Sending them all again must not
+// keep it from the calls that close cycles, nor make its clients take it for silent and begin once more.
+func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
+	for _, waiters := range []int{20_000, 80_000} {
+		t.Run(fmt.Sprint(waiters), func(t *testing.T) {
+			o := &overload{bed: newBed(1, time.Millisecond)}
+			o.Clients = o.Clients[:8]
+			node := o.Nodes[1]
+			o.slow, o.other = o.tableAt(node), o.tableAt(o.Nodes[2])
+			blocker, granted := o.begin(o.Clients[0]), 0
+			blocker.lock(o.slow, keyspace.Exclusive, 0, func(error) {})
+			o.run(10 * time.Millisecond)
+			for range waiters {
+				w := o.begin(o.anyClient())
+				o.After(o.Between(0, time.Second), func() {
+					w.lock(o.slow, keyspace.Shared, 0, func(err error) {
+						if w.release(); err == nil {
+							granted++
+						}
+					})
+				})
+			}
+			o.run(2 * time.Second)
+
+			node.Cost = 50 * time.Microsecond
+			for i := range 100 {
+				o.After(time.Duration(i)*5*time.Millisecond, func() { o.plant(2+i%7, -10*(i+1)) })
+			}
+			o.run(400 * time.Millisecond)
+			dialled := o.World.dialled
+			for _, k := range o.conns {
+				if k.node == node {
+					k.up.sever(0)
+					k.down.sever(0)
+				}
+			}
+			o.run(10 * time.Second)
+			held := blocker.client.Holder.Err(&blocker.Txn, blocker.client.Clock())
+			node.Cost = 0
+			blocker.release()
+			o.run(10 * time.Second)
+			if o.dialled = o.World.dialled - dialled; held != nil || granted < waiters || o.dialled > len(o.Clients) ||
+				o.aborted > 0 || len(o.rings) < 100 || slices.Max(o.rings) > 2*time.Second {
+				t.Fail()
+			}
+			t.Logf("the blocker's Err is %v, and %d waiters were granted; %v", held, granted, o)
+		})
+	}
+}
+
+// A busy owner of hundreds of clients stalls for just long enough to seem silent. Their dials must not keep it so.
+func TestClientsDoNotDialASlowOwnerToDeath(t *testing.T) {
+	o := newCrowd(200)
+	node := o.Nodes[1]
+	node.Cost, o.dialled = 100*time.Microsecond, -o.World.dialled
+	idle := o.holdIdly()
+	for range 30_000 {
+		o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), true) })
+	}
+	o.run(2 * time.Second)
+	o.Pause(&node.Process, 500*time.Millisecond)
+	o.run(overloadLasts)
+	lost := idle()
+	if o.dialled += o.World.dialled; lost > 0 || o.aborted > 0 {
+		t.Fail()
+	}
+	t.Logf("%d idle holders lost their locks; %.2f of its capacity done, %v", lost, o.share(), o)
+}
+
+// A stalled owner cannot say that it is behind. What its clients send meanwhile must not take it a lease to read.
+func TestAFloodThatMeetsAStallCostsNoLease(t *testing.T) {
+	o := newCrowd(200)
+	node := o.Nodes[1]
+	node.Cost = 100 * time.Microsecond
+	idle := o.holdIdly()
+	for range 60_000 {
+		o.After(o.Between(0, 3*time.Second), func() { o.transact(o.anyClient(), false) })
+	}
+	o.Pause(&node.Process, 400*time.Millisecond)
+	o.run(overloadLasts)
+	if lost := idle(); lost > 0 || o.aborted > 0 {
+		t.Fatalf("%d idle holders lost their locks, and %d others were aborted", lost, o.aborted)
+	}
+}
+
+// Replies are then as late as a stalled owner's, but there is no overload.
+func TestASlowerRouteRefusesNobody(t *testing.T) {
+	for _, extra := range []time.Duration{60 * time.Millisecond, 120 * time.Millisecond, 200 * time.Millisecond} {
+		o := newCrowd(4)
+		for i := range 24_000 {
+			o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), i%2 == 0) })
+		}
+		o.Slow(o.Nodes[1].Host, Everyone, extra, 5*time.Second)
+		if o.run(2 * overloadLasts); o.done < 24_000 {
+			t.Errorf("up to %v longer each way: %d done, the slowest in %v; %v", extra, o.done, o.slowest, o)
+		}
+	}
+}
+
+// holdIdly has each client take a lock at the slow owner. It returns a count of those that have lost it.
+func (o *overload) holdIdly() (lost func() int) {
+	var idle []*txn
+	for i, c := range o.Clients {
+		idle = append(idle, o.begin(c))
+		idle[i].lock(o.slow, keyspace.Exclusive, -1-i, func(error) {})
+	}
+	o.run(time.Second)
+	return func() int {
+		return len(slices.DeleteFunc(slices.Clone(idle), func(t *txn) bool { return t.Trusted(t.client.Clock()) }))
+	}
+}
+
+// Rule 17 holds for a client that has just become reluctant to dial, wherever its renewals fall.
+func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
+	for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 10 * time.Millisecond {
+		o := newCrowd(4)
+		node, idle := o.Nodes[1], o.holdIdly()
+		eachConn := func(do func(*conn)) {
+			for _, k := range o.conns {
+				if k.node == node {
+					do(k)
+				}
+			}
+		}
+		for range 2 {
+			eachConn(func(k *conn) { k.up.held = Forever })
+			o.run(1500 * time.Millisecond)
+		}
+		o.run(phase)
+		eachConn(func(k *conn) { k.down.sever(0) })
+		node.refusesUntil = o.Now + 990*time.Millisecond
+		if o.run(3 * time.Second); idle() > 0 {
+			t.Errorf("idle holders lost their locks to a break %v later", phase)
+		}
+	}
+}
+
+// A grant that is heard of late is asked for again. Until then its owner says that the key is wanted, which must not make
+// the call yield: it waits for nobody, and its transaction holds nothing else.
+func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
+	for seed := range uint64(60) {
+		d := newBed(seed, time.Millisecond)
+		late, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		late.MayYield = true
+		d.Slow(late.client.Host, Everyone, d.Between(500*time.Millisecond, 1500*time.Millisecond), 4*time.Second)
+		late.lock(0, keyspace.Exclusive, 0, func(err error) {
+			if late.release(); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		})
+		d.After(1500*time.Millisecond, func() { rival.lock(0, keyspace.Exclusive, 0, func(error) { rival.release() }) })
+		d.run(10 * time.Second)
+	}
+}
+
+// The same, if the call was stuck before it was granted: that obstacle has gone.
+func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
+	for seed := range uint64(60) {
+		d := newBed(seed, time.Millisecond)
+		late, idle, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
+		late.MayYield = true
+		granted := 0
+		idle.lock(0, keyspace.Exclusive, 0, func(error) {})
+		d.run(200 * time.Millisecond)
+		for range 2 { // only a holder, or one with several calls, is told what it waits for
+			late.lock(0, keyspace.Exclusive, 0, func(err error) {
+				if err == nil {
+					granted++
+				}
+			})
+		}
+		d.run(10 * time.Millisecond)
+		d.Pause(&late.client.Process, d.Between(time.Second, 4*time.Second))
+		idle.release()
+		d.run(10 * time.Millisecond)
+		rival.lock(0, keyspace.Exclusive, 0, func(error) { rival.release() })
+		if d.run(10 * time.Second); granted != 2 {
+			t.Errorf("seed %d: %d of 2 calls were granted", seed, granted)
+		}
+	}
+}
+
+// A holder waits in the backlog of a shard that is away, and then makes a second call. Neither may be started twice.
+func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
+	o := &overload{bed: newBed(1, time.Millisecond)}
+	client, here, away := o.Clients[0], o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+	blocker, newcomer, holder, granted := o.begin(o.Clients[1]), o.begin(client), o.begin(client), 0
+	count := func(err error) {
+		if err == nil {
+			granted++
+		}
+	}
+	holder.MayYield = true
+	blocker.lock(here, keyspace.Exclusive, 1, count)
+	holder.lock(here, keyspace.Exclusive, 0, count)
+	o.run(10 * time.Millisecond)
+	o.Partition(client.Host, o.Nodes[2].Host, 2*time.Second)
+	newcomer.lock(away, keyspace.Exclusive, 1, count)
+	o.run(1500 * time.Millisecond)
+	holder.lock(away, keyspace.Exclusive, 0, count)
+	o.run(10 * time.Millisecond)
+	holder.lock(here, keyspace.Exclusive, 1, count)
+	o.run(3 * time.Second)
+	blocker.release()
+	if o.run(time.Second); granted != 5 {
+		t.Errorf("%d of 5 calls were granted", granted)
+	}
+}
+
+// A shard is not away just because a new client takes a few round trips to reach it.
+func TestAFirstConnectionIsNoObstacle(t *testing.T) {
+	for roundTrip := 10 * time.Millisecond; roundTrip <= 24*time.Millisecond; roundTrip += time.Millisecond {
+		o := &overload{bed: newBed(1, roundTrip)}
+		here, there := o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+		holder, rival := o.begin(o.AddClient(holder.DefaultLease)), o.begin(o.Clients[0])
+		holder.MayYield = true
+		o.run(time.Second)
+		holder.lock(here, keyspace.Exclusive, 0, func(error) {
+			rival.lock(here, keyspace.Exclusive, 0, func(error) {})
+			holder.lock(there, keyspace.Exclusive, 0, func(err error) {
+				if err != nil {
+					t.Errorf("with a round trip of %v: %v", roundTrip, err)
+				}
+			})
+		})
+		o.run(time.Second)
+	}
+}

@@ -1,0 +1,397 @@
+//go:build unix && !race
+
+package world
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+)
+
+var spread = keyspace.Sharded(1)
+
+// keyIn returns a key of the sharded table in that shard, from the given one on.
+func keyIn(shard int, from int64) keyspace.Key {
+	for ; spread.ShardOf(keyspace.Int(from), 64) != shard; from++ {
+	}
+	return keyspace.Int(from)
+}
+
+func keysInEveryShard() (keys []keyspace.Key) {
+	for shard := range 64 {
+		keys = append(keys, keyIn(shard, 0))
+	}
+	return keys
+}
+
+// keysOfOneOwner returns a key in the first shard, and one in each shard of the last shard's owner.
+func keysOfOneOwner() []keyspace.Key {
+	return []keyspace.Key{keyIn(0, 0), keyIn(15, 0), keyIn(31, 0), keyIn(47, 0), keyIn(63, 0)}
+}
+
+func (t *txn) lockSpread(mode keyspace.Mode, then func(error), keys ...keyspace.Key) {
+	c := new(holder.Call)
+	t.start(c, c.SetLock(64, spread, mode, false, keys), then)
+}
+
+// newJam has that many transactions, which hold a lock, wait in shard 0 to read a key in every shard.
+// Then all owners become slow.
+func newJam(clients, calls int) (o *overload, bystander *txn) {
+	return newJamOn(keysInEveryShard(), clients, calls)
+}
+
+func newJamOn(keys []keyspace.Key, clients, calls int) (o *overload, bystander *txn) {
+	o = newCrowd(clients)
+	bystander = o.begin(o.Clients[0])
+	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys[0])
+	o.run(10 * time.Millisecond)
+	o.jam(keys, calls)
+	o.run(100 * time.Millisecond)
+	for _, n := range o.Nodes {
+		n.Cost = 200 * time.Microsecond
+	}
+	return o, bystander
+}
+
+func (o *overload) jam(keys []keyspace.Key, calls int) {
+	for i := range calls {
+		t := o.begin(o.Clients[i%len(o.Clients)])
+		t.lock(o.other, keyspace.Shared, 0, func(error) {
+			t.lockSpread(keyspace.Shared, func(err error) { o.conclude(t, err) }, keys...)
+		})
+	}
+}
+
+func TestScoutsDoNotBuryTheOwners(t *testing.T) {
+	for _, clients := range []int{1, 16} {
+		o, bystander := newJam(clients, 3000)
+		o.run(4 * time.Second)
+		if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
+			t.Errorf("with %d clients: %v; the idle holder: %v", clients, o, err)
+		}
+	}
+}
+
+func TestScoutsThatAreAllTakenBackAtOnceCostNoLease(t *testing.T) {
+	for _, clients := range []int{16, 200} {
+		o, bystander := newJam(clients, 3000)
+		for _, n := range o.Nodes {
+			n.Cost /= 2
+		}
+		o.run(3 * time.Second)
+		bystander.release()
+		if o.run(3 * time.Second); o.aborted > 0 {
+			t.Errorf("with %d clients: %v", clients, o)
+		}
+	}
+}
+
+func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
+	o, _ := newJam(1, 3000)
+	o.wantCycleAheadBroken(t)
+}
+
+func TestOnlyTheScoutsOfThoseWhoBlockSomeoneStay(t *testing.T) {
+	o, _ := newJam(200, 3000)
+	o.makeOwnersFast()
+	o.run(4 * time.Second)
+	last := o.Nodes[63%len(o.Nodes)]
+	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 0 {
+		t.Errorf("the owner of the last shard has %d scouts", scouts)
+	}
+	o.wantCycleAheadBroken(t)
+}
+
+func (o *overload) wantCycleAheadBroken(t *testing.T) {
+	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	o.take(b, o.other, 1)
+	o.run(time.Second)
+	a.lock(o.other, keyspace.Exclusive, 1, func(error) {})
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 0), keyIn(63, 1e6))
+	if o.run(2 * time.Second); a.lost() || !b.lost() {
+		t.Errorf("A lost: %t, B lost: %t; %v", a.lost(), b.lost(), o)
+	}
+}
+
+// Neither member blocks anyone as far as the owners know, and their client has other calls in the jam.
+func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
+	for _, jam := range []struct{ clients, calls int }{{1, 0}, {1, 20}, {1, 100}, {8, 70}, {20, 200}} {
+		o, _ := newJam(jam.clients, jam.calls)
+		o.makeOwnersFast()
+		o.run(5 * time.Second)
+		broken := o.plantCycleAhead()
+		if o.run(time.Second); !broken() {
+			t.Errorf("%+v: B alone should have lost", jam)
+		}
+	}
+}
+
+// Both wait in the first shard, and their scouts find the last one free. Then each is granted the key that the other wants there.
+func TestAGrantThatClosesACycleAheadSendsTheScoutsAgain(t *testing.T) {
+	o, _ := newJam(1, 20)
+	o.makeOwnersFast()
+	c := o.Clients[0]
+	a, b := o.begin(c), o.begin(c)
+	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
+	o.take(a, o.other, 1)
+	o.take(b, o.other, 2)
+	o.run(100 * time.Millisecond)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
+	o.run(2 * time.Second)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
+	if o.run(500 * time.Millisecond); a.lost() || !b.lost() {
+		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
+	}
+}
+
+// All the jam's calls block a writer, so their scouts stay. An owner keeps only so many, and has room again when they go.
+func TestAnOwnersRoomForScoutsFillsAndEmpties(t *testing.T) {
+	o, bystander := newJam(24, 2400)
+	o.makeOwnersFast()
+	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+	o.run(4 * time.Second)
+	last := o.Nodes[63%len(o.Nodes)]
+	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 8192 {
+		t.Errorf("the owner of the last shard has %d scouts", scouts)
+	}
+	bystander.release()
+	o.run(3 * time.Second)
+	o.begin(o.Clients[0]).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 0))
+	o.wantCycleAheadBroken(t)
+}
+
+func TestScoutsGoAgainInCaseTheirNudgeWasLost(t *testing.T) {
+	o, _ := newJam(1, 1)
+	if o.run(3 * time.Second); o.scouts < 3*63 {
+		t.Errorf("%d were sent in 3 s", o.scouts)
+	}
+}
+
+// B wants A's key in the last shard. It is then granted one that A's scout had found free, and waits again on its way.
+func TestSoDoesAGrantOfOnePartOfACall(t *testing.T) {
+	o, _ := newJam(1, 20)
+	o.makeOwnersFast()
+	o.run(5 * time.Second)
+	c := o.Clients[0]
+	a, b, brief := o.begin(c), o.begin(c), o.begin(c)
+	lock := func(t *txn, shards ...int) {
+		var keys []keyspace.Key
+		for _, shard := range shards {
+			keys = append(keys, keyIn(shard, 1e6))
+		}
+		t.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	}
+	lock(o.begin(c), 0, 11)
+	lock(brief, 1)
+	lock(a, 5)
+	lock(b, 6)
+	o.run(100 * time.Millisecond)
+	lock(a, 0, 10)
+	lock(b, 1, 10, 11, 63)
+	o.run(500 * time.Millisecond)
+	lock(a, 63)
+	o.run(100 * time.Millisecond)
+	brief.release()
+	if o.run(500 * time.Millisecond); a.lost() == b.lost() {
+		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
+	}
+}
+
+func TestAReleaseFreesTheRoomOfItsScouts(t *testing.T) {
+	o, _ := newJam(1, 0)
+	o.makeOwnersFast()
+	keys := keysOfOneOwner()
+	for range 4 {
+		var all []*txn
+		for range 600 {
+			x := o.begin(o.Clients[0])
+			x.lock(o.other, keyspace.Shared, 0, func(error) { x.lockSpread(keyspace.Shared, func(error) {}, keys...) })
+			all = append(all, x)
+		}
+		o.run(100 * time.Millisecond)
+		writer := o.begin(o.Clients[0])
+		writer.lock(o.other, keyspace.Exclusive, 0, func(error) {})
+		o.run(2 * time.Second)
+		for _, x := range append(all, writer) {
+			x.release()
+		}
+		o.run(500 * time.Millisecond)
+	}
+	o.wantCycleAheadBroken(t)
+}
+
+// plantCycleAhead has two transactions wait in the first shard, each to ask for the other's key in the last, after the others given.
+func (o *overload) plantCycleAhead(others ...keyspace.Key) (broken func() bool) {
+	a, b := o.prepareCycleAhead()
+	a.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 1e6), keyIn(63, 2e6))...)
+	b.lockSpread(keyspace.Exclusive, func(error) {}, append(others, keyIn(0, 2e6), keyIn(63, 1e6))...)
+	return func() bool { return !a.lost() && b.lost() }
+}
+
+func (o *overload) prepareCycleAhead() (a, b *txn) {
+	c := o.Clients[0]
+	a, b = o.begin(c), o.begin(c)
+	o.begin(c).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(0, 2e6))
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
+	o.run(100 * time.Millisecond)
+	return a, b
+}
+
+func (o *overload) makeOwnersFast() {
+	for _, n := range o.Nodes {
+		n.Cost = 0
+	}
+}
+
+func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
+	for _, burst := range []struct{ calls, shardsBetween int }{{1000, 62}, {10_000, 0}} {
+		o, _ := newJam(1, burst.calls)
+		o.makeOwnersFast()
+		var between []keyspace.Key
+		for shard := range burst.shardsBetween {
+			between = append(between, keyIn(1+shard, 3e6))
+		}
+		broken := o.plantCycleAhead(between...)
+		if o.run(2 * time.Second); !broken() {
+			t.Errorf("%+v: the cycle stands", burst)
+		}
+	}
+}
+
+// All of the jam block a writer. Their scouts find free keys, or else a holder; either way they are more than an owner keeps.
+func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		keys := keysOfOneOwner()
+		o, bystander := newJamOn(keys, 8, 9000)
+		if o.makeOwnersFast(); held {
+			bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+		}
+		o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+		o.run(3 * time.Second)
+		last := o.Nodes[63%len(o.Nodes)]
+		if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 8192 {
+			t.Errorf("the owner of the last shard has %d scouts", scouts)
+		}
+		broken := o.plantCycleAhead()
+		if o.run(time.Second); !broken() || o.aborted+o.refused > 0 {
+			t.Errorf("held: %t, broken: %t; %v", held, broken(), o)
+		}
+	}
+}
+
+// The wide call runs through its last shards between two ticks, with scouts still to send. Just then one of the other call is turned away.
+func TestACallCanEndWhileItOwesScouts(t *testing.T) {
+	o, bystander := newJam(1, 0)
+	o.makeOwnersFast()
+	x := o.begin(o.Clients[0])
+	o.take(x, o.other, 1)
+	o.begin(o.Clients[0]).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(4, 0))
+	granted := false
+	x.lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, keyIn(0, 0), keyIn(1, 0), keyIn(3, 0))
+	o.run(100 * time.Millisecond)
+	x.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(4, 0), keyIn(5, 0))
+	o.run(207 * time.Millisecond)
+	o.Pause(&o.Nodes[5].Process, 102*time.Millisecond)
+	o.After(100*time.Millisecond, bystander.release)
+	if o.run(time.Second); !granted {
+		t.Error("the wide call was not granted")
+	}
+}
+
+// newLoneOwner gives the first node every shard, and a bystander a key in each.
+func newLoneOwner(clients int) (o *overload, keys []keyspace.Key, bystander *txn) {
+	o, keys = newCrowd(clients), keysInEveryShard()
+	for shard := range keys {
+		o.Move(shard, o.Nodes[0], func(_, _ *Node) {})
+	}
+	o.run(2 * time.Second)
+	bystander = o.begin(o.Clients[0])
+	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	o.run(200 * time.Millisecond)
+	return o, keys, bystander
+}
+
+// Each grant has a call's scouts go again, and changes its weight. In a long queue, every call looks as if it waited.
+func TestCallsThatMoveOnDoNotBuryTheirOwnerInScouts(t *testing.T) {
+	o, keys, bystander := newLoneOwner(16)
+	o.jam(keys, 600)
+	o.run(100 * time.Millisecond)
+	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+	o.run(time.Second)
+	o.Nodes[0].Cost = 25 * time.Microsecond
+	bystander.release()
+	if o.run(3 * time.Second); o.aborted > 0 {
+		t.Error(o)
+	}
+}
+
+// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each scout of the jam has a holder nudged too.
+func TestNudgesForScoutsLeaveThePeriodicOnesTheirTime(t *testing.T) {
+	o, keys, _ := newLoneOwner(1)
+	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
+	o.take(a, o.other, 1)
+	o.run(100 * time.Millisecond)
+	b.lock(o.other, keyspace.Exclusive, 1, func(error) {})
+	o.jam(keys, 2000)
+	o.run(2 * time.Second)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keys[0], keyIn(63, 1e6))
+	if o.run(time.Second); a.lost() || !b.lost() {
+		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
+	}
+}
+
+func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
+	for _, clients := range []int{4, 200} {
+		o := newCrowd(clients)
+		a, b := o.prepareCycleAhead()
+		last := o.Nodes[63%len(o.Nodes)]
+		o.slow, last.Cost = o.tableAt(last), 100*time.Microsecond
+		for range 2 * 2500 * 4 {
+			o.After(o.Between(0, 4*time.Second), func() { o.transact(o.anyClient(), false) })
+		}
+		o.run(2 * time.Second)
+		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
+		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
+		if o.run(time.Second); a.lost() || !b.lost() || o.aborted > 0 {
+			t.Errorf("with %d clients, A lost: %t, B lost: %t; %v", clients, a.lost(), b.lost(), o)
+		}
+	}
+}
+
+// Those that stand all go again on a new connection, and no window holds them back.
+func TestNoMoreScoutsStandThanCanBeSentAgainWithinALease(t *testing.T) {
+	keys := keysOfOneOwner()
+	o, bystander := newJamOn(keys, 1, 6000)
+	o.makeOwnersFast()
+	bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
+	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
+	o.run(3 * time.Second)
+	o.Nodes[63%len(o.Nodes)].Cost = 80 * time.Microsecond
+	o.sever(o.Clients[0])
+	o.run(2 * time.Second)
+	if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
+		t.Errorf("%v; the idle holder: %v", o, err)
+	}
+}
+
+func TestAnOwnerThatIsBehindGetsFewScouts(t *testing.T) {
+	o, keys, _ := newLoneOwner(4)
+	o.jam(keys, 200)
+	o.run(100 * time.Millisecond)
+	o.slow, o.Nodes[0].Cost = 0, 100*time.Microsecond
+	for range 2 * 2500 * 2 {
+		o.After(o.Between(0, 2*time.Second), func() { o.transact(o.anyClient(), false) })
+	}
+	o.run(time.Second)
+	o.scouts = 0
+	if o.run(time.Second); o.scouts > 4*10 {
+		t.Errorf("it got %d in a second", o.scouts)
+	}
+}

@@ -1,0 +1,125 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+)
+
+// apart returns a table on each of n owners.
+func (d *bed) apart(n int) (tables []int) {
+	for table := 0; len(tables) < n; table++ {
+		owner := d.etcd.shards[table].owner.node
+		if !slices.ContainsFunc(tables, func(o int) bool { return d.etcd.shards[o].owner.node == owner }) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// take locks keys that are free.
+func (d *bed) take(t *txn, table int, keys ...int) {
+	for _, key := range keys {
+		granted := false
+		for t.lock(table, keyspace.Exclusive, key, func(err error) { granted = must(true, err) }); !granted; {
+			d.Step()
+		}
+	}
+}
+
+func (t *txn) lost() bool {
+	return errors.Is(t.client.Holder.Err(&t.Txn, t.client.Clock()), deadlock.Err)
+}
+
+// A is chosen, but before it hears it gains keys and closes the cycle again through another call. Now B is the weaker.
+func TestAVerdictThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
+	for _, stall := range []time.Duration{20, 100, 300, 450} {
+		d := newBed(1, time.Millisecond)
+		a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(3)
+		d.take(a, tables[0], 1)
+		d.take(b, tables[1], 1)
+		d.take(b, tables[2], 1)
+		d.onVerdict = func(n *Node, c *Client) {
+			d.Deafen(n.Host, c.Host, stall*time.Millisecond)
+			d.onVerdict = nil
+		}
+		b.lock(tables[0], keyspace.Exclusive, 1, func(error) {})
+		for a.lock(tables[1], keyspace.Exclusive, 1, func(error) {}); d.onVerdict != nil; {
+			d.Step()
+		}
+		d.take(a, tables[0], 2, 3, 4)
+		granted := 0
+		a.lock(tables[2], keyspace.Exclusive, 1, func(err error) {
+			if err == nil {
+				granted++
+			}
+		})
+		if d.run(2 * time.Second); a.lost() || !b.lost() || granted != 1 {
+			t.Errorf("with a stall of %d ms: A lost: %t, B lost: %t, A has its key: %t", stall, a.lost(), b.lost(), granted == 1)
+		}
+	}
+}
+
+func TestMembersThatKeepGainingKeysCannotOutgrowEveryVerdict(t *testing.T) {
+	for _, n := range []int{2, 3, 8, 50} {
+		d := newBed(1, 10*time.Millisecond)
+		var members []*txn
+		var closed time.Duration
+		d.ring(n, func(all []*txn, tables []int) {
+			members, closed = all, d.Now
+			for i, m := range all {
+				var gain func(key int)
+				gain = func(key int) {
+					m.lock(tables[i], keyspace.Exclusive, key, func(err error) {
+						if err == nil {
+							gain(key + 1)
+						}
+					})
+				}
+				gain(1)
+			}
+		})
+		for members == nil || len(d.broken) == 0 && d.Now < closed+2*time.Second {
+			d.Step()
+		}
+		if d.run(time.Second); len(d.broken) != 1 {
+			t.Errorf("the victims of a ring of %d came after %v", n, d.broken)
+		}
+		t.Log(n, d.broken)
+	}
+}
+
+// A shows an old weight once it has outgrown a verdict. That must not make it the victim of a call that it begins later.
+func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	a, b, c, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.apart(3)
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1, 2)
+	d.take(c, tables[2], 1, 2, 3, 4, 5, 6)
+	d.onVerdict = func(n *Node, c *Client) {
+		d.Deafen(n.Host, c.Host, 20*time.Millisecond)
+		d.onVerdict = nil
+	}
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) {})
+	for a.lock(tables[1], keyspace.Exclusive, 1, func(error) {}); d.onVerdict != nil; {
+		d.Step()
+	}
+	d.take(a, tables[0], 2, 3, 4)
+	if d.run(450 * time.Millisecond); !b.lost() {
+		t.Fatal("A has not outgrown its verdict")
+	}
+
+	// B has yet to let go, so A's first call is still out.
+	d.take(a, tables[0], 5, 6, 7, 8)
+	c.lock(tables[0], keyspace.Exclusive, 8, func(error) {})
+	a.lock(tables[2], keyspace.Exclusive, 1, func(error) {})
+	if d.run(2 * time.Second); a.lost() || !c.lost() {
+		t.Errorf("A, with 8 keys, lost: %t; C, with 6, lost: %t", a.lost(), c.lost())
+	}
+}

@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/world"
+)
+
+const (
+	mostYields = 3
+	// longAfter is the least that wire.LongAfter can be on a fast clock.
+	longAfter = wire.LongAfter * 98 / 100
+	// A yield that is due, and a retry whose obstacle has gone, come within this: a few rounds of nudges.
+	yieldBound = time.Second
+)
+
+// A conduct is what the oracle knows of a transaction's part in yielding, on either side.
+type conduct struct {
+	yielded, announced int                // with earlier attempts: yields that calls returned, and that owners were told of
+	announcedAt        int                // the step of the last
+	yieldedTo, awaits  *holder.YieldError // its own last, and that of an earlier attempt
+
+	blocked []blocking // all that it has ever held up
+	paces   map[int]*pace
+	wasLong bool // an owner has had a reason to think so
+
+	overdue          *ask // the call that should yield, as of the last audit
+	dueAt, clearedAt time.Duration
+}
+
+type blocking struct {
+	ask   *ask
+	shard int
+}
+
+// A pace is how a holder has been getting on, as far as one shard can know.
+type pace struct {
+	since   time.Duration
+	blocked bool
+}
+
+// inherit makes t a retry of last, as WithRetryOf does.
+func (t *txn) inherit(last *txn) {
+	t.Retry(&last.Txn)
+	t.Priority, t.MayYield, t.yielded, t.announced = last.Priority, last.MayYield, last.yielded, last.announced
+	if t.awaits = last.yieldedTo; t.awaits == nil && last.Awaits() {
+		t.awaits = last.awaits
+	}
+}
+
+func (t *txn) noteHolds(shard int, now time.Duration) {
+	if t.paces == nil {
+		t.paces = map[int]*pace{}
+	}
+	if t.paces[shard] == nil {
+		t.paces[shard] = &pace{since: now}
+	}
+}
+
+func (t *txn) noteBlocks(a *ask, shard int) {
+	if b := (blocking{a, shard}); !slices.Contains(t.blocked, b) {
+		t.blocked = append(t.blocked, b)
+	}
+}
+
+// mayBeLong reports whether t has coarsened, has been stuck, or has run on for long. Time in a queue that moves does not count.
+func (r *run) mayBeLong(t *txn) bool {
+	for _, p := range t.paces {
+		if !p.blocked && r.Now+r.Latency+r.Jitter-p.since >= longAfter {
+			return true
+		}
+	}
+	return t.wasLong || r.disturbed(t.began, world.Everyone)
+}
+
+// noteYieldRequest follows what a client says about yielding, and checks that a retry does not come back too soon.
+func (r *run) noteYieldRequest(t *txn, m *wire.Request) {
+	switch m.Op {
+	case wire.Op_PROGRESS:
+		if p := t.paces[int(m.Shard)]; p != nil {
+			t.wasLong = r.mayBeLong(t)
+			*p = pace{r.Now, m.Progress != wire.Progress_RUNNING}
+		}
+	case wire.Op_ROLLBACK:
+		if p := t.paces[int(m.Shard)]; p != nil && p.blocked {
+			*p = pace{since: r.Now} // its owner forgets what it was told if nothing is left
+		}
+	case wire.Op_YIELD:
+		if t.announcedAt != r.Steps {
+			t.announced, t.announcedAt = t.announced+1, r.Steps
+		}
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE:
+		if t.awaits == nil {
+			return
+		}
+		r.counts.Returned++
+		// A watch needs memory, and does not outlive its owner's connection.
+		if o := r.txns[t.awaits.Stuck.Holder]; o != nil && o.staysPut() && r.Memory == ampleMemory && !r.disturbed(o.began, world.Everyone) {
+			r.fail(RetryWaits, "%s asks for locks, and %s is still there", t, o)
+		}
+		t.awaits = nil
+	}
+}
+
+// staysPut reports whether t has let go of nothing.
+func (t *txn) staysPut() bool {
+	return t.rollbacks == 0 && !t.releasing && t.cause == nil && !t.killed && t.victim == nil
+}
+
+// checkObstacle follows an owner's word that a call of t is stuck.
+func (r *run) checkObstacle(t *txn, obstacle *wire.Obstacle) {
+	if o := r.txns[deadlock.WaitOf(obstacle.Wait).Holder]; o == nil || !r.mayBeLong(o) {
+		r.fail(RightYield, "%s is told that it is stuck behind %v, which is not long", t, o)
+	}
+	t.wasLong = true
+}
+
+// judgeYield follows a call that has failed with ErrYield.
+func (r *run) judgeYield(c *call) {
+	t := c.txn
+	r.counts.Yields++
+	var y *holder.YieldError
+	if !errors.As(c.Err, &y) || !t.MayYield || t.Priority > 0 || !c.locks() {
+		r.fail(RightYield, "%s, with priority %d, may not yield: %v", c, t.Priority, c.Err)
+	}
+	// Calls that were out together may be one yield.
+	if t.yieldedTo, t.yielded = y, max(t.yielded, c.yielded+1); max(t.yielded, t.announced) > mostYields {
+		r.fail(RightYield, "%s yields a fourth time", c)
+	}
+	if r.txns[y.HeldUp.Holder] != t || !slices.ContainsFunc(t.blocked, func(b blocking) bool {
+		return b.ask.txn == r.txns[y.HeldUp.Waiter] && b.ask.table == placeOf(y.HeldUp.Table)
+	}) {
+		r.fail(RightYield, "%s has not held up whom it says: %v", c, y)
+	}
+	// A shard is silent for as long as its client has not heard from it since a fault, or an idle connection is still stalled.
+	o, calm := r.txns[y.Stuck.Holder], !r.disturbed(min(c.began-aftermath, t.client.Heard[r.views[y.Shard].node.Host]), world.Everyone)
+	calm = calm && !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.A == t.client.Host && f.Held > max(0, c.began-aftermath) })
+	switch {
+	case r.txns[y.Stuck.Waiter] != t || placeOf(y.Stuck.Table) != c.table || y.Stuck.Mode != c.mode:
+		r.fail(RightYield, "%s is told of another call: %v", c, y)
+	case o == nil && calm:
+		r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
+	case o == nil:
+	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(c.keys|t.asked[c.table].hull()) == 0 ||
+		!slices.ContainsFunc(o.blocked, func(b blocking) bool { return b.shard == y.Shard && b.ask.table == c.table }):
+		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
+	}
+	if calm {
+		r.checkLeftNothing(c)
+	}
+	if !r.OneIn(4) {
+		t.stepsLeft = 0 // as Run does; the others carry on with what they hold
+	}
+}
+
+// checkLeftNothing: on a sharded table the parts that were granted stay, as after any failure.
+func (r *run) checkLeftNothing(c *call) {
+	t := c.txn
+	if !r.tables[c.table].id.IsSharded() {
+		t.allowed = slices.DeleteFunc(t.allowed, func(o *call) bool { return o == c })
+	}
+	for _, v := range r.views {
+		for _, w := range v.waits {
+			if !w.ask.scout && len(w.ask.calls) == 1 && w.ask.calls[0] == c {
+				r.fail(CleanYield, "%s has yielded, and still waits", c)
+			}
+		}
+		for i := range v.holds {
+			if v.holds[i].txn == t {
+				r.checkHold(&v.holds[i])
+			}
+		}
+	}
+}
+
+// auditYields looks for a yield that is due and does not come, and for a retry that holds something or does not come back.
+func (r *run) auditYields() {
+	for _, t := range r.open {
+		if t.Awaits() && t.present {
+			r.fail(RetryWaits, "%s holds or queues for something while it awaits its obstacle", t)
+		}
+		calm := t.cause == nil && !r.disturbed(r.Now-yieldBound, world.Everyone)
+		if a := r.dueYield(t); a != t.overdue || !calm {
+			t.overdue, t.dueAt = a, r.Now
+		} else if a != nil && r.Now-t.dueAt > yieldBound {
+			r.fail(DueYield, "call %d of %s waits for an idle holder, and others wait for it", a.id, t)
+		}
+		if !calm || !t.Awaits() || len(t.calls) == 0 || r.isThere(t.awaits) {
+			t.clearedAt = r.Now
+		} else if r.Now-max(t.clearedAt, t.began) > yieldBound {
+			r.fail(RetryWaits, "%s has not come back after %v", t, t.awaits)
+		}
+	}
+}
+
+// isThere reports whether the holder that was yielded to remains, or its shard has no owner who could say otherwise.
+func (r *run) isThere(obstacle *holder.YieldError) bool {
+	o := r.txns[obstacle.Stuck.Holder]
+	return !r.views[obstacle.Shard].served() || o != nil && (o.present || o.cause == nil)
+}
+
+// dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.
+func (r *run) dueYield(t *txn) *ask {
+	// A YIELD that a fault has swallowed counts too.
+	if !t.MayYield || t.Priority > 0 || t.announced >= mostYields || r.disturbed(time.Duration(t.Born), world.Everyone) && t.Born != int64(t.began) {
+		return nil
+	}
+	queues := func(e edge) bool {
+		return r.views[e.shard].served() && !e.ask.scout && !e.ask.outside && e.ask.wanted()
+	}
+	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && queues(e) }) {
+		return nil
+	}
+	for _, e := range r.graph.edges {
+		if e.ask.txn == t && queues(e) && len(e.holder.calls) == 0 {
+			return e.ask
+		}
+	}
+	return nil
+}

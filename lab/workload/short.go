@@ -1,0 +1,256 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+)
+
+// DaytimeKeys is how many keys of each table, from 0 up, short transactions draw from.
+// Settlements lie directly above them, and rings and accounts below.
+const DaytimeKeys = 10_000_000
+
+// Short is a stream of short transactions. Each takes 1 to 30 rows in a few tables,
+// one call a table in table order, holds them, and releases. A Pattern gives it other calls.
+type Short struct {
+	Rate    float64 // a second, open loop
+	Callers int     // instead, if Rate is zero: closed loop, with this many in each generator
+
+	Tables               int // numbered from 0, the busiest first
+	MinTables, MaxTables int // of one transaction
+	MaxKeys              int // likewise; 0 for 30
+	TableSkew, KeySkew   float64
+	Sharded              bool
+	SharedCalls          float64 // the share of calls that are shared
+	Hold, LockTimeout    time.Duration
+
+	// A share Inside of the transactions begin with a key in the span of one of Beside.
+	Inside float64
+	Beside []Settlement
+
+	Pattern      Pattern
+	HotTables    int  // of SkewedCalls
+	AnyOrder     bool // shuffle the calls
+	PrivateFirst bool // begin with a lock that nobody else wants
+	Retry        bool // run bystanders through Retry, and not once by Begin
+
+	// One transaction in OneIn is a Waiter, if there is an Obstacle or a settlement Beside. It has no lock timeout.
+	OneIn        int
+	Obstacle     *Obstacle
+	RetryWaiters bool
+}
+
+// Day is Tallyhall's daytime traffic.
+func Day(rate float64, tables int) Short {
+	return Short{Rate: rate, Tables: tables, MinTables: 1, MaxTables: 3, TableSkew: 0.8, KeySkew: 0.6,
+		SharedCalls: 0.05, Hold: time.Millisecond}
+}
+
+// Night is the main job: daytime traffic beside settlements, which one transaction in 1,000 runs into.
+func Night(rate float64, tables int, settlements ...Settlement) Workload {
+	day := Day(rate, tables)
+	day.Inside = 0.001
+	return day.With(settlements...)
+}
+
+// Uniform takes its keys evenly from two of 64 tables, as fast as it can.
+func Uniform(callers int) Short {
+	return Short{Callers: callers, Tables: 64, MinTables: 2, MaxTables: 2}
+}
+
+// Hot is Uniform with tables and keys drawn from Zipf 0.99.
+func Hot(callers int) Short {
+	s := Uniform(callers)
+	s.TableSkew, s.KeySkew = 0.99, 0.99
+	return s
+}
+
+// With runs s beside settlements.
+func (s Short) With(settlements ...Settlement) Workload {
+	s.Beside = settlements
+	all := Together{s}
+	for _, settlement := range settlements {
+		all = append(all, settlement)
+	}
+	return all
+}
+
+// Run implements Workload.
+func (s Short) Run(ctx context.Context, env *Env) {
+	g := s.newGenerator(env)
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	run := func(own context.Context, n uint64, due clock.Time) {
+		t := g.plan(n, due)
+		if t.Class != Waiter {
+			g.run(own, &t)
+			return
+		}
+		// It goes on alone, or a closed loop would soon have no callers left, and an open one too many transactions.
+		waiter := t
+		waiters.Go(func() { g.run(ctx, &waiter) })
+	}
+	if s.Rate > 0 {
+		env.openLoop(ctx, Bystander, s.Rate, run)
+	} else {
+		env.closedLoop(ctx, s.Callers, run)
+	}
+}
+
+type shortGenerator struct {
+	Short
+	env          *Env
+	stream       uint64
+	tables, keys zipf
+}
+
+func (s Short) newGenerator(env *Env) *shortGenerator {
+	return &shortGenerator{s, env, env.stream(Bystander), newZipf(int64(s.Tables), s.TableSkew), newZipf(DaytimeKeys, s.KeySkew)}
+}
+
+type call struct {
+	table keyspace.Table
+	mode  keyspace.Mode
+	keys  []keyspace.Key
+}
+
+// A shortTxn is what one transaction asks for, and how it has fared so far.
+type shortTxn struct {
+	Outcome
+	number uint64
+	calls  []call
+}
+
+func (g *shortGenerator) plan(n uint64, due clock.Time) shortTxn {
+	t := shortTxn{Outcome{Class: Bystander, Due: due, Begun: clock.Now()}, n, make([]call, 0, 4)}
+	r := dice(g.stream, n)
+	if len(g.Beside) > 0 && r.Float64() < g.Inside {
+		// A call of its own, so that it waits holding nothing that a bystander could want.
+		var first call
+		first, t.Class = g.Beside[r.IntN(len(g.Beside))].inside(r, g.env, due)
+		t.calls = append(t.calls, first)
+	}
+	if g.PrivateFirst {
+		t.calls = append(t.calls, g.private(g.Table(privateTable), n))
+	}
+	before := len(t.calls)
+	switch g.Pattern {
+	case SkewedCalls:
+		t.calls = g.drawSkewed(r, t.calls)
+	case DeepCalls:
+		t.calls = g.drawDeep(r, t.calls)
+	case PostingCalls:
+		t.calls = g.drawPosting(r, n, t.calls)
+	default:
+		t.calls = g.draw(r, t.calls)
+	}
+	if own := t.calls[before:]; g.AnyOrder {
+		r.Shuffle(len(own), func(a, b int) { own[a], own[b] = own[b], own[a] })
+	}
+	if g.hasWaitersAt(due) && t.Class == Bystander && r.IntN(g.OneIn) == 0 {
+		g.makeWaiter(r, &t)
+	}
+	t.NeedsLost = g.env.Lost != nil && slices.ContainsFunc(t.calls, g.needsLost)
+	return t
+}
+
+func (g *shortGenerator) hasWaitersAt(t clock.Time) bool {
+	if o, since := g.Obstacle, t.Sub(g.env.Start); o != nil {
+		return g.OneIn > 0 && o.From <= since && since < o.Until
+	}
+	return g.OneIn > 0 && len(g.Beside) > 0
+}
+
+// makeWaiter gives t a last step that waits for long.
+func (g *shortGenerator) makeWaiter(r *rand.Rand, t *shortTxn) {
+	t.Class = Waiter
+	if g.Obstacle != nil {
+		t.calls[len(t.calls)-1] = g.Obstacle.drawCall(r)
+		return
+	}
+	last := g.Beside[r.IntN(len(g.Beside))].settledRow(r, g.env, t.Due)
+	if g.Pattern == SkewedCalls || g.Pattern == DeepCalls {
+		// Nearly everyone wants these patterns' keys, and no queue can help those who want a key that stays held.
+		// So it is a waiting holder of the settlement's table, but of a key that nobody wants.
+		t.calls = []call{g.private(last.table, t.number)}
+	}
+	t.calls = append(t.calls, last)
+}
+
+func (g *shortGenerator) needsLost(c call) bool {
+	return slices.ContainsFunc(c.keys, func(k keyspace.Key) bool { return g.env.Lost(c.table, k) })
+}
+
+func (g *shortGenerator) run(ctx context.Context, t *shortTxn) {
+	client, options, retry := g.env.client(t.number), Options{Class: t.Class, LockTimeout: g.LockTimeout}, g.Retry
+	if t.Class == Waiter {
+		options.LockTimeout, retry = 0, g.RetryWaiters
+		if g.Obstacle != nil && g.Obstacle.WaitingCall == KeyRange {
+			options.RangeCall = len(t.calls)
+		}
+	}
+	if retry {
+		g.runWithRetries(ctx, client, options, *t)
+		return
+	}
+	txn := client.Begin(options)
+	t.Err = g.attempt(ctx, txn, t)
+	_ = g.env.finish(ctx, txn, t.Outcome)
+}
+
+// runWithRetries takes a copy of t, so that a transaction without retries need not be on the heap.
+func (g *shortGenerator) runWithRetries(ctx context.Context, client Client, options Options, t shortTxn) {
+	t.Err = t.retry(ctx, client, options, func(txn Txn) error { return g.attempt(ctx, txn, &t) })
+	t.Released = clock.Now()
+	g.env.report(t.Outcome)
+}
+
+// attempt makes t's calls, and holds the locks for a while if it gets them all.
+func (g *shortGenerator) attempt(ctx context.Context, txn Txn, t *shortTxn) error {
+	t.Keys, t.Acquired = 0, clock.Now()
+	for i, c := range t.calls {
+		asked := t.Acquired
+		grant, err := txn.Lock(ctx, c.table, c.mode, c.keys)
+		t.Calls, t.Acquired = t.Calls+1, clock.Now()
+		t.LongestCall = max(t.LongestCall, t.Acquired.Sub(asked))
+		if err != nil {
+			return err
+		}
+		t.Keys += len(c.keys)
+		t.Waited = t.Waited || grant.Waited > 0 && (i == 0 || t.Class == Bystander || t.Class == Waiter)
+	}
+	time.Sleep(g.Hold)
+	return nil
+}
+
+// draw appends one transaction's calls.
+func (g *shortGenerator) draw(r *rand.Rand, calls []call) []call {
+	keys := make([]keyspace.Key, 1+r.IntN(cmp.Or(g.MaxKeys, 30)))
+	count := min(g.MinTables+r.IntN(g.MaxTables-g.MinTables+1), g.Tables, len(keys))
+	tables := make([]int64, 0, 4)
+	for len(tables) < count {
+		if t := g.tables.draw(r); !slices.Contains(tables, t) {
+			tables = append(tables, t)
+		}
+	}
+	slices.Sort(tables)
+	for i, t := range tables {
+		c := call{g.Table(int(t)), keyspace.Exclusive, keys[len(keys)*i/count : len(keys)*(i+1)/count]}
+		for j := range c.keys {
+			const scatter = 6_180_339 // coprime to DaytimeKeys, so each rank has a key of its own
+			c.keys[j] = keyspace.Int((g.keys.draw(r) + t + 1) * scatter % DaytimeKeys)
+		}
+		c.keys = sortedSet(c.keys)
+		if r.Float64() < g.SharedCalls {
+			c.mode = keyspace.Shared
+		}
+		calls = append(calls, c)
+	}
+	return calls
+}

@@ -1,0 +1,58 @@
+package yardstick
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"text/tabwriter"
+
+	"rowlock/lab/bench"
+)
+
+// Report shows each figure and target as its median over the rounds, and their range.
+func (s Suite) Report(w io.Writer, rounds Rounds) {
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	defer table.Flush()
+	for _, t := range s.trials {
+		systems := rounds.systems(t)
+		fmt.Fprintf(table, "\n%s: bench %s\n", t.name, t.args)
+		for _, system := range systems {
+			fmt.Fprintf(table, "\t%s", system)
+		}
+		for _, figure := range t.figures() {
+			fmt.Fprintf(table, "\n  %s", figure)
+			for _, system := range systems {
+				_, text := spread(rounds, func(f figures) float64 { return f.get(t.name + "/" + system + "/" + figure) })
+				fmt.Fprintf(table, "\t%s", text)
+			}
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintln(table)
+	for _, t := range s.targets {
+		median, text := spread(rounds, t.measure)
+		bound, verdict := t.verdict(median)
+		fmt.Fprintf(table, "target %s: %s\t%s\t%s\t%s\n", s.Name, t.what, text, bound, verdict)
+	}
+}
+
+// spread returns NaN unless every round has a value: the round that failed may have been the worst.
+func spread(rounds []figures, value func(figures) float64) (median float64, text string) {
+	var values []float64
+	for _, round := range rounds {
+		values = append(values, value(round))
+	}
+	if len(values) == 0 || slices.ContainsFunc(values, math.IsNaN) {
+		return math.NaN(), "-"
+	}
+	slices.Sort(values)
+	n := len(values)
+	median = (values[(n-1)/2] + values[n/2]) / 2
+	if values[0] == values[n-1] {
+		return median, number(median)
+	}
+	return median, fmt.Sprintf("%s (%s to %s)", number(median), number(values[0]), number(values[n-1]))
+}
+
+func number(f float64) string { return bench.Number(f).String() }

@@ -1,0 +1,42 @@
+package yardstick
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"rowlock/lab/bench"
+)
+
+// A slip in a suite would otherwise show only minutes into a sitting.
+func TestSuitesHoldValidCommandsAndReferToTheirOwnTrials(t *testing.T) {
+	accepted := errors.New("accepted")
+	for _, s := range Suites {
+		var runs []string
+		for _, trial := range s.trials {
+			cmd := bench.Command(func(context.Context, bench.Config) (*bench.System, error) { return nil, accepted })
+			cmd.SilenceUsage, cmd.SilenceErrors = true, true
+			cmd.SetArgs(strings.Fields(trial.args))
+			if err := cmd.Execute(); !errors.Is(err, accepted) {
+				t.Errorf("%s: %v", trial.args, err)
+			}
+			for name := range strings.FieldsSeq(trial.loadOf) {
+				if !slices.Contains(runs, name) {
+					t.Errorf("%s takes its load from %s, which has not run", trial.name, name)
+				}
+			}
+			for system := range strings.FieldsSeq(trial.systems) {
+				runs = append(runs, trial.name+"/"+system)
+			}
+		}
+		for _, target := range s.targets {
+			for name := range strings.FieldsSeq(target.figure + " " + target.over) {
+				if !slices.Contains(runs, name[:strings.LastIndex(name, "/")]) {
+					t.Errorf("suite %s never measures %s", s.Name, name)
+				}
+			}
+		}
+	}
+}
