@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,6 +62,7 @@ type disturbance struct {
 	Stall
 	env      *workload.Env
 	obstacle *workload.Obstacle
+	lost     []atomic.Bool // by shard: the victim has been seen to own it
 
 	// cause is called at Start, and returns when the stall is over. It sets End.
 	cause   func(context.Context) error
@@ -176,12 +178,9 @@ func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.Victim, d.LostShards = victim.Name, victim.Shards
-	lost := make([]bool, cluster.status.Shards)
-	for _, shard := range victim.Shards {
-		lost[shard] = true
-	}
-	d.env.Lost = func(t keyspace.Table, k keyspace.Key) bool { return lost[t.ShardOf(k, len(lost))] }
+	d.Victim, d.lost = victim.Name, make([]atomic.Bool, cluster.status.Shards)
+	d.noteShards(victim.Shards)
+	d.env.Lost = func(t keyspace.Table, k keyspace.Key) bool { return d.lost[t.ShardOf(k, len(d.lost))].Load() }
 	if d.obstacle != nil {
 		d.obstacle.Held.Table = table
 	}
@@ -192,6 +191,9 @@ func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
 	}
 	d.closers = append(d.closers, func() { prober.Close() })
 	d.cause = func(ctx context.Context) error {
+		if err := d.followVictim(ctx, victim); err != nil {
+			return err
+		}
 		undo, err := d.fail(victim)
 		if err != nil {
 			return err
@@ -203,6 +205,25 @@ func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+func (d *disturbance) noteShards(shards []int) {
+	d.LostShards = shards
+	for _, shard := range shards {
+		d.lost[shard].Store(true)
+	}
+}
+
+// followVictim finds out what the victim owns just before it fails. The balancer may have moved a busy shard to it during the run.
+func (d *disturbance) followVictim(ctx context.Context, victim api.NodeStatus) error {
+	cluster := d.sys.Cluster
+	status, err := cluster.admin.Status(ctx, cluster.seeds[0])
+	for _, n := range status.Nodes {
+		if n.Name == victim.Name {
+			d.noteShards(n.Shards)
+		}
+	}
+	return err
 }
 
 // pickVictim returns the lowest table, and so the busiest, whose owner may fail. An owner is spared if it holds a settlement

@@ -53,6 +53,7 @@ func Rowlock(binary string) Starter {
 type Cluster struct {
 	seeds   []string
 	certs   string
+	admin   api.Client
 	status  api.Status     // before the run; only the first generator has it
 	local   *local.Cluster // nil unless the run started it
 	network *network       // nil unless the run needs one
@@ -111,7 +112,7 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	if err != nil {
 		return err
 	}
-	sys.Cluster.status = status
+	sys.Cluster.admin, sys.Cluster.status = admin, status
 	for _, s := range c.Settlements() {
 		if c.Policy != "" {
 			if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: s.Table.String(), Policy: &c.Policy}); err != nil {

@@ -20,6 +20,8 @@ type view struct {
 	open   bool
 	holds  []hold
 	waits  []wait
+
+	openedAt time.Duration
 }
 
 func (v *view) served() bool { return v.open && v.node.Leased() }
@@ -139,7 +141,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 
 // Opened is for world.Observer.
 func (r *run) Opened(n *world.Node, shard int) {
-	r.views[shard].node = n
+	r.views[shard].node, r.views[shard].openedAt = n, r.Now
 	r.views[shard].owners |= n.Host
 	for _, t := range r.open {
 		if t.shards&(1<<shard) != 0 {
@@ -243,6 +245,7 @@ func (r *run) sumUp() {
 		}
 	}
 	for _, t := range r.open {
+		r.forgetPaces(t)
 		r.checkStanding(t)
 	}
 	r.open = slices.DeleteFunc(r.open, func(t *txn) bool { return !t.present && (t.cause != nil || t.client.Dead) })

@@ -62,6 +62,16 @@ func (t *txn) noteHolds(shard int, now time.Duration) {
 	}
 }
 
+// forgetPaces follows when t may have let go of all that it had in a shard. Its owner forgets what it was told of t, and so begins anew.
+func (r *run) forgetPaces(t *txn) {
+	for shard := range t.paces {
+		if !slices.ContainsFunc(r.views[shard].holds, func(h hold) bool { return h.txn == t }) {
+			t.wasLong = r.mayBeLong(t)
+			delete(t.paces, shard)
+		}
+	}
+}
+
 func (t *txn) noteBlocks(a *ask, shard int) {
 	if b := (blocking{a, shard}); !slices.Contains(t.blocked, b) {
 		t.blocked = append(t.blocked, b)
@@ -75,7 +85,12 @@ func (r *run) mayBeLong(t *txn) bool {
 			return true
 		}
 	}
-	return t.wasLong || r.disturbed(t.began, world.Everyone)
+	return t.wasLong || r.disturbed(t.began, world.Everyone) || r.stalled(t.client, t.began)
+}
+
+// stalled reports whether a connection of c has been held up lately. If it was idle, that can be long after its fault began.
+func (r *run) stalled(c *world.Client, since time.Duration) bool {
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.A == c.Host && f.Held > max(0, since-aftermath) })
 }
 
 // noteYieldRequest follows what a client says about yielding, and checks that a retry does not come back too soon.
@@ -85,10 +100,6 @@ func (r *run) noteYieldRequest(t *txn, m *wire.Request) {
 		if p := t.paces[int(m.Shard)]; p != nil {
 			t.wasLong = r.mayBeLong(t)
 			*p = pace{r.Now, m.Progress != wire.Progress_RUNNING}
-		}
-	case wire.Op_ROLLBACK:
-		if p := t.paces[int(m.Shard)]; p != nil && p.blocked {
-			*p = pace{since: r.Now} // its owner forgets what it was told if nothing is left
 		}
 	case wire.Op_YIELD:
 		if t.announcedAt != r.Steps {
@@ -137,13 +148,13 @@ func (r *run) judgeYield(c *call) {
 	}) {
 		r.fail(RightYield, "%s has not held up whom it says: %v", c, y)
 	}
-	// A shard is silent for as long as its client has not heard from it since a fault, or an idle connection is still stalled.
-	o, calm := r.txns[y.Stuck.Holder], !r.disturbed(min(c.began-aftermath, t.client.Heard[r.views[y.Shard].node.Host]), world.Everyone)
-	calm = calm && !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.A == t.client.Host && f.Held > max(0, c.began-aftermath) })
+	// A shard is silent for as long as its client has not heard from it since a fault.
+	o, shard := r.txns[y.Stuck.Holder], &r.views[y.Shard]
+	calm := !r.disturbed(min(c.began-aftermath, t.client.Heard[shard.node.Host]), world.Everyone) && !r.stalled(t.client, c.began)
 	switch {
 	case r.txns[y.Stuck.Waiter] != t || placeOf(y.Stuck.Table) != c.table || y.Stuck.Mode != c.mode:
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
-	case o == nil && calm:
+	case o == nil && calm && shard.served() && shard.openedAt < c.began:
 		r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
 	case o == nil:
 	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(c.keys|t.asked[c.table].hull()) == 0 ||
@@ -184,7 +195,7 @@ func (r *run) auditYields() {
 		if t.Awaits() && t.present {
 			r.fail(RetryWaits, "%s holds or queues for something while it awaits its obstacle", t)
 		}
-		calm := t.cause == nil && !r.disturbed(r.Now-yieldBound, world.Everyone)
+		calm := t.cause == nil && !t.client.Dead && !r.disturbed(r.Now-yieldBound, world.Everyone)
 		if a := r.dueYield(t); a != t.overdue || !calm {
 			t.overdue, t.dueAt = a, r.Now
 		} else if a != nil && r.Now-t.dueAt > yieldBound {
