@@ -18,8 +18,10 @@ import (
 )
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.
+// When one core cannot keep up with its transactions, it spreads new ones over more, each with its own connections.
+// Their ids then differ in TxnID.Client too.
 type Client struct {
-	driver  *driver.Driver
+	drivers *driver.Pool
 	lastSeq atomic.Uint64
 }
 
@@ -49,20 +51,20 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 		}
 		o.tls = folder.Dialling
 	}
-	d, err := driver.Start(ctx, driver.Config{Seeds: seeds, Cluster: o.cluster, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
+	drivers, err := driver.Start(ctx, driver.Config{Seeds: seeds, Cluster: o.cluster, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
 	if err != nil {
 		return nil, err
 	}
-	return &Client{driver: d}, nil
+	return &Client{drivers: drivers}, nil
 }
 
 // Shards returns how many shards the cluster has.
-func (c *Client) Shards() int { return c.driver.Shards() }
+func (c *Client) Shards() int { return c.drivers.Shards() }
 
 // Close aborts and releases the transactions that are still open, and closes the connections.
 // Locks at an owner that does not answer at once go when their lease ends.
 func (c *Client) Close() error {
-	c.driver.Close()
+	c.drivers.Close()
 	return nil
 }
 
@@ -73,9 +75,10 @@ var wallOffset = time.Now().UnixNano() - int64(clock.Now())
 func (c *Client) Begin(opts ...TxnOption) *Txn { return c.begin(false, opts) }
 
 func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
-	t := &Txn{client: c}
+	seq, now := c.lastSeq.Add(1), clock.Now()
+	t := &Txn{driver: c.drivers.Pick(seq, now)}
 	t.state.MayYield, t.state.Persistent = underRun, underRun
-	t.state.Seq, t.state.Born, t.state.Data = c.lastSeq.Add(1), wallOffset+int64(clock.Now()), t
+	t.state.Seq, t.state.Born, t.state.Data = seq, wallOffset+int64(now), t
 	for _, opt := range opts {
 		opt(t)
 	}

@@ -82,7 +82,7 @@ func WithYield(on bool) TxnOption {
 // holding nothing, until its obstacle has gone. Client.Run does all this by itself.
 func WithRetryOf(earlier *Txn) TxnOption {
 	return func(t *Txn) {
-		earlier.client.driver.With(func(*holder.Holder, clock.Time) {
+		earlier.driver.With(func(*holder.Holder, clock.Time) {
 			t.state.Retry(&earlier.state)
 		})
 	}

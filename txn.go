@@ -16,7 +16,7 @@ import (
 // When a call's context ends, the call is withdrawn. If the grant won the race it returns nil, and otherwise
 // the context's error; either way the transaction lives on with all that it held before.
 type Txn struct {
-	client      *Client
+	driver      *driver.Driver
 	lockTimeout time.Duration
 	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 
@@ -27,7 +27,7 @@ type Txn struct {
 }
 
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.
-func (t *Txn) ID() TxnID { return TxnID{Client: t.client.driver.ID(), Seq: t.state.Seq} }
+func (t *Txn) ID() TxnID { return TxnID{Client: t.driver.ID(), Seq: t.state.Seq} }
 
 // Lock waits until it can have all the keys, and holds none of them until then. They may come in any order and
 // any number, with duplicates. Asking exclusive for a key that is held shared upgrades it.
@@ -36,7 +36,7 @@ func (t *Txn) ID() TxnID { return TxnID{Client: t.client.driver.ID(), Seq: t.sta
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
-	return t.lock(ctx, table, call, call.SetLock(t.client.Shards(), table, mode, false, keys))
+	return t.lock(ctx, table, call, call.SetLock(t.driver.Shards(), table, mode, false, keys))
 }
 
 // TryLock is Lock that fails with ErrConflict instead of waiting for another transaction, as NOWAIT does.
@@ -44,14 +44,14 @@ func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Gr
 func (t *Txn) TryLock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
-	return t.lock(ctx, table, call, call.SetLock(t.client.Shards(), table, mode, true, keys))
+	return t.lock(ctx, table, call, call.SetLock(t.driver.Shards(), table, mode, true, keys))
 }
 
 // LockRange locks every key from lo to hi, both included. It counts as two entries.
 func (t *Txn) LockRange(ctx context.Context, table Table, mode Mode, lo, hi Key) (Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
-	return t.lock(ctx, table, call, call.SetRange(t.client.Shards(), table, mode, lo, hi))
+	return t.lock(ctx, table, call, call.SetRange(t.driver.Shards(), table, mode, lo, hi))
 }
 
 // LockAvailable locks and returns the first keys that it can have without waiting, in the order given and at most
@@ -60,7 +60,7 @@ func (t *Txn) LockRange(ctx context.Context, table Table, mode Mode, lo, hi Key)
 func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit int, keys ...Key) ([]Key, Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
-	grant, err := t.lock(ctx, table, call, call.SetAvailable(t.client.Shards(), table, mode, limit, keys))
+	grant, err := t.lock(ctx, table, call, call.SetAvailable(t.driver.Shards(), table, mode, limit, keys))
 	if err != nil {
 		return nil, Grant{}, err
 	}
@@ -88,7 +88,7 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 	}
 	return Grant{
 		Fence: call.Fence, Ranges: call.Ranges, Entries: call.Entries, Waited: call.Waited,
-		table: table, shards: t.client.Shards(), fences: call.Fences,
+		table: table, shards: t.driver.Shards(), fences: call.Fences,
 	}, nil
 }
 
@@ -97,7 +97,7 @@ func (t *Txn) do(ctx context.Context, call *driver.Call) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return t.client.driver.Do(ctx, &t.state, call)
+	return t.driver.Do(ctx, &t.state, call)
 }
 
 // A Savepoint is a moment in a transaction that it can roll back to, any number of times.
@@ -109,7 +109,7 @@ type Savepoint struct {
 // Savepoint marks the present, without any I/O.
 func (t *Txn) Savepoint() Savepoint {
 	sp := Savepoint{txn: t}
-	t.client.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })
+	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })
 	return sp
 }
 
@@ -123,12 +123,12 @@ func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRollback(sp.level)
-	return t.client.driver.Do(ctx, &t.state, call)
+	return t.driver.Do(ctx, &t.state, call)
 }
 
 // Done returns a channel that is closed when the transaction is aborted or released.
 func (t *Txn) Done() <-chan struct{} {
-	t.client.driver.With(func(h *holder.Holder, now clock.Time) {
+	t.driver.With(func(h *holder.Holder, now clock.Time) {
 		if _ = h.Err(&t.state, now); t.done == nil {
 			if t.done = make(chan struct{}); t.ended {
 				close(t.done)
@@ -156,7 +156,7 @@ func (t *Txn) Err() error {
 		return nil
 	}
 	var err error
-	t.client.driver.With(func(h *holder.Holder, now clock.Time) { err = h.Err(&t.state, now) })
+	t.driver.With(func(h *holder.Holder, now clock.Time) { err = h.Err(&t.state, now) })
 	return err
 }
 
@@ -167,7 +167,7 @@ func (t *Txn) HeldUntil() (time.Time, error) {
 	var left time.Duration
 	var err error
 	before := time.Now()
-	t.client.driver.With(func(h *holder.Holder, now clock.Time) {
+	t.driver.With(func(h *holder.Holder, now clock.Time) {
 		var until clock.Time
 		until, err = h.HeldUntil(&t.state, now)
 		left = until.Sub(now)
@@ -194,5 +194,5 @@ func (t *Txn) Release(ctx context.Context) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRelease()
-	return t.client.driver.Do(ctx, &t.state, call)
+	return t.driver.Do(ctx, &t.state, call)
 }

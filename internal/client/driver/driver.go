@@ -1,7 +1,7 @@
 // Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
 //
 // One goroutine at a time has the holder, and runs the others' steps along with its own (turn.go).
-// Each connection has a goroutine that reads its replies.
+// Each connection has a goroutine that reads its replies. A process that one holder cannot keep up with gets several (pool.go).
 package driver
 
 import (
@@ -38,10 +38,11 @@ type Driver struct {
 	ctx     context.Context // ends when the driver has closed
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	closing sync.Once
 	kick    chan struct{}
 	busy    chan struct{} // the holder has put work off
 	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
+
+	worked atomic.Int64 // how long its turns have taken since the pool last looked
 
 	inbox atomic.Pointer[Call] // newest first
 	taken atomic.Bool          // someone has the turn, and with it the fields below
@@ -52,8 +53,8 @@ type Driver struct {
 	finished []*Call // those whose callers are to be woken then
 }
 
-// Start returns once a seed has answered, or all have failed.
-func Start(ctx context.Context, config Config) (*Driver, error) {
+// newDriver returns a Driver that does nothing until tick runs.
+func newDriver(config Config) *Driver {
 	d := &Driver{config: config, kick: make(chan struct{}, 1), busy: make(chan struct{}, 1), answer: make(chan struct{}, 1)}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	token := make([]byte, wire.TokenLen)
@@ -61,12 +62,7 @@ func Start(ctx context.Context, config Config) (*Driver, error) {
 	seeds := slices.Clone(config.Seeds)
 	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	d.holder = holder.New(holder.Config{Token: token, Seeds: seeds, Cluster: config.Cluster, Lease: config.Lease}, (*env)(d))
-	d.running.Go(d.tick)
-	if err := d.awaitSeed(ctx); err != nil {
-		d.Close()
-		return nil, err
-	}
-	return d, nil
+	return d
 }
 
 func (d *Driver) awaitSeed(ctx context.Context) error {
@@ -134,24 +130,21 @@ func (d *Driver) tick() {
 // closePatience is how long Close waits for owners to confirm that the open transactions are released.
 const closePatience = 500 * time.Millisecond
 
-// Close aborts and releases what is open, and returns when every goroutine has ended.
-func (d *Driver) Close() {
-	d.closing.Do(func() {
-		var open int
-		d.With(func(h *holder.Holder, now clock.Time) {
-			h.Close(now)
-			open = h.Open()
-		})
-		for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
-			time.Sleep(time.Millisecond)
-			d.With(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
-		}
-		d.With(func(h *holder.Holder, now clock.Time) {
-			d.cancel()
-			h.Hangup(now)
-		})
-		d.running.Wait()
+func (d *Driver) close() {
+	var open int
+	d.With(func(h *holder.Holder, now clock.Time) {
+		h.Close(now)
+		open = h.Open()
 	})
+	for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
+		time.Sleep(time.Millisecond)
+		d.With(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
+	}
+	d.With(func(h *holder.Holder, now clock.Time) {
+		d.cancel()
+		h.Hangup(now)
+	})
+	d.running.Wait()
 }
 
 // env is the Driver as the holder sees it, during a step.

@@ -1,6 +1,9 @@
 package driver
 
 import (
+	"cmp"
+	"time"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 )
@@ -11,6 +14,9 @@ import (
 
 // roundsPerTurn keeps a goroutine from serving the others for good.
 const roundsPerTurn = 3
+
+// A turn that takes longer than this was paused, which is no sign that there is much to do.
+const longestTurn = 20 * time.Millisecond
 
 // With calls f with the holder to itself, perhaps on another goroutine.
 func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
@@ -33,8 +39,12 @@ func (d *Driver) takeTurn(mayYield bool) {
 	if d.taken.Load() || d.taken.Swap(true) {
 		return // whoever has it looks at the inbox again after giving it up
 	}
+	var began clock.Time
 	for round := 0; round < roundsPerTurn && d.inbox.Load() != nil; round++ {
-		d.runInbox()
+		began = cmp.Or(began, d.runInbox())
+	}
+	if began != 0 {
+		d.worked.Add(int64(min(clock.Now().Sub(began), longestTurn)))
 	}
 	var fewConns [8]*conn
 	var fewCalls [32]*Call
@@ -62,12 +72,12 @@ func (d *Driver) takeTurn(mayYield bool) {
 }
 
 // runInbox goes oldest first. The clock is read after the steps were submitted, and never goes back for the holder.
-func (d *Driver) runInbox() {
+func (d *Driver) runInbox() (now clock.Time) {
 	var oldest *Call
 	for c := d.inbox.Swap(nil); c != nil; {
 		c.next, oldest, c = oldest, c, c.next
 	}
-	for now := clock.Now(); oldest != nil; {
+	for now = clock.Now(); oldest != nil; {
 		c, t, step := oldest, oldest.txn, oldest.step
 		oldest, c.next, c.txn, c.step = c.next, nil, nil, nil
 		if step != nil {
@@ -77,6 +87,7 @@ func (d *Driver) runInbox() {
 			d.holder.Start(t, &c.Call, now)
 		}
 	}
+	return now
 }
 
 func take[T any](into []T, from *[]T) []T {

@@ -364,10 +364,7 @@ func (h *Holder) welcome(r *wire.Reply) error {
 	case h.config.Cluster != "" && !strings.HasPrefix(r.Cluster.Id, h.config.Cluster+"/"):
 		return fmt.Errorf("the node belongs to the cluster %s, and the client is for %q", r.Cluster.Id, h.config.Cluster)
 	case len(h.shards) == 0:
-		h.cluster, h.shards = r.Cluster.Id, make([]shard, shards)
-		for i := range h.shards {
-			h.shards[i].number = uint32(i)
-		}
+		h.join(r.Cluster.Id, shards)
 	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.shards):
 		// Its epochs are higher, so this is a failover of every shard. Nodes that still have the old id are strangers from now on.
 		h.cluster = r.Cluster.Id
