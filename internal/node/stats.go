@@ -69,7 +69,7 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	for clock.Sleep(ctx, time.Second) == nil {
 		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
-		swamped.Store(stats.Swamped)
+		overloaded.Store(stats.Overloaded)
 		for _, s := range stats.Shards {
 			after[s.Shard] = s
 			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
@@ -98,14 +98,14 @@ func TuneGC(lockMemory int64) {
 	}
 }
 
-// swamped is, like the collector, the whole process's.
-var swamped atomic.Bool
+// overloaded is, like the collector, the whole process's.
+var overloaded atomic.Bool
 
 // retune runs after each collection. It allows 16 MiB of garbage, or 40% of the heap if that is more.
-// A swamped node allows far more: while it collects, it gets through half as many requests, and leases are at stake.
+// An overloaded node allows far more: while it collects, it gets through half as many requests, and leases are at stake.
 func retune(int) {
 	garbage, live := int64(16<<20), max(liveHeap(), 1)
-	if swamped.Load() && live > 32<<20 { // a smaller heap is soon collected
+	if overloaded.Load() && live > 32<<20 { // a smaller heap is soon collected
 		garbage = 256 << 20
 	}
 	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))

@@ -153,10 +153,7 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 // granted notes a grant, and moves the call on to its next part.
 func (h *Holder) granted(r *request, reply *wire.Reply) {
 	st, c, t := r.stake, r.call, r.stake.txn
-	h.ease.note(h.now.Sub(r.since), h.now)
-	if r.remove(); reply.WaitedNs == 0 {
-		st.shard.link.roundTrips.note(h.now.Sub(r.since), h.now)
-	}
+	r.remove()
 	if c.op != wire.Op_LOCK_AVAILABLE || len(reply.Picked) > 0 {
 		if st.tenure != reply.Tenure {
 			st.tenure, st.locked = reply.Tenure, 0 // a new record counts from nothing

@@ -10,47 +10,36 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A backlog is the transactions that wait to begin at a shard that is away, or whose owner is behind.
+// A backlog is the transactions that wait to begin at a shard, because it is away or for credit.
 // They have no stake there, and either hold nothing or will yield, so however many there are, they cost the others nothing.
 //
-// Let go all at once, three seconds' worth would swamp every shard that they go on to, and queue up on its
-// hot keys. So they go as they came, only faster, and newcomers line up behind them until none is left.
+// Credit protects the shard's owner, but not the hot keys that they go on to. So after an outage they go
+// as they came, only faster, and newcomers line up behind them until none is left.
 type backlog struct {
-	line    list.List     // of *heldBack, oldest first
-	served  clock.Time    // since when it has stood at an owner that serves the shard
-	next    clock.Time    // when the oldest may go
-	overdue int           // how many in a row have gone late
-	lost    time.Duration // the turns given up in the trend's period
-	trend
+	line      list.List  // of *heldBack, oldest first
+	refusable list.List  // those of them that are not Persistent
+	served    clock.Time // since when it has stood at an owner that serves the shard
+	next      clock.Time // when the oldest may go
 }
 
 type heldBack struct {
-	txn   *Txn
-	shard *shard
-	since clock.Time
-	place *list.Element
+	txn              *Txn
+	shard            *shard
+	since            clock.Time
+	place, refusable *list.Element
 }
 
 const (
-	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
-	// Making up for more lost turns than this would follow each stall with a burst, and so with another stall.
-	mostOverdue = 32
-	// But no more than this is given up in a period. Calls that wait get no reply, and then only ticks bring turns.
-	mostLost = trendPeriod / 4
+	replaySpeedup = 3
+	longestGap    = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
 	longOutage = 4 * time.Second
-	// Nobody waits much longer than this in a long line for an owner that is overloaded.
-	shedAfter = 2 * time.Second
 )
 
-func (b *backlog) oldest() *heldBack {
-	if e := b.line.Front(); e != nil {
-		return e.Value.(*heldBack)
-	}
-	return nil
-}
+func (b *backlog) oldest() *heldBack          { return b.line.Front().Value.(*heldBack) }
+func (b *backlog) oldestRefusable() *heldBack { return b.refusable.Front().Value.(*heldBack) }
 
-// holdBack reports whether a call that locks has been put aside to begin later, or refused.
+// holdBack reports whether a call that locks has been put aside to begin later.
 // Only a transaction that has asked nothing yet is, and only while all its calls are for one shard.
 func (h *Holder) holdBack(c *Call) bool {
 	t := c.txn
@@ -64,14 +53,10 @@ func (h *Holder) holdBack(c *Call) bool {
 		}
 		return true
 	}
-	switch {
-	case s.takesNewcomers(h.now):
+	if s.takesNewcomers(h.now) {
 		return false
-	case s.backlogIsFull(h.now) && !t.Persistent:
-		h.finish(c, s.overload())
-	default:
-		h.joinBacklog(t, s)
 	}
+	h.joinBacklog(t, s)
 	return true
 }
 
@@ -92,34 +77,33 @@ func (t *Txn) hasStake(s *shard) bool {
 }
 
 func (h *Holder) joinBacklog(t *Txn, s *shard) {
-	h.enqueue(t, s, h.now, s.backlog.line.PushBack)
-	if h.want(s); s.bound {
-		h.askForEcho(s.link)
+	h.enqueue(t, s, h.now, (*list.List).PushBack)
+	h.want(s)
+}
+
+func (s *shard) open(now clock.Time) bool { return s.bound && s.link.hasCredit(now) }
+
+func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(*list.List, any) *list.Element) {
+	if t.heldBack = (&heldBack{txn: t, shard: s, since: since}); !t.Persistent && len(t.stakes) == 0 {
+		t.heldBack.refusable = push(&s.backlog.refusable, t.heldBack)
 	}
-}
-
-func (s *shard) open(now clock.Time) bool {
-	return s.bound && !s.link.silent(now) && !s.link.window.full()
-}
-
-func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(any) *list.Element) {
-	t.heldBack = &heldBack{txn: t, shard: s, since: since}
-	if t.heldBack.place = push(t.heldBack); s.bound && s.backlog.line.Len() == 1 {
+	if t.heldBack.place = push(&s.backlog.line, t.heldBack); s.bound && s.backlog.line.Len() == 1 {
 		h.serveBacklog(s)
 	}
 }
 
 func (h *Holder) serveBacklog(s *shard) {
-	b := &s.backlog
-	b.served, b.next, b.lost, b.trend = h.now, h.now, 0, trend{since: h.now, length: b.line.Len(), from: b.line.Len()}
-	s.link.window.backlogs = append(s.link.window.backlogs, s)
+	s.backlog.served, s.backlog.next = h.now, h.now
+	s.link.credit.backlogs = append(s.link.credit.backlogs, s)
 }
 
 func (t *Txn) leaveBacklog() {
 	s := t.heldBack.shard
-	s.backlog.line.Remove(t.heldBack.place)
+	if s.backlog.line.Remove(t.heldBack.place); t.heldBack.refusable != nil {
+		s.backlog.refusable.Remove(t.heldBack.refusable)
+	}
 	if t.heldBack = nil; s.bound && s.backlog.line.Len() == 0 {
-		s.link.window.forget(s)
+		s.link.credit.forget(s)
 	}
 }
 
@@ -143,18 +127,16 @@ func (h *Holder) startCalls(t *Txn) {
 	}
 }
 
-// beginNext reports whether a backlog had one to begin. They take turns, and share half of the window:
-// after a failover one shard has one, and the others should not notice.
-func (h *Holder) beginNext(w *window) bool {
-	for i := 0; i < len(w.backlogs) && w.roomForBacklog(); i++ {
-		s := w.backlogs[0]
-		w.backlogs = append(w.backlogs[1:], s)
+// beginNext reports whether a backlog had one to begin. They take turns: after a failover one shard has a long one,
+// and the others should not notice.
+func (h *Holder) beginNext(c *credit) bool {
+	for range c.backlogs {
+		s := c.backlogs[0]
+		c.backlogs = append(c.backlogs[1:], s)
 		if b := &s.backlog; h.now >= b.next {
 			first := b.oldest()
-			w.after.late++
-			b.gone++
 			if h.begin(first.txn); b.line.Len() > 0 {
-				b.pace(first.since, h.ease.speedup(h.now), h.now)
+				b.pace(first.since)
 			}
 			return true
 		}
@@ -163,32 +145,10 @@ func (h *Holder) beginNext(w *window) bool {
 }
 
 // pace sets the time of the oldest, given when the one came that has just gone.
-func (b *backlog) pace(previous clock.Time, speedup float64, now clock.Time) {
+func (b *backlog) pace(previous clock.Time) {
 	since := b.oldest().since
-	gap := min(time.Duration(float64(max(since.Sub(previous), 0))/speedup), longestGap) / (1 + max(b.served.Sub(since), 0)/longOutage)
-	if b.next = b.next.Add(gap); b.next > now {
-		b.overdue = 0
-	} else if b.overdue++; b.overdue >= mostOverdue && b.lost < mostLost {
-		b.lost += now.Sub(b.next)
-		b.next, b.overdue = now.Add(gap), 0
-	}
-}
-
-// backlogIsFull reports whether a new transaction is to be refused.
-func (s *shard) backlogIsFull(now clock.Time) bool {
-	b := &s.backlog
-	return s.bound && b.refusing && b.line.Len() >= b.drained && now.Sub(s.link.window.heard) <= silentAfter
-}
-
-// shed refuses those who joined before the overload was known, and would wait for many seconds yet.
-func (h *Holder) shed(s *shard) {
-	b := &s.backlog
-	if !b.refusing || h.now >= s.link.window.strained {
-		return
-	}
-	for b.line.Len() > b.drained && !b.oldest().txn.Persistent && len(b.oldest().txn.stakes) == 0 && h.now.Sub(max(b.oldest().since, b.served)) > shedAfter {
-		h.failCalls(b.oldest().txn, s.overload(), (*Call).locks)
-	}
+	speedup := replaySpeedup * (1 + max(b.served.Sub(since), 0)/longOutage)
+	b.next = b.next.Add(min(max(since.Sub(previous), 0)/speedup, longestGap))
 }
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
@@ -201,7 +161,7 @@ func (h *Holder) takeBack(s *shard) {
 		r.call.next = r.call.firstPart()
 		r.remove()
 		h.removeStake(st)
-		h.enqueue(t, s, since, s.backlog.line.PushFront)
+		h.enqueue(t, s, since, (*list.List).PushFront)
 	}
 }
 

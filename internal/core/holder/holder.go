@@ -57,8 +57,7 @@ type Config struct {
 	Seeds   []string
 	Cluster string // the name that its cluster must have; if empty, that of the first seed to answer
 	Lease   time.Duration
-	Window  int // unless 0, the most that a link's window may grow to; the simulator narrows it to fill it
-	Slice   int // unless 0, how many calls one step may fail; the simulator narrows that too
+	Slice   int // unless 0, how many calls one step may fail; the simulator narrows it
 }
 
 // A Holder is all the state of one client.
@@ -89,7 +88,6 @@ type Holder struct {
 
 	probing  probing
 	scouting scouting
-	ease     ease
 
 	// Scratch space, so that a request allocates nothing.
 	out wire.Request
@@ -157,12 +155,7 @@ func (h *Holder) excusePause(pause time.Duration) {
 	}
 	for _, l := range h.roster {
 		excuse(&l.owedSince)
-		excuse(&l.window.gate.standing)
-		for i := range l.window.gate.holders {
-			p := &l.window.gate.holders[i]
-			excuse(&p.since)
-			excuse(&p.asked)
-		}
+		excuse(&l.credit.shortSince)
 	}
 	for _, s := range h.wanted {
 		excuse(&s.downSince)

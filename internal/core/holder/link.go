@@ -27,10 +27,10 @@ type Link struct {
 	welcomed   bool
 	dialFailed bool  // since the last welcome
 	trouble    error // why it last failed, or why the node serves nothing
-	overload   error // for those who are refused, made once
 
-	window     window
-	roundTrips roundTrips
+	credit     credit
+	overloaded bool  // as the owner last said, on whichever connection
+	overload   error // for those who are refused
 
 	shards  []*shard      // those announced on this connection
 	trusted clock.Time    // until when locks in them are safe
@@ -47,16 +47,15 @@ type Link struct {
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
-	broke     clock.Time    // when the last connection failed that had been welcomed
-	nextScout clock.Time    // see sparesScout
-	attempts  int           // since the last welcome
-	replaced  [2]clock.Time // when the last two silent connections were replaced
+	broke     clock.Time // when the last connection failed that had been welcomed
+	nextScout clock.Time // see sparesScout
+	attempts  int        // since the last welcome
 }
 
 func (h *Holder) link(addr string) *Link {
 	l := h.links[addr]
 	if l == nil {
-		l = &Link{addr: addr, window: window{most: h.config.Window}}
+		l = &Link{addr: addr, overload: overloadAt(addr)}
 		h.links[addr] = l
 		h.roster = append(h.roster, l)
 	}
@@ -64,21 +63,13 @@ func (h *Holder) link(addr string) *Link {
 }
 
 func (l *Link) silent(now clock.Time) bool {
-	return l.owedSince != 0 && now.Sub(l.owedSince) > l.patience(now)
-}
-
-// patience is longer with an owner that says it is behind, to which a new connection would only bring everything again.
-func (l *Link) patience(now clock.Time) time.Duration {
-	if now < l.window.strained {
-		return silentAfter + max(l.slowness, min(l.roundTrips.queued, silentAfter/2))
-	}
-	return silentAfter + l.slowness
+	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.slowness
 }
 
 // echoed takes a reply for a sign of life only if it shows that requests get through. A node that nudges may be
 // hearing nothing, and after a silence the way back can recover, with old replies, well before the way there.
 func (l *Link) echoed(echo, now clock.Time) {
-	old := l.silent(now) && now.Sub(echo) > l.patience(now)
+	old := l.silent(now) && now.Sub(echo) > silentAfter+l.slowness
 	if !old && (echo > l.echo || echo >= l.owedSince) {
 		l.owedSince = 0
 	}
@@ -101,29 +92,20 @@ func (l *Link) lag(echo, now clock.Time) time.Duration {
 
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
 func (l *Link) needsDial(now clock.Time) bool {
-	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > min(firstDial*l.reluctance(now), lastDial)
+	after := firstDial
+	if l.overloaded {
+		after = lastDial
+	}
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > after
 }
 
 const (
-	// A silent node is dialled when an answer has been due for so long. The later of the two can still save the lease.
+	// A silent node is dialled when an answer has been due for so long. The later of the two can still save the lease, and is for one that is
+	// overloaded: a connection costs it far more than a call, so hundreds of clients that dial would keep it too busy ever to answer.
 	firstDial, lastDial = 2 * silentAfter, time.Second
 	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
 	lastChance = 750 * time.Millisecond
-	// For this long, a strain or a replaced connection makes a client reluctant to dial.
-	troubleRemembered = 5 * time.Second
 )
-
-// reluctance stretches the time before a dial, and between two. A connection costs a node far more than a call,
-// so hundreds of clients that all take a slow one for silent would keep it too busy ever to answer.
-func (l *Link) reluctance(now clock.Time) time.Duration {
-	factor := time.Duration(1)
-	for _, trouble := range []clock.Time{l.window.strained, l.replaced[0], l.replaced[1]} {
-		if now.Sub(trouble) < troubleRemembered {
-			factor *= 2
-		}
-	}
-	return factor
-}
 
 func (h *Holder) dial(l *Link) {
 	if h.now < l.nextDial || !l.needsDial(h.now) {
@@ -133,7 +115,7 @@ func (h *Holder) dial(l *Link) {
 	pause := 4 * TickEvery
 	if l.attempts++; l.attempts > 20 {
 		pause = renewEvery
-	} else if l.reluctance(h.now) > 1 {
+	} else if l.overloaded {
 		pause *= 2 // any longer, and a break of a second could cost the lease
 	}
 	l.nextDial = h.now.Add(pause)
@@ -147,9 +129,6 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	l := h.link(addr)
 	if !l.needsDial(now) {
 		return nil
-	}
-	if l.conn != nil {
-		l.replaced = [2]clock.Time{l.replaced[1], now}
 	}
 	h.hangup(l)
 	// A dial that sat out the node's pause says nothing about the distance.
@@ -210,8 +189,7 @@ func (h *Holder) hangup(l *Link) {
 		h.unbind(l.shards[len(l.shards)-1])
 	}
 	l.conn.Close()
-	// An owner that seemed silent may only be behind, and a wide window would bury it again.
-	l.window = window{size: l.window.size, most: l.window.most, strained: l.window.strained}
+	l.credit = credit{}
 	l.conn, l.welcomed, l.trusted, l.kept, l.leased, l.owedSince = nil, false, 0, 0, 0, 0
 }
 
@@ -229,6 +207,9 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	if unheard := l.unheard(h.now); unheard > TickEvery {
 		r.UnheardNs = int64(unheard)
 	}
+	if r.SpendsCredit() {
+		r.Unread, l.credit.unread = uint32(len(l.credit.unread)), append(l.credit.unread, l.sent)
+	}
 	r.ShortLease, l.short = l.short, false
 	switch r.Op {
 	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:
@@ -240,13 +221,13 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	r.Keys = nil // or the scratch request would keep a huge call's keys alive
 }
 
-// unheard is taken off the lease. An owner that is behind reads each link in turn, and the wait for that would then count twice.
+// unheard is taken off the lease. An overloaded owner reads each link in turn, and the wait for that would then count twice.
 // So it is given as long as passes anyway before an idle link can tell that it is deaf.
 func (l *Link) unheard(now clock.Time) time.Duration {
 	switch {
 	case l.owedSince == 0:
 		return 0
-	case now < l.window.strained:
+	case l.overloaded:
 		return now.Sub(max(l.owedSince, l.heard.Add(renewEvery)))
 	}
 	return now.Sub(max(l.owedSince, l.heard))
@@ -296,6 +277,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 		l.welcomed, l.attempts, l.dialFailed = true, 0, false
 	}
+	l.credit.receive(r, now)
+	l.overloaded = r.Overloaded
 	if l.echoed(clock.Time(r.Echo), now); l.silent(now) {
 		h.renew(l) // even if it is idle, or it would stay under suspicion
 	}
@@ -322,7 +305,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			h.receiveFor(t, l, r)
 		}
 	}
-	l.window.echoed(clock.Time(r.Echo), r.Behind, now)
 	h.letThrough(l)
 }
 

@@ -138,11 +138,11 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 	}
 }
 
-// answerTime is how long a call may be out before it is taken for one that waits. An owner that is behind gets longer,
+// answerTime is how long a call may be out before it is taken for one that waits. An overloaded owner gets longer,
 // or it would be sent forks and probes for every call that it has not come to yet.
-func (s *shard) answerTime(now clock.Time) time.Duration {
-	if s.bound && now < s.link.window.strained {
-		return TickEvery/2 + min(2*s.link.roundTrips.queued, scoutAfter)
+func (s *shard) answerTime() time.Duration {
+	if s.bound && s.link.overloaded {
+		return wire.LongAfter
 	}
 	return TickEvery / 2
 }
@@ -155,7 +155,7 @@ func (h *Holder) tendWaits(t *Txn) {
 		for _, r := range st.tellingWaits() {
 			switch {
 			case r == nil:
-			case h.now.Sub(r.since) < st.shard.answerTime(h.now):
+			case h.now.Sub(r.since) < st.shard.answerTime():
 				young++
 			case st.shard.bound && st.shard.link.silent(h.now):
 				unheard++

@@ -78,16 +78,15 @@ func (h *Holder) progressChanged(t *Txn) {
 	}
 }
 
-// report tells the owners that have room for it, and leaves the others to a later tick, when it may no longer be needed.
+// report tells the owners that have credit and time for it, and leaves the others to a later tick, when it may no longer be needed.
 // Thousands of transactions can become stuck at once, and what they say must not keep an owner from their renewals.
 func (h *Holder) report(t *Txn, p wire.Progress) {
 	t.said, t.reported = p, p != wire.Progress_RUNNING
 	for _, st := range t.stakes {
 		switch s := st.shard; {
 		case !st.hasLocks() || t.releasing || st.progress == p && !st.unsure:
-		case s.open(h.now) && h.now >= s.link.window.strained:
+		case s.open(h.now) && !s.link.overloaded:
 			st.progress, st.reported, st.unsure = p, true, false
-			s.link.window.sent(h.now)
 			out := h.newRequest(wire.Op_PROGRESS)
 			out.Progress = p
 			h.sendFor(st, out)

@@ -105,11 +105,6 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 		h.refuse(c, s, s.unavailable())
 		return
 	}
-	if s.gateIsJammed(h.now) && t.stopsFor(s) {
-		s.link.window.gate.refused = h.now
-		h.refuse(c, s, s.overload())
-		return
-	}
 	if len(c.scouts) > 0 && op == wire.Op_LOCK {
 		h.recallScouts(c, shard)
 	}
@@ -195,10 +190,6 @@ func (h *Holder) sendRequest(r *request) {
 		r.scout.fillIn(out, h.now)
 		h.weigh(t, out)
 		r.locked, out.Holds = out.Locked, st.hasLocks()
-	}
-	if l := st.shard.link; !st.asked {
-		l.window.sent(h.now)
-		l.window.review(&l.roundTrips, h.now)
 	}
 	r.sent, r.putOff, r.since, st.asked = true, false, h.now, true
 	h.sendFor(st, out)

@@ -180,7 +180,7 @@ func (h *Holder) sendLine(line scoutLine, turns int) {
 		s.join(line, t)
 		p := c.unscouted[0]
 		to := &h.shards[p.shard]
-		strained := to.bound && (h.now < to.link.window.strained || !to.open(h.now))
+		strained := to.bound && (to.link.overloaded || !to.open(h.now))
 		if turns--; strained && (line == repeating || c.mayBeMoving() || line == calm && !to.link.sparesScout(h.now)) {
 			continue
 		}
@@ -259,7 +259,7 @@ func (h *Holder) scoutAnswered(s *scout, l *Link, reply *wire.Reply) {
 	case reply.Status == wire.Status_DEADLOCK && !h.judged(c, reply.Probe):
 		h.scout(c, s.part)
 	case reply.Status == wire.Status_TURNED_AWAY || reply.Status == wire.Status_OVER_MEMORY:
-		if h.now.Sub(clock.Time(reply.Echo)) < l.roundTrips.floor.Least()+TickEvery/2 {
+		if h.now.Sub(clock.Time(reply.Echo)) < l.slowness/2+TickEvery/2 {
 			h.scouting.prompt++
 		}
 		t := c.txn

@@ -82,14 +82,14 @@ func (s *shard) downFor(now clock.Time) time.Duration {
 	return now.Sub(s.downSince)
 }
 
-// hopeless gives more time to an owner that is behind and in touch: after a break, its queue can use up all that was left.
+// hopeless gives more time to an owner that is overloaded and in touch: after a break, its queue can use up all that was left.
 func (s *shard) hopeless(now clock.Time) bool {
 	down := s.downFor(now)
 	if down < giveUpAfter {
 		return false
 	}
 	l := s.link
-	catchingUp := l != nil && (s.bound || !l.welcomed) && !l.needsDial(now) && now.Sub(l.window.strained) < troubleRemembered
+	catchingUp := l != nil && (s.bound || !l.welcomed) && !l.needsDial(now) && l.overloaded
 	return !catchingUp || down >= giveUpAtLast
 }
 
@@ -136,11 +136,6 @@ func (h *Holder) tend(s *shard) bool {
 	if s.bound && s.inUse() {
 		h.renew(s.link)
 		h.letThrough(s.link)
-		h.clearGate(&s.link.window)
-		if b := &s.backlog; b.review(b.line.Len(), h.now < s.link.window.strained, h.now) {
-			b.lost = 0
-			h.shed(s)
-		}
 	}
 	s.tried = s.tried || s.link != nil && s.link.dialFailed
 	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
@@ -206,7 +201,7 @@ func (h *Holder) unbind(s *shard) {
 		shards, last := s.link.shards, len(s.link.shards)-1
 		shards[s.place], shards[last].place = shards[last], s.place
 		s.link.shards = shards[:last]
-		s.link.window.forget(s)
+		s.link.credit.forget(s)
 	}
 }
 
@@ -303,19 +298,15 @@ func (h *Holder) resendAll(s *shard) bool {
 		h.reportAgain(st)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
-	w := &s.link.window
 	for _, r := range all {
 		if r.call != nil {
 			h.setQueuing(r.stake.txn, r.call, queuing{}) // the owner will say again
 		}
 		if r.putOff = false; r.alone && r.op != wire.Op_WITHDRAW {
-			w.gate.again.join(r, h.now)
+			s.link.credit.again.join(r)
 		} else if !h.stopAtGate(r) {
 			h.resend(r)
 		}
-	}
-	if len(w.gate.again) > leastUnstrained {
-		w.size = min(w.limit(), leastUnstrained) // it doubles for as long as the owner keeps up
 	}
 	return len(all) > 0
 }

@@ -35,11 +35,12 @@ func (s *Shard) Gather(t *Txn, evenIfSmall bool) (some bool) {
 // HasHerd reports whether LetGo has anything to do.
 func (s *Shard) HasHerd() bool { return s.herd.first() != nil }
 
-// LetGo wakes the first n of the herd. Work must follow.
-func (s *Shard) LetGo(n int) {
-	for ; n > 0 && s.HasHerd(); n-- {
+// LetGo wakes the first n of the herd, and returns how many there were. Work must follow.
+func (s *Shard) LetGo(n int) (woken int) {
+	for ; woken < n && s.HasHerd(); woken++ {
 		s.backlog.join(s.herd.first())
 	}
+	return woken
 }
 
 // hurry wakes a call that another has queued behind, if it may be in the herd. That costs it one needless look at most.

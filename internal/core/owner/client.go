@@ -21,6 +21,8 @@ type Conn interface {
 
 // A Link is one connection from a client.
 type Link struct {
+	MostCredit int // unless 0, it never gets more; the simulator narrows it
+
 	conn   Conn
 	client *client // nil until HELLO
 	closed bool
@@ -29,11 +31,12 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
-	told       uint64        // how many changes of shards it has been told of
-	unanswered int           // requests since the last reply
-	queued     time.Duration // what the latest request spent in queues
-	behind     bool
-	returning  int // its watches in Owner.returning
+	told       uint64 // how many changes of shards it has been told of
+	unanswered int    // requests since the last reply
+	credit     int    // as it was last told
+	spent      int    // since then
+	eagerIn    int64  // the last of the pool's periods in which it needed more than an equal part
+	returning  int    // its watches in Owner.returning
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -46,7 +49,6 @@ type client struct {
 	generation uint64
 	lease      time.Duration
 	expires    clock.Time
-	way        clock.Floor // kept here, or a connection that began in a queue would take that for the usual
 	itsClock   clock.Reckoning
 	records    map[recordKey]*record
 	list       []*record // the same, in an order that a replay repeats
@@ -100,7 +102,7 @@ func (o *Owner) renew(l *Link, r *wire.Request) {
 }
 
 // A client counts its lease from when it sent a request, so a queue here would come out of the time that it has for a break.
-// An owner that is behind gives that back, up to this much. Any other leaves it as slack.
+// An overloaded owner gives that back, up to this much. Any other leaves it as slack.
 const mostRefund = 300 * time.Millisecond
 
 // Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
@@ -137,13 +139,14 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	if l.told != o.announcing.changes {
 		o.tellChanges(l)
 	}
-	r.Echo, r.Behind, l.unanswered = l.echo, l.behind, 0
+	r.Echo, l.unanswered = l.echo, 0
+	o.giveCredit(l, r)
 	kept := max(0, min(l.lease, wire.MaxTrust))
 	if o.ignoresKill(l.client) {
 		kept = 0
 	}
 	r.KeptMs, r.LeaseNs = kept.Milliseconds(), int64(max(0, min(kept, o.leaseEnd.Sub(l.heard))))
-	if r.QueuedNs = 0; l.behind && r.LeaseNs > 0 {
+	if r.QueuedNs = 0; r.Overloaded && r.LeaseNs > 0 {
 		r.QueuedNs = int64(l.refund)
 	}
 	l.conn.Send(r)

@@ -19,9 +19,6 @@ const (
 
 	longestWakeGap = 125 * time.Microsecond // so few, so far apart, disturb nobody
 	herdStep       = time.Millisecond       // the longest time between two steps, if no request brings one
-	// A swamped owner could not keep the pace anyway. Trying would only pile up their releases in front of every renewal.
-	// It lets go no more than this many in the time that a request spends in its queue.
-	swampedCalls = 256
 	// Making up for a longer stall would only cause the next.
 	mostOverdue = 4 * time.Millisecond
 )
@@ -39,8 +36,8 @@ func (o *Owner) gatherHerd(rec *record) {
 	if s.locks.HasHerd() && spread < longestSpread/herdSpeedup {
 		return // its few waiters could only keep their time by hurrying all those ahead of them
 	}
-	// Many small transactions that end together make a herd too, but only a swamped owner needs to care.
-	small := o.swampedBy() > 0 && o.now.Sub(rec.lastCall) > longestHandOver
+	// Many small transactions that end together make a herd too, but only an owner that is short of time needs to care.
+	small := o.pool.size < usualPool && o.now.Sub(rec.lastCall) > longestHandOver
 	if s.waiting < 2 || spread < herdStep || !s.locks.Gather(rec.locks, small) {
 		return
 	}
@@ -54,10 +51,10 @@ func (o *Owner) gatherHerd(rec *record) {
 func (o *Owner) letHerdGo(s *shard) {
 	if p := &s.pace; p.gap > 0 && o.now >= p.next {
 		p.next = max(p.next, o.now.Add(-mostOverdue))
-		gap := max(p.gap, o.swampedBy()/swampedCalls)
+		gap := max(p.gap, o.leastGap()*time.Duration(len(o.herds))) // or their releases would pile up in front of every renewal
 		n := o.now.Sub(p.next)/gap + 1
 		p.next = p.next.Add(n * gap)
-		s.locks.LetGo(int(n))
+		o.pool.woken += s.locks.LetGo(int(n))
 	}
 }
 

@@ -81,12 +81,10 @@ type Owner struct {
 	reaping    reaping
 	reading    reading
 
-	flow    flow
-	swamped swamped
+	pool pool
 
 	allowances
 	scouts     list.List // of posts, the oldest first
-	probeCost  time.Duration
 	relay      *deadlock.Relay
 	newWaits   []newWait         // oldest first
 	unlisted   []*shard          // those whose blockers this round has yet to find
@@ -123,12 +121,12 @@ func New(config Config) *Owner {
 		limits: func(keyspace.Table) locktable.Limits {
 			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
 		},
-		lapsed:    true,
-		probeCost: deadlock.MessageCost,
-		shards:    make([]*shard, config.Shards),
-		routes:    make([]*wire.Route, config.Shards),
-		clients:   map[uint64]*client{},
-		relay:     deadlock.NewRelay(config.Secret),
+		lapsed:  true,
+		pool:    pool{size: usualPool},
+		shards:  make([]*shard, config.Shards),
+		routes:  make([]*wire.Route, config.Shards),
+		clients: map[uint64]*client{},
+		relay:   deadlock.NewRelay(config.Secret),
 	}
 	o.announcing.changed = make([]uint32, config.Shards)
 	o.announcing.slice, o.reaping.slice, o.reading.slice, o.lister.slice = o.announceSlice, o.reapSlice, o.readSlice, o.listSlice
@@ -209,8 +207,8 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.hello(l, r)
 		return
 	}
-	o.flow.count++
-	o.noteRoundTrip(l, r)
+	owesReply := r.SpendsCredit() && o.spend(l, r)
+	o.noteRoundTrip(r)
 	o.renew(l, r)
 	switch r.Op {
 	case wire.Op_RENEW:
@@ -226,12 +224,13 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 			o.work(s)
 		}
 	}
-	if l.unanswered++; l.unanswered > mostUnanswered {
+	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.spent > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
 }
 
 // Calls that wait get no reply, and a client must not take a node that is reading thousands of them for a silent one.
+// Nor must it run out of credit.
 const mostUnanswered = 64
 
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) {

@@ -115,7 +115,7 @@ func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
 }
 
 func (o *Owner) sendProbe(to *record, reply *wire.Reply, payer *deadlock.Allowance) {
-	payer.Spend(o.probeCost, o.now)
+	payer.Spend(o.probeCost(), o.now)
 	o.tell(to, reply)
 }
 
@@ -139,7 +139,7 @@ const slowHop = 25 * time.Millisecond
 
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
-	o.wantsSweep = o.wantsSweep || deadlock.CallsForSweep(p) || rec.client.link.queued > slowHop
+	o.wantsSweep = o.wantsSweep || deadlock.CallsForSweep(p) || rec.client.link.refund > slowHop
 	switch {
 	case p.Crowded:
 	case p.Confirmation == nil:

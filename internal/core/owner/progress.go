@@ -120,7 +120,7 @@ func (o *Owner) tellUntold() {
 		next := o.untold[0]
 		o.untold = o.untold[1:]
 		if w := next.record.waitingCall(next.call); w != nil && w.untold {
-			o.notices.Spend(noticeCost*o.probeCost, o.now)
+			o.notices.Spend(noticeCost*o.probeCost(), o.now)
 			o.tellQueued(next.record, w)
 		}
 	}

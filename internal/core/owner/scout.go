@@ -51,7 +51,7 @@ func (o *Owner) nudgeHolders(s *shard, rec *record, req *locktable.Request) {
 			if !o.ahead.Allows(o.now) {
 				return false
 			}
-			o.ahead.Spend(o.probeCost, o.now)
+			o.ahead.Spend(o.probeCost(), o.now)
 		}
 		nudge := o.newReply(wire.Kind_NUDGE)
 		nudge.Ahead = true

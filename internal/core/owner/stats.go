@@ -2,7 +2,6 @@ package owner
 
 import (
 	"slices"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
@@ -31,7 +30,7 @@ type Stats struct {
 	Txns, Waiters, Clients int
 	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
-	Swamped                bool         // in the last few seconds
+	Overloaded             bool
 }
 
 // ShardStats describe one shard. Calls are counted from when it came to this node.
@@ -46,7 +45,7 @@ type ShardStats struct {
 func (o *Owner) Stats(now clock.Time) Stats {
 	o.begin(now)
 	stats := Stats{Counts: o.counts, Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Clients: len(o.clients)}
-	stats.Swamped = now.Sub(o.swamped.until) < 5*time.Second
+	stats.Overloaded = o.overloaded()
 	for _, s := range o.shards {
 		if s == nil {
 			continue

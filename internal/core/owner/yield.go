@@ -157,7 +157,7 @@ func (o *Owner) letReturn() {
 		o.returning[0], o.returning = watch{}, o.returning[1:]
 		w.link.returning--
 		o.config.Memory.Free(watchBytes)
-		gap := max(longestWakeGap, o.swampedBy()/swampedCalls)
+		gap := max(longestWakeGap, o.leastGap())
 		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
 		o.tellGone(w)
 	}

@@ -25,7 +25,7 @@ type Poller struct {
 	epoll, wake int
 	running     sync.WaitGroup
 	extra       atomic.Int32 // threads in catchUp
-	rested      atomic.Int64 // the clock.Time when it last had to wait
+	idle        atomic.Int64 // the time.Duration for which it has waited
 	haste       int          // rises while messages follow each other closely
 
 	mu      sync.Mutex
@@ -136,7 +136,7 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	}
 	now := clock.Now()
 	if now.Sub(began) > spinFor/4 {
-		p.rested.Store(int64(now))
+		p.idle.Add(int64(now.Sub(began)))
 	}
 	if now.Sub(began) <= spinFor {
 		p.haste = min(p.haste+1, maxHaste)
@@ -146,12 +146,12 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	return max(n, 0)
 }
 
-// Busy returns for how long the poller has always found something to read.
-func (p *Poller) Busy(now clock.Time) time.Duration {
+// Idle returns for how long, in all, the poller has had nothing to read.
+func (p *Poller) Idle(now clock.Time) time.Duration {
 	if p == nil {
-		return 0
+		return now.Sub(0)
 	}
-	return now.Sub(clock.Time(p.rested.Load()))
+	return time.Duration(p.idle.Load())
 }
 
 // poll is wait that never blocks.

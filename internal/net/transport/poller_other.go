@@ -17,8 +17,8 @@ func NewPoller() *Poller { return nil }
 // Close does nothing.
 func (*Poller) Close() {}
 
-// Busy is not known here.
-func (*Poller) Busy(clock.Time) time.Duration { return 0 }
+// Idle is not known here, so it takes all the time for idle.
+func (*Poller) Idle(now clock.Time) time.Duration { return now.Sub(0) }
 
 // Each calls handle with each message that arrives on c, until that or the connection fails.
 func (*Poller) Each(c *Conn, handle func([]byte) error) error { return c.each(handle) }

@@ -459,7 +459,9 @@ type Request struct {
 	// How long the client has been waiting to hear anything. The lease is renewed for that much less.
 	UnheardNs int64 `protobuf:"varint,23,opt,name=unheard_ns,json=unheardNs,proto3" json:"unheard_ns,omitempty"`
 	// A reply has come with less than half of the owner's promise left, so the client could do with a longer one.
-	ShortLease    bool `protobuf:"varint,50,opt,name=short_lease,json=shortLease,proto3" json:"short_lease,omitempty"`
+	ShortLease bool `protobuf:"varint,50,opt,name=short_lease,json=shortLease,proto3" json:"short_lease,omitempty"`
+	// With a request that spends credit: how many more of those the client has yet to hear have been read.
+	Unread        uint32 `protobuf:"varint,70,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *Request) GetShortLease() bool {
 	return false
 }
 
+func (x *Request) GetUnread() uint32 {
+	if x != nil {
+		return x.Unread
+	}
+	return 0
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client's id is a hash of this secret, so knowing an id is not enough to speak for it.
@@ -820,9 +829,13 @@ type Reply struct {
 	Ahead bool `protobuf:"varint,23,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// NUDGE: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
 	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
-	// The request that is echoed stood long in the node's queue.
-	Behind bool `protobuf:"varint,22,opt,name=behind,proto3" json:"behind,omitempty"`
-	// With behind: for at least this long. The lease began when it was read.
+	// How many requests that spend credit may follow the one that is echoed.
+	Credit uint32 `protobuf:"varint,70,opt,name=credit,proto3" json:"credit,omitempty"`
+	// If this reply shows that one of them has been read, the next must wait this long.
+	PauseNs int64 `protobuf:"varint,71,opt,name=pause_ns,json=pauseNs,proto3" json:"pause_ns,omitempty"`
+	// The node has no time to spare, and its clients have more to send. They refuse the calls that wait long for credit.
+	Overloaded bool `protobuf:"varint,22,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// With overloaded: the request that is echoed was under way for at least this long. The lease began when it was read.
 	QueuedNs int64     `protobuf:"varint,24,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
 	Text     string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
 	Cluster  *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -999,9 +1012,23 @@ func (x *Reply) GetIdleLimitNs() int64 {
 	return 0
 }
 
-func (x *Reply) GetBehind() bool {
+func (x *Reply) GetCredit() uint32 {
 	if x != nil {
-		return x.Behind
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *Reply) GetPauseNs() int64 {
+	if x != nil {
+		return x.PauseNs
+	}
+	return 0
+}
+
+func (x *Reply) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
 	}
 	return false
 }
@@ -1324,7 +1351,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"H\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\xe1\x06\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\xf9\x06\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1360,7 +1387,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"unheard_ns\x18\x17 \x01(\x03R\tunheardNs\x12\x1f\n" +
 	"\vshort_lease\x182 \x01(\bR\n" +
-	"shortLeaseJ\x04\b\x16\x10\x17\"y\n" +
+	"shortLease\x12\x16\n" +
+	"\x06unread\x18F \x01(\rR\x06unreadJ\x04\b\x16\x10\x17\"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1368,7 +1396,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xa7\a\n" +
+	"wantRoutes\"\xe2\a\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1389,7 +1417,11 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05ahead\x18\x17 \x01(\bR\x05ahead\x12\"\n" +
 	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
-	"\x06behind\x18\x16 \x01(\bR\x06behind\x12\x1b\n" +
+	"\x06credit\x18F \x01(\rR\x06credit\x12\x19\n" +
+	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x16 \x01(\bR\n" +
+	"overloaded\x12\x1b\n" +
 	"\tqueued_ns\x18\x18 \x01(\x03R\bqueuedNs\x12\x12\n" +
 	"\x04text\x18\x10 \x01(\tR\x04text\x12/\n" +
 	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12.\n" +

@@ -98,6 +98,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unread != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unread))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ShortLease {
 		i--
 		if m.ShortLease {
@@ -461,6 +468,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseNs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Credit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.KeptMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptMs))
 		i--
@@ -542,9 +563,9 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.Behind {
+	if m.Overloaded {
 		i--
-		if m.Behind {
+		if m.Overloaded {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1055,6 +1076,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ShortLease {
 		n += 3
 	}
+	if m.Unread != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unread))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1168,7 +1192,7 @@ func (m *Reply) SizeVT() (n int) {
 	if m.IdleLimitNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdleLimitNs))
 	}
-	if m.Behind {
+	if m.Overloaded {
 		n += 3
 	}
 	if m.Ahead {
@@ -1196,6 +1220,12 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.KeptMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptMs))
+	}
+	if m.Credit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Credit))
+	}
+	if m.PauseNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PauseNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2150,6 +2180,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortLease = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			m.Unread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unread |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2883,7 +2932,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2900,7 +2949,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Behind = bool(v != 0)
+			m.Overloaded = bool(v != 0)
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
@@ -3086,6 +3135,44 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
+			}
+			m.Credit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseNs", wireType)
+			}
+			m.PauseNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4436,6 +4523,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShortLease = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			m.Unread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unread |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5167,7 +5273,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5184,7 +5290,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Behind = bool(v != 0)
+			m.Overloaded = bool(v != 0)
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
@@ -5370,6 +5476,44 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
+			}
+			m.Credit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseNs", wireType)
+			}
+			m.PauseNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,7 +10,7 @@ import (
 )
 
 // Version changes when old and new peers can no longer understand each other.
-const Version = 4
+const Version = 5
 
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
 const (
@@ -47,6 +47,12 @@ const (
 	FenceCountBits = 43
 	MaxEpoch       = 1<<(63-FenceCountBits) - 1 // the last whose fences fit an int64
 )
+
+// SpendsCredit reports whether r brings an owner new work. What keeps, ends or adds to locks that are held there is free,
+// since holding that back would only keep others waiting.
+func (r *Request) SpendsCredit() bool {
+	return r.Op == Op_PROGRESS || !r.Holds && (r.Op == Op_LOCK || r.Op == Op_LOCK_RANGE || r.Op == Op_LOCK_AVAILABLE || r.Op == Op_SCOUT)
+}
 
 // CheckLease says why a client may not ask for lease, if it may not.
 func CheckLease(lease time.Duration) error {

@@ -169,13 +169,11 @@ func (l *link) handle(message []byte) error {
 	}
 	defer s.unlock()
 	l.heard.Store(int64(now))
+	s.owner.NoteIdle(s.poller.Idle(now), now)
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
-		}
-		if n == 1 && s.owner.NoteDelay(l.state, request, s.load(now), now) {
-			signal(s.delayed)
 		}
 		s.owner.Receive(l.state, request, now)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.

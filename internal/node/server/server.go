@@ -61,9 +61,6 @@ type Server struct {
 	surveying, sweeping chan struct{} // one of each at a time
 	sweepWanted         chan struct{}
 
-	delayed        chan struct{} // a request has come late
-	saturatedUntil atomic.Int64  // a clock.Time
-
 	footprint         int // of one link
 	strangers, linked *room.Room
 	newcomers         atomic.Int32 // links that want the mutex and have not been welcomed
@@ -89,7 +86,6 @@ func New(config Config) *Server {
 		surveying:   make(chan struct{}, 1),
 		sweeping:    make(chan struct{}, 1),
 		sweepWanted: make(chan struct{}, 1),
-		delayed:     make(chan struct{}, 1),
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}
@@ -103,7 +99,6 @@ func New(config Config) *Server {
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns,
 	})
 	s.running.Go(s.run)
-	s.running.Go(s.watchLoad)
 	return s
 }
 

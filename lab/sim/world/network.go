@@ -131,6 +131,7 @@ func (w *World) connect(c *Client, n *Node, took time.Duration) {
 	w.dialled++
 	k := &conn{number: w.dialled, client: c, node: n}
 	k.far = owner.NewLink((*nodeEnd)(k))
+	k.far.MostCredit = c.window
 	k.up = pipe{from: &c.Process, to: &n.Process, receive: k.request, pumpOnce: k.up.pump}
 	k.down = pipe{from: &n.Process, to: &c.Process, receive: k.reply, pumpOnce: k.down.pump}
 	k.up.stalled = func() bool { return n.Owner.Stalled(n.Clock()) }
@@ -158,7 +159,7 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
-	n.Owner.NoteDelay(k.far, r, owner.Load{Reading: min(n.world.Now, n.busyUntil) - n.rested}, n.Clock())
+	n.Owner.NoteIdle(n.idleTime(), n.Clock())
 	n.Owner.Receive(k.far, r, n.Clock())
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}

@@ -1,0 +1,187 @@
+package holder
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// Each owner says how many calls it may be sent that it has not read yet (see owner/credit.go). A transaction's first call to
+// a shard waits for that credit: in the shard's backlog if it is the first of all, and otherwise at the link's gate, which goes first.
+// Whatever else a transaction sends there never waits, nor does one that has locked many keys: there are few, and each has much to lose.
+const (
+	heavy = 1000
+	// Those that hold nothing get one turn in this many, so that they do not starve.
+	gateTurns = 4
+	// A call at the gate may close a cycle, which nobody can see meanwhile, and others may be waiting for what its transaction holds.
+	// So an overload refuses it after this long.
+	gatePatience = 500 * time.Millisecond
+	// A burst is served. But a backlog that is still short of credit after longestBurst will not drain, and a long one would only
+	// make every call slow, and fill the client with them. From then on an overload refuses those that have waited for shortPatience.
+	longestBurst  = time.Second
+	shortPatience = 25 * time.Millisecond
+	// While calls go unread for this long, more credit is of no use: the client or the network is behind, which the owner cannot see.
+	longUnread = 250 * time.Millisecond
+)
+
+// credit is what a link's owner has allowed on the present connection, and who waits for it.
+type credit struct {
+	limit      int
+	unread     []clock.Time // when the requests left that have spent it, oldest first
+	pauseUntil clock.Time
+	shortSince clock.Time // 0 unless calls have waited for it ever since
+
+	gate line
+	// The calls that go again on a new connection and are all that their transactions have asked. There can be tens
+	// of thousands, standing in queues. They keep their places there, and are on no cycle, so they need not hurry.
+	again    line
+	backlogs []*shard // those that have one, in the order of their turns
+	turns    int
+}
+
+// receive takes back the credit of all that the owner had read when it sent r.
+func (c *credit) receive(r *wire.Reply, now clock.Time) {
+	read := 0
+	for read < len(c.unread) && c.unread[read] <= clock.Time(r.Echo) {
+		read++
+	}
+	if read > 0 || r.PauseNs == 0 {
+		c.pauseUntil = now.Add(time.Duration(r.PauseNs))
+	}
+	if read == len(c.unread) {
+		c.unread, c.limit = c.unread[:0], int(r.Credit)
+	} else if c.unread = c.unread[read:]; now.Sub(c.unread[0]) < longUnread || int(r.Credit) < c.limit {
+		c.limit = int(r.Credit)
+	}
+}
+
+func (l *Link) hasCredit(now clock.Time) bool {
+	return len(l.credit.unread) < l.credit.limit && now >= l.credit.pauseUntil && !l.silent(now)
+}
+
+// A line is oldest first. A place in it can outlive its request, and even its stake, which is reused.
+type line []place
+
+type place struct {
+	stake *stake
+	id    uint64
+}
+
+func (l *line) join(r *request) {
+	r.putOff, r.stake.atGate, *l = true, true, append(*l, place{r.stake, r.id})
+}
+
+// oldest returns the request that is next, or nil.
+func (l *line) oldest() *request {
+	for ; len(*l) > 0; *l = (*l)[1:] {
+		if p := (*l)[0]; len(p.stake.requests) > 0 && p.stake.shard.bound {
+			if r := p.stake.requests[0]; r.id == p.id && r.putOff {
+				return r
+			}
+		}
+	}
+	*l = nil
+	return nil
+}
+
+// stopAtGate reports whether r has to wait there.
+func (h *Holder) stopAtGate(r *request) bool {
+	st, t, l := r.stake, r.stake.txn, r.stake.shard.link
+	if st.asked || r.scout != nil || r.alone || t.Locked() >= heavy || l.hasCredit(h.now) && !st.requests[0].putOff {
+		return false
+	}
+	l.credit.gate.join(r)
+	return true
+}
+
+// letThrough spends a link's credit on those that wait for it. It stops after one slice, and the next reply brings the next.
+func (h *Holder) letThrough(l *Link) {
+	c := &l.credit
+	for left := defaultSlice; left > 0 && l.hasCredit(h.now); c.turns, left = c.turns+1, left-1 {
+		r := c.gate.oldest()
+		if (r == nil || c.turns%gateTurns == 0) && (h.sendAgain(c) || h.beginNext(c)) {
+			continue
+		} else if r == nil {
+			c.shortSince = 0
+			return
+		}
+		h.letIn(r.stake)
+	}
+	if c.gate.oldest() == nil && len(c.backlogs) == 0 {
+		c.shortSince = 0
+		return
+	} else if c.shortSince == 0 {
+		c.shortSince = h.now
+	}
+	h.shed(l)
+}
+
+// shed is the one place that refuses calls for overload, and it does so only on the owner's word.
+// If credit is short for another reason, such as a slow route, a call leaves the gate without any, in time for its cycle to be found.
+func (h *Holder) shed(l *Link) {
+	c, left, patience := &l.credit, defaultSlice, gatePatience
+	if !l.overloaded {
+		patience = giveUpAfter
+	}
+	for r := c.gate.oldest(); r != nil && h.now.Sub(r.since) >= patience && left > 0; r, left = c.gate.oldest(), left-1 {
+		if l.overloaded && r.call != nil {
+			h.refuse(r.call, r.stake.shard, l.overload)
+		} else {
+			h.letIn(r.stake)
+		}
+	}
+	if !l.overloaded || h.now.Sub(c.shortSince) < longestBurst {
+		return
+	}
+	// Backwards, since a backlog that empties leaves the list.
+	for i := len(c.backlogs) - 1; i >= 0; i = min(i, len(c.backlogs)) - 1 {
+		b := &c.backlogs[i].backlog
+		for ; left > 0 && b.refusable.Len() > 0 && h.now.Sub(b.oldestRefusable().since) >= shortPatience; left-- {
+			h.failCalls(b.oldestRefusable().txn, l.overload, (*Call).locks)
+		}
+	}
+}
+
+func overloadAt(addr string) error {
+	return fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, addr)
+}
+
+// letIn sends all that a stake has at the gate, in order.
+func (h *Holder) letIn(st *stake) {
+	if !st.atGate {
+		return
+	}
+	st.atGate = false
+	for _, r := range st.requests {
+		if r.putOff {
+			h.resend(r)
+		}
+	}
+}
+
+func (h *Holder) sendAgain(c *credit) bool {
+	r := c.again.oldest()
+	if r != nil {
+		h.resend(r)
+	}
+	return r != nil
+}
+
+// noLongerAlone must come before any further call of t.
+func (h *Holder) noLongerAlone(t *Txn) {
+	if len(t.stakes) == 0 || len(t.stakes[0].requests) == 0 {
+		return
+	}
+	r := t.stakes[0].requests[0]
+	hurry := r.alone && r.putOff && r.stake.shard.bound
+	if r.alone = false; hurry {
+		h.resend(r)
+	}
+}
+
+func (c *credit) forget(s *shard) {
+	c.backlogs = slices.DeleteFunc(c.backlogs, func(o *shard) bool { return o == s })
+}

@@ -1,0 +1,118 @@
+package owner
+
+import (
+	"cmp"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+)
+
+// An owner that is sent more than it can read falls further and further behind, until the renewals, releases and probes in its
+// queue come too late. So every reply carries credit: how many calls the client may have sent that the owner has not read yet.
+// The rest wait at their clients, where they cost the owner nothing. wire.Request.SpendsCredit says which requests count.
+//
+// The pool, which the links share, is what the owner gets through in creditWorth. That is measured by its own clock, so
+// a slow route is not taken for a queue, and no client can talk down the credit of others. One that ignores its credit
+// only lengthens its own queue, because links are read in turn.
+const (
+	creditWorth = 20 * time.Millisecond
+	// The pool is reviewed this often. An owner that was idle for less than one part in leastIdle of that had no time to spare.
+	reviewEvery = 50 * time.Millisecond
+	leastIdle   = 8
+	// An owner with time to spare has the usual pool, or more while that is used up, as it is over long round trips.
+	// It keeps no more, since all clients may spend what they have just when it stalls.
+	leastPool, usualPool, mostPool = 16, 2048, 32768
+	// Demand and overload are remembered for this long.
+	remembered = time.Second
+	// However many clients there are, each may call this often.
+	longestPause = 400 * time.Millisecond
+)
+
+// A pool is all the credit that an owner gives.
+type pool struct {
+	size int
+
+	// Since the last review.
+	reviewed  clock.Time
+	idle      time.Duration // the node's total at that time
+	spent     int
+	woken     int  // the calls of herds
+	exhausted bool // some link has used all of its credit
+
+	wasShort        bool // of both time and credit, at the last review
+	overloadedUntil clock.Time
+
+	// Links that need more than an equal part are counted afresh in each period of the length remembered.
+	period             int64
+	eager, eagerBefore int
+}
+
+// NoteIdle says for how long, in all, the node has had nothing to read. It comes before each batch of requests.
+func (o *Owner) NoteIdle(total time.Duration, now clock.Time) {
+	p := &o.pool
+	if elapsed := now.Sub(p.reviewed); elapsed >= reviewEvery {
+		p.review(elapsed, min(total-p.idle, elapsed), now)
+		p.reviewed, p.idle, p.spent, p.woken, p.exhausted = now, total, 0, 0, false
+	}
+}
+
+func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
+	// A herd goes at the pace of the whole pool, and does not wait for replies. Counted in full, it would never slow down.
+	worth := int(time.Duration(p.spent+p.woken/2) * creditWorth / max(elapsed-idle, 1))
+	saturated := idle < elapsed/leastIdle
+	if saturated {
+		p.size = min(max(worth, p.size/4, leastPool), mostPool) // one stall says little about the next period
+	} else {
+		most := max(usualPool, p.size/2)
+		if p.exhausted {
+			most = mostPool
+		}
+		p.size = min(max(worth, p.size+int(time.Duration(p.size)*idle/reviewEvery)), most)
+	}
+	short := saturated && p.exhausted
+	if short && p.wasShort {
+		p.overloadedUntil = now.Add(remembered)
+	}
+	p.wasShort = short
+	if period := int64(now) / int64(remembered); period != p.period {
+		p.period, p.eager, p.eagerBefore = period, 0, p.eager
+	}
+}
+
+// overloaded is the one signal of overload: the owner has no time to spare, and clients have more to send.
+func (o *Owner) overloaded() bool { return o.now < o.pool.overloadedUntil }
+
+// spend notes a request that took credit, and reports whether the client needs to hear that it has been read.
+func (o *Owner) spend(l *Link, r *wire.Request) (owesReply bool) {
+	p, unread := &o.pool, int(r.Unread)+1
+	p.spent++
+	p.exhausted = p.exhausted || unread >= l.credit
+	if unread*len(o.roster) >= p.size && l.eagerIn != p.period {
+		l.eagerIn = p.period
+		p.eager++
+	}
+	l.spent++
+	return 2*l.spent >= l.credit
+}
+
+// giveCredit shares the pool equally among all clients, and once more among the eager ones. So an idle client hoards little,
+// and a busy one is not held to a thousandth. A share of less than one call is one call, and then a pause.
+func (o *Owner) giveCredit(l *Link, r *wire.Reply) {
+	p, sharers := &o.pool, len(o.roster)
+	if l.eagerIn >= p.period-1 {
+		sharers = max(p.eager, p.eagerBefore, 1)
+	}
+	l.credit, l.spent = min(max(p.size/sharers, 1), cmp.Or(l.MostCredit, mostPool)), 0
+	r.Credit, r.Overloaded, r.PauseNs = uint32(l.credit), o.overloaded(), 0
+	if sharers > p.size {
+		r.PauseNs = int64(min(creditWorth*time.Duration(sharers-p.size)/time.Duration(p.size), longestPause))
+	}
+}
+
+// leastGap is the time that the owner needs for one call. Calls that it lets go by itself, with no credit, are that far apart.
+func (o *Owner) leastGap() time.Duration { return creditWorth / time.Duration(o.pool.size) }
+
+// probeCost is what a message of deadlock detection is charged: no less than a few calls.
+func (o *Owner) probeCost() time.Duration { return max(deadlock.MessageCost, 2*o.leastGap()) }
