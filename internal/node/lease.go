@@ -87,6 +87,11 @@ func (k *asker) left() (left time.Duration) {
 	return left
 }
 
+func (k *asker) returns() (count int) {
+	k.with(func(g *lease.Grantee) { count = g.Returns() })
+	return count
+}
+
 func (k *asker) inTouch() (is bool) {
 	k.with(func(g *lease.Grantee) { is = g.InTouch(clock.Now()) })
 	return is
@@ -168,14 +173,14 @@ func (n *node) serveLease(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the lease is for another incarnation", http.StatusGone)
 	default:
 		if link, err := api.AcceptLease(w); err == nil {
-			n.asker.serve(a.ctx, r.FormValue("from"), link)
+			n.asker.serve(a.in, r.FormValue("from"), link)
 			a.in.Hurry() // as in sendAll
 		}
 	}
 }
 
-func (k *asker) serve(ctx context.Context, from string, link *api.LeaseLink) {
-	ctx, hangUp := context.WithCancel(ctx)
+func (k *asker) serve(in *placement.Incarnation, from string, link *api.LeaseLink) {
+	ctx, hangUp := context.WithCancel(in.Context())
 	defer hangUp()
 	context.AfterFunc(ctx, func() { link.Close() })
 	l := &leaseLink{link, make(chan *wire.LeaseRequest, 1), make(chan struct{}, mostUnanswered)}
@@ -193,7 +198,7 @@ func (k *asker) serve(ctx context.Context, from string, link *api.LeaseLink) {
 		case <-l.unanswered:
 		default:
 		}
-		k.receive(from, r)
+		k.receive(in, from, r)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -202,11 +207,14 @@ func (k *asker) serve(ctx context.Context, from string, link *api.LeaseLink) {
 	}
 }
 
-func (k *asker) receive(from string, r *wire.LeaseReply) {
+func (k *asker) receive(in *placement.Incarnation, from string, r *wire.LeaseReply) {
 	k.with(func(g *lease.Grantee) {
-		before := g.Until()
+		before, returns := g.Until(), g.Returns()
 		if g.Receive(from, r, clock.Now()); g.Until() > before {
 			signal(k.extended)
+		}
+		if g.Returns() > returns {
+			in.Hurry() // see placement.End
 		}
 		if k.covered != nil {
 			close(k.covered)

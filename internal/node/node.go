@@ -302,7 +302,8 @@ func (n *node) saveCheckpoints(in *placement.Incarnation) {
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
 
 func (n *node) member() record.Member {
-	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load()}
+	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
+		Returns: n.asker.returns()}
 }
 
 const greetEvery = 400 * time.Millisecond

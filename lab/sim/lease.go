@@ -110,7 +110,8 @@ func (r *run) harmCoordinators() {
 	}
 }
 
-// auditFailovers requires a reason for each: the node had crashed, or faults had kept it from the coordinators for longer than its lease.
+// auditFailovers requires a reason for each: the node had crashed, or faults had kept it from the coordinators for longer than
+// docs/guarantees.md says that it outlasts.
 func (r *run) auditFailovers() {
 	for _, failover := range r.Faults {
 		if failover.Kind != world.Failover {
@@ -132,7 +133,11 @@ func (r *run) auditFailovers() {
 				apart = world.Forever
 			}
 		}
-		if apart < lease.Default+100*time.Millisecond {
+		tolerated := 600 * time.Millisecond
+		if failover.Long {
+			tolerated = 1100 * time.Millisecond
+		}
+		if apart < tolerated {
 			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)
 		}
 	}

@@ -7,7 +7,6 @@ package controller
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -59,18 +58,18 @@ func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger)
 type round struct {
 	*placement.Map
 	now     clock.Time
-	overdue map[string]bool // by ID: those that this round ends
-	members []record.Member // the rest
-	index   map[string]int  // by ID
-	fit     []bool          // by index: it asks for its lease on time, and its node has no newer incarnation
-	nodes   int             // how many are fit
+	overdue map[string]record.Member // by ID: those that this round ends
+	members []record.Member          // the rest
+	index   map[string]int           // by ID
+	fit     []bool                   // by index: it asks for its lease on time, and its node has no newer incarnation
+	nodes   int                      // how many are fit
 	floor   uint64
 }
 
 func (c *controller) round(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
-	overdue := c.service.Poll(ctx)
+	overdue := c.service.Verdict(ctx)
 	census := c.service.Census()
 	m, _ := c.in.View.Map()
 	// A map that is later than the census may name members that the census does not. A failover cannot wait for that to pass.
@@ -78,7 +77,10 @@ func (c *controller) round(ctx context.Context) error {
 		return nil
 	}
 	r := c.observe(census, m, overdue)
-	changes := placement.End(slices.Sorted(maps.Keys(overdue)))
+	var changes []placement.Change
+	for _, lost := range overdue {
+		changes = append(changes, placement.End(lost))
+	}
 	if m.HighestEpoch() > 0 || r.nodes >= c.cluster.Expect {
 		changes = append(changes, c.place(r)...)
 	}
@@ -88,17 +90,15 @@ func (c *controller) round(ctx context.Context) error {
 	if err := c.in.Apply(ctx, changes...); err != nil {
 		return err
 	}
-	for _, member := range census.Members {
-		if overdue[member.ID] {
-			c.log.Warn("a majority of the coordinators find a node overdue", "lost", member.Name, "incarnation", member.ID, "shards", len(m.Owned(member.ID)))
-		}
+	for _, lost := range overdue {
+		c.log.Warn("a majority of the coordinators find a node overdue", "lost", lost.Name, "incarnation", lost.ID, "shards", len(m.Owned(lost.ID)))
 	}
 	return c.service.Refresh(ctx)
 }
 
-func (c *controller) observe(census placement.Census, m *placement.Map, overdue map[string]bool) round {
+func (c *controller) observe(census placement.Census, m *placement.Map, overdue map[string]record.Member) round {
 	r := round{Map: m, now: clock.Now(), overdue: overdue, index: map[string]int{}, floor: c.cluster.Floor}
-	r.members = slices.DeleteFunc(slices.Clone(census.Members), func(m record.Member) bool { return overdue[m.ID] })
+	r.members = slices.DeleteFunc(slices.Clone(census.Members), func(m record.Member) bool { return overdue[m.ID].ID != "" })
 	if len(overdue) > 0 {
 		c.quiet = r.now
 	}

@@ -51,10 +51,10 @@ func (c *controller) place(r round) []placement.Change {
 	orphans := 0
 	for _, move := range moves {
 		old, to := r.Shards[move.Shard], r.members[move.To].Owner()
-		switch {
-		case r.overdue[old.Owner.ID]:
+		switch lost, ending := r.overdue[old.Owner.ID]; {
+		case ending:
 			orphans++
-			changes = append(changes, placement.FailOver(move.Shard, old, to, r.floor))
+			changes = append(changes, placement.FailOver(move.Shard, old, lost, to, r.floor))
 		case orphan(shards[move.Shard]):
 			orphans++
 			changes = append(changes, placement.Assign(move.Shard, old, to, r.floor))

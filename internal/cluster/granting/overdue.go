@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/lease"
 )
 
@@ -20,8 +21,26 @@ func (s *Service) Overdue() []string {
 	return s.watch.Overdue()
 }
 
-// Poll returns the incarnations that a majority of the coordinators, this one among them, find overdue now.
-func (s *Service) Poll(ctx context.Context) map[string]bool {
+// Verdict returns, by ID, the members that should be ended now, with their records as they were before the vote.
+//
+// A write that a stalled etcd has taken cannot be called back, and would end its node minutes later, however well that is by then.
+// So the vote that counts is taken just after etcd has shown that it takes writes.
+func (s *Service) Verdict(ctx context.Context) map[string]record.Member {
+	if len(s.poll(ctx)) == 0 || s.cfg.In.Heartbeat(ctx, s.cfg.Addr) != nil {
+		return nil
+	}
+	members := s.Census().Members
+	overdue, lost := s.poll(ctx), map[string]record.Member{}
+	for _, m := range members {
+		if overdue[m.ID] {
+			lost[m.ID] = m
+		}
+	}
+	return lost
+}
+
+// poll returns the incarnations that a majority of the coordinators, this one among them, find overdue now.
+func (s *Service) poll(ctx context.Context) map[string]bool {
 	votes := map[string]int{}
 	for _, id := range s.Overdue() {
 		votes[id] = 0

@@ -28,26 +28,21 @@ func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
 // Assign gives a shard, empty, to a live owner, provided that the old owner's incarnation has ended.
 // The new epoch is above floor.
 func Assign(shard int, old record.Shard, to record.Owner, floor uint64) Change {
-	c := FailOver(shard, old, to, floor)
-	c.when = append(c.when, unchanged(memberPrefix+old.Owner.ID, 0))
-	return c
+	return FailOver(shard, old, record.Member{}, to, floor)
 }
 
-// FailOver is Assign for a shard whose owner is being ended in the same write. That owner may still have a lease: the new one waits for its own.
-func FailOver(shard int, old record.Shard, to record.Owner, floor uint64) Change {
-	return replace(shard, old, record.Shard{Owner: to, Epoch: max(old.Epoch, floor) + 1}, exists(memberPrefix+to.ID))
+// FailOver is Assign for a shard whose owner, lost, is given to End in the same write.
+// That owner may still have a lease: the new one waits for its own.
+func FailOver(shard int, old record.Shard, lost record.Member, to record.Owner, floor uint64) Change {
+	return replace(shard, old, record.Shard{Owner: to, Epoch: max(old.Epoch, floor) + 1},
+		exists(memberPrefix+to.ID), notWrittenAfter(memberPrefix+old.Owner.ID, lost.Revision))
 }
 
-// End ends incarnations that a majority of the coordinators find overdue.
-func End(ids []string) (changes []Change) {
-	for batch := range slices.Chunk(ids, 20) { // see Apply
-		var c Change
-		for _, id := range batch {
-			c.then = append(c.then, clientv3.OpDelete(memberPrefix+id))
-		}
-		changes = append(changes, c)
-	}
-	return changes
+// End ends an incarnation that a majority of the coordinators have found overdue since its record was read.
+// A node that comes back writes its record again, so this does nothing if it arrives after that.
+func End(lost record.Member) Change {
+	key := memberPrefix + lost.ID
+	return Change{when: []clientv3.Cmp{notWrittenAfter(key, lost.Revision)}, then: []clientv3.Op{clientv3.OpDelete(key)}}
 }
 
 // Propose asks a shard's owner to hand it over. With the zero Owner, it withdraws the request.

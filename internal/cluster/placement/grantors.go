@@ -32,7 +32,7 @@ func Choose(m *Map, nodes []record.Node) Change {
 		then: []clientv3.Op{put(chosenKey, record.Coordinators{Version: m.Chosen.Version + 1, Nodes: nodes})}}
 }
 
-// Heartbeat shows that the grantor at addr reaches an external etcd.
+// Heartbeat shows that the grantor at addr reaches etcd, and that etcd takes writes.
 func (in *Incarnation) Heartbeat(ctx context.Context, addr string) error {
 	_, err := in.cfg.Store.Do(ctx, clientv3.OpPut(heartbeatPrefix+addr, ""))
 	return err

@@ -9,7 +9,7 @@
 //	/rowlock/map/coordinators record.Coordinators
 //	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
 //	/rowlock/map/version      written with every change to the map
-//	/rowlock/heartbeats/ADDR  written by each of those nodes
+//	/rowlock/heartbeats/ADDR  written by each of those nodes, and by any coordinator just before a failover
 //
 // Every node follows the map, which changes rarely, and only the coordinators follow the members.
 // While nothing changes, nothing is written to an etcd of the cluster's own.
@@ -55,6 +55,11 @@ func unchanged(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
 }
 
+// notWrittenAfter also holds for a key that has been deleted.
+func notWrittenAfter(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
+}
+
 func exists(key string) clientv3.Cmp { return clientv3.Compare(clientv3.ModRevision(key), ">", 0) }
 
 func found(resp *clientv3.TxnResponse, op int) []*mvccpb.KeyValue {
@@ -93,7 +98,7 @@ func (c Census) Refresh(ctx context.Context, s *store.Store) (Census, error) {
 	}
 	c.Changed, c.Members = modified(resp, 1), make([]record.Member, len(found(resp, 2)))
 	for i, kv := range found(resp, 2) {
-		c.Members[i] = record.Member{Joined: kv.CreateRevision}
+		c.Members[i] = record.Member{Joined: kv.CreateRevision, Revision: kv.ModRevision}
 		if err := json.Unmarshal(kv.Value, &c.Members[i]); err != nil {
 			return Census{}, fmt.Errorf("%s: %w", kv.Key, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ type member struct {
 	t        *testing.T
 	store    *store.Store
 	draining atomic.Bool
+	returns  atomic.Int32
 }
 
 var testCluster = record.Cluster{ID: "c", Group: "g", Shards: 2}
@@ -37,7 +39,9 @@ func join(t *testing.T, etcd ...string) *member {
 	m := &member{t: t, store: etcdtest.Store(t, etcd...)}
 	var err error
 	m.Incarnation, err = Join(t.Context(), Config{
-		Store: m.store, Cluster: testCluster, Self: func() record.Member { return record.Member{Draining: m.draining.Load()} },
+		Store: m.store, Cluster: testCluster, Self: func() record.Member {
+			return record.Member{Draining: m.draining.Load(), Returns: int(m.returns.Load())}
+		},
 	})
 	must(t, err)
 	return m
@@ -66,6 +70,26 @@ func (m *member) census() Census {
 	return c
 }
 
+// failOver returns the changes that end the owner of shard 0, as its record is now, and give the shard to m.
+func (m *member) failOver(s record.Shard) []Change {
+	members := m.census().Members
+	lost := members[slices.IndexFunc(members, func(o record.Member) bool { return o.ID == s.Owner.ID })]
+	return []Change{End(lost), FailOver(0, s, lost, m.owner(), 0)}
+}
+
+func TestALateFailoverSparesANodeThatHasComeBack(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	late := b.failOver(s)
+	a.returns.Add(1)
+	must(t, a.Check(t.Context()))
+	if got := b.shard(late...); got != s {
+		t.Errorf("its shard became %+v", got)
+	}
+	must(t, a.Check(t.Context()))
+}
+
 func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 	etcd := newCluster(t)
 	a, b := join(t, etcd), join(t, etcd)
@@ -75,7 +99,7 @@ func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 	}
 
 	before := b.census()
-	next := b.shard(append(End([]string{a.ID}), FailOver(0, s, b.owner(), 0))...)
+	next := b.shard(b.failOver(s)...)
 	if next.Owner != b.owner() || next.Epoch != 2 || next.Inherit {
 		t.Fatalf("after a failover, the shard is %+v", next)
 	}
@@ -93,8 +117,9 @@ func TestAControllerWithOldNewsIssuesNoEpoch(t *testing.T) {
 	etcd := newCluster(t)
 	a, b, c := join(t, etcd), join(t, etcd), join(t, etcd)
 	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
-	first := b.shard(append(End([]string{a.ID}), FailOver(0, s, b.owner(), 0))...)
-	if late := c.shard(append(End([]string{a.ID}), FailOver(0, s, c.owner(), 0))...); late != first {
+	slow := c.failOver(s)
+	first := b.shard(b.failOver(s)...)
+	if late := c.shard(slow...); late != first {
 		t.Fatalf("%+v became %+v", first, late)
 	}
 }

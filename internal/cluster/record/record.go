@@ -55,8 +55,10 @@ type Member struct {
 	Draining bool    `json:"draining,omitempty"`
 	Leaving  bool    `json:"leaving,omitempty"` // it is draining because it is about to stop
 	Floor    uint64  `json:"floor,omitempty"`   // it has reason to think that epochs up to this were used and forgotten
+	Returns  int     `json:"returns,omitempty"` // lease.Grantee.Returns: it is here only to make the node write the record again
 
-	Joined int64 `json:"-"` // the revision at which it was first written
+	Joined   int64 `json:"-"` // the revision at which it was first written
+	Revision int64 `json:"-"` // and last
 }
 
 // An Owner names an incarnation in a shard's record, with enough to reach it.

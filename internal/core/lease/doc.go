@@ -54,8 +54,8 @@ const (
 	// Max is a constant, because a coordinator that starts cannot know what the setting was.
 	Max = 3 * time.Second
 	// Long is the least that a node asks for while a short lease would cost more than a quick failover saves.
-	// It outlasts a pause of a second, and still lets a failover end within two.
-	Long = 1500 * time.Millisecond
+	// It outlasts a pause of a second, and still lets a failover, and the calls that waited for it, end within two.
+	Long = 1200 * time.Millisecond
 
 	// Mandate is how long a Grantor that no operator has named may go on promising after it last read the list from etcd.
 	// Such a list must be able to change when a majority of it is dead, and only time can then show that they have stopped.

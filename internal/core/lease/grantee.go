@@ -17,7 +17,8 @@ const (
 	// slowest is how often a node asks that owns nothing, and only shows that it is alive.
 	slowest = 300 * time.Millisecond
 	// A node that has been held up for as long as lies between two requests is starved, of CPU or of network.
-	// For starvedFor it asks for so many times that delay.
+	// For starvedFor it asks for Long, and if it is held up again meanwhile, for so many times that delay.
+	// One delay alone is as a rule a pause, and a failover after it should not take three seconds.
 	starvedFactor = 10
 	starvedFor    = 10 * time.Second
 )
@@ -36,10 +37,12 @@ type Grantee struct {
 	unanswered []clock.Time // when the first few requests left that no majority has answered
 
 	starved      time.Duration // the length that it asks for on that account
+	starvedSince clock.Time    // when the first delay ended
 	starvedUntil clock.Time
 
-	lapsed bool
-	lapses []string
+	lapsed  bool
+	lapses  []string
+	returns int
 }
 
 type coordinator struct {
@@ -149,17 +152,16 @@ func (g *Grantee) interval() time.Duration { return min(g.setting/asksPerLease, 
 func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	g.noteLapse(now)
 	if g.due != 0 {
-		g.noteDelay(now.Sub(g.due), now)
+		g.noteDelay(g.due, now)
 	}
 	// Waiting for the late answer itself would put the longer lease off by a round trip, just when those are long.
-	if len(g.unanswered) > 0 {
-		g.noteDelay(now.Sub(g.unanswered[0]), now)
-	}
+	// But only that answer justifies more than Long: the node may be deaf, and its successor must wait for what it is promised.
+	awaits := len(g.unanswered) > 0 && now.Sub(g.unanswered[0]) > g.interval()
 	if g.answered() != 0 && len(g.unanswered) < asksPerLease {
 		g.unanswered = append(g.unanswered, now)
 	}
 	length := g.setting
-	if long || len(g.claims) == 0 {
+	if long || awaits || len(g.claims) == 0 {
 		length = max(length, Long)
 	}
 	if now < g.starvedUntil {
@@ -180,14 +182,16 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	return r
 }
 
-func (g *Grantee) noteDelay(delay time.Duration, now clock.Time) {
-	if delay <= g.interval() {
+func (g *Grantee) noteDelay(began, now clock.Time) {
+	switch delay := now.Sub(began); {
+	case delay <= g.interval():
 		return
+	case now >= g.starvedUntil:
+		g.starved, g.starvedSince = Long, now
+	case began >= g.starvedSince:
+		g.starved = max(g.starved, starvedFactor*delay)
 	}
-	if now >= g.starvedUntil {
-		g.starved = 0
-	}
-	g.starved, g.starvedUntil = max(g.starved, Long, starvedFactor*delay), now.Add(starvedFor)
+	g.starvedUntil = now.Add(starvedFor)
 }
 
 // Receive takes the reply of the coordinator at addr to a request of this Grantee's.
@@ -203,7 +207,7 @@ func (g *Grantee) Receive(addr string, r *wire.LeaseReply, now clock.Time) {
 	sent := clock.Time(r.Sent)
 	g.coordinators[from].answered = max(g.coordinators[from].answered, sent)
 	for len(g.unanswered) > 0 && g.unanswered[0] <= g.answered() {
-		g.noteDelay(now.Sub(g.unanswered[0]), now)
+		g.noteDelay(g.unanswered[0], now)
 		g.unanswered = g.unanswered[1:]
 	}
 	until := sent.Add(clock.Discount(time.Duration(r.LengthNs)))
@@ -230,10 +234,17 @@ func (g *Grantee) extend(now clock.Time) {
 			until = min(until, c.promises.until)
 		}
 	}
+	if g.lapsed && now < until && now.Sub(g.until) > grace {
+		g.returns++
+	}
 	if g.until = max(g.until, until); now < g.until {
 		g.lapsed = false
 	}
 }
+
+// Returns counts the times that the lease was renewed after so long a lapse that the coordinators may have found the node overdue.
+// The node should then void their verdict, which may still be on its way to etcd.
+func (g *Grantee) Returns() int { return g.returns }
 
 // Lapses returns the cause of each lapse since the last call.
 func (g *Grantee) Lapses() (causes []string) {

@@ -69,12 +69,31 @@ func TestEveryLapseHasItsCause(t *testing.T) {
 
 func TestAStarvedNodeTakesALongerLeaseForAWhile(t *testing.T) {
 	b := newBench()
-	b.now = b.Due().Add(200 * ms)
-	if length := b.run(time.Second, "a", "b"); length != 2*time.Second {
-		t.Errorf("after standing still for 200 ms it asks for %v", length)
+	for i, want := range []time.Duration{Long, 2 * time.Second} {
+		b.now = b.Due().Add(200 * ms)
+		if length := b.run(time.Second, "a", "b"); length != want {
+			t.Errorf("after standing still for 200 ms %d times, it asks for %v", i+1, length)
+		}
 	}
 	if length := b.run(starvedFor+Max, "a", "b"); length != Default {
 		t.Errorf("long after, it asks for %v", length)
+	}
+}
+
+func TestANodeThatHearsNothingAsksForNoMoreThanLong(t *testing.T) {
+	b := newBench()
+	if length := b.run(2 * time.Second); length != Long {
+		t.Errorf("it asks for %v", length)
+	}
+}
+
+func TestOnlyALapseThatCouldHaveLedToAFailoverCountsAsAReturn(t *testing.T) {
+	for lapse, want := range map[time.Duration]int{grace / 2: 0, grace + ms: 1} {
+		b := newBench()
+		b.now = b.Until().Add(lapse)
+		if b.run(time.Second, "a", "b"); b.Returns() != want {
+			t.Errorf("%d returns after a lapse of %v", b.Returns(), lapse)
+		}
 	}
 }
 

@@ -73,7 +73,9 @@ func (c *coordinator) tick() {
 			}
 		}
 		if votes > len(e.coordinators)/2 && !e.Paused() {
-			c.world.Post(&c.Process, &e.Process, func() { e.end(id, c) })
+			in := c.members[slices.IndexFunc(c.members, func(in *incarnation) bool { return in.id == id })]
+			returns := in.returns
+			c.world.Post(&c.Process, &e.Process, func() { e.end(in, returns, c) })
 		}
 	}
 }

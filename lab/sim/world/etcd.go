@@ -22,9 +22,11 @@ type etcd struct {
 
 // An incarnation is a node from when it joins until the coordinators end it.
 type incarnation struct {
-	id    string
-	node  *Node
-	ended bool
+	id      string
+	node    *Node
+	ended   bool
+	returns int  // as its record in etcd has them
+	long    bool // the last request that a coordinator heard was made while its owner wanted a long lease
 }
 
 type placement struct {
@@ -74,9 +76,10 @@ func (e *etcd) join(n *Node) *incarnation {
 }
 
 // end is a failover. It does not wait for the lease of the incarnation that it ends.
-func (e *etcd) end(id string, by *coordinator) {
-	i := slices.IndexFunc(e.members, func(in *incarnation) bool { return in.id == id })
-	if i < 0 {
+// It does nothing if the node has written its record since the vote.
+func (e *etcd) end(in *incarnation, returns int, by *coordinator) {
+	i := slices.Index(e.members, in)
+	if i < 0 || in.returns > returns {
 		return
 	}
 	hosts := e.members[i].node.Host
@@ -85,7 +88,7 @@ func (e *etcd) end(id string, by *coordinator) {
 			hosts |= e.openers[shard] // the locks that were on their way from there are lost too
 		}
 	}
-	e.world.note(Failover, hosts, Everyone, slowFailover)
+	e.world.note(Failover, hosts, Everyone, slowFailover).Long = in.long
 	e.members[i].ended = true
 	e.members = slices.Delete(e.members, i, i+1)
 	fit := slices.DeleteFunc(slices.Clone(e.members), func(in *incarnation) bool { return !by.watch.Punctual(in.id, by.Clock()) })

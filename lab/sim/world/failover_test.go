@@ -47,7 +47,7 @@ func TestLostShardsAreBackInTime(t *testing.T) {
 		{"without power", cutPower, 1, false, time.Second},
 		{"half of all without power", cutPower, 8, false, time.Second},
 		{"cut off", func(d *bed, n *Node) { d.Partition(n.Host, ^n.Host, time.Hour) }, 1, false, time.Second},
-		{"deaf", func(d *bed, n *Node) { d.Deafen(^n.Host, n.Host, time.Hour) }, 1, false, 3500 * time.Millisecond},
+		{"deaf", func(d *bed, n *Node) { d.Deafen(^n.Host, n.Host, time.Hour) }, 1, false, 2 * time.Second},
 		{"killed with a settlement", kill, 1, true, 2 * time.Second},
 		{"without power, with a settlement", cutPower, 1, true, 2 * time.Second},
 	} {

@@ -42,6 +42,7 @@ type Fault struct {
 	From, To time.Duration
 	Extra    time.Duration // what a Delay adds to each message
 	Held     time.Duration // until when a Stall holds up its connection: past To, if that is idle and nobody notices
+	Long     bool          // of a Failover: the node had wanted a long lease, as it does with a settlement
 }
 
 // Among reports whether f comes between any of the given hosts.

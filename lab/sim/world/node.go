@@ -97,7 +97,7 @@ func (n *Node) check() {
 }
 
 func (n *Node) checkOnce() {
-	e, was := &n.world.etcd, n.incarnation
+	e, was, returns := &n.world.etcd, n.incarnation, n.grantee.Returns()
 	if n.joining {
 		return
 	}
@@ -107,6 +107,7 @@ func (n *Node) checkOnce() {
 		if in == nil {
 			in = e.join(n)
 		}
+		in.returns = max(in.returns, returns)
 		ended, p := in.ended, e.snapshot()
 		return func() {
 			switch {
@@ -133,7 +134,8 @@ func (n *Node) ask() {
 	if in == nil {
 		return
 	}
-	r := n.grantee.Ask(n.Owner.WantsLongLease(n.Clock()), n.Clock())
+	long := n.Owner.WantsLongLease(n.Clock())
+	r := n.grantee.Ask(long, n.Clock())
 	for _, name := range n.placement.coordinators {
 		c := w.etcd.coordinatorAt(name)
 		if c == nil || n.unanswered[c] >= mostUnanswered {
@@ -141,10 +143,14 @@ func (n *Node) ask() {
 		}
 		n.unanswered[c]++
 		w.Post(&n.Process, &c.Process, func() {
+			in.long = long
 			reply := c.answer(in, r)
 			w.Post(&c.Process, &n.Process, func() {
 				n.unanswered[c]--
-				n.grantee.Receive(name, reply, n.Clock())
+				returns := n.grantee.Returns()
+				if n.grantee.Receive(name, reply, n.Clock()); n.grantee.Returns() > returns {
+					n.checkOnce()
+				}
 				n.Owner.SetLease(n.grantee.Until(), n.Clock())
 				n.open()
 			})
