@@ -84,6 +84,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no lease or cannot reach etcd, although other nodes can."
 
+      - alert: RowlockOwnerUnreachable
+        # A client that cannot reach a shard asks other nodes about it several times a second. A failover ends that within seconds.
+        expr: sum(rate(rowlock_complaints_total[2m])) > 1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Some clients cannot reach an owner, and it has not been replaced.
+
       - alert: RowlockCoordinatorMissing
         expr: sum(rowlock_coordinator) < max(rowlock_coordinators)
         for: 5m

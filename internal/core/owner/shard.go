@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -122,6 +123,20 @@ func (o *Owner) SetRoutes(routes []*wire.Route, now clock.Time) {
 	o.announce(left...)
 }
 
+// noteComplaint counts a client's question about a shard. It was told all routes when it began, so it asks only about one that it cannot reach.
+// That replaces nobody: one rack that is cut off must not be able to end a settlement.
+func (o *Owner) noteComplaint(route *wire.Route) {
+	if o.complaints == nil {
+		o.complaints = map[string]uint64{}
+	}
+	if route != nil {
+		o.complaints[route.Addr]++
+	}
+}
+
+// Complaints returns how often clients have told this node that they cannot reach a shard, by the address of its owner at the time.
+func (o *Owner) Complaints() map[string]uint64 { return maps.Clone(o.complaints) }
+
 func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {
 	if len(shards) == 0 {
 		routes = slices.Clone(o.routes)
@@ -129,6 +144,7 @@ func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {
 	for _, number := range shards[:min(len(shards), len(o.routes))] {
 		if int(number) < len(o.routes) {
 			routes = append(routes, o.routes[number])
+			o.noteComplaint(o.routes[number])
 		}
 	}
 	return slices.DeleteFunc(routes, func(r *wire.Route) bool { return r == nil })

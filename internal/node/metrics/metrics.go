@@ -1,7 +1,7 @@
 // Package metrics shows a node to Prometheus.
 //
-// Everything is read when it is scraped, so a lock pays nothing for it. The only label with many values is the
-// shard. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
+// Everything is read when it is scraped, so a lock pays nothing for it. The only labels with many values are the
+// shard and the owner. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
 // at the root of a convoy. Any client may read the metrics, so they never have a key or a transaction's label.
 package metrics
 
@@ -71,6 +71,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 		out.state(stats)
 		out.counts(stats.Counts)
 		out.waits(n.Server)
+		out.complaints(n.Server)
 		out.jams(n.Server.Jams())
 		out.survey(n.Server)
 	}
@@ -119,6 +120,17 @@ func (out sink) waits(srv *server.Server) {
 	}
 	desc := prometheus.NewDesc("rowlock_wait_seconds", "How long calls waited, of those that had to and no longer do.", nil, nil)
 	out <- prometheus.MustNewConstHistogram(desc, total, times.Sum.Seconds(), buckets)
+}
+
+func (out sink) complaints(srv *server.Server) {
+	var counts map[string]uint64
+	srv.With(func(o *owner.Owner, _ clock.Time) { counts = o.Complaints() })
+	var total uint64
+	for addr, n := range counts {
+		total += n
+		out.add(prometheus.CounterValue, "owner_complaints_total", "The complaints, by the address of the shard's owner.", float64(n), prometheus.Labels{"owner": addr})
+	}
+	out.counter("complaints_total", "Times that a client has asked this node about a shard that it cannot reach.", total)
 }
 
 func (out sink) jams(jams []owner.Jam) {

@@ -1,4 +1,4 @@
-rule_files: [../../../deploy/alerts.yml]
+rule_files: [../../../../deploy/alerts.yml]
 evaluation_interval: 1m
 tests:
   - name: a healthy cluster, and then everything but the quorum goes wrong on node b
@@ -61,3 +61,13 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockTableJammed",alertstate="firing",severity="page"}', value: 1}]
       - {expr: ALERTS, eval_time: 6m, exp_samples: []}
+
+  - name: the complaints of a failover are normal, and those that go on are not
+    interval: 1m
+    input_series:
+      - {series: 'rowlock_complaints_total{instance="a"}', values: 0 0 9000x8 9000+300x6}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 16m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockOwnerUnreachable",alertstate="firing",severity="page"}', value: 1}]
