@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -215,12 +216,23 @@ func tableOn(t *testing.T, cluster *local.Cluster, node string, on bool) rowlock
 	}
 }
 
+// slowFailover returns once the node has a lease of 2 s.
+func slowFailover(t *testing.T, cluster *local.Cluster, node int) {
+	ctx, addr := soon(t), cluster.Seeds()[node]
+	_, err := api.Client{}.SetTable(ctx, addr, api.TableChange{Table: record.Default, LeaseMs: new(int64(2000))})
+	for stats := (api.Stats{}); err == nil && stats.LeaseMs < 1800; time.Sleep(10 * time.Millisecond) {
+		stats, err = api.Client{}.Stats(ctx, addr)
+	}
+	wantErr(t, err, nil)
+}
+
 func TestALostOwnerAbortsOnlyThoseThatHeldLocksThere(t *testing.T) {
 	t.Parallel()
 	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := localtest.Start(t, local.Config{Nodes: 4, Shards: 8})
+			slowFailover(t, cluster, 3) // or the shard would be back before a call there gives up
 			c := dial(t, cluster)
 			lost, kept := tableOn(t, cluster, "n3", true), tableOn(t, cluster, "n3", false)
 			there, elsewhere, newcomer := c.Begin(), c.Begin(), c.Begin()
