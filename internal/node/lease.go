@@ -92,6 +92,11 @@ func (k *asker) returns() (count int) {
 	return count
 }
 
+func (k *asker) unanimous() (list lease.List, sent clock.Time) {
+	k.with(func(g *lease.Grantee) { list, sent = g.Unanimous() })
+	return list, sent
+}
+
 func (k *asker) inTouch() (is bool) {
 	k.with(func(g *lease.Grantee) { is = g.InTouch(clock.Now()) })
 	return is

@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"context"
+	"flag"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -12,12 +15,15 @@ import (
 
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/proxy"
 )
+
+var outage = flag.Duration("outage", lease.Mandate+2*lease.Max, "for how long a test takes an external etcd away")
 
 // holdEverywhere takes a lock in each of so many shards. The function that it returns checks that none was lost.
 func (c cluster) holdEverywhere(shards int) (wantKept func()) {
@@ -115,6 +121,14 @@ func TestClientsThatCannotReachAnOwnerDeposeNobody(t *testing.T) {
 	time.Sleep(lease.Max + time.Second)
 	heal()
 	wantKept()
+
+	resp, err := http.Get("http://" + c.Nodes()[0].HTTP + "/metrics")
+	c.must(err)
+	defer resp.Body.Close()
+	page, _ := io.ReadAll(resp.Body)
+	if want := `rowlock_owner_complaints_total{owner="` + c.addr(1) + `"}`; !strings.Contains(string(page), want) {
+		t.Errorf("another node's metrics do not have %s", want)
+	}
 }
 
 func TestTheLeaseIsAClusterSetting(t *testing.T) {
@@ -153,5 +167,31 @@ func TestWithAnExternalEtcdARollingRestartAbortsNobody(t *testing.T) {
 		c.start(i)
 		c.status()
 	}
+	wantKept()
+}
+
+func TestWithAnExternalEtcdThatIsAwayEveryoneKeepsServing(t *testing.T) {
+	t.Parallel()
+	network := proxy.New(func() map[string]int { return nil })
+	t.Cleanup(network.Close)
+	etcd := etcdtest.Start(t)
+	front, err := network.Front("etcd", etcd)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: "http://" + front})
+	c.eventually("three nodes grant the leases", func() bool {
+		m, err := placement.NewView(etcdtest.Store(t, etcd), 4).Refresh(t.Context())
+		return err == nil && len(m.Chosen.Nodes) == 3
+	})
+	wantKept := c.holdEverywhere(4)
+	heal := network.Add(proxy.Fault{Port: etcd, Block: true})
+	time.Sleep(*outage)
+	if s, _ := c.admin.Status(t.Context(), c.addr(0)); s.Quorum {
+		t.Fatal("etcd still answers")
+	}
+	wantKept()
+	heal()
+	c.status()
 	wantKept()
 }

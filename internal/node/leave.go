@@ -46,10 +46,11 @@ func (n *node) leave(ctx context.Context) {
 	}
 }
 
-// spare reports whether the cluster can do without this node. With an external etcd, another first takes its place as a grantor.
+// spare reports whether the cluster can do without this node. With an external etcd, another first takes its place as a grantor,
+// and it stays for as long as it may be needed as a witness of that.
 func (n *node) spare(ctx context.Context, in *placement.Incarnation) bool {
 	m, _ := in.View.Map()
-	return !m.Chosen.Has(n.self.Addr) && n.keeper.Spare(ctx)
+	return !m.Chosen.Has(n.self.Addr) && !m.Chosen.IsWitness(n.self.Addr) && n.keeper.Spare(ctx)
 }
 
 // awaitEmpty returns nil once a draining incarnation owns nothing and is being offered nothing.

@@ -75,7 +75,8 @@ func (n *node) whyNoQuorum(ctx context.Context) string {
 	switch {
 	case why != "":
 	case len(n.cfg.Etcd) > 0:
-		why = fmt.Sprintf("leases last %v without an external etcd that answers, and holds this cluster", lease.Mandate)
+		why = fmt.Sprintf("leases last %v without an external etcd that answers, and holds this cluster, or %v while three nodes that grant them all run",
+			lease.Mandate, lease.Outage)
 	case disk.Cluster.ID == "":
 		why = n.whyNoCluster()
 	case len(hellos) == 0 && !disk.Coordinators.Has(n.self.Addr):

@@ -23,8 +23,10 @@ const (
 // A chooser keeps the list of grantors in a cluster that has an external etcd, and so no coordinators that an operator has named.
 // It judges them by heartbeats in etcd. If it went by whom it can reach, a node that is cut off would take the list from the rest.
 type chooser struct {
-	cfg  Config
-	seen map[string]heartbeat // by address
+	cfg     Config
+	seen    map[string]heartbeat // by address
+	version int                  // of the list
+	since   clock.Time           // when it first saw that version
 }
 
 type heartbeat struct {
@@ -36,6 +38,7 @@ type heartbeat struct {
 func Choose(cfg Config, service func() *Service, log *slog.Logger) {
 	c := chooser{cfg: cfg}
 	for ctx := cfg.In.Context(); ctx.Err() == nil; clock.Sleep(ctx, chooseEvery) {
+		c.settle(ctx)
 		m, _ := cfg.In.View.Map()
 		if !m.Chosen.Has(cfg.Addr) && cfg.InTouch() {
 			c.seen = nil
@@ -46,10 +49,28 @@ func Choose(cfg Config, service func() *Service, log *slog.Logger) {
 			c.seen = nil // while etcd is away, nobody is to blame
 		} else if len(nodes) > 0 && !slices.Equal(nodes, m.Chosen.Nodes) {
 			log.Info("choosing the nodes that grant leases", "nodes", nodes)
-			call, cancel := context.WithTimeout(ctx, placement.CallLimit)
-			_ = cfg.In.Apply(call, placement.Choose(m, nodes)) // the next review shows what came of it
-			cancel()
+			c.apply(ctx, m, m.Chosen.Replace(nodes))
+			c.settle(ctx)
 		}
+	}
+}
+
+func (c *chooser) apply(ctx context.Context, m *placement.Map, next record.Coordinators) {
+	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
+	defer cancel()
+	_ = c.cfg.In.Apply(ctx, placement.Choose(m, next)) // the next review shows what came of it
+}
+
+// settle says so in etcd if the earlier lists can be vouched for no longer. A witness knows that as soon as its view has
+// a later list, because its Service follows the view before every answer.
+func (c *chooser) settle(ctx context.Context) {
+	m, _ := c.cfg.In.View.Map()
+	list, now := m.Chosen, clock.Now()
+	if list.Version != c.version {
+		c.version, c.since = list.Version, now
+	}
+	if list.Unsettled && (list.IsWitness(c.cfg.Addr) || now.Sub(c.since) > lease.Outage) {
+		c.apply(ctx, m, list.Finish())
 	}
 }
 

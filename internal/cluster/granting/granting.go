@@ -19,10 +19,11 @@ const censusEvery = 100 * time.Millisecond
 
 // Config describes the node that grants.
 type Config struct {
-	In      *placement.Incarnation
-	Addr    string
-	Peers   api.Client
-	InTouch func() bool // as lease.Grantee.InTouch
+	In        *placement.Incarnation
+	Addr      string
+	Peers     api.Client
+	InTouch   func() bool                     // as lease.Grantee.InTouch
+	Unanimous func() (lease.List, clock.Time) // likewise
 }
 
 // A Service grants leases for as long as its node is on the list of those that do.
@@ -107,9 +108,11 @@ func (s *Service) Run() {
 
 func (s *Service) tick() {
 	inTouch := s.cfg.InTouch()
+	list, vouched := s.cfg.Unanimous()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follow()
+	s.grantor.Vouch(list, vouched)
 	if s.watch.Tick(inTouch, clock.Now()); len(s.watch.Overdue()) > 0 {
 		s.suspect()
 	}
@@ -129,7 +132,7 @@ func (s *Service) follow() {
 		return
 	}
 	p := lease.Placement{List: s.cfg.In.List(m), Unused: m.HighestEpoch() == 0 && s.cfg.In.Cluster().Floor == 0,
-		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr, Unnamed: m.External()}
+		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr || m.Chosen.Unsettled, Unnamed: m.External()}
 	for _, shard := range m.Shards {
 		p.Epochs = append(p.Epochs, shard.Epoch)
 	}

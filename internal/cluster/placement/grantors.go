@@ -27,9 +27,9 @@ func (in *Incarnation) List(m *Map) lease.List {
 }
 
 // Choose replaces the grantors of a cluster that has an external etcd, provided that the map is still m.
-func Choose(m *Map, nodes []record.Node) Change {
+func Choose(m *Map, next record.Coordinators) Change {
 	return Change{when: []clientv3.Cmp{unchanged(versionKey, m.Version)},
-		then: []clientv3.Op{put(chosenKey, record.Coordinators{Version: m.Chosen.Version + 1, Nodes: nodes})}}
+		then: []clientv3.Op{put(chosenKey, next)}}
 }
 
 // Heartbeat shows that the grantor at addr reaches etcd, and that etcd takes writes.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"rowlock/internal/core/lease"
 )
 
 // Coordinators are the nodes that run etcd. An operator names them, and only an operator changes them.
@@ -12,6 +14,17 @@ type Coordinators struct {
 	Version int    `json:"version"` // rises with every change
 	Nodes   []Node `json:"nodes,omitempty"`
 	Move    Move   `json:"move,omitzero"`
+
+	lease.Succession // only of the nodes that grant leases beside an external etcd
+}
+
+// Replace returns the list that follows c, with an external etcd.
+func (c Coordinators) Replace(nodes []Node) Coordinators {
+	var replaced []string
+	for _, n := range c.Nodes {
+		replaced = append(replaced, n.Addr)
+	}
+	return Coordinators{Version: c.Version + 1, Nodes: nodes, Succession: c.Next(replaced)}
 }
 
 // A Move is the replacement of one coordinator by a node at another address, while it is under way.
@@ -74,7 +87,7 @@ func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
 	return next, nil
 }
 
-// Finish returns the list as it is once the move is over.
+// Finish returns the list as it is once the move is over, or once it is settled.
 func (c Coordinators) Finish() Coordinators {
 	return Coordinators{Version: c.Version + 1, Nodes: c.Nodes}
 }

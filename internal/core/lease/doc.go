@@ -25,6 +25,10 @@
 //  5. A coordinator refuses an epoch once it knows of a higher one, from etcd or from a request.
 //  6. A request names the list of coordinators, as of a map that has the epochs claimed, and any other list is refused. A newcomer's
 //     wait under rule 4 begins only once a majority of the list before has stopped promising under that list.
+//  7. With an external etcd the nodes choose the list, and any list may follow any other. A coordinator then promises only for Mandate
+//     after it last knew its list to be in force: from etcd, or, for up to Outage after that, because every member of the list has
+//     granted under it. A new list gives no first lease until Mandate and Max after it is settled. It is settled by a node that was
+//     on every unsettled list before it and has stopped granting under them, or else by Outage passing.
 //
 // # No two lock tables of a shard are trusted at once, and none is trusted again after a later one
 //
@@ -39,6 +43,7 @@
 // knew e (rules 5 and 6). And one coordinator changes at a time, so Q has a member that joined after P's list, or Q would be a majority
 // of that too. This member waited Max from a time when P's list could grant nothing more (rule 6), and again the lease had ended.
 // In a new raft group, and after "rowlock recover", every coordinator is such a newcomer, and epochs begin above all that were used.
+// Under rule 7, all of Q waited Mandate and Max from a time after which neither etcd nor all its members could vouch for P's list.
 //
 // So an owner whose lease has lapsed may simply ask again. If it gets a lease, no later table has ever had one, and its locks are intact.
 //
@@ -57,9 +62,12 @@ const (
 	// It outlasts a pause of a second, and still lets a failover, and the calls that waited for it, end within two.
 	Long = 1200 * time.Millisecond
 
-	// Mandate is how long a Grantor that no operator has named may go on promising after it last read the list from etcd.
+	// Mandate is how long a Grantor that no operator has named may go on promising after it last knew its list to be in force.
 	// Such a list must be able to change when a majority of it is dead, and only time can then show that they have stopped.
 	Mandate = 10 * time.Second
+	// Outage is how long the members of such a list may vouch for it among themselves, without etcd (rule 7).
+	// It is also how long a failover waits if all of them are lost together, and none of their addresses answers again.
+	Outage = 6 * time.Minute
 )
 
 // A List names the coordinators by which a majority is counted.

@@ -134,6 +134,14 @@ func (g *Grantee) InTouch(now clock.Time) bool {
 	return now.Sub(g.answered()) < 2*slowest
 }
 
+// Unanimous returns a time after which every coordinator has still granted under the list, or 0.
+func (g *Grantee) Unanimous() (List, clock.Time) {
+	if len(g.coordinators) < fewestToVouch {
+		return g.list, 0
+	}
+	return g.list, slices.MinFunc(g.coordinators, func(a, b coordinator) int { return cmp.Compare(a.answered, b.answered) }).answered
+}
+
 func (g *Grantee) answered() clock.Time {
 	var few [5]clock.Time
 	times := few[:0]

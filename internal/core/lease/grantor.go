@@ -13,7 +13,7 @@ type Placement struct {
 	Epochs []uint64 // by shard
 	// Unused means that no epoch has ever been issued, by this raft group or by one before it.
 	Unused bool
-	// Joining means that this coordinator is taking another's place, and that the list before may still be granting.
+	// Joining means that an earlier list may still be granting: this coordinator is taking another's place, or see rule 7.
 	Joining bool
 	// Unnamed means that the nodes choose the list themselves, as with an external etcd. See Mandate.
 	Unnamed bool
@@ -27,6 +27,7 @@ type Grantor struct {
 	joining   bool
 	unnamed   bool
 	mandate   clock.Time // when it ends, if unnamed
+	confirmed clock.Time // when it last read the list from etcd
 	oldest    int        // the lowest version of the list that it may still promise under
 	retired   bool
 }
@@ -66,7 +67,15 @@ func (g *Grantor) Follow(p Placement, now clock.Time) {
 
 // Confirm says that a read through etcd's quorum, begun at sent, found no later list than the one last followed.
 func (g *Grantor) Confirm(sent clock.Time) {
+	g.confirmed = max(g.confirmed, sent)
 	g.mandate = max(g.mandate, sent.Add(clock.Discount(Mandate)))
+}
+
+// Vouch is Confirm for when etcd is away. It takes what the Grantee of this coordinator's node returns from Unanimous.
+func (g *Grantor) Vouch(list List, sent clock.Time) {
+	if list == g.list && sent > g.confirmed && sent.Sub(g.confirmed) < clock.Discount(Outage) {
+		g.mandate = max(g.mandate, sent.Add(clock.Discount(Mandate)))
+	}
 }
 
 // Supersede stops promises under lists before the given version. It must come before the coordinator says that it has saved that.

@@ -29,6 +29,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"6: a saved list stops nothing", "grantor.go", " || list.Version < g.oldest", ""},
 		{"6: a recovery stops nothing", "grantor.go", "g.retired || ", ""},
 		{"6: a mandate never ends", "grantor.go", " || g.unnamed && now >= g.mandate", ""},
+		{"7: any one may vouch for a list", "grantee.go", "return g.list, slices.MinFunc(", "return g.list, slices.MaxFunc("},
+		{"7: a list of one vouches for itself", "grantee.go", "len(g.coordinators) < fewestToVouch", "len(g.coordinators) < 1"},
+		{"7: a witness of the last list will do", "succession.go", "s.Unsettled && !s.IsWitness(addr)", "false"},
+		{"7: a list is vouched for for ever", "grantor.go", " && sent.Sub(g.confirmed) < clock.Discount(Outage)", ""},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

@@ -43,8 +43,10 @@ type simMap struct {
 	members []int // addresses
 	old     []int // during a move, the list before
 	joining int   // and its newcomer; otherwise -1
-	setting time.Duration
-	shards  [simShards]simShard
+	Succession
+	chosenAt time.Duration
+	setting  time.Duration
+	shards   [simShards]simShard
 }
 
 type simShard struct {
@@ -81,6 +83,8 @@ type schedule struct {
 	nodes   [simNodes]*simNode
 	at      [simAddresses]*simCoordinator
 	late    []func() // messages under way
+	cutNode *simNode // see outlast
+	cut     [simAddresses]bool
 
 	trusted [simShards]map[uint64]time.Duration // by origin: until when clients may trust that table
 	served  [simShards]simTable                 // the latest
@@ -115,13 +119,12 @@ func (s *schedule) write(what string, m simMap) {
 
 // learn does what a node's agent does.
 func (s *schedule) learn(n *simNode, view int) {
+	if n == s.cutNode {
+		return
+	}
 	n.view = max(n.view, view)
 	m := s.maps[n.view]
-	var addrs []string
-	for _, addr := range m.members {
-		addrs = append(addrs, address(addr))
-	}
-	n.Follow(m.list, addrs, m.setting)
+	n.Follow(m.list, addresses(m.members), m.setting)
 	for shard, record := range m.shards {
 		t := &n.tables[shard]
 		if t.epoch >= record.epoch {
@@ -144,11 +147,11 @@ func address(addr int) string { return "abcdefghi"[addr : addr+1] }
 // follow has a coordinator catch up with etcd. One of an old raft group hears nothing more.
 func (s *schedule) follow(addr int) {
 	c, m := s.at[addr], s.latest()
-	if c == nil || c.view >= 0 && s.maps[c.view].list.Group != m.list.Group {
+	if c == nil || s.cut[addr] || c.view >= 0 && s.maps[c.view].list.Group != m.list.Group {
 		return
 	}
 	c.view = len(s.maps) - 1
-	p := Placement{List: m.list, Unused: true, Joining: m.joining == addr, Unnamed: s.unnamed}
+	p := Placement{List: m.list, Unused: true, Joining: m.joining == addr || m.Unsettled, Unnamed: s.unnamed}
 	for _, record := range m.shards {
 		p.Epochs, p.Unused = append(p.Epochs, record.epoch), p.Unused && record.epoch == 0
 	}
@@ -195,6 +198,12 @@ func (s *schedule) receive(n *simNode, from int, reply *wire.LeaseReply) {
 	now := n.at(s.now)
 	lapsed := n.Until() <= now
 	n.Receive(address(from), reply, now)
+	// Any node may be the one on which a coordinator runs.
+	if list, sent := n.Unanimous(); s.unnamed && sent != 0 {
+		for _, c := range s.at {
+			c.Vouch(list, c.at(n.when(sent)))
+		}
+	}
 	for shard, record := range s.maps[n.view].shards {
 		t := &n.tables[shard]
 		if record.owner == n && t.epoch < record.epoch && n.Covers(shard) {
@@ -268,7 +277,13 @@ func (s *schedule) changeList() {
 	m := s.latest()
 	version := m.list.Version
 	switch {
+	case s.unnamed && m.Unsettled && (s.IntN(4) > 0 || s.now-m.chosenAt > 2*Mandate && s.cutNode != nil):
+		if !s.maySettle(m) {
+			return
+		}
+		m.Succession = Succession{}
 	case s.unnamed:
+		m.Succession, m.chosenAt = m.Next(addresses(m.members)), s.now
 		m.members = s.Perm(simAddresses)[:1+2*s.IntN(2)]
 	case m.joining < 0:
 		if m.joining = s.IntN(simAddresses); slices.Contains(m.members, m.joining) {
@@ -284,6 +299,49 @@ func (s *schedule) changeList() {
 	}
 	m.list.Version++
 	s.write("a new list", m)
+}
+
+func addresses(members []int) (addrs []string) {
+	for _, addr := range members {
+		addrs = append(addrs, address(addr))
+	}
+	return addrs
+}
+
+// maySettle is what package granting asks before it settles a list.
+func (s *schedule) maySettle(m simMap) bool {
+	for addr, c := range s.at {
+		if m.IsWitness(address(addr)) && (c.view < 0 || s.maps[c.view].list == m.list) {
+			return true
+		}
+	}
+	return s.now-m.chosenAt > Outage
+}
+
+// outlast cuts a node and most of its coordinators off from an external etcd, for up to minutes. They keep in touch with each other,
+// while the rest choose other lists and owners.
+func (s *schedule) outlast() {
+	if !s.unnamed {
+		return
+	}
+	s.cutNode = s.nodes[s.IntN(simNodes)]
+	for _, addr := range s.maps[s.cutNode.view].members {
+		s.cut[addr] = s.IntN(4) > 0
+	}
+	for step := range []int{2, 8, 8, int(Outage/(Mandate/2)) + 12}[s.IntN(4)] {
+		if step < 4 || s.latest().Unsettled {
+			[]func(){s.assign, s.changeList}[min(step, 1)]()
+		}
+		s.now += Mandate / 2
+		for addr := range s.at {
+			s.follow(addr)
+		}
+		for i, n := range s.nodes {
+			s.learn(n, len(s.maps)-1)
+			s.ask(i, true)
+		}
+	}
+	s.cutNode, s.cut = nil, [simAddresses]bool{}
 }
 
 // recover starts a new raft group. Only a majority of the old coordinators have stopped, and those of the new list.
@@ -331,6 +389,7 @@ func (s *schedule) actions() []func() {
 		{6, s.handOver},
 		{2, s.changeList},
 		{1, s.recover},
+		{1, s.outlast},
 		{2, func() { m := s.latest(); s.restart(m.members[s.IntN(len(m.members))]) }},
 		{1, func() {
 			for _, addr := range s.latest().members {
