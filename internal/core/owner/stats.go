@@ -33,6 +33,28 @@ type Stats struct {
 	Overloaded             bool
 }
 
+// Add takes in the Stats of another Owner on the same node. The two share their lock memory, their sweeps and most of their clients.
+func (s *Stats) Add(other Stats) {
+	s.Calls += other.Calls
+	s.Waits += other.Waits
+	s.GapWaits += other.GapWaits
+	s.Coarsenings += other.Coarsenings
+	s.Refused += other.Refused
+	s.Probes += other.Probes
+	s.Sweeps = max(s.Sweeps, other.Sweeps)
+	s.Deadlocks += other.Deadlocks
+	s.Passes += other.Passes
+	s.Yields += other.Yields
+	s.Reaped += other.Reaped
+	s.Memory, s.PeakMemory = other.Memory, other.PeakMemory
+	s.Txns += other.Txns
+	s.Waiters += other.Waiters
+	s.Clients = max(s.Clients, other.Clients)
+	s.Outside += other.Outside
+	s.Shards = append(s.Shards, other.Shards...)
+	s.Overloaded = s.Overloaded || other.Overloaded
+}
+
 // ShardStats describe one shard. Calls are counted from when it came to this node.
 type ShardStats struct {
 	Shard         int

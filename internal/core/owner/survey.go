@@ -44,6 +44,9 @@ func (v *Survey) Forget() {
 	v.Held, v.Waiting, v.Obstacles, v.keys = v.Held[:0], v.Waiting[:0], v.Obstacles[:0], v.keys[:0]
 }
 
+// Rewind readies v for another Owner.
+func (v *Survey) Rewind() { v.shard, v.left, v.at = 0, 0, deadlock.TxnID{} }
+
 // A Sighting is what one shard knows of a transaction.
 type Sighting struct {
 	ID    deadlock.TxnID

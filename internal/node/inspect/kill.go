@@ -59,7 +59,7 @@ func (in *Inspector) KillHere(_ context.Context, k api.Kill) (has bool, err erro
 	if srv == nil {
 		return false, api.ErrNotJoined
 	}
-	srv.With(func(o *owner.Owner, now clock.Time) { has = o.Kill(id, reason, now) })
+	srv.Each(func(o *owner.Owner, now clock.Time) { has = o.Kill(id, reason, now) || has })
 	return has, nil
 }
 

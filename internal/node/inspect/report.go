@@ -60,8 +60,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 	if wants(api.YieldsPart) {
 		r.Yields = in.ownYields(srv, f, q.Limit)
 	}
-	var times owner.WaitTimes
-	srv.With(func(o *owner.Owner, _ clock.Time) { times = o.WaitTimes() })
+	times := srv.WaitTimes()
 	r.WaitCounts = times.Counts[:]
 	return r, nil
 }
@@ -215,10 +214,8 @@ func (l *outsideList) write(in *Inspector, r *api.Report) {
 }
 
 func (in *Inspector) ownDeadlocks(srv *server.Server, f owner.Filter, limit int) (list []api.Deadlock) {
-	var recent []owner.Deadlock
-	srv.With(func(o *owner.Owner, _ clock.Time) { recent = o.Deadlocks() })
 	selected := func(w deadlock.Wait) bool { return selects(f, w) }
-	for _, d := range slices.Backward(recent) {
+	for _, d := range slices.Backward(srv.Deadlocks()) {
 		if ago := clock.Now().Sub(d.At); len(list) < limit && slices.ContainsFunc(d.Cycle, selected) {
 			list = append(list, api.Deadlock{At: time.Now().Add(-ago), AgoMs: millis(ago), Node: in.config.Name, Length: d.Length, Cycle: convert(d.Cycle, stepOf)})
 		}

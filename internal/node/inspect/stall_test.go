@@ -57,7 +57,7 @@ func knock(srv *server.Server, stop <-chan struct{}) (stalls []time.Duration) {
 		default:
 		}
 		asked := clock.Now()
-		srv.With(func(_ *owner.Owner, now clock.Time) { stalls = append(stalls, now.Sub(asked)) })
+		srv.Each(func(_ *owner.Owner, now clock.Time) { stalls = append(stalls, now.Sub(asked)) })
 		for next := clock.Now().Add(25 * time.Microsecond); clock.Now() < next; {
 		}
 	}
@@ -77,7 +77,7 @@ func crowded(b *testing.B, open, waiting int) *server.Server {
 	if err := srv.Open(0, 1, false); err != nil {
 		b.Fatal(err)
 	}
-	srv.With(func(o *owner.Owner, now clock.Time) {
+	srv.Each(func(o *owner.Owner, now clock.Time) {
 		l := owner.NewLink(deaf{})
 		o.Receive(l, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: make([]byte, wire.TokenLen), Generation: 1, LeaseNs: int64(time.Hour)}}, now)
 		for txn := range int64(open + waiting) {

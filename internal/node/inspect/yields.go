@@ -39,9 +39,7 @@ func (l obstacleList) worst() []api.Obstacle {
 const yieldsShownFor = 10 * time.Minute
 
 func (in *Inspector) ownYields(srv *server.Server, f owner.Filter, limit int) (list []api.Yield) {
-	var recent []owner.Yield
-	srv.With(func(o *owner.Owner, _ clock.Time) { recent = o.Yields() })
-	for _, y := range slices.Backward(recent) {
+	for _, y := range slices.Backward(srv.Yields()) {
 		ago, selected := clock.Now().Sub(y.At), selects(f, y.HeldUp) || selects(f, y.Stuck) || f.Txns[y.Stuck.Holder]
 		if len(list) == limit || ago > yieldsShownFor || !selected {
 			continue

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/server"
@@ -110,8 +109,7 @@ func (out sink) counts(c owner.Counts) {
 }
 
 func (out sink) waits(srv *server.Server) {
-	var times owner.WaitTimes
-	srv.With(func(o *owner.Owner, _ clock.Time) { times = o.WaitTimes() })
+	times := srv.WaitTimes()
 	buckets, total := map[float64]uint64{}, uint64(0)
 	for i, n := range times.Counts {
 		if total += n; i < owner.WaitBuckets {
@@ -123,10 +121,8 @@ func (out sink) waits(srv *server.Server) {
 }
 
 func (out sink) complaints(srv *server.Server) {
-	var counts map[string]uint64
-	srv.With(func(o *owner.Owner, _ clock.Time) { counts = o.Complaints() })
 	var total uint64
-	for addr, n := range counts {
+	for addr, n := range srv.Complaints() {
 		total += n
 		out.add(prometheus.CounterValue, "owner_complaints_total", "The complaints, by the address of the shard's owner.", float64(n), prometheus.Labels{"owner": addr})
 	}

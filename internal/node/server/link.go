@@ -22,10 +22,12 @@ const maxBatch = 64
 // A link is an owner.Conn on a real connection.
 type link struct {
 	server  *Server
+	worker  *worker
+	dealer  *dealer
 	conn    *transport.Conn
 	state   *owner.Link
 	request wire.Request
-	charged int64 // lock memory, guarded by server.mu
+	charged int64 // lock memory, guarded by worker.mu
 	closing atomic.Bool
 	heard   atomic.Int64 // the clock.Time of its last request
 }
@@ -35,7 +37,7 @@ func (l *link) Send(r *wire.Reply) {
 		return
 	}
 	if l.conn.Queue(r) {
-		l.server.dirty = append(l.server.dirty, l)
+		l.worker.dirty = append(l.worker.dirty, l)
 	}
 	if !l.charge() {
 		l.Close()
@@ -60,7 +62,7 @@ func (l *link) Congested() bool { return l.conn.Backlog() > congestedBytes }
 
 func (l *link) Close() {
 	if !l.closing.Swap(true) {
-		l.server.dirty = append(l.server.dirty, l)
+		l.worker.dirty = append(l.worker.dirty, l)
 	}
 }
 
@@ -85,7 +87,7 @@ func (l *link) yield() bool {
 
 // serve runs one connection until it ends.
 func (s *Server) serve(conn *transport.Conn) {
-	l := &link{server: s, conn: conn}
+	l := &link{server: s, worker: s.workers[0], conn: conn}
 	l.state = owner.NewLink(l)
 	l.heard.Store(int64(clock.Now()))
 	defer conn.Free()
@@ -93,21 +95,19 @@ func (s *Server) serve(conn *transport.Conn) {
 	if err == nil {
 		defer place.Leave()
 	}
-	s.newcomers.Add(1)
-	s.With(func(*owner.Owner, clock.Time) {
-		s.newcomers.Add(-1)
-		switch {
-		case err != nil:
-			err = refusal(err.Error())
-		case s.links == nil:
-			err = refusal("the node is stopping")
-		case !l.charge():
-			err = refusal("the node has no lock memory left for another connection")
-		default:
-			s.links[l] = struct{}{}
-			s.running.Add(1)
-		}
-	})
+	s.mu.Lock()
+	switch {
+	case err != nil:
+		err = refusal(err.Error())
+	case s.links == nil:
+		err = refusal("the node is stopping")
+	case !l.charge():
+		err = refusal("the node has no lock memory left for another connection")
+	default:
+		s.links[l] = struct{}{}
+		s.running.Add(1)
+	}
+	s.mu.Unlock()
 	if err == nil {
 		defer s.running.Done()
 		err = l.read()
@@ -116,11 +116,14 @@ func (s *Server) serve(conn *transport.Conn) {
 		s.config.Log.Debug("closing a link", "from", conn.Stream().RemoteAddr(), "error", err)
 		conn.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: err.Error()})
 	}
-	s.With(func(o *owner.Owner, _ clock.Time) {
-		o.Disconnect(l.state)
-		delete(s.links, l)
-		s.memory.Free(l.charged)
-	})
+	if l.dealer != nil {
+		l.dealer.disconnect()
+	}
+	l.worker.with(func(o *owner.Owner, _ clock.Time) { o.Disconnect(l.state) })
+	s.memory.Free(l.charged)
+	s.mu.Lock()
+	delete(s.links, l)
+	s.mu.Unlock()
 }
 
 // A refusal is an error that the client should hear of.
@@ -137,14 +140,19 @@ func (l *link) read() error {
 		return err
 	}
 	_ = l.conn.Stream().SetReadDeadline(time.Time{})
-	l.server.newcomers.Add(1)
+	if trial == "locks" {
+		return l.deal(hello)
+	}
+	_ = l.request.UnmarshalVTUnsafe(hello) // handle says what is wrong with it
+	l.worker = l.server.workers[int(l.request.Hello.GetWorker())%len(l.server.workers)]
+	l.worker.newcomers.Add(1)
 	err = l.handle(hello)
-	if l.server.newcomers.Add(-1); err != nil && err != errCongested {
+	if l.worker.newcomers.Add(-1); err != nil && err != errCongested {
 		return err
 	}
 	for {
 		l.conn.AwaitBacklog()
-		if err := l.server.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
+		if err := l.worker.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
 			return err
 		}
 	}
@@ -153,7 +161,7 @@ func (l *link) read() error {
 // giveWayAndHandle lets new connections have the mutex first, since a client that is back after a break has little of
 // its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with the mutex held.
 func (l *link) giveWayAndHandle(message []byte) error {
-	if l.server.newcomers.Load() > 0 {
+	if l.worker.newcomers.Load() > 0 {
 		runtime.Gosched()
 	}
 	return l.handle(message)
@@ -161,21 +169,21 @@ func (l *link) giveWayAndHandle(message []byte) error {
 
 // handle takes one message, and those that arrived with it.
 func (l *link) handle(message []byte) error {
-	s, request := l.server, &l.request
-	now := s.lockSoon()
-	for ; s.owner.Stalled(now); now = s.lock() {
-		s.unlock()
+	w, request := l.worker, &l.request
+	now := w.lockSoon()
+	for ; w.owner.Stalled(now); now = w.lock() {
+		w.unlock()
 		time.Sleep(time.Millisecond)
 	}
-	defer s.unlock()
+	defer w.unlock()
 	l.heard.Store(int64(now))
-	s.owner.NoteIdle(s.poller.Idle(now), now)
+	w.owner.NoteIdle(w.poller.Idle(now), now)
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
-		s.owner.Receive(l.state, request, now)
+		w.owner.Receive(l.state, request, now)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
 		if n == maxBatch || request.Op == wire.Op_LOOKUP {
 			break

@@ -21,14 +21,21 @@ const (
 // Survey runs v to its end. After each slice it calls found, without the mutex, and then empties v's findings.
 func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) error {
 	step := func(o *owner.Owner, now clock.Time) bool { return o.Survey(v, now) }
-	return s.inSlices(ctx, s.surveying, surveySlice, step, func() {
-		found()
-		v.Forget()
-	})
+	for _, w := range s.workers {
+		v.Rewind()
+		err := w.inSlices(ctx, s.surveying, surveySlice, step, func() {
+			found()
+			v.Forget()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // inSlices calls step until it reports that there is no more, and between after each slice.
-func (s *Server) inSlices(ctx context.Context, turn chan struct{}, least time.Duration, step func(*owner.Owner, clock.Time) bool, between func()) error {
+func (w *worker) inSlices(ctx context.Context, turn chan struct{}, least time.Duration, step func(*owner.Owner, clock.Time) bool, between func()) error {
 	// One at a time, so that any number of them take less than half of the mutex's time.
 	select {
 	case turn <- struct{}{}:
@@ -38,7 +45,7 @@ func (s *Server) inSlices(ctx context.Context, turn chan struct{}, least time.Du
 	}
 	more, last := true, clock.Now()
 	for n := 1; ; n++ {
-		s.With(func(o *owner.Owner, start clock.Time) {
+		w.with(func(o *owner.Owner, start clock.Time) {
 			slice := min(max(start.Sub(last)/20, least), longestSurveySlice)
 			for last = start; more && last.Sub(start) < slice; last = clock.Now() {
 				more = step(o, last)
