@@ -22,6 +22,8 @@ const (
 	sweepersTried   = 2
 	sweeperPatience = 100 * time.Millisecond
 
+	hedgeAfter = 75 * time.Millisecond
+
 	maxSweepRequest = 64 << 20
 )
 
@@ -86,7 +88,7 @@ func (n *node) askForSweeps(ctx context.Context, srv *server.Server) {
 		defer cancel()
 		return n.network.peers.AskForSweep(ctx, addr) == nil
 	}
-	for clock.Sleep(ctx, deadlock.SweepGap) == nil {
+	for {
 		select {
 		case <-srv.SweepWanted():
 		case <-ctx.Done():
@@ -97,50 +99,38 @@ func (n *node) askForSweeps(ctx context.Context, srv *server.Server) {
 		if !slices.ContainsFunc(owners[:min(before, sweepersTried)], accepts) {
 			n.sweepSoon()
 		}
+		_ = clock.Sleep(ctx, deadlock.SweepGap(len(owners)))
 	}
 }
 
 // sweepWhenAsked goes on sweeping until one finds no cycle.
 func (n *node) sweepWhenAsked(ctx context.Context) {
-	var pace deadlock.Pace
 	for {
-		ready := time.Now()
 		select {
 		case <-n.sweepAsked:
 		case <-ctx.Done():
 			return
 		}
-		began := time.Now()
-		found := n.sweep(ctx)
-		if found {
+		sweep := n.sweep(ctx)
+		if sweep.Found() {
 			n.sweepSoon()
 		}
-		_ = clock.Sleep(ctx, pace.Rest(began.Sub(ready), time.Since(began), found))
+		_ = clock.Sleep(ctx, sweep.Rest())
 	}
 }
 
-func (n *node) sweep(ctx context.Context) (found bool) {
+func (n *node) sweep(ctx context.Context) *deadlock.Sweep {
 	owners := n.owners()
 	for addr := range n.silentOwners.Range {
 		if !slices.Contains(owners, addr.(string)) {
 			n.silentOwners.Delete(addr)
 		}
 	}
-	gather := slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners))
-	gathered := n.sweepStep(ctx, owners, gather)
-	found = n.breakCycles(ctx, owners, gathered)
-	if narrowed := deadlock.Narrow(gathered); narrowed != nil {
-		found = n.breakCycles(ctx, owners, deadlock.Join(gathered, n.sweepStep(ctx, owners, narrowed))) || found
+	sweep, requests := deadlock.NewSweep(len(owners))
+	for requests != nil {
+		requests = sweep.Next(n.sweepStep(ctx, owners, requests))
 	}
-	return found
-}
-
-func (n *node) breakCycles(ctx context.Context, owners []string, gathered []*wire.SweepReply) (found bool) {
-	sweep, checks := deadlock.Plan(gathered)
-	if sweep != nil {
-		n.sweepStep(ctx, owners, sweep.Verdicts(n.sweepStep(ctx, owners, checks)))
-	}
-	return sweep != nil
+	return sweep
 }
 
 // sweepStep sends each owner its request, if it has one. The reply of one that is silent is nil.
@@ -173,11 +163,39 @@ func (n *node) askToSweep(ctx context.Context, owner string, r *wire.SweepReques
 	if owner == n.self.Addr {
 		return n.sweepHere(ctx, r)
 	}
-	reply, err := n.network.peers.SweepStep(ctx, owner, r)
+	reply, err := n.hedge(ctx, owner, r)
 	if err != nil {
 		n.silentOwners.Store(owner, true)
 	} else {
 		n.silentOwners.Delete(owner)
 	}
 	return reply
+}
+
+// hedge sends r again, on another connection, whenever hedgeAfter passes without an answer. Doing a step twice is harmless,
+// and TCP takes 200 ms or more to make up for a lost packet.
+func (n *node) hedge(ctx context.Context, owner string, r *wire.SweepRequest) (*wire.SweepReply, error) {
+	type answer struct {
+		reply *wire.SweepReply
+		err   error
+	}
+	first := make(chan answer, 1)
+	for {
+		go func() {
+			reply, err := n.network.peers.SweepStep(ctx, owner, r)
+			select {
+			case first <- answer{reply, err}:
+			default:
+			}
+		}()
+		again := time.After(hedgeAfter)
+		if deadlock.Trial("unhedged") {
+			again = nil
+		}
+		select {
+		case a := <-first:
+			return a.reply, a.err
+		case <-again:
+		}
+	}
 }

@@ -8,11 +8,12 @@
 //
 // # Search
 //
-// An owner nudges a holder when a call has waited for it a few milliseconds, and again every round.
-// A nudged transaction that waits too starts a probe. Each transaction has a random rank, and a probe only
-// passes through lower ranks, so a ring of n costs about n·ln n hops and only its top member finds it.
-// A fresh probe that meets a higher rank makes that one start its own, so that nobody waits for a round.
-// Fresh probes only save time, so they end where they call for a sweep. Periodic ones go all the way.
+// An owner nudges a holder that blocks someone, and if that one waits too it starts a probe. There are two kinds:
+//
+//   - A fresh probe follows a wait that has lasted a few milliseconds, or a FORK. It only saves time, so it goes no further than 16 hops.
+//   - A periodic probe follows the nudge of each round, and goes all the way. Each transaction has a random rank, and such a probe
+//     only passes through lower ranks, so a ring of n costs about n·ln n hops and only its top member finds it.
+//
 // A probe has a fixed size: it carries the weakest member so far, and leaves a crumb at each client that
 // says by which edge it came.
 //
@@ -31,8 +32,9 @@
 // # Sweeps
 //
 // Probes need no central node, but a ring costs them a round trip for each member, and a tangle the square of its size.
-// So all their work draws on an Allowance. An owner asks for a Sweep when one runs out, there or at a client,
-// or when it sees a probe that has come a long way. The first owner that answers leads it, in three steps:
+// A Sweep takes a few round trips whatever it finds, but it costs every owner something, and needs them to reach one node.
+// An owner asks for one when a probe suggests it (CallsForSweep), when a waiter has more edges than one step reads,
+// or when the Allowance that caps its probes runs out. The first owner that answers leads it, in three steps:
 //
 //  1. It gathers the edges and weights of the waiting calls, and chooses a victim for each cycle (graph.cycles).
 //  2. It has the edges of those cycles checked again.
@@ -41,7 +43,7 @@
 // A cycle through a soft edge ends with a pass instead. A sweep leaves out owners that are silent, and calls that are alone.
 //
 // A range can wait for 100,000 holders, of which hardly any wait themselves. Step 1 reads only the first few hundred edges
-// of such a waiter. Afterwards the three steps are taken again, with its edges to just those that were found to wait (Narrow).
+// of such a waiter. Afterwards the three steps are taken again, with its edges to just those that were found to wait.
 //
 // # Why every victim was on a real cycle
 //
@@ -73,9 +75,9 @@
 // its confirmation use just the links that renew the leases of the cycle's own locks and calls: if they cannot
 // get round, one of those leases runs out, and that ends the cycle.
 //
-// That holds while the allowances last, and a client that is starved of CPU has less.
-// When one runs out, or the ring is long, a sweep follows within half a second,
-// and sweeps go on until one finds nothing. Each leaves no cycle among the edges that it gathered and saw again.
-// What no sweep can see (members on owners that cannot reach its leader) is left to the probes
-// that can be afforded, shortest first. A large tangle or a long ring of that kind can outlast the 2 s.
+// That holds while the caps allow: an owner's Allowance, and the number of probes that a client starts at each tick.
+// A probe that meets either waits its turn, and a sweep follows within half a second. One also follows a periodic probe's second
+// hop, in case the rest are slow, as on a network that loses packets. Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it
+// gathered and saw again. What no sweep can see (members on owners that cannot reach its leader) is left to the probes,
+// shortest first. A large tangle or a long ring of that kind can outlast the 2 s.
 package deadlock

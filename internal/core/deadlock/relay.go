@@ -51,21 +51,27 @@ func NewRelay(secret []byte) *Relay { return &Relay{mac: hmac.New(sha256.New, se
 // Forget drops the record of visits. Call it every round, so that a lost probe is not taken for a delivered one.
 func (r *Relay) Forget() { r.visits = nil }
 
+// CallsForSweep reports whether a search suggests a cycle that probes are slow to break. A fresh one has come a long way.
+// A periodic one has passed others that wait too, so it may be on a cycle that has stood for a while, or its client is behind.
+func CallsForSweep(p *wire.Probe) bool {
+	if p.Fresh {
+		return p.Length >= longPath || Trial("sweeps-first")
+	}
+	return p.Length >= suspectPath || p.Crowded
+}
+
 // Cross returns a searching probe as the holder of e must see it, or nil if it is not worth sending.
 // fans says that the waiter has other edges too.
 func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
 	s := searchOf(p)
 	s.soft = s.soft || e.Soft
-	if p.Fresh && p.Length > longPath {
-		return nil // it has called for a sweep, and a periodic one will go all the way
-	}
 	if !p.Fresh && e.Holder.outranks(s.origin) || fans && e.Holder != s.origin && !r.firstVisit(visit{s, e.Holder}) {
 		return nil
 	}
 	next := &wire.Probe{
 		Origin: p.Origin, Round: p.Round, Fresh: p.Fresh, Target: p.Target, Soft: s.soft,
-		Path: p.Path ^ mix(e.Waiter.Client, e.Call), Length: p.Length + 1,
-		Hop: &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp},
+		Length: p.Length + 1,
+		Hop:    &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp},
 	}
 	if e.Soft && !p.Soft {
 		next.Target = &wire.Member{Id: next.Hop.Waiter}

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// Fresh probes start at once up to a burst, and then one a gap.
-	freshBurst = 8
-	freshGap   = 20 * time.Millisecond
+	// How many hops a fresh probe makes before it calls for a sweep, and how many a periodic one does.
+	longPath, suspectPath = 16, 2
 	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
 	roundGap = 400 * time.Millisecond
 	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.
@@ -25,32 +24,22 @@ const (
 type Tracker struct {
 	round   uint32
 	started clock.Time // the last periodic probe
-	credit  clock.Time // fresh probes are paid for up to here
-	owed    bool
 	// A long periodic probe has passed, and called for a sweep. Until this time, its own are half as frequent.
 	overtaken clock.Time
 
 	crumbs, oldCrumbs map[search]*wire.Hop
 	rotated           clock.Time
-	confirmed         map[uint64]clock.Time // by a cycle's path
 }
 
 // Rest forgets what only mattered while the transaction waited.
 func (t *Tracker) Rest() { *t = Tracker{round: t.round} }
 
-// Owed reports whether a fresh probe was put off, so that Start should be called again soon.
-func (t *Tracker) Owed() bool { return t.owed }
-
-// Start begins a probe from self, unless too many have begun lately.
+// Start begins a probe from self, unless it is a periodic one and the last was too recent.
 func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Probe {
-	if fresh {
-		if t.owed = t.credit.Sub(now) >= freshBurst*freshGap; t.owed {
+	if !fresh {
+		if since := now.Sub(t.started); since < roundGap || since < 2*roundGap && now < t.overtaken {
 			return nil
 		}
-		t.credit = max(t.credit, now).Add(freshGap)
-	} else if since := now.Sub(t.started); since < roundGap || since < 2*roundGap && now < t.overtaken {
-		return nil
-	} else {
 		t.started = now
 	}
 	t.round++
@@ -71,12 +60,8 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		return p
 	case id == s.origin:
 		weigh(self, p)
-		return t.confirm(p, now)
-	case id.outranks(s.origin):
-		if !p.Fresh {
-			return nil
-		}
-		return t.Start(self, true, now)
+		p.Confirmation = &wire.Confirmation{Closing: p.Hop}
+		return p
 	case t.crumb(s) != nil || t.crumb(search{s.origin, s.round, false}) != nil:
 		return nil
 	}
@@ -94,22 +79,6 @@ func weigh(self *wire.Member, p *wire.Probe) {
 	if !p.Soft && (p.Target == nil || Weaker(self, p.Target)) {
 		p.Target = self
 	}
-}
-
-// confirm turns round a probe that has come home.
-func (t *Tracker) confirm(p *wire.Probe, now clock.Time) *wire.Probe {
-	if !p.Soft {
-		// Several rounds can be on their way round a long ring, and one confirmation will do.
-		if sent, known := t.confirmed[p.Path]; known && now.Sub(sent) < min(time.Duration(p.Length)*time.Millisecond, roundGap/2) {
-			return nil
-		}
-		if t.confirmed == nil || len(t.confirmed) >= maxCrumbs {
-			t.confirmed = map[uint64]clock.Time{}
-		}
-		t.confirmed[p.Path] = now
-	}
-	p.Confirmation = &wire.Confirmation{Closing: p.Hop}
-	return p
 }
 
 func (t *Tracker) crumb(s search) *wire.Hop {

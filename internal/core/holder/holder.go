@@ -86,8 +86,8 @@ type Holder struct {
 	lastID   uint64
 	lastCall uint64
 
-	probing  probing
-	scouting scouting
+	probeLine []*Txn // those that are to start a periodic probe
+	scouting  scouting
 
 	// Scratch space, so that a request allocates nothing.
 	out wire.Request
@@ -120,7 +120,7 @@ func (h *Holder) Tick(now clock.Time) {
 	if gap := now.Sub(h.ticked); gap > renewEvery {
 		h.excusePause(gap - TickEvery)
 	}
-	h.probing.noteTick(now.Sub(h.ticked))
+	h.startProbes(now.Sub(h.ticked))
 	h.ticked = now
 
 	var missing []uint32
@@ -135,7 +135,6 @@ func (h *Holder) Tick(now clock.Time) {
 		h.lookup(missing)
 	}
 
-	h.startRounds(1)
 	watched := h.watched
 	h.watched = nil
 	for _, t := range watched {
@@ -143,7 +142,6 @@ func (h *Holder) Tick(now clock.Time) {
 		h.tendTxn(t)
 	}
 	h.sendScouts()
-	h.probing.ticking = !h.Idle()
 }
 
 // excusePause keeps the client from blaming its own pause on the nodes. Leases are not excused.

@@ -42,7 +42,6 @@ type Link struct {
 	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
 	echo      clock.Time    // when the latest left that it has heard
-	timed     clock.Time    // when one of those after that left
 	heard     clock.Time    // when its latest reply came
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
@@ -74,20 +73,6 @@ func (l *Link) echoed(echo, now clock.Time) {
 		l.owedSince = 0
 	}
 	l.echo, l.heard = echo, now
-}
-
-// An idle link's echo is up to renewEvery old by itself.
-const maxLag = renewEvery + 50*time.Millisecond
-
-// lag returns how long a reply has at least been queued on its way. An old echo alone says little:
-// there may have been nothing newer to echo.
-func (l *Link) lag(echo, now clock.Time) time.Duration {
-	if now.Sub(echo) > maxLag {
-		return now.Sub(echo)
-	} else if l.timed > echo {
-		return now.Sub(l.timed) - l.slowness
-	}
-	return 0
 }
 
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
@@ -201,9 +186,7 @@ func (h *Holder) newRequest(op wire.Op) *wire.Request {
 
 func (h *Holder) send(l *Link, r *wire.Request) {
 	l.sent = max(h.now, l.sent+1)
-	if r.Sent = int64(l.sent); l.timed <= l.echo {
-		l.timed = l.sent
-	}
+	r.Sent = int64(l.sent)
 	if unheard := l.unheard(h.now); unheard > TickEvery {
 		r.UnheardNs = int64(unheard)
 	}
@@ -309,7 +292,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 }
 
 func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
-	h.probing.lag = l.lag(clock.Time(r.Echo), h.now)
 	switch r.Kind {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)
@@ -317,7 +299,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
 		t.blocking = h.now.Add(nudgeGap)
 		if h.hurryScouts(t, r.Fresh || r.Ahead); !r.Ahead {
-			h.startProbe(t, r.Fresh)
+			h.nudged(t, r.Fresh)
 		}
 	case wire.Kind_QUEUED:
 		h.queued(t, r)

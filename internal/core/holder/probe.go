@@ -4,50 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
 
-// probing caps what a client spends on probes, so that they cannot bury its renewals.
-type probing struct {
-	relaying deadlock.Allowance // for fresh starts, and all that is passed on
-	rounds   deadlock.Allowance // for periodic starts
-	nudged   []*Txn             // those whose periodic start waits its turn
-	lag      time.Duration      // of the last reply
-	crowded  clock.Time         // when an owner was last told that some had to give way
-	late     time.Duration      // by how much ticks have lately been overdue
-	ticking  bool               // the next one is due in TickEvery
-}
-
-// noteTick learns whether the client is starved of CPU. Its replies may not show that: while it does not run, it sends nothing to echo.
-func (p *probing) noteTick(gap time.Duration) {
-	if p.ticking {
-		p.late += (min(max(gap-TickEvery, 0), 2*TickEvery) - p.late) / 8
-	} else {
-		p.late = 0
-	}
-}
-
-// Ticks that are later than usualLate show a starved client, and replies later than buried that probes are piling up there.
-const usualLate, buried = 2 * time.Millisecond, 50 * time.Millisecond
-
-// surcharge is what a starved client pays for the messages that a search of its own will bring back to it.
-func (p *probing) surcharge() time.Duration { return max(p.late-usualLate, 0) / 2 }
-
-func (p *probing) pay(probe *wire.Probe, payer *deadlock.Allowance, now clock.Time) {
-	if payer.Spend(deadlock.CostWhenBehind(max(p.lag, p.late)), now); probe.Confirmation != nil {
-		return
-	}
-	// In a tangle, each comes back many times over.
-	if p.lag > buried {
-		payer.Spend(p.surcharge(), now)
-	}
-	// A long chain keeps thousands of periodic ones going, and the grants that would end it queue behind them.
-	if !probe.Fresh && p.rounds.Allows(now.Add(longestLine)) {
-		p.rounds.Spend(p.surcharge(), now)
-	}
-}
+// Periodic probes start at ticks, and only so many at each. A long chain would otherwise keep thousands going,
+// and the grants that end it would queue behind them. A tick that is late shows that the client is short of CPU.
+const (
+	startsPerTick     = 64
+	startsPerLateTick = 1
+	lateTick          = TickEvery * 3 / 2
+	// A line that would take more ticks than this calls for a sweep.
+	longestLine = 16
+)
 
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
 func (st *stake) waitingAt() bool { return slices.ContainsFunc(st.requests, (*request).waits) }
@@ -63,68 +32,51 @@ func (h *Holder) member(t *Txn) *wire.Member {
 	return &wire.Member{Id: &wire.TxnID{Client: h.id, Seq: t.Seq}, Priority: t.Priority, Locked: h.weight(t), Born: t.Born}
 }
 
-func (h *Holder) startProbe(t *Txn, fresh bool) {
+// nudged handles an owner's word that t blocks someone.
+func (h *Holder) nudged(t *Txn, fresh bool) {
 	switch self := h.member(t); {
 	case self == nil:
-	case !fresh:
-		if !t.inLine {
-			t.inLine, h.probing.nudged = true, append(h.probing.nudged, t)
+	case fresh || deadlock.Trial("unrationed"):
+		h.sendProbe(t, t.tracker.Start(self, fresh, h.now))
+	case !t.inLine:
+		t.inLine, h.probeLine = true, append(h.probeLine, t)
+	}
+}
+
+// startProbes starts one tick's share of the periodic probes. gap is the time since the last tick.
+func (h *Holder) startProbes(gap time.Duration) {
+	share := startsPerTick
+	if gap > lateTick {
+		share = startsPerLateTick
+	}
+	crowded := len(h.probeLine) > share*longestLine
+	for looks := 4 * startsPerTick; share > 0 && looks > 0 && len(h.probeLine) > 0; looks-- {
+		t := h.probeLine[0]
+		t.inLine, h.probeLine[0], h.probeLine = false, nil, h.probeLine[1:]
+		self := h.member(t)
+		if self == nil {
+			continue
 		}
-		h.startRounds(0)
-	case h.admits(t, &wire.Probe{}):
-		h.sendProbe(t, t.tracker.Start(self, true, h.now), &h.probing.relaying)
-	}
-}
-
-// startRounds starts what is allowed, and at least so many, lest others' probes use it all up for good.
-func (h *Holder) startRounds(least int) {
-	for p := &h.probing; len(p.nudged) > 0 && (least > 0 || p.rounds.Allows(h.now)); least-- {
-		t := p.nudged[0]
-		t.inLine, p.nudged[0], p.nudged = false, nil, p.nudged[1:]
-		if self := h.member(t); self != nil {
-			h.sendProbe(t, t.tracker.Start(self, false, h.now), &p.rounds)
-			if time.Duration(len(p.nudged))*(deadlock.MessageCost+p.surcharge()) > longestLine {
-				h.complain(t)
-			}
+		if p := t.tracker.Start(self, false, h.now); p != nil {
+			p.Crowded, share = crowded, share-1
+			h.sendProbe(t, p)
 		}
-	}
-}
-
-// Periodic starts that must wait for longer than this call for a sweep.
-const longestLine = time.Second / 4
-
-func (h *Holder) admits(t *Txn, p *wire.Probe) bool {
-	admitted := h.probing.relaying.Admits(p, h.now)
-	if !admitted {
-		h.complain(t)
-	}
-	return admitted
-}
-
-// complain has the owners where t waits ask for a sweep. They cannot see that the client is short of time.
-func (h *Holder) complain(t *Txn) {
-	if h.now.Sub(h.probing.crowded) >= deadlock.SweepGap {
-		h.probing.crowded = h.now
-		h.sendProbe(t, &wire.Probe{Crowded: true}, &h.probing.relaying)
 	}
 }
 
 func (h *Holder) relayProbe(t *Txn, p *wire.Probe) {
 	self := h.member(t)
-	if self == nil || p == nil || !h.admits(t, p) {
+	if self == nil || p == nil {
 		return
 	}
 	// The owner has confirmed this call, but a withdrawal may be on its way there.
 	if r := t.request(p.Hop.GetCall()); p.Confirmation != nil && (r == nil || !r.waits()) {
 		return
 	}
-	h.sendProbe(t, t.tracker.Receive(self, p, h.now), &h.probing.relaying)
+	h.sendProbe(t, t.tracker.Receive(self, p, h.now))
 }
 
-func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
-	if t.tracker.Owed() {
-		h.watch(t)
-	}
+func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 	if p == nil {
 		return
 	}
@@ -132,7 +84,6 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe, payer *deadlock.Allowance) {
 		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
-			h.probing.pay(p, payer, h.now)
 			h.sendFor(st, out)
 		}
 	}
@@ -147,7 +98,7 @@ func (s *shard) answerTime() time.Duration {
 	return TickEvery / 2
 }
 
-// tendWaits looks after a transaction that owes a probe, or that has several calls out. Such a one can close
+// tendWaits looks after a transaction that has several calls out. Such a one can close
 // a cycle with no new wait, by gaining a lock. Calls that are merely on their way cost no message.
 func (h *Holder) tendWaits(t *Txn) {
 	var old, young, unheard int
@@ -172,9 +123,6 @@ func (h *Holder) tendWaits(t *Txn) {
 	}
 	if old > 1 || old > 0 && (t.changed || t.forked != 0) {
 		h.fork(t)
-	}
-	if old > 0 && t.changed || t.tracker != nil && t.tracker.Owed() {
-		h.startProbe(t, true)
 	}
 	if t.changed = t.changed && young > 0; young > 0 && (t.changed || old+young > 1) {
 		h.watch(t)

@@ -50,7 +50,7 @@ type Txn struct {
 	watched  bool
 	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
 	tracker  *deadlock.Tracker
-	inLine   bool       // it is in probing.nudged
+	inLine   bool       // it is in Holder.probeLine
 	blocking clock.Time // until when it is taken to block someone
 	scouting txnScouting
 	pin      *pin

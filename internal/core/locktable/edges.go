@@ -75,13 +75,6 @@ func (w *Walk) Begun() bool { return w.next != 0 }
 // Done reports whether Step has nothing left to do.
 func (w *Walk) Done() bool { return w.done }
 
-// Afresh returns a Walk that goes on from the same place, but has forgotten whom it has reported.
-// It is for a copy that was taken before a step whose edges were not used.
-func (w Walk) Afresh() Walk {
-	w.hardMark, w.softMark, w.last = 0, 0, nil
-	return w
-}
-
 // Step appends one slice of the edges of t, which must be the same transaction each time.
 func (w *Walk) Step(t *Txn, edges []Edge) []Edge {
 	s := t.shard

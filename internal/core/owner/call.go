@@ -143,7 +143,6 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	}
 	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
 	rec.shard.waiting++
-	rec.branched = false
 	if !req.Scout {
 		o.counts.Waits++
 		o.noteWait(rec, req.ID, req.Table)
@@ -164,7 +163,7 @@ func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
 		o.postScout(rec, w)
 	}
 	if r.Holds {
-		o.breakPairs(rec, &locktable.Walk{})
+		o.breakPairs(rec)
 	}
 	if !r.Alone {
 		o.newWaits = append(o.newWaits, newWait{rec, r.Id, o.now})

@@ -80,23 +80,22 @@ type Owner struct {
 	tasks      []*task // in the order of their turns
 	announcing announcing
 	reaping    reaping
-	reading    reading
 
 	pool pool
 
-	allowances
-	scouts     list.List // of posts, the oldest first
-	relay      *deadlock.Relay
-	newWaits   []newWait         // oldest first
-	unlisted   []*shard          // those whose blockers this round has yet to find
-	listing    locktable.Listing // of the first
-	lister     task
-	unnudged   []bookmark // the rest of this round's blockers
-	postponed  postponedProbes
-	wantsSweep bool
-	killed     []killing
-	deadlocks  []Deadlock // the most recent
-	counts     Counts
+	probes, nudges, ahead deadlock.Allowance // for searches and confirmations, for each round, and for scouts that are turned away
+	scouts                list.List          // of posts, the oldest first
+	relay                 *deadlock.Relay
+	newWaits              []newWait         // oldest first
+	unlisted              []*shard          // those whose blockers this round has yet to find
+	listing               locktable.Listing // of the first
+	lister                task
+	unnudged              []bookmark // the rest of this round's blockers
+	postponed             postponedProbes
+	wantsSweep            bool
+	killed                []killing
+	deadlocks             []Deadlock // the most recent
+	counts                Counts
 
 	contention contention
 
@@ -130,7 +129,7 @@ func New(config Config) *Owner {
 		relay:   deadlock.NewRelay(config.Secret),
 	}
 	o.announcing.changed = make([]uint32, config.Shards)
-	o.announcing.slice, o.reaping.slice, o.reading.slice, o.lister.slice = o.announceSlice, o.reapSlice, o.readSlice, o.listSlice
+	o.announcing.slice, o.reaping.slice, o.lister.slice = o.announceSlice, o.reapSlice, o.listSlice
 	o.timers.prev, o.timers.next = &o.timers, &o.timers
 	return o
 }
@@ -183,7 +182,8 @@ func (o *Owner) Tick(now clock.Time) {
 	if len(o.herds) > 0 && now >= o.nextHerdStep {
 		o.tendHerds()
 	}
-	o.resume()
+	o.resumeSearches()
+	o.resumeNudges()
 	o.nudgeForNewWaits()
 	if now >= o.nextRound {
 		o.nextRound = now.Add(round)

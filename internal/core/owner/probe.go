@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -16,8 +15,12 @@ const probeDelay = 2 * time.Millisecond
 // A newWait may outlive its call, and even its record, which is reused. That costs a needless nudge at worst.
 type newWait struct {
 	record *record
-	call   uint64
+	call   uint64 // or 0, for all of its calls
 	since  clock.Time
+}
+
+func (w newWait) stands() bool {
+	return w.call == 0 && len(w.record.waiting) > 0 || w.record.waitingCall(w.call) != nil
 }
 
 // nudgeForNewWaits does one slice. When very many calls begin to wait at once, Tick is due again straight away.
@@ -25,50 +28,18 @@ func (o *Owner) nudgeForNewWaits() {
 	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
-		if rec := w.record; rec.waitingCall(w.call) != nil && o.serves(rec.shard) {
-			o.nudgeBlockersOf(rec, w.call)
+		if rec := w.record; w.stands() && o.serves(rec.shard) && o.mayProbe(rec.fans) {
+			walk := locktable.Walk{Call: w.call}
+			edges, spent := o.readEdgesForProbes(rec, &walk)
+			for _, e := range edges {
+				o.nudge(recordOf(e.Blocker), true, &o.probes)
+			}
+			o.afford(walk.Done())
 			o.work(rec.shard) // reading the edges can let a call pass
-			if effort -= 8; rec.wide || rec.shard.task.queued {
-				return // one of the two was a whole slice
+			if effort -= 8 + spent; rec.shard.task.queued {
+				return // that was a whole slice
 			}
 		}
-	}
-}
-
-func (o *Owner) nudgeBlockersOf(rec *record, call uint64) {
-	branches := o.branching.Allows(o.now)
-	if !branches && (rec.wide || rec.branched) {
-		o.wantsSweep = true
-		return
-	}
-	walk := locktable.Walk{Call: call}
-	switch edges := o.edgesOf(rec, &walk); {
-	case len(edges) == 1 && walk.Done():
-		o.nudgeOne(recordOf(edges[0].Blocker))
-	case len(edges) == 0 && walk.Done():
-	case o.afford(branches):
-		o.nudgeAll(rec, &walk, edges)
-	}
-}
-
-// nudgeAll nudges the blockers that a walk has found, and those that it finds for as long as that is allowed.
-func (o *Owner) nudgeAll(rec *record, walk *locktable.Walk, edges []locktable.Edge) {
-	for _, e := range edges {
-		o.nudge(recordOf(e.Blocker), true, &o.branching)
-	}
-	if !walk.Done() {
-		o.readLater(rec, *walk, func(rec *record, walk *locktable.Walk) {
-			if o.afford(o.branching.Allows(o.now)) {
-				o.nudgeAll(rec, walk, o.edgesOf(rec, walk))
-			}
-		})
-	}
-}
-
-// nudgeOne sets off a fresh probe, if that is allowed.
-func (o *Owner) nudgeOne(rec *record) {
-	if o.afford(o.following.Admits(&wire.Probe{}, o.now)) {
-		o.nudge(rec, true, &o.following)
 	}
 }
 
@@ -85,7 +56,18 @@ func (o *Owner) nudgeBlockers() {
 		}
 	}
 	o.run(&o.lister)
-	o.resume()
+	o.resumeNudges()
+}
+
+// resumeNudges does one slice of the round's nudges, if that is allowed.
+func (o *Owner) resumeNudges() {
+	for effort := o.config.Slice; effort > 0 && len(o.unnudged) > 0 && o.nudges.Allows(o.now); o.unnudged = o.unnudged[1:] {
+		effort--
+		if rec := o.reopen(o.unnudged[0]); rec != nil {
+			o.nudge(rec, false, &o.nudges)
+			o.remindWanted(rec)
+		}
+	}
 }
 
 // listSlice goes on with the search for this round's blockers.
@@ -128,82 +110,42 @@ func (o *Owner) tell(to *record, reply *wire.Reply) {
 	}
 }
 
-func (o *Owner) forwardProbe(to *record, p *wire.Probe, payer *deadlock.Allowance) {
+func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
 	reply := o.newReply(wire.Kind_PROBED)
 	reply.Probe = p
-	o.sendProbe(to, reply, payer)
+	o.sendProbe(to, reply, &o.probes)
 }
-
-// A probe that has queued this long on its way calls for a sweep, which stands in no queue. A ring of 8 takes some 30 hops.
-const slowHop = 25 * time.Millisecond
 
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
-	o.wantsSweep = o.wantsSweep || deadlock.CallsForSweep(p) || rec.client.link.refund > slowHop
-	switch {
-	case p.Crowded:
+	slow := p.Confirmation == nil && deadlock.CallsForSweep(p)
+	switch o.wantsSweep = o.wantsSweep || slow; {
+	case slow && p.Fresh: // it was only to save time, and the sweep will be quicker
 	case p.Confirmation == nil:
-		o.search(rec, &locktable.Walk{}, p)
-	case o.afford(o.following.Admits(p, o.now)):
-		o.confirm(rec, p)
-	}
-}
-
-// search sends p across one slice of the edges of rec.
-func (o *Owner) search(rec *record, walk *locktable.Walk, p *wire.Probe) {
-	edges, payer, more := o.ration(rec, walk, p)
-	for _, e := range edges {
-		if next := o.relay.Cross(p, describe(rec, e), len(edges) > 1 || rec.wide); next != nil {
-			o.forwardProbe(recordOf(e.Blocker), next, payer)
+		o.search(rec, locktable.Walk{}, p)
+	case o.mayProbe(false):
+		if !o.confirm(rec, p) && !deadlock.Trial("no-second-search") {
+			// Its search took only the first way that it found to rec, and another may be part of a cycle that still stands.
+			o.nudge(rec, true, &o.probes)
 		}
 	}
-	if more {
-		o.readLater(rec, *walk, func(rec *record, walk *locktable.Walk) { o.search(rec, walk, p) })
-	}
 }
 
-// confirm passes a confirmation on, or acts on it, if its edge still stands.
-func (o *Owner) confirm(holder *record, p *wire.Probe) {
-	waiter := o.find(deadlock.IDOf(p.Hop.GetWaiter()), holder.shard)
-	if waiter == nil || p.Hop.Call == 0 {
-		o.searchAfresh(holder)
-	} else if e, found := waiter.locks.EdgeTo(holder.locks, p.Hop.Call); found {
-		o.confirmEdge(waiter, e, p)
-	} else if p.Soft {
-		o.confirmSoft(waiter, &locktable.Walk{Call: p.Hop.Call}, holder, p)
-	} else {
-		o.searchAfresh(holder)
+// confirm passes a confirmation on, or acts on it, if its edge still stands. It reports whether the confirmation goes on.
+func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
+	waiter, call := o.find(deadlock.IDOf(p.Hop.GetWaiter()), holder.shard), p.Hop.GetCall()
+	if waiter == nil || waiter.waitingCall(call) == nil {
+		return false
 	}
-}
-
-// searchAfresh follows a confirmation that has ended. Its search took only the first way that it found to holder,
-// and another may be part of a cycle that still stands.
-func (o *Owner) searchAfresh(holder *record) { o.nudgeOne(holder) }
-
-// confirmSoft looks for holder among the soft edges of one call.
-func (o *Owner) confirmSoft(waiter *record, walk *locktable.Walk, holder *record, p *wire.Probe) {
-	edges := o.edgesOf(waiter, walk)
-	if i := slices.IndexFunc(edges, func(e locktable.Edge) bool { return e.Blocker == holder.locks }); i >= 0 {
-		o.confirmEdge(waiter, edges[i], p)
-	} else if walk.Done() {
-		o.searchAfresh(holder)
-	} else {
-		sought, c := holder.bookmark(), p.Confirmation
-		c.Seal, c.Story = slices.Clone(c.Seal), slices.Clone(c.Story) // the request's bytes are borrowed
-		o.readLater(waiter, *walk, func(waiter *record, walk *locktable.Walk) {
-			if holder := o.reopen(sought); holder != nil {
-				o.confirmSoft(waiter, walk, holder, p)
-			}
-		})
+	e, hard := waiter.locks.EdgeTo(holder.locks, call)
+	if !hard {
+		// Passing is always safe, so a cycle of queue order needs no proof: the way back only leads to the call that is to pass.
+		e = locktable.Edge{Call: call, Blocker: holder.locks, Soft: true}
 	}
-}
-
-func (o *Owner) confirmEdge(waiter *record, e locktable.Edge, p *wire.Probe) {
-	holder, call := recordOf(e.Blocker), e.Call
 	switch o.relay.Confirm(p, describe(waiter, e)) {
 	case deadlock.Forward:
-		o.forwardProbe(waiter, p, &o.following)
-		return
+		o.forwardProbe(waiter, p)
+		return true
 	case deadlock.Pass:
 		if e.Soft {
 			o.pass(waiter, call)
@@ -211,7 +153,7 @@ func (o *Owner) confirmEdge(waiter *record, e locktable.Edge, p *wire.Probe) {
 	case deadlock.Abort:
 		o.abort(waiter, call, p)
 	}
-	o.searchAfresh(holder)
+	return false
 }
 
 func (o *Owner) pass(rec *record, call uint64) {
@@ -234,8 +176,9 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 
 // breakPairs breaks the cycles of two that a new wait of rec closes inside its shard, with no probe.
 // Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
-func (o *Owner) breakPairs(rec *record, walk *locktable.Walk) {
-	if !rec.ranked() {
+// It looks at one slice of the edges, and leaves the rest to a sweep.
+func (o *Owner) breakPairs(rec *record) {
+	if !rec.ranked() || deadlock.Trial("no-pairs") {
 		return
 	}
 	type loser struct {
@@ -243,7 +186,7 @@ func (o *Owner) breakPairs(rec *record, walk *locktable.Walk) {
 		proof *wire.Probe
 	}
 	var losers []loser
-	for _, there := range o.readEdges(rec, walk) {
+	for _, there := range o.readEdges(rec, &locktable.Walk{}) {
 		other := recordOf(there.Blocker)
 		if !other.ranked() || there.Soft {
 			continue
@@ -260,9 +203,6 @@ func (o *Owner) breakPairs(rec *record, walk *locktable.Walk) {
 	}
 	for _, l := range losers {
 		o.abort(o.find(deadlock.IDOf(l.proof.Target.Id), rec.shard), l.edge.Call, l.proof)
-	}
-	if !walk.Done() {
-		o.readLater(rec, *walk, o.breakPairs)
 	}
 }
 

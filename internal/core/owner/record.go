@@ -14,19 +14,18 @@ import (
 
 // A record is one transaction in one shard, from its first call there until its release.
 type record struct {
-	client *client // nil once released
-	txn    uint64
-	shard  *shard
-	index  int // in shard.records
-	listed int // in client.list
-	place  int // in shard.weighed, from 1; or 0
-	locks  *locktable.Txn
-	tenure int64
-	lastID uint64 // of the latest call; a client's ids rise
-	label  string
-	// When last looked at, it had many blockers; and several.
-	wide, branched bool
-	onlyScouted    bool // its client has been granted nothing here, and knows so
+	client      *client // nil once released
+	txn         uint64
+	shard       *shard
+	index       int // in shard.records
+	listed      int // in client.list
+	place       int // in shard.weighed, from 1; or 0
+	locks       *locktable.Txn
+	tenure      int64
+	lastID      uint64 // of the latest call; a client's ids rise
+	label       string
+	fans        bool // when its edges were last read for a probe, it had several
+	onlyScouted bool // its client has been granted nothing here, and knows so
 
 	began, lastCall, nudged clock.Time
 
@@ -189,4 +188,23 @@ func (o *Owner) fork(rec *record, r *wire.Request) {
 	if rec.weigh(r); len(rec.waiting) > 0 && !rec.waiting[0].told {
 		o.tellQueued(rec, &rec.waiting[0])
 	}
+	// A lock that it has gained elsewhere can close a cycle through a call that has been waiting here.
+	if len(rec.waiting) > 0 {
+		o.newWaits = append(o.newWaits, newWait{rec, 0, o.now})
+	}
+}
+
+// A bookmark finds a record again, unless it has gone.
+type bookmark struct {
+	txn   deadlock.TxnID
+	shard *shard
+}
+
+func (rec *record) bookmark() bookmark { return bookmark{rec.id(), rec.shard} }
+
+func (o *Owner) reopen(b bookmark) *record {
+	if rec := o.find(b.txn, b.shard); rec != nil && rec.shard == b.shard && o.serves(rec.shard) {
+		return rec
+	}
+	return nil
 }

@@ -30,8 +30,7 @@ type SweepJob struct {
 	turn              uint64 // varies what is left out, if anything must be
 	share             int    // the most edges of one call
 	gathered          int
-	crowded           bool // branching had run out when it began
-	shard, left       int  // as in a Survey
+	shard, left       int // as in a Survey
 	delivered, passed int
 
 	// The waiter whose edges are being read, if its shard is not nil.
@@ -48,7 +47,6 @@ func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 	case r.Gather:
 		return o.gather(j)
 	case len(j.Reply.Checked) < len(r.Checks):
-		o.giveWay()
 		wait := new(wire.Wait)
 		if waiter, e := o.sightAgain(r.Checks[len(j.Reply.Checked)]); waiter != nil {
 			wait = describe(waiter, e).Wire()
@@ -86,7 +84,6 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 		if wide := len(j.Request.Wide); wide > 0 {
 			waiting = wide
 		}
-		j.crowded = !o.branching.Allows(o.now)
 		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
 	}
 	if j.waiter.shard != nil {
@@ -167,9 +164,6 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 	}
 	if j.room == 0 && !j.walk.Done() && len(j.Request.Wide) == 0 {
 		j.Reply.Wide = append(j.Reply.Wide, &wire.Hop{Waiter: rec.id().Wire(), Shard: uint32(rec.shard.number)})
-	}
-	if j.crowded && len(edges) > 1 && !edges[0].Soft {
-		o.giveWay()
 	}
 	o.work(rec.shard) // reading the edges can let a call pass
 }

@@ -230,14 +230,13 @@ type Probe struct {
 	// Who gives way if this path is a cycle: the weakest member, or if soft, the first that only stands in a queue.
 	Target *Member `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	Soft   bool    `protobuf:"varint,5,opt,name=soft,proto3" json:"soft,omitempty"`
-	// A hash of the calls on the path, and their number.
-	Path   uint64 `protobuf:"fixed64,6,opt,name=path,proto3" json:"path,omitempty"`
+	// How many edges it has crossed.
 	Length uint32 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	// The edge just crossed, or the one to confirm next.
 	Hop *Hop `protobuf:"bytes,8,opt,name=hop,proto3" json:"hop,omitempty"`
 	// Set on the way back.
 	Confirmation *Confirmation `protobuf:"bytes,9,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
-	// No probe at all, but word from a client that it has had to drop or put off some.
+	// Its origin's client has a long line of periodic probes to start.
 	Crowded       bool `protobuf:"varint,10,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -306,13 +305,6 @@ func (x *Probe) GetSoft() bool {
 		return x.Soft
 	}
 	return false
-}
-
-func (x *Probe) GetPath() uint64 {
-	if x != nil {
-		return x.Path
-	}
-	return 0
 }
 
 func (x *Probe) GetLength() uint32 {
@@ -578,19 +570,18 @@ const file_rowlock_wire_probe_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05stamp\x18\x05 \x01(\rR\x05stamp\"\xcd\x02\n" +
+	"\x05stamp\x18\x05 \x01(\rR\x05stamp\"\xbf\x02\n" +
 	"\x05Probe\x12+\n" +
 	"\x06origin\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06origin\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x12,\n" +
 	"\x06target\x18\x04 \x01(\v2\x14.rowlock.wire.MemberR\x06target\x12\x12\n" +
-	"\x04soft\x18\x05 \x01(\bR\x04soft\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\x06R\x04path\x12\x16\n" +
+	"\x04soft\x18\x05 \x01(\bR\x04soft\x12\x16\n" +
 	"\x06length\x18\a \x01(\rR\x06length\x12#\n" +
 	"\x03hop\x18\b \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12>\n" +
 	"\fconfirmation\x18\t \x01(\v2\x1a.rowlock.wire.ConfirmationR\fconfirmation\x12\x18\n" +
 	"\acrowded\x18\n" +
-	" \x01(\bR\acrowded\"\x9e\x01\n" +
+	" \x01(\bR\acrowdedJ\x04\b\x06\x10\a\"\x9e\x01\n" +
 	"\fConfirmation\x12+\n" +
 	"\aclosing\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\aclosing\x12\x1f\n" +
 	"\vtarget_call\x18\x02 \x01(\x04R\n" +

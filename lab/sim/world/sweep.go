@@ -12,9 +12,7 @@ import (
 
 // A sweeper is a node's part in leading sweeps.
 type sweeper struct {
-	pace                deadlock.Pace
 	asking, asked, busy bool
-	ready               time.Duration
 }
 
 // askForSweep goes to the first node that can answer. With EagerSweeps any will do, so that sweeps race each other.
@@ -24,7 +22,7 @@ func (n *Node) askForSweep() {
 		return
 	}
 	n.sweeper.asking = true
-	n.After(deadlock.SweepGap, func() { n.sweeper.asking = false })
+	n.After(deadlock.SweepGap(len(w.Nodes)), func() { n.sweeper.asking = false })
 	to := n
 	if i := slices.IndexFunc(w.Nodes, func(o *Node) bool { return o.Leased() && w.reaches(n.Host, o.Host) }); i >= 0 && !w.EagerSweeps {
 		to = w.Nodes[i]
@@ -34,7 +32,6 @@ func (n *Node) askForSweep() {
 
 func (n *Node) sweepEagerly() {
 	n.After(n.world.Between(0, 30*time.Millisecond), func() {
-		n.sweeper.pace = deadlock.Pace{}
 		n.askForSweep()
 		n.sweepEagerly()
 	})
@@ -46,41 +43,26 @@ func (n *Node) sweep() {
 		return
 	}
 	s.busy = true
-	began, owners := w.Now, slices.Clone(w.Nodes)
-	rest := func(found bool) {
-		n.After(s.pace.Rest(began-s.ready, w.Now-began, found), func() {
-			if s.busy, s.ready = false, w.Now; found || s.asked {
+	owners := slices.Clone(w.Nodes)
+	sweep, requests := deadlock.NewSweep(len(owners))
+	var goOn func([]*wire.SweepReply)
+	goOn = func(replies []*wire.SweepReply) {
+		requests := sweep.Next(replies)
+		meter.Begin() // that is not metered, since a real node plans while its owner carries on
+		if requests != nil {
+			n.sweepStep(owners, requests, goOn)
+			return
+		}
+		if sweep.Found() {
+			w.Logf("%s has swept, and found a cycle", n.Name)
+		}
+		n.After(sweep.Rest(), func() {
+			if s.busy = false; sweep.Found() || s.asked {
 				n.sweep()
 			}
 		})
 	}
-	n.sweepStep(owners, slices.Repeat([]*wire.SweepRequest{{Gather: true}}, len(owners)), func(gathered []*wire.SweepReply) {
-		n.breakCycles(owners, gathered, func(found bool) {
-			narrowed := deadlock.Narrow(gathered)
-			if meter.Begin(); narrowed == nil {
-				rest(found)
-				return
-			}
-			n.sweepStep(owners, narrowed, func(more []*wire.SweepReply) {
-				n.breakCycles(owners, deadlock.Join(gathered, more), func(foundMore bool) { rest(found || foundMore) })
-			})
-		})
-	})
-}
-
-// breakCycles is not metered, since a real node plans while its owner carries on.
-func (n *Node) breakCycles(owners []*Node, gathered []*wire.SweepReply, then func(found bool)) {
-	sweep, checks := deadlock.Plan(gathered)
-	if meter.Begin(); sweep == nil {
-		then(false)
-		return
-	}
-	n.world.Logf("%s sweeps, and finds a cycle", n.Name)
-	n.sweepStep(owners, checks, func(checked []*wire.SweepReply) {
-		verdicts := sweep.Verdicts(checked)
-		meter.Begin()
-		n.sweepStep(owners, verdicts, func([]*wire.SweepReply) { then(true) })
-	})
+	n.sweepStep(owners, requests, goOn)
 }
 
 // sweepStep sends each owner its request, and calls then with the replies that come in time.

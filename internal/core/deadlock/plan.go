@@ -1,0 +1,171 @@
+package deadlock
+
+import (
+	"slices"
+
+	"rowlock/internal/net/wire"
+)
+
+// A plan is the victims that one gathering calls for, and the checks that their cycles need.
+type plan struct {
+	vertices []vertex // strongest first
+	checks   []*wire.SweepRequest
+	cycles   []cycle
+	passes   []waiter
+}
+
+// A vertex of the graph is a transaction, or one of its calls that only stands in a queue.
+type vertex struct {
+	*wire.Member          // the heaviest that it was seen
+	calls        []waiter // whose edges lead from here
+	soft         bool
+}
+
+type waiter struct {
+	*wire.Waiter
+	owner int
+}
+
+type cycle struct {
+	victim *wire.Member
+	checks []check // the victim's edge first
+}
+
+// A check is a place in plan.checks.
+type check struct{ owner, index int }
+
+func newPlan(gathered []*wire.SweepReply) *plan {
+	p := &plan{vertices: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
+	asked := map[[2]int32]check{}
+	for _, members := range p.graph().cycles() {
+		victim := p.vertices[members[0]]
+		if victim.soft {
+			p.passes = append(p.passes, victim.calls[0])
+			continue
+		}
+		var checks []check
+		for i, v := range members {
+			edge := [2]int32{v, members[(i+1)%len(members)]}
+			if _, known := asked[edge]; !known {
+				asked[edge] = p.ask(p.vertices[v], p.vertices[edge[1]].Id)
+			}
+			checks = append(checks, asked[edge])
+		}
+		p.cycles = append(p.cycles, cycle{victim.Member, checks})
+	}
+	return p
+}
+
+// rank lists each transaction once, strongest first. Calls that only stand in a queue come last,
+// so that a cycle through one of them is blamed on it, and has no victim.
+func rank(gathered []*wire.SweepReply) []vertex {
+	var txns, queued []vertex
+	places := map[TxnID]int{}
+	for owner, reply := range gathered {
+		for _, w := range reply.GetWaiters() {
+			if w.Member.GetId() == nil || len(w.HolderClients) != len(w.Stamps) || len(w.HolderSeqs) != len(w.Stamps) {
+				continue
+			}
+			i, known := places[IDOf(w.Member.Id)]
+			if !known {
+				i, places[IDOf(w.Member.Id)], txns = len(txns), len(txns), append(txns, vertex{Member: w.Member})
+			} else if Weaker(txns[i].Member, w.Member) {
+				txns[i].Member = w.Member
+			}
+			if w.Soft {
+				queued = append(queued, vertex{w.Member, []waiter{{w, owner}}, true})
+			} else {
+				txns[i].calls = append(txns[i].calls, waiter{w, owner})
+			}
+		}
+	}
+	strongerFirst := func(a, b vertex) int { return compareWeights(b.Member, a.Member) }
+	slices.SortFunc(txns, strongerFirst)
+	slices.SortFunc(queued, strongerFirst)
+	return append(txns, queued...)
+}
+
+func (w waiter) holder(i int) TxnID { return TxnID{w.HolderClients[i], w.HolderSeqs[i]} }
+
+func (w waiter) hop() *wire.Hop {
+	return &wire.Hop{Waiter: w.Member.GetId(), Call: w.Call, Shard: w.Shard, Epoch: w.Epoch}
+}
+
+func (p *plan) graph() graph {
+	g, places := make(graph, len(p.vertices)), make(map[TxnID]int32, len(p.vertices))
+	for v, n := range p.vertices {
+		if id := IDOf(n.Id); n.soft {
+			g[places[id]] = append(g[places[id]], int32(v))
+		} else {
+			places[id] = int32(v)
+		}
+	}
+	for v, n := range p.vertices {
+		for _, w := range n.calls {
+			for i := range w.Stamps {
+				if h, waits := places[w.holder(i)]; waits {
+					g[v] = append(g[v], h)
+				}
+			}
+		}
+	}
+	return g
+}
+
+// ask adds a check of an edge that the graph has.
+func (p *plan) ask(n vertex, holder *wire.TxnID) check {
+	for _, w := range n.calls {
+		for i, stamp := range w.Stamps {
+			if w.holder(i) == IDOf(holder) {
+				hop, r := w.hop(), requestTo(p.checks, w.owner)
+				hop.Stamp, r.Checks = stamp, append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder})
+				return check{w.owner, len(r.Checks) - 1}
+			}
+		}
+	}
+	panic("no such edge")
+}
+
+func requestTo(requests []*wire.SweepRequest, owner int) *wire.SweepRequest {
+	if requests[owner] == nil {
+		requests[owner] = new(wire.SweepRequest)
+	}
+	return requests[owner]
+}
+
+// verdicts returns one for each cycle whose every edge was seen again. Passing is always safe, and needs no second look.
+func (p *plan) verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
+	verdicts := make([]*wire.SweepRequest, len(p.checks))
+	for _, c := range p.cycles {
+		if story, stands := retell(c.checks, checked); stands {
+			first := c.checks[0]
+			edge := p.checks[first.owner].Checks[first.index]
+			proof := &wire.Probe{Target: c.victim, Length: uint32(len(c.checks)), Confirmation: &wire.Confirmation{Story: story}}
+			r := requestTo(verdicts, first.owner)
+			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof})
+		}
+	}
+	for _, w := range p.passes {
+		r := requestTo(verdicts, w.owner)
+		r.Passes = append(r.Passes, w.hop())
+	}
+	return verdicts
+}
+
+// retell returns the story of a cycle as a confirmation would have left it: backwards, and cut short.
+func retell(cycle []check, checked []*wire.SweepReply) (encoded []byte, stands bool) {
+	var story wire.Story
+	size := 0
+	for _, c := range cycle {
+		waits := checked[c.owner].GetChecked()
+		if c.index >= len(waits) || waits[c.index].GetWaiter() == nil {
+			return nil, false
+		}
+		if size <= maxStoryBytes {
+			story.Waits, size = append(story.Waits, waits[c.index]), size+waits[c.index].SizeVT()
+		}
+	}
+	slices.Reverse(story.Waits)
+	encoded, _ = story.MarshalVT()
+	return encoded, true
+}
