@@ -1,6 +1,6 @@
 // Package rowlock is the client of a distributed row lock manager.
 //
-// A transaction locks keys and ranges of numbered tables, shared or exclusive, and holds them until it is released:
+// A transaction locks keys and ranges of numbered tables, each in a [Mode], and holds them until it is released:
 //
 //	err := client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
 //		grant, err := txn.Lock(ctx, accounts, rowlock.Exclusive, rowlock.Int(from), rowlock.Int(to))
@@ -16,9 +16,9 @@
 //
 // # Huge transactions
 //
-// Once a transaction's keys in a table pass the table's budget, its exclusive ones are replaced by the smallest
-// range that covers them, gaps included. So it can lock any number of rows in bounded memory, and keys outside
-// the range stay free. Shared keys are never widened; past the exact limit they fail with [ErrLimit].
+// Once a transaction's keys in a table pass the table's budget, those in a writing mode are replaced by the smallest
+// range in that mode that covers them, gaps included. So it can lock any number of rows in bounded memory, and keys outside
+// the range stay free. Keys in the sharing modes are never widened; past the exact limit they fail with [ErrLimit].
 //
 // # Deadlocks
 //
@@ -70,12 +70,19 @@ type Table = keyspace.Table
 // It takes no ranges and is never coarsened. It is a different table from Table(id).
 func Sharded(id uint64) Table { return keyspace.Sharded(id) }
 
-// A Mode is Shared or Exclusive.
+// A Mode is the strength of a lock. A stronger one does for any weaker one, and a key counts once, in its strongest.
 type Mode = keyspace.Mode
 
-// Any number of transactions can hold a key shared, or one can hold it exclusive.
+// The modes are PostgreSQL's four row-lock strengths, the weakest first, and they conflict as those do.
+// The first two are the sharing modes, and stay exact. The last two are the writing modes, and are coarsened.
 const (
-	Shared    = keyspace.Shared
+	// KeyShare is FOR KEY SHARE, which a foreign-key check takes. It conflicts only with Exclusive.
+	KeyShare = keyspace.KeyShare
+	// Shared is FOR SHARE. It conflicts with NoKeyUpdate and Exclusive.
+	Shared = keyspace.Shared
+	// NoKeyUpdate is FOR NO KEY UPDATE, for an update that leaves the row's key alone. It conflicts with all but KeyShare.
+	NoKeyUpdate = keyspace.NoKeyUpdate
+	// Exclusive is FOR UPDATE, for a delete or a change of key. It conflicts with every mode.
 	Exclusive = keyspace.Exclusive
 )
 
@@ -85,12 +92,14 @@ type TxnID = deadlock.TxnID
 // A Grant describes a call that succeeded.
 type Grant struct {
 	// Fence is larger than that of every earlier conflicting grant of the same keys, across owners and restarts.
-	// Storage is safe against any pause if it stamps an exclusive holder's fence on a row before the row is read,
+	// Storage is safe against any pause if it stamps a writer's fence on a row before the row is read,
 	// refusing a smaller one, and accepts the write only while that stamp is still there.
 	// On a sharded table, use FenceOf.
 	Fence int64
-	// Ranges are the exclusive ranges that the transaction now holds in the table: the lowest 16.
+	// Ranges are those that the transaction now holds in the table in the writing modes: the lowest 16.
 	Ranges []Range
+	// RangeModes has the mode of each of Ranges: NoKeyUpdate or Exclusive.
+	RangeModes []Mode
 	// Entries is what it retains in the table: one for a key, and two for a range.
 	Entries int
 	// Waited is how long the call stood in a queue.

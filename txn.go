@@ -30,7 +30,7 @@ type Txn struct {
 func (t *Txn) ID() TxnID { return TxnID{Client: t.driver.ID(), Seq: t.state.Seq} }
 
 // Lock waits until it can have all the keys, and holds none of them until then. They may come in any order and
-// any number, with duplicates. Asking exclusive for a key that is held shared upgrades it.
+// any number, with duplicates. Asking for a key in a stronger mode than it is held in upgrades it.
 //
 // On a sharded table the keys are granted one shard after another, so a call that fails may leave some held.
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
@@ -87,7 +87,7 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 		t.waited.Add(int64(call.Waited))
 	}
 	return Grant{
-		Fence: call.Fence, Ranges: call.Ranges, Entries: call.Entries, Waited: call.Waited,
+		Fence: call.Fence, Ranges: call.Ranges, RangeModes: call.RangeModes, Entries: call.Entries, Waited: call.Waited,
 		table: table, shards: t.driver.Shards(), fences: call.Fences,
 	}, nil
 }
@@ -106,6 +106,8 @@ type Savepoint struct {
 	level uint32
 }
 
+var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)
+
 // Savepoint marks the present, without any I/O.
 func (t *Txn) Savepoint() Savepoint {
 	sp := Savepoint{txn: t}
@@ -118,12 +120,37 @@ func (t *Txn) Savepoint() Savepoint {
 // If ctx ends first, the rollback goes on in the background.
 func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
 	if sp.txn != t {
-		return fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)
+		return errForeignSavepoint
 	}
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRollback(sp.level)
 	return t.driver.Do(ctx, &t.state, call)
+}
+
+// Unlock is RollbackTo for just these keys, as READ COMMITTED needs for rows that turned out not to match. What was held at
+// the savepoint stays, in the mode that it had then. Once it has returned nil, what it freed blocks nobody and no longer
+// counts against the budget. A key inside a range that the transaction holds stays held, and that is no error.
+//
+// It fails with ErrInvalid while a call for locks in that table is out. After any other error, do not rely
+// on the keys: they are freed in the background, or else by Release.
+func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...Key) error {
+	if since.txn != t {
+		return errForeignSavepoint
+	}
+	call := driver.NewCall()
+	defer call.Free()
+	for more := true; more; more = len(keys) > 0 {
+		n := min(len(keys), holder.MaxUnlock)
+		if err := call.SetUnlock(t.driver.Shards(), table, since.level, keys[:n]); err != nil {
+			return err
+		}
+		if err := t.driver.Do(ctx, &t.state, call); err != nil {
+			return err
+		}
+		keys = keys[n:]
+	}
+	return nil
 }
 
 // Done returns a channel that is closed when the transaction is aborted or released.
@@ -161,7 +188,7 @@ func (t *Txn) Err() error {
 }
 
 // HeldUntil returns an instant before which nobody else can be granted the locks held so far, whatever fails and
-// even if the transaction is aborted meanwhile. Only Release, RollbackTo and Client.Close end them sooner. It is no further
+// even if the transaction is aborted meanwhile. Only Release, RollbackTo, Unlock and Client.Close end them sooner. It is no further
 // away than is left of the cluster's lease, 0.5 s by default, and moves on as that is renewed. It does no I/O, and its error is that of Err.
 func (t *Txn) HeldUntil() (time.Time, error) {
 	var left time.Duration

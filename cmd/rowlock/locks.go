@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
 )
 
@@ -48,19 +49,13 @@ func holds(h api.Holding) string {
 	for _, r := range h.Ranges[:min(len(h.Ranges), shown)] {
 		kind := r.Mode
 		if r.Coarsened {
-			kind = "coarsened"
+			kind = strings.TrimSuffix("coarsened "+r.Mode, " exclusive")
 		}
 		parts = append(parts, fmt.Sprintf("%s %s", kind, r.Range))
 	}
-	exact := h.Shared + h.Exclusive
+	exact, mode := exactKeys(h)
 	if more := (h.Entries-exact)/2 - len(parts); more > 0 {
 		parts = append(parts, fmt.Sprintf("%d more ranges", more))
-	}
-	mode := fmt.Sprintf("%d shared, %d exclusive:", h.Shared, h.Exclusive)
-	if h.Shared == 0 {
-		mode = "exclusive"
-	} else if h.Exclusive == 0 {
-		mode = "shared"
 	}
 	if exact > 0 {
 		for _, k := range h.Sample[:min(len(h.Sample), shown)] {
@@ -72,4 +67,18 @@ func holds(h api.Holding) string {
 		parts = append(parts, mode)
 	}
 	return strings.Join(parts, "; ")
+}
+
+// exactKeys counts them, and names their mode or, if they have several, how many are in each.
+func exactKeys(h api.Holding) (total int, modes string) {
+	var counts []string
+	for i, n := range [...]int{h.KeyShare, h.Shared, h.NoKeyUpdate, h.Exclusive} {
+		if n > 0 {
+			total, modes, counts = total+n, keyspace.Modes[i].String(), append(counts, fmt.Sprint(n, " ", keyspace.Modes[i]))
+		}
+	}
+	if len(counts) > 1 {
+		modes = strings.Join(counts, ", ") + ":"
+	}
+	return total, modes
 }

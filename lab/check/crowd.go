@@ -18,9 +18,9 @@ type crowd struct {
 	slot    slot
 	roll    *roll
 	present int
-	grants  int          // so far
-	changes int          // arrivals and departures so far
-	holders [2][]*member // those present that were granted: shared, exclusive
+	grants  int                          // so far
+	changes int                          // arrivals and departures so far
+	holders [keyspace.NumModes][]*member // those present that were granted
 }
 
 // A roll lists members in order of arrival, and only grows. When most have left, the crowd starts another.
@@ -90,7 +90,7 @@ func (g *crowd) startRoll(now clock.Time) {
 }
 
 func (g *crowd) grant(m *member) {
-	holders := &g.holders[m.mode-keyspace.Shared]
+	holders := &g.holders[m.mode.Index()]
 	g.grants++
 	*holders, g.roll.granted = append(*holders, m), append(g.roll.granted, m)
 }
@@ -99,7 +99,7 @@ func (c *Checker) leave(m *member) {
 	g := m.crowd
 	g.changes++
 	m.crowd, m.left = nil, g.changes
-	if holders := &g.holders[m.mode-keyspace.Shared]; m.granted() {
+	if holders := &g.holders[m.mode.Index()]; m.granted() {
 		i := slices.Index(*holders, m)
 		*holders = slices.Delete(*holders, i, i+1)
 	}
@@ -114,14 +114,14 @@ func (g *crowd) heldBy(k *call) bool {
 	if len(k.calls) == 1 {
 		return false // no other call of its has keys here
 	}
-	return slices.ContainsFunc(g.holders[k.mode-keyspace.Shared:], func(holders []*member) bool {
+	return slices.ContainsFunc(g.holders[k.mode.Index():], func(holders []*member) bool {
 		return slices.ContainsFunc(holders, func(o *member) bool { return o.txn == k.txn })
 	})
 }
 
 // rivalHolders yields the granted claims that are present and conflict with m, which is present too.
 func (m *member) rivalHolders(yield func(*claim) bool) {
-	for _, holders := range m.crowd.holders[keyspace.Exclusive-m.mode:] {
+	for _, holders := range m.crowd.holders[m.mode.Against()[0].Index():] {
 		for _, o := range holders {
 			if o.txn != m.txn && !yield(&o.claim) {
 				return

@@ -20,27 +20,36 @@ type belief struct {
 	certain      [maxTables]claim // what it had when HeldUntil last answered
 	certainUntil clock.Time
 
-	made    []*call           // all that lock
-	allowed []*call           // those whose keys it may be holding
-	asked   [maxTables]keySet // all that it ever asked for exclusive
-	entries [maxTables]int    // all that it ever asked for, counted as the budget does and with repeats
-	counted [maxTables]keySet // the keys that surely count toward its weight
+	made    []*call                              // all that lock
+	allowed []*call                              // those whose keys it may be holding
+	asked   [maxTables][keyspace.NumModes]keySet // all that it ever asked for
+	entries [maxTables]int                       // all that it ever asked for, counted as the budget does and with repeats
+	counted [maxTables]keySet                    // the keys that surely count toward its weight
 }
 
 type grant struct {
 	claim
-	txn   *txn
-	table int
-	level uint32
-	fence int64
+	txn     *txn
+	table   int
+	level   uint32
+	fence   int64
+	isRange bool
 }
 
 func (b *belief) allow(c *call) {
 	b.made, b.allowed = append(b.made, c), append(b.allowed, c)
-	b.asked[c.table] |= claimOf(c.keys, c.mode).exclusive
+	b.asked[c.table][c.mode.Index()] |= c.keys
 	if b.entries[c.table] += c.keys.len(); c.op == lockRange {
 		b.entries[c.table]++
 	}
+}
+
+// mayCover returns the most that coarsening can take in a table: for each writing mode, the span of what was asked in it.
+func (b *belief) mayCover(table int) (c claim) {
+	for _, mode := range []keyspace.Mode{keyspace.NoKeyUpdate, keyspace.Exclusive} {
+		c.add(claimOf(b.asked[table][mode.Index()].hull(), mode))
+	}
+	return c
 }
 
 func (b *belief) believe(g grant) {
@@ -48,13 +57,36 @@ func (b *belief) believe(g grant) {
 	b.believed[g.table].add(g.claim)
 }
 
-// disown gives up what lies above a savepoint, as the rollback begins.
-func (b *belief) disown(level uint32) {
+// disown gives up what a rollback or an unlock frees, as that begins.
+func (b *belief) disown(c *call) {
 	granted := b.granted
 	b.granted, b.believed, b.certainUntil = nil, [maxTables]claim{}, 0
 	for _, g := range granted {
-		if g.level <= level {
+		if c.op == unlock && g.level > c.level && g.table == c.table && !g.isRange {
+			g.claim = g.without(c.frees)
+		}
+		if c.op == unlock && g.all != 0 || g.level <= c.level {
 			b.believe(g)
+		}
+	}
+}
+
+// judgeUnlock follows an unlock that has returned nil. From now on the keys that it took from earlier calls must block nobody.
+func (r *run) judgeUnlock(c *call) {
+	if c.mustFail {
+		r.fail(Justified, "%s succeeds while a call on its table is out", c)
+	}
+	for _, o := range c.txn.made[:c.earlier] {
+		if o.table == c.table && o.level > c.level && o.op != lockRange {
+			o.unlocked |= o.keys & c.frees
+		}
+	}
+	r.counts.Unlocks++
+	for _, v := range r.views {
+		for i := range v.holds {
+			if h := &v.holds[i]; h.txn == c.txn && v.served() && c.txn.trusted() {
+				r.checkHold(h)
+			}
 		}
 	}
 }
@@ -73,6 +105,8 @@ func (r *run) judge(c *call) {
 		r.judgeGrant(c)
 	case c.op == rollback:
 		t.allowed = slices.DeleteFunc(t.allowed, func(o *call) bool { return o.level > c.level && o.rollbacks <= c.rollbacks })
+	case c.op == unlock:
+		r.judgeUnlock(c)
 	case c.op == validate:
 		r.checkErr(t, nil)
 	case c.op == release:
@@ -92,10 +126,10 @@ func (r *run) judgeGrant(c *call) {
 			return
 		}
 	}
-	t.believe(grant{claim: claimOf(keys, c.mode), table: c.table, level: c.level})
-	for _, held := range c.Ranges {
+	t.believe(grant{claim: claimOf(keys, c.mode), table: c.table, level: c.level, isRange: c.op == lockRange})
+	for i, held := range c.Ranges {
 		if c.rollbacks == t.rollbacks {
-			t.believe(grant{claim: claimOf(spanOf(held), keyspace.Exclusive), table: c.table, level: reported})
+			t.believe(grant{claim: claimOf(spanOf(held), c.RangeModes[i]), table: c.table, level: reported, isRange: true})
 		}
 	}
 	if c.Entries > tb.limits.ExactLimit+2 {
@@ -143,6 +177,7 @@ func (r *run) judgeFailure(c *call) {
 	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):
 	case errors.Is(err, holder.ErrLimit) && r.mayBeOver(c):
 	case errors.Is(err, holder.ErrInvalid) && c.locks() && c.rollbacks < t.rollbacks:
+	case errors.Is(err, holder.ErrInvalid) && c.mustFail:
 	default:
 		r.fail(Justified, "%s: %v", c, err)
 	}

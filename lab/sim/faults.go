@@ -36,7 +36,7 @@ func (r *run) faultLength() time.Duration {
 
 // ambush strikes while a rare request is under way, which faults at random times seldom manage.
 func (r *run) ambush(c *world.Client, m *wire.Request) {
-	rare := m.Op == wire.Op_ROLLBACK || m.Op == wire.Op_WITHDRAW || m.Op == wire.Op_CHECK || m.Op == wire.Op_LOCK_AVAILABLE ||
+	rare := m.Op == wire.Op_ROLLBACK || m.Op == wire.Op_UNLOCK || m.Op == wire.Op_WITHDRAW || m.Op == wire.Op_CHECK || m.Op == wire.Op_LOCK_AVAILABLE ||
 		m.Part > 0 || m.Probe.GetConfirmation() != nil
 	if !rare || r.ambushes == 0 || r.Now > r.length || !r.OneIn(6) {
 		return

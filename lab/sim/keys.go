@@ -45,25 +45,37 @@ func (s keySet) String() string {
 	return fmt.Sprint(numbers)
 }
 
-// A claim is keys of one table, held or wanted.
-type claim struct{ all, exclusive keySet }
+// A claim is keys of one table, held or wanted: all of them, and those that are at least shared, written and exclusive.
+type claim struct{ all, shared, written, exclusive keySet }
 
 func claimOf(keys keySet, mode keyspace.Mode) claim {
-	if mode == keyspace.Exclusive {
-		return claim{keys, keys}
+	var atLeast [keyspace.NumModes]keySet
+	for i := range mode.Index() + 1 {
+		atLeast[i] = keys
 	}
-	return claim{all: keys}
+	return claim{atLeast[0], atLeast[1], atLeast[2], atLeast[3]}
 }
 
-func (c *claim) add(o claim) { c.all, c.exclusive = c.all|o.all, c.exclusive|o.exclusive }
+func (c *claim) add(o claim) {
+	*c = claim{c.all | o.all, c.shared | o.shared, c.written | o.written, c.exclusive | o.exclusive}
+}
 
-func (c claim) conflicts(o claim) bool { return c.all&o.exclusive|c.exclusive&o.all != 0 }
+func (c claim) without(keys keySet) claim {
+	return claim{c.all &^ keys, c.shared &^ keys, c.written &^ keys, c.exclusive &^ keys}
+}
 
-// beyond returns the keys that c has and o has not, or has only shared.
-func (c claim) beyond(o claim) keySet { return c.all&^o.all | c.exclusive&^o.exclusive }
+// conflicts is the contract's table, written out apart from the one that the system reads.
+func (c claim) conflicts(o claim) bool {
+	return c.all&o.exclusive|c.shared&o.written|c.written&o.shared|c.exclusive&o.all != 0
+}
+
+// beyond returns the keys that c has and o has not, or has only in a weaker mode.
+func (c claim) beyond(o claim) keySet {
+	return c.all&^o.all | c.shared&^o.shared | c.written&^o.written | c.exclusive&^o.exclusive
+}
 
 func (c claim) String() string {
-	return fmt.Sprintf("shared %v and exclusive %v", c.all&^c.exclusive, c.exclusive)
+	return fmt.Sprintf("key-share %v, shared %v, no-key-update %v and exclusive %v", c.all&^c.shared, c.shared&^c.written, c.written&^c.exclusive, c.exclusive)
 }
 
 // Tables are known by their place in the profile, which is also their number.

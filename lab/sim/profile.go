@@ -19,7 +19,8 @@ type profile struct {
 	perClient      int // transactions at once
 	length         time.Duration
 	think          time.Duration
-	operations     []operation // with repeats, to draw from
+	operations     []operation     // with repeats, to draw from
+	modes          []keyspace.Mode // likewise
 	faults         int
 	ambushes       int
 	commitAmbushes int
@@ -72,11 +73,13 @@ func newProfile(random *rand.Rand) profile {
 	}
 	p.cluster.Limits = func(t keyspace.Table) locktable.Limits { return p.tables[placeOf(t)].limits }
 	p.operations = []operation{lock, lock, lock, lock}
-	for _, op := range []operation{lockRange, tryLock, lockAvailable, rollback, validate, idle} {
+	for _, op := range []operation{lockRange, tryLock, lockAvailable, rollback, validate, idle, unlock} {
 		if random.IntN(2) == 0 {
 			p.operations = append(p.operations, op)
 		}
 	}
+	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
+	p.modes = oneOf(random, []keyspace.Mode{s, x, x}, []keyspace.Mode{s, x, x}, []keyspace.Mode{k, s, n, n, x, x}, []keyspace.Mode{k, n, n, x})
 	return p
 }
 
@@ -99,7 +102,7 @@ func newTable(random *rand.Rand, place int) table {
 func (p *profile) String() string {
 	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory; %d clients with %d transactions each",
 		p.cluster.Nodes, p.cluster.Shards, p.cluster.Latency, p.cluster.Jitter, p.cluster.Memory, p.clients, p.perClient)
-	s += fmt.Sprintf("; bounds %+v", p.cluster.Bounds)
+	s += fmt.Sprintf("; modes %v; bounds %+v", p.modes, p.cluster.Bounds)
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)
 	}

@@ -16,6 +16,7 @@ type Counts struct {
 	Seeds, Steps, Faults, Moves          int
 	Txns, Grants, Coarsened, Staged      int
 	Victims, Passes, Aborts, Unavailable int
+	Unlocks                              int
 	Swept                                int // victims that a sweep chose
 	Scouted                              int // victims whose call had yet to come to that shard
 	Outgrown                             int // verdicts that were refused
@@ -31,6 +32,7 @@ func (c *Counts) add(o Counts) {
 	c.Victims, c.Passes, c.Aborts, c.Unavailable = c.Victims+o.Victims, c.Passes+o.Passes, c.Aborts+o.Aborts, c.Unavailable+o.Unavailable
 	c.Swept, c.Scouted, c.Outgrown = c.Swept+o.Swept, c.Scouted+o.Scouted, c.Outgrown+o.Outgrown
 	c.Doubted, c.Yields, c.Returned, c.KeptOut = c.Doubted+o.Doubted, c.Yields+o.Yields, c.Returned+o.Returned, c.KeptOut+o.KeptOut
+	c.Unlocks += o.Unlocks
 	c.Simulated, c.LongestCycle = c.Simulated+o.Simulated, max(c.LongestCycle, o.LongestCycle)
 }
 

@@ -28,12 +28,12 @@ func (v *view) served() bool { return v.open && v.node.Leased() }
 
 // A hold is what one transaction has in one table of a shard.
 type hold struct {
-	txn             *txn
-	table           int
-	claim                 // all of it
-	exact, explicit claim // its keys, and the ranges that it asked for
-	coarse          keySet
-	ranges          [3]int // by mode
+	txn                   *txn
+	table                 int
+	claim                       // all of it
+	exact, explicit       claim // its keys, and the ranges that it asked for
+	coarse                claim
+	ranges, writingRanges int
 }
 
 type wait struct {
@@ -199,18 +199,19 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			h.exact.add(c)
 			return
 		case l.Coarsened:
-			h.coarse, t.wasLong = h.coarse|c.all, true
+			h.coarse.add(c)
+			t.wasLong = true
 		default:
 			h.explicit.add(c)
 		}
-		h.ranges[l.Mode]++
+		if h.ranges++; c.written != 0 {
+			h.writingRanges++
+		}
 	})
 	locks.Waits(func(w locktable.Wait) {
 		a := t.asks[w.Call]
 		need := a.claim
-		for _, cover := range locks.Replacement(w.Call) {
-			need.add(claimOf(spanOf(cover), keyspace.Exclusive))
-		}
+		locks.Replacement(w.Call, func(mode keyspace.Mode, cover keyspace.Range) { need.add(claimOf(spanOf(cover), mode)) })
 		if a.outside = w.Outside; a.outside && !a.wasOutside {
 			a.wasOutside = true
 			r.counts.KeptOut++
@@ -239,7 +240,9 @@ func (r *run) sumUp() {
 		}
 		for _, w := range v.waits {
 			appears(w.ask.txn)
-			if extra := w.need.all &^ w.ask.all &^ w.ask.txn.asked[w.ask.table].hull(); extra != 0 {
+			allowed := w.ask.txn.mayCover(w.ask.table)
+			allowed.add(w.ask.claim)
+			if extra := w.need.beyond(allowed); extra != 0 {
 				r.fail(OnlyAsked, "%s awaits %v in table %d", w.ask.txn, extra, w.ask.table)
 			}
 		}
@@ -253,21 +256,25 @@ func (r *run) sumUp() {
 
 func (r *run) checkHold(h *hold) {
 	t, limits := h.txn, r.tables[h.table].limits
-	all := h.exact.all.len() + 2*(h.ranges[keyspace.Shared]+h.ranges[keyspace.Exclusive])
-	exclusive := h.exact.exclusive.len() + 2*h.ranges[keyspace.Exclusive]
+	all := h.exact.all.len() + 2*h.ranges
+	written := h.exact.written.len() + 2*h.writingRanges
 	sharded := r.tables[h.table].id.IsSharded()
-	if all > limits.ExactLimit+2 || !sharded && exclusive > limits.Budget+2 {
-		r.fail(Bound, "%s has %d entries in table %d, %d of them exclusive, under %+v", t, all, h.table, exclusive, limits)
+	budget := limits.Budget
+	if h.coarse.exclusive != 0 && h.coarse.exclusive != h.coarse.written {
+		budget = max(budget, 2) // a range for each writing mode is the least that they can be coarsened to
+	}
+	if all > limits.ExactLimit+2 || !sharded && written > budget+2 {
+		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", t, all, h.table, written, limits)
 	}
 	var allowed claim
 	for _, c := range t.allowed {
 		if c.table == h.table {
-			allowed.add(claimOf(c.keys, c.mode))
+			allowed.add(claimOf(c.keys&^c.unlocked, c.mode))
 		}
 	}
-	extra := h.exact.beyond(allowed) | h.explicit.beyond(allowed) | h.coarse&^t.asked[h.table].hull()
+	extra := h.exact.beyond(allowed) | h.explicit.beyond(allowed) | h.coarse.beyond(t.mayCover(h.table))
 	if sharded || t.entries[h.table] <= limits.Budget {
-		extra |= h.coarse
+		extra |= h.coarse.all
 	}
 	if extra != 0 {
 		r.fail(OnlyAsked, "%s holds %v in table %d", t, extra, h.table)

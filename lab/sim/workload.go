@@ -23,6 +23,7 @@ const (
 	tryLock       operation = "TryLock"
 	lockAvailable operation = "LockAvailable"
 	rollback      operation = "RollbackTo"
+	unlock        operation = "Unlock"
 	validate      operation = "Validate"
 	release       operation = "Release"
 	idle          operation = "idle"
@@ -44,6 +45,7 @@ type txn struct {
 	lastKeys  []keyspace.Key
 	level     uint32
 	rollbacks int
+	unlocks   bool    // it has begun one
 	calls     []*call // not yet finished
 	asks      map[uint64]*ask
 
@@ -71,6 +73,12 @@ type call struct {
 	began     time.Duration
 	done      bool
 	then      func()
+
+	unlocked keySet // those of its keys that an unlock has freed since
+	// Of an unlock: its keys, how many calls for locks came before it, and whether one on its table was out.
+	frees    keySet
+	earlier  int
+	mustFail bool
 }
 
 func (c *call) locks() bool { return c.keys != 0 }
@@ -79,6 +87,8 @@ func (c *call) String() string {
 	switch {
 	case c.locks():
 		return fmt.Sprintf("%s %s table %d %s %v", c.txn, c.op, c.table, c.mode, c.keys)
+	case c.op == unlock:
+		return fmt.Sprintf("%s %s table %d level %d %v", c.txn, c.op, c.table, c.level, c.frees)
 	case c.op == rollback:
 		return fmt.Sprintf("%s %s level %d", c.txn, c.op, c.level)
 	}
@@ -140,7 +150,7 @@ func (r *run) step(t *txn) {
 	case c.op == idle && r.OneIn(8):
 		t.client.After(r.Between(0, 3*time.Second), c.then)
 		return
-	case c.op == idle || c.op == rollback && t.level == 0:
+	case c.op == idle || (c.op == rollback || c.op == unlock) && t.level == 0:
 		c.op = lock
 	}
 	r.prepare(c)
@@ -182,9 +192,9 @@ func (r *run) prepare(c *call) {
 		c.SetValidate()
 		return
 	}
-	c.table, c.mode = r.Rand.IntN(len(r.tables)), oneOf(r.Rand, keyspace.Shared, keyspace.Exclusive, keyspace.Exclusive)
+	c.table, c.mode = r.Rand.IntN(len(r.tables)), oneOf(r.Rand, r.modes...)
 	last := c.txn.lastKeys
-	again := len(last) > 0 && r.OneIn(3) // calls of one transaction on the same keys are where the subtleties are
+	again := len(last) > 0 && (r.OneIn(3) || c.op == unlock) // calls of one transaction on the same keys are where the subtleties are
 	if again {
 		c.table = c.txn.lastTable
 	}
@@ -203,6 +213,9 @@ func (r *run) prepare(c *call) {
 		lo := r.Rand.IntN(len(tb.keys))
 		ends := keyspace.Range{Lo: tb.keys[lo], Hi: tb.keys[min(lo+r.Rand.IntN(8), len(tb.keys)-1)]}
 		c.keys, err = spanOf(ends), c.SetRange(r.Shards, tb.id, c.mode, ends.Lo, ends.Hi)
+	case c.op == unlock:
+		c.keys, c.frees, c.level = 0, c.keys, r.Rand.Uint32N(c.level)
+		err = c.SetUnlock(r.Shards, tb.id, c.level, keys)
 	case c.op == lockAvailable:
 		c.limit = 1 + r.Rand.IntN(len(keys))
 		err = c.SetAvailable(r.Shards, tb.id, c.mode, c.limit, keys)
@@ -233,7 +246,13 @@ func (r *run) start(c *call) {
 		}
 	case c.op == rollback:
 		t.rollbacks++
-		t.disown(c.level)
+		t.disown(c)
+	case c.op == unlock:
+		c.earlier, c.mustFail = len(t.made), slices.ContainsFunc(t.calls, func(o *call) bool { return o.locks() && o.table == c.table })
+		if !c.mustFail {
+			t.unlocks = true
+			t.disown(c)
+		}
 	case c.op == release:
 		t.releasing = true
 		if t.cause == nil && !t.trusted() {

@@ -120,7 +120,7 @@ func (r *run) noteYieldRequest(t *txn, m *wire.Request) {
 
 // staysPut reports whether t has let go of nothing.
 func (t *txn) staysPut() bool {
-	return t.rollbacks == 0 && !t.releasing && t.cause == nil && !t.killed && t.victim == nil
+	return t.rollbacks == 0 && !t.unlocks && !t.releasing && t.cause == nil && !t.killed && t.victim == nil
 }
 
 // checkObstacle follows an owner's word that a call of t is stuck.
@@ -157,7 +157,7 @@ func (r *run) judgeYield(c *call) {
 	case o == nil && calm && shard.served() && shard.openedAt < c.began:
 		r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
 	case o == nil:
-	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(c.keys|t.asked[c.table].hull()) == 0 ||
+	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(c.keys|t.mayCover(c.table).all) == 0 ||
 		!slices.ContainsFunc(o.blocked, func(b blocking) bool { return b.shard == y.Shard && b.ask.table == c.table }):
 		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
 	}

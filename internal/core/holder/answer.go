@@ -23,13 +23,15 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 	case wire.Op_RELEASE:
 		h.removeStake(st)
 		h.finishReleases(t)
-	case wire.Op_CHECK, wire.Op_ROLLBACK:
+	case wire.Op_CHECK, wire.Op_ROLLBACK, wire.Op_UNLOCK:
 		if !h.vouched(r, reply) {
 			return
 		}
 		r.remove()
 		if r.op == wire.Op_ROLLBACK {
 			st.level = max(r.level, st.pendingLevel())
+		}
+		if r.op != wire.Op_CHECK {
 			// A stake in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
 			if st.setEntries(reply.Retained); len(reply.Retained) == 0 && st.belief == held {
 				st.believe(none)
@@ -84,7 +86,7 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 	case h.now >= st.shard.keptUntil(), st.belief == none && h.now >= st.shard.trustedUntil():
 		// The answer is older than its lease, so it may no longer be true. Asking again is harmless,
 		// and for a first grant it is better than beginning in doubt, which could end in an abort.
-		if r.op == wire.Op_ROLLBACK {
+		if r.op == wire.Op_ROLLBACK || r.op == wire.Op_UNLOCK {
 			r.op = wire.Op_CHECK // it is done, and a second answer would come after those of later calls
 		}
 		if r.call != nil {
@@ -167,7 +169,8 @@ func (h *Holder) granted(r *request, reply *wire.Reply) {
 	if reply.Locked > st.locked {
 		t.locked, st.locked = t.locked+reply.Locked-st.locked, reply.Locked
 	}
-	c.Entries, c.Ranges = int(reply.Entries), unpackRanges(reply.Ranges)
+	c.Entries = int(reply.Entries)
+	c.Ranges, c.RangeModes = unpackRanges(reply)
 	c.Waited += time.Duration(reply.WaitedNs)
 	if c.table.IsSharded() {
 		c.Entries = st.noteEntries(c.table, c.Entries)
@@ -203,13 +206,13 @@ func (c *Call) noteFence(shard int, fence int64) {
 	c.Fences[shard], c.Fence = fence, min(c.Fence, fence)
 }
 
-func unpackRanges(packed []byte) (ranges []keyspace.Range) {
-	if len(packed) == 0 {
-		return nil
+func unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode) {
+	if len(reply.Ranges) == 0 {
+		return nil, nil
 	}
-	ends, _ := keyspace.Unpack(nil, packed)
-	for ; len(ends) >= 2; ends = ends[2:] {
-		ranges = append(ranges, keyspace.Range{Lo: ends[0], Hi: ends[1]})
+	ends, _ := keyspace.Unpack(nil, reply.Ranges)
+	for i := range min(len(ends)/2, len(reply.RangeModes)) {
+		ranges, modes = append(ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]}), append(modes, keyspace.Mode(reply.RangeModes[i]))
 	}
-	return ranges
+	return ranges, modes
 }

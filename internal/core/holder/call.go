@@ -16,13 +16,14 @@ type Call struct {
 	Data any // the caller's
 
 	// The outcome.
-	Err     error
-	Fence   int64
-	Fences  map[int]int64 // by shard, for a sharded table
-	Ranges  []keyspace.Range
-	Entries int
-	Waited  time.Duration
-	Picked  []keyspace.Key
+	Err        error
+	Fence      int64
+	Fences     map[int]int64 // by shard, for a sharded table
+	Ranges     []keyspace.Range
+	RangeModes []keyspace.Mode // of each of those
+	Entries    int
+	Waited     time.Duration
+	Picked     []keyspace.Key
 
 	op     wire.Op
 	table  keyspace.Table
@@ -77,8 +78,8 @@ func (c *Call) Trim() {
 }
 
 func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
-	if mode != keyspace.Shared && mode != keyspace.Exclusive {
-		return fmt.Errorf("%w: %s is neither Shared nor Exclusive", ErrInvalid, mode)
+	if !mode.Valid() {
+		return fmt.Errorf("%w: %s is none of KeyShare, Shared, NoKeyUpdate and Exclusive", ErrInvalid, mode)
 	}
 	for _, k := range keys {
 		if k.Len() > keyspace.MaxKeyLen {

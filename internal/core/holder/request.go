@@ -25,6 +25,8 @@ type request struct {
 	reserve   tally // keys of a sharded table that it may yet be granted
 	total     int   // the sum for the owner to check; the same each time that it is sent
 	counted   bool  // total is from a census, and no guess
+
+	unlocks []byte // the packed keys of an UNLOCK, whose table is that of reserve
 }
 
 // waits reports whether r may be standing in a queue.
@@ -39,7 +41,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.startRelease(c)
 		return
 	}
-	if err := h.ended(t); err != nil {
+	if err := cmp.Or(h.ended(t), t.checkUnlock(c)); err != nil {
 		h.finish(c, err)
 		return
 	}
@@ -59,8 +61,11 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		}
 		return
 	}
+	if c.op == wire.Op_UNLOCK {
+		h.askToUnlock(c)
+	}
 	for _, st := range t.stakes {
-		if c.op == wire.Op_ROLLBACK && st.asked && st.level > c.level || c.op == wire.Op_CHECK && st.belief != none {
+		if c.op == wire.Op_ROLLBACK && st.mayHoldAbove(c.level) || c.op == wire.Op_CHECK && st.belief != none {
 			h.ask(&request{stake: st, call: c, op: c.op, level: c.level})
 		}
 	}
@@ -186,6 +191,8 @@ func (h *Holder) sendRequest(r *request) {
 		}
 	} else if r.op == wire.Op_WITHDRAW {
 		out.Table = uint64(r.reserve.table)
+	} else if r.op == wire.Op_UNLOCK {
+		out.Table, out.Keys = uint64(r.reserve.table), r.unlocks
 	} else if r.op == wire.Op_SCOUT {
 		r.scout.fillIn(out, h.now)
 		h.weigh(t, out)

@@ -36,25 +36,3 @@ func (t Table) String() string {
 	}
 	return strconv.FormatUint(uint64(t), 10)
 }
-
-// A Mode says whether others may hold the same key.
-type Mode uint8
-
-// The zero Mode is neither, so that a forgotten mode is refused.
-const (
-	Shared Mode = iota + 1
-	Exclusive
-)
-
-// Conflicts reports whether two transactions cannot hold one key in modes m and o.
-func (m Mode) Conflicts(o Mode) bool { return m == Exclusive || o == Exclusive }
-
-func (m Mode) String() string {
-	switch m {
-	case Shared:
-		return "shared"
-	case Exclusive:
-		return "exclusive"
-	}
-	return "mode " + strconv.Itoa(int(m))
-}

@@ -90,8 +90,9 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 		if l.claim, l.search = l.claim+1, (search{}); c != nil && c.holding != nil {
 			return l.lookForWaiters(c, yield)
 		}
-	case l.mode == 0:
-		l.mode, l.claim = 1, 0
+	case l.mode+1 < keyspace.NumModes:
+		l.mode, l.claim = l.mode+1, 0
+		return l.mode / (keyspace.NumModes - 1) // one unit for all the modes of a pass
 	case l.pass == amongRanges:
 		l.begin(amongKeys)
 	default:

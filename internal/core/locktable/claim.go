@@ -42,15 +42,6 @@ func (p *piece) clip(r keyspace.Range) (piece, bool) {
 	return keysPiece(p.keys[from:to], p.mode), true
 }
 
-func clipAll(pieces []piece, r keyspace.Range) (parts []piece) {
-	for i := range pieces {
-		if part, ok := pieces[i].clip(r); ok {
-			parts = append(parts, part)
-		}
-	}
-	return parts
-}
-
 // A claim is a piece that stands in an index: held, wanted or reserved.
 // It comes and goes whole, so dropping it is one store, however many keys it has.
 type claim struct {

@@ -10,43 +10,86 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
+// A replacement is the ranges, ascending and disjoint, that take the place of all that a transaction has in one writing mode.
+type replacement struct {
+	mode   keyspace.Mode
+	ranges []keyspace.Range
+}
+
+// A cover is a replacement for each mode that a grant coarsens, the stronger first.
+type cover []replacement
+
+// replaces reports whether c takes the place of everything in mode.
+func (c cover) replaces(mode keyspace.Mode) bool {
+	return slices.ContainsFunc(c, func(r replacement) bool { return r.mode == mode })
+}
+
+// absorbs reports whether c makes a lock on span redundant. A range absorbs its own mode and the weaker ones.
+func (c cover) absorbs(mode keyspace.Mode, span keyspace.Range) bool {
+	return slices.ContainsFunc(c, func(r replacement) bool { return mode <= r.mode && covering(r.ranges, span) >= 0 })
+}
+
+// includes reports whether c takes all that o does.
+func (c cover) includes(o cover) bool {
+	return !slices.ContainsFunc(o, func(r replacement) bool {
+		return slices.ContainsFunc(r.ranges, func(span keyspace.Range) bool { return !c.absorbs(r.mode, span) })
+	})
+}
+
+// bounds returns the smallest range around c, which must not be empty.
+func (c cover) bounds() keyspace.Range {
+	all := c[0].ranges[0]
+	for _, r := range c {
+		all = hull(all, hull(r.ranges[0], r.ranges[len(r.ranges)-1]))
+	}
+	return all
+}
+
+func (c cover) size() (ranges int) {
+	for _, r := range c {
+		ranges += len(r.ranges)
+	}
+	return ranges
+}
+
 // maxCover is the most ranges in a replacement that keeps gaps. More would make each coarsening hold the shard longer.
 const maxCover = 512
 
-// coverSize returns how many ranges a replacement may have beside so many shared entries.
-// They take at most half of the room, so that coarsening stays rare.
-func (l Limits) coverSize(shared int) int {
+// coverSize returns how many ranges a replacement may have, where there is room for so many entries.
+// They take at most half of it, so that coarsening stays rare.
+func (l Limits) coverSize(room int) int {
 	if !l.KeepGaps {
 		return 1
 	}
-	return min(max(min(l.Budget, l.exact()-shared), 0)/4+1, maxCover)
+	return min(max(room, 0)/4+1, maxCover)
 }
 
-// cover returns the replacement for all that h and a have exclusive: nothing if they have nothing.
-func (s *Shard) cover(h *holding, a *ask, limits Limits) []keyspace.Range {
-	shared := h.tally.counted() - h.tally.budgeted()
-	if a.mode == keyspace.Shared {
-		shared += len(a.keys) + 2
-	}
-	o := newOutline(limits.coverSize(shared))
-	for _, m := range h.claims {
-		if m.value.mode == keyspace.Exclusive {
-			o.claims = append(o.claims, m.value)
+// cover returns the replacements, of at most so many ranges each, for all that h and a have in some modes, the stronger first.
+func (s *Shard) cover(h *holding, a *ask, most int, modes ...keyspace.Mode) (c cover) {
+	for _, mode := range modes {
+		o := newOutline(mode, most)
+		for _, m := range h.claims {
+			if m.value.mode == mode {
+				o.claims = append(o.claims, m.value)
+			}
+		}
+		if o.addClaims(); a.mode == mode {
+			o.addAsk(a)
+		}
+		ranges := slices.DeleteFunc(o.close(h), func(r keyspace.Range) bool { return c.absorbs(mode, r) })
+		if len(ranges) > 0 {
+			c = append(c, replacement{mode, ranges})
 		}
 	}
-	o.addClaims()
-	if a.mode == keyspace.Exclusive {
-		o.addAsk(a)
-	}
-	return o.close(h)
+	return c
 }
 
 // fold replaces the keys of a with their cover.
 func (s *Shard) fold(h *holding, a *ask, limits Limits) {
 	_, fresh := s.alreadyHeld(h, a, a.keys)
-	o := newOutline(limits.coverSize(0))
+	o := newOutline(a.mode, limits.coverSize(limits.Budget))
 	o.addAsk(a)
-	a.folded, a.keys, a.locked = o.close(h), nil, a.locked+int64(fresh.keys)
+	a.folded, a.keys, a.locked = o.close(h), nil, a.locked+int64(fresh.all())
 }
 
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
@@ -54,13 +97,14 @@ type outline struct {
 	claims []*claim
 	spans  []keyspace.Range
 	most   int // ranges
+	mode   keyspace.Mode
 }
 
 var outlines = sync.Pool{New: func() any { return new(outline) }}
 
-func newOutline(most int) *outline {
+func newOutline(mode keyspace.Mode, most int) *outline {
 	o := outlines.Get().(*outline)
-	o.claims, o.spans, o.most = o.claims[:0], o.spans[:0], most
+	o.claims, o.spans, o.most, o.mode = o.claims[:0], o.spans[:0], most, mode
 	return o
 }
 
@@ -118,12 +162,12 @@ func (o *outline) close(h *holding) []keyspace.Range {
 			*last = hull(*last, r)
 		}
 	}
-	var cover []keyspace.Range
+	var ranges []keyspace.Range
 	from := 0
-	for _, g := range append(openGaps(h, spans, o.most-1), len(spans)-1) {
-		cover, from = append(cover, hull(spans[from], spans[g])), g+1
+	for _, g := range append(openGaps(h, o.mode, spans, o.most-1), len(spans)-1) {
+		ranges, from = append(ranges, hull(spans[from], spans[g])), g+1
 	}
-	return cover
+	return ranges
 }
 
 // A gap lies between spans[after] and the next span.
@@ -142,7 +186,7 @@ func widestFirst(a, b gap) int {
 
 // openGaps chooses up to n gaps to leave open, in ascending order. The widest come first, but those that others hold
 // may displace the narrower half: others soon leave, while a gap once closed stays closed.
-func openGaps(h *holding, spans []keyspace.Range, n int) (open []int) {
+func openGaps(h *holding, mode keyspace.Mode, spans []keyspace.Range, n int) (open []int) {
 	width := ruler(hull(spans[0], spans[len(spans)-1]))
 	var gaps []gap
 	narrowest := uint64(1) // between neighbouring keys there is nothing to keep
@@ -165,7 +209,7 @@ func openGaps(h *holding, spans []keyspace.Range, n int) (open []int) {
 	for _, g := range gaps[:min(n/2, len(gaps))] {
 		choose(g.after)
 	}
-	eachHeldGap(h, spans, func(after int) bool {
+	eachHeldGap(h, mode, spans, func(after int) bool {
 		choose(after)
 		return len(open) < n
 	})
@@ -176,9 +220,9 @@ func openGaps(h *holding, spans []keyspace.Range, n int) (open []int) {
 	return open
 }
 
-// eachHeldGap yields gaps in which others hold something, until yield returns false or it has looked at many keys.
-func eachHeldGap(h *holding, spans []keyspace.Range, yield func(after int) bool) {
-	all := piece{span: hull(spans[0], spans[len(spans)-1]), mode: keyspace.Exclusive, kind: coarseRange}
+// eachHeldGap yields gaps in which others hold something in conflict with mode, until yield returns false or it has looked at many keys.
+func eachHeldGap(h *holding, mode keyspace.Mode, spans []keyspace.Range, yield func(after int) bool) {
+	all := piece{span: hull(spans[0], spans[len(spans)-1]), mode: mode, kind: coarseRange}
 	patience := 16 * maxCover
 	note := func(k keyspace.Key) bool {
 		i := sort.Search(len(spans), func(i int) bool { return !spans[i].Hi.Less(k) })

@@ -9,15 +9,17 @@ import (
 )
 
 // A cut names locks that a holding is to lose: those that a new range makes
-// redundant, or those that a rollback frees. The zero cut names none.
+// redundant, or those that a rollback or an unlock frees. The zero cut names none.
 type cut struct {
-	cover []keyspace.Range // everything inside a replacement: ascending and disjoint
+	cover cover // everything that it absorbs
 
-	// And the locks that are no stronger than mode and no earlier than level, inside span or everywhere.
+	// And the locks that are no stronger than mode and no earlier than level: inside span, everywhere,
+	// or the exact ones on some ascending keys.
 	mode       keyspace.Mode
 	level      uint32
 	span       keyspace.Range
 	everywhere bool
+	keys       []keyspace.Key
 }
 
 // covering returns which of the ascending, disjoint ranges covers r, or -1.
@@ -31,11 +33,20 @@ func covering(ranges []keyspace.Range, r keyspace.Range) int {
 
 // takes reports whether the cut takes all that c has in r.
 func (x *cut) takes(c *claim, r keyspace.Range) bool {
-	if len(x.cover) > 0 && c.mode == keyspace.Exclusive || covering(x.cover, r) >= 0 {
+	switch {
+	case x.cover.replaces(c.mode) || x.cover.absorbs(c.mode, r):
 		return true
+	case !x.concerns(c):
+		return false
+	case len(x.keys) > 0:
+		from, to := within(x.keys, r)
+		return c.kind == exactKeys && r.Lo == r.Hi && from < to
 	}
-	return c.mode <= x.mode && c.level >= x.level && (x.everywhere || x.span.Covers(r))
+	return x.everywhere || x.span.Covers(r)
 }
+
+// concerns reports whether c is of the modes and levels that the cut names.
+func (x *cut) concerns(c *claim) bool { return c.mode <= x.mode && c.level >= x.level }
 
 // spared appends the keys of c that the cut leaves.
 func (x *cut) spared(keys []keyspace.Key, c *claim) []keyspace.Key {
@@ -55,9 +66,8 @@ func (x *cut) touches(c *claim) bool {
 	if x.takes(c, c.span) {
 		return true
 	}
-	n := len(x.cover)
-	inCover := n > 0 && c.span.Overlaps(hull(x.cover[0], x.cover[n-1]))
-	if !inCover && (c.mode > x.mode || c.level < x.level || !c.span.Overlaps(x.span)) {
+	inCover := len(x.cover) > 0 && c.mode <= x.cover[0].mode && c.span.Overlaps(x.cover.bounds())
+	if !inCover && !(x.concerns(c) && c.span.Overlaps(x.reach().span)) {
 		return false
 	}
 	for i := range c.len() {
@@ -68,6 +78,14 @@ func (x *cut) touches(c *claim) bool {
 	return false
 }
 
+// reach returns the keys or the span that the cut names.
+func (x *cut) reach() piece {
+	if len(x.keys) > 0 {
+		return keysPiece(x.keys, x.mode)
+	}
+	return piece{span: x.span, kind: explicitRange}
+}
+
 // lost appends the claims of h that the cut takes anything of.
 func (x *cut) lost(found []*claim, h *holding) []*claim {
 	if len(x.cover) > 0 || x.everywhere {
@@ -75,7 +93,8 @@ func (x *cut) lost(found []*claim, h *holding) []*claim {
 			found = append(found, c.value)
 		}
 	} else {
-		h.meet(&piece{span: x.span, kind: explicitRange}, func(c *claim, _ keyspace.Range) step {
+		reach := x.reach()
+		h.meet(&reach, func(c *claim, _ keyspace.Range) step {
 			found = append(found, c)
 			return next
 		})
@@ -95,10 +114,7 @@ func (x *cut) tally(h *holding, lost []*claim) tally {
 		case t.twice:
 			recount = true
 		default:
-			n := c.len() - len(x.spared(nil, c))
-			if t.keys -= n; c.mode == keyspace.Exclusive {
-				t.exclusive -= n
-			}
+			t.keys.add(c.mode, len(x.spared(nil, c))-c.len())
 		}
 	}
 	if recount {
@@ -109,15 +125,21 @@ func (x *cut) tally(h *holding, lost []*claim) tally {
 
 // countKeys counts the distinct exact keys that the cut leaves h.
 func (x *cut) countKeys(h *holding, t *tally) {
-	var all, exclusive []keyspace.Key
-	for _, c := range h.claims {
-		from := len(all)
-		if all = x.spared(all, c.value); c.value.mode == keyspace.Exclusive {
-			exclusive = append(exclusive, all[from:]...)
+	var keys []keyspace.Key
+	t.twice = false
+	for i, mode := range slices.Backward(keyspace.Modes[:]) {
+		stronger := len(keys)
+		for _, c := range h.claims {
+			if c.value.mode == mode {
+				keys = x.spared(keys, c.value)
+			}
 		}
+		if records := len(keys); records > stronger {
+			keys = slices.Compact(sorted(keys))
+			t.twice = t.twice || len(keys) < records
+		}
+		t.keys[i] = int32(len(keys))
 	}
-	t.keys, t.exclusive = len(slices.Compact(sorted(all))), len(slices.Compact(sorted(exclusive)))
-	t.twice = t.keys < len(all)
 }
 
 func sorted(keys []keyspace.Key) []keyspace.Key {
@@ -125,12 +147,13 @@ func sorted(keys []keyspace.Key) []keyspace.Key {
 	return keys
 }
 
-// apply takes the lost claims from h, and gives it back what the cut spares of them.
+// apply takes the lost claims from h, and gives it back what the cut spares of them. That keeps its age,
+// or the calls that wait for it would take it for a new holder's.
 func (s *Shard) apply(x *cut, h *holding, lost []*claim) {
 	for _, c := range lost {
 		s.letGo(h, c)
 	}
 	for _, c := range lost {
-		s.holdKeys(h, sorted(x.spared(nil, c)), c.mode, c.level)
+		s.holdKeys(h, sorted(x.spared(nil, c)), c.mode, c.level, c.age)
 	}
 }

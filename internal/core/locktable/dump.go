@@ -13,7 +13,7 @@ type Lock struct {
 	Coarsened bool
 }
 
-// Locks yields all that t holds, however much that is. An upgraded key comes twice.
+// Locks yields all that t holds, however much that is. An upgraded key comes once for each mode.
 func (t *Txn) Locks(yield func(Lock)) {
 	for _, h := range t.holdings {
 		for _, m := range h.claims {
@@ -28,8 +28,14 @@ func (t *Txn) Locks(yield func(Lock)) {
 	}
 }
 
-// Replacement returns the ranges that a waiting call would coarsen into, if any. They are only lent.
-func (t *Txn) Replacement(call uint64) []keyspace.Range { return t.call(call).cover }
+// Replacement yields the ranges that a waiting call would coarsen into, if any.
+func (t *Txn) Replacement(call uint64, yield func(keyspace.Mode, keyspace.Range)) {
+	for _, r := range t.call(call).cover {
+		for _, span := range r.ranges {
+			yield(r.mode, span)
+		}
+	}
+}
 
 // A Wait describes a waiting call.
 type Wait struct {
@@ -54,8 +60,8 @@ func (t *Txn) Waits(yield func(Wait)) {
 		if len(c.folded) > 0 {
 			w.Keys += c.locked
 		}
-		if n := len(c.cover); n > 0 {
-			w.Bounds, w.Replacement = hull(c.cover[0], c.cover[n-1]), true
+		if len(c.cover) > 0 {
+			w.Bounds, w.Replacement = c.cover.bounds(), true
 		} else if len(c.keys) > 0 {
 			w.Bounds = keysPiece(c.keys, c.mode).span
 		}

@@ -13,14 +13,14 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	if len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
 		return h.result(Granted)
 	}
-	if len(p.cut.cover) > 0 {
-		s.holdRanges(h, p, p.cut.cover, piece{mode: keyspace.Exclusive, kind: coarseRange}, 0)
+	for _, r := range p.cut.cover {
+		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, 0)
 	}
 	if p.addRange {
 		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, a.level)
 	}
 	s.apply(&p.cut, h, p.lost)
-	s.holdKeys(h, p.keys, a.mode, a.level)
+	s.holdKeys(h, p.keys, a.mode, a.level, 0)
 	h.tally = p.tally
 	for i := range p.need {
 		if p.need[i].kind != exactKeys {
@@ -42,14 +42,14 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	return r
 }
 
-// holdRanges gives h the ascending ranges. Calls parked on an exclusive range that one of them replaces move over unwoken.
+// holdRanges gives h the ascending ranges. Calls parked on a range that one of them widens move over unwoken.
 func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like piece, level uint32) {
 	made := make([]*claim, len(ranges))
 	p.lost = slices.DeleteFunc(p.lost, func(c *claim) bool {
-		if c.kind != coarseRange || like.kind != coarseRange {
+		i := c.widenedBy(ranges, like.mode)
+		if i < 0 || c.kind != coarseRange || like.kind != coarseRange {
 			return false
 		}
-		i := covering(ranges, c.span)
 		if ranges[i] == c.span {
 			made[i] = c // unchanged, so it stays
 		}
@@ -57,12 +57,12 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 	})
 	for i, r := range ranges {
 		if like.span = r; made[i] == nil {
-			made[i] = s.hold(h, &like, level)
+			made[i] = s.hold(h, &like, level, 0)
 		}
 	}
 	for _, c := range p.lost {
-		if c.kind != exactKeys && c.mode == keyspace.Exclusive && like.mode == keyspace.Exclusive {
-			made[covering(ranges, c.span)].parked.take(&c.parked)
+		if i := c.widenedBy(ranges, like.mode); i >= 0 {
+			made[i].parked.take(&c.parked)
 		}
 	}
 }

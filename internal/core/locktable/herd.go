@@ -16,7 +16,7 @@ const leastHerdKeys = 1000
 // were any. Release must follow.
 func (s *Shard) Gather(t *Txn, evenIfSmall bool) (some bool) {
 	for _, h := range t.holdings {
-		if !evenIfSmall && h.tally.entries() == h.tally.keys && h.tally.keys < leastHerdKeys {
+		if !evenIfSmall && h.tally.entries() == h.tally.keys.all() && h.tally.keys.all() < leastHerdKeys {
 			continue
 		}
 		for _, m := range h.claims {

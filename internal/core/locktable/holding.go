@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -32,46 +33,14 @@ type holding struct {
 	txn         *Txn
 	table       *table
 	claims      roster[*claim]
-	open        [2]*claim      // by mode: the claim that the keys of small calls are added to
-	bounds      keyspace.Range // around all claims, if there are any; perhaps wider
+	open        [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
+	bounds      keyspace.Range            // around all claims, if there are any; perhaps wider
 	tally       tally
 	records     int // the entries of all claims
 	locked      int64
 	owesCredit  bool  // to its gate
 	keepsCredit bool  // it has joined a convoy, and brings back only the one that it took
 	counted     State // as it counts in its table: Long for not at all
-}
-
-// A tally counts what a holding retains.
-type tally struct {
-	keys, exclusive int // distinct exact keys, and those of them that are held exclusive
-	ranges          [2]int
-	coarse          int
-	twice           bool // some key may be in two claims: upgraded, or asked for at two levels
-}
-
-func (t tally) entries() int { return t.keys + 2*(t.ranges[0]+t.ranges[1]+t.coarse) }
-
-// counted is the entries that count against the limit: the bound leaves room for two endpoints more.
-func (t tally) counted() int { return t.entries() - 2*min(t.coarse, 1) }
-
-// budgeted is the entries that count against the budget.
-func (t tally) budgeted() int { return t.counted() - (t.keys - t.exclusive) - 2*t.ranges[0] }
-
-// addKeys counts n more records of keys.
-func (t *tally) addKeys(mode keyspace.Mode, n int, fresh novelty) {
-	if t.keys += fresh.keys; mode == keyspace.Exclusive {
-		t.exclusive += fresh.exclusive
-	}
-	t.twice = t.twice || fresh.keys < n
-}
-
-func (t *tally) addRanges(mode keyspace.Mode, k kind, n int) {
-	if k == coarseRange {
-		t.coarse += n
-	} else {
-		t.ranges[mode-keyspace.Shared] += n
-	}
 }
 
 var (
@@ -152,14 +121,14 @@ func (s *Shard) leaveTable(tb *table) {
 	}
 }
 
-// holdKeys records ascending keys as held. The caller keeps the tally.
-func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, level uint32) {
+// holdKeys records ascending keys as held. The caller keeps the tally. Unless since is zero, they have been held from that age on.
+func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, level uint32, since uint64) {
 	for part := range slices.Chunk(keys, maxClaim) {
 		p, tails := keysPiece(part, mode), tailBytes(part...)
-		open := &h.open[mode-keyspace.Shared]
+		open := &h.open[mode.Index()]
 		c := *open
-		if c == nil || c.level != level || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
-			if c = s.hold(h, &p, level); !c.run {
+		if c == nil || c.level != level || since != 0 && since < c.age || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
+			if c = s.hold(h, &p, level, since); !c.run {
 				*open = c
 			}
 		}
@@ -170,8 +139,8 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, le
 }
 
 // hold gives h a new claim.
-func (s *Shard) hold(h *holding, p *piece, level uint32) *claim {
-	c := s.newClaim(&h.table.held, h, p, s.tick())
+func (s *Shard) hold(h *holding, p *piece, level uint32, since uint64) *claim {
+	c := s.newClaim(&h.table.held, h, p, cmp.Or(since, s.tick()))
 	c.level = level
 	if len(h.claims) == 0 {
 		h.bounds = p.span
@@ -184,7 +153,7 @@ func (s *Shard) hold(h *holding, p *piece, level uint32) *claim {
 
 // letGo takes a claim away from h.
 func (s *Shard) letGo(h *holding, c *claim) {
-	if open := &h.open[c.mode-keyspace.Shared]; *open == c {
+	if open := &h.open[c.mode.Index()]; *open == c {
 		*open = nil
 	}
 	h.claims.remove(&c.slot)
@@ -206,7 +175,7 @@ func (h *holding) meet(p *piece, visit visitor) bool {
 		return true
 	}
 	if h.records > fewClaims && (p.kind == exactKeys || len(h.claims) > fewClaims) {
-		return h.table.held[0].meet(p, own(h), visit) && h.table.held[1].meet(p, own(h), visit)
+		return meetAll(h.table.held[:], p, own(h), visit)
 	}
 	for _, c := range h.claims {
 		if !c.value.meet(p, visit) {
@@ -222,8 +191,9 @@ func (h *holding) blocks(need []piece) bool {
 	return found
 }
 
-func (h *holding) holdsKey(k keyspace.Key) bool {
-	return len(h.claims) > 0 && h.blocks([]piece{keysPiece([]keyspace.Key{k}, keyspace.Exclusive)})
+// blocksKey reports whether h would stop another transaction that asked for k in the given mode.
+func (h *holding) blocksKey(k keyspace.Key, mode keyspace.Mode) bool {
+	return len(h.claims) > 0 && h.blocks([]piece{keysPiece([]keyspace.Key{k}, mode)})
 }
 
 // conflict returns a key or range on which h conflicts with need.

@@ -30,25 +30,33 @@ type index struct {
 func (x *index) heapBytes() int64 { return x.bytes + x.hash.bytes }
 
 // A layer is an index for each mode.
-type layer [2]index
+type layer [keyspace.NumModes]index
 
-func (l *layer) of(mode keyspace.Mode) *index { return &l[mode-keyspace.Shared] }
+func (l *layer) of(mode keyspace.Mode) *index { return &l[mode.Index()] }
 
-func (l *layer) size() int { return l[0].size + l[1].size }
-
-// against returns the indexes whose claims conflict with mode.
-func (l *layer) against(mode keyspace.Mode) []index {
-	if mode == keyspace.Exclusive {
-		return l[:]
+func (l *layer) size() (entries int) {
+	for i := range l {
+		entries += l[i].size
 	}
-	return l[1:]
+	return entries
+}
+
+// against returns the indexes whose claims conflict with mode, the weakest first.
+func (l *layer) against(mode keyspace.Mode) []index { return l[len(l)-len(mode.Against()):] }
+
+// hasSharingRanges reports whether some range in l is in a mode that does not write.
+func (l *layer) hasSharingRanges() bool {
+	return l.of(keyspace.KeyShare).ranges != nil || l.of(keyspace.Shared).ranges != nil
 }
 
 // conflicts visits the claims that conflict with p and pass f, and reports false if it was told to stop.
 func (l *layer) conflicts(p *piece, f filter, visit visitor) bool {
-	indexes := l.against(p.mode)
+	return meetAll(l.against(p.mode), p, f, visit)
+}
+
+func meetAll(indexes []index, p *piece, f filter, visit visitor) bool {
 	for i := range indexes {
-		if !indexes[i].meet(p, f, visit) {
+		if x := &indexes[i]; x.size > 0 && !x.meet(p, f, visit) {
 			return false
 		}
 	}
@@ -56,7 +64,7 @@ func (l *layer) conflicts(p *piece, f filter, visit visitor) bool {
 }
 
 func (x *index) meet(p *piece, f filter, visit visitor) bool {
-	return x.size == 0 || (x.ranges == nil || x.ranges.meet(*p, f, visit)) && x.meetKeys(p, f, visit)
+	return (x.ranges == nil || x.ranges.meet(*p, f, visit)) && x.meetKeys(p, f, visit)
 }
 
 func (x *index) meetKeys(p *piece, f filter, visit visitor) bool {

@@ -19,25 +19,34 @@ func (t *Txn) Entries(table keyspace.Table) int {
 	return 0
 }
 
-// Ranges appends to buf the lowest exclusive ranges that t holds in a table, at most 16.
-func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []keyspace.Range) []keyspace.Range {
-	h := t.find(table)
-	if h == nil || h.tally.coarse+h.tally.ranges[1] == 0 {
+// Ranges appends to buf the lowest ranges that t holds in a table in the writing modes, at most 16.
+func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []HeldRange) []HeldRange {
+	h, start := t.find(table), len(buf)
+	if h == nil || h.tally.entries() == h.tally.keys.all() {
 		return buf
 	}
-	start := len(buf)
+	for _, mode := range keyspace.Modes {
+		if mode.Writes() && h.tally.ranges[mode.Index()] > 0 {
+			buf = h.appendRanges(buf, mode)
+		}
+	}
+	slices.SortStableFunc(buf[start:], lowestFirst)
+	return buf[:min(len(buf), start+shownRanges)]
+}
+
+// appendRanges appends the ranges of h in one mode: at least the lowest 16.
+func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode) []HeldRange {
 	if len(h.claims) <= fewClaims {
 		for _, c := range h.claims {
-			if c.value.kind != exactKeys && c.value.mode == keyspace.Exclusive {
-				buf = append(buf, c.value.span)
+			if c.value.kind != exactKeys && c.value.mode == mode {
+				buf = append(buf, c.value.describe())
 			}
 		}
-		slices.SortFunc(buf[start:], byLo)
-		return buf[:min(len(buf), start+shownRanges)]
+		return buf
 	}
-	most := start + min(shownRanges, h.tally.coarse+h.tally.ranges[1])
-	h.table.held.of(keyspace.Exclusive).ranges.meet(piece{span: h.bounds, kind: explicitRange}, own(h), func(c *claim, _ keyspace.Range) step {
-		if buf = append(buf, c.span); len(buf) == most {
+	most := len(buf) + min(shownRanges, int(h.tally.ranges[mode.Index()]))
+	h.table.held.of(mode).ranges.meet(piece{span: h.bounds, kind: explicitRange}, own(h), func(c *claim, _ keyspace.Range) step {
+		if buf = append(buf, c.describe()); len(buf) == most {
 			return stop
 		}
 		return next
@@ -47,13 +56,13 @@ func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []keyspace.Range) []key
 
 // A Holding describes, in bounded space, what a transaction holds in one table.
 type Holding struct {
-	Table             keyspace.Table
-	Shared, Exclusive int            // exact keys; an upgraded key is exclusive
-	Entries           int            // as in Result
-	Bounds            keyspace.Range // around all of it
-	Ranges            []HeldRange    // at most 16, ascending
-	Locked            int64          // keys locked in this table so far, folded ones included
-	Bytes             int64          // an estimate
+	Table   keyspace.Table
+	Keys    [keyspace.NumModes]int // the exact ones, each under the Index of its strongest mode
+	Entries int                    // as in Result
+	Bounds  keyspace.Range         // around all of it
+	Ranges  []HeldRange            // at most 16, ascending
+	Locked  int64                  // keys locked in this table so far, folded ones included
+	Bytes   int64                  // an estimate
 }
 
 // A HeldRange is a range in a Holding.
@@ -63,10 +72,14 @@ type HeldRange struct {
 	Coarsened bool
 }
 
+func (c *claim) describe() HeldRange { return HeldRange{c.span, c.mode, c.kind == coarseRange} }
+
+func lowestFirst(a, b HeldRange) int { return byLo(a.Range, b.Range) }
+
 func (h *holding) describe() Holding {
-	d := Holding{
-		Table: h.table.id, Shared: h.tally.keys - h.tally.exclusive, Exclusive: h.tally.exclusive,
-		Entries: h.tally.entries(), Bounds: h.claims[0].value.span, Locked: h.locked,
+	d := Holding{Table: h.table.id, Entries: h.tally.entries(), Bounds: h.claims[0].value.span, Locked: h.locked}
+	for i, mode := range keyspace.Modes {
+		d.Keys[i] = h.tally.keys.in(mode)
 	}
 	shown := h.claims[:min(len(h.claims), shownClaims)]
 	if len(shown) < len(h.claims) {
@@ -79,10 +92,10 @@ func (h *holding) describe() Holding {
 			d.Bytes += entryBytes * int64(c.len())
 		}
 		if c.kind != exactKeys && len(d.Ranges) < shownRanges {
-			d.Ranges = append(d.Ranges, HeldRange{c.span, c.mode, c.kind == coarseRange})
+			d.Ranges = append(d.Ranges, c.describe())
 		}
 	}
 	d.Bytes = holdingBytes + d.Bytes*int64(len(h.claims))/int64(len(shown))
-	slices.SortStableFunc(d.Ranges, func(a, b HeldRange) int { return byLo(a.Range, b.Range) })
+	slices.SortStableFunc(d.Ranges, lowestFirst)
 	return d
 }

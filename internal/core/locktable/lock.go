@@ -56,7 +56,7 @@ type Result struct {
 }
 
 func (r *Request) valid() bool {
-	if r.Mode != keyspace.Shared && r.Mode != keyspace.Exclusive || r.Elsewhere < 0 {
+	if !r.Mode.Valid() || r.Elsewhere < 0 {
 		return false
 	}
 	if r.Scout && (!r.Table.IsSharded() || r.Part > 0 || r.More) {
@@ -268,8 +268,7 @@ func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked
 		if len(key) > 0 {
 			with := after
 			with.addKeys(r.Mode, 1, fresh)
-			fits := mayCoarsen || with.budgeted() <= limits.Budget && with.counted() <= limits.exact()
-			if !fits || s.arrival(h).obstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
+			if !mayCoarsen && !with.fits(limits) || s.arrival(h).obstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
 				continue
 			}
 			after = with
@@ -285,6 +284,6 @@ func (s *Shard) Missing(t *Txn, table keyspace.Table, keys []keyspace.Key) int {
 	if h == nil {
 		return len(keys)
 	}
-	missing, _ := s.sift(h, &ask{mode: keyspace.Shared, level: math.MaxUint32}, keys)
+	missing, _ := s.sift(h, &ask{mode: keyspace.KeyShare, level: math.MaxUint32}, keys)
 	return len(missing)
 }

@@ -25,7 +25,15 @@ func (l mlock) satisfies(o mlock) bool {
 }
 
 func (l mlock) conflicts(o mlock) bool {
-	return l.lo <= o.hi && o.lo <= l.hi && l.mode.Conflicts(o.mode)
+	return l.lo <= o.hi && o.lo <= l.hi && slices.Contains(conflicting[l.mode], o.mode)
+}
+
+// conflicting is the contract's table, written out apart from the one that the lock table reads.
+var conflicting = map[keyspace.Mode][]keyspace.Mode{
+	keyspace.KeyShare:    {keyspace.Exclusive},
+	keyspace.Shared:      {keyspace.NoKeyUpdate, keyspace.Exclusive},
+	keyspace.NoKeyUpdate: {keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive},
+	keyspace.Exclusive:   {keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive},
 }
 
 type mlocks []mlock
@@ -42,8 +50,12 @@ func (ls mlocks) where(keep func(mlock) bool) mlocks {
 	return slices.DeleteFunc(slices.Clone(ls), func(l mlock) bool { return !keep(l) })
 }
 
-func (ls mlocks) exclusive() mlocks {
-	return ls.where(func(l mlock) bool { return l.mode == keyspace.Exclusive })
+func (ls mlocks) writing() mlocks {
+	return ls.where(func(l mlock) bool { return l.mode == keyspace.NoKeyUpdate || l.mode == keyspace.Exclusive })
+}
+
+func (ls mlocks) in(mode keyspace.Mode) mlocks {
+	return ls.where(func(l mlock) bool { return l.mode == mode })
 }
 
 func (ls mlocks) ranges() mlocks { return ls.where(func(l mlock) bool { return l.kind != exactKeys }) }
@@ -85,8 +97,13 @@ func (ls mlocks) counted() int {
 	return ls.entries()
 }
 
+func (ls mlocks) fit(limits Limits) bool {
+	return ls.counted() <= limits.exact() && ls.writing().counted() <= limits.Budget
+}
+
+// hull is in the mode of the first.
 func (ls mlocks) hull() mlock {
-	all := mlock{lo: ls[0].lo, hi: ls[0].hi, mode: keyspace.Exclusive, kind: coarseRange}
+	all := mlock{lo: ls[0].lo, hi: ls[0].hi, mode: ls[0].mode, kind: coarseRange}
 	for _, l := range ls {
 		all.lo, all.hi = min(all.lo, l.lo), max(all.hi, l.hi)
 	}
@@ -124,7 +141,7 @@ type mcall struct {
 	arrived       int      // world.grants when it came
 	aged          int      // likewise, or at the last move
 	passed        int      // how often it has surely been passed as the oldest at a key
-	upgraded      bool     // it asked to write a key that its transaction read
+	upgraded      bool     // it asked for more of a key, and what its transaction had would stop that of another
 	passedOutside int      // likewise, as the oldest outside
 	mayReenter    bool     // see noteCrowd
 	stamp         uint32   // see noteEntry
@@ -156,16 +173,35 @@ func (c *mcall) judge(limits Limits, sharded bool, cover mlocks) (v verdict) {
 		return verdict{after: held}
 	}
 	v.after = append(held.where(func(l mlock) bool { return !v.need.ranges().satisfy(l) }), v.need...)
-	over := v.after.counted() > limits.exact()
-	exclusive := v.after.exclusive()
-	if !sharded && len(exclusive) > 0 && (over || exclusive.counted() > limits.Budget || c.folded != nil) {
-		if v.coarsens = true; cover == nil {
-			cover = mlocks{exclusive.hull()}
-		}
-		outside := func(l mlock) bool { return !cover.satisfy(l) }
-		v.after, v.need = append(v.after.where(outside), cover...), append(v.need.where(outside), cover...)
-		over = v.after.counted() > limits.exact()
+	if v.coarsens = !sharded && len(v.after.writing()) > 0 && (!v.after.fit(limits) || c.folded != nil); !v.coarsens {
+		v.overLimit = v.after.counted() > limits.exact()
+		return v
 	}
-	v.overLimit = over
+	larger, exclusive := keyspace.NoKeyUpdate, v.after.in(keyspace.Exclusive).entries()
+	if c.folded != nil {
+		larger = c.folded[0].mode
+	} else if exclusive > v.after.writing().entries()-exclusive {
+		larger = keyspace.Exclusive
+	}
+	if cover != nil {
+		return v.with(cover, limits)
+	}
+	all := slices.Concat(held, v.need)
+	if one := v.with(mlocks{all.in(larger).hull()}, limits); one.after.fit(limits) {
+		return one
+	}
+	for _, mode := range []keyspace.Mode{keyspace.Exclusive, keyspace.NoKeyUpdate} {
+		if locks := all.in(mode); len(locks) > 0 && !cover.satisfy(locks.hull()) {
+			cover = append(cover, locks.hull())
+		}
+	}
+	return v.with(cover, limits)
+}
+
+// with returns v, had it taken a cover.
+func (v verdict) with(cover mlocks, limits Limits) verdict {
+	outside := func(l mlock) bool { return !cover.satisfy(l) }
+	v.after, v.need = append(v.after.where(outside), cover...), append(v.need.where(outside), cover...)
+	v.overLimit = v.after.counted() > limits.exact()
 	return v
 }

@@ -1,13 +1,32 @@
 package locktable
 
-import "rowlock/internal/core/keyspace"
+import (
+	"cmp"
+
+	"rowlock/internal/core/keyspace"
+)
 
 // A window is the part of a table in which a call may reserve.
 type window struct {
 	span     keyspace.Range
 	confined bool // otherwise it is the whole table
 	stuck    bool // no range is the cause, but a long wait for one key
-	sealed   bool // it lies in an exclusive range, where the reservation holds up nobody who is not held up anyway
+	// If it lies in a range of a writing mode, this is that mode. The reservation is then
+	// no stronger, so it holds up nobody who is not held up anyway.
+	seal keyspace.Mode
+}
+
+func (w *window) sealed() bool { return w.seal != 0 }
+
+// clip returns what may be reserved of pieces inside w.
+func (w *window) clip(pieces []piece) (parts []piece) {
+	for i := range pieces {
+		if part, ok := pieces[i].clip(w.span); ok {
+			part.mode = min(part.mode, cmp.Or(w.seal, part.mode))
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 func (w *window) inRange() bool { return w.confined && !w.stuck }
@@ -21,10 +40,10 @@ func (w *window) narrow(r keyspace.Range) {
 
 func (c *call) setWindow(w window) {
 	tb := c.holding.table
-	if c.window.sealed {
+	if c.window.sealed() {
 		tb.sealed--
 	}
-	if c.window = w; w.sealed {
+	if c.window = w; w.sealed() {
 		tb.sealed++
 	}
 }
@@ -43,19 +62,19 @@ type obstacle struct {
 // A call that goes first prefers a holder to a call ahead: see dueBand.
 func (c *call) obstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
-	if c.findRanges(need, keyspace.Exclusive, &o); o.claim == nil {
-		c.findRanges(need, keyspace.Shared, &o)
+	for mode := keyspace.Exclusive; mode.Valid() && !o.window.sealed(); mode-- {
+		c.findRanges(need, mode, &o)
 	}
 	first := c.goesFirst(need)
 	if first && o.claim == nil && c.findHolder(need, &o) {
 		return o
 	}
-	if !o.window.sealed && !c.passes && tb.reserved.size() > 0 {
+	if !o.window.sealed() && !c.passes && tb.reserved.size() > 0 {
 		c.findCallAhead(need, &o)
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
-	} else if (!first || o.window.confined) && c.holding.txn.holder && !o.window.sealed && o.claim.call != nil && o.cause().age == 0 {
+	} else if (!first || o.window.confined) && c.holding.txn.holder && !o.window.sealed() && o.claim.call != nil && o.cause().age == 0 {
 		// The queue ahead may be waiting for this very transaction, and would seem to move for as long as a slow holder stays.
 		// A call that is stuck reserves the key that stops it, so one that is confined can be stuck only inside its window (rule 10).
 		// A sealed window will not do, since the search for ranges has stopped at the first.
@@ -104,8 +123,8 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
 			o.claim, o.key = r, at.Lo
 		}
-		if o.window.narrow(r.span); mode == keyspace.Exclusive {
-			o.window.sealed = true
+		if o.window.narrow(r.span); mode.Writes() {
+			o.window.seal = mode
 			return stop
 		}
 		return next
@@ -120,12 +139,12 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 // findCallAhead looks for calls whose reservations of keys bind c. Whoever is behind a confined call is confined with it.
 func (c *call) findCallAhead(need []piece, o *obstacle) {
 	tb := c.holding.table
-	// Only a shared range can confine a call ahead without blocking this one itself.
-	firstWillDo := tb.held[0].ranges == nil && tb.reserved[0].ranges == nil
+	// Only a range in a sharing mode can confine a call ahead without blocking this one itself.
+	firstWillDo := !tb.held.hasSharingRanges() && !tb.reserved.hasSharingRanges()
 	visit := func(r *claim, at keyspace.Range) step {
 		if c.holdsUp(r.call) {
-			if c.holding.holdsKey(at.Lo) {
-				return nextKey // an upgrade: all who queue for this key wait for it in the end
+			if c.holding.blocksKey(at.Lo, max(r.mode, keyspace.NoKeyUpdate)) {
+				return nextKey // an upgrade that stops the writers: all who queue for this key wait for it in the end
 			}
 			return next
 		}

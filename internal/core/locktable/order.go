@@ -49,10 +49,10 @@ func (b Bounds) passes() uint8 { return cmp.Or(b.Passes, maxPasses) }
 
 func (c *call) overdue() bool { return c.passed >= c.holding.txn.shard.config.Bounds.passes() }
 
-// noteUpgrade makes a call that has just come overdue at once, if it waits for the other readers of a key that its transaction reads.
+// noteUpgrade makes a call that has just come overdue at once, if it waits at a key where its own transaction would stop the same call of another.
 // A reader that passed it would most likely upgrade too, and the two would deadlock.
 func (c *call) noteUpgrade(need []piece, o obstacle) {
-	if onlyKeys(need) && o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && c.holding.holdsKey(o.key) {
+	if onlyKeys(need) && o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && c.holding.blocksKey(o.key, need[0].mode) {
 		c.passed = c.holding.txn.shard.config.Bounds.passes()
 	}
 }
@@ -163,7 +163,7 @@ func (c *call) oldestPassed(k keyspace.Key, mode keyspace.Mode) (oldest *call) {
 }
 
 // Calls that go first do not wait for each other, so any number can be parked on one holder of a hot key. Each hand-over
-// would wake them all. So a writer that is stopped by the same key as an earlier one becomes its
+// would wake them all. So a writer that is stopped by the same key as an earlier one in its mode becomes its
 // companion: whoever stops the one there stops the other, and only the earlier need be looked at. Readers are granted together.
 
 // parkOnHolder parks c on a held claim that stops it at c.key, or beside a call that is.
@@ -171,7 +171,7 @@ func (c *call) parkOnHolder(held *claim, mayAccompany bool) {
 	c.link.leave()
 	at := held.parked.last()
 	for steps := 0; mayAccompany && steps < 8 && at.call != nil; at, steps = at.prev, steps+1 {
-		if w := at.call; w.key == c.key && w.age < c.age && w.leads {
+		if w := at.call; w.key == c.key && w.mode == c.mode && w.age < c.age && w.leads {
 			c.accompanies = true
 			w.companions.join(c)
 			w.companions.take(&c.companions)

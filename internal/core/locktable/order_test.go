@@ -34,10 +34,10 @@ func (w *world) isOverdue(c *mcall) bool {
 	return c.seen != nil && c.seen.passed >= w.config.Bounds.Passes
 }
 
-// onlyKeys reports whether need takes no stretch of a range that its transaction does not have exclusive.
+// onlyKeys reports whether need takes no stretch of a range that its transaction does not have in that writing mode.
 func (c *mcall) onlyKeys(need mlocks) bool {
-	had := c.txn.held.exclusive().ranges()
 	for _, r := range need.ranges() {
+		had := c.txn.held.writing().in(r.mode).ranges()
 		for k := r.lo; k == r.lo || k < r.hi; k++ {
 			if !had.satisfy(mlock{k, min(k+1, r.hi), r.mode, math.MaxUint32, r.kind}) {
 				return false
@@ -178,7 +178,7 @@ func (w *world) checkStuck(c *mcall) {
 func (w *world) checkReservation(c *mcall) {
 	real, need := c.real(), w.verdict(c).need
 	reserved := w.reserved(real)
-	if extra := reserved.beyond(append(w.mayReserve(c), c.txn.held...)); len(extra) > 0 && !real.window.sealed {
+	if extra := reserved.beyond(append(w.mayReserve(c), c.txn.held...)); len(extra) > 0 && !real.window.sealed() {
 		w.Fatalf("call %d reserves %v, against rule 10", c.id, extra)
 	}
 	patient := real.longHolders < 3
@@ -197,7 +197,7 @@ func (w *world) checkReservation(c *mcall) {
 			w.Fatalf("call %d was stopped at %v, and reserves %v", c.id, real.stops, reserved)
 		}
 	default:
-		if open := need.beyond(append(reserved, c.txn.held.exclusive().ranges()...)); len(open) > 0 {
+		if open := need.beyond(append(reserved, c.txn.held.writing().ranges()...)); len(open) > 0 {
 			w.Fatalf("call %d leaves %v unreserved", c.id, open)
 		}
 	}

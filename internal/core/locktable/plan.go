@@ -30,39 +30,37 @@ type plan struct {
 	limit    int // not zero if the call does not fit, and this limit is why
 }
 
-// What a transaction already has of a key.
-const (
-	hasEnough    = 1 << iota // at least the mode asked for, and until at least the same rollback
-	hasExact                 // in any mode, at any level
-	hasExclusive             // likewise exact
-)
+// A possession is what a transaction already has of a key that it asks for.
+type possession struct {
+	enough bool          // at least the mode asked for, and until at least the same rollback
+	exact  keyspace.Mode // the strongest in which it is held exact, at any level; or zero
+}
 
-// novelty counts the keys of a call that are not yet held exact, and not yet exact and exclusive.
-type novelty struct{ keys, exclusive int }
-
-// alreadyHeld returns what h has of each of keys, or nil if it has nothing of any, and how many are new to it.
-func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []uint8, fresh novelty) {
-	fresh = novelty{len(keys), len(keys)}
+// alreadyHeld returns what h has of each of keys, or nil if it has nothing of any. For each mode,
+// fresh counts those that a must record and that are not yet held exact in that mode or a stronger one.
+func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []possession, fresh keyCount) {
+	fresh.add(keyspace.Exclusive, len(keys))
 	if len(keys) == 0 {
 		return nil, fresh
 	}
 	p := keysPiece(keys, a.mode)
 	h.meet(&p, func(c *claim, at keyspace.Range) step {
 		if has == nil {
-			has = append(s.scratch.has[:0], make([]uint8, len(keys))...)
+			has = append(s.scratch.has[:0], make([]possession, len(keys))...)
 		}
 		from, to := within(keys, at)
-		for i, flags := from, c.gives(a); i < to; i++ {
-			has[i] |= flags
+		for i, enough := from, c.satisfies(a); i < to; i++ {
+			if has[i].enough = has[i].enough || enough; c.kind == exactKeys {
+				has[i].exact = max(has[i].exact, c.mode)
+			}
 		}
 		return next
 	})
-	for _, flags := range has {
-		if flags&(hasEnough|hasExact) != 0 {
-			fresh.keys--
-		}
-		if flags&(hasEnough|hasExclusive) != 0 {
-			fresh.exclusive--
+	for _, key := range has {
+		if key.enough {
+			fresh.add(keyspace.Exclusive, -1)
+		} else if key.exact != 0 {
+			fresh.add(key.exact, -1)
 		}
 	}
 	if has != nil && len(keys) <= maxClaim {
@@ -71,18 +69,24 @@ func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []uint
 	return has, fresh
 }
 
+// notExact counts, for each mode, those of keys that h does not hold exact in that mode or a stronger one.
+func (s *Shard) notExact(h *holding, keys []keyspace.Key) keyCount {
+	_, fresh := s.alreadyHeld(h, &ask{mode: keyspace.Exclusive + 1}, keys) // no claim satisfies that, so ranges hide nothing
+	return fresh
+}
+
 // sift returns those of keys that h must still record for a, perhaps in scratch space. The rest
 // can be forgotten for good: a rollback that took them away would withdraw the call first.
-func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, novelty) {
+func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, keyCount) {
 	has, fresh := s.alreadyHeld(h, a, keys)
 	if has == nil {
 		return keys, fresh
 	}
 	left := s.scratch.keys[:0]
-	for i, flags := range has {
-		if flags&hasEnough == 0 {
+	for i, key := range has {
+		if !key.enough {
 			left = append(left, keys[i])
-		} else if flags == hasEnough {
+		} else if key.exact == 0 {
 			a.locked++
 		}
 	}
@@ -92,47 +96,41 @@ func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, n
 	return left, fresh
 }
 
-func (c *claim) gives(a *ask) (flags uint8) {
-	if c.mode >= a.mode && c.level <= a.level {
-		flags = hasEnough
-	}
-	if c.kind == exactKeys {
-		if flags |= hasExact; c.mode == keyspace.Exclusive {
-			flags |= hasExclusive
-		}
-	}
-	return flags
-}
+// satisfies reports whether a needs no record of what c has.
+func (c *claim) satisfies(a *ask) bool { return c.mode >= a.mode && c.level <= a.level }
 
 // owns reports whether one range of h already gives a all of r.
 func (h *holding) owns(a *ask, r keyspace.Range) bool {
 	lo := keysPiece([]keyspace.Key{r.Lo}, a.mode)
 	return !h.meet(&lo, func(c *claim, _ keyspace.Range) step {
-		if c.gives(a) == hasEnough && c.span.Covers(r) {
+		if c.kind != exactKeys && c.satisfies(a) && c.span.Covers(r) {
 			return stop
 		}
 		return next
 	})
 }
 
-func (l Limits) exact() int { return max(l.ExactLimit, l.Budget) }
+// mostEntries keeps a tally from overflowing, whatever the limits. So many keys would take over 8 GiB.
+const mostEntries = 1 << 30
+
+func (l Limits) exact() int { return min(max(l.ExactLimit, l.Budget), mostEntries) }
 
 // mustFold reports whether a's keys alone pass the budget, so that only their cover matters.
 func (a *ask) mustFold(id keyspace.Table, l Limits) bool {
-	return a.mode == keyspace.Exclusive && !id.IsSharded() && (len(a.keys) > l.Budget || len(a.folded) > 0)
+	return a.mode.Writes() && !id.IsSharded() && (len(a.keys) > l.Budget || len(a.folded) > 0)
 }
 
 // plan works out what a needs, from what h holds now. The keys of a may point into scratch space afterwards.
 func (s *Shard) plan(h *holding, a *ask) *plan {
 	p := &s.scratch.plan
 	*p = plan{need: emptied(p.need), lost: emptied(p.lost), tally: h.tally}
-	var fresh novelty
+	var fresh keyCount
 	a.keys, fresh = s.sift(h, a, a.keys)
 	if len(a.folded) > 0 && !slices.ContainsFunc(a.folded, func(r keyspace.Range) bool { return !h.owns(a, r) }) {
 		a.folded = nil
 	}
 	p.keys, p.addRange = a.keys, a.isRange && !h.owns(a, a.span)
-	if p.locked = a.locked + int64(fresh.keys); len(p.keys) == 0 && len(a.folded) == 0 && !p.addRange {
+	if p.locked = a.locked + int64(fresh.all()); len(p.keys) == 0 && len(a.folded) == 0 && !p.addRange {
 		return p
 	}
 	if p.addRange {
@@ -144,7 +142,7 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 	limits := s.config.Limits(h.table.id)
 	h.table.treeOnly = limits.KeepGaps
 	over := p.tally.counted()+a.elsewhere > limits.exact()
-	if !h.table.id.IsSharded() && (over || p.tally.budgeted() > limits.Budget || len(a.folded) > 0) {
+	if !h.table.id.IsSharded() && (!p.tally.fits(limits) || len(a.folded) > 0) {
 		s.coarsen(p, h, a, limits)
 		over = p.tally.counted() > limits.exact()
 	}
@@ -158,11 +156,13 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 }
 
 // count works out the claims lost, and the tally.
-func (p *plan) count(h *holding, a *ask, fresh novelty) {
+func (p *plan) count(h *holding, a *ask, fresh keyCount) {
 	if p.addRange || len(p.cut.cover) > 0 {
 		p.lost = p.cut.lost(p.lost[:0], h)
 		p.tally = p.cut.tally(h, p.lost)
-		p.tally.coarse += len(p.cut.cover)
+	}
+	for _, r := range p.cut.cover {
+		p.tally.addRanges(r.mode, coarseRange, len(r.ranges))
 	}
 	if p.addRange {
 		p.tally.addRanges(a.mode, explicitRange, 1)
@@ -170,18 +170,37 @@ func (p *plan) count(h *holding, a *ask, fresh novelty) {
 	p.tally.addKeys(a.mode, len(p.keys), fresh)
 }
 
-// coarsen changes p so that it replaces all that h and a have exclusive.
+// coarsen changes p so that it replaces all that h and a have in the writing mode with the more entries, and in the other
+// only if that is not enough. A settlement that deletes a few rows must not shut out every foreign-key check between them.
 func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
-	if p.cut.cover = s.cover(h, a, limits); len(p.cut.cover) == 0 {
+	larger, smaller := keyspace.NoKeyUpdate, keyspace.Exclusive
+	exclusiveIsLarger := p.tally.entriesIn(smaller) > p.tally.entriesIn(larger)
+	if a.mustFold(h.table.id, limits) { // its keys may have been folded, and are then in no tally
+		exclusiveIsLarger = a.mode == keyspace.Exclusive
+	}
+	if exclusiveIsLarger {
+		larger, smaller = smaller, larger
+	}
+	addRange, room, kept := p.addRange, min(limits.Budget, limits.exact()-p.tally.sharing()), p.tally.entriesIn(smaller)
+	if s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room-kept), larger)); kept > 0 && !p.tally.fits(limits) {
+		s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room/2-1), keyspace.Exclusive, keyspace.NoKeyUpdate))
+	}
+}
+
+// replace makes p take a cover, and what that leaves of a. addRange says that a is for a range which h lacks.
+func (s *Shard) replace(p *plan, h *holding, a *ask, addRange bool, c cover) {
+	if len(c) == 0 {
 		return
 	}
-	var fresh novelty
-	if a.mode == keyspace.Exclusive {
-		p.keys, p.addRange = nil, false
-	} else {
-		p.keys = slices.DeleteFunc(slices.Clone(p.keys), func(k keyspace.Key) bool { return covering(p.cut.cover, only(k)) >= 0 })
-		p.addRange = p.addRange && covering(p.cut.cover, a.span) < 0
-		_, fresh = s.alreadyHeld(h, a, p.keys)
+	p.cut.cover, p.keys, p.addRange = c, nil, addRange && !c.absorbs(a.mode, a.span)
+	if !c.replaces(a.mode) {
+		p.keys = slices.DeleteFunc(slices.Clone(a.keys), func(k keyspace.Key) bool { return c.absorbs(a.mode, only(k)) })
+	}
+	has, fresh := s.alreadyHeld(h, a, p.keys)
+	for i, key := range has {
+		if key.exact != 0 && c.absorbs(key.exact, only(p.keys[i])) {
+			fresh.add(key.exact, 1) // the weaker record goes, so the key counts anew
+		}
 	}
 	p.count(h, a, fresh)
 }
@@ -191,22 +210,34 @@ func (p *plan) listNeed(a *ask) {
 	if len(p.keys) > 0 {
 		p.need = append(p.need, keysPiece(p.keys, a.mode))
 	}
-	if !p.addRange && len(p.cut.cover) == 0 {
-		return
+	for _, r := range p.cut.cover {
+		p.needRanges(r.ranges, piece{mode: r.mode, kind: coarseRange})
 	}
+	if p.addRange {
+		p.needRanges([]keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange})
+	}
+}
+
+// needRanges needs the ascending ranges, but for the parts that they take over from ranges in the same writing mode.
+func (p *plan) needRanges(ranges []keyspace.Range, like piece) {
 	var had []keyspace.Range
 	for _, c := range p.lost {
-		if c.kind != exactKeys && c.mode == keyspace.Exclusive {
+		if c.widenedBy(ranges, like.mode) >= 0 {
 			had = append(had, c.span)
 		}
 	}
 	slices.SortFunc(had, byLo)
-	for _, r := range p.cut.cover {
-		had = p.needFlanks(piece{span: r, mode: keyspace.Exclusive, kind: coarseRange}, had)
+	for _, like.span = range ranges {
+		had = p.needFlanks(like, had)
 	}
-	if p.addRange {
-		p.needFlanks(piece{span: a.span, mode: a.mode, kind: explicitRange}, had)
+}
+
+// widenedBy returns which of the ascending ranges takes the place of c and stops just whom c stops, or -1.
+func (c *claim) widenedBy(ranges []keyspace.Range, mode keyspace.Mode) int {
+	if c.kind == exactKeys || c.mode != mode || !mode.Writes() {
+		return -1
 	}
+	return covering(ranges, c.span)
 }
 
 // needFlanks needs the parts of a range that lie between the ranges that it had, and returns those of

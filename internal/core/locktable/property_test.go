@@ -26,8 +26,9 @@ type world struct {
 	txns    []*mtxn
 	waiting []*mcall // oldest first
 	scouts  []*mcall
-	rare    bool // it has scouts if the table is sharded, and herds if not
-	short   bool // its calls are small, and most transactions make one at a time
+	rare    bool            // it has scouts if the table is sharded, and herds if not
+	short   bool            // its calls are small, and most transactions make one at a time
+	modes   []keyspace.Mode // those that calls are drawn from
 	calls   uint64
 	dice    uint64
 	quiet   bool // Work has nothing to do
@@ -97,6 +98,12 @@ func TestQueuesAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// With fewer modes, more calls meet in the same one.
+var modeMixes = func() [][]keyspace.Mode {
+	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
+	return [][]keyspace.Mode{{s, s, x, x, x}, {s, s, x, x, x}, {k, s, n, x}, {k, s, n, n, x, x}, {k, k, n, n, x}, {n, x}}
+}()
+
 func newWorld(t *rapid.T, keys, budget int) *world {
 	w := &world{T: t, table: 7, quiet: true, stamps: map[sighting]uint32{}, lapsed: map[sighting]bool{}}
 	w.dice = rapid.Uint64().Draw(t, "world")
@@ -105,6 +112,7 @@ func newWorld(t *rapid.T, keys, budget int) *world {
 	if w.oneIn(3) {
 		w.limits.ExactLimit = w.limits.Budget + w.number(budget)
 	}
+	w.modes = modeMixes[w.number(len(modeMixes))]
 	if w.oneIn(10) {
 		w.table = keyspace.Sharded(7)
 	}
@@ -164,6 +172,8 @@ func (w *world) run() {
 			w.begin(t)
 		case n < 35 && len(t.calls) > 0:
 			w.withdraw(t.calls[w.number(len(t.calls))])
+		case n < 37 && w.oneIn(2):
+			w.unlock(t, uint32(w.number(2)))
 		case n < 37:
 			w.rollback(t, uint32(w.number(2)))
 		case n < 38 && len(t.calls) > 0:
@@ -257,7 +267,7 @@ func (w *world) refused(scout *mcall, r Result) {
 func (w *world) newCall(t *mtxn) (*mcall, Request) {
 	w.calls++
 	c := &mcall{txn: t, id: w.calls, arrived: w.grants, aged: w.grants, level: uint32(max(w.number(6)-3, 0))}
-	r := Request{ID: c.id, Table: w.table, Mode: keyspace.Exclusive - keyspace.Mode(w.number(5)/3), Level: c.level}
+	r := Request{ID: c.id, Table: w.table, Mode: w.modes[w.number(len(w.modes))], Level: c.level}
 	lo := w.number(len(w.keys))
 	hi := min(lo+w.number(len(w.keys)), len(w.keys)-1)
 	if r.IsRange = w.oneIn(5) && (!w.short || w.oneIn(4)) && !w.table.IsSharded(); r.IsRange {
@@ -280,7 +290,7 @@ func (w *world) lock(t *mtxn) {
 		w.shard.MakeWay(t.real, &r)
 	}
 	w.noteFolded(c)
-	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode == keyspace.Shared }))
+	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode < r.Mode }))
 	keptOut := !t.holder && !r.NoWait && w.closed()
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
@@ -311,7 +321,7 @@ func (w *world) lock(t *mtxn) {
 
 func (w *world) noteFolded(c *mcall) {
 	fresh := c.asked.where(func(l mlock) bool { return !c.txn.held.satisfy(l) })
-	if len(fresh) > w.limits.Budget && fresh[0].mode == keyspace.Exclusive && !w.table.IsSharded() {
+	if len(fresh) > w.limits.Budget && len(fresh.writing()) > 0 && !w.table.IsSharded() {
 		if c.folded = fresh; !w.limits.KeepGaps {
 			c.folded = mlocks{fresh.hull()}
 			c.folded[0].level, c.folded[0].kind = c.level, explicitRange
@@ -363,7 +373,7 @@ func (w *world) answered(c *mcall, r Result) {
 	w.Logf("call %d: %+v", c.id, r)
 	var cover mlocks
 	if w.limits.KeepGaps && r.Coarsened {
-		cover = w.locksOf(c.txn).exclusive()
+		cover = w.locksInCover(w.shard.scratch.plan.cut.cover)
 	}
 	v := c.judge(w.limits, w.table.IsSharded(), cover)
 	switch {
@@ -371,8 +381,8 @@ func (w *world) answered(c *mcall, r Result) {
 	case r.Status == Conflict && (!w.quiet || w.justified(c, v.need) || w.limits.KeepGaps && v.overLimit):
 	case r.Status == Granted && !v.overLimit && r.Coarsened == v.coarsens && r.Entries == v.after.entries():
 		w.checkTurn(c, v.need)
+		w.checkCover(append(slices.Clone(c.txn.held), c.asked...), v.after, cover)
 		w.noteGrant(c, v)
-		w.checkCover(append(slices.Clone(c.txn.held), c.asked...).exclusive(), cover)
 		c.txn.held, c.txn.owed = v.after, append(c.txn.owed, c.asked...)
 	default:
 		w.Fatalf("the model expects %+v", v)
@@ -423,6 +433,29 @@ func (w *world) rollback(t *mtxn, level uint32) {
 	w.shard.Rollback(t.real, level)
 	stays := func(l mlock) bool { return l.level <= level }
 	t.held, t.owed = t.held.where(stays), t.owed.where(stays)
+}
+
+// unlock names some of the keys, held or not. Those that lie in a range stay held, but only as that range is.
+func (w *world) unlock(t *mtxn, level uint32) {
+	for _, c := range slices.Concat(t.calls, w.scouts) {
+		if c.txn == t {
+			w.withdraw(c)
+		}
+	}
+	var keys []keyspace.Key
+	var named mlocks
+	for k, odds := 0, 1+w.number(6); k < len(w.keys); k++ {
+		if w.oneIn(odds) {
+			keys, named = append(keys, w.keys[k]), append(named, mlock{lo: k, hi: k})
+		}
+	}
+	w.Logf("txn %d unlocks %v back to %d", t.name, named, level)
+	stays := func(l mlock) bool { return l.level <= level || l.kind != exactKeys || !named.have(l.lo) }
+	had := len(t.held)
+	t.held, t.owed = t.held.where(stays), t.owed.where(stays)
+	if freed := w.shard.Unlock(t.real, w.table, keys, level); freed != (len(t.held) < had) {
+		w.Fatalf("the unlock freed something: %v", freed)
+	}
 }
 
 func (w *world) release(t *mtxn) {
@@ -487,6 +520,15 @@ func (w *world) move() {
 
 func (w *world) mlock(r keyspace.Range, mode keyspace.Mode, level uint32, k kind) mlock {
 	return mlock{below(w.keys, r.Lo), below(w.keys, r.Hi), mode, level, k}
+}
+
+func (w *world) locksInCover(c cover) (locks mlocks) {
+	for _, r := range c {
+		for _, span := range r.ranges {
+			locks = append(locks, w.mlock(span, r.mode, 0, coarseRange))
+		}
+	}
+	return locks
 }
 
 // locksOf reads what a transaction really holds.

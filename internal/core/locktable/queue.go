@@ -18,9 +18,9 @@ type call struct {
 	parts uint32       // how many have been staged
 	last  keyspace.Key // the last key that they had
 
-	need     []piece          // as of the last look
-	cover    []keyspace.Range // likewise: the replacement
-	key      keyspace.Key     // likewise: where it was stopped
+	need     []piece      // as of the last look
+	cover    cover        // likewise: the replacement
+	key      keyspace.Key // likewise: where it was stopped
 	cause    cause
 	window   window
 	band     band
@@ -79,7 +79,7 @@ func (s *Shard) look(c *call) {
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
-	if slices.ContainsFunc(c.cover, func(r keyspace.Range) bool { return covering(p.cut.cover, r) < 0 }) {
+	if !p.cut.cover.includes(c.cover) {
 		c.shrunk++
 	}
 	c.cover = p.cut.cover
@@ -108,7 +108,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 
 // join puts c in the line of its obstacle. It keeps its companions only if nothing has changed that concerns them.
 func (s *Shard) join(c *call, o obstacle, newCause bool) {
-	leads := o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && onlyKeys(c.need) && c.mode == keyspace.Exclusive
+	leads := o.claim != nil && o.claim.call == nil && o.claim.kind == exactKeys && onlyKeys(c.need) && c.mode.Writes()
 	if !leads || o.key != c.key || newCause {
 		s.leaveCompanions(c)
 	}
@@ -122,7 +122,7 @@ func (s *Shard) join(c *call, o obstacle, newCause bool) {
 		s.hurry(c.behind)
 	default:
 		// An upgrade is no companion, for its own transaction could be what stops the other.
-		c.parkOnHolder(o.claim, leads && !c.holding.holdsKey(o.key))
+		c.parkOnHolder(o.claim, leads && !c.holding.blocksKey(o.key, c.mode))
 	}
 }
 
@@ -181,7 +181,7 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 	if len(p.keys) > 0 && len(p.cut.cover) == 0 {
 		c.need[0].keys = c.keys
 	}
-	s.resize(c, c.size(), c.cost()+pieceBytes*int64(cap(c.need)+len(c.cover)))
+	s.resize(c, c.size(), c.cost()+pieceBytes*int64(cap(c.need)+c.cover.size()))
 	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need, inTurn)
 }
 
@@ -198,7 +198,7 @@ func (s *Shard) reserve(c *call, w window, b band) {
 	c.setBand(b)
 	s.wakeAll(&c.followers)
 	if w.confined {
-		parts = clipAll(parts, w.span)
+		parts = w.clip(parts)
 	}
 	c.reserved = s.replaceClaims(c, &c.holding.table.reserved, c.reserved, parts, b)
 	if c.age == s.youngest {
@@ -207,7 +207,7 @@ func (s *Shard) reserve(c *call, w window, b band) {
 	for i := range parts {
 		// The range that seals c has confined the others already, but for the holders that pass it.
 		bindsHolders := b == overdue || parts[i].kind == coarseRange
-		if (w.inRange() || parts[i].kind != exactKeys) && (!w.sealed || bindsHolders) {
+		if (w.inRange() || parts[i].kind != exactKeys) && (!w.sealed() || bindsHolders) {
 			s.confine(c.holding, &parts[i], c.age)
 		}
 	}
@@ -242,7 +242,7 @@ func (s *Shard) confine(h *holding, p *piece, age uint64) {
 		return // which keeps the hand-over of a hot range from visiting its whole queue
 	}
 	h.table.wanted.conflicts(p, others(h), func(r *claim, _ keyspace.Range) step {
-		if r.age > age && !r.call.window.sealed {
+		if r.age > age && !r.call.window.sealed() {
 			s.wake(r.call)
 		}
 		return next

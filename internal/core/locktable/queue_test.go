@@ -140,7 +140,7 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 				txn.Data, txns = i, append(txns, txn)
 			}
 			txn, from := txns[r.rand.IntN(len(txns))], r.rand.Int64N(100_000)
-			res := r.lock(txn, keyspace.Mode(1+i%2), ascending(make([]keyspace.Key, 1+r.rand.IntN(80)), from)...)
+			res := r.lock(txn, []keyspace.Mode{keyspace.Shared, keyspace.Exclusive}[i%2], ascending(make([]keyspace.Key, 1+r.rand.IntN(80)), from)...)
 			r.edgesOfEachCall(txn, func(e Edge) { fmt.Fprintln(&log, e.Blocker.Data, e.Keys) })
 			if i%50 == 0 {
 				r.blockers(func(t *Txn) { fmt.Fprintln(&log, t.Data) })

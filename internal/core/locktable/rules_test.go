@@ -21,6 +21,12 @@ func (w *world) checkHeld() {
 		if h := t.real.find(w.table); h != nil && h.tally.entries() != t.held.entries() || t.held.entries() > w.limits.exact()+2 {
 			w.Fatalf("txn %d retains %d entries under %+v, and counts %+v", t.name, t.held.entries(), w.limits, h.tally)
 		}
+		for i := 0; t.real.Uses(w.table) && i < keyspace.NumModes; i++ {
+			atLeast := t.held.keys().where(func(l mlock) bool { return l.mode >= keyspace.Modes[i] })
+			if h := t.real.find(w.table); int(h.tally.keys[i]) != atLeast.entries() {
+				w.Fatalf("txn %d holds %v, and counts %+v", t.name, t.held, h.tally)
+			}
+		}
 		if lost := t.owed.where(func(l mlock) bool { return !t.held.satisfy(l) }); len(lost) > 0 {
 			w.Fatalf("txn %d has lost %v", t.name, lost)
 		}
@@ -35,11 +41,14 @@ func (w *world) checkHeld() {
 	}
 }
 
-// checkCover: each range of a replacement begins and ends on something that was asked for.
-func (w *world) checkCover(exclusive, cover mlocks) {
+// checkCover: each range of a replacement begins and ends on something that was asked for in its mode, and nothing in that mode is left out.
+func (w *world) checkCover(asked, after, cover mlocks) {
 	for _, r := range cover {
-		if inside := exclusive.where(r.covers); len(inside) == 0 || inside.hull() != r {
+		if inside := asked.in(r.mode).where(r.covers); len(inside) == 0 || inside.hull() != r {
 			w.Fatalf("%v is not the smallest cover of %v", r, inside)
+		}
+		if len(after.in(r.mode)) != len(cover.in(r.mode)) {
+			w.Fatalf("%v leaves out some of %v", cover, after.in(r.mode))
 		}
 	}
 }
@@ -47,9 +56,7 @@ func (w *world) checkCover(exclusive, cover mlocks) {
 func (w *world) verdict(c *mcall) verdict {
 	var cover mlocks
 	if real := c.txn.real.call(c.id); w.limits.KeepGaps && real != nil {
-		for _, r := range real.cover {
-			cover = append(cover, w.mlock(r, keyspace.Exclusive, 0, coarseRange))
-		}
+		cover = w.locksInCover(real.cover)
 	}
 	return c.judge(w.limits, w.table.IsSharded(), cover)
 }
@@ -108,17 +115,21 @@ func (w *world) rangesInTheWay(c *mcall) (may, sure mlocks) {
 func (w *world) isConfined(c *mcall) bool { return c.txn.real.call(c.id).window.confined }
 
 // mayReserve returns the most that rule 10 lets a waiting call reserve. Inside
-// an exclusive range that blocks it, a reservation holds up nobody else.
+// a writing range that blocks it, a reservation that is no stronger holds up nobody else.
 func (w *world) mayReserve(c *mcall) (locks mlocks) {
 	may, sure := w.rangesInTheWay(c)
-	windows := may.exclusive()
-	common := mlock{lo: 0, hi: math.MaxInt}
+	windows := may.writing()
+	common := mlock{lo: 0, hi: math.MaxInt, mode: keyspace.Exclusive}
 	for _, r := range sure {
 		common.lo, common.hi = max(common.lo, r.lo), min(common.hi, r.hi)
 	}
-	for _, window := range append(windows, common) {
+	if len(sure.writing()) == 0 {
+		windows = append(windows, common)
+	}
+	for _, window := range windows {
 		for _, l := range w.verdict(c).need {
 			if l.lo, l.hi = max(l.lo, window.lo), min(l.hi, window.hi); l.lo <= l.hi {
+				l.mode = min(l.mode, window.mode)
 				locks = append(locks, l)
 			}
 		}

@@ -13,10 +13,11 @@ import (
 )
 
 // TestScripts runs the scripts in testdata/scripts. Each starts with a budget of 3.
-// Transactions have names such as A, and their calls are A1, A2 and so on. Modes are s and x.
+// Transactions have names such as A, and their calls are A1, A2 and so on. Modes are k, s, n and x, the weakest first.
 //
 //	A lock x 1 5 7     A range s 1 9     A try x 1 (NOWAIT)     A skip x 2 9 1 5 (SKIP LOCKED, up to 2)
 //	A withdraw 2       A pass 2          A savepoint            A rollback 0
+//	A unlock 0 5 7 (back to savepoint 0)
 //	A release          A fork            limits 3 6 [gaps]      sharded [entries elsewhere]
 //	show               edges             move
 //	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
@@ -73,6 +74,13 @@ func numbers(words []string) (all []int) {
 	return all
 }
 
+func intKeys(numbers []int) (keys []keyspace.Key) {
+	for _, n := range numbers {
+		keys = append(keys, keyspace.Int(int64(n)))
+	}
+	return keys
+}
+
 func (s *script) run(words []string) {
 	switch n := numbers(words); words[0] {
 	case "limits":
@@ -115,7 +123,7 @@ func (s *script) actor(name string) *actor {
 func (s *script) act(a *actor, verb string, words []string, n []int) {
 	switch verb {
 	case "lock", "try", "range", "skip":
-		s.call(a, verb, map[string]keyspace.Mode{"s": keyspace.Shared, "x": keyspace.Exclusive}[words[0]], n)
+		s.call(a, verb, keyspace.Modes[strings.Index("ksnx", words[0])], n)
 	case "withdraw":
 		s.Withdraw(a.Txn, uint64(n[0]))
 	case "pass":
@@ -130,6 +138,8 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 		a.level++
 	case "rollback":
 		s.Rollback(a.Txn, uint32(n[0]))
+	case "unlock":
+		s.Unlock(a.Txn, s.table, intKeys(n[1:]), uint32(n[0]))
 	case "release":
 		s.Release(a.Txn)
 		s.actors = without(s.actors, a)
@@ -141,9 +151,7 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 func (s *script) call(a *actor, verb string, mode keyspace.Mode, n []int) {
 	a.calls++
 	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Elsewhere: s.elsewhere, Holder: a.holds}
-	for _, k := range n {
-		r.Keys = append(r.Keys, keyspace.Int(int64(k)))
-	}
+	r.Keys = intKeys(n)
 	switch verb {
 	case "range":
 		r.IsRange, r.Range, r.Keys = true, keyspace.Range{Lo: r.Keys[0], Hi: r.Keys[1]}, nil
@@ -189,7 +197,7 @@ func (s *script) show() {
 				line += fmt.Sprintf(" %v %v,", r.Mode, r.Range)
 			}
 			if sample := slices.Compact(sorted(a.SampleAt(nil, i))); len(sample) > 0 {
-				line += fmt.Sprintf(" keys %s (%d exclusive, %d shared),", strings.Trim(fmt.Sprint(sample), "[]"), h.Exclusive, h.Shared)
+				line += fmt.Sprintf(" keys %s (%s),", strings.Trim(fmt.Sprint(sample), "[]"), countsOf(h))
 			}
 			s.printf("%s has locked %d", line, h.Locked)
 		}
@@ -203,6 +211,16 @@ func (s *script) show() {
 			s.printf("%s%d waits for %s %v", a.name, w.Call, what, w.Bounds)
 		})
 	}
+}
+
+func countsOf(h Holding) string {
+	var counts []string
+	for i, mode := range slices.Backward(keyspace.Modes[:]) {
+		if h.Keys[i] > 0 || mode == keyspace.Exclusive || mode == keyspace.Shared {
+			counts = append(counts, fmt.Sprint(h.Keys[i], " ", mode))
+		}
+	}
+	return strings.Join(counts, ", ")
 }
 
 func (s *script) edges() {

@@ -201,15 +201,15 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 			return errNoRoom
 		}
 		if p.kind != exactKeys {
-			s.hold(h, &p, c.Level)
+			s.hold(h, &p, c.Level, 0)
 			h.tally.addRanges(p.mode, p.kind, 1)
 			continue
 		}
-		_, fresh := s.alreadyHeld(h, &ask{mode: keyspace.Exclusive + 1}, p.keys) // in a mode that no range satisfies, so that all count
-		if slices.ContainsFunc(p.keys, func(k keyspace.Key) bool { return fresh.keys < len(p.keys) && h.hasTwin(k, c) }) {
+		fresh := s.notExact(h, p.keys)
+		if slices.ContainsFunc(p.keys, func(k keyspace.Key) bool { return fresh.all() < len(p.keys) && h.hasTwin(k, c) }) {
 			return errSnapshot
 		}
-		s.holdKeys(h, p.keys, p.mode, c.Level)
+		s.holdKeys(h, p.keys, p.mode, c.Level, 0)
 		h.tally.addKeys(p.mode, len(p.keys), fresh)
 	}
 	s.recount(h)
@@ -231,7 +231,7 @@ func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {
 	r := Request{Table: id, Mode: c.Mode, IsRange: c.Kind != exactKeys}
 	if r.IsRange {
 		ranges, ok := unpackRanges(c.Keys)
-		if !ok || c.Kind != explicitRange && (c.Kind != coarseRange || c.Mode != keyspace.Exclusive || c.Level != 0) {
+		if !ok || !c.Mode.Valid() || c.Kind != explicitRange && (c.Kind != coarseRange || !c.Mode.Writes() || c.Level != 0) {
 			return p, false
 		}
 		return piece{span: ranges[0], mode: c.Mode, kind: c.Kind}, r.valid()
@@ -253,7 +253,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	r := Request{Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Elsewhere: saved.Elsewhere, Scout: saved.Scout}
 	a := r.ask()
 	a.folded, a.locked = ranges[1:], saved.Locked
-	if !r.valid() || len(a.folded) > 0 && (a.mode != keyspace.Exclusive || a.isRange || saved.Table.IsSharded()) {
+	if !r.valid() || len(a.folded) > 0 && (!a.mode.Writes() || a.isRange || saved.Table.IsSharded()) {
 		return errSnapshot
 	}
 	p := s.plan(h, &a)

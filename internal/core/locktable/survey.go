@@ -48,7 +48,7 @@ func (t *Txn) SampleAt(buf []keyspace.Key, i int) []keyspace.Key {
 // Holds reports whether t holds a key, exactly or by a range.
 func (t *Txn) Holds(table keyspace.Table, k keyspace.Key) bool {
 	h := t.find(table)
-	return h != nil && h.holdsKey(k)
+	return h != nil && h.blocksKey(k, keyspace.Exclusive)
 }
 
 // HoldsAny reports whether t holds anything.

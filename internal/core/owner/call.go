@@ -91,8 +91,8 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 		return nil, err.Error()
 	case len(keys) == 0 && (r.Op != wire.Op_COUNT || !req.Table.IsSharded()):
 		return nil, "no keys"
-	case r.Mode != uint32(keyspace.Shared) && r.Mode != uint32(keyspace.Exclusive):
-		return nil, "unknown mode"
+	case r.Op != wire.Op_UNLOCK && (!req.Mode.Valid() || uint32(req.Mode) != r.Mode):
+		return nil, fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
 	case len(r.Label) > wire.MaxLabel:
 		return nil, "the label is too long"
 	case !s.contains(req.Table, keys, o.config.Shards):
@@ -250,6 +250,25 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 	o.send(l, reply)
 }
 
+// unlock frees some keys. It is answered as a rollback is.
+func (o *Owner) unlock(l *Link, s *shard, rec *record, r *wire.Request) {
+	req, problem := o.parse(s, r)
+	if problem != "" {
+		o.refuse(l, "an UNLOCK is malformed: "+problem) // any answer would be taken to say that the keys are free
+		return
+	}
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
+	if rec != nil {
+		// Done again after later calls, it would free their locks too.
+		if r.Id > rec.lastID && s.locks.Unlock(rec.locks, req.Table, req.Keys, r.Level) {
+			o.endWatches(rec)
+			o.noteRollback(rec)
+		}
+		reply.Tenure, reply.Retained = rec.tenure, retained(rec)
+	}
+	o.send(l, reply)
+}
+
 // retainedIn says what rec has in a table, if that is sharded: only then does its client keep count.
 func retainedIn(rec *record, table keyspace.Table) []*wire.Retained {
 	if !table.IsSharded() {
@@ -282,7 +301,8 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		o.noteGrant(rec)
 		o.setSettlement(rec, result.Locked >= settlementKeys)
 		reply.Fence, reply.Tenure = rec.shard.nextFence(), rec.tenure
-		reply.Entries, reply.Locked, reply.Ranges = uint64(result.Entries), result.Locked, o.packRanges(rec, table)
+		reply.Entries, reply.Locked = uint64(result.Entries), result.Locked
+		reply.Ranges, reply.RangeModes = o.packRanges(rec, table)
 		if result.Coarsened {
 			o.counts.Coarsenings++
 		}
@@ -302,14 +322,14 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 	return reply
 }
 
-func (o *Owner) packRanges(rec *record, table keyspace.Table) []byte {
+func (o *Owner) packRanges(rec *record, table keyspace.Table) (ends, modes []byte) {
 	if o.ranges = rec.shard.locks.Ranges(rec.locks, table, o.ranges[:0]); len(o.ranges) == 0 {
-		return nil
+		return nil, nil
 	}
-	o.keys = o.keys[:0]
+	o.keys, o.packed = o.keys[:0], o.packed[:0]
 	for _, r := range o.ranges {
-		o.keys = append(o.keys, r.Lo, r.Hi)
+		o.keys, o.packed = append(o.keys, r.Range.Lo, r.Range.Hi), append(o.packed, byte(r.Mode))
 	}
-	o.packed = keyspace.Pack(o.packed[:0], o.keys)
-	return o.packed
+	o.packed = keyspace.Pack(o.packed, o.keys)
+	return o.packed[len(o.ranges):], o.packed[:len(o.ranges)]
 }

@@ -103,7 +103,7 @@ type Owner struct {
 	reply   wire.Reply
 	request locktable.Request
 	keys    []keyspace.Key
-	ranges  []keyspace.Range
+	ranges  []locktable.HeldRange
 	packed  []byte
 	edges   []locktable.Edge
 	unused  []*record
@@ -246,6 +246,8 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.call(l, s, rec, r)
 	case wire.Op_WITHDRAW, wire.Op_ROLLBACK, wire.Op_CHECK:
 		o.amend(l, rec, r)
+	case wire.Op_UNLOCK:
+		o.unlock(l, s, rec, r)
 	case wire.Op_RELEASE:
 		o.answerRelease(l, rec, r)
 	case wire.Op_FORK:

@@ -63,30 +63,33 @@ const (
 	Op_WATCH Op = 17
 	// Follows WATCH, when the number of those that wait (total) has changed by much. Only operators care. Not answered.
 	Op_WATCHERS Op = 18
+	// ROLLBACK for just some keys of one table. More keys than fit come in further requests, each with its own id.
+	Op_UNLOCK Op = 105
 )
 
 // Enum value maps for Op.
 var (
 	Op_name = map[int32]string{
-		0:  "OP_UNSPECIFIED",
-		1:  "HELLO",
-		2:  "RENEW",
-		3:  "LOOKUP",
-		4:  "LOCK",
-		5:  "LOCK_RANGE",
-		6:  "LOCK_AVAILABLE",
-		7:  "COUNT",
-		8:  "WITHDRAW",
-		9:  "ROLLBACK",
-		10: "CHECK",
-		11: "RELEASE",
-		12: "FORK",
-		13: "PROBE",
-		14: "SCOUT",
-		15: "PROGRESS",
-		16: "YIELD",
-		17: "WATCH",
-		18: "WATCHERS",
+		0:   "OP_UNSPECIFIED",
+		1:   "HELLO",
+		2:   "RENEW",
+		3:   "LOOKUP",
+		4:   "LOCK",
+		5:   "LOCK_RANGE",
+		6:   "LOCK_AVAILABLE",
+		7:   "COUNT",
+		8:   "WITHDRAW",
+		9:   "ROLLBACK",
+		10:  "CHECK",
+		11:  "RELEASE",
+		12:  "FORK",
+		13:  "PROBE",
+		14:  "SCOUT",
+		15:  "PROGRESS",
+		16:  "YIELD",
+		17:  "WATCH",
+		18:  "WATCHERS",
+		105: "UNLOCK",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -108,6 +111,7 @@ var (
 		"YIELD":          16,
 		"WATCH":          17,
 		"WATCHERS":       18,
+		"UNLOCK":         105,
 	}
 )
 
@@ -419,10 +423,11 @@ type Request struct {
 	Shard uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Table uint64 `protobuf:"varint,7,opt,name=table,proto3" json:"table,omitempty"`
-	Mode  uint32 `protobuf:"varint,8,opt,name=mode,proto3" json:"mode,omitempty"`
+	// A keyspace.Mode.
+	Mode uint32 `protobuf:"varint,8,opt,name=mode,proto3" json:"mode,omitempty"`
 	// Packed by package keyspace. Ascending, except for LOCK_AVAILABLE; the two ends for LOCK_RANGE.
 	Keys []byte `protobuf:"bytes,9,opt,name=keys,proto3" json:"keys,omitempty"`
-	// How many savepoints came before this call; for ROLLBACK, the last level to keep.
+	// How many savepoints came before this call; for ROLLBACK and UNLOCK, the last level to keep.
 	Level uint32 `protobuf:"varint,10,opt,name=level,proto3" json:"level,omitempty"`
 	// The transaction holds nothing and waits nowhere else, so this call closes no cycle.
 	Alone  bool   `protobuf:"varint,11,opt,name=alone,proto3" json:"alone,omitempty"`
@@ -825,12 +830,13 @@ type Reply struct {
 	Entries uint64 `protobuf:"varint,9,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Keys that the transaction has locked in this shard.
 	Locked int64 `protobuf:"varint,10,opt,name=locked,proto3" json:"locked,omitempty"`
-	// The ends of the exclusive ranges held in the table, packed.
-	Ranges   []byte `protobuf:"bytes,11,opt,name=ranges,proto3" json:"ranges,omitempty"`
-	WaitedNs int64  `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	// The ends of the ranges held in the table in the writing modes, packed; and the mode of each, a byte apiece.
+	Ranges     []byte `protobuf:"bytes,11,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	RangeModes []byte `protobuf:"bytes,105,opt,name=range_modes,json=rangeModes,proto3" json:"range_modes,omitempty"`
+	WaitedNs   int64  `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// LOCK_AVAILABLE: the positions of the keys taken.
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
-	// ROLLBACK: what the transaction has in each table. COUNT and WITHDRAW: in the sharded table that they named.
+	// ROLLBACK and UNLOCK: what the transaction has in each table. COUNT and WITHDRAW: in the sharded table that they named.
 	Retained []*Retained `protobuf:"bytes,14,rep,name=retained,proto3" json:"retained,omitempty"`
 	// NUDGE: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
@@ -975,6 +981,13 @@ func (x *Reply) GetLocked() int64 {
 func (x *Reply) GetRanges() []byte {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Reply) GetRangeModes() []byte {
+	if x != nil {
+		return x.RangeModes
 	}
 	return nil
 }
@@ -1406,7 +1419,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
 	"wantRoutes\x12\x16\n" +
-	"\x06worker\x18_ \x01(\rR\x06worker\"\xe2\a\n" +
+	"\x06worker\x18_ \x01(\rR\x06worker\"\x83\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1420,7 +1433,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aentries\x18\t \x01(\x04R\aentries\x12\x16\n" +
 	"\x06locked\x18\n" +
 	" \x01(\x03R\x06locked\x12\x16\n" +
-	"\x06ranges\x18\v \x01(\fR\x06ranges\x12\x1b\n" +
+	"\x06ranges\x18\v \x01(\fR\x06ranges\x12\x1f\n" +
+	"\vrange_modes\x18i \x01(\fR\n" +
+	"rangeModes\x12\x1b\n" +
 	"\twaited_ns\x18\f \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +
@@ -1457,7 +1472,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\xf9\x01\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\x85\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1480,7 +1495,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bPROGRESS\x10\x0f\x12\t\n" +
 	"\x05YIELD\x10\x10\x12\t\n" +
 	"\x05WATCH\x10\x11\x12\f\n" +
-	"\bWATCHERS\x10\x12*_\n" +
+	"\bWATCHERS\x10\x12\x12\n" +
+	"\n" +
+	"\x06UNLOCK\x10i*_\n" +
 	"\bProgress\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\x10\n" +

@@ -45,18 +45,20 @@ type HeldRange struct {
 
 // A Holding is what one transaction holds in one table of one shard.
 type Holding struct {
-	Txn       Txn         `json:"txn"`
-	Node      string      `json:"node"`
-	Shard     int         `json:"shard"`
-	Table     string      `json:"table"`
-	Shared    int         `json:"shared"`    // exact keys
-	Exclusive int         `json:"exclusive"` // exact keys
-	Sample    []Key       `json:"sample"`    // at most 32 of those
-	Ranges    []HeldRange `json:"ranges"`    // at most 16
-	Bounds    Range       `json:"bounds"`
-	Locked    int64       `json:"locked"`  // keys so far, with those folded into ranges
-	Entries   int         `json:"entries"` // retained; a range is 2
-	Bytes     int64       `json:"bytes"`
+	Txn         Txn         `json:"txn"`
+	Node        string      `json:"node"`
+	Shard       int         `json:"shard"`
+	Table       string      `json:"table"`
+	KeyShare    int         `json:"key_share"` // exact keys, each under its strongest mode
+	Shared      int         `json:"shared"`
+	NoKeyUpdate int         `json:"no_key_update"`
+	Exclusive   int         `json:"exclusive"`
+	Sample      []Key       `json:"sample"` // at most 32 of those
+	Ranges      []HeldRange `json:"ranges"` // at most 16
+	Bounds      Range       `json:"bounds"`
+	Locked      int64       `json:"locked"`  // keys so far, with those folded into ranges
+	Entries     int         `json:"entries"` // retained; a range is 2
+	Bytes       int64       `json:"bytes"`
 }
 
 // A Wait is a waiting call, and one transaction that it waits for.

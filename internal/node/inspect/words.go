@@ -35,7 +35,9 @@ func (in *Inspector) holdingOf(h owner.Held) api.Holding {
 	keyspace.Sort(h.Sample)
 	return api.Holding{
 		Txn: txnOf(h.Txn), Node: in.config.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
-		Shared: h.Shared, Exclusive: h.Exclusive, Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
+		KeyShare: h.Keys[keyspace.KeyShare.Index()], Shared: h.Keys[keyspace.Shared.Index()],
+		NoKeyUpdate: h.Keys[keyspace.NoKeyUpdate.Index()], Exclusive: h.Keys[keyspace.Exclusive.Index()],
+		Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
 		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes,
 		Ranges: convert(h.Ranges, func(r locktable.HeldRange) api.HeldRange {
 			return api.HeldRange{Range: rangeOf(r.Range), Mode: r.Mode.String(), Coarsened: r.Coarsened}

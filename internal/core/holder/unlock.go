@@ -1,0 +1,42 @@
+package holder
+
+import (
+	"fmt"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// MaxUnlock is the most keys that one call should unlock. All its requests leave in one step,
+// so that none can come after a later call for the same keys, and free what that was granted.
+const MaxUnlock = 4096
+
+// SetUnlock makes c free what was locked of some keys above a savepoint's level. They may come in any order, and are not kept.
+func (c *Call) SetUnlock(shards int, table keyspace.Table, level uint32, keys []keyspace.Key) error {
+	err := c.SetLock(shards, table, keyspace.Exclusive, false, keys) // which checks and packs them alike
+	c.op, c.level = wire.Op_UNLOCK, level
+	return err
+}
+
+// checkUnlock refuses an unlock beside a call for locks in its table, which takes for granted the keys that were held when it came.
+func (t *Txn) checkUnlock(c *Call) error {
+	if c.op == wire.Op_UNLOCK && slices.ContainsFunc(t.calls, func(o *Call) bool { return o.locks() && o.table == c.table }) {
+		return fmt.Errorf("%w: Unlock must wait until the transaction's calls on table %s have returned", ErrInvalid, c.table)
+	}
+	return nil
+}
+
+// askToUnlock sends the parts of c to the shards that may have something to free. The requests can outlive c, and keep its keys.
+func (h *Holder) askToUnlock(c *Call) {
+	for _, p := range c.parts {
+		i := slices.IndexFunc(c.txn.stakes, func(st *stake) bool { return int(st.shard.number) == p.shard })
+		if i >= 0 && c.txn.stakes[i].mayHoldAbove(c.level) {
+			c.lent = true
+			h.ask(&request{stake: c.txn.stakes[i], call: c, op: c.op, level: c.level, reserve: tally{table: c.table}, unlocks: c.packed[p.start:p.end]})
+		}
+	}
+}
+
+// mayHoldAbove reports whether the owner may have granted something since the savepoint of that level.
+func (st *stake) mayHoldAbove(level uint32) bool { return st.asked && st.level > level }
