@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
 )
 
@@ -145,6 +146,6 @@ func (c *Checker) warmCrowds() {
 	}
 	for _, g := range w.crowds {
 		touch(w, g.roll)
-		touchAll(w, g.holders[1])
+		touchAll(w, g.holders[keyspace.Exclusive.Index()])
 	}
 }

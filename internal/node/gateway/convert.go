@@ -23,21 +23,17 @@ func tableFrom(number uint64, sharded bool) (rowlock.Table, error) {
 	return rowlock.Table(number), nil
 }
 
-func modeFrom(mode pb.Mode) (rowlock.Mode, error) {
-	switch mode {
-	case pb.Mode_SHARED:
-		return rowlock.Shared, nil
-	case pb.Mode_EXCLUSIVE:
-		return rowlock.Exclusive, nil
-	}
-	return 0, fmt.Errorf("%w: the mode must be SHARED or EXCLUSIVE", rowlock.ErrInvalid)
+var modes = map[rowlock.Mode]pb.Mode{
+	rowlock.KeyShare: pb.Mode_KEY_SHARE, rowlock.Shared: pb.Mode_SHARED, rowlock.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, rowlock.Exclusive: pb.Mode_EXCLUSIVE,
 }
 
-func modeTo(mode rowlock.Mode) pb.Mode {
-	if mode == rowlock.Shared {
-		return pb.Mode_SHARED
+func modeFrom(asked pb.Mode) (rowlock.Mode, error) {
+	for mode, named := range modes {
+		if named == asked {
+			return mode, nil
+		}
 	}
-	return pb.Mode_EXCLUSIVE
+	return 0, fmt.Errorf("%w: the mode must be KEY_SHARE, SHARED, NO_KEY_UPDATE or EXCLUSIVE", rowlock.ErrInvalid)
 }
 
 func keysFrom(asked []*pb.Key) ([]rowlock.Key, error) {
@@ -69,8 +65,8 @@ func rangeTo(r rowlock.Range) *pb.Range { return &pb.Range{Lo: keyTo(r.Lo), Hi: 
 
 func grantTo(g rowlock.Grant, table rowlock.Table, keys []rowlock.Key) *pb.Grant {
 	grant := &pb.Grant{Entries: uint32(g.Entries), WaitedMs: uint32(g.Waited.Milliseconds())}
-	for _, r := range g.Ranges {
-		grant.Ranges = append(grant.Ranges, rangeTo(r))
+	for i, r := range g.Ranges {
+		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeTo(r)), append(grant.RangeModes, modes[g.RangeModes[i]])
 	}
 	if !table.IsSharded() {
 		grant.Fence = g.Fence
@@ -147,7 +143,7 @@ func deadlockTo(d *rowlock.DeadlockError) *pb.Deadlock {
 }
 
 func waitTo(w rowlock.Wait) *pb.Wait {
-	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modeTo(w.Mode)}
+	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modes[w.Mode]}
 	if w.Holder != (rowlock.TxnID{}) {
 		wait.Holder, wait.Keys = w.Holder.String(), rangeTo(w.Keys)
 	}

@@ -137,9 +137,19 @@ func (g service) Savepoint(ctx context.Context, r *pb.SavepointRequest) (*pb.Sav
 func (g service) RollbackTo(ctx context.Context, r *pb.RollbackToRequest) (*pb.RollbackToResponse, error) {
 	s, err := g.resume(ctx, r.Txn)
 	if err == nil {
-		err = s.explain(s.rollBack(ctx, r.Savepoint, r.Rollbacks))
+		err = s.explain(s.rollBack(r.Savepoint, r.Rollbacks, func(sp rowlock.Savepoint) error { return s.txn.RollbackTo(ctx, sp) }))
 	}
 	return &pb.RollbackToResponse{}, status(err)
+}
+
+func (g service) Unlock(ctx context.Context, r *pb.UnlockRequest) (*pb.UnlockResponse, error) {
+	s, err := g.resume(ctx, r.Txn)
+	table, badTable := tableFrom(r.Table, r.Sharded)
+	keys, badKey := keysFrom(r.Keys)
+	if err = cmp.Or(err, badTable, badKey); err == nil {
+		err = s.explain(s.rollBack(r.Savepoint, r.Rollbacks, func(sp rowlock.Savepoint) error { return s.txn.Unlock(ctx, sp, table, keys...) }))
+	}
+	return &pb.UnlockResponse{}, status(err)
 }
 
 func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.KeepAliveResponse, error) {

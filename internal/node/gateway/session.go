@@ -205,7 +205,8 @@ func (s *session) savepoint() (uint32, error) {
 	return uint32(len(s.savepoints)), nil
 }
 
-func (s *session) rollBack(ctx context.Context, savepoint, number uint32) error {
+// rollBack does a rollback or an unlock once, and in its turn.
+func (s *session) rollBack(savepoint, number uint32, free func(rowlock.Savepoint) error) error {
 	s.rolling.Lock()
 	defer s.rolling.Unlock()
 	s.mu.Lock()
@@ -219,7 +220,7 @@ func (s *session) rollBack(ctx context.Context, savepoint, number uint32) error 
 	case number <= done:
 		return nil
 	}
-	if err := s.txn.RollbackTo(ctx, savepoints[savepoint-1]); err != nil {
+	if err := free(savepoints[savepoint-1]); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -47,6 +47,8 @@ const (
 	LocksSavepointProcedure = "/rowlock.v1.Locks/Savepoint"
 	// LocksRollbackToProcedure is the fully-qualified name of the Locks's RollbackTo RPC.
 	LocksRollbackToProcedure = "/rowlock.v1.Locks/RollbackTo"
+	// LocksUnlockProcedure is the fully-qualified name of the Locks's Unlock RPC.
+	LocksUnlockProcedure = "/rowlock.v1.Locks/Unlock"
 	// LocksKeepAliveProcedure is the fully-qualified name of the Locks's KeepAlive RPC.
 	LocksKeepAliveProcedure = "/rowlock.v1.Locks/KeepAlive"
 	// LocksValidateProcedure is the fully-qualified name of the Locks's Validate RPC.
@@ -69,6 +71,9 @@ type LocksClient interface {
 	Savepoint(context.Context, *SavepointRequest) (*SavepointResponse, error)
 	// RollbackTo frees the locks and upgrades that came after a savepoint. A coarsened range stays.
 	RollbackTo(context.Context, *RollbackToRequest) (*RollbackToResponse, error)
+	// Unlock is RollbackTo for just some keys, as READ COMMITTED needs for rows that did not match. A key inside a range
+	// that the transaction holds stays held. It fails with INVALID_ARGUMENT while a call for locks in that table is out.
+	Unlock(context.Context, *UnlockRequest) (*UnlockResponse, error)
 	// KeepAlive renews the lease and the trust of many transactions. It never waits.
 	KeepAlive(context.Context, *KeepAliveRequest) (*KeepAliveResponse, error)
 	// Validate is the gate before a commit. It asks each owner whether every lock has been held without a break.
@@ -125,6 +130,12 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(locksMethods.ByName("RollbackTo")),
 			connect.WithClientOptions(opts...),
 		),
+		unlock: connect.NewClient[UnlockRequest, UnlockResponse](
+			httpClient,
+			baseURL+LocksUnlockProcedure,
+			connect.WithSchema(locksMethods.ByName("Unlock")),
+			connect.WithClientOptions(opts...),
+		),
 		keepAlive: connect.NewClient[KeepAliveRequest, KeepAliveResponse](
 			httpClient,
 			baseURL+LocksKeepAliveProcedure,
@@ -154,6 +165,7 @@ type locksClient struct {
 	lockAvailable *connect.Client[LockAvailableRequest, LockAvailableResponse]
 	savepoint     *connect.Client[SavepointRequest, SavepointResponse]
 	rollbackTo    *connect.Client[RollbackToRequest, RollbackToResponse]
+	unlock        *connect.Client[UnlockRequest, UnlockResponse]
 	keepAlive     *connect.Client[KeepAliveRequest, KeepAliveResponse]
 	validate      *connect.Client[ValidateRequest, ValidateResponse]
 	release       *connect.Client[ReleaseRequest, ReleaseResponse]
@@ -213,6 +225,15 @@ func (c *locksClient) RollbackTo(ctx context.Context, req *RollbackToRequest) (*
 	return nil, err
 }
 
+// Unlock calls rowlock.v1.Locks.Unlock.
+func (c *locksClient) Unlock(ctx context.Context, req *UnlockRequest) (*UnlockResponse, error) {
+	response, err := c.unlock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // KeepAlive calls rowlock.v1.Locks.KeepAlive.
 func (c *locksClient) KeepAlive(ctx context.Context, req *KeepAliveRequest) (*KeepAliveResponse, error) {
 	response, err := c.keepAlive.CallUnary(ctx, connect.NewRequest(req))
@@ -254,6 +275,9 @@ type LocksHandler interface {
 	Savepoint(context.Context, *SavepointRequest) (*SavepointResponse, error)
 	// RollbackTo frees the locks and upgrades that came after a savepoint. A coarsened range stays.
 	RollbackTo(context.Context, *RollbackToRequest) (*RollbackToResponse, error)
+	// Unlock is RollbackTo for just some keys, as READ COMMITTED needs for rows that did not match. A key inside a range
+	// that the transaction holds stays held. It fails with INVALID_ARGUMENT while a call for locks in that table is out.
+	Unlock(context.Context, *UnlockRequest) (*UnlockResponse, error)
 	// KeepAlive renews the lease and the trust of many transactions. It never waits.
 	KeepAlive(context.Context, *KeepAliveRequest) (*KeepAliveResponse, error)
 	// Validate is the gate before a commit. It asks each owner whether every lock has been held without a break.
@@ -306,6 +330,12 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(locksMethods.ByName("RollbackTo")),
 		connect.WithHandlerOptions(opts...),
 	)
+	locksUnlockHandler := connect.NewUnaryHandlerSimple(
+		LocksUnlockProcedure,
+		svc.Unlock,
+		connect.WithSchema(locksMethods.ByName("Unlock")),
+		connect.WithHandlerOptions(opts...),
+	)
 	locksKeepAliveHandler := connect.NewUnaryHandlerSimple(
 		LocksKeepAliveProcedure,
 		svc.KeepAlive,
@@ -338,6 +368,8 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 			locksSavepointHandler.ServeHTTP(w, r)
 		case LocksRollbackToProcedure:
 			locksRollbackToHandler.ServeHTTP(w, r)
+		case LocksUnlockProcedure:
+			locksUnlockHandler.ServeHTTP(w, r)
 		case LocksKeepAliveProcedure:
 			locksKeepAliveHandler.ServeHTTP(w, r)
 		case LocksValidateProcedure:
@@ -375,6 +407,10 @@ func (UnimplementedLocksHandler) Savepoint(context.Context, *SavepointRequest) (
 
 func (UnimplementedLocksHandler) RollbackTo(context.Context, *RollbackToRequest) (*RollbackToResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.RollbackTo is not implemented"))
+}
+
+func (UnimplementedLocksHandler) Unlock(context.Context, *UnlockRequest) (*UnlockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Unlock is not implemented"))
 }
 
 func (UnimplementedLocksHandler) KeepAlive(context.Context, *KeepAliveRequest) (*KeepAliveResponse, error) {

@@ -24,25 +24,35 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Any number of transactions can hold a key shared, or one can hold it exclusive.
+// The modes are PostgreSQL's four row-lock strengths, and conflict as those do. Here they are listed from the weakest.
 type Mode int32
 
 const (
 	Mode_MODE_UNSPECIFIED Mode = 0 // refused
-	Mode_SHARED           Mode = 1
-	Mode_EXCLUSIVE        Mode = 2
+	// FOR KEY SHARE, which a foreign-key check takes. It conflicts only with EXCLUSIVE.
+	Mode_KEY_SHARE Mode = 3
+	// FOR SHARE. It conflicts with NO_KEY_UPDATE and EXCLUSIVE.
+	Mode_SHARED Mode = 1
+	// FOR NO KEY UPDATE, for an update that leaves the row's key alone. It conflicts with all but KEY_SHARE.
+	Mode_NO_KEY_UPDATE Mode = 4
+	// FOR UPDATE. It conflicts with every mode.
+	Mode_EXCLUSIVE Mode = 2
 )
 
 // Enum value maps for Mode.
 var (
 	Mode_name = map[int32]string{
 		0: "MODE_UNSPECIFIED",
+		3: "KEY_SHARE",
 		1: "SHARED",
+		4: "NO_KEY_UPDATE",
 		2: "EXCLUSIVE",
 	}
 	Mode_value = map[string]int32{
 		"MODE_UNSPECIFIED": 0,
+		"KEY_SHARE":        3,
 		"SHARED":           1,
+		"NO_KEY_UPDATE":    4,
 		"EXCLUSIVE":        2,
 	}
 )
@@ -782,8 +792,10 @@ type Grant struct {
 	Fence int64 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	// On a sharded table each key has its own fence instead: one for each key asked for, or for each key taken.
 	Fences []int64 `protobuf:"varint,2,rep,packed,name=fences,proto3" json:"fences,omitempty"`
-	// The exclusive ranges that the transaction now holds in the table, asked for or coarsened: the lowest 16.
+	// The ranges that the transaction now holds in the table in the two writing modes, asked for or coarsened: the lowest 16.
 	Ranges []*Range `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The mode of each of those.
+	RangeModes []Mode `protobuf:"varint,105,rep,packed,name=range_modes,json=rangeModes,proto3,enum=rowlock.v1.Mode" json:"range_modes,omitempty"`
 	// What it retains in the table: one for a key, and two for a range.
 	Entries uint32 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	// How long the call stood in a queue.
@@ -839,6 +851,13 @@ func (x *Grant) GetFences() []int64 {
 func (x *Grant) GetRanges() []*Range {
 	if x != nil {
 		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Grant) GetRangeModes() []Mode {
+	if x != nil {
+		return x.RangeModes
 	}
 	return nil
 }
@@ -1044,6 +1063,128 @@ func (*RollbackToResponse) Descriptor() ([]byte, []int) {
 	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
 }
 
+type UnlockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// What was held at this savepoint stays, in the mode that it had then.
+	Savepoint uint32 `protobuf:"varint,2,opt,name=savepoint,proto3" json:"savepoint,omitempty"`
+	// An unlock is numbered among the rollbacks: see RollbackToRequest.rollbacks.
+	Rollbacks     uint32 `protobuf:"varint,3,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	Table         uint64 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
+	Sharded       bool   `protobuf:"varint,5,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	Keys          []*Key `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlockRequest) Reset() {
+	*x = UnlockRequest{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlockRequest) ProtoMessage() {}
+
+func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlockRequest.ProtoReflect.Descriptor instead.
+func (*UnlockRequest) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnlockRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *UnlockRequest) GetSavepoint() uint32 {
+	if x != nil {
+		return x.Savepoint
+	}
+	return 0
+}
+
+func (x *UnlockRequest) GetRollbacks() uint32 {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return 0
+}
+
+func (x *UnlockRequest) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *UnlockRequest) GetSharded() bool {
+	if x != nil {
+		return x.Sharded
+	}
+	return false
+}
+
+func (x *UnlockRequest) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type UnlockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlockResponse) Reset() {
+	*x = UnlockResponse{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlockResponse) ProtoMessage() {}
+
+func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlockResponse.ProtoReflect.Descriptor instead.
+func (*UnlockResponse) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
+}
+
 type KeepAliveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
@@ -1054,7 +1195,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1207,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1220,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeepAliveRequest) GetTxns() []string {
@@ -1099,7 +1240,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1252,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1265,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeepAliveResponse) GetRenewals() []*Renewal {
@@ -1145,7 +1286,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1298,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1311,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Renewal) GetTrustMs() uint32 {
@@ -1196,7 +1337,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1349,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1362,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ValidateRequest) GetTxn() string {
@@ -1240,7 +1381,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1393,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1406,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ValidateResponse) GetTrustMs() uint32 {
@@ -1284,7 +1425,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1437,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1450,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReleaseRequest) GetTxn() string {
@@ -1327,7 +1468,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1480,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1493,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
@@ -1369,7 +1510,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1522,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1535,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Deadlock) GetCycle() []*Wait {
@@ -1427,7 +1568,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1580,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1593,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Yield) GetStuck() *Wait {
@@ -1493,7 +1634,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1646,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1659,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Wait) GetWaiter() string {
@@ -1626,11 +1767,13 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x15LockAvailableResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.rowlock.v1.GrantR\x05grant\x12\x19\n" +
 	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\x12#\n" +
-	"\x04keys\x18\x03 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\"\x97\x01\n" +
+	"\x04keys\x18\x03 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\"\xca\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x03R\x05fence\x12\x16\n" +
 	"\x06fences\x18\x02 \x03(\x03R\x06fences\x12)\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x11.rowlock.v1.RangeR\x06ranges\x12\x18\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x11.rowlock.v1.RangeR\x06ranges\x121\n" +
+	"\vrange_modes\x18i \x03(\x0e2\x10.rowlock.v1.ModeR\n" +
+	"rangeModes\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\rR\aentries\x12\x1b\n" +
 	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\"$\n" +
 	"\x10SavepointRequest\x12\x10\n" +
@@ -1641,7 +1784,15 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1c\n" +
 	"\tsavepoint\x18\x02 \x01(\rR\tsavepoint\x12\x1c\n" +
 	"\trollbacks\x18\x03 \x01(\rR\trollbacks\"\x14\n" +
-	"\x12RollbackToResponse\"&\n" +
+	"\x12RollbackToResponse\"\xb2\x01\n" +
+	"\rUnlockRequest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1c\n" +
+	"\tsavepoint\x18\x02 \x01(\rR\tsavepoint\x12\x1c\n" +
+	"\trollbacks\x18\x03 \x01(\rR\trollbacks\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\x04R\x05table\x12\x18\n" +
+	"\asharded\x18\x05 \x01(\bR\asharded\x12#\n" +
+	"\x04keys\x18\x06 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\"\x10\n" +
+	"\x0eUnlockResponse\"&\n" +
 	"\x10KeepAliveRequest\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\"D\n" +
 	"\x11KeepAliveResponse\x12/\n" +
@@ -1670,12 +1821,14 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\x04R\x05table\x12\x18\n" +
 	"\asharded\x18\x05 \x01(\bR\asharded\x12$\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12%\n" +
-	"\x04keys\x18\a \x01(\v2\x11.rowlock.v1.RangeR\x04keys*7\n" +
+	"\x04keys\x18\a \x01(\v2\x11.rowlock.v1.RangeR\x04keys*Y\n" +
 	"\x04Mode\x12\x14\n" +
-	"\x10MODE_UNSPECIFIED\x10\x00\x12\n" +
+	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tKEY_SHARE\x10\x03\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x01\x12\r\n" +
-	"\tEXCLUSIVE\x10\x022\x8c\x05\n" +
+	"\x06SHARED\x10\x01\x12\x11\n" +
+	"\rNO_KEY_UPDATE\x10\x04\x12\r\n" +
+	"\tEXCLUSIVE\x10\x022\xcd\x05\n" +
 	"\x05Locks\x12<\n" +
 	"\x05Begin\x12\x18.rowlock.v1.BeginRequest\x1a\x19.rowlock.v1.BeginResponse\x129\n" +
 	"\x04Lock\x12\x17.rowlock.v1.LockRequest\x1a\x18.rowlock.v1.LockResponse\x12H\n" +
@@ -1683,7 +1836,8 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\rLockAvailable\x12 .rowlock.v1.LockAvailableRequest\x1a!.rowlock.v1.LockAvailableResponse\x12H\n" +
 	"\tSavepoint\x12\x1c.rowlock.v1.SavepointRequest\x1a\x1d.rowlock.v1.SavepointResponse\x12K\n" +
 	"\n" +
-	"RollbackTo\x12\x1d.rowlock.v1.RollbackToRequest\x1a\x1e.rowlock.v1.RollbackToResponse\x12H\n" +
+	"RollbackTo\x12\x1d.rowlock.v1.RollbackToRequest\x1a\x1e.rowlock.v1.RollbackToResponse\x12?\n" +
+	"\x06Unlock\x12\x19.rowlock.v1.UnlockRequest\x1a\x1a.rowlock.v1.UnlockResponse\x12H\n" +
 	"\tKeepAlive\x12\x1c.rowlock.v1.KeepAliveRequest\x1a\x1d.rowlock.v1.KeepAliveResponse\x12E\n" +
 	"\bValidate\x12\x1b.rowlock.v1.ValidateRequest\x1a\x1c.rowlock.v1.ValidateResponse\x12B\n" +
 	"\aRelease\x12\x1a.rowlock.v1.ReleaseRequest\x1a\x1b.rowlock.v1.ReleaseResponseB)Z'rowlock/internal/node/gateway/rowlockv1b\x06proto3"
@@ -1701,7 +1855,7 @@ func file_rowlock_v1_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_v1_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_rowlock_v1_locks_proto_goTypes = []any{
 	(Mode)(0),                     // 0: rowlock.v1.Mode
 	(*Key)(nil),                   // 1: rowlock.v1.Key
@@ -1719,16 +1873,18 @@ var file_rowlock_v1_locks_proto_goTypes = []any{
 	(*SavepointResponse)(nil),     // 13: rowlock.v1.SavepointResponse
 	(*RollbackToRequest)(nil),     // 14: rowlock.v1.RollbackToRequest
 	(*RollbackToResponse)(nil),    // 15: rowlock.v1.RollbackToResponse
-	(*KeepAliveRequest)(nil),      // 16: rowlock.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),     // 17: rowlock.v1.KeepAliveResponse
-	(*Renewal)(nil),               // 18: rowlock.v1.Renewal
-	(*ValidateRequest)(nil),       // 19: rowlock.v1.ValidateRequest
-	(*ValidateResponse)(nil),      // 20: rowlock.v1.ValidateResponse
-	(*ReleaseRequest)(nil),        // 21: rowlock.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 22: rowlock.v1.ReleaseResponse
-	(*Deadlock)(nil),              // 23: rowlock.v1.Deadlock
-	(*Yield)(nil),                 // 24: rowlock.v1.Yield
-	(*Wait)(nil),                  // 25: rowlock.v1.Wait
+	(*UnlockRequest)(nil),         // 16: rowlock.v1.UnlockRequest
+	(*UnlockResponse)(nil),        // 17: rowlock.v1.UnlockResponse
+	(*KeepAliveRequest)(nil),      // 18: rowlock.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),     // 19: rowlock.v1.KeepAliveResponse
+	(*Renewal)(nil),               // 20: rowlock.v1.Renewal
+	(*ValidateRequest)(nil),       // 21: rowlock.v1.ValidateRequest
+	(*ValidateResponse)(nil),      // 22: rowlock.v1.ValidateResponse
+	(*ReleaseRequest)(nil),        // 23: rowlock.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 24: rowlock.v1.ReleaseResponse
+	(*Deadlock)(nil),              // 25: rowlock.v1.Deadlock
+	(*Yield)(nil),                 // 26: rowlock.v1.Yield
+	(*Wait)(nil),                  // 27: rowlock.v1.Wait
 }
 var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	1,  // 0: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
@@ -1745,35 +1901,39 @@ var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	11, // 11: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
 	1,  // 12: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
 	2,  // 13: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
-	18, // 14: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
-	25, // 15: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
-	25, // 16: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
-	25, // 17: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
-	0,  // 18: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
-	2,  // 19: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
-	3,  // 20: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
-	5,  // 21: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
-	7,  // 22: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
-	9,  // 23: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
-	12, // 24: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
-	14, // 25: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
-	16, // 26: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
-	19, // 27: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
-	21, // 28: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
-	4,  // 29: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
-	6,  // 30: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
-	8,  // 31: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
-	10, // 32: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
-	13, // 33: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
-	15, // 34: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
-	17, // 35: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
-	20, // 36: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
-	22, // 37: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	0,  // 14: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
+	1,  // 15: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
+	20, // 16: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
+	27, // 17: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
+	27, // 18: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
+	27, // 19: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
+	0,  // 20: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
+	2,  // 21: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
+	3,  // 22: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
+	5,  // 23: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
+	7,  // 24: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
+	9,  // 25: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
+	12, // 26: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
+	14, // 27: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
+	16, // 28: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
+	18, // 29: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
+	21, // 30: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
+	23, // 31: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
+	4,  // 32: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
+	6,  // 33: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
+	8,  // 34: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
+	10, // 35: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
+	13, // 36: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
+	15, // 37: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
+	17, // 38: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
+	19, // 39: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
+	22, // 40: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
+	24, // 41: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_v1_locks_proto_init() }
@@ -1788,7 +1948,7 @@ func file_rowlock_v1_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_v1_locks_proto_rawDesc), len(file_rowlock_v1_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
