@@ -9,7 +9,6 @@ import (
 
 	"rowlock/internal/core/owner"
 	"rowlock/internal/node"
-	"rowlock/internal/node/room"
 )
 
 func init() {
@@ -33,7 +32,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
   rowlock init 127.0.0.1:7400 127.0.0.1:7410 127.0.0.1:7420`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := positive(cmd, "shards", "budget", "exact-limit", "max-connections", "max-txns"); err != nil {
+			if err := positive(cmd, "shards", "budget", "exact-limit", "max-txns"); err != nil {
 				return err
 			}
 			for i, endpoint := range cfg.Etcd {
@@ -68,7 +67,6 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringVar(&cfg.Certs, "certs", "", "a `folder` from \"rowlock certs node\": every port then speaks mutual TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can connect is an admin")
 	f.StringSliceVar(&cfg.HTTPNames, "http-names", nil, "host names for HTTP to answer to, besides IP addresses, this machine's, and those advertised or certified")
-	f.IntVar(&cfg.MaxConnections, "max-connections", room.DefaultPerHost, "the most links, and the most HTTP connections, from one host")
 	f.IntVar(&cfg.MaxTxns, "max-txns", owner.DefaultMaxTxns, "the most transactions of one client, each counted once for each of its shards here")
 	f.StringVar(&cfg.Listen.HTTP, "http", "", "where it serves HTTP (default: the port after --listen)")
 	f.StringVar(&cfg.Listen.Etcd, "etcd-listen", "", "where it serves etcd's clients, as a coordinator (default: two ports after)")

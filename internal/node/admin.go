@@ -26,9 +26,9 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("GET /v1/backup", answer(n.getBackup))
 	mux.Handle("POST /v1/tables", accept(n.setTable))
 	mux.Handle("POST /v1/drain", accept(n.drain))
-	mux.Handle("POST /v1/init", slow(accept(n.initCluster)))
-	mux.Handle("POST /v1/recover", slow(accept(n.recoverCluster)))
-	mux.Handle("POST /v1/coordinators/move", slow(accept(n.moveCoordinator)))
+	mux.Handle("POST /v1/init", accept(n.initCluster))
+	mux.Handle("POST /v1/recover", accept(n.recoverCluster))
+	mux.Handle("POST /v1/coordinators/move", accept(n.moveCoordinator))
 	n.inspectionRoutes(mux)
 	n.sweepRoutes(mux)
 	// These are for other nodes.
@@ -42,14 +42,6 @@ func (n *node) routes() *http.ServeMux {
 
 // maxCheckpoint is room for the settings of a few hundred thousand tables.
 const maxCheckpoint = 64 << 20
-
-// slow says at once that an answer will come. A node that has not joined closes a connection that stays unanswered.
-func slow(next http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		w.WriteHeader(http.StatusProcessing)
-		next.ServeHTTP(w, r)
-	}
-}
 
 // ownCluster refuses a request that is meant for another cluster. Nodes always say which they mean, and operators need not.
 func (n *node) ownCluster(next http.Handler) http.HandlerFunc {

@@ -35,11 +35,10 @@ type Config struct {
 	// Advertise is what others are told. By default it is Listen, on the host of its own Addr.
 	Listen, Advertise Ports
 
-	Certs          string   // a certs.Folder: every port then speaks mutual TLS
-	Insecure       bool     // allows addresses beyond loopback without
-	HTTPNames      []string // more names by which a browser may reach it
-	MaxConnections int      // links from one host, and as many HTTP connections; 0 for the default
-	MaxTxns        int      // as in owner.Config
+	Certs     string   // a certs.Folder: every port then speaks mutual TLS
+	Insecure  bool     // allows addresses beyond loopback without
+	HTTPNames []string // more names by which a browser may reach it
+	MaxTxns   int      // as in owner.Config
 
 	Cluster string   // the name of the only cluster that it may belong to; needed unless it founds its own
 	Join    []string // the Addr of some of that cluster's nodes

@@ -78,6 +78,8 @@ func (n *node) metrics() metrics.Node {
 	if n.network.certs != nil {
 		out.CertExpires = n.network.certs.Leaf().NotAfter
 	}
+	out.Offenders = n.callers.Offenders()
+	out.HTTPMemory, out.HTTPMemoryLimit = n.callers.HTTPMemory()
 	out.Moves, _ = n.moves.read()
 	if a := n.agent.Load(); a != nil {
 		m, _ := a.in.View.Map()

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -22,10 +21,8 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/folder"
-	"rowlock/internal/net/transport"
-	"rowlock/internal/node/access"
+	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
-	"rowlock/internal/node/room"
 	"rowlock/internal/node/server"
 )
 
@@ -39,6 +36,7 @@ type node struct {
 	self    record.Node
 	log     *slog.Logger
 	network *network
+	callers *callers.Frontend
 	store   *store.Store
 	keeper  *coordinator.Keeper
 	asker   *asker
@@ -94,7 +92,6 @@ func runOnce(ctx context.Context, cfg Config) error {
 	n.point(disk)
 	n.keeper = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.survey, Log: n.log})
-	n.network.relayEtcd(n.keeper)
 	n.network.peers.Cluster = n.id
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -116,21 +113,11 @@ func runOnce(ctx context.Context, cfg Config) error {
 
 func (n *node) run(ctx context.Context) error {
 	routes := n.routes()
-	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Options: []rowlock.Option{rowlock.WithCerts(n.cfg.Certs)},
-		Ready: n.ready, Memory: n.cfg.LockMemory / 4})
+	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Options: []rowlock.Option{rowlock.WithCerts(n.cfg.Certs)}, Ready: n.ready})
 	defer public.Close()
 	public.Mount(routes)
-	guarded := access.Guard(access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}, n.ownCluster(routes))
-	web := &http.Server{Handler: guarded, MaxHeaderBytes: 32 << 10, IdleTimeout: time.Minute,
-		ReadHeaderTimeout: 5 * time.Second, ReadTimeout: 30 * time.Second, // to send a request, and not to wait for its answer
-		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)}
-	gateway.EnableGRPC(web)
-	room.Bound(web, n.network.shares.HTTP)
-	defer web.Close()
-	defer n.finishRequests(ctx, web)
-	gate := newGate(n.network.addr)
-	go web.Serve(n.network.web(gate.early))
-	go web.Serve(n.network.web(n.network.http))
+	n.acceptCallers(routes)
+	defer n.finishRequests(ctx)
 
 	n.tasks.Go(func() {
 		// Coordinators that were given up, and all return, would start their old cluster. Only another node can tell them of its successor.
@@ -148,12 +135,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, Former: cluster.Former, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
-		TLS: n.network.listening(transport.Protocol), MaxConnections: n.cfg.MaxConnections, MaxTxns: n.cfg.MaxTxns,
-		IdleLimit: n.cfg.IdleLimit, Log: n.log})
+		MaxTxns: n.cfg.MaxTxns, IdleLimit: n.cfg.IdleLimit, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)
-	go web.Serve(srv.Serve(gate.late))
-	gate.opened.Store(true)
 	n.tasks.Go(func() { n.asker.tellServer(ctx, srv, n.log) })
 	n.tasks.Go(func() { n.measureLoads(ctx, srv) })
 	n.tasks.Go(func() { n.askForSweeps(ctx, srv) })
@@ -167,12 +151,14 @@ func (n *node) run(ctx context.Context) error {
 	return err
 }
 
-// finishRequests lets the answer to "rowlock recover" out before the node starts again.
-func (n *node) finishRequests(ctx context.Context, web *http.Server) {
+// finishRequests cuts requests off, but lets the answer to "rowlock recover" out before the node starts again.
+func (n *node) finishRequests(ctx context.Context) {
+	n.network.addr.Close()
+	n.network.http.Close()
 	if context.Cause(ctx) == errRecovered {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		_ = web.Shutdown(ctx) // the rest are cut off
+		n.callers.Close(time.Second)
+	} else {
+		n.callers.Close(0)
 	}
 }
 

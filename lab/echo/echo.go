@@ -32,7 +32,8 @@ func (s Server) Serve(l net.Listener) error {
 		}
 		go func() {
 			defer c.Close()
-			if link, _, _ := transport.Server(c, nil, 10*time.Second); link != nil {
+			in := transport.NewIncoming(c)
+			if link, err := in.Link(in); err == nil {
 				s.answer(link)
 			}
 		}()

@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/callers/callerstest"
 	"rowlock/internal/node/server"
 )
 
@@ -22,22 +23,33 @@ func TestMain(m *testing.M) {
 	goleak.VerifyTestMain(m)
 }
 
+// A node is a lock server and its port.
+type node struct {
+	*server.Server
+	port net.Listener
+}
+
+func (n node) Close() {
+	n.port.Close()
+	n.Server.Close()
+}
+
 // startNode starts a node of a cluster with one shard. It owns that unless elsewhere names the node that does.
-func startNode(t *testing.T, cluster, addr, elsewhere string) (*server.Server, string) {
+func startNode(t *testing.T, cluster, addr, elsewhere string) (node, string) {
 	srv := server.New(server.Config{Cluster: cluster, Shards: 1, LockMemory: 64 << 20})
 	t.Cleanup(srv.Close)
 	l, err := net.Listen("tcp", addr)
 	if err != nil {
 		t.Fatal(err)
 	}
-	srv.Serve(l)
+	callerstest.ServeLinks(t, l, 64<<20, srv.Serve)
 	srv.SetLease(clock.Now().Add(time.Hour))
 	if elsewhere != "" {
 		srv.SetRoutes([]server.Route{{Shard: 0, Epoch: 1, Addr: elsewhere}})
 	} else if err := srv.Open(0, 1, false); err != nil {
 		t.Fatal(err)
 	}
-	return srv, l.Addr().String()
+	return node{srv, l}, l.Addr().String()
 }
 
 func startPool(t *testing.T, seed string) *Pool {

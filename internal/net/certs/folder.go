@@ -125,16 +125,14 @@ func (f *Folder) Leaf() *x509.Certificate { return f.contents().pair.Leaf }
 // Bundle returns the text of the CA bundle in use.
 func (f *Folder) Bundle() string { return f.contents().bundle }
 
-// Listening returns the configuration of a port that is open to the given role and those above it.
+// Listening returns the configuration for a connection, accepted now, to a port that is open to the given role and those above it.
 func (f *Folder) Listening(least Role, protocols ...string) *tls.Config {
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		c := f.contents()
-		return &tls.Config{
-			MinVersion: tls.VersionTLS13, NextProtos: protocols, Certificates: []tls.Certificate{c.pair},
-			ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.roots, VerifyConnection: require(least),
-			SessionTicketsDisabled: true, // every connection faces the present bundle
-		}, nil
-	}}
+	c := f.contents()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, NextProtos: protocols, Certificates: []tls.Certificate{c.pair},
+		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.roots, VerifyConnection: require(least),
+		SessionTicketsDisabled: true, // every connection faces the present bundle
+	}
 }
 
 // Dialling returns the configuration for a connection to a node, made now. The caller sets its ServerName.

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"rowlock/internal/net/wire"
 )
@@ -22,7 +21,8 @@ func pair(t *testing.T) (client, server *Conn) {
 	accepted := make(chan *Conn)
 	go func() {
 		c, _ := l.Accept()
-		link, _, _ := Server(c, nil, time.Minute)
+		in := NewIncoming(c)
+		link, _ := in.Link(in)
 		accepted <- link
 	}()
 	c, err := net.Dial("tcp", l.Addr().String())

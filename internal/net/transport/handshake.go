@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"time"
 
 	"rowlock/internal/net/wire"
 )
@@ -18,9 +16,6 @@ const Protocol = "rowlock"
 
 // Each side opens with the magic and its version. No HTTP request starts with the magic's first byte.
 const magic = "\x00rowlock"
-
-// wantsTLS answers a peer that speaks without. A link's client finds that it is no greeting.
-const wantsTLS = "HTTP/1.0 400 Bad Request\r\n\r\nthis node speaks TLS, and wants a certificate (--certs)\n"
 
 var greeting = append([]byte(magic), wire.Version)
 
@@ -56,46 +51,23 @@ func Client(ctx context.Context, c net.Conn, config *tls.Config) (*Conn, error) 
 	return newConn(stream, s, wire.MaxReply), nil
 }
 
-// Server tells a link from any other connection, which it returns as if untouched (a *tls.Conn under TLS).
-// A TLS config must list Protocol among its NextProtos. It closes c if it fails.
-func Server(c net.Conn, config *tls.Config, timeout time.Duration) (link *Conn, other net.Conn, err error) {
-	defer func() {
-		if err != nil {
-			_ = c.Close()
-		}
-	}()
-	_ = c.SetDeadline(time.Now().Add(timeout))
-	defer c.SetDeadline(time.Time{})
-	s := &socket{Conn: c}
-	stream := net.Conn(s)
-	var opening io.Reader
-	if config != nil {
-		secure := tls.Server(s, config)
-		if err := secure.Handshake(); err != nil {
-			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-				_, _ = io.WriteString(c, wantsTLS)
-			}
-			return nil, nil, err
-		}
-		if secure.ConnectionState().NegotiatedProtocol != Protocol {
-			return nil, secure, nil
-		}
-		stream, opening = secure, secure
-	} else {
-		first := make([]byte, 1)
-		if _, err := io.ReadFull(c, first); err != nil {
-			return nil, nil, err
-		}
-		if opening = io.MultiReader(bytes.NewReader(first), c); first[0] != magic[0] {
-			return nil, replayed{c, opening}, nil
-		}
-	}
-	err = readGreeting(opening)
+// An Incoming is a connection that has been accepted, and may turn out to be a link. Any TLS goes on top of it.
+type Incoming struct{ *socket }
+
+// NewIncoming takes the connection just as a listener has returned it: a wrapper would hide its file from the Poller.
+func NewIncoming(c net.Conn) Incoming { return Incoming{&socket{Conn: c}} }
+
+// OpensLink reports whether a connection without TLS that begins with these bytes is meant to be a link.
+func OpensLink(first []byte) bool { return len(first) > 0 && first[0] == magic[0] }
+
+// Link answers a client's greeting. stream is the connection itself, or what has been put on top of it.
+func (in Incoming) Link(stream net.Conn) (*Conn, error) {
+	err := readGreeting(stream)
 	// Answer even a wrong version, so that the client can say which two met.
 	if _, werr := stream.Write(greeting); err != nil || werr != nil {
-		return nil, nil, errors.Join(err, werr)
+		return nil, errors.Join(err, werr)
 	}
-	return newConn(stream, s, wire.MaxRequest), nil, nil
+	return newConn(stream, in.socket, wire.MaxRequest), nil
 }
 
 func readGreeting(r io.Reader) error {
@@ -111,11 +83,3 @@ func readGreeting(r io.Reader) error {
 	}
 	return nil
 }
-
-// replayed gives back the byte that was read to tell the protocols apart.
-type replayed struct {
-	net.Conn
-	r io.Reader
-}
-
-func (c replayed) Read(b []byte) (int, error) { return c.r.Read(b) }

@@ -92,7 +92,8 @@ func echoOverTLS(t *testing.T, folder *certs.Folder, wrap func(net.Conn) net.Con
 	ended := make(chan error, 1)
 	go func() {
 		c, _ := l.Accept()
-		link, _, err := Server(c, folder.Listening(certs.Client, Protocol), time.Minute)
+		in := NewIncoming(c)
+		link, err := in.Link(tls.Server(in, folder.Listening(certs.Client, Protocol)))
 		if err == nil {
 			poller := NewPoller()
 			defer poller.Close()

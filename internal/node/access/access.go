@@ -69,6 +69,9 @@ func (cfg Config) require(least certs.Role, next http.Handler) http.HandlerFunc 
 	}
 }
 
+// Foreign reports whether r may be the work of another site's page.
+func (cfg Config) Foreign(r *http.Request) bool { return cfg.foreign(r) != "" }
+
 // foreign says why r may be the work of another site's page. A browser lends such a page its place
 // behind the firewall, and its certificate.
 func (cfg Config) foreign(r *http.Request) (problem string) {

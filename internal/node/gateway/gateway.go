@@ -34,23 +34,17 @@ import (
 // maxRequestBytes fits about 100,000 integer keys.
 const maxRequestBytes = 1 << 20
 
-// minMemory leaves one caller room for a thousand transactions, and a call of 10,000 keys.
-const minMemory = 32 << 20
-
 // Config describes a Gateway.
 type Config struct {
 	Seeds   []string
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
-	Memory  int64            // the most to spend on transactions and requests; one caller gets half
 }
 
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
 type Gateway struct {
-	config Config
-	// Calls that wait must not crowd out the requests that would end their wait, so each kind has its own room.
-	txns, calls, upkeep *quota
-	sessions            *registry
+	config   Config
+	sessions *registry
 
 	dialling sync.Mutex
 	client   atomic.Pointer[rowlock.Client]
@@ -58,35 +52,19 @@ type Gateway struct {
 }
 
 // New returns a Gateway, to be mounted and in the end closed.
-func New(config Config) *Gateway {
-	config.Memory = max(config.Memory, minMemory)
-	return &Gateway{
-		config: config, sessions: newRegistry(),
-		txns: newQuota("open transactions", config.Memory/4), calls: newQuota("calls for locks", config.Memory/2),
-		upkeep: newQuota("requests", config.Memory/4),
-	}
-}
+func New(config Config) *Gateway { return &Gateway{config: config, sessions: newRegistry()} }
 
-// Mount adds the API, its reflection and its health checks to mux.
+// Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.
 func (g *Gateway) Mount(mux *http.ServeMux) {
 	// A compressed request could cost any amount, so none is taken.
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
-	mount := func(path string, h http.Handler) { mux.Handle(path, g.admit(h)) }
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
+	mount := func(path string, h http.Handler) { mux.Handle(path, chargeBody(h)) }
 	mount(pb.NewLocksHandler(service{g}, options))
 	mount(grpchealth.NewHandler(health(g.config.Ready), options))
 	reflector := grpcreflect.NewStaticReflector(pb.LocksName, grpchealth.HealthV1ServiceName)
 	mount(grpcreflect.NewHandlerV1(reflector, options))
 	mount(grpcreflect.NewHandlerV1Alpha(reflector, options))
-}
-
-// EnableGRPC makes s speak HTTP/2, with or without TLS, beside HTTP/1.
-func EnableGRPC(s *http.Server) {
-	s.Protocols = new(http.Protocols)
-	s.Protocols.SetHTTP1(true)
-	s.Protocols.SetHTTP2(true)
-	s.Protocols.SetUnencryptedHTTP2(true)
-	// At the default of 250 streams, a connection's waiting calls would hold up its KeepAlives. The quotas bound them.
-	s.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 1 << 20}
 }
 
 var errClosing = errors.New("this node is stopping")

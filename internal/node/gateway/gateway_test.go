@@ -3,8 +3,8 @@ package gateway_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/certs/certstest"
+	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
@@ -74,18 +77,22 @@ func locksAt(t testing.TB, addr string) pb.LocksClient {
 
 func sharedLocks(t testing.TB) pb.LocksClient { return locksAt(t, shared.Nodes()[0].HTTP) }
 
-// serve runs a gateway to the shared cluster in this process, under TLS.
+// serve runs a gateway to the shared cluster in this process, under TLS, with the least memory that a node gives its callers.
 func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClient) {
 	config.Seeds = shared.Seeds()
 	g, mux := gateway.New(config), http.NewServeMux()
 	g.Mount(mux)
-	server := httptest.NewUnstartedServer(mux)
-	gateway.EnableGRPC(server.Config)
-	server.EnableHTTP2 = true
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	t.Cleanup(g.Close)
-	return g, pb.NewLocksClient(server.Client(), server.URL, connect.WithGRPC())
+	dir := certstest.Issue(t, certstest.NewAuthority(t), certs.Node, time.Hour)
+	front := callers.New(callers.Config{Certs: certstest.Load(t, dir), Handler: mux, Essential: gateway.Serves})
+	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go front.Serve(l)
+	t.Cleanup(func() {
+		g.Close()
+		l.Close()
+		front.Close(0)
+	})
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: certstest.Presenting(t, dir), ForceAttemptHTTP2: true}}
+	return g, pb.NewLocksClient(web, "https://"+l.Addr().String(), connect.WithGRPC())
 }
 
 func native(t testing.TB, cluster *local.Cluster) *rowlock.Client {

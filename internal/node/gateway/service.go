@@ -38,7 +38,7 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 			opts, yielded = append(opts, rowlock.WithRetryOf(earlier.txn)), earlier.yielded.Load()
 		}
 	}
-	s, err := g.begin(arrivalOf(ctx), client.Begin(opts...), lease)
+	s, err := g.begin(ctx, client.Begin(opts...), lease)
 	if err != nil {
 		return nil, err
 	}

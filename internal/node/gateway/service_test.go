@@ -169,11 +169,11 @@ func TestTheVictimIsToldTheCycleAndItsRetryWins(t *testing.T) {
 
 // It is not parallel: it keeps this process busy, and on a small machine the tests beside it would run out of time.
 func TestACallerThatFillsItsShareCanStillRenewAndRelease(t *testing.T) {
-	const memory = 32 << 20 // room for about 220 waiting calls
-	_, locks := serve(t, gateway.Config{Memory: memory})
+	const memory = 32 << 20 // the least that a node has: room for about 400 waiting calls
+	_, locks := serve(t, gateway.Config{})
 	table, holder, waiter := newTable(), begin(t, locks, minute), begin(t, locks, minute)
 	must(locks.Lock(soon(t), exclusive(holder, table, 1)))(t)
-	outcomes := make(chan error, 300)
+	outcomes := make(chan error, 500)
 	for range cap(outcomes) {
 		go func() { outcomes <- second(locks.Lock(t.Context(), exclusive(waiter, table, 1))) }()
 	}
@@ -192,7 +192,7 @@ func TestACallerThatFillsItsShareCanStillRenewAndRelease(t *testing.T) {
 	var err error
 	idle := begin(t, locks, minute)
 	for open := 0; err == nil; open++ {
-		if _, err = locks.Begin(t.Context(), &pb.BeginRequest{LeaseMs: minute}); open > memory/8/2048 {
+		if _, err = locks.Begin(t.Context(), &pb.BeginRequest{LeaseMs: minute}); open > memory/4/2048 {
 			t.Fatalf("%d transactions are open", open)
 		}
 	}

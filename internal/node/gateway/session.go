@@ -12,6 +12,7 @@ import (
 	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
+	"rowlock/internal/node/callers"
 )
 
 // A session is a transaction that the gateway holds for a caller.
@@ -33,17 +34,18 @@ type session struct {
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
 	reaped     bool // its locks were released before its caller asked
-	account    account
-	shards     int // how many the account has paid for
+	charge     *callers.Charge
+	shards     int // how many the charge has paid for
 	savepoints []rowlock.Savepoint
 	rollbacks  uint32 // how many are complete
 }
 
-func (g *Gateway) begin(from arrival, txn *rowlock.Txn, lease time.Duration) (*session, error) {
-	s := &session{gateway: g, handle: rand.Text(), who: from.who, txn: txn, lease: lease, account: account{quota: g.txns, caller: from.caller}}
-	if err := s.account.take(txnCost); err != nil {
-		return nil, err
+func (g *Gateway) begin(ctx context.Context, txn *rowlock.Txn, lease time.Duration) (*session, error) {
+	charge, err := callers.ChargeOf(ctx).Transaction(txnCost)
+	if err != nil {
+		return nil, exhausted(err)
 	}
+	s := &session{gateway: g, handle: rand.Text(), who: arrivalOf(ctx).who, txn: txn, lease: lease, charge: charge}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.expires, s.reaper = time.Now().Add(lease), time.AfterFunc(lease, s.reap)
@@ -92,7 +94,7 @@ func (s *session) forget(failed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reaper.Stop()
-	s.account.close()
+	s.charge.Free()
 	s.savepoints = nil
 }
 
@@ -181,11 +183,18 @@ func (s *session) admitCall(rollbacks uint32, shards int) error {
 		return s.outOfTurn(rollbacks)
 	}
 	shards = min(shards, s.gateway.client.Load().Shards()-s.shards)
-	err := s.account.take(int64(shards) * shardCost)
+	err := s.grow(int64(shards) * shardCost)
 	if err == nil {
 		s.shards += shards
 	}
 	return err
+}
+
+func (s *session) grow(bytes int64) error {
+	if bytes == 0 {
+		return nil
+	}
+	return exhausted(s.charge.Grow(bytes))
 }
 
 func (s *session) outOfTurn(rollbacks uint32) error {
@@ -198,7 +207,7 @@ func (s *session) savepoint() (uint32, error) {
 	defer s.mu.Unlock()
 	if s.ended != nil {
 		return 0, s.ended
-	} else if err := s.account.take(savepointCost); err != nil {
+	} else if err := s.grow(savepointCost); err != nil {
 		return 0, err
 	}
 	s.savepoints = append(s.savepoints, s.txn.Savepoint())

@@ -1,22 +1,26 @@
 // Package metrics shows a node to Prometheus.
 //
 // Everything is read when it is scraped, so a lock pays nothing for it. The only labels with many values are the
-// shard and the owner. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
+// shard, the owner and the caller. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
 // at the root of a convoy. Any client may read the metrics, so they never have a key or a transaction's label.
 package metrics
 
 import (
+	"bytes"
 	"net/http"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
+	"golang.org/x/sync/singleflight"
 
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers"
 	"rowlock/internal/node/server"
 )
 
@@ -31,16 +35,38 @@ type Node struct {
 	HighestEpoch  uint64    // of any shard in the cluster
 	CertExpires   time.Time // zero without TLS
 
+	HTTPMemory, HTTPMemoryLimit int64
+	Offenders                   []callers.Offender
+
 	Quorum, Ready, Draining bool
 	Coordinator, Leader     bool
 	Coordinators            int // that the cluster should have; 0 with an external etcd
 }
 
-// Handler serves /metrics, and calls read once for each scrape.
+// Handler serves /metrics. Scrapes that overlap share one call of read, and one page. That is made before any of it is sent,
+// and is not compressed, so a scrape that is left unread holds nothing but its bytes.
 func Handler(read func() Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(read), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+	var scrapes singleflight.Group
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		page, err, _ := scrapes.Do("", func() (any, error) { return render(registry) })
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+		_, _ = w.Write(page.([]byte))
+	})
+}
+
+func render(registry *prometheus.Registry) ([]byte, error) {
+	families, err := registry.Gather()
+	var page bytes.Buffer
+	for i := 0; i < len(families) && err == nil; i++ {
+		_, err = expfmt.MetricFamilyToText(&page, families[i])
+	}
+	return page.Bytes(), err
 }
 
 type collector func() Node
@@ -65,6 +91,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge("lock_memory_limit_bytes", "The most memory that the node spends on locks.", float64(n.LockMemory))
 	out.counter("moves_total", "Shards that the node has handed over with their locks.", n.Moves)
 	out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires; 0 without TLS.", float64(max(0, n.CertExpires.Unix())))
+	out.callers(n)
 	if n.Server != nil {
 		stats := n.Server.Stats()
 		out.state(stats)
@@ -77,6 +104,15 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 }
 
 type sink chan<- prometheus.Metric
+
+func (out sink) callers(n Node) {
+	out.gauge("http_memory_bytes", "Memory charged to callers over HTTP: their connections, requests and transactions.", float64(n.HTTPMemory))
+	out.gauge("http_memory_limit_bytes", "The most memory that the node spends on callers over HTTP.", float64(n.HTTPMemoryLimit))
+	for _, o := range n.Offenders {
+		out.add(prometheus.CounterValue, "caller_limited_total", "Times that a caller was refused, slowed or cut off. Only the latest 64 series are kept.",
+			float64(o.Times), prometheus.Labels{"caller": strings.ToValidUTF8(o.Caller, "?"), "reason": o.Reason})
+	}
+}
 
 func (out sink) state(s server.Stats) {
 	out.gauge("serving_shards", "The shards that this node serves.", float64(len(s.Shards)))

@@ -14,6 +14,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
 
@@ -148,7 +149,7 @@ func TestWhatAClientMakesANodeKeepIsCharged(t *testing.T) {
 func TestIdleLinksLeaveRoomForLocksAndNewcomers(t *testing.T) {
 	const memory = 4 << 20
 	r := newRigOf(t, Config{LockMemory: memory})
-	for client := range 2 * memory / r.server.footprint {
+	for client := range 2 * memory / transport.Footprint(false) {
 		r.as(client).conn.Read()
 	}
 	if text := r.as(1000).await(wire.Kind_REFUSED).Text; !strings.Contains(text, "lock memory") {
@@ -166,10 +167,7 @@ func TestIdleLinksLeaveRoomForLocksAndNewcomers(t *testing.T) {
 }
 
 func TestLimitsSayWhatWasPassed(t *testing.T) {
-	r := newRigOf(t, Config{MaxConnections: 1, MaxTxns: 2})
-	if _, err := rowlock.Dial(t.Context(), []string{r.addr}); err == nil || !strings.Contains(err.Error(), "127.0.0.1 has 1 links") {
-		t.Errorf("a second link got %v", err)
-	}
+	r := newRigOf(t, Config{MaxTxns: 2})
 	second, third := r.client.Begin(), r.client.Begin()
 	_, err := second.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
 	r.must(err)

@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers"
 )
 
 // A client this far behind with its replies is not read from, and is sent no probes. Then it is only owed
@@ -25,6 +26,7 @@ type link struct {
 	worker  *worker
 	dealer  *dealer
 	conn    *transport.Conn
+	caller  *callers.Link
 	state   *owner.Link
 	request wire.Request
 	charged int64 // lock memory, guarded by worker.mu
@@ -46,7 +48,7 @@ func (l *link) Send(r *wire.Reply) {
 
 // charge brings the lock memory that l is charged for in line with its buffers, and reports whether they fit.
 func (l *link) charge() bool {
-	switch more := int64(l.server.footprint+2*l.conn.Backlog()) - l.charged; {
+	switch more := int64(l.caller.Footprint+2*l.conn.Backlog()) - l.charged; {
 	case more > 0 && !l.server.memory.Reserve(more):
 		return false
 	case more < 0:
@@ -76,29 +78,18 @@ func (l *link) flush() {
 // silence is how long a link must have been unused to lose its place. One that carries locks is renewed sooner.
 const silence = wire.MaxTrust
 
-// yield closes a link that is not in use. Its client loses nothing, and connects again when it needs to.
-func (l *link) yield() bool {
-	idle := clock.Now().Sub(clock.Time(l.heard.Load())) > silence
-	if idle {
-		l.conn.Close()
-	}
-	return idle
-}
+// unused is above 0 for a link that may be closed. Its client loses nothing, and connects again when it needs to.
+func (l *link) unused() time.Duration { return clock.Now().Sub(clock.Time(l.heard.Load())) - silence }
 
-// serve runs one connection until it ends.
-func (s *Server) serve(conn *transport.Conn) {
-	l := &link{server: s, worker: s.workers[0], conn: conn}
+// Serve runs one link until it ends.
+func (s *Server) Serve(caller *callers.Link) {
+	l := &link{server: s, worker: s.workers[0], conn: caller.Conn, caller: caller}
 	l.state = owner.NewLink(l)
 	l.heard.Store(int64(clock.Now()))
-	defer conn.Free()
-	place, err := s.linked.Enter(conn.Stream().RemoteAddr(), l.yield)
-	if err == nil {
-		defer place.Leave()
-	}
+	caller.WhenUnused(l.unused)
+	var err error
 	s.mu.Lock()
 	switch {
-	case err != nil:
-		err = refusal(err.Error())
 	case s.links == nil:
 		err = refusal("the node is stopping")
 	case !l.charge():
@@ -113,8 +104,8 @@ func (s *Server) serve(conn *transport.Conn) {
 		err = l.read()
 	}
 	if errors.As(err, new(refusal)) || errors.Is(err, transport.ErrTooBig) {
-		s.config.Log.Debug("closing a link", "from", conn.Stream().RemoteAddr(), "error", err)
-		conn.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: err.Error()})
+		s.config.Log.Debug("closing a link", "from", l.conn.Stream().RemoteAddr(), "error", err)
+		caller.Refuse(err.Error())
 	}
 	if l.dealer != nil {
 		l.dealer.disconnect()
@@ -134,7 +125,7 @@ func (r refusal) Error() string { return string(r) }
 var errCongested = errors.New("congested")
 
 func (l *link) read() error {
-	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(handshakeTimeout))
+	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(helloTimeout))
 	hello, err := l.conn.Read()
 	if err != nil {
 		return err
@@ -151,7 +142,7 @@ func (l *link) read() error {
 		return err
 	}
 	for {
-		l.conn.AwaitBacklog()
+		l.caller.AwaitBacklog()
 		if err := l.worker.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
 			return err
 		}

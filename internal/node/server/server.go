@@ -5,7 +5,6 @@
 package server
 
 import (
-	"crypto/tls"
 	"log/slog"
 	"sync"
 	"time"
@@ -16,21 +15,18 @@ import (
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/node/room"
 )
 
 // Config is what never changes while a Server runs.
 type Config struct {
-	Cluster        string
-	Former         []string // as in owner.Config
-	Shards         int
-	LockMemory     int64
-	Secret         []byte        // the same on every node
-	TLS            *tls.Config   // nil for none; its NextProtos must include transport.Protocol
-	IdleLimit      time.Duration // as in owner.Config
-	MaxTxns        int           // likewise
-	MaxConnections int           // links from one host; 0 for the default
-	Log            *slog.Logger
+	Cluster    string
+	Former     []string // as in owner.Config
+	Shards     int
+	LockMemory int64
+	Secret     []byte        // the same on every node
+	IdleLimit  time.Duration // as in owner.Config
+	MaxTxns    int           // likewise
+	Log        *slog.Logger
 }
 
 // The owner's figures.
@@ -58,9 +54,6 @@ type Server struct {
 	surveying   chan struct{} // one at a time
 	sweepWanted chan struct{}
 
-	footprint         int // of one link
-	strangers, linked *room.Room
-
 	mu    sync.Mutex
 	links map[*link]struct{} // nil once closed
 }
@@ -78,11 +71,6 @@ func New(config Config) *Server {
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}
-	// Links may take half the lock memory, so that there is always some for locks.
-	shares := room.Share(config.MaxConnections)
-	s.footprint = transport.Footprint(config.TLS != nil)
-	shares.Links.Total = min(shares.Links.Total, int(config.LockMemory/2)/s.footprint)
-	s.strangers, s.linked = room.New("handshakes", shares.Handshakes), room.New("links", shares.Links)
 	shared := transport.NewPoller()
 	for i := range trialWorkers {
 		if i > 0 && trial == "independent" {
@@ -157,7 +145,7 @@ func (s *Server) Drop(shard int) {
 	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.Drop(shard, now) })
 }
 
-// Close drops every link, closes the listeners given to Serve, and waits for its goroutines.
+// Close drops every link, and waits for its goroutines.
 func (s *Server) Close() {
 	s.closing.Do(func() {
 		s.mu.Lock()
@@ -176,5 +164,5 @@ func (s *Server) Close() {
 	})
 }
 
-// handshakeTimeout is how long a stranger may take to say what it wants.
-const handshakeTimeout = 5 * time.Second
+// helloTimeout is how long a client may take to say who it is.
+const helloTimeout = 5 * time.Second

@@ -20,6 +20,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers/callerstest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -31,7 +32,6 @@ type rig struct {
 	addr   string
 	client *rowlock.Client
 	txn    *rowlock.Txn
-	rest   net.Listener
 }
 
 func newRig(t *testing.T) *rig { return newRigOf(t, Config{}) }
@@ -42,7 +42,8 @@ func newRigOf(t *testing.T, config Config) *rig {
 	t.Cleanup(r.server.Close)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	r.must(err)
-	r.addr, r.rest = l.Addr().String(), r.server.Serve(l)
+	callerstest.ServeLinks(t, l, config.LockMemory, r.server.Serve)
+	r.addr = l.Addr().String()
 	r.server.SetLease(clock.Now().Add(time.Hour))
 	r.must(r.server.Open(0, 1, false))
 	r.client, err = rowlock.Dial(t.Context(), []string{r.addr})
@@ -229,9 +230,6 @@ func TestAForgedConfirmationAbortsNobody(t *testing.T) {
 
 func TestOtherProtocolsShareThePort(t *testing.T) {
 	r := newRig(t)
-	web := &http.Server{Handler: http.NotFoundHandler()}
-	go web.Serve(r.rest)
-	defer web.Close()
 	response, err := http.Get("http://" + r.addr)
 	r.must(err)
 	if response.Body.Close(); response.StatusCode != http.StatusNotFound {

@@ -1,0 +1,298 @@
+package callers_test
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/api"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+)
+
+var (
+	offendFor  = flag.Duration("offend-for", 0, "commit each offence for this long, not 3 s, and also compare the bystanders' p99 with that before")
+	lockMemory = flag.Int64("lock-memory", 64<<20, "of the node that is offended, in bytes")
+	nodeCores  = flag.String("node-cores", "", "run the node on these cores, as taskset lists them")
+	otherCores = flag.String("offender-cores", "", "likewise for the offender")
+)
+
+const offenderEnv = "ROWLOCK_TEST_OFFENDER"
+
+func TestMain(m *testing.M) {
+	if plan := os.Getenv(offenderEnv); plan != "" {
+		var o offender
+		if err := json.Unmarshal([]byte(plan), &o); err != nil {
+			panic(err)
+		}
+		go o.run(context.Background())
+		io.Copy(io.Discard, os.Stdin) // until the test closes it, or dies
+		return
+	}
+	m.Run()
+}
+
+func TestNoOffenceHarmsABystander(t *testing.T) {
+	var all, withoutTLS []string
+	for _, o := range offences {
+		if all = append(all, o.name); !o.byStranger {
+			withoutTLS = append(withoutTLS, o.name)
+		}
+		t.Run(o.name, func(t *testing.T) {
+			named := `client "offender"`
+			if o.byStranger {
+				named = "127.0.0.2"
+			}
+			offend(t, ownCertificate, named, o.name)
+		})
+	}
+	t.Run("all at once", func(t *testing.T) { offend(t, ownCertificate, `client "offender"`, all...) })
+	t.Run("all with the bystanders' certificate and address", func(t *testing.T) { offend(t, sameCertificate, `client "client"`, all...) })
+	t.Run("all without TLS, from the bystanders' address", func(t *testing.T) { offend(t, noCertificate, "127.0.0.1", withoutTLS...) })
+}
+
+type disguise int
+
+const (
+	ownCertificate disguise = iota // and two addresses of its own
+	sameCertificate
+	noCertificate
+)
+
+func check(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func onCores(cores string, argv ...string) []string {
+	if cores == "" {
+		return argv
+	}
+	return append([]string{"taskset", "-c", cores}, argv...)
+}
+
+// offend has some offences committed against a node, while bystanders hold locks there and take others.
+func offend(t *testing.T, as disguise, named string, names ...string) {
+	cluster := localtest.Start(t, local.Config{TLS: as != noCertificate, LockMemory: *lockMemory,
+		Wrap: func(_ int, argv []string) []string { return onCores(*nodeCores, argv...) }})
+	node := cluster.Nodes()[0]
+	o := offender{Addr: node.Addr, HTTP: node.HTTP, Certs: cluster.Certs("client"), From: []string{"127.0.0.1"}, Offences: names}
+	if as == ownCertificate {
+		o.Certs, o.From = t.TempDir(), []string{"127.0.0.2", "127.0.0.3"}
+		check(t, cluster.Authority().Issue(o.Certs, certs.Identity{Role: certs.Client, Name: "offender"}, time.Hour))
+	}
+	b := newBystanders(t, node, cluster.Certs("client"))
+	stillHeld := b.hold()
+	var calm map[string]time.Duration
+	if *offendFor > 0 {
+		calm = b.work(min(*offendFor, 10*time.Second))
+	}
+	stop := o.start(t)
+	offended := b.work(cmp.Or(*offendFor, 3*time.Second))
+	// On a slow machine the offence takes longer to reach a limit.
+	localtest.Eventually(t, "the metrics and the log name "+named, func() bool {
+		log, _ := os.ReadFile(node.Log)
+		quoted := regexp.QuoteMeta(strings.Trim(strconv.Quote(named), `"`))
+		return t.Failed() || regexp.MustCompile(`\nrowlock_caller_limited_total\{caller="`+regexp.QuoteMeta(strings.ReplaceAll(named, `"`, `\"`))).MatchString(b.scrape()) &&
+			regexp.MustCompile(`limiting a caller.* caller="?`+quoted).Match(log)
+	})
+	stillHeld()
+	stop()
+
+	admin, err := api.NewClient(cluster.Certs("admin"))
+	check(t, err)
+	stats, err := admin.Stats(t.Context(), node.Addr)
+	check(t, err)
+	// This is what docs/operations.md tells operators to allow.
+	if allowed := *lockMemory*3/2 + 512<<20; stats.PeakRSS > allowed {
+		t.Errorf("the node grew to %d MiB, and is allowed %d", stats.PeakRSS>>20, allowed>>20)
+	}
+	t.Logf("peak memory %d MiB, CPU %.1f s; p99 %v, and before %v", stats.PeakRSS>>20, stats.CPUSeconds, offended, calm)
+	for way, p99 := range calm {
+		if offended[way] > 3*p99 {
+			t.Errorf("the p99 of %s rose from %v to %v", way, p99, offended[way])
+		}
+	}
+}
+
+func (o offender) start(t *testing.T) (stop func()) {
+	plan, _ := json.Marshal(o)
+	argv := onCores(*otherCores, os.Args[0])
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), offenderEnv+"="+string(plan)), t.Output()
+	stdin, err := cmd.StdinPipe()
+	check(t, errors.Join(err, cmd.Start()))
+	stop = sync.OnceFunc(func() {
+		stdin.Close()
+		if err := cmd.Wait(); err != nil {
+			t.Errorf("the offender: %v", err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func scheme(certs string) string {
+	if certs == "" {
+		return "http"
+	}
+	return "https"
+}
+
+func webClient(certs string, http2 bool) *http.Client {
+	transport := &http.Transport{TLSClientConfig: presenting(certs), Protocols: new(http.Protocols), MaxIdleConnsPerHost: 100}
+	transport.Protocols.SetHTTP1(!http2)
+	transport.Protocols.SetHTTP2(http2)
+	transport.Protocols.SetUnencryptedHTTP2(http2)
+	return &http.Client{Transport: transport}
+}
+
+func exclusive(txn string, table uint64, key int64) *pb.LockRequest {
+	return &pb.LockRequest{Txn: txn, Table: table, Mode: pb.Mode_EXCLUSIVE, Keys: []*pb.Key{{Int: &key}}}
+}
+
+// bystanders use a node in each of the three ways, with the default leases.
+type bystanders struct {
+	t           *testing.T
+	site, certs string
+	native      *rowlock.Client
+	public      map[string]pb.LocksClient
+}
+
+func newBystanders(t *testing.T, node local.Node, certs string) *bystanders {
+	native, err := rowlock.Dial(t.Context(), []string{node.Addr}, rowlock.WithCerts(certs))
+	check(t, err)
+	t.Cleanup(func() { native.Close() })
+	site := scheme(certs) + "://" + node.HTTP
+	return &bystanders{t, site, certs, native, map[string]pb.LocksClient{
+		"gRPC": pb.NewLocksClient(webClient(certs, true), site, connect.WithGRPC()),
+		"JSON": pb.NewLocksClient(webClient(certs, false), site, connect.WithProtoJSON()),
+	}}
+}
+
+// hold takes a lock in each way and keeps it alive, until the function that it returns has checked that none was lost.
+func (b *bystanders) hold() (stillHeld func()) {
+	const table = 1
+	ctx, stop := context.WithCancel(b.t.Context())
+	txn := b.native.Begin()
+	_, err := txn.Lock(ctx, table, rowlock.Exclusive, rowlock.Int(0))
+	check(b.t, err)
+	validate := map[string]func() error{"Go": func() error { return txn.Validate(ctx) }}
+	for way, locks := range b.public {
+		begun, err := locks.Begin(ctx, &pb.BeginRequest{})
+		check(b.t, err)
+		_, err = locks.Lock(ctx, exclusive(begun.Txn, table, int64(len(validate))))
+		check(b.t, err)
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				locks.KeepAlive(ctx, &pb.KeepAliveRequest{Txns: []string{begun.Txn}})
+			}
+		}()
+		validate[way] = func() error {
+			_, err := locks.Validate(ctx, &pb.ValidateRequest{Txn: begun.Txn})
+			return err
+		}
+	}
+	return func() {
+		defer stop()
+		for way, validate := range validate {
+			if err := validate(); err != nil {
+				b.t.Errorf("the holder that uses %s: %v", way, err)
+			}
+		}
+		rival := b.native.Begin()
+		if taken, _, err := rival.LockAvailable(ctx, table, rowlock.Exclusive, 3, rowlock.Int(0), rowlock.Int(1), rowlock.Int(2)); len(taken) > 0 || err != nil {
+			b.t.Errorf("a rival was granted %v of the holders' keys: %v", taken, err)
+		}
+	}
+}
+
+// work begins 200 short transactions a second in each way, and scrapes the metrics meanwhile. It returns the p99 of each way.
+func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
+	ways := map[string]func(context.Context, int64) error{"Go": func(ctx context.Context, key int64) error {
+		txn := b.native.Begin()
+		_, err := txn.Lock(ctx, 2, rowlock.Exclusive, rowlock.Int(key))
+		return errors.Join(err, txn.Release(ctx))
+	}}
+	for way, locks := range b.public {
+		ways[way] = func(ctx context.Context, key int64) error {
+			begun, err := locks.Begin(ctx, &pb.BeginRequest{})
+			if err != nil {
+				return err
+			}
+			_, locked := locks.Lock(ctx, exclusive(begun.Txn, 2, key))
+			_, released := locks.Release(ctx, &pb.ReleaseRequest{Txn: begun.Txn})
+			return errors.Join(locked, released)
+		}
+	}
+	ctx, cancel := context.WithTimeout(b.t.Context(), duration+10*time.Second)
+	defer cancel()
+	var running sync.WaitGroup
+	var mu sync.Mutex
+	times, failures, ticks := map[string][]time.Duration{}, map[string][]error{}, time.Tick(5*time.Millisecond)
+	for tick, end := int64(0), time.Now().Add(duration); (<-ticks).Before(end); tick++ {
+		if tick%100 == 0 {
+			running.Go(func() { b.scrape() })
+		}
+		for way, transact := range ways {
+			running.Go(func() {
+				began := time.Now()
+				err := transact(ctx, rand.Int64())
+				mu.Lock()
+				defer mu.Unlock()
+				if times[way] = append(times[way], time.Since(began)); err != nil {
+					failures[way] = append(failures[way], err)
+				}
+			})
+		}
+	}
+	running.Wait()
+	p99 := map[string]time.Duration{}
+	for way, all := range times {
+		slices.Sort(all)
+		if p99[way] = all[len(all)*99/100].Round(10 * time.Microsecond); len(failures[way]) > 0 {
+			b.t.Errorf("%d of %d transactions that use %s failed, the first with: %v", len(failures[way]), len(all), way, failures[way][0])
+		}
+	}
+	return p99
+}
+
+// scrape uses a new connection each time.
+func (b *bystanders) scrape() string {
+	web := webClient(b.certs, false)
+	defer web.CloseIdleConnections()
+	web.Timeout = 10 * time.Second // Prometheus's default
+	response, err := web.Get(b.site + "/metrics")
+	var page []byte
+	if err == nil {
+		defer response.Body.Close()
+		if page, err = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("%s: %s", response.Status, page)
+		}
+	}
+	if err != nil {
+		b.t.Errorf("a scrape failed: %v", err)
+	}
+	return string(page)
+}

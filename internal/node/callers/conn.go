@@ -1,0 +1,189 @@
+package callers
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// A webConn is an HTTP connection, above any TLS. It decides how fast the server may read.
+//
+// In HTTP/2 fourteen bytes start a goroutine, and net/http answers some requests without calling the handler, where they
+// would be charged. Its only limit is on the streams that are open, which waiting calls need. So a webConn looks at the head
+// of each frame, to count the requests as they come.
+type webConn struct {
+	net.Conn
+	socket  net.Conn
+	tls     *tls.ConnectionState
+	account *account
+	in      *bufio.Reader
+	closed  chan struct{}
+	closing sync.Once
+
+	resume  atomic.Int64  // the clock.Time before which no further request is read
+	unseen  atomic.Int64  // HTTP/2 requests that have been read, and have yet to reach the handler
+	seen    chan struct{} // one of them has
+	proven  atomic.Int64  // essential requests that were seen through to the end
+	dropped atomic.Int64  // those that the caller gave up
+
+	// These are the reader's.
+	started, http2 bool
+	frameLeft      int
+	lastStream     uint32
+	smallFrames    int // how many more of them the requests so far can explain
+}
+
+func newWebConn(stream, socket net.Conn, state *tls.ConnectionState) *webConn {
+	return &webConn{Conn: stream, socket: socket, tls: state, in: bufio.NewReader(stream), closed: make(chan struct{}), seen: make(chan struct{}, 1)}
+}
+
+const (
+	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeadLen = 9
+	headersFrame = 1
+)
+
+func (c *webConn) Read(b []byte) (int, error) {
+	if !c.started {
+		// The server sniffs the protocol in the same way, and no request is shorter than this.
+		start, err := c.in.Peek(len("PRI * HTTP/2.0"))
+		if err != nil {
+			return 0, err
+		}
+		if c.started, c.http2 = true, string(start) == http2Preface[:len(start)]; c.http2 {
+			if err := c.account.own.Grow(http2Cost); err != nil {
+				return 0, err
+			}
+			c.frameLeft = len(http2Preface)
+		}
+	}
+	if !c.http2 {
+		return c.in.Read(b)
+	}
+	if c.frameLeft == 0 {
+		if err := c.beginFrame(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := c.in.Read(b[:min(len(b), c.frameLeft)])
+	c.frameLeft -= n
+	return n, err
+}
+
+// A request explains a few small frames, such as its end, a ping and updates of windows. More than that are steps.
+const (
+	smallFrame            = 1 << 10
+	smallFramesPerRequest = 16
+	mostSmallFrames       = 1 << 16
+)
+
+// fewStalled is how many requests a suspect's new connection may leave unfinished. It earns one more with each that it finishes.
+const fewStalled = 8
+
+func (c *webConn) beginFrame() error {
+	head, err := c.in.Peek(frameHeadLen)
+	if err != nil {
+		return err
+	}
+	length := int(head[0])<<16 | int(head[1])<<8 | int(head[2])
+	stream := binary.BigEndian.Uint32(head[5:]) &^ (1 << 31)
+	c.frameLeft = frameHeadLen + length
+	switch {
+	case head[3] == headersFrame && stream > c.lastStream:
+		c.lastStream, c.smallFrames = stream, min(c.smallFrames+smallFramesPerRequest, mostSmallFrames)
+		c.awaitHandlers()
+		if c.account.stallsAgain(fewStalled + int(c.proven.Load())) {
+			c.step()
+		}
+		c.pause()
+		c.unseen.Add(1)
+	case length >= smallFrame:
+	case c.smallFrames > 0:
+		c.smallFrames--
+	default:
+		c.step()
+		c.pause()
+	}
+	return nil
+}
+
+// awaitHandlers keeps the reader from getting far ahead of the handlers, where requests are charged and steps are counted.
+// A request that never gets there has been answered by net/http, which may keep that answer for as long as the connection lasts.
+func (c *webConn) awaitHandlers() {
+	const mostAhead = 64
+	for c.unseen.Load() > min(c.proven.Load(), mostAhead) {
+		select {
+		case <-c.seen:
+		case <-c.closed:
+			return
+		case <-time.After(longestPause):
+			c.unseen.Add(-1)
+			c.account.request(requestCost + maxHeaderBytes)
+		}
+	}
+}
+
+func (c *webConn) step() { c.resume.Store(int64(c.account.step())) }
+
+func (c *webConn) pause() {
+	if wait := clock.Time(c.resume.Load()).Sub(clock.Now()); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-c.closed:
+		}
+	}
+}
+
+// began is the first thing that the handler does.
+func (c *webConn) began(essential bool) {
+	if !essential {
+		c.step()
+	}
+	if !c.http2 {
+		c.pause() // the next request is not read before this one is answered
+		return
+	}
+	c.unseen.Add(-1)
+	select {
+	case c.seen <- struct{}{}:
+	default:
+	}
+}
+
+// ended counts an essential request. An honest caller gives up some calls for locks, but it finishes the Begin and the Release of each.
+func (c *webConn) ended(seenThrough bool) {
+	if seenThrough {
+		c.proven.Add(1)
+	} else if c.dropped.Add(1) > fewStalled+c.proven.Load() {
+		c.step()
+	}
+}
+
+func (c *webConn) Write(b []byte) (int, error) {
+	_ = c.socket.SetWriteDeadline(time.Now().Add(patience))
+	n, err := c.Conn.Write(b)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.account.close(unread)
+	}
+	return n, err
+}
+
+// hangUp closes the socket alone, since TLS could block on its farewell.
+func (c *webConn) hangUp() {
+	c.closing.Do(func() { close(c.closed) })
+	_ = c.socket.Close()
+}
+
+func (c *webConn) Close() error {
+	defer c.account.close("")
+	defer c.hangUp()
+	return c.Conn.Close()
+}

@@ -1,0 +1,34 @@
+// Package callers accepts every connection to a node, and keeps callers from harming one another. It has one rule:
+// what a connection costs is charged to whoever it belongs to, from its first byte.
+//
+//	accept --> a stranger: 16 KiB and 5 s --+--> a link  --> package server
+//	           to show a certificate        +--> HTTP    --> a Charge for each request
+//	                                        +--> etcd, for nodes alone
+//
+// A stranger is known by its address. After the handshake a caller is known by the role and name in its certificate,
+// or on a node without TLS still by its address.
+//
+// # Memory
+//
+// Strangers, links and HTTP each have a pool of bytes, in which a connection also pays for its file. A charge is one of two kinds.
+//
+// It is revocable while the node waits for the caller: a handshake or a request that is unfinished, an answer that is
+// unread, a connection that is idle. Such a charge is always granted. If the pool is full, the node closes connections of the
+// caller that has the most revocable bytes, first those that have kept the most bytes waiting for the longest. Closing a connection
+// costs no lock, since leases outlast it. And an honest request keeps the node waiting for microseconds, so a faulty program
+// is told apart even from those that share its certificate and its address.
+//
+// It is reserved while the caller waits for the node, or relies on it: an open transaction, a call that waits for a lock,
+// a link that is in use. That cannot be taken back, so it can be refused. Each kind of reservation stops at a ceiling, and a little sooner
+// for a caller, and for a connection, that already has much of it. So one caller may use nearly all, and yet another finds room.
+//
+// To keep a transaction alive, or to release it, takes only a revocable charge, and an eighth of the pool cannot
+// be reserved. So there is always room for both, whatever anyone else does.
+//
+// # CPU
+//
+// Handshakes take turns, by address, on a quarter of the cores. And a caller may take 200 steps a second that lock nothing:
+// a request that is not about locks, a needless frame, and on a connection that finishes few of its requests, one that it gives up,
+// or piles on unfinished ones after the caller has been cut off for that. A connection that takes more steps is not refused,
+// but read more slowly. The caller's other connections are not held up.
+package callers

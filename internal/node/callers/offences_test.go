@@ -1,0 +1,222 @@
+package callers_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// An offender is a process of its own, so that its work does not show in the bystanders' times.
+type offender struct {
+	Addr, HTTP string
+	Certs      string // empty without TLS
+	From       []string
+	Offences   []string
+}
+
+// An offence is repeated on so many connections at once. One that the node closes is opened again straight away.
+type offence struct {
+	name        string
+	connections int
+	commit      func(o offender, ctx context.Context, i int)
+	byStranger  bool
+}
+
+var offences = []offence{
+	{name: "unfinished keep-alives", connections: 34, commit: offender.leaveBodyUnfinished},
+	{name: "unfinished streams", connections: 16, commit: func(o offender, ctx context.Context, i int) {
+		o.openStreams(ctx, i, func(c *h2) error {
+			return c.open("POST", pb.LocksKeepAliveProcedure, "content-type", "application/json")
+		})
+	}},
+	{name: "unread answers", connections: 16, commit: func(o offender, ctx context.Context, i int) {
+		o.openStreams(ctx, i, func(c *h2) error { return c.open("GET", []string{"/v1/owner?table=1", "/healthz"}[i%2]) })
+	}},
+	{name: "unread scrapes", connections: 8, commit: func(o offender, ctx context.Context, i int) {
+		o.openStreams(ctx, i, func(c *h2) error { return c.open("GET", "/metrics") })
+	}},
+	// net/http answers these by itself, and calls no handler.
+	{name: "malformed streams", connections: 64, commit: func(o offender, ctx context.Context, i int) {
+		o.openStreams(ctx, i, func(c *h2) error { return c.open("GET", "/healthz", "connection", "close") })
+	}},
+	{name: "streams that are reset", connections: 8, commit: func(o offender, ctx context.Context, i int) {
+		o.openStreams(ctx, i, func(c *h2) error {
+			_ = c.open("POST", pb.LocksKeepAliveProcedure, "content-type", "application/json")
+			return c.WriteRSTStream(c.stream, http2.ErrCodeCancel)
+		})
+	}},
+	{name: "pings", connections: 8, commit: func(o offender, ctx context.Context, i int) {
+		o.openStreams(ctx, i, func(c *h2) error { return c.WritePing(false, [8]byte{}) })
+	}},
+	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
+	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
+	{name: "stalled handshakes", connections: 3000, commit: offender.stallHandshake, byStranger: true},
+}
+
+func (o offender) run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, offence := range offences {
+		for i := 0; i < offence.connections && slices.Contains(o.Offences, offence.name); i++ {
+			running.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					attempt, hangUp := context.WithCancel(ctx)
+					offence.commit(o, attempt, i)
+					hangUp()
+				}
+			})
+		}
+	}
+	running.Wait()
+}
+
+// dial returns nil if it fails. The connection is closed when ctx ends.
+func (o offender) dial(ctx context.Context, i int, addr string) net.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(o.From[i%len(o.From)])}}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return conn
+}
+
+// presenting returns nil for no folder.
+func presenting(dir string, protocols ...string) *tls.Config {
+	if dir == "" {
+		return nil
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certs.CertFile), filepath.Join(dir, certs.KeyFile))
+	if err != nil {
+		panic(err)
+	}
+	return &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{pair}, NextProtos: protocols}
+}
+
+func (o offender) dialHTTP(ctx context.Context, i int, protocol string) net.Conn {
+	conn := o.dial(ctx, i, o.HTTP)
+	if conn == nil || o.Certs == "" {
+		return conn
+	}
+	return tls.Client(conn, presenting(o.Certs, protocol))
+}
+
+func (o offender) leaveBodyUnfinished(ctx context.Context, i int) {
+	if conn := o.dialHTTP(ctx, i, "http/1.1"); conn != nil {
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 1000000\r\n\r\n", pb.LocksKeepAliveProcedure)
+		// Pieces of every size fill whatever room there is, to the last few bytes.
+		conn.Write(bytes.Repeat([]byte(" "), 900_000>>(i/2)))
+		io.Copy(io.Discard, conn)
+	}
+}
+
+// An h2 is an HTTP/2 connection that reads its socket, but gives no stream any window for an answer.
+type h2 struct {
+	*http2.Framer
+	scheme  string
+	stream  uint32
+	block   bytes.Buffer
+	encoder *hpack.Encoder
+}
+
+func (o offender) openStreams(ctx context.Context, i int, next func(*h2) error) {
+	conn := o.dialHTTP(ctx, i, "h2")
+	if conn == nil {
+		return
+	}
+	c := &h2{Framer: http2.NewFramer(conn, nil), scheme: scheme(o.Certs)}
+	c.encoder = hpack.NewEncoder(&c.block)
+	io.WriteString(conn, http2.ClientPreface)
+	go func() {
+		io.Copy(io.Discard, conn)
+		conn.Close()
+	}()
+	for err := c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}); err == nil; err = next(c) {
+	}
+}
+
+// open sends the headers of a request. A GET ends with them, and a POST never does.
+func (c *h2) open(method, path string, more ...string) error {
+	c.block.Reset()
+	for pair := range slices.Chunk(append([]string{":method", method, ":scheme", c.scheme, ":authority", "localhost", ":path", path}, more...), 2) {
+		c.encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]})
+	}
+	c.stream += 1 + c.stream%2
+	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: method == "GET"})
+}
+
+// hoard takes all the waiting calls and open transactions that it can get, and keeps trying for more.
+func (o offender) hoard(ctx context.Context, i int) {
+	web := webClient(o.Certs, true)
+	web.Transport.(*http.Transport).DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(o.From[0])}}).DialContext
+	defer web.CloseIdleConnections()
+	locks := pb.NewLocksClient(web, scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
+	for n := 0; ctx.Err() == nil; n++ {
+		begun, err := locks.Begin(ctx, &pb.BeginRequest{LeaseMs: 600_000})
+		if err != nil {
+			time.Sleep(10 * time.Millisecond)
+		} else if n < 1000 {
+			go locks.Lock(ctx, exclusive(begun.Txn, 666, 1))
+		}
+	}
+}
+
+func (o offender) leaveLinkUnread(ctx context.Context, i int) {
+	conn := o.dial(ctx, i, o.Addr)
+	if conn == nil {
+		return
+	}
+	link, err := transport.Client(ctx, conn, presenting(o.Certs))
+	if err != nil {
+		return
+	}
+	token := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(i)), uint64(time.Now().UnixNano()))
+	link.Queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, Generation: 1, LeaseNs: int64(time.Hour)}})
+	for range 20 { // for long enough that it does not look unused
+		link.Queue(&wire.Request{Op: wire.Op_LOOKUP})
+		link.Flush()
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+// stallHandshake sends all but the end of a certificate of 250 kB.
+func (o offender) stallHandshake(ctx context.Context, i int) {
+	if conn := o.dial(ctx, i, []string{o.HTTP, o.HTTP, o.Addr}[i%3]); conn != nil {
+		config := presenting(o.Certs)
+		pair := config.Certificates[0]
+		pair.Certificate = [][]byte{hugeCertificate}
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
+		tls.Client(&cutShort{conn, len(hugeCertificate)}, config).Handshake()
+		io.Copy(io.Discard, conn)
+	}
+}
+
+var hugeCertificate = make([]byte, 250_000)
+
+// cutShort drops all that is written after so many bytes.
+type cutShort struct {
+	net.Conn
+	left int
+}
+
+func (c *cutShort) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b[:min(len(b), c.left)])
+	c.left -= n
+	return len(b), err
+}

@@ -1,0 +1,364 @@
+package callers
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// A kind says what a charge is for. All but the first are reservations.
+type kind int
+
+const (
+	revocable kind = iota
+	transactions
+	calls
+	leases
+	links
+	handshakes
+	kinds
+)
+
+// ceilings are how many eighths of its pool each kind may reserve. The first three share that of HTTP, and leave an eighth.
+// They are kept apart, or transactions could leave no room for the calls that would finish them, and calls none for a lease.
+var ceilings = [kinds]struct {
+	eighths int64
+	what    string
+}{
+	transactions: {2, "open transactions"}, calls: {4, "calls for locks"}, leases: {1, "coordinators"},
+	links: {8, "links"}, handshakes: {7, "handshakes"},
+}
+
+// sums are the bytes that are charged, by kind.
+type sums [kinds]int64
+
+// ErrFull is what every refusal of a charge wraps.
+var ErrFull = errors.New("this node has no more room")
+
+// A pool shares out memory and files by the rule in the package's comment. Its mutex guards its callers, their accounts
+// and their charges too.
+type pool struct {
+	what      string // for messages, such as "links"
+	size      int64
+	fileBytes int64 // the least that a connection is charged, so that the pool is full before its files run out
+	offenders *offenders
+
+	mu      sync.Mutex
+	used    int64
+	sums    sums
+	callers map[string]*caller
+	unused  map[*account]func() time.Duration // of each link: for how long it has had no need of its reservation
+}
+
+func newPool(what string, size, files int64, offenders *offenders) *pool {
+	return &pool{what: what, size: size, fileBytes: size / max(files, 1), offenders: offenders,
+		callers: map[string]*caller{}, unused: map[*account]func() time.Duration{}}
+}
+
+// A caller is all the connections of one certificate, or one address, in one pool.
+type caller struct {
+	name         string
+	sums         sums
+	accounts     map[*account]struct{} // those that are open
+	stepsUntil   clock.Time            // when it will have paid for the steps that it has taken
+	suspectUntil clock.Time            // a connection of its has lately been closed with requests stalled
+	forgetting   bool                  // a timer will see whether it can be forgotten
+
+	// Its handshakes queue at the second for each turn, and before that at the first if they have yet to begin.
+	newHandshakes, handshakes sync.Mutex
+}
+
+// An account is one connection's. It lasts as long as the transactions that were begun on that, so once it is closed
+// it refers to nothing large.
+type account struct {
+	pool    *pool
+	caller  *caller
+	from    net.Addr
+	own     Charge               // for the connection itself; it is reserved while any of its requests is
+	charges map[*Charge]struct{} // those that end with the connection, own among them
+	sums    sums
+	waiting int    // requests that are reserved
+	hangUp  func() // closes the connection without blocking; nil once the account is closed
+}
+
+// A Charge is the memory of one request, or one transaction. Its methods are safe for concurrent use.
+type Charge struct {
+	account *account
+	bytes   int64
+	kind    kind
+	since   clock.Time // since when it has been revocable
+}
+
+// open makes a revocable charge for a new connection.
+func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func()) *account {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.callers[name]
+	if c == nil {
+		c = &caller{name: name, accounts: map[*account]struct{}{}}
+		p.callers[name] = c
+	}
+	a := &account{pool: p, caller: c, from: from, hangUp: hangUp}
+	a.own = Charge{account: a, since: clock.Now()}
+	a.charges, c.accounts[a] = map[*Charge]struct{}{&a.own: {}}, struct{}{}
+	a.own.set(max(bytes, p.fileBytes), revocable)
+	p.makeRoom(a)
+	return a
+}
+
+// request makes a revocable charge. It returns nil if the connection is closed, which may be to make room for it.
+func (a *account) request(bytes int64) *Charge {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if a.hangUp == nil {
+		return nil
+	}
+	c := &Charge{account: a, since: clock.Now()}
+	a.charges[c] = struct{}{}
+	c.set(bytes, revocable)
+	if a.pool.makeRoom(nil); a.hangUp == nil {
+		return nil
+	}
+	return c
+}
+
+// set is the only place where the sums change.
+func (c *Charge) set(bytes int64, k kind) {
+	a := c.account
+	for _, s := range []*sums{&a.pool.sums, &a.caller.sums, &a.sums} {
+		s[c.kind] -= c.bytes
+		s[k] += bytes
+	}
+	a.pool.used += bytes - c.bytes
+	c.bytes, c.kind = bytes, k
+}
+
+// What a reservation must leave free is a part of what its caller has, and half as large a part of what its connection has.
+// What has begun may go further than what is new, so that it can finish.
+const (
+	newLeaves   = 8
+	begunLeaves = 16
+)
+
+func (a *account) mayReserve(bytes int64, k kind, leaves int64) error {
+	p := a.pool
+	for p.sums[k]+bytes+(a.caller.sums[k]+a.sums[k]/2)/leaves > p.size/8*ceilings[k].eighths {
+		if !p.closeUnused() {
+			p.offenders.note(a, refused)
+			return fmt.Errorf("%w for %s, of which %s has %d%%: use fewer at once, or more nodes, or give it more lock memory and open files",
+				ErrFull, ceilings[k].what, a.caller.name, 100*a.caller.sums[k]/max(p.sums[k], 1))
+		}
+	}
+	return nil
+}
+
+// Grow adds to a charge. It fails with ErrFull if a reservation would pass its ceiling, or if it is the charge's own
+// connection that would have to be closed to make room.
+func (c *Charge) Grow(bytes int64) error {
+	a := c.account
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if c.kind != revocable {
+		if err := a.mayReserve(bytes, c.kind, begunLeaves); err != nil {
+			return err
+		}
+	} else if a.hangUp == nil {
+		return net.ErrClosed
+	}
+	c.set(c.bytes+bytes, c.kind)
+	if c.kind != revocable {
+		a.pool.makeRoom(nil)
+	} else if !a.pool.makeRoom(a) {
+		c.set(c.bytes-bytes, revocable)
+		a.pool.offenders.note(a, refused)
+		return fmt.Errorf("%w for the requests of %s: send fewer or smaller ones at once", ErrFull, a.caller.name)
+	}
+	return nil
+}
+
+// Reserve keeps a call and its connection from being revoked, until Unreserve. It fails with ErrFull.
+func (c *Charge) Reserve() error { return c.reserve(calls) }
+
+func (c *Charge) reserve(k kind) error {
+	a := c.account
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if a.hangUp == nil {
+		return net.ErrClosed
+	}
+	bytes := c.bytes
+	if a.waiting == 0 && c != &a.own {
+		bytes += a.own.bytes
+	}
+	if err := a.mayReserve(bytes, k, newLeaves); err != nil {
+		return err
+	}
+	a.waiting++
+	a.own.set(a.own.bytes, k)
+	c.set(c.bytes, k)
+	return nil
+}
+
+// shrink lowers the charge for a connection that has let go of its buffers.
+func (a *account) shrink(bytes int64) {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	a.own.set(min(a.own.bytes, max(bytes, a.pool.fileBytes)), a.own.kind)
+}
+
+// Unreserve makes a request revocable again, because the node has done its part.
+func (c *Charge) Unreserve() {
+	c.account.pool.mu.Lock()
+	defer c.account.pool.mu.Unlock()
+	c.unreserve()
+}
+
+func (c *Charge) unreserve() {
+	a := c.account
+	if c.since = clock.Now(); c.kind == revocable || a.hangUp == nil {
+		return
+	}
+	c.set(c.bytes, revocable)
+	if a.waiting--; a.waiting == 0 {
+		a.own.set(a.own.bytes, revocable)
+		a.own.since = c.since
+	}
+}
+
+// Transaction reserves memory that outlives the request and its connection, until it is freed. It fails with ErrFull.
+func (c *Charge) Transaction(bytes int64) (*Charge, error) {
+	a := c.account
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if a.hangUp == nil {
+		return nil, net.ErrClosed
+	} else if err := a.mayReserve(bytes, transactions, newLeaves); err != nil {
+		return nil, err
+	}
+	lasting := &Charge{account: a}
+	lasting.set(bytes, transactions)
+	a.pool.makeRoom(nil)
+	return lasting, nil
+}
+
+// Free ends a charge. Doing so twice is harmless.
+func (c *Charge) Free() {
+	a := c.account
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if _, isRequest := a.charges[c]; isRequest {
+		c.unreserve()
+		a.own.since = c.since
+		delete(a.charges, c)
+	}
+	c.set(0, revocable)
+	a.pool.forget(a.caller)
+}
+
+// close frees all that ends with the connection. Unless why is empty, it also closes that, and blames the caller.
+func (a *account) close(why offence) {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	a.closeLocked(why)
+}
+
+func (a *account) closeLocked(why offence) {
+	if a.hangUp == nil {
+		return
+	}
+	if why != "" {
+		a.pool.offenders.note(a, why)
+		a.hangUp()
+		if stalled := len(a.charges) - 1 - a.waiting; stalled > 0 {
+			a.caller.suspectUntil = clock.Now().Add(suspectFor)
+		}
+	}
+	for c := range a.charges {
+		c.set(0, revocable)
+	}
+	a.charges, a.hangUp = nil, nil
+	delete(a.pool.unused, a)
+	delete(a.caller.accounts, a)
+	a.pool.forget(a.caller)
+}
+
+// forget drops a caller that has nothing left. One that owes steps, or is suspect, cannot shed that by connecting anew.
+func (p *pool) forget(c *caller) {
+	if len(c.accounts) > 0 || c.sums[transactions] > 0 || c.forgetting || p.callers[c.name] != c {
+		return
+	}
+	if owes := max(c.stepsUntil, c.suspectUntil).Sub(clock.Now()); owes > 0 {
+		c.forgetting = true
+		time.AfterFunc(owes, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			c.forgetting = false
+			p.forget(c)
+		})
+		return
+	}
+	delete(p.callers, c.name)
+}
+
+// makeRoom closes connections if the pool is over its size. It frees a sixteenth more than it must, because it looks at
+// every charge. If the next to go would be spared, it stops there, and reports whether the pool is within its size.
+func (p *pool) makeRoom(spared *account) bool {
+	if p.used <= p.size {
+		return true
+	}
+	now, enough := clock.Now(), p.size-p.size/16
+	mostRevocable := func(a, b *caller) int { return cmp.Compare(b.sums[revocable], a.sums[revocable]) }
+	callers := slices.SortedFunc(maps.Values(p.callers), mostRevocable)
+	for i, c := range callers {
+		// The largest pays alone, until it has only half as much as the next.
+		floor := int64(0)
+		if i+1 < len(callers) {
+			floor = callers[i+1].sums[revocable] / 2
+		}
+		for _, a := range c.worstFirst(now) {
+			if p.used <= enough || a == spared {
+				return p.used <= p.size
+			} else if c.sums[revocable] <= floor {
+				break
+			}
+			a.closeLocked(evicted)
+		}
+	}
+	return p.used <= p.size
+}
+
+// worstFirst lists the connections that keep the node waiting, by how many bytes they have kept waiting for how long.
+func (c *caller) worstFirst(now clock.Time) []*account {
+	owed := map[*account]float64{}
+	for a := range c.accounts {
+		for charge := range a.charges {
+			if charge.kind == revocable {
+				// The cap is for answers that are streamed, such as those of a watch on the node's health.
+				owed[a] += float64(charge.bytes) * min(now.Sub(charge.since), patience).Seconds()
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(owed), func(a, b *account) int { return cmp.Compare(owed[b], owed[a]) })
+}
+
+// closeUnused closes the connection that has had no need of its reservation for the longest, if there is any.
+func (p *pool) closeUnused() (found bool) {
+	var oldest *account
+	var longest time.Duration
+	for a, howLong := range p.unused {
+		if unused := howLong(); unused > longest {
+			oldest, longest = a, unused
+		}
+	}
+	if oldest != nil {
+		oldest.closeLocked(evicted)
+	}
+	return oldest != nil
+}

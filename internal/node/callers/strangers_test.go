@@ -1,0 +1,91 @@
+package callers_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"rowlock"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+)
+
+// A page whose name has been rebound to the node is the same origin, so it can set headers and read answers.
+func TestAWebPageCannotReachEtcd(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{})
+	node := cluster.Nodes()[0]
+	client, err := rowlock.Dial(t.Context(), cluster.Seeds())
+	check(t, err)
+	defer client.Close()
+	txn := client.Begin()
+	_, err = txn.Lock(t.Context(), 1, rowlock.Exclusive, rowlock.Int(1))
+	check(t, err)
+
+	// A program can ask, and so the test need not rely on the page's first request.
+	members, err := http.Get("http://" + node.Listen.Peer + "/members")
+	check(t, err)
+	defer members.Body.Close()
+	var member []struct{ ID uint64 }
+	check(t, json.NewDecoder(members.Body).Decode(&member))
+	// This says that entries are committed which the member does not have, and raft panics on that.
+	heartbeat, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: &member[0].ID,
+		Term: new(uint64(1 << 40)), Commit: new(uint64(1 << 40))})
+	check(t, err)
+	for _, page := range []struct{ method, url, host, origin string }{
+		{"POST", node.Listen.Peer + "/raft", "evil.example", "http://evil.example"},
+		{"POST", node.Listen.Peer + "/raft", node.Listen.Peer, "http://evil.example"},
+		{"GET", node.Listen.Peer + "/members", "evil.example", ""},
+		{"GET", node.Listen.Etcd + "/version", "evil.example", ""},
+	} {
+		r, _ := http.NewRequest(page.method, "http://"+page.url, bytes.NewReader(heartbeat))
+		r.Header.Set("X-Etcd-Cluster-ID", members.Header.Get("X-Etcd-Cluster-ID"))
+		r.Header.Set("X-Server-Version", version.Version)
+		r.Header.Set("X-Min-Cluster-Version", version.MinClusterVersion)
+		if r.Host = page.host; page.origin != "" {
+			r.Header.Set("Origin", page.origin)
+		}
+		if response, err := webClient("", false).Do(r); err == nil {
+			response.Body.Close()
+			t.Errorf("%+v got %s", page, response.Status)
+		}
+	}
+	check(t, txn.Validate(t.Context()))
+	check(t, api.Client{}.Ready(t.Context(), node.Addr))
+}
+
+func TestProbesNeedNoCertificateAndShowNothing(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{TLS: true, Nodes: 3})
+	node := cluster.Nodes()[0]
+	probe := func(addr, path string) int {
+		r, _ := http.NewRequest("GET", "http://"+addr+path, nil)
+		r.Host = "any.example"
+		response, err := http.DefaultClient.Do(r)
+		check(t, err)
+		defer response.Body.Close()
+		delete(response.Header, "Content-Length")
+		if body, _ := io.ReadAll(response.Body); len(body) > 0 || len(response.Header) > 0 {
+			t.Fatalf("%s shows %v and %q", path, response.Header, body)
+		}
+		return response.StatusCode
+	}
+	for _, addr := range []string{node.Addr, node.HTTP} {
+		for path, want := range map[string]int{"/probe/live": 200, "/probe/ready": 200, "/probe/../metrics": 404} {
+			if got := probe(addr, path); got != want {
+				t.Errorf("%s got %d, want %d", path, got, want)
+			}
+		}
+	}
+	check(t, cluster.Kill(1))
+	check(t, cluster.Kill(2))
+	localtest.Eventually(t, "a node without a lease is not ready", func() bool { return probe(node.HTTP, "/probe/ready") == 503 })
+	if got := probe(node.HTTP, "/probe/live"); got != 200 {
+		t.Errorf("a node that is not ready says %d of its life", got)
+	}
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/callers"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// What things cost, in bytes of memory, rounded up. Package callers decides who may spend how much.
+const (
+	bodyByteCost  = 64 // two bytes on the wire can become a message, a key and a sorted copy of it
+	txnCost       = 2 << 10
+	shardCost     = 512 // for each shard that a transaction may have asked
+	savepointCost = 32
+	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
+	keepAliveByteCost = 16
+)
+
+// Serves reports whether a request is for the API itself, and not for its reflection or its health checks.
+func Serves(r *http.Request) bool {
+	return r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/"+pb.LocksName+"/")
+}
+
+// An arrival says when a request came, and with which certificate.
+type arrival struct {
+	at  time.Time
+	who certs.Identity
+}
+
+type arrivalKey struct{}
+
+func arrivalOf(ctx context.Context) arrival { return ctx.Value(arrivalKey{}).(arrival) }
+
+// chargeBody notes a request's arrival, and charges for its body as that is read.
+func chargeBody(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body := chargedBody{r.Body, callers.ChargeOf(r.Context()), bodyByteCost}
+		if r.URL.Path == pb.LocksKeepAliveProcedure {
+			body.byteCost = keepAliveByteCost
+		}
+		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), certs.Peer(r.TLS)}))
+		r.Body = body
+		next.ServeHTTP(w, r)
+	})
+}
+
+type chargedBody struct {
+	io.ReadCloser
+	charge   *callers.Charge
+	byteCost int64
+}
+
+func (b chargedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil {
+			return 0, exhausted(refused)
+		}
+	}
+	return n, err
+}
+
+// reserveWhileWaiting keeps a call for locks from being cut off to make room. The other requests are over in a moment,
+// and so need no reservation, which could be refused.
+func reserveWhileWaiting(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
+		if strings.HasPrefix(r.Spec().Procedure, pb.LocksLockProcedure) { // all of their names begin so
+			charge := callers.ChargeOf(ctx)
+			if err := charge.Reserve(); err != nil {
+				return nil, exhausted(err)
+			}
+			defer charge.Unreserve()
+		}
+		return next(ctx, r)
+	}
+}
+
+// exhausted is the status of a charge that was refused, or nil if it was not.
+func exhausted(err error) error {
+	if err == nil {
+		return nil
+	}
+	return connect.NewError(connect.CodeResourceExhausted, err)
+}
