@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
@@ -37,6 +38,9 @@ func (o Options) wrap(t *rowlock.Txn) Txn {
 	if o.RangeCall > 0 {
 		return &rangeTxn{rowlockTxn{t}, o.RangeCall}
 	}
+	if o.TrustLease > 0 {
+		return trustingTxn{rowlockTxn{t}, o.TrustLease}
+	}
 	return rowlockTxn{t}
 }
 
@@ -45,6 +49,19 @@ type rowlockTxn struct{ *rowlock.Txn }
 func (t rowlockTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (Grant, error) {
 	g, err := t.Txn.Lock(ctx, table, mode, keys...)
 	return Grant{g.Fence, g.Ranges, g.Entries, g.Waited}, err
+}
+
+// A trustingTxn commits within HeldUntil: see Options.TrustLease.
+type trustingTxn struct {
+	rowlockTxn
+	commit time.Duration
+}
+
+func (t trustingTxn) Validate(ctx context.Context) error {
+	if until, err := t.HeldUntil(); err == nil && time.Until(until) > t.commit {
+		return nil
+	}
+	return t.Txn.Validate(ctx)
 }
 
 // A rangeTxn makes one of its calls for a range: see Options.RangeCall.

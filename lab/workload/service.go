@@ -36,6 +36,8 @@ type Options struct {
 	// RangeCall, if not zero, is which call to Lock, counted from 1, asks for the whole range from its first key to its last.
 	// A service without ranges locks only those keys.
 	RangeCall int
+	// TrustLease has Validate ask no owner, as long as HeldUntil leaves this long for the commit. Zero is never.
+	TrustLease time.Duration
 }
 
 // A Grant is what a service says about a call that it granted. Peers leave it empty.

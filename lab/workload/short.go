@@ -29,6 +29,8 @@ type Short struct {
 	Sharded              bool
 	SharedCalls          float64 // the share of calls that are shared
 	Hold, LockTimeout    time.Duration
+	Validate             bool          // before the hold, which stands for the commit
+	TrustLease           time.Duration // as in Options
 
 	// A share Inside of the transactions begin with a key in the span of one of Beside.
 	Inside float64
@@ -188,7 +190,7 @@ func (g *shortGenerator) needsLost(c call) bool {
 }
 
 func (g *shortGenerator) run(ctx context.Context, t *shortTxn) {
-	client, options, retry := g.env.client(t.number), Options{Class: t.Class, LockTimeout: g.LockTimeout}, g.Retry
+	client, options, retry := g.env.client(t.number), Options{Class: t.Class, LockTimeout: g.LockTimeout, TrustLease: g.TrustLease}, g.Retry
 	if t.Class == Waiter {
 		options.LockTimeout, retry = 0, g.RetryWaiters
 		if g.Obstacle != nil && g.Obstacle.WaitingCall == KeyRange {
@@ -224,6 +226,11 @@ func (g *shortGenerator) attempt(ctx context.Context, txn Txn, t *shortTxn) erro
 		}
 		t.Keys += len(c.keys)
 		t.Waited = t.Waited || grant.Waited > 0 && (i == 0 || t.Class == Bystander || t.Class == Waiter)
+	}
+	if g.Validate {
+		if err := txn.Validate(ctx); err != nil {
+			return err
+		}
 	}
 	time.Sleep(g.Hold)
 	return nil
