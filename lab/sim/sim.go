@@ -87,12 +87,15 @@ type run struct {
 // From firstEagerSeed on, sweeps race the probes for every cycle. The workload is too small to call for many.
 const firstEagerSeed = 1_000_000_000
 
-// From firstNarrowSeed on, clients' windows are so narrow that calls are held back all the time, as under overload.
+// From firstNarrowSeed on, clients get so little credit that calls are held back all the time, as under overload.
 const firstNarrowSeed = 2_000_000_000
 
 // From firstSlicedSeed on, a step does so little that walks over edges, releases and announcements take many,
 // as they do in a table with thousands of holders.
 const firstSlicedSeed = 3_000_000_000
+
+// From firstRestlessSeed on, owners also find that they are never idle. They say that they are overloaded, and answers wait for a ride.
+const firstRestlessSeed = 4_000_000_000
 
 // Run plays one seed, and writes what happens to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
@@ -100,7 +103,9 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
 	r.cluster.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
-	if seed >= firstSlicedSeed {
+	if seed >= firstRestlessSeed {
+		r.cluster.Window, r.cluster.NeverIdle = int(seed%3), true
+	} else if seed >= firstSlicedSeed {
 		r.cluster.Slice, r.cluster.EagerSweeps = 1+int(seed%4), seed%5 == 0
 	} else if seed >= firstNarrowSeed {
 		r.cluster.Window = 1 + int(seed%2)

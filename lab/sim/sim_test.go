@@ -50,6 +50,13 @@ func TestEveryPromiseHoldsWhenCallsAreHeldBack(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenOwnersAreNeverIdle(t *testing.T) {
+	_, violations := Sweep(t.Context(), firstRestlessSeed, *seeds/4, runtime.GOMAXPROCS(0))
+	for _, v := range violations {
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+	}
+}
+
 func TestEveryPromiseHoldsWhenWorkIsSliced(t *testing.T) {
 	if sweep(t, firstSlicedSeed, *seeds/2).Victims < 20 {
 		t.Fatal("too little happened")

@@ -110,7 +110,8 @@ func (h *Holder) letThrough(l *Link) {
 		}
 		h.letIn(r.stake)
 	}
-	if c.gate.oldest() == nil && len(c.backlogs) == 0 {
+	// An owner that is silent is not overloaded but away, and calls wait for it or for its successor.
+	if c.gate.oldest() == nil && len(c.backlogs) == 0 || l.silent(h.now) {
 		c.shortSince = 0
 		return
 	} else if c.shortSince == 0 {
@@ -119,14 +120,17 @@ func (h *Holder) letThrough(l *Link) {
 	h.shed(l)
 }
 
+// outstays reports whether r has to leave the gate. Time lost to a broken connection is not put down to an overload,
+// but a cycle must still be found in time.
+func (l *Link) outstays(r *request, now clock.Time) bool {
+	return now.Sub(r.since) >= giveUpAfter || l.overloaded && now.Sub(max(r.since, l.credit.shortSince)) >= gatePatience
+}
+
 // shed is the one place that refuses calls for overload, and it does so only on the owner's word.
-// If credit is short for another reason, such as a slow route, a call leaves the gate without any, in time for its cycle to be found.
+// If credit is short for another reason, such as a slow route, a call that has to leave the gate is sent without any.
 func (h *Holder) shed(l *Link) {
-	c, left, patience := &l.credit, defaultSlice, gatePatience
-	if !l.overloaded {
-		patience = giveUpAfter
-	}
-	for r := c.gate.oldest(); r != nil && h.now.Sub(r.since) >= patience && left > 0; r, left = c.gate.oldest(), left-1 {
+	c, left := &l.credit, defaultSlice
+	for r := c.gate.oldest(); r != nil && l.outstays(r, h.now) && left > 0; r, left = c.gate.oldest(), left-1 {
 		if l.overloaded && r.call != nil {
 			h.refuse(r.call, r.stake.shard, l.overload)
 		} else {

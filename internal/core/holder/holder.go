@@ -90,7 +90,11 @@ type Holder struct {
 	scouting  scouting
 
 	// Scratch space, so that a request allocates nothing.
-	out wire.Request
+	out       wire.Request
+	rider     wire.Reply
+	also      []byte
+	gathering wire.Op // see together
+	gathered  []*Link
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.

@@ -28,6 +28,7 @@ type Link struct {
 	dialFailed bool  // since the last welcome
 	trouble    error // why it last failed, or why the node serves nothing
 
+	gathered   []wire.Rider // see together
 	credit     credit
 	overloaded bool  // as the owner last said, on whichever connection
 	overload   error // for those who are refused
@@ -270,6 +271,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.unbindLeavers(l, r)
 	}
 	h.extendTrust(l, r)
+	h.receiveRiders(l, r)
 	switch r.Kind {
 	case wire.Kind_WELCOME, wire.Kind_SERVING:
 		if l.trouble = nil; r.Text != "" {

@@ -78,14 +78,14 @@ func (h *Holder) progressChanged(t *Txn) {
 	}
 }
 
-// report tells the owners that have credit and time for it, and leaves the others to a later tick, when it may no longer be needed.
+// report tells the owners that have credit for it, and leaves the others to a later tick, when it may no longer be needed.
 // Thousands of transactions can become stuck at once, and what they say must not keep an owner from their renewals.
 func (h *Holder) report(t *Txn, p wire.Progress) {
 	t.said, t.reported = p, p != wire.Progress_RUNNING
 	for _, st := range t.stakes {
 		switch s := st.shard; {
 		case !st.hasLocks() || t.releasing || st.progress == p && !st.unsure:
-		case s.open(h.now) && !s.link.overloaded:
+		case s.open(h.now):
 			st.progress, st.reported, st.unsure = p, true, false
 			out := h.newRequest(wire.Op_PROGRESS)
 			out.Progress = p

@@ -64,11 +64,13 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	if c.op == wire.Op_UNLOCK {
 		h.askToUnlock(c)
 	}
-	for _, st := range t.stakes {
-		if c.op == wire.Op_ROLLBACK && st.mayHoldAbove(c.level) || c.op == wire.Op_CHECK && st.belief != none {
-			h.ask(&request{stake: st, call: c, op: c.op, level: c.level})
+	h.together(t, wire.Op_CHECK, func() {
+		for _, st := range t.stakes {
+			if c.op == wire.Op_ROLLBACK && st.mayHoldAbove(c.level) || c.op == wire.Op_CHECK && st.belief != none {
+				h.ask(&request{stake: st, call: c, op: c.op, level: c.level})
+			}
 		}
-	}
+	})
 	h.finishIfAnswered(c)
 }
 
@@ -206,7 +208,11 @@ func (h *Holder) sendRequest(r *request) {
 func (h *Holder) sendFor(st *stake, out *wire.Request) {
 	if s := st.shard; s.bound {
 		out.Txn, out.Shard, out.Epoch = st.txn.Seq, s.number, s.epoch
-		h.send(s.link, out)
+		if out.Op == h.gathering {
+			h.gather(s.link, st.txn, out)
+		} else {
+			h.send(s.link, out)
+		}
 	}
 }
 

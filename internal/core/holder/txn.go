@@ -292,9 +292,11 @@ func (h *Holder) startRelease(c *Call) {
 func (h *Holder) releaseAll(t *Txn) {
 	if !t.releasing {
 		t.releasing = true
-		for i := len(t.stakes) - 1; i >= 0; i-- {
-			h.release(t.stakes[i])
-		}
+		h.together(t, wire.Op_RELEASE, func() {
+			for i := len(t.stakes) - 1; i >= 0; i-- {
+				h.release(t.stakes[i])
+			}
+		})
 	}
 }
 

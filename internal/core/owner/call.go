@@ -225,7 +225,7 @@ func (o *Owner) chargePicks(rec *record) {
 	rec.picksCharged = bytes
 }
 
-// amend handles the requests that take something back, or only ask what is left.
+// amend handles the requests that take something back.
 func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
 	if r.Op == wire.Op_WITHDRAW {

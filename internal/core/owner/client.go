@@ -31,12 +31,14 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
-	told       uint64 // how many changes of shards it has been told of
-	unanswered int    // requests since the last reply
-	credit     int    // as it was last told
-	spent      int    // since then
-	eagerIn    int64  // the last of the pool's periods in which it needed more than an equal part
-	returning  int    // its watches in Owner.returning
+	told       uint64       // how many changes of shards it has been told of
+	unanswered int          // requests since the last reply
+	credit     int          // as it was last told
+	spent      int          // since then
+	eagerIn    int64        // the last of the pool's periods in which it needed more than an equal part
+	riders     []wire.Rider // answers that wait for the next reply
+	departs    bool         // it is in Owner.departures
+	returning  int          // its watches in Owner.returning
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -140,6 +142,8 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 		o.tellChanges(l)
 	}
 	r.Echo, l.unanswered = l.echo, 0
+	o.done = wire.PackRiders(o.done[:0], l.riders)
+	r.Done, l.riders = o.done, l.riders[:0]
 	o.giveCredit(l, r)
 	kept := max(0, min(l.lease, wire.MaxTrust))
 	if o.ignoresKill(l.client) {

@@ -41,7 +41,8 @@ type pool struct {
 	woken     int  // the calls of herds
 	exhausted bool // some link has used all of its credit
 
-	wasShort        bool // of both time and credit, at the last review
+	saturated       bool // it had no time to spare, at the last review
+	wasShort        bool // and no credit either
 	overloadedUntil clock.Time
 
 	// Links that need more than an equal part are counted afresh in each period of the length remembered.
@@ -61,8 +62,7 @@ func (o *Owner) NoteIdle(total time.Duration, now clock.Time) {
 func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
 	// A herd goes at the pace of the whole pool, and does not wait for replies. Counted in full, it would never slow down.
 	worth := int(time.Duration(p.spent+p.woken/2) * creditWorth / max(elapsed-idle, 1))
-	saturated := idle < elapsed/leastIdle
-	if saturated {
+	if p.saturated = idle < elapsed/leastIdle; p.saturated {
 		p.size = min(max(worth, p.size/4, leastPool), mostPool) // one stall says little about the next period
 	} else {
 		most := max(usualPool, p.size/2)
@@ -71,7 +71,7 @@ func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
 		}
 		p.size = min(max(worth, p.size+int(time.Duration(p.size)*idle/reviewEvery)), most)
 	}
-	short := saturated && p.exhausted
+	short := p.saturated && p.exhausted
 	if short && p.wasShort {
 		p.overloadedUntil = now.Add(remembered)
 	}
@@ -114,5 +114,5 @@ func (o *Owner) giveCredit(l *Link, r *wire.Reply) {
 // leastGap is the time that the owner needs for one call. Calls that it lets go by itself, with no credit, are that far apart.
 func (o *Owner) leastGap() time.Duration { return creditWorth / time.Duration(o.pool.size) }
 
-// probeCost is what a message of deadlock detection is charged: no less than a few calls.
-func (o *Owner) probeCost() time.Duration { return max(deadlock.MessageCost, 2*o.leastGap()) }
+// probeCost is what a message of deadlock detection is charged. It rises at an owner that is short of time.
+func (o *Owner) probeCost() time.Duration { return max(deadlock.MessageCost, o.leastGap()/2) }

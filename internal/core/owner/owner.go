@@ -81,7 +81,8 @@ type Owner struct {
 	announcing announcing
 	reaping    reaping
 
-	pool pool
+	pool       pool
+	departures []departure // the first to be due first
 
 	probes, nudges, ahead deadlock.Allowance // for searches and confirmations, for each round, and for scouts that are turned away
 	scouts                list.List          // of posts, the oldest first
@@ -101,10 +102,12 @@ type Owner struct {
 
 	// Scratch space, so that a common request allocates nothing.
 	reply   wire.Reply
+	rider   wire.Request
 	request locktable.Request
 	keys    []keyspace.Key
 	ranges  []locktable.HeldRange
 	packed  []byte
+	done    []byte
 	edges   []locktable.Edge
 	unused  []*record
 }
@@ -150,6 +153,9 @@ func (o *Owner) Due() clock.Time {
 	if first := o.timers.next; first.record != nil {
 		due = min(due, first.ends.Add(time.Millisecond)) // likewise
 	}
+	if len(o.departures) > 0 {
+		due = min(due, o.departures[0].at)
+	}
 	if len(o.closed) > 0 {
 		due = min(due, o.nextAdmit)
 	}
@@ -173,6 +179,7 @@ func (o *Owner) Tick(now clock.Time) {
 	if now >= o.nextReap || now >= o.nextRound {
 		o.reap()
 	}
+	o.depart()
 	o.reviewHolders()
 	o.tellUntold()
 	o.letReturn()
@@ -220,11 +227,10 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		reply.Routes = o.lookup(r.Shards)
 		o.send(l, reply)
 	default:
-		if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
-			o.step(l, s, r)
-			o.work(s)
-		}
+		o.stepIfServed(l, r)
+		o.stepForRiders(l, r)
 	}
+	o.dispatch(l, r)
 	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.spent > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
@@ -233,6 +239,13 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 // Calls that wait get no reply, and a client must not take a node that is reading thousands of them for a silent one.
 // Nor must it run out of credit.
 const mostUnanswered = 64
+
+func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
+	if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
+		o.step(l, s, r)
+		o.work(s)
+	}
+}
 
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	rec := l.client.records[recordKey{r.Txn, s.number}]
@@ -244,10 +257,16 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	switch r.Op {
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT, wire.Op_SCOUT:
 		o.call(l, s, rec, r)
-	case wire.Op_WITHDRAW, wire.Op_ROLLBACK, wire.Op_CHECK:
+	case wire.Op_WITHDRAW, wire.Op_ROLLBACK:
 		o.amend(l, rec, r)
 	case wire.Op_UNLOCK:
 		o.unlock(l, s, rec, r)
+	case wire.Op_CHECK:
+		var tenure int64
+		if rec != nil {
+			tenure = rec.tenure
+		}
+		o.ride(l, r.Txn, r.Id, tenure)
 	case wire.Op_RELEASE:
 		o.answerRelease(l, rec, r)
 	case wire.Op_FORK:

@@ -16,7 +16,7 @@ func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) {
 		o.gatherHerd(rec)
 	}
 	if rec == nil || o.end(rec) {
-		o.send(l, o.newAnswer(r.Txn, r.Id, wire.Status_OK))
+		o.ride(l, r.Txn, r.Id, 0)
 	} else {
 		rec.ending.link, rec.ending.id = l, r.Id
 	}

@@ -466,7 +466,9 @@ type Request struct {
 	// A reply has come with less than half of the owner's promise left, so the client could do with a longer one.
 	ShortLease bool `protobuf:"varint,50,opt,name=short_lease,json=shortLease,proto3" json:"short_lease,omitempty"`
 	// With a request that spends credit: how many more of those the client has yet to hear have been read.
-	Unread        uint32 `protobuf:"varint,70,opt,name=unread,proto3" json:"unread,omitempty"`
+	Unread uint32 `protobuf:"varint,70,opt,name=unread,proto3" json:"unread,omitempty"`
+	// RELEASE and CHECK: the same for the transaction's other shards at this node, each a packed Rider of shard, epoch and id.
+	Also          []byte `protobuf:"bytes,72,opt,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +734,13 @@ func (x *Request) GetUnread() uint32 {
 	return 0
 }
 
+func (x *Request) GetAlso() []byte {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client's id is a hash of this secret, so knowing an id is not enough to speak for it.
@@ -848,6 +857,8 @@ type Reply struct {
 	Credit uint32 `protobuf:"varint,70,opt,name=credit,proto3" json:"credit,omitempty"`
 	// If this reply shows that one of them has been read, the next must wait this long.
 	PauseNs int64 `protobuf:"varint,71,opt,name=pause_ns,json=pauseNs,proto3" json:"pause_ns,omitempty"`
+	// With any kind: answers to RELEASE and CHECK, each a packed Rider of txn, id and tenure.
+	Done []byte `protobuf:"bytes,72,opt,name=done,proto3" json:"done,omitempty"`
 	// The node has no time to spare, and its clients have more to send. They refuse the calls that wait long for credit.
 	Overloaded bool `protobuf:"varint,22,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// With overloaded: the request that is echoed was under way for at least this long. The lease began when it was read.
@@ -1046,6 +1057,13 @@ func (x *Reply) GetPauseNs() int64 {
 		return x.PauseNs
 	}
 	return 0
+}
+
+func (x *Reply) GetDone() []byte {
+	if x != nil {
+		return x.Done
+	}
+	return nil
 }
 
 func (x *Reply) GetOverloaded() bool {
@@ -1373,7 +1391,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"H\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\xf9\x06\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\x8d\a\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1410,7 +1428,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"unheard_ns\x18\x17 \x01(\x03R\tunheardNs\x12\x1f\n" +
 	"\vshort_lease\x182 \x01(\bR\n" +
 	"shortLease\x12\x16\n" +
-	"\x06unread\x18F \x01(\rR\x06unreadJ\x04\b\x16\x10\x17\"\x91\x01\n" +
+	"\x06unread\x18F \x01(\rR\x06unread\x12\x12\n" +
+	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x16\x10\x17\"\x91\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1419,7 +1438,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
 	"wantRoutes\x12\x16\n" +
-	"\x06worker\x18_ \x01(\rR\x06worker\"\x83\b\n" +
+	"\x06worker\x18_ \x01(\rR\x06worker\"\x97\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1443,7 +1462,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05ahead\x18\x17 \x01(\bR\x05ahead\x12\"\n" +
 	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
 	"\x06credit\x18F \x01(\rR\x06credit\x12\x19\n" +
-	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x1e\n" +
+	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x12\n" +
+	"\x04done\x18H \x01(\fR\x04done\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x16 \x01(\bR\n" +
 	"overloaded\x12\x1b\n" +

@@ -159,7 +159,11 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
-	n.Owner.NoteIdle(n.idleTime(), n.Clock())
+	if n.world.NeverIdle {
+		n.Owner.NoteIdle(0, n.Clock())
+	} else {
+		n.Owner.NoteIdle(n.idleTime(), n.Clock())
+	}
 	n.Owner.Receive(k.far, r, n.Clock())
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}

@@ -26,6 +26,7 @@ type Config struct {
 	Memory          int64
 	Limits          func(keyspace.Table) locktable.Limits
 	EagerSweeps     bool // every node sweeps all the time, and not just when probes are slow
+	NeverIdle       bool // owners are told so, although messages cost them nothing
 	Window          int  // unless 0, the most credit that a client gets from one owner
 	Slice           int  // as in owner.Config and holder.Config
 	Bounds          locktable.Bounds
