@@ -43,6 +43,7 @@ type Link struct {
 	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
 	renewed   clock.Time    // when the latest request left that the node has heard, or must answer
 	echo      clock.Time    // when the latest left that it has heard
+	advanced  clock.Time    // when that last changed
 	heard     clock.Time    // when its latest reply came
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
@@ -73,22 +74,22 @@ func (l *Link) echoed(echo, now clock.Time) {
 	if !old && (echo > l.echo || echo >= l.owedSince) {
 		l.owedSince = 0
 	}
+	if echo > l.echo {
+		l.advanced = now
+	}
 	l.echo, l.heard = echo, now
 }
 
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
+// A node that is working through old requests, as after a stall, is left to get on with that.
 func (l *Link) needsDial(now clock.Time) bool {
-	after := firstDial
-	if l.overloaded {
-		after = lastDial
-	}
-	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > after
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > dialAfter && now.Sub(l.advanced) > wire.LongAfter
 }
 
 const (
-	// A silent node is dialled when an answer has been due for so long. The later of the two can still save the lease, and is for one that is
-	// overloaded: a connection costs it far more than a call, so hundreds of clients that dial would keep it too busy ever to answer.
-	firstDial, lastDial = 2 * silentAfter, time.Second
+	// A silent node is dialled when an answer has been due for so long. A connection costs it far more than a call,
+	// so hundreds of clients that took a slow one for silent would keep it too busy ever to answer.
+	dialAfter = 2 * silentAfter
 	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
 	lastChance = 750 * time.Millisecond
 )
@@ -101,8 +102,6 @@ func (h *Holder) dial(l *Link) {
 	pause := 4 * TickEvery
 	if l.attempts++; l.attempts > 20 {
 		pause = renewEvery
-	} else if l.overloaded {
-		pause *= 2 // any longer, and a break of a second could cost the lease
 	}
 	l.nextDial = h.now.Add(pause)
 	h.env.Dial(l.addr)
