@@ -9,7 +9,8 @@ import (
 
 // The answers to RELEASE and CHECK ride in the link's next reply, and get one of their own only if none comes.
 // That is at once, but for one case. Packets are what fills a node, and nobody but its caller waits to hear of a release,
-// so an owner with no time to spare lets that answer wait for up to longestRide.
+// so an owner with no time to spare lets that answer wait for up to longestRide, if the client has other transactions here
+// that will soon bring a reply.
 const longestRide = 4 * time.Millisecond
 
 // A departure is when a link's riders stop waiting.
@@ -40,7 +41,7 @@ func (o *Owner) ride(l *Link, txn, id uint64, tenure int64) {
 func (o *Owner) dispatch(l *Link, r *wire.Request) {
 	switch {
 	case len(l.riders) == 0:
-	case r.Op == wire.Op_CHECK || !o.pool.saturated:
+	case r.Op == wire.Op_CHECK || !o.pool.saturated || len(l.client.list) == 0:
 		o.sendRiders(l)
 	case !l.departs:
 		l.departs, o.departures = true, append(o.departures, departure{l, o.now.Add(longestRide)})
