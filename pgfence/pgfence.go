@@ -1,0 +1,178 @@
+// Package pgfence keeps a transaction that has lost its locks from changing rows in PostgreSQL.
+//
+// A process can be paused just after [rowlock.Txn.Validate] has said yes, and send its write a minute later, when
+// others have long had the rows. Only the database can refuse that write. It does so by the grant's fence:
+//
+//	err := pgfence.Run(ctx, client, func(ctx context.Context, txn *rowlock.Txn) error {
+//		grant, err := txn.Lock(ctx, table, rowlock.Exclusive, rowlock.Int(id))
+//		if err != nil {
+//			return err
+//		}
+//		found, stamp, err := pgfence.Read(ctx, db, accounts, grant, []int64{id}, "balance", pgx.RowTo[int64])
+//		if err != nil {
+//			return err
+//		}
+//		var writes pgx.Batch
+//		stamp.Update(&writes, "balance = $1", found[0]+10)
+//		if err := txn.Validate(ctx); err != nil {
+//			return err
+//		}
+//		return db.SendBatch(ctx, &writes).Close()
+//	})
+//
+// # The mistakes that it prevents
+//
+//   - Checking the fence only on the write. A reads and is paused. B locks and reads. A's write passes, because B has
+//     written nothing yet, and B then overwrites it. So [Read] stamps the row in the statement that reads it.
+//   - Writing with another fence than the row was read under, such as that of a later call, or [rowlock.Grant.Fence] on
+//     a sharded table. A write needs a [Stamp], which remembers each row's own.
+//   - Letting a write succeed for some of its rows. If any row has been stamped again or deleted, the statement fails,
+//     and so does the transaction that it is in.
+//   - A writer that knows nothing of fences. After [Table.Install], an UPDATE or DELETE from elsewhere is refused.
+//   - Repeating work that has committed, because Release then said that the locks were lost. See [Run].
+//
+// # What is left to you
+//
+//   - Lock in a writing mode. Holders that share a row would refuse each other's stamps.
+//   - If you lock and read a row twice, write it with the later Stamp.
+//   - Keep stamps as durable as writes: do not turn synchronous_commit off for them, or fail over to a replica that lags.
+//   - A row that does not exist cannot be stamped. Let a unique index refuse the second of two inserts.
+//   - A row that is only read is protected until the read, and by Validate. If a commit must depend on it, update it too.
+//   - If the connection breaks during a commit, its outcome is unknown. Record an id for the work in the same transaction.
+package pgfence
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"rowlock"
+)
+
+// A DB is a pgx pool, connection or transaction.
+type DB interface {
+	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)
+	SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults
+}
+
+// A Table is a table in PostgreSQL whose rows have ids of type ID. Its strings are put into SQL as they are.
+type Table[ID any] struct {
+	Name    string               // such as "accounts"
+	Key     string               // the column of its primary key, such as "id"
+	KeyType string               // that column's type, such as "bigint"
+	LockKey func(ID) rowlock.Key // the key that guards a row, such as rowlock.Int
+}
+
+//go:embed functions.sql
+var functions string
+
+// Install gives the table a column named fence, and a trigger that refuses every UPDATE and DELETE but this package's.
+// Calling it again changes nothing.
+func (t Table[ID]) Install(ctx context.Context, db DB) error {
+	_, err := db.Exec(ctx, functions+fmt.Sprintf(`
+		alter table %[1]s add column if not exists fence bigint not null default 0;
+		create or replace trigger rowlock_guard before update or delete on %[1]s execute function rowlock_guard();`, t.Name))
+	return err
+}
+
+// ErrNoRow is Read's error if one of its ids is not in the table.
+var ErrNoRow = errors.New("pgfence: no such row")
+
+// A Stamp is the right to change the rows that were read, until someone else reads one of them under a later grant.
+type Stamp[ID any] struct {
+	table  Table[ID]
+	ids    []ID
+	fences []int64
+}
+
+// Read stamps the rows with grant's fences and returns their columns, in the order of ids. The ids must be distinct,
+// and grant must be that of a call that locked them all. If a later holder has stamped one, the error is [Stale].
+//
+// Pass a pool or a connection, so that the stamps commit at once. A transaction is as safe, but then a process that
+// is paused keeps PostgreSQL's own locks on the rows.
+func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Grant, ids []ID, columns string, scan pgx.RowToFunc[Row]) ([]Row, Stamp[ID], error) {
+	s := Stamp[ID]{table: t, ids: slices.Clone(ids), fences: make([]int64, len(ids))}
+	for i, id := range ids {
+		if s.fences[i] = grant.FenceOf(t.LockKey(id)); s.fences[i] == 0 {
+			return nil, Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
+		}
+	}
+	var found []Row
+	var batch pgx.Batch
+	batch.Queue(openGuard)
+	batch.Queue(fmt.Sprintf(`with stamped as (update %[1]s set fence = rowlock_fence(fence, rowlock_mine, false) from %[2]s returning %[1]s.*, rowlock_n)
+		select %[3]s from stamped order by rowlock_n`, t.Name, s.rows(1), columns), s.ids, s.fences,
+	).Query(func(rows pgx.Rows) (err error) {
+		found, err = pgx.CollectRows(rows, scan)
+		return err
+	})
+	batch.Queue(closeGuard)
+	// Nothing is returned before Close, which is when the stamps have committed.
+	if err := db.SendBatch(ctx, &batch).Close(); err != nil {
+		return nil, Stamp[ID]{}, err
+	} else if len(found) != len(ids) {
+		return nil, Stamp[ID]{}, fmt.Errorf("%w: %s has %d of the %d asked for", ErrNoRow, t.Name, len(found), len(ids))
+	}
+	return found, s, nil
+}
+
+// Update queues an update of all the rows. set is a SET clause with args as its parameters, and in it rowlock_n is a
+// row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
+//
+// A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
+func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
+	s.change(batch, fmt.Sprintf("update %s set %s, fence = rowlock_fence(fence, rowlock_mine, true) from %s returning 1", s.table.Name, set, s.rows(len(args)+1)), args)
+}
+
+// Delete queues the deletion of all the rows, on the same terms as Update.
+func (s Stamp[ID]) Delete(batch *pgx.Batch) {
+	s.change(batch, fmt.Sprintf("delete from %s using %s and fence = rowlock_mine returning 1", s.table.Name, s.rows(1)), nil)
+}
+
+// change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
+func (s Stamp[ID]) change(batch *pgx.Batch, sql string, args []any) {
+	batch.Queue(openGuard)
+	batch.Queue(fmt.Sprintf("with changed as (%s) select rowlock_all(count(*), $%d) from changed", sql, len(args)+3),
+		append(slices.Clip(args), s.ids, s.fences, len(s.ids))...)
+	batch.Queue(closeGuard)
+}
+
+// rows joins the table to the ids and the fences, which are parameter number first and the next.
+func (s Stamp[ID]) rows(first int) string {
+	return fmt.Sprintf("unnest($%d::%s[], $%d::bigint[]) with ordinality as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where %s = rowlock_id",
+		first, s.table.KeyType, first+1, s.table.Key)
+}
+
+const (
+	openGuard  = "select set_config('rowlock.fenced', 'on', true)"
+	closeGuard = "select set_config('rowlock.fenced', 'off', true)"
+)
+
+// Stale reports whether err is the refusal of a fence. The transaction has lost its locks, and nothing was changed.
+// Its SQLSTATE is 40001, like that of any other transaction that should be run again.
+func Stale(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.ConstraintName == "rowlock_fence"
+}
+
+// Run is [rowlock.Client.Run] for a function whose last act is to commit. It also retries after a [Stale] error.
+// Once f has returned nil, so does Run: the fences have vouched for the commit, whatever Release says afterwards.
+func Run(ctx context.Context, client *rowlock.Client, f func(context.Context, *rowlock.Txn) error, opts ...rowlock.TxnOption) error {
+	committed := false
+	err := client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
+		err := f(ctx, txn)
+		if committed = err == nil; Stale(err) {
+			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err)
+		}
+		return err
+	}, opts...)
+	if committed {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,200 @@
+package pgfence_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"rowlock"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/peer"
+	"rowlock/pgfence"
+)
+
+var accounts = pgfence.Table[int64]{Name: "accounts", Key: "id", KeyType: "bigint", LockKey: rowlock.Int}
+
+// A bank is a real PostgreSQL with accounts 1 to 20, each with ten times its id, and a real cluster.
+type bank struct {
+	*testing.T
+	db    *pgxpool.Pool
+	locks *rowlock.Client
+	seeds []string
+	table rowlock.Table
+}
+
+func (b bank) must(err error) {
+	if b.Helper(); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// grant locks the rows and loses the locks at once, as a process that is paused would.
+func (b bank) grant(ids ...int64) rowlock.Grant {
+	var keys []rowlock.Key
+	for _, id := range ids {
+		keys = append(keys, rowlock.Int(id))
+	}
+	txn := b.locks.Begin()
+	grant, err := txn.Lock(b.Context(), b.table, rowlock.Exclusive, keys...)
+	b.must(errors.Join(err, txn.Release(b.Context())))
+	return grant
+}
+
+func (b bank) read(ids ...int64) pgfence.Stamp[int64] {
+	_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(ids...), ids, "balance", pgx.RowTo[int64])
+	b.must(err)
+	return stamp
+}
+
+func (b bank) write(balance int64, stamps ...pgfence.Stamp[int64]) error {
+	var batch pgx.Batch
+	for _, stamp := range stamps {
+		stamp.Update(&batch, "balance = $1", balance)
+	}
+	return b.db.SendBatch(b.Context(), &batch).Close()
+}
+
+func (b bank) delete(stamp pgfence.Stamp[int64]) error {
+	var batch pgx.Batch
+	stamp.Delete(&batch)
+	return b.db.SendBatch(b.Context(), &batch).Close()
+}
+
+func (b bank) wantStale(err error) {
+	if b.Helper(); !pgfence.Stale(err) {
+		b.Fatalf("got %v, want a refused fence", err)
+	}
+}
+
+// wantBalances checks the first accounts.
+func (b bank) wantBalances(want ...int64) {
+	b.Helper()
+	rows, _ := b.db.Query(b.Context(), "select balance from accounts order by id limit $1", len(want))
+	if got, err := pgx.CollectRows(rows, pgx.RowTo[int64]); err != nil || !slices.Equal(got, want) {
+		b.Fatalf("the balances are %v (%v), want %v", got, err, want)
+	}
+}
+
+var scenes = map[string]func(bank){
+	"rows come in the order asked for, and each gets its own value": func(b bank) {
+		ids := []int64{3, 1, 2}
+		found, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(ids...), ids, "balance", pgx.RowTo[int64])
+		if b.must(err); !slices.Equal(found, []int64{30, 10, 20}) {
+			b.Fatal(found)
+		}
+		var batch pgx.Batch
+		stamp.Update(&batch, "balance = ($1::bigint[])[rowlock_n]", []int64{33, 11, 22})
+		b.must(b.db.SendBatch(b.Context(), &batch).Close())
+		b.wantBalances(11, 22, 33)
+	},
+	"a write is refused once a later holder has only read": func(b bank) {
+		paused, later := b.read(1), b.read(1)
+		b.wantStale(b.write(7, paused))
+		b.wantStale(b.delete(paused))
+		b.must(b.write(8, later))
+		b.wantBalances(8)
+	},
+	"a late read takes no row from a later holder": func(b bank) {
+		paused, later := b.grant(1), b.read(1)
+		_, _, err := pgfence.Read(b.Context(), b.db, accounts, paused, []int64{1}, "balance", pgx.RowTo[int64])
+		b.wantStale(err)
+		b.must(b.write(8, later))
+	},
+	"one lost row fails the whole batch": func(b bank) {
+		kept, lost := b.read(1), b.read(2, 3)
+		b.read(3)
+		b.wantStale(b.write(7, kept, lost))
+		b.wantBalances(10, 20, 30)
+	},
+	"a write to a row that was deleted, or inserted again, is refused": func(b bank) {
+		paused := b.read(1, 2)
+		b.must(b.delete(b.read(1)))
+		b.wantStale(b.write(7, paused))
+		_, err := b.db.Exec(b.Context(), "insert into accounts values (1, 5)")
+		b.must(err)
+		b.wantStale(b.write(7, paused))
+		b.wantBalances(5, 20)
+	},
+	"each row of a sharded table goes by its own shard's fence": func(b bank) {
+		b.table = rowlock.Sharded(1)
+		for range 50 { // the shard of account 1 runs ahead of the others
+			b.grant(1)
+		}
+		all := []int64{1, 2, 3, 4, 5, 6, 7, 8}
+		for _, id := range all {
+			paused := b.read(all...)
+			b.must(b.write(8, b.read(id)))
+			b.wantStale(b.write(7, paused))
+		}
+	},
+	"a writer without fences is refused, also after a fenced write in its transaction": func(b bank) {
+		for _, sql := range []string{"update accounts set balance = 0", "delete from accounts"} {
+			var batch pgx.Batch
+			b.read(1).Update(&batch, "balance = 7")
+			batch.Queue(sql)
+			_, alone := b.db.Exec(b.Context(), sql)
+			for _, err := range []error{alone, b.db.SendBatch(b.Context(), &batch).Close()} {
+				if err == nil || !strings.Contains(err.Error(), "has no fence") {
+					b.Fatalf("%s: %v", sql, err)
+				}
+			}
+		}
+	},
+	"a missing row and a missing grant are errors": func(b bank) {
+		_, _, noRow := pgfence.Read(b.Context(), b.db, accounts, b.grant(1, 99), []int64{1, 99}, "balance", pgx.RowTo[int64])
+		_, _, noGrant := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{}, []int64{1}, "balance", pgx.RowTo[int64])
+		if !errors.Is(noRow, pgfence.ErrNoRow) || !errors.Is(noGrant, rowlock.ErrInvalid) {
+			b.Fatal(noRow, noGrant)
+		}
+	},
+	"Run retries a refused write, and reports a commit although the locks went after it": func(b bank) {
+		client, err := rowlock.Dial(b.Context(), b.seeds)
+		b.must(err)
+		attempts := 0
+		b.must(pgfence.Run(b.Context(), client, func(ctx context.Context, txn *rowlock.Txn) error {
+			stamp := b.read(1)
+			if attempts++; attempts == 1 {
+				b.read(1)
+			} else {
+				_, err := txn.Lock(ctx, b.table, rowlock.Exclusive, rowlock.Int(1))
+				b.must(err)
+				defer client.Close() // which aborts txn
+			}
+			return b.write(int64(attempts), stamp)
+		}))
+		b.wantBalances(2)
+	},
+}
+
+func TestFences(t *testing.T) {
+	url, stop, err := peer.ScratchPostgres(t.Context(), "--fsync=off")
+	if errors.Is(err, peer.ErrNotInstalled) {
+		localtest.Missing(t, err)
+	}
+	b := bank{T: t, table: 1, seeds: localtest.Start(t, local.Config{}).Seeds()}
+	b.must(err)
+	defer stop()
+	b.db, err = pgxpool.New(t.Context(), url)
+	b.must(err)
+	defer b.db.Close()
+	b.locks, err = rowlock.Dial(t.Context(), b.seeds)
+	b.must(err)
+	defer b.locks.Close()
+	for name, scene := range scenes {
+		t.Run(name, func(t *testing.T) {
+			b := b
+			b.T = t
+			_, err := b.db.Exec(t.Context(), `drop table if exists accounts;
+				create table accounts (id bigint primary key, balance bigint not null);
+				insert into accounts select id, 10 * id from generate_series(1, 20) id`)
+			b.must(errors.Join(err, accounts.Install(t.Context(), b.db), accounts.Install(t.Context(), b.db)))
+			scene(b)
+		})
+	}
+}
