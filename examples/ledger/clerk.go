@@ -1,37 +1,46 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
+	mathrand "math/rand/v2"
 	"os"
-	"os/signal"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
-	"rowlock"
 	"rowlock/examples/ledger/books"
+	"rowlock/examples/ledger/twophase"
+	"rowlock/pgfence"
 )
 
-// A clerk is one application process. It prints a line for each thing that it has done, and stops when its input ends.
+// A clerk is one application process. It prints a line for each thing that it does, and stops when its input ends.
 type clerk struct {
-	scenario
-	Seeds   []string
-	URL     string
-	Number  int // clerk 0 settles, and the others transfer
-	pauseIt chan os.Signal
+	access
+	Number int // clerk 0 settles, and the others transfer
+	Night  int // the first that it settles
+	trap   atomic.Pointer[trap]
 }
 
-const clerkEnv = "LEDGER_CLERK"
+// A trap has a clerk signal itself just before a statement. A fault at a random moment would hit the worst ones only now and then.
+type trap struct {
+	Before string // a part of the statement
+	Signal syscall.Signal
+}
+
+const (
+	clerks   = 4
+	clerkEnv = "LEDGER_CLERK"
+	// A prepared part is recovered after this long. Any value is safe: a short one rolls back commits that were only slow.
+	recoverAfter = time.Second
+)
 
 // runIfClerk does not return in a process that the harness has started.
 func runIfClerk() {
@@ -50,77 +59,101 @@ func runIfClerk() {
 }
 
 func (c *clerk) run(ctx context.Context) error {
-	c.pauseIt = make(chan os.Signal, 1)
-	signal.Notify(c.pauseIt, syscall.SIGUSR1)
-	config, err := pgxpool.ParseConfig(c.URL)
+	l, hangUp, err := c.openLedger(ctx, c.Number, watcher{before: c.spring, after: func(err error) {
+		if pgfence.Stale(err) {
+			fmt.Println("fenced")
+		}
+	}})
 	if err != nil {
 		return err
 	}
-	config.ConnConfig.Tracer = c
-	b := books.Books{Table: accounts}
-	if b.DB, err = pgxpool.NewWithConfig(ctx, config); err != nil {
+	defer hangUp()
+	servers, err := c.connect(ctx, nil)
+	if err != nil {
 		return err
 	}
-	if b.Locks, err = rowlock.Dial(ctx, c.Seeds); err != nil {
-		return err
+	for server := range servers {
+		go keepRecovering(ctx, servers, server)
 	}
-	defer b.Locks.Close()
-	if c.Without == "locks" {
-		b.Table += rowlock.Table(c.Number) // a table of its own, where its locks keep no other process out
-	}
+	tellers, open := errgroup.WithContext(ctx)
+	open, closeUp := context.WithCancel(open)
+	go func() {
+		defer closeUp()
+		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+			var t trap
+			_ = json.Unmarshal(lines.Bytes(), &t)
+			c.trap.Store(&t)
+		}
+	}()
 	fmt.Println("ready")
 	if c.Number == 0 {
-		return b.Settle(ctx, c.Settled, interest)
+		return c.settle(ctx, open, l)
 	}
-	open, closeUp := context.WithCancel(ctx)
-	errs := make([]error, 2)
-	var tellers sync.WaitGroup
-	for i := range errs {
-		tellers.Go(func() {
-			for open.Err() == nil && errs[i] == nil {
-				errs[i] = c.transfer(ctx, b) // not cut short, so that its outcome is known
-			}
-		})
+	for i := range c.Tellers + c.Late {
+		tellers.Go(func() error { return c.tell(ctx, open, l, i >= c.Tellers) })
 	}
-	_, _ = io.Copy(io.Discard, os.Stdin)
-	closeUp()
-	tellers.Wait()
-	return errors.Join(errs...)
+	return tellers.Wait()
 }
 
-// transfer is mostly between two busy accounts, and sometimes to one that the settlement covers.
-func (c *clerk) transfer(ctx context.Context, b books.Books) error {
-	from, to, amount := c.Settled+1+rand.Int64N(busy), c.Settled+1+rand.Int64N(busy), 1+rand.Int64N(100)
-	if rand.N(100) == 0 {
-		to = 1 + rand.Int64N(c.Settled)
+func keepRecovering(ctx context.Context, servers twophase.Servers, server int) {
+	for range time.Tick(200 * time.Millisecond) {
+		// After an error, the next round tries again.
+		if committed, rolledBack, _ := servers.Recover(ctx, server, recoverAfter); committed+rolledBack > 0 {
+			fmt.Println("recovered", committed, rolledBack)
+		}
 	}
-	err := b.Transfer(ctx, from, to, amount, rowlock.WithLockTimeout(50*time.Millisecond))
-	if err == nil {
-		fmt.Println("moved", from, to, amount)
-	} else if !errors.Is(err, rowlock.ErrTimeout) && !errors.Is(err, books.ErrFunds) {
-		return err
+}
+
+// settle does one night's settlement after another while open lasts, and at least one.
+// After a kill it begins with the night that was under way, which may have committed.
+func (c *clerk) settle(ctx, open context.Context, l ledger) error {
+	for night := c.Night; night == c.Night || open.Err() == nil; night++ {
+		began := time.Now()
+		if err := l.Settle(ctx, fmt.Sprint("settlement ", night), c.Settled, interest); err != nil {
+			return err
+		}
+		fmt.Println("settled", int64(time.Since(began)))
+		time.Sleep(200 * time.Millisecond)
 	}
 	return nil
 }
 
-// TraceQueryStart stops the process, when asked to, at the worst moment: just before a write, which for a transfer is after Validate.
-// A pause at a random moment would hit that only now and then.
-func (c *clerk) TraceQueryStart(ctx context.Context, _ *pgx.Conn, q pgx.TraceQueryStartData) context.Context {
-	if strings.Contains(q.SQL, "set balance") {
-		select {
-		case <-c.pauseIt:
-			fmt.Println("paused")
-			_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
-			time.Sleep(50 * time.Millisecond) // the signal takes a moment to reach this thread
-		default:
+// tell does one transfer after another while open lasts. None is cut short, so that its outcome is known.
+func (c *clerk) tell(ctx, open context.Context, l ledger, late bool) error {
+	var gap time.Duration // between two of its transfers, on average
+	if late {
+		gap = 100 * time.Millisecond
+	} else if c.Rate > 0 {
+		gap = time.Duration(float64(c.Tellers*(clerks-1)) / c.Rate * float64(time.Second))
+	}
+	for due := time.Now(); open.Err() == nil; {
+		if gap == 0 || late {
+			due = time.Now()
+		}
+		due = due.Add(mathrand.N(2*gap + 1))
+		time.Sleep(time.Until(due))
+
+		first := mathrand.N(c.Busy)
+		name, from, to, amount := rand.Text(), c.Settled+1+first, c.Settled+1+(first+1+mathrand.N(c.Busy-1))%c.Busy, 1+mathrand.Int64N(100)
+		if late {
+			to = 1 + mathrand.N(c.Settled)
+		}
+		fmt.Println("asked", name, from, to, amount)
+		if err := l.Transfer(ctx, name, from, to, amount); err == nil {
+			fmt.Println("moved", name, int64(time.Since(due)))
+		} else if errors.Is(err, books.ErrFunds) {
+			fmt.Println("refused", name)
+		} else {
+			return err
 		}
 	}
-	return ctx
+	return nil
 }
 
-// TraceQueryEnd reports the statements that the trigger refuses.
-func (c *clerk) TraceQueryEnd(_ context.Context, _ *pgx.Conn, q pgx.TraceQueryEndData) {
-	if e, ok := errors.AsType[*pgconn.PgError](q.Err); ok && e.Code == "40001" {
-		fmt.Println("fenced")
+func (c *clerk) spring(sql string) {
+	if t := c.trap.Load(); t != nil && strings.Contains(sql, t.Before) && c.trap.CompareAndSwap(t, nil) {
+		fmt.Println("trapped")
+		_ = syscall.Kill(os.Getpid(), t.Signal)
+		time.Sleep(50 * time.Millisecond) // the signal takes a moment to reach this thread
 	}
 }

@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,34 +18,66 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func audited(t *testing.T, s scenario) report {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	s.Settled = 30_000 // three times the budget
-	r, err := run(ctx, s, t.Output())
+func check(t *testing.T, err error) {
+	t.Helper()
 	if errors.Is(err, peer.ErrNotInstalled) {
 		localtest.Missing(t, err)
 	} else if err != nil {
 		t.Fatal(err)
 	}
+}
+
+var rows = flag.Int64("rows", 45_000, "how many accounts each settlement updates; the default passes the budget on each database")
+
+func audited(t *testing.T, without string, faults ...string) report {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute+time.Duration(*rows)*time.Millisecond)
+	defer cancel()
+	s := defaults
+	s.Settled, s.Busy, s.Tellers, s.Without, s.Faults = *rows, 16, 2, without, faults
+	r, err := run(ctx, s, t.Output())
+	check(t, err)
 	return r
 }
 
 func TestTheBooksBalanceThroughKillsAndPauses(t *testing.T) {
-	if r := audited(t, scenario{Kills: 1, Pauses: 2}); r.wrong > 0 || r.fenced == 0 {
+	if r := audited(t, "", everyFault...); !r.balanced() || r.fenced == 0 || r.completed == 0 || r.rolledBack == 0 {
+		t.Fatal(r)
+	}
+}
+
+// What rowlock is compared with must be a correct ledger too.
+func TestTheBooksBalanceWithoutRowlock(t *testing.T) {
+	if r := audited(t, "rowlock", "kill a database"); !r.balanced() || r.moved == 0 {
 		t.Fatal(r)
 	}
 }
 
 func TestWithoutLocksMoneyIsLost(t *testing.T) {
-	if r := audited(t, scenario{Without: "locks"}); r.wrong == 0 {
+	if r := audited(t, "locks"); r.balanced() {
 		t.Fatal(r)
 	}
 }
 
 func TestWithoutFencesAPauseLosesMoney(t *testing.T) {
-	if r := audited(t, scenario{Pauses: 2, Without: "fences"}); r.wrong == 0 {
+	if r := audited(t, "fences", "pause a writer", "pause a writer"); r.balanced() {
 		t.Fatal(r)
+	}
+}
+
+func TestOnlyATimeoutEndsADeadlockAcrossTwoDatabases(t *testing.T) {
+	t.Parallel()
+	const timeout, lockNotAvailable = 3 * time.Second, "55P03"
+	d, err := showDeadlock(t.Context(), "rowlock", timeout, t.Output())
+	if check(t, err); d.stood < timeout || !slices.Equal(d.waiters, []int{1, 1}) || !slices.Equal(slices.Compact(d.states), []string{lockNotAvailable}) {
+		t.Fatalf("%+v", d)
+	}
+}
+
+func TestRowlockBreaksTheSameDeadlock(t *testing.T) {
+	t.Parallel()
+	d, err := showDeadlock(t.Context(), "", 0, t.Output())
+	if check(t, err); d.broken == 0 || len(d.states) > 0 {
+		t.Fatalf("%+v", d)
 	}
 }

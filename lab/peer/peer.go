@@ -33,6 +33,7 @@ func supported(c bench.Config) error {
 type group struct {
 	pids  []int
 	undos []func()
+	ended chan struct{} // closed when the latest server has ended, with all its children
 }
 
 // run has start fill a group and describe its system, and stops the group if that fails.
@@ -77,7 +78,7 @@ func (g *group) start(ctx context.Context, cmd *exec.Cmd, ready func() error) er
 		_ = cmd.Wait()
 		close(ended)
 	}()
-	g.pids = append(g.pids, cmd.Process.Pid)
+	g.pids, g.ended = append(g.pids, cmd.Process.Pid), ended
 	g.undos = append(g.undos, func() {
 		_ = cmd.Process.Signal(syscall.SIGQUIT) // ends each kind of server at once, and PostgreSQL's children with it
 		<-ended

@@ -1,11 +1,12 @@
-// Package books moves money in PostgreSQL by plain read-then-write, protected only by rowlock.
+// Package books moves money between accounts on several PostgreSQL servers, by plain read-then-write under rowlock.
 // It is the pattern to copy:
 //
 //  1. Lock the rows.
-//  2. Stamp the grant's fence on them, and commit that.
-//  3. Read them.
-//  4. Validate.
-//  5. Write them with the same fence. The trigger in schema.sql refuses it if anyone has stamped a row since.
+//  2. Read them with pgfence, which stamps the grant's fence on them.
+//  3. Validate.
+//  4. Write them under their stamps, and commit on all servers with twophase.
+//
+// A transfer holds no lock in PostgreSQL while it waits for one in rowlock. So every deadlock is rowlock's to see.
 package books
 
 import (
@@ -13,26 +14,22 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"rowlock"
+	"rowlock/examples/ledger/twophase"
+	"rowlock/pgfence"
 )
 
-// Schema creates the table of accounts, and the trigger that enforces fences.
+// Schema creates the table of accounts on one server. Accounts.Install must follow.
 //
 //go:embed schema.sql
 var Schema string
 
-const (
-	stampSQL = `update accounts set fence = $2 where id = any($1)`
-	readSQL  = `select balance from accounts where id = any($1) order by id`
-	writeSQL = `update accounts set balance = ($3::bigint[])[n], fence = $2
-	            from unnest($1::bigint[]) with ordinality changed(id, n) where accounts.id = changed.id`
-)
+// Accounts is that table.
+var Accounts = pgfence.Table[int64]{Name: "accounts", Key: "id", KeyType: "bigint", LockKey: rowlock.Int}
 
 // Treasury is the account that pays interest.
 const Treasury = 0
@@ -40,112 +37,113 @@ const Treasury = 0
 // ErrFunds refuses a transfer that would overdraw an account.
 var ErrFunds = errors.New("insufficient funds")
 
-// Books are the accounts in DB, each guarded by the key of its id in Table.
+// Books are the accounts on all servers. Those of server s are locked in table FirstTable + s.
 type Books struct {
-	DB    *pgxpool.Pool
-	Locks *rowlock.Client
-	Table rowlock.Table
+	Servers    twophase.Servers
+	Locks      *rowlock.Client
+	FirstTable rowlock.Table
 }
 
-// Transfer moves amount between two accounts.
-func (b Books) Transfer(ctx context.Context, from, to, amount int64, opts ...rowlock.TxnOption) error {
-	return b.run(ctx, opts, func(ctx context.Context, txn *rowlock.Txn) error {
-		rows, err := b.lockAndRead(ctx, txn, from, to)
+// ServerOf returns which of so many servers has an account.
+func ServerOf(id int64, servers int) int { return int(id % int64(servers)) }
+
+// Transfer moves amount between two different accounts. name must be unique to it.
+//
+// It locks each account when it comes to it, as two SQL statements would. So two transfers can deadlock.
+func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64) error {
+	return b.run(ctx, name, from, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
+		debit, err := b.lockAndRead(ctx, txn, from)
 		if err != nil {
 			return err
 		}
-		if rows.add(from, -amount) < 0 {
+		if debit.balances[0] -= amount; debit.balances[0] < 0 {
 			return ErrFunds
 		}
-		rows.add(to, amount)
-		if err := txn.Validate(ctx); err != nil {
+		credit, err := b.lockAndRead(ctx, txn, to)
+		if err != nil {
 			return err
 		}
-		// One statement that commits itself: a process that is paused here holds no row lock in PostgreSQL.
-		_, err = b.DB.Exec(ctx, writeSQL, rows.ids, rows.fence, rows.balances)
-		return err
+		credit.balances[0] += amount
+		debit.write(tx.AtCommit(debit.server))
+		credit.write(tx.AtCommit(credit.server))
+		return txn.Validate(ctx)
 	})
 }
 
-// Settle pays interest to the accounts from 1 to last, in one transaction. However many there are,
-// rowlock soon holds them as one range, and accounts above last stay free.
-func (b Books) Settle(ctx context.Context, last, interest int64) error {
-	const batch = 10_000
-	return b.run(ctx, []rowlock.TxnOption{rowlock.WithLabel("settlement")}, func(ctx context.Context, txn *rowlock.Txn) error {
-		return pgx.BeginFunc(ctx, b.DB, func(tx pgx.Tx) error {
-			for first := int64(Treasury); first <= last; first += batch {
-				var ids []int64
-				for id := first; id <= last && id < first+batch; id++ {
-					ids = append(ids, id)
-				}
-				rows, err := b.lockAndRead(ctx, txn, ids...)
-				if err != nil {
-					return err
-				}
-				for _, id := range ids {
-					if id == Treasury {
-						rows.add(id, -last*interest)
-					} else {
-						rows.add(id, interest)
+// Settle pays interest to the accounts from 1 to last, in one transaction on all servers at once. However many
+// there are, rowlock soon holds them as one range for each server, and accounts above last stay free.
+func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
+	const batch = 5000
+	step := int64(len(b.Servers))
+	return b.run(ctx, name, Treasury, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
+		servers, inGroup := errgroup.WithContext(ctx)
+		for next := range step {
+			servers.Go(func() error {
+				for next <= last && inGroup.Err() == nil {
+					var ids []int64
+					for ; next <= last && len(ids) < batch; next += step {
+						ids = append(ids, next)
+					}
+					rows, err := b.lockAndRead(ctx, txn, ids...)
+					if err != nil {
+						return err
+					}
+					for i, id := range ids {
+						if id == Treasury {
+							rows.balances[i] -= last * interest
+						} else {
+							rows.balances[i] += interest
+						}
+					}
+					var writes pgx.Batch
+					rows.write(&writes)
+					if err := tx.Send(ctx, rows.server, &writes); err != nil {
+						return err
 					}
 				}
-				if _, err := tx.Exec(ctx, writeSQL, rows.ids, rows.fence, rows.balances); err != nil {
-					return err
-				}
-			}
-			return txn.Validate(ctx)
-		})
+				return inGroup.Err()
+			})
+		}
+		if err := servers.Wait(); err != nil {
+			return err
+		}
+		return txn.Validate(ctx)
 	})
 }
 
-// rows are accounts as they were read under a lock, in order of id.
+// rows are accounts of one server, as they were read under a lock.
 type rows struct {
-	ids, balances []int64
-	fence         int64
-}
-
-func (r rows) add(id, amount int64) (balance int64) {
-	i, _ := slices.BinarySearch(r.ids, id)
-	r.balances[i] += amount
-	return r.balances[i]
+	server   int
+	balances []int64
+	stamp    pgfence.Stamp[int64]
 }
 
 func (b Books) lockAndRead(ctx context.Context, txn *rowlock.Txn, ids ...int64) (r rows, err error) {
-	r.ids = slices.Compact(slices.Sorted(slices.Values(ids)))
-	keys := make([]rowlock.Key, len(r.ids))
-	for i, id := range r.ids {
-		keys[i] = rowlock.Int(id)
+	r.server = ServerOf(ids[0], len(b.Servers))
+	keys := make([]rowlock.Key, len(ids))
+	for i, id := range ids {
+		keys[i] = Accounts.LockKey(id)
 	}
-	grant, err := txn.Lock(ctx, b.Table, rowlock.Exclusive, keys...)
+	grant, err := txn.Lock(ctx, b.FirstTable+rowlock.Table(r.server), rowlock.Exclusive, keys...)
 	if err != nil {
 		return r, err
 	}
-	// The stamp comes before the read. Otherwise an earlier holder could wake up and write between the read and the write.
-	r.fence = grant.Fence
-	if _, err := b.DB.Exec(ctx, stampSQL, r.ids, r.fence); err != nil {
-		return r, err
-	}
-	found, _ := b.DB.Query(ctx, readSQL, r.ids)
-	if r.balances, err = pgx.CollectRows(found, pgx.RowTo[int64]); err == nil && len(r.balances) != len(r.ids) {
-		err = errors.New("no such account")
-	}
+	// If the last holder died with its part prepared, this waits in PostgreSQL until that has been recovered.
+	r.balances, r.stamp, err = pgfence.Read(ctx, b.Servers[r.server], Accounts, grant, ids, "balance", pgx.RowTo[int64])
 	return r, err
 }
 
-// run calls f, whose last act is to commit, until it has committed or cannot.
-func (b Books) run(ctx context.Context, opts []rowlock.TxnOption, f func(context.Context, *rowlock.Txn) error) error {
-	committed := false
-	err := b.Locks.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
-		err := f(ctx, txn)
-		committed = err == nil
-		// A refused fence, or a deadlock in PostgreSQL with a holder whose time is up. Either rolled back, so Run may retry.
-		if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Code == "40001" || e.Code == "40P01") {
-			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err)
+func (r rows) write(batch *pgx.Batch) {
+	r.stamp.Update(batch, "balance = ($1::bigint[])[rowlock_n]", r.balances)
+}
+
+// run calls f and commits, until that has succeeded or cannot. The commit is decided on the server of account home.
+func (b Books) run(ctx context.Context, name string, home int64, f func(context.Context, *rowlock.Txn, *twophase.Tx) error) error {
+	return pgfence.Run(ctx, b.Locks, func(ctx context.Context, txn *rowlock.Txn) error {
+		err := b.Servers.Do(ctx, name, ServerOf(home, len(b.Servers)), func(tx *twophase.Tx) error { return f(ctx, txn, tx) })
+		if twophase.Transient(err) {
+			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err) // so Run tries again
 		}
 		return err
-	}, opts...)
-	if committed {
-		return nil // the money has moved, even if Release reports that the locks were lost meanwhile
-	}
-	return err
+	}, rowlock.WithLabel(name))
 }

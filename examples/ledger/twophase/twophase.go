@@ -1,0 +1,192 @@
+// Package twophase commits a transaction on several PostgreSQL servers, or on none. It knows nothing of rowlock.
+//
+// One of the servers is the transaction's home. Its parts on the others are prepared first. Then the home commits its own
+// part together with a row in the table of decisions, and that row decides. Last, the prepared parts are committed.
+//
+// If the process dies in between, anyone can finish: [Servers.Recover] tries to insert the opposite decision under the same
+// primary key, and follows whichever got there first. So it is safe at any moment, even while the process is only slow.
+package twophase
+
+import (
+	"context"
+	"crypto/rand"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// Schema is what each server needs, beside a max_prepared_transactions above 0.
+//
+//go:embed schema.sql
+var Schema string
+
+// Servers are the same, in the same order, in every process.
+type Servers []*pgxpool.Pool
+
+// A Tx is one attempt at some work. Several goroutines may use it if each keeps to a server of its own.
+type Tx struct {
+	servers Servers
+	work    string
+	home    int
+	attempt string
+	parts   []*pgxpool.Conn // by server, while a transaction is open there
+	last    []pgx.Batch     // by server: see AtCommit
+}
+
+// Do calls f, and commits what it did if it returns nil. After an error nothing has committed, unless ctx has ended.
+// Work with a given name commits at most once, provided that it always has the same home. Doing it again returns nil.
+func (s Servers) Do(ctx context.Context, work string, home int, f func(*Tx) error) error {
+	tx := &Tx{servers: s, work: work, home: home, attempt: fmt.Sprintf("ledger %d %s", home, rand.Text()),
+		parts: make([]*pgxpool.Conn, len(s)), last: make([]pgx.Batch, len(s))}
+	defer tx.rollBack(ctx)
+	if err := f(tx); err != nil {
+		return err
+	}
+	prepared, err := tx.prepare(ctx)
+	if err == nil {
+		err = tx.commitHome(ctx)
+	}
+	if tx.rollBack(ctx); err != nil && ctx.Err() != nil {
+		return err // the decision may be unknown, so the prepared parts are left to Recover
+	}
+	for _, server := range prepared {
+		_ = s.finish(ctx, server, tx.attempt, err == nil) // if that fails, Recover does it
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.ConstraintName == "work_is_done_once" {
+		return nil
+	}
+	return err
+}
+
+// Send runs the statements in the transaction's part on a server.
+func (tx *Tx) Send(ctx context.Context, server int, batch *pgx.Batch) (err error) {
+	if tx.parts[server] == nil {
+		if tx.parts[server], err = tx.servers[server].Acquire(ctx); err != nil {
+			return err
+		}
+		batch = &pgx.Batch{QueuedQueries: append([]*pgx.QueuedQuery{{SQL: "begin"}}, batch.QueuedQueries...)}
+	}
+	return tx.parts[server].SendBatch(ctx, batch).Close()
+}
+
+// AtCommit returns a batch that will be sent to a server together with the end of its part.
+// A process that is paused then leaves no open transaction behind, whose row locks Recover could not end.
+func (tx *Tx) AtCommit(server int) *pgx.Batch { return &tx.last[server] }
+
+// end sends the last statements of a part, and gives its connection back.
+func (tx *Tx) end(ctx context.Context, server int, sql string) error {
+	tx.last[server].Queue("select") // fails if an earlier statement has: sql would roll back and report no error
+	tx.last[server].Queue(sql)
+	err := tx.Send(ctx, server, &tx.last[server])
+	if err == nil {
+		tx.parts[server].Release()
+		tx.parts[server] = nil
+	}
+	return err
+}
+
+func (tx *Tx) rollBack(ctx context.Context) {
+	for server, conn := range tx.parts {
+		if conn != nil {
+			_, _ = conn.Exec(ctx, "rollback") // if that fails, Release closes the connection, which rolls back too
+			conn.Release()
+			tx.parts[server] = nil
+		}
+	}
+}
+
+// prepare returns the servers that may have a prepared part.
+func (tx *Tx) prepare(ctx context.Context) (prepared []int, err error) {
+	for server, conn := range tx.parts {
+		if err == nil && server != tx.home && (conn != nil || tx.last[server].Len() > 0) {
+			prepared, err = append(prepared, server), tx.end(ctx, server, "prepare transaction '"+tx.attempt+"'")
+		}
+	}
+	return prepared, err
+}
+
+// errGivenUp means that Recover decided first.
+var errGivenUp = errors.New("the commit took too long, and another process has rolled it back")
+
+// commitHome returns nil if the attempt has committed. Until ctx ends, an error means that it never will.
+func (tx *Tx) commitHome(ctx context.Context) error {
+	tx.last[tx.home].Queue("insert into decisions (attempt, work) values ($1, $2)", tx.attempt, tx.work)
+	err := tx.end(ctx, tx.home, "commit")
+	if err == nil {
+		return nil
+	} else if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.ConstraintName == "decisions_pkey" {
+		err = errGivenUp
+	}
+	// If the connection broke, the commit may have happened all the same.
+	tx.rollBack(ctx)
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if committed, unknown := tx.servers.decide(ctx, tx.home, tx.attempt); committed {
+			return nil
+		} else if unknown == nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// decide gives an attempt up unless it has committed. Either way the answer is final.
+func (s Servers) decide(ctx context.Context, home int, attempt string) (committed bool, err error) {
+	err = s[home].QueryRow(ctx, `insert into decisions (attempt) values ($1)
+		on conflict (attempt) do update set attempt = $1 returning committed`, attempt).Scan(&committed)
+	return committed && err == nil, err
+}
+
+func (s Servers) finish(ctx context.Context, server int, attempt string, committed bool) error {
+	verb := "rollback"
+	if committed {
+		verb = "commit"
+	}
+	_, err := s[server].Exec(ctx, verb+" prepared '"+attempt+"'")
+	return err
+}
+
+// Recover finishes the parts on a server that have been prepared for longer than patience, and counts how they ended.
+// Until then their rows stay locked in PostgreSQL, so every process should call it a few times a second.
+// Give it pools of its own: those of the transactions may be used up by statements that wait for these very rows.
+func (s Servers) Recover(ctx context.Context, server int, patience time.Duration) (committed, rolledBack int, failed error) {
+	rows, _ := s[server].Query(ctx, "select gid from pg_prepared_xacts where gid like 'ledger %' and prepared <= now() - $1::interval", patience)
+	attempts, failed := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, attempt := range attempts {
+		var home int
+		var decision bool
+		_, err := fmt.Sscanf(attempt, "ledger %d", &home)
+		if err == nil {
+			decision, err = s.decide(ctx, home, attempt)
+		}
+		if err == nil {
+			err = s.finish(ctx, server, attempt, decision)
+		}
+		switch {
+		case err != nil: // the home is down, or another process got there first
+			failed = err
+		case decision:
+			committed++
+		default:
+			rolledBack++
+		}
+	}
+	return committed, rolledBack, failed
+}
+
+// Transient reports whether work that failed with err may succeed if it is done again.
+func Transient(err error) bool {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		const rolledBack, shutDown, lockTimeout, idleTooLong = "40", "57P", "55P03", "25P03"
+		return strings.HasPrefix(e.Code, rolledBack) || strings.HasPrefix(e.Code, shutDown) || e.Code == lockTimeout || e.Code == idleTooLong
+	}
+	_, broken := errors.AsType[*net.OpError](err)
+	return broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, pgconn.ErrConnClosed) || errors.Is(err, errGivenUp)
+}
