@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -43,13 +44,19 @@ func TestTheGuidesCurlSession(t *testing.T) {
 
 const nodeExample = "../../../examples/node"
 
+var buildLibrary = sync.OnceValues(exec.Command("npm", "run", "--prefix", nodeExample, "build").CombinedOutput)
+
+// nodeCommand runs one of the TypeScript library's programs.
 func nodeCommand(t *testing.T, args ...string) *exec.Cmd {
-	localtest.Tool(t, "node", "nodejs npm")
-	if _, err := os.Stat(nodeExample + "/node_modules/@grpc/grpc-js"); err != nil {
-		localtest.Missing(t, "Node's gRPC library is not installed: npm ci --prefix examples/node")
+	localtest.Tool(t, "npm", "nodejs npm")
+	if _, err := os.Stat(nodeExample + "/node_modules/typescript"); err != nil {
+		localtest.Missing(t, "Node's libraries are not installed: npm ci --prefix examples/node")
+	}
+	if out, err := buildLibrary(); err != nil {
+		t.Fatalf("%v: %s", err, out)
 	}
 	cmd := exec.CommandContext(t.Context(), "node", args...)
-	cmd.Dir, cmd.Stderr = nodeExample, t.Output()
+	cmd.Dir, cmd.Stderr = nodeExample+"/dist/programs", t.Output()
 	return cmd
 }
 

@@ -1,0 +1,156 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { ChannelCredentials } from '@grpc/grpc-js';
+import { Connection } from './connection.js';
+import { RowlockError } from './errors.js';
+import { Txn } from './txn.js';
+
+export interface ClientOptions {
+  /** For a cluster with TLS: `grpc.credentials.createSsl(ca, key, certificate)`. */
+  credentials?: ChannelCredentials;
+}
+
+export interface TxnOptions {
+  /** A name for people, in deadlocks and operators' tools. */
+  label?: string;
+  /** A deadlock's victim has the lowest priority, then has locked the fewest keys, then is the youngest. */
+  priority?: number;
+  /** How long its locks are kept while this process is silent: 1,500 by default. A blocked event loop is silent. */
+  leaseMs?: number;
+  /** How long each call for locks may take before it fails with `timeout`. */
+  lockTimeoutMs?: number;
+  /** Whether its calls may fail with `yield`. It is on under `run`, and off under `begin`. */
+  mayYield?: boolean;
+  /** An earlier attempt at the same work, whose age it keeps. `run` sets this itself. */
+  retryOf?: Txn;
+  /** Withdraws all its calls, and ends the retries of `run`. */
+  signal?: AbortSignal;
+}
+
+/** From `run`, if the work had returned but `release` failed. The work may have committed, so do not repeat it blindly. */
+export class ReleaseError<T = unknown> extends Error {
+  override name = 'ReleaseError';
+
+  constructor(readonly result: T, cause: unknown) {
+    super(`the work has returned, but its locks may have been lost before that: ${cause}`, { cause });
+  }
+}
+
+const defaultLeaseMs = 1500;
+const keepAliveEveryMs = 100;
+const maxKeepAlive = 10_000; // transactions in one request
+const releasePatienceMs = 250; // a failed attempt waits this long for its release, which then goes on in the background
+
+/** A client of one cluster. One is enough for a process. */
+export class Client {
+  readonly #connections: Connection[];
+  readonly #open = new Set<Txn>();
+  readonly #timer = setInterval(() => this.#keepAlive(), keepAliveEveryMs).unref();
+  #current: Connection;
+  #closed = false;
+
+  /** Each address is the host:port of a node's HTTP port. New transactions begin at the first, and at the next once that is away. */
+  constructor(addresses: string[], { credentials }: ClientOptions = {}) {
+    if (addresses.length === 0) throw new RowlockError('invalid', 'a client needs the address of a node');
+    this.#connections = addresses.map((address) => new Connection(address, credentials));
+    this.#current = this.#connections[0];
+  }
+
+  /**
+   * Calls work in a new transaction, and releases that whatever happens. If work throws a retryable RowlockError, run backs off
+   * and calls it again, until options.signal aborts. After a yield it first waits, holding nothing, until the obstacle has gone.
+   *
+   * Once work has returned it may have committed, so it is never called again: see ReleaseError.
+   */
+  async run<T>(work: (txn: Txn) => Promise<T>, options: TxnOptions = {}): Promise<T> {
+    let { retryOf } = options;
+    for (let limitMs = 0, yielded = false; ; ) {
+      let txn: Txn | undefined;
+      let result: T;
+      try {
+        txn = await this.begin({ ...options, mayYield: options.mayYield ?? true, retryOf });
+        if (yielded) await txn.lock(0, 'EXCLUSIVE', []); // a call for no keys only waits
+        result = await work(txn);
+      } catch (thrown) {
+        const err = lossBehind(thrown, txn);
+        await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
+        if (!(err instanceof RowlockError && err.retryable)) throw err;
+        retryOf = txn ?? retryOf;
+        if (!(yielded = err.kind === 'yield')) {
+          limitMs = backOff(limitMs, err, txn?.waitedMs ?? 0);
+          await sleep(Math.random() * limitMs, undefined, { signal: options.signal }).catch(() => {});
+        }
+        continue;
+      }
+      await txn.release().catch((cause) => Promise.reject(new ReleaseError(result, cause)));
+      return result;
+    }
+  }
+
+  /** Starts a transaction, which is kept alive until it is released. It fails with `unavailable` if no node answers. */
+  async begin({ retryOf, signal, leaseMs = defaultLeaseMs, ...request }: TxnOptions = {}): Promise<Txn> {
+    for (let left = this.#connections.length; ; ) {
+      if (this.#closed) throw closed();
+      const connection = this.#current;
+      try {
+        const earlier = retryOf?.connection === connection ? retryOf.handle : undefined; // another node has never heard of it
+        const begun = await connection.call('Begin', { ...request, leaseMs, retryOf: earlier }, { signals: [signal], impatient: true });
+        if (this.#closed) throw closed();
+        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
+        this.#open.add(txn);
+        return txn;
+      } catch (err) {
+        if (!(err instanceof RowlockError) || err.kind !== 'unavailable') throw err;
+        this.#leave(connection);
+        if (--left === 0) throw err;
+      }
+    }
+  }
+
+  /** Ends the transactions that are still open, and closes the connections. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    clearInterval(this.#timer);
+    const open = [...this.#open];
+    open.forEach((txn) => txn.hangUp(closed()));
+    await Promise.allSettled(open.map((txn) => txn.release()));
+    this.#connections.forEach((connection) => connection.close());
+  }
+
+  #leave(away: Connection): void {
+    if (this.#current === away) this.#current = this.#connections[(this.#connections.indexOf(away) + 1) % this.#connections.length];
+  }
+
+  // One request to each node renews all its transactions, those that wait included.
+  #keepAlive(): void {
+    for (const txn of this.#open) if (txn.settled) this.#open.delete(txn);
+    for (const connection of this.#connections) {
+      const txns = [...this.#open].filter((txn) => txn.connection === connection);
+      for (let i = 0; i < txns.length; i += maxKeepAlive) void this.#renew(connection, txns.slice(i, i + maxKeepAlive));
+    }
+  }
+
+  async #renew(connection: Connection, txns: Txn[]): Promise<void> {
+    const sent = performance.now();
+    try {
+      const { renewals } = await connection.call('KeepAlive', { txns: txns.map((txn) => txn.handle) }, { impatient: true });
+      txns.forEach((txn, i) => txn.renewed(sent, renewals[i]));
+    } catch {
+      this.#leave(connection);
+      txns.forEach((txn) => txn.unanswered());
+    }
+  }
+}
+
+const closed = () => new RowlockError('invalid', 'the client has been closed');
+
+// Node's own functions wrap the reason of a signal in an AbortError, so work that was stopped by txn.signal throws that.
+function lossBehind(thrown: unknown, txn?: Txn): unknown {
+  return thrown instanceof Error && txn?.signal.aborted && thrown.cause === txn.signal.reason ? thrown.cause : thrown;
+}
+
+// Returns the longest that the next attempt should wait, as the Go client does. A victim that had to queue for its locks
+// is likely one of a crowd, which only backing off can thin. After an outage the pause stays short, to notice soon that it is over.
+function backOff(lastMs: number, err: RowlockError, waitedMs: number): number {
+  const doubled = Math.max(2 * lastMs, 1);
+  return err.kind === 'deadlock' ? Math.min(Math.max(doubled, 32 * (waitedMs - 5)), 2000) : Math.min(doubled, 200);
+}

@@ -1,0 +1,103 @@
+// These need a cluster with a budget of 3, at ROWLOCK_HTTP. The gateway's Go tests start one and run them.
+import assert from 'node:assert/strict';
+import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { inspect } from 'node:util';
+import { Client, ReleaseError, RowlockError, type Key, type Mode, type Table } from '../index.js';
+
+const address = process.env.ROWLOCK_HTTP!;
+const client = new Client([address]);
+after(() => client.close());
+
+let lastTable = 500_000;
+const newTable = () => ++lastTable;
+
+async function free(table: Table, key: Key, mode: Mode = 'EXCLUSIVE'): Promise<boolean> {
+  return client.run((txn) => txn.lock(table, mode, [key], { noWait: true }).then(() => true, (err) => (err.kind === 'conflict' ? false : Promise.reject(err))));
+}
+
+const blockEventLoop = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+
+test('run returns the result, passes on other errors, and releases either way', async () => {
+  const table = newTable();
+  assert.equal(await client.run(async (txn) => (await txn.lock(table, 'EXCLUSIVE', [1, 2])).entries), 2);
+  await assert.rejects(client.run((txn) => txn.lock(table, 'EXCLUSIVE', [1]).then(() => Promise.reject(new Error('no funds')))), /no funds/);
+  assert.ok(await free(table, 1));
+});
+
+test('keys, ranges and fences keep all their bits', async () => {
+  const table = newTable(), big = 2n ** 63n - 1n, txn = await client.begin();
+  assert.deepEqual((await txn.lock(table, 'EXCLUSIVE', [-5, 0, 7, big - 1n])).ranges, [{ lo: -5n, hi: big - 1n }]);
+  assert.ok(await free(table, big));
+  assert.deepEqual((await txn.lockRange(newTable(), 'EXCLUSIVE', Buffer.from('a'), Buffer.from('b'))).ranges, [{ lo: Buffer.from('a'), hi: Buffer.from('b') }]);
+  const { fences } = await txn.lock({ sharded: table }, 'EXCLUSIVE', [1, 2, 3]);
+  assert.ok(fences.length === 3 && fences.every((fence) => fence > 0n));
+  assert.ok(!inspect(txn).includes(txn.handle), 'a log would show the secret handle');
+  await txn.release();
+});
+
+test('a mistake gets one error and costs no lock', async () => {
+  const table = newTable(), txn = await client.begin();
+  await txn.lock(table, 'SHARED', [1]);
+  for (const key of [2 ** 53, 0.5, 2n ** 63n]) await assert.rejects(txn.lock(table, 'SHARED', [key]), { kind: 'invalid' });
+  await assert.rejects(txn.lock(table, 'UPDATE' as Mode, [2]), { kind: 'invalid' });
+  await assert.rejects(txn.lock(table, 'SHARED', [2, 3, 4]), { kind: 'limit' });
+  await assert.rejects(client.begin({ leaseMs: 1 }), { kind: 'invalid' });
+  assert.ok(!(await free(table, 1)));
+  await txn.release();
+  await assert.rejects(txn.validate(), { kind: 'invalid' });
+});
+
+test('a wait ends at a timeout or a signal, and locked keys can be skipped', async () => {
+  const table = newTable(), holder = await client.begin(), txn = await client.begin({ lockTimeoutMs: 300 });
+  await holder.lock(table, 'EXCLUSIVE', [1]);
+  await assert.rejects(txn.lock(table, 'SHARED', [1]), { kind: 'timeout' });
+  await assert.rejects(txn.lock(table, 'SHARED', [1], { signal: AbortSignal.timeout(20) }), { name: 'TimeoutError' });
+  await assert.rejects(client.run((t) => t.lock(table, 'SHARED', [1]), { signal: AbortSignal.timeout(20) }), { name: 'TimeoutError' });
+  assert.deepEqual((await txn.lockAvailable(table, 'EXCLUSIVE', 2, [1, 3, 2, 4])).keys, [3n, 2n]);
+  await Promise.all([holder.release(), txn.release()]);
+});
+
+test('a rollback frees what came before it, and nothing that was asked for after it', async () => {
+  const table = newTable(), txn = await client.begin(), savepoint = await txn.savepoint();
+  for (const [earlier, later] of [[1, 2], [3, 4]]) {
+    await txn.lock(table, 'EXCLUSIVE', [earlier]);
+    await Promise.all([txn.rollbackTo(savepoint), txn.lock(table, 'EXCLUSIVE', [later])]);
+    assert.deepEqual([await free(table, earlier), await free(table, later)], [true, false]);
+  }
+  await txn.release();
+});
+
+test('an idle transaction outlives its lease, and a blocked event loop ends its trust at once', async () => {
+  const table = newTable();
+  let attempts = 0;
+  await client.run(async (txn) => {
+    await txn.lock(table, 'EXCLUSIVE', [1]);
+    if (++attempts > 1) return txn.validate();
+    await sleep(2000);
+    await txn.validate();
+    blockEventLoop(2000);
+    assert.ok(!txn.trusted);
+    await sleep(60_000, undefined, { signal: txn.signal }); // ended by the loss, which run then retries
+  });
+  assert.equal(attempts, 2);
+});
+
+test('work that has returned is not repeated, although it had lost its locks', async () => {
+  const failure = await client.run(async (txn) => {
+    await txn.lock(newTable(), 'EXCLUSIVE', [1]);
+    blockEventLoop(1500);
+    return 'committed';
+  }, { leaseMs: 500 }).catch((err) => err);
+  assert.ok(failure instanceof ReleaseError && failure.result === 'committed' && (failure.cause as RowlockError).kind === 'aborted', failure);
+});
+
+test('a client passes over a dead address, and its close frees its locks and ends its runs', async () => {
+  const table = newTable(), other = new Client(['127.0.0.1:1', address]);
+  await (await other.begin({ leaseMs: 60_000 })).lock(table, 'EXCLUSIVE', [1]);
+  const waiting = assert.rejects(other.run((txn) => txn.lock(newTable(), 'SHARED', [1]).then(() => sleep(60_000, 0, { signal: txn.signal }))), /closed/);
+  await sleep(100);
+  await other.close();
+  await waiting;
+  assert.ok(await free(table, 1));
+});

@@ -1,0 +1,70 @@
+// The values that callers see, and their forms in locks.proto.
+import { RowlockError } from './errors.js';
+
+/** An integer, or at most 1 KiB of bytes. An integer stands for 8 bytes that sort as it does, so keys of 8 bytes come back as bigints. */
+export type Key = number | bigint | Uint8Array;
+
+/** A table's number. A sharded table spreads its keys over all shards, and is a different table from the whole one of that number. */
+export type Table = number | bigint | { sharded: number | bigint };
+
+export type Mode = 'SHARED' | 'EXCLUSIVE';
+
+/** Includes both its ends. */
+export interface Range {
+  lo: Key;
+  hi: Key;
+}
+
+export interface Grant {
+  /** Larger than that of every earlier conflicting grant of the same keys. A sharded table has `fences` instead. */
+  fence: bigint;
+  /** One for each key asked for, or for each key taken, on any kind of table. */
+  fences: bigint[];
+  /** The ranges that the transaction now holds in the table for writing: the lowest 16. */
+  ranges: Range[];
+  /** What it retains in the table: one for a key, and two for a range. */
+  entries: number;
+  waitedMs: number;
+}
+
+/** One step of a cycle, or of a yield: waiter asked for keys, and holder has them. */
+export interface Wait {
+  waiter: string;
+  /** The waiter's. */
+  label: string;
+  /** It is empty, and there are no keys, if the shard did not answer. */
+  holder: string;
+  table: Table;
+  mode: Mode;
+  keys?: Range;
+}
+
+/** A message of locks.proto, which is loaded at run time. Its 64-bit numbers are strings. */
+export type Message = Record<string, any>;
+
+// The encoder would round or wrap a bad number, and so lock another key than the caller meant.
+function int64(n: number | bigint): string {
+  if (typeof n === 'bigint' ? BigInt.asIntN(64, n) !== n : !Number.isSafeInteger(n)) {
+    throw new RowlockError('invalid', `${n} is neither a safe integer nor a bigint of 64 bits`);
+  }
+  return n.toString();
+}
+
+export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: key } : { int: int64(key) });
+
+export const tableTo = (table: Table): Message =>
+  typeof table === 'object' ? { table: int64(table.sharded), sharded: true } : { table: int64(table) };
+
+export const keyFrom = (key: Message): Key => (key.int == null ? key.bytes : BigInt(key.int));
+
+const rangeFrom = (range: Message): Range => ({ lo: keyFrom(range.lo), hi: keyFrom(range.hi) });
+
+export function grantFrom(grant: Message, keys: number): Grant {
+  const fence = BigInt(grant.fence);
+  const fences = grant.fences.length > 0 ? grant.fences.map(BigInt) : Array(keys).fill(fence);
+  return { fence, fences, ranges: grant.ranges.map(rangeFrom), entries: grant.entries, waitedMs: grant.waitedMs };
+}
+
+export function waitFrom({ waiter, label, holder, table, sharded, mode, keys }: Message): Wait {
+  return { waiter, label, holder, table: sharded ? { sharded: BigInt(table) } : BigInt(table), mode, keys: keys ? rangeFrom(keys) : undefined };
+}
