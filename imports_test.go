@@ -14,6 +14,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		{"the core does no I/O", core, "Imports", `^(net|os|syscall|io|log)(/|$)|etcd|internal/(net/transport|client|node|cluster)`},
 		{"the coordinators' decisions do no I/O", "./internal/cluster/membership", "Imports", `^(net|os|syscall|io|log|math/rand|crypto)(/|$)|etcd|internal/clock`},
 		{"the client has no server in it", ".", "Deps", `etcd|grpc|^net/http|internal/(core/(locktable|owner)|node|cluster)|^rowlock/lab`},
+		{"the client has none of its add-ons in it", ".", "Deps", `pgx|opentelemetry`},
 		{"a node has no laboratory in it", "./internal/node", "Deps", `^rowlock/lab`},
 		{"the binary has no peers in it", "./cmd/rowlock", "Deps", `pgx|rueidis|chromedp`},
 	} {

@@ -82,7 +82,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
 | [overload](overload.md) | the owner says when it is behind; a gate, paced resends, and what they do not cure |
 | **Users and operators** | |
-| [fencing-in-sql](fencing-in-sql.md) | stamp first, and let one trigger judge |
+| [fencing-in-sql](fencing-in-sql.md) | stamp first; replaced: let one trigger judge |
+| [a-ledger-on-three-servers](a-ledger-on-three-servers.md) | fences as a package, two-phase commit, and where PostgreSQL alone wins |
+| [typescript-client](typescript-client.md) | over the public API; it found first grants held back by 0.4 s |
 | [gateway-lease](gateway-lease.md) | the public API's two times |
 | [looking-at-a-live-node](looking-at-a-live-node.md) | without stalling it |
 | [showing-jams-and-yields](showing-jams-and-yields.md) | when a closed gate is worth telling of, and whose word to take |

@@ -1,5 +1,7 @@
 # Fences in SQL: stamp first, and let one trigger judge
 
+Stamping first still stands. The trigger has been replaced by package `pgfence`: see [a ledger on three servers](a-ledger-on-three-servers.md).
+
 **Problem.** `Validate` cannot stop a process that is paused right after it. The ledger had to show that the fence
 stops it, and that nothing else is quietly doing the work.
 

@@ -156,3 +156,17 @@ func TestAnUnusedGatewayOpensNoLink(t *testing.T) {
 		t.Fatal("it began a transaction without dialling")
 	}
 }
+
+// Such a promise once held back each first grant by 0.4 s, so everyone behind waited long enough to get one too.
+func TestATransactionIsPromisedNothingBeforeItsFirstLock(t *testing.T) {
+	t.Parallel()
+	locks := sharedLocks(t)
+	txn := begin(t, locks, minute)
+	must(locks.Lock(soon(t), exclusive(txn, newTable())))(t) // of no keys
+	if trusted := renew(t, locks, txn); trusted.After(time.Now()) {
+		t.Fatalf("it may trust no locks for %v", time.Until(trusted))
+	}
+	if must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t).TrustMs == 0 {
+		t.Fatal("its first grant brought no trust")
+	}
+}

@@ -76,6 +76,7 @@ func (g service) lock(ctx context.Context, r lockRequest, sharded bool, asked []
 	}
 	grant, keys, err := call(s.txn, table, mode, keys)
 	if err == nil {
+		s.holds.CompareAndSwap(false, grant.Entries > 0)
 		trustMs, err = s.promiseAll(arrivalOf(ctx).at)
 	} else if errors.Is(err, rowlock.ErrYield) {
 		s.yielded.Store(true)

@@ -25,6 +25,10 @@ type session struct {
 	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
 	yielded atomic.Bool
 
+	// It has been granted a lock. Until then it is promised nothing, or its first grant would be held back, with
+	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
+	holds atomic.Bool
+
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
 
@@ -141,7 +145,9 @@ func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error
 	} else if err != nil {
 		return 0, false, err
 	}
-	if s.expires.Before(until) {
+	if !s.holds.Load() {
+		return 0, true, nil
+	} else if s.expires.Before(until) {
 		until = s.expires
 	}
 	trust := max(0, clock.Discount(until.Sub(arrived)))
