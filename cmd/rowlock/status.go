@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -34,6 +36,7 @@ func printStatus(out io.Writer, s api.Status) error {
 	if len(s.Coordinators.Nodes) > 0 {
 		fmt.Fprintln(out, "coordinators:", names(s.Coordinators.Nodes))
 	}
+	printVersions(out, s.Nodes)
 	fmt.Fprintln(out)
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "NODE\tADDR\tSHARDS\tTXNS\tWAITERS\tLOCK MEMORY\tROLE")
@@ -47,6 +50,21 @@ func printStatus(out io.Writer, s api.Status) error {
 	}
 	printJams(w, s.Jams)
 	return w.Flush()
+}
+
+// printVersions shows how far an upgrade has got.
+func printVersions(out io.Writer, nodes []api.NodeStatus) {
+	running := map[string]int{}
+	for _, n := range nodes {
+		if n.Stats != nil {
+			running[fmt.Sprintf("%s, protocol %s", n.Stats.Version, n.Stats.Protocol)]++
+		}
+	}
+	if len(running) > 1 {
+		for _, version := range slices.Sorted(maps.Keys(running)) {
+			fmt.Fprintf(out, "version %s: %d of %d nodes\n", version, running[version], len(nodes))
+		}
+	}
 }
 
 func health(s api.Status) string {

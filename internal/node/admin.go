@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 )
 
@@ -57,8 +58,8 @@ func (n *node) ownCluster(next http.Handler) http.HandlerFunc {
 // answer serves f's result as JSON. An error means that the node is unavailable, unless it is an *api.Error.
 func answer[T any](f func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if v := r.Header.Get(api.VersionHeader); v != api.Version && (v != "" || r.Method != http.MethodGet) {
-			http.Error(w, fmt.Sprintf("this node needs the header %s: %s, and got %q", api.VersionHeader, api.Version, v), http.StatusUpgradeRequired)
+		if r.Method != http.MethodGet && r.Header.Get(api.VersionHeader) == "" {
+			http.Error(w, fmt.Sprintf("this node needs the header %s: %v", api.VersionHeader, wire.Spoken), http.StatusUpgradeRequired)
 			return
 		}
 		reply, err := f(r)

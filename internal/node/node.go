@@ -21,6 +21,7 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/folder"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	"rowlock/internal/node/server"
@@ -220,6 +221,11 @@ func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	go n.followGroup(life, cluster, end)
+	if n.agent.Load() == nil {
+		if err := n.checkVersions(life, cluster); err != nil {
+			return err
+		}
+	}
 	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member})
 	if err != nil {
 		return ctx.Err() // it fails only when life ends
@@ -289,7 +295,7 @@ func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
 
 func (n *node) member() record.Member {
 	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
-		Returns: n.asker.returns()}
+		Returns: n.asker.returns(), Versions: wire.Spoken}
 }
 
 const greetEvery = 400 * time.Millisecond

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/server"
 )
@@ -27,7 +28,8 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 }
 
 func (n *node) stats() api.Stats {
-	s := api.Stats{Node: n.self.Name, Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
+	s := api.Stats{Node: n.self.Name, Version: n.cfg.Version, Protocol: wire.Spoken.String(),
+		Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
 		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
 	moves, longest := n.moves.read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000

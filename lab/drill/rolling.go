@@ -17,7 +17,8 @@ import (
 // Rolling restarts every node in turn, with SIGTERM, while one settlement and daytime traffic run.
 type Rolling struct {
 	Config
-	Rows int64
+	Rows    int64
+	Finally func() // if set, is called after the last restart, while the cluster still serves
 }
 
 // A RollingResult says whether anyone noticed.
@@ -57,6 +58,9 @@ func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 			r.Restarts++
 		}
 		r.Took = time.Since(start)
+		if d.Finally != nil {
+			d.Finally()
+		}
 		r.count(errors.Join(settling, txn.Validate(ctx), txn.Release(ctx)))
 		return nil
 	})

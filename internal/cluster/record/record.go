@@ -57,6 +57,9 @@ type Member struct {
 	Floor    uint64  `json:"floor,omitempty"`   // it has reason to think that epochs up to this were used and forgotten
 	Returns  int     `json:"returns,omitempty"` // lease.Grantee.Returns: it is here only to make the node write the record again
 
+	// What a later version adds between nodes may be used once every member speaks it.
+	Versions wire.Versions `json:"versions"`
+
 	Joined   int64 `json:"-"` // the revision at which it was first written
 	Revision int64 `json:"-"` // and last
 }

@@ -28,7 +28,7 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 	}
 	txns, state := s.locks.Export()
 	snapshot := &wire.Snapshot{
-		Version: wire.Version, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin, LockTable: state,
+		Version: wire.OldestVersion, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin, LockTable: state,
 	}
 	for _, t := range txns {
 		rec := recordOf(t)
@@ -51,8 +51,8 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 	o.begin(now)
 	number := int(snapshot.Shard)
 	switch old := o.shard(number); {
-	case snapshot.Version != wire.Version:
-		return fmt.Errorf("the snapshot is of version %d of the protocol, and this is version %d", snapshot.Version, wire.Version)
+	case snapshot.Version > wire.Version:
+		return fmt.Errorf("the snapshot needs version %d of the protocol, and this is version %d", snapshot.Version, wire.Version)
 	case number >= len(o.shards):
 		return fmt.Errorf("there is no shard %d", number)
 	case old != nil && (old.serving || old.epoch > snapshot.Epoch):

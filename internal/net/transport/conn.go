@@ -37,10 +37,11 @@ type Message interface {
 
 // A Conn is one connection. One goroutine reads it; any may write.
 type Conn struct {
-	stream net.Conn // the socket, or TLS over it
-	socket *socket
-	in     *bufio.Reader
-	limit  int
+	stream  net.Conn // the socket, or TLS over it
+	socket  *socket
+	in      *bufio.Reader
+	limit   int
+	version uint8
 
 	mu      sync.Mutex
 	queued  []byte
@@ -48,10 +49,13 @@ type Conn struct {
 	writing bool
 }
 
-func newConn(stream net.Conn, s *socket, limit int) *Conn {
+func newConn(stream net.Conn, s *socket, limit int, version uint8) *Conn {
 	s.neverBlock()
-	return &Conn{stream: stream, socket: s, in: bufio.NewReaderSize(stream, readBuffer), limit: limit}
+	return &Conn{stream: stream, socket: s, in: bufio.NewReaderSize(stream, readBuffer), limit: limit, version: version}
 }
+
+// Version returns the version of the protocol that both ends have agreed on. Send nothing that came after it.
+func (c *Conn) Version() uint8 { return c.version }
 
 // Queue encodes m for the next Flush. It reports whether m is the first in line, and so needs one.
 func (c *Conn) Queue(m Message) (first bool) {

@@ -66,15 +66,30 @@ func TestWritersNeverBlockAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestAnotherVersionIsNamed(t *testing.T) {
+// greet opens a link to a node that answers with these numbers after the magic.
+func greet(t *testing.T, versions ...byte) (*Conn, error) {
 	near, far := net.Pipe()
 	go func() {
 		io.CopyN(io.Discard, far, int64(len(greeting)))
-		far.Write([]byte(magic + "\x63"))
+		far.Write(append([]byte(magic), versions...))
 	}()
-	if _, err := Client(t.Context(), near, nil); !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), "version 99") {
-		t.Fatal(err)
+	return Client(t.Context(), near, nil)
+}
+
+func TestAnotherVersionIsNamed(t *testing.T) {
+	for name, versions := range map[string][]byte{"version 99": {99, 99}, "version 98-99": {99, 98}, "version 5": {5}} {
+		if _, err := greet(t, versions...); !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
+}
+
+func TestALaterReleaseIsSpokenToInThisVersion(t *testing.T) {
+	c, err := greet(t, wire.Version+1, wire.Version)
+	if err != nil || c.Version() != wire.Version {
+		t.Fatal(c, err)
+	}
+	c.Close()
 }
 
 func FuzzRead(f *testing.F) {
@@ -87,7 +102,7 @@ func FuzzRead(f *testing.F) {
 			far.Close()
 		}()
 		s := &socket{Conn: near}
-		c := newConn(s, s, wire.MaxRequest)
+		c := newConn(s, s, wire.MaxRequest, wire.Version)
 		defer c.Close()
 		for rest := stream; ; {
 			message, ok := c.Next()

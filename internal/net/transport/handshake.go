@@ -14,15 +14,16 @@ import (
 // Protocol is the name that a link goes by in a TLS handshake.
 const Protocol = "rowlock"
 
-// Each side opens with the magic and its version. No HTTP request starts with the magic's first byte.
+// Each side opens with the magic, and the newest and the oldest version that it speaks. That must never change.
+// No HTTP request starts with the magic's first byte.
 const magic = "\x00rowlock"
 
-var greeting = append([]byte(magic), wire.Version)
+var greeting = append([]byte(magic), wire.Version, wire.OldestVersion)
 
 var (
 	// ErrTooBig is returned by Read for a message over the limit.
 	ErrTooBig = errors.New("message too big")
-	// ErrIncompatible is returned when the peer speaks another protocol, or another version of this one.
+	// ErrIncompatible is returned when the peer speaks another protocol, or no version of this one that is spoken here.
 	ErrIncompatible = errors.New("incompatible peer")
 )
 
@@ -37,9 +38,10 @@ func Client(ctx context.Context, c net.Conn, config *tls.Config) (*Conn, error) 
 		stream = tls.Client(s, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
+	var version uint8
 	_, err := stream.Write(greeting)
 	if err == nil {
-		err = readGreeting(stream)
+		version, err = readGreeting(stream)
 	}
 	if !stop() {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
@@ -48,7 +50,7 @@ func Client(ctx context.Context, c net.Conn, config *tls.Config) (*Conn, error) 
 		_ = c.Close()
 		return nil, err
 	}
-	return newConn(stream, s, wire.MaxReply), nil
+	return newConn(stream, s, wire.MaxReply, version), nil
 }
 
 // An Incoming is a connection that has been accepted, and may turn out to be a link. Any TLS goes on top of it.
@@ -62,24 +64,34 @@ func OpensLink(first []byte) bool { return len(first) > 0 && first[0] == magic[0
 
 // Link answers a client's greeting. stream is the connection itself, or what has been put on top of it.
 func (in Incoming) Link(stream net.Conn) (*Conn, error) {
-	err := readGreeting(stream)
+	version, err := readGreeting(stream)
 	// Answer even a wrong version, so that the client can say which two met.
 	if _, werr := stream.Write(greeting); err != nil || werr != nil {
 		return nil, errors.Join(err, werr)
 	}
-	return newConn(stream, in.socket, wire.MaxRequest), nil
+	return newConn(stream, in.socket, wire.MaxRequest, version), nil
 }
 
-func readGreeting(r io.Reader) error {
+// readGreeting returns the version that both sides will speak.
+func readGreeting(r io.Reader) (uint8, error) {
 	got := make([]byte, len(greeting))
-	if _, err := io.ReadFull(r, got); err != nil {
-		return fmt.Errorf("no greeting: %w", err)
+	n, err := io.ReadAtLeast(r, got, len(magic)+1)
+	if err != nil {
+		return 0, fmt.Errorf("no greeting: %w", err)
 	}
 	if string(got[:len(magic)]) != magic {
-		return fmt.Errorf("%w: it does not speak rowlock's protocol, or wants TLS", ErrIncompatible)
+		return 0, fmt.Errorf("%w: it does not speak rowlock's protocol, or wants TLS", ErrIncompatible)
 	}
-	if version := got[len(magic)]; version != wire.Version {
-		return fmt.Errorf("%w: it speaks version %d of the protocol, and this is version %d", ErrIncompatible, version, wire.Version)
+	peer := wire.Versions{Oldest: got[len(magic)], Newest: got[len(magic)]}
+	if peer.Newest >= wire.OldestVersion { // otherwise there is no hope, and before version 6 no second number either
+		if _, err := io.ReadFull(r, got[n:]); err != nil {
+			return 0, fmt.Errorf("no greeting: %w", err)
+		}
+		peer.Oldest = got[len(magic)+1]
 	}
-	return nil
+	version, err := wire.Spoken.Agree(peer)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrIncompatible, err)
+	}
+	return version, nil
 }

@@ -24,11 +24,12 @@ const (
 )
 
 type Snapshot struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch   uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Origin  uint64                 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest version of the protocol that understands all of it.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Shard   uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch   uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Origin  uint64 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
 	// In the order of the lock table's own list.
 	Records       []*Record `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
 	LockTable     []byte    `protobuf:"bytes,7,opt,name=lock_table,json=lockTable,proto3" json:"lock_table,omitempty"`

@@ -9,9 +9,6 @@ import (
 	"time"
 )
 
-// Version changes when old and new peers can no longer understand each other.
-const Version = 5
-
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
 const (
 	MaxKeyBytes = 16 << 10 // the packed keys of one request

@@ -23,6 +23,7 @@ import (
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
 	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
@@ -44,7 +45,7 @@ func web(t *testing.T, dir string) *http.Client {
 // status returns 0 for no answer.
 func status(c *http.Client, method, url string) int {
 	r, _ := http.NewRequest(method, url, strings.NewReader("?"))
-	r.Header.Set(api.VersionHeader, api.Version)
+	r.Header.Set(api.VersionHeader, wire.Spoken.String())
 	response, err := c.Do(r)
 	if err != nil {
 		return 0

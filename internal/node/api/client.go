@@ -14,14 +14,12 @@ import (
 	"strings"
 
 	"rowlock/internal/net/certs"
+	"rowlock/internal/net/wire"
 )
 
-// Every POST names the version of this interface, and a node refuses any but its own.
-// A browser cannot send the header across origins, so no web page can drive a node.
-const (
-	VersionHeader = "Rowlock-Version"
-	Version       = "1"
-)
+// VersionHeader has the caller's wire.Versions, and a node that speaks none of them answers http.StatusUpgradeRequired.
+// Every POST needs it. A browser cannot send it across origins, so no web page can drive a node.
+const VersionHeader = "Rowlock-Version"
 
 // ProgramHeader shows that a request comes from no web page, whatever name it calls the node by.
 const ProgramHeader = "Sec-Rowlock-Program"
@@ -114,7 +112,7 @@ func (c Client) newRequest(ctx context.Context, method, addr, path string, body 
 	if err != nil {
 		return nil, fmt.Errorf("bad address %q", addr)
 	}
-	req.Header.Set(VersionHeader, Version)
+	req.Header.Set(VersionHeader, wire.Spoken.String())
 	req.Header.Set(ProgramHeader, "1")
 	if c.Cluster != nil {
 		req.Header.Set(ClusterHeader, c.Cluster())

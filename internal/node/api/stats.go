@@ -5,6 +5,8 @@ import "context"
 // Stats is what one node says of itself. Counters run from the start of its process.
 type Stats struct {
 	Node        string `json:"node"`
+	Version     string `json:"version"`     // of its program
+	Protocol    string `json:"protocol"`    // the versions that it speaks
 	Incarnation string `json:"incarnation"` // changes when the node restarts or is found overdue
 	LeaseMs     int64  `json:"lease_ms"`    // what is left of its lease; at 0 it grants nothing
 	Coordinator bool   `json:"coordinator"` // it votes in etcd

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+)
+
+// commonVersion refuses a request from a program that shares no version of the protocol with this node.
+// A request that names none comes from a browser or through the public API, whose versions are in its paths.
+func commonVersion(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if named := r.Header.Get(api.VersionHeader); named != "" {
+			var theirs wire.Versions
+			err := theirs.UnmarshalText([]byte(named))
+			if err == nil {
+				_, err = wire.Spoken.Agree(theirs)
+			}
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusUpgradeRequired)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	}
+}
+
+// checkVersions keeps this node from joining while a member runs that it shares no version with. As a member it
+// would be given the shards of one that fails, and could get no lease for them.
+//
+// A record is not enough to stay out, since it outlives its node if the whole cluster was stopped for an upgrade.
+func (n *node) checkVersions(ctx context.Context, cluster record.Cluster) error {
+	var census placement.Census
+	err := n.insist(ctx, func(ctx context.Context) (err error) {
+		census, err = placement.ReadCensus(ctx, n.store.In(cluster.Group))
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		return err
+	}
+	var others []string
+	for _, m := range census.Members {
+		if _, err := wire.Spoken.Agree(m.Versions); err != nil {
+			others = append(others, m.Addr)
+		}
+	}
+	for a := range n.ask(ctx, others) {
+		if refusal, ok := errors.AsType[*api.Error](a.err); ok && refusal.Status == http.StatusUpgradeRequired {
+			return fmt.Errorf("%s refuses this node: %w", a.addr, refusal)
+		}
+	}
+	return nil
+}
