@@ -17,8 +17,9 @@ import (
 // Rolling restarts every node in turn, with SIGTERM, while one settlement and daytime traffic run.
 type Rolling struct {
 	Config
-	Rows    int64
-	Finally func() // if set, is called after the last restart, while the cluster still serves
+	Rows int64
+	// Beside, if set, starts other work before each restart. That restart is over once wait has returned.
+	Beside func(seeds []string) (wait func())
 }
 
 // A RollingResult says whether anyone noticed.
@@ -50,6 +51,9 @@ func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 		var settling error
 		for i := range d.Nodes {
 			var share sync.WaitGroup
+			if d.Beside != nil {
+				share.Go(d.Beside(s.Seeds()))
+			}
 			share.Go(func() { settling = errors.Join(settling, r.settle(ctx, txn, d.Rows*int64(i+1)/int64(d.Nodes))) })
 			err := s.restart(ctx, i)
 			if share.Wait(); err != nil {
@@ -58,9 +62,6 @@ func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 			r.Restarts++
 		}
 		r.Took = time.Since(start)
-		if d.Finally != nil {
-			d.Finally()
-		}
 		r.count(errors.Join(settling, txn.Validate(ctx), txn.Release(ctx)))
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -11,7 +12,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +19,6 @@ import (
 	"rowlock"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/bench"
-	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/workload"
 )
@@ -70,24 +69,14 @@ func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 	for name, binaries := range map[string][2]string{"upgrade": {earlier, present}, "reversal": {present, earlier}} {
 		t.Run(name, func(t *testing.T) {
 			cfg := config(t, 4)
-			done, stop := context.WithCancel(t.Context())
-			defer stop()
-			var load sync.WaitGroup
-			var seeds []string
-			cfg.Started = func(n local.Node) {
-				if seeds = append(seeds, n.Addr); len(seeds) == cfg.Nodes+1 { // the first restart
-					load.Go(func() { runClients(done, t, earlier, strings.Join(seeds[1:cfg.Nodes], ",")) })
-				}
-			}
 			starts := make([]int, cfg.Nodes)
 			cfg.Wrap = func(i int, argv []string) []string {
 				argv[0] = binaries[min(starts[i], 1)]
 				starts[i]++
 				return argv
 			}
-			r, err := Rolling{Config: cfg, Rows: 1_000_000, Finally: func() { stop(); load.Wait() }}.Run(t.Context())
-			if stop(); err != nil {
-				load.Wait()
+			r, err := Rolling{Config: cfg, Rows: 1_000_000, Beside: func(seeds []string) func() { return startClients(t, earlier, seeds) }}.Run(t.Context())
+			if err != nil {
 				t.Fatal(err)
 			}
 			if t.Log(r); !r.Held() || r.Settled != 1_000_000 {
@@ -97,25 +86,28 @@ func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 	}
 }
 
-// runClients has a binary's own client do short transactions and break deadlocks, until done ends.
-func runClients(done context.Context, t *testing.T, binary, seeds string) {
-	var committed, rings int64
-	for done.Err() == nil {
-		out, err := exec.Command(binary, "bench", "uniform", "--addr", seeds, "--json", "--warmup", "0s", "--duration", "3s", "--rate", "300", "--rings", "3").Output()
+// startClients has a binary's own client do short transactions and break deadlocks, from a second before it returns.
+func startClients(t *testing.T, binary string, seeds []string) (wait func()) {
+	var out bytes.Buffer
+	cmd := exec.CommandContext(t.Context(), binary, "bench", "uniform", "--addr", strings.Join(seeds, ","), "--json",
+		"--warmup", "0s", "--duration", "2500ms", "--rate", "500", "--rings", "10")
+	cmd.Stdout, cmd.Stderr = &out, t.Output()
+	started := cmd.Start()
+	time.Sleep(time.Second)
+	return func() {
 		var r bench.Result
-		if err != nil || json.Unmarshal(out, &r) != nil || len(r.Violations()) > 0 {
-			t.Errorf("the earlier client: %v %v\n%s", err, r.Violations(), out[:min(len(out), 500)])
-			return
+		if err := errors.Join(started, cmd.Wait(), json.Unmarshal(out.Bytes(), &r)); err != nil || len(r.Violations()) > 0 {
+			t.Errorf("the earlier client: %v %v", err, r.Violations())
 		}
 		for class, tally := range r.Classes {
 			if len(tally.Failures) > 0 {
 				t.Errorf("the earlier client's transactions of class %s failed: %v", class, tally.Errors)
 			}
 		}
-		committed, rings = committed+r.Of(workload.Bystander).InTime, rings+r.Of(workload.Ring).InTime
-	}
-	if t.Logf("the earlier client committed %d transactions, and had %d deadlocks broken", committed, rings); committed == 0 || rings == 0 {
-		t.Fail()
+		committed, rings := r.Of(workload.Bystander).InTime, r.Of(workload.Ring).InTime
+		if t.Logf("the earlier client committed %d transactions, and had %d deadlocks broken", committed, rings); committed == 0 || rings == 0 {
+			t.Fail()
+		}
 	}
 }
 
