@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -19,9 +20,9 @@ const (
 	// A call at the gate may close a cycle, which nobody can see meanwhile, and others may be waiting for what its transaction holds.
 	// So an overload refuses it after this long.
 	gatePatience = 500 * time.Millisecond
-	// A burst is served. But a backlog that is still short of credit after longestBurst will not drain, and a long one would only
-	// make every call slow, and fill the client with them. From then on an overload refuses those that have waited for shortPatience.
-	longestBurst  = time.Second
+	// What piles up in the first longestBurst of a shortage, or in an outage, is served. Backlogs that go on to grow well past that will not
+	// drain, and would only make every call slow. Until the shortage ends, an overload then refuses whoever has waited for shortPatience.
+	longestBurst  = 500 * time.Millisecond
 	shortPatience = 25 * time.Millisecond
 	// While calls go unread for this long, more credit is of no use: the client or the network is behind, which the owner cannot see.
 	longUnread = 250 * time.Millisecond
@@ -32,7 +33,7 @@ type credit struct {
 	limit      int
 	unread     []clock.Time // when the requests left that have spent it, oldest first
 	pauseUntil clock.Time
-	shortSince clock.Time // 0 unless calls have waited for it ever since
+	shortage   shortage
 
 	gate line
 	// The calls that go again on a new connection and are all that their transactions have asked. There can be tens
@@ -40,6 +41,13 @@ type credit struct {
 	again    line
 	backlogs []*shard // those that have one, in the order of their turns
 	turns    int
+}
+
+// A shortage lasts for as long as calls wait for credit without a break.
+type shortage struct {
+	since, reviewed clock.Time
+	burst           int // the most that waited in backlogs during the first longestBurst
+	growing         bool
 }
 
 // receive takes back the credit of all that the owner had read when it sent r.
@@ -105,25 +113,39 @@ func (h *Holder) letThrough(l *Link) {
 		if (r == nil || c.turns%gateTurns == 0) && (h.sendAgain(c) || h.beginNext(c)) {
 			continue
 		} else if r == nil {
-			c.shortSince = 0
+			c.shortage = shortage{}
 			return
 		}
 		h.letIn(r.stake)
 	}
 	// An owner that is silent is not overloaded but away, and calls wait for it or for its successor.
 	if c.gate.oldest() == nil && len(c.backlogs) == 0 || l.silent(h.now) {
-		c.shortSince = 0
+		c.shortage = shortage{}
 		return
-	} else if c.shortSince == 0 {
-		c.shortSince = h.now
 	}
+	c.reviewShortage(h.now)
 	h.shed(l)
+}
+
+func (c *credit) reviewShortage(now clock.Time) {
+	s, waiting := &c.shortage, 0
+	if now.Sub(s.reviewed) < TickEvery {
+		return
+	}
+	for _, shard := range c.backlogs {
+		waiting += shard.backlog.line.Len()
+	}
+	if s.since, s.reviewed = cmp.Or(s.since, now), now; now.Sub(s.since) < longestBurst {
+		s.burst = max(s.burst, waiting)
+	} else if waiting > s.burst+s.burst/4 {
+		s.growing = true
+	}
 }
 
 // outstays reports whether r has to leave the gate. Time lost to a broken connection is not put down to an overload,
 // but a cycle must still be found in time.
 func (l *Link) outstays(r *request, now clock.Time) bool {
-	return now.Sub(r.since) >= giveUpAfter || l.overloaded && now.Sub(max(r.since, l.credit.shortSince)) >= gatePatience
+	return now.Sub(r.since) >= giveUpAfter || l.overloaded && now.Sub(max(r.since, l.credit.shortage.since)) >= gatePatience
 }
 
 // shed is the one place that refuses calls for overload, and it does so only on the owner's word.
@@ -137,7 +159,7 @@ func (h *Holder) shed(l *Link) {
 			h.letIn(r.stake)
 		}
 	}
-	if !l.overloaded || h.now.Sub(c.shortSince) < longestBurst {
+	if !l.overloaded || !c.shortage.growing {
 		return
 	}
 	// Backwards, since a backlog that empties leaves the list.

@@ -157,7 +157,7 @@ func (h *Holder) excusePause(pause time.Duration) {
 	}
 	for _, l := range h.roster {
 		excuse(&l.owedSince)
-		excuse(&l.credit.shortSince)
+		excuse(&l.credit.shortage.since)
 	}
 	for _, s := range h.wanted {
 		excuse(&s.downSince)

@@ -53,7 +53,9 @@ type pool struct {
 // NoteIdle says for how long, in all, the node has had nothing to read. It comes before each batch of requests.
 func (o *Owner) NoteIdle(total time.Duration, now clock.Time) {
 	p := &o.pool
-	if elapsed := now.Sub(p.reviewed); elapsed >= reviewEvery {
+	if elapsed := now.Sub(p.reviewed); p.reviewed == 0 {
+		p.reviewed, p.idle = now, total
+	} else if elapsed >= reviewEvery {
 		p.review(elapsed, min(total-p.idle, elapsed), now)
 		p.reviewed, p.idle, p.spent, p.woken, p.exhausted = now, total, 0, 0, false
 	}

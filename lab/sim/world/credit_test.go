@@ -1,0 +1,110 @@
+//go:build unix && !race
+
+package world
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// offer has the given clients begin so many transactions a second between them, at random times.
+func (o *overload) offer(clients []*Client, rate int, length time.Duration) (count int) {
+	count = int(float64(rate) * length.Seconds())
+	for i := range count {
+		o.After(o.Between(0, length), func() { o.transact(clients[o.Rand.IntN(len(clients))], i%2 == 0) })
+	}
+	return count
+}
+
+// Each has a share of less than one call. The owner can carry 2,500 transactions a second.
+func TestAThousandThinClientsAreNotRefusedWhileThereIsCapacity(t *testing.T) {
+	o := newCrowd(1000)
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	count := o.offer(o.Clients, 1800, overloadLasts)
+	if o.run(overloadLasts + time.Second); o.done < count || o.slowest > 200*time.Millisecond {
+		t.Errorf("%d of %d done, the slowest in %v; %v", o.done, count, o.slowest, o)
+	}
+}
+
+// It needs 2,000 calls under way, and an equal share is ten.
+func TestABusyClientFarAwayIsNotHeldBackByIdleOnes(t *testing.T) {
+	o := newCrowd(200)
+	far := o.Clients[1:2]
+	o.holdIdly()
+	o.Nodes[1].Cost, o.Latency = 5*time.Microsecond, 50*time.Millisecond
+	count := o.offer(far, 20_000, 4*time.Second)
+	o.run(3 * time.Second)
+	o.slowest = 0
+	if o.run(2 * time.Second); o.done < count || o.slowest > 250*time.Millisecond {
+		t.Errorf("%d of %d done, the slowest of the last second in %v; %v", o.done, count, o.slowest, o)
+	}
+}
+
+func TestAFloodFromOneClientDelaysAnotherByLittle(t *testing.T) {
+	o := newCrowd(4)
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	o.offer(o.Clients[:1], 10_000, overloadLasts)
+	o.run(2 * time.Second)
+	other := &overload{bed: o.bed, slow: o.slow, other: o.other}
+	count := other.offer(o.Clients[1:2], 500, 3*time.Second)
+	if o.run(overloadLasts); o.refused == 0 || other.done < count || other.slowest > 50*time.Millisecond {
+		t.Errorf("%d of the flood were refused; %d of the other's %d done, the slowest in %v", o.refused, other.done, count, other.slowest)
+	}
+}
+
+// Either takes seconds to drain, beside a load that goes on.
+func TestABacklogThatShrinksIsNotRefused(t *testing.T) {
+	for name, pile := range map[string]func(*overload){
+		"a burst": func(o *overload) {
+			for i := range 5000 {
+				o.transact(o.Clients[i%4], false)
+			}
+		},
+		"an outage": func(o *overload) { o.cut(o.Clients, o.Nodes[1], 900*time.Millisecond) },
+	} {
+		o := newCrowd(4)
+		o.Nodes[1].Cost = 100 * time.Microsecond
+		for i := range 9000 {
+			o.After(time.Duration(i)*overloadLasts/9000, func() { o.transact(o.Clients[i%4], false) })
+		}
+		pile(o)
+		if o.run(2 * overloadLasts); o.refused > 0 || o.done < 9000 {
+			t.Errorf("%s: %d done; %v", name, o.done, o)
+		}
+	}
+}
+
+// frames counts what passes between clients and owners, but for renewals.
+type frames struct {
+	*bed
+	count int
+}
+
+func (f *frames) Requested(_ *Client, r *wire.Request) {
+	if r.Op != wire.Op_RENEW {
+		f.count++
+	}
+}
+
+func (f *frames) Replied(_ *Node, _ *Client, r *wire.Reply) {
+	if r.Kind != wire.Kind_RENEWED {
+		f.count++
+	}
+}
+
+func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
+	f := &frames{bed: newBed(1, time.Millisecond)}
+	txn := f.begin(f.Clients[0])
+	for table := range 64 {
+		txn.lock(table, keyspace.Exclusive, 0, func(err error) { must(0, err) })
+	}
+	f.run(5 * time.Millisecond)
+	f.observer = f
+	txn.release()
+	if f.run(5 * time.Millisecond); f.count != 2*len(f.Nodes) || txn.client.Holder.Open() > 0 {
+		t.Errorf("%d frames for %d nodes, and %d transactions are still open", f.count, len(f.Nodes), txn.client.Holder.Open())
+	}
+}
