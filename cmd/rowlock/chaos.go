@@ -17,6 +17,8 @@ import (
 	"rowlock/lab/history"
 )
 
+const runUsage = "put the short transactions through Run, which yields and retries"
+
 func init() {
 	var cfg chaos.Config
 	var asJSON bool
@@ -53,6 +55,7 @@ func init() {
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
 	f.BoolVar(&cfg.Sharded, "sharded", false, "add traffic on sharded tables")
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
+	f.BoolVar(&cfg.Retry, "run", false, runUsage)
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
 	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
@@ -132,6 +135,7 @@ func recordCommand() *cobra.Command {
 	f.BoolVar(&t.Options.Dialer, "dialer", false, "connect through a dialer of the caller's own")
 	f.StringVar(&t.Options.Certs, "certs", "", "the folder of a client's certificate; it needs --prepared")
 	f.BoolVar(&t.Varied, "varied", false, "draw each transaction's options")
+	f.BoolVar(&t.Retry, "run", false, runUsage)
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
 	return cmd

@@ -77,6 +77,7 @@ func TestRoughWorkloadsOnClustersOfTheirOwn(t *testing.T) {
 		"skewed --rate 300 --fault idle --private --rows 20000 --one-in 10": "stall_s waiters longest_call_us",
 		"skewed --callers 20 --fault cut --sharded --round-trip 2ms":        "stall_s txn_per_s elsewhere_percent",
 		"deep --rate 100 --fault pause --open 100":                          "stall_s pile",
+		"skewed --rate 300 --fault outside --will-lose 0,1":                 "stall_s elsewhere_percent elsewhere_worst_half_second_p99_us",
 		"rough-night --rate 300 --rows 20000,10000 --one-in 10":             "stall_s waiters elsewhere_percent rows_settled",
 		convoy + "--waiting-call range --no-day=false":                      "waiters waiters_done_s no_waiters_during_p50_us",
 		convoy + "--obstacle idle --chain 2 --by-begin all --lull 200ms":    "waiters waiters_done_s",

@@ -72,6 +72,7 @@ type Config struct {
 	Fault       string        `json:"fault,omitempty"`
 	FaultAt     time.Duration `json:"fault_at_ns,omitempty"`
 	StallFor    time.Duration `json:"stall_ns,omitempty"` // --stall
+	WillLose    []int         `json:"will_lose,omitempty"`
 	Obstacle    string        `json:"obstacle,omitempty"`
 	Chain       int           `json:"chain,omitempty"`
 	WaitingCall string        `json:"waiting_call,omitempty"`
@@ -207,6 +208,8 @@ func (c Config) validateFault() error {
 		return errors.New("--duration must outlast --fault-at and --stall")
 	case (c.Fault == killOwner || c.Fault == pauseOwner) && len(c.Addr) > 0:
 		return errors.New("only an owner that the run started can be killed or paused: with --addr, do it yourself and give --fault outside")
+	case len(c.WillLose) > 0 && (c.Fault != outsideFault || slices.Min(c.WillLose) < 0 || slices.Max(c.WillLose) >= c.Shards):
+		return errors.New("--will-lose goes with --fault outside, and they must be below --shards")
 	case c.Fault == cutOwner && c.Of > 1:
 		return errors.New("--fault cut is for one generator")
 	case c.Fault == idleHolder && pattern != workload.SkewedCalls && pattern != workload.DeepCalls:

@@ -73,6 +73,8 @@ type disturbance struct {
 func (d *disturbance) prepare(ctx context.Context, checker *exclusion.Checker) error {
 	d.Start, d.End, d.obstacle = d.faultAt(), d.faultAt()+d.StallFor, d.Config.obstacle()
 	switch {
+	case len(d.WillLose) > 0:
+		return d.prepareOutsideLoss(ctx)
 	case d.Fault == outsideFault || d.Generator > 0:
 		d.cause = func(context.Context) error { return nil }
 	case d.Fault == idleHolder:
@@ -178,18 +180,15 @@ func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.Victim, d.lost = victim.Name, make([]atomic.Bool, cluster.status.Shards)
-	d.noteShards(victim.Shards)
-	d.env.Lost = func(t keyspace.Table, k keyspace.Key) bool { return d.lost[t.ShardOf(k, len(d.lost))].Load() }
+	d.Victim = victim.Name
+	d.expectLoss(victim.Shards, cluster.status.Shards)
 	if d.obstacle != nil {
 		d.obstacle.Held.Table = table
 	}
-	// A client of its own has no backlog, so it finds out when the shards are back and not when the others have caught up.
-	prober, err := d.sys.Connect(ctx)
+	prober, err := d.newProber(ctx)
 	if err != nil {
 		return err
 	}
-	d.closers = append(d.closers, func() { prober.Close() })
 	d.cause = func(ctx context.Context) error {
 		if err := d.followVictim(ctx, victim); err != nil {
 			return err
@@ -224,6 +223,38 @@ func (d *disturbance) followVictim(ctx context.Context, victim api.NodeStatus) e
 		}
 	}
 	return err
+}
+
+// prepareOutsideLoss is prepareOwnerFault for owners that somebody else makes fail.
+func (d *disturbance) prepareOutsideLoss(ctx context.Context) error {
+	d.expectLoss(d.WillLose, d.Shards)
+	if d.Generator > 0 {
+		d.cause = func(context.Context) error { return nil }
+		return nil
+	}
+	prober, err := d.newProber(ctx)
+	d.cause = func(ctx context.Context) error {
+		d.sleepUntil(ctx, d.Start+200*time.Millisecond) // the fault may be late, and no failover is this quick
+		err := d.awaitShards(ctx, prober)
+		d.End = d.elapsed()
+		return err
+	}
+	return err
+}
+
+func (d *disturbance) expectLoss(shards []int, of int) {
+	d.lost = make([]atomic.Bool, of)
+	d.noteShards(shards)
+	d.env.Lost = func(t keyspace.Table, k keyspace.Key) bool { return d.lost[t.ShardOf(k, of)].Load() }
+}
+
+// newProber returns a client that has no backlog, so that it finds out when the shards are back and not when the others have caught up.
+func (d *disturbance) newProber(ctx context.Context) (Conn, error) {
+	prober, err := d.sys.Connect(ctx)
+	if err == nil {
+		d.closers = append(d.closers, func() { prober.Close() })
+	}
+	return prober, err
 }
 
 // pickVictim returns the lowest table, and so the busiest, whose owner may fail. An owner is spared if it holds a settlement

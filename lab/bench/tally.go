@@ -41,7 +41,7 @@ type Tallies struct {
 	Seconds []Histogram               `json:"seconds"` // bystanders, by the second in which they were due
 
 	// These are kept only if the Meter is Detailed.
-	Elsewhere []Histogram `json:"elsewhere,omitempty"` // as Seconds, of those that need no shard that is lost at any time in the run
+	Elsewhere []Histogram `json:"elsewhere,omitempty"` // as Seconds but by halfSecond, of those that need no shard that is lost at any time in the run
 	Ticks     []Flow      `json:"ticks,omitempty"`
 }
 
@@ -105,7 +105,7 @@ func (ts *Tallies) addDetail(o *workload.Outcome, start clock.Time) {
 	element(&ts.Ticks, int(due/tick)).Due++
 	element(&ts.Ticks, int(o.Released.Sub(start)/tick)).add(ended)
 	if !o.NeedsLost {
-		element(&ts.Elsewhere, int(due/time.Second)).Record(o.Acquired.Sub(o.Due), o.Err != nil)
+		element(&ts.Elsewhere, int(due/halfSecond)).Record(o.Acquired.Sub(o.Due), o.Err != nil)
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 // tick is fine enough to time the draining of a pile that takes a tenth of a second.
 const tick = 10 * time.Millisecond
 
+// halfSecond is about as long as a failover, so a longer step would hide what that does to others.
+const halfSecond = 500 * time.Millisecond
+
 // A Flow counts the bystanders that were due in some stretch of time, and those that ended in it.
 type Flow struct {
 	Due       int64 `json:"due,omitempty"`
@@ -73,7 +76,14 @@ func (r *Result) troubleFigures(fs *figures) {
 		fs.add("elsewhere_percent", 100*float64(elsewhere.Count())/float64(begun(b)))
 		fs.add("elsewhere_p50_us", elsewhere.Micros(0.5))
 		fs.add("elsewhere_p99_us", elsewhere.Micros(0.99))
-		fs.add("elsewhere_worst_second_p99_us", worst(r.Elsewhere, 0.99))
+		var seconds []Histogram
+		for halves := range slices.Chunk(r.Elsewhere, 2) {
+			seconds = append(seconds, merged(halves))
+		}
+		before := merged(within(r.Elsewhere, halfSecond, 0, r.Stall.Start))
+		fs.add("elsewhere_before_p99_us", before.Micros(0.99))
+		fs.add("elsewhere_worst_second_p99_us", worst(seconds, 0.99))
+		fs.add("elsewhere_worst_half_second_p99_us", worst(within(r.Elsewhere, halfSecond, r.Stall.Start, duration), 0.99))
 		fs.add("elsewhere_failed", float64(elsewhere.Failed))
 	}
 	fs.add("stall_s", (r.Stall.End - r.Stall.Start).Seconds())

@@ -35,7 +35,7 @@ func (r *run) startClient(c *client) error {
 	cmd := exec.Command(r.Binary, "chaos", "record", "--prepared", "--out", path, "--addr", strings.Join(r.cluster.Seeds(), ","),
 		fmt.Sprint("--seed=", r.Seed+c.starts), fmt.Sprint("--part=", c.part), fmt.Sprint("--parts=", r.Clients),
 		fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--budget=", r.Budget), fmt.Sprint("--shards=", r.trafficShards()),
-		fmt.Sprint("--duration=", time.Until(r.end)), fmt.Sprint("--varied=", r.Varied))
+		fmt.Sprint("--duration=", time.Until(r.end)), fmt.Sprint("--varied=", r.Varied), fmt.Sprint("--run=", r.Retry))
 	cmd.Args = append(cmd.Args, c.options.flags()...)
 	stderr := new(bytes.Buffer)
 	cmd.Stdout, cmd.Stderr, cmd.Env = &progressReader{run: r, client: c.name}, stderr, append(os.Environ(), r.Env...)

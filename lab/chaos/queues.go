@@ -28,7 +28,10 @@ func newPlot(ctx context.Context, env *workload.Env) plot {
 }
 
 func (p plot) begin(client int, o history.Options) *history.Txn {
-	return p.env.Clients[client%len(p.env.Clients)].(*history.Recorder).BeginWith(o)
+	type recorder interface {
+		BeginWith(history.Options) *history.Txn
+	}
+	return p.env.Clients[client%len(p.env.Clients)].(recorder).BeginWith(o)
 }
 
 func (p plot) lock(txn *history.Txn, nthTable int, nthKeys ...int64) error {

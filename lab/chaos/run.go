@@ -33,6 +33,7 @@ type Config struct {
 	Nodes, Clients, Shards, Budget int
 	Rate                           float64
 	Sharded                        bool // adds traffic on sharded tables
+	Retry                          bool // as in Traffic
 	Varied                         bool // the seed also draws each client's lease and dialer, and whether there is TLS; see also Traffic.Varied
 
 	Faults int

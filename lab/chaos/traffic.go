@@ -40,6 +40,7 @@ type Traffic struct {
 	OneSettler bool // part 0 runs both settlements, and not one each with part 1
 	Options    ClientOptions
 	Varied     bool // transactions draw their options, and some release without asking whether they still have their locks
+	Retry      bool // short transactions and transfers go through Run, and not by Begin
 	Path       string
 	Reference  *history.Reference
 }
@@ -109,7 +110,11 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 		if t.Varied {
 			recorder.MoreOptions = drawTxnOptions
 		}
-		env.Clients, shards = append(env.Clients, recorder), client.Shards()
+		if shards = client.Shards(); t.Retry {
+			env.Clients = append(env.Clients, history.Retrier{Recorder: recorder})
+		} else {
+			env.Clients = append(env.Clients, recorder)
+		}
 	}
 	if t.Shards != 0 && t.Shards != shards {
 		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
@@ -169,8 +174,10 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 	for i := range settlements {
 		settlements[i].OnFirstPart = t.OneSettler
 	}
+	night := workload.Night(t.Rate, t.Tables)
+	night.Retry = t.Retry
 	load := workload.Together{
-		workload.Night(t.Rate, t.Tables, settlements...),
+		night.With(settlements...),
 		workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
 		workload.Bank{Rate: 50 + t.Rate/50, Accounts: 100 + int(t.Rate/4)},
 	}

@@ -134,7 +134,7 @@ func (d Demo) run(ctx context.Context, n *night) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	settlements := workload.Settlements(big, small)
-	wg.Go(func() { workload.Night(d.Rate, tables, settlements...).Run(ctx, n.env) })
+	wg.Go(func() { workload.Night(d.Rate, tables).With(settlements...).Run(ctx, n.env) })
 
 	n.await(ctx, d.Duration*2/10)
 	yield := make(chan error, 1)

@@ -113,6 +113,22 @@ func (r *Recorder) BeginWith(o Options) *Txn {
 	return t
 }
 
+// A Retrier is a Recorder that is a workload.Retrier too, so that what a workload retries goes through rowlock.Client.Run.
+type Retrier struct{ *Recorder }
+
+// Run implements workload.Retrier. It releases each attempt itself, since the client's own release would not be recorded.
+func (r Retrier) Run(ctx context.Context, o workload.Options, attempt func(workload.Txn) error) error {
+	terms := Terms{MayYield: true}
+	return r.client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
+		t := &Txn{recorder: r.Recorder, txn: txn, id: TxnID(txn.ID()), bystander: o.Class == workload.Bystander, terms: terms}
+		err := attempt(t)
+		_ = t.Release(ctx) // the client asks again, and hears the same
+		terms = t.terms
+		terms.Retry = true
+		return err
+	}, o.TxnOptions()...)
+}
+
 // A Txn is a rowlock.Txn that is being recorded. Its calls may run concurrently.
 type Txn struct {
 	recorder  *Recorder

@@ -54,11 +54,11 @@ func Day(rate float64, tables int) Short {
 		SharedCalls: 0.05, Hold: time.Millisecond}
 }
 
-// Night is the main job: daytime traffic beside settlements, which one transaction in 1,000 runs into.
-func Night(rate float64, tables int, settlements ...Settlement) Workload {
+// Night is the main job: daytime traffic of which one transaction in 1,000 runs into the settlements that With adds.
+func Night(rate float64, tables int) Short {
 	day := Day(rate, tables)
 	day.Inside = 0.001
-	return day.With(settlements...)
+	return day
 }
 
 // Uniform takes its keys evenly from two of 64 tables, as fast as it can.
