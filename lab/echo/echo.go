@@ -7,6 +7,7 @@
 package echo
 
 import (
+	"math"
 	"net"
 	"time"
 
@@ -50,7 +51,7 @@ func (s Server) answer(link *transport.Conn) {
 			if err = request.UnmarshalVTUnsafe(frame); err != nil {
 				break
 			}
-			reply = wire.Reply{Echo: request.Sent, LeaseNs: int64(lease)}
+			reply = wire.Reply{Echo: request.Sent, LeaseNs: int64(lease), Credit: math.MaxInt32}
 			if s.fill(&reply, &request) {
 				link.Queue(&reply)
 			}
@@ -83,6 +84,9 @@ func (s Server) fill(reply *wire.Reply, request *wire.Request) bool {
 		return false
 	default:
 		reply.Kind, reply.Id, reply.Txn, reply.Tenure = wire.Kind_ANSWER, request.Id, request.Txn, 1
+		for also := range wire.Riders(request.Also) {
+			reply.Done = wire.PackRiders(reply.Done, []wire.Rider{{request.Txn, also[2], 1}})
+		}
 		if request.More {
 			reply.Status = wire.Status_STAGED
 		} else if len(request.Keys) > 0 {
