@@ -26,10 +26,18 @@ Issuing a name again renews it. Running nodes and clients take up changed files 
   rowlock certs client ledger`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+
+		PersistentPostRun: func(cmd *cobra.Command, _ []string) { warnIfExposed(cmd, ca.Dir) },
 	}
 	cmd.PersistentFlags().StringVar(&ca.Dir, "dir", "pki", "the CA's folder, whose ca.key should stay off the nodes")
 	cmd.AddCommand(caCommand(&ca), issueCommand(&ca, certs.Node), issueCommand(&ca, certs.Admin), issueCommand(&ca, certs.Client))
 	root.AddCommand(cmd)
+}
+
+func warnIfExposed(cmd *cobra.Command, dir string) {
+	if err := certs.Exposed(dir); err != nil {
+		cmd.PrintErrln("warning:", err)
+	}
 }
 
 func caCommand(ca *certs.Authority) *cobra.Command {

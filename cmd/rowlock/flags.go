@@ -58,6 +58,7 @@ func adminCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx contex
 		if err := fromEnvironment(cmd.Flags(), "addr", "certs"); err != nil {
 			return err
 		}
+		warnIfExposed(cmd, *certs)
 		if t.Client, err = api.NewClient(*certs); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -55,6 +56,12 @@ func findTheBlocker(t *testing.T, secure bool) {
 		count = match[1]
 	}
 
+	run(`7 +"ledger\\x1b\[2J"`, "table", "7", "--name", "ledger\x1b[2J")
+	if key := filepath.Join(cluster.Certs("admin"), "tls.key"); secure {
+		os.Chmod(key, 0o644)
+		run(`warning: anyone on this machine can read the key`, "status")
+		os.Chmod(key, 0o600)
+	}
 	chain, _ := run(`\n(\S+) +"job\\x1b\[2J" +1 .* ROOT: .*\n  \S+ +payment .* shared 15 in table 7 \(coarsened range\)`, "waits")
 	run(`coarsened \[10, 30\]\n1 of 1 holdings`, "locks", "--table", "7", "--key", "15")
 	run(`(?s)7 +\[10, 30\] +1 +\d +n1.*job\S+ +3 +2 `, "top")

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +43,7 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY")
 		for _, table := range slices.SortedFunc(maps.Keys(tables), record.CompareNames) {
 			s := tables[table]
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", table, cmp.Or(s.Name, "-"), s.Budget, s.ExactLimit, s.Policy)
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", table, label(s.Name), s.Budget, s.ExactLimit, s.Policy)
 		}
 		return w.Flush()
 	})

@@ -1,6 +1,8 @@
 package deadlock
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -34,7 +36,8 @@ const maxVisits = 16 << 10
 
 // A Relay is the owner's half of detection, for one node.
 type Relay struct {
-	mac hash.Hash
+	mac    hash.Hash
+	cipher cipher.AEAD
 	// Where probes have fanned out to lately. The crumbs would stop them too, but only after k holders who
 	// all upgrade one key had cost k³ messages.
 	visits map[visit]struct{}
@@ -46,7 +49,12 @@ type visit struct {
 }
 
 // NewRelay returns a Relay that trusts the confirmations of others made with the same secret.
-func NewRelay(secret []byte) *Relay { return &Relay{mac: hmac.New(sha256.New, secret)} }
+func NewRelay(secret []byte) *Relay {
+	key := sha256.Sum256(append([]byte("story "), secret...))
+	block, _ := aes.NewCipher(key[:]) // these fail only for a wrong size
+	gcm, _ := cipher.NewGCM(block)
+	return &Relay{mac: hmac.New(sha256.New, secret), cipher: gcm}
+}
 
 // Forget drops the record of visits. Call it every round, so that a lost probe is not taken for a delivered one.
 func (r *Relay) Forget() { r.visits = nil }
@@ -104,7 +112,9 @@ func (r *Relay) firstVisit(v visit) bool {
 func (r *Relay) Confirm(p *wire.Probe, e Edge) Verdict {
 	c, origin := p.Confirmation, IDOf(p.Origin)
 	starts := e.Holder == origin && c.TargetCall == 0 && !c.Lapped
-	if !starts && !hmac.Equal(c.Seal, r.seal(p, e.Holder)) {
+	if starts {
+		c.Story = nil
+	} else if !r.unseal(p, e.Holder) {
 		return Drop
 	}
 	atTarget := e.Waiter == IDOf(p.Target.GetId())
@@ -129,29 +139,49 @@ func (r *Relay) Confirm(p *wire.Probe, e Edge) Verdict {
 			return Abort
 		}
 	}
-	c.Seal = r.seal(p, e.Waiter)
+	r.seal(p, e.Waiter)
 	return Forward
 }
 
-// seal vouches that the confirmation has come by real edges from its origin to the given transaction.
-// Without it, any client could claim that a lap was complete and have whoever waits for it aborted.
-func (r *Relay) seal(p *wire.Probe, at TxnID) []byte {
+// seal vouches that the confirmation has come by real edges from its origin to the given transaction, and encrypts its story.
+// Without it, any client could claim that a lap was complete and have whoever waits for it aborted. It could also write
+// others into the story, and read the labels and keys of a chain that is no cycle. Only a victim gets the story in clear.
+func (r *Relay) seal(p *wire.Probe, at TxnID) {
+	c, vouched := p.Confirmation, vouchedFor(p, at)
+	// The core has no randomness, so the nonce is a hash of all that it is used for.
+	r.mac.Reset()
+	r.mac.Write(vouched)
+	r.mac.Write(c.Story)
+	c.Seal = r.mac.Sum(nil)[:r.cipher.NonceSize()]
+	c.Story = r.cipher.Seal(nil, c.Seal, c.Story, vouched)
+}
+
+// unseal undoes seal, and reports whether an owner made it.
+func (r *Relay) unseal(p *wire.Probe, at TxnID) bool {
+	c := p.Confirmation
+	if len(c.Seal) != r.cipher.NonceSize() {
+		return false
+	}
+	story, err := r.cipher.Open(nil, c.Seal, c.Story, vouchedFor(p, at))
+	c.Story = story
+	return err == nil
+}
+
+func vouchedFor(p *wire.Probe, at TxnID) []byte {
 	c, origin, target := p.Confirmation, IDOf(p.Origin), IDOf(p.Target.GetId())
 	b := make([]byte, 0, 64)
 	for _, word := range []uint64{origin.Client, origin.Seq, target.Client, target.Seq, at.Client, at.Seq, c.TargetCall} {
 		b = binary.BigEndian.AppendUint64(b, word)
 	}
 	b, _ = binary.Append(b, binary.BigEndian, []bool{p.Soft, c.Lapped})
-	r.mac.Reset()
-	r.mac.Write(b)
-	return r.mac.Sum(nil)[:16]
+	return b
 }
 
 // The story of a long cycle is cut short, and so are long keys, to keep a confirmation small.
 const (
 	maxStoryBytes = 8 << 10
 	maxStoryKey   = 64
-	maxStoryWaits = maxStoryBytes / 24 // only a forged story has more
+	maxStoryWaits = maxStoryBytes / 24 // no story has more
 )
 
 // Plausible reports whether p is no larger than honest clients and owners make one. Others must keep it

@@ -141,6 +141,10 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.send(l, o.outcome(rec, req.ID, req.Table, result))
 		return
 	}
+	if len(rec.waiting) >= wire.MaxWaiting {
+		o.refuseToWait(l, rec, r)
+		return
+	}
 	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
 	rec.shard.waiting++
 	if !req.Scout {
@@ -154,6 +158,16 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.tellQueued(rec, w)
 	}
 	o.stand(rec, w, r)
+}
+
+// refuseToWait takes back a call that would be one too many. It could not be refused before it was tried:
+// it may be one that was granted, and is asked again because its answer was lost.
+func (o *Owner) refuseToWait(l *Link, rec *record, r *wire.Request) {
+	rec.shard.locks.Withdraw(rec.locks, r.Id)
+	reply := o.outcome(rec, r.Id, keyspace.Table(r.Table), locktable.Result{Status: locktable.OverMemory})
+	reply.Text = fmt.Sprintf("a transaction may have %d calls waiting in one shard, and this would be one more in shard %d; "+
+		"put more keys into each call", wire.MaxWaiting, rec.shard.number)
+	o.send(l, reply)
 }
 
 // stand seeks the cycles of a call that waits, also when it is asked again: while its link was down it could not be chosen,

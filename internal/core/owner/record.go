@@ -167,7 +167,12 @@ func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
 		return waitingCall{}
 	}
 	w := rec.waiting[i]
-	rec.waiting = slices.Delete(rec.waiting, i, i+1)
+	if i < len(rec.waiting)/2 { // calls mostly end in order, and there can be thousands
+		copy(rec.waiting[1:], rec.waiting[:i])
+		rec.waiting[0], rec.waiting = waitingCall{}, rec.waiting[1:]
+	} else {
+		rec.waiting = slices.Delete(rec.waiting, i, i+1)
+	}
 	if rec.shard.waiting--; w.scout != nil {
 		o.unpostScout(&w)
 	} else {

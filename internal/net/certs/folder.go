@@ -44,7 +44,7 @@ type contents struct {
 	roots  *x509.CertPool
 }
 
-// Load reads a folder. log, unless nil, is told whenever it changes.
+// Load reads a folder. log, unless nil, is told whenever it changes, and if its key is Exposed.
 func Load(dir string, log *slog.Logger) (*Folder, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
@@ -57,7 +57,25 @@ func Load(dir string, log *slog.Logger) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use the certificates in %s: %w", dir, err)
 	}
+	f.warnIfExposed()
 	return f, nil
+}
+
+// Exposed says what is wrong if every user of the machine may read a key in dir, which is a Folder's or an Authority's.
+func Exposed(dir string) error {
+	for _, name := range []string{KeyFile, authorityFile} {
+		path := filepath.Join(dir, name)
+		if info, err := os.Stat(path); dir != "" && err == nil && info.Mode()&0o004 != 0 {
+			return fmt.Errorf("anyone on this machine can read the key %s: chmod o-r it", path)
+		}
+	}
+	return nil
+}
+
+func (f *Folder) warnIfExposed() {
+	if err := Exposed(f.Dir); err != nil {
+		f.log.Warn(err.Error())
+	}
 }
 
 func readFiles(dir string) (f files, err error) {
@@ -115,6 +133,7 @@ func (f *Folder) contents() *contents {
 	} else {
 		f.current = next
 		f.log.Info("reloaded the certificates", "dir", f.Dir, "expires", next.pair.Leaf.NotAfter)
+		f.warnIfExposed()
 	}
 	return f.current
 }

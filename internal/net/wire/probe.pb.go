@@ -343,7 +343,7 @@ type Confirmation struct {
 	TargetCall uint64 `protobuf:"varint,2,opt,name=target_call,json=targetCall,proto3" json:"target_call,omitempty"`
 	// Every edge is confirmed.
 	Lapped bool `protobuf:"varint,3,opt,name=lapped,proto3" json:"lapped,omitempty"`
-	// An encoded Story. Each owner appends to it, and only the victim reads it.
+	// An encoded Story. Each owner appends to it. It is encrypted until the last of them tells the victim.
 	Story []byte `protobuf:"bytes,4,opt,name=story,proto3" json:"story,omitempty"`
 	// Shows the next owner that owners, and no client, wrote the above.
 	Seal          []byte `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`

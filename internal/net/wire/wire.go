@@ -22,6 +22,10 @@ const (
 // so it bounds both the size of those and the time that an owner spends on one.
 const MaxTables = 4096
 
+// MaxWaiting is how many calls one transaction may have waiting in one shard. An owner keeps them in one list,
+// and moves that whenever one of them ends.
+const MaxWaiting = 1 << 16
+
 // The lease that a client may ask for, and the longest that it trusts one reply whatever it asked.
 const (
 	MinLease = 500 * time.Millisecond

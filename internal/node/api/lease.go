@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -54,12 +55,22 @@ func AcceptLease(w http.ResponseWriter) (*LeaseLink, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = conn.SetDeadline(time.Time{})
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+leaseProtocol+"\r\n\r\n"); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return &LeaseLink{conn, buffered.Reader, conn}, nil
+	return &LeaseLink{conn, bufio.NewReader(impatient{conn, buffered}), conn}, nil
+}
+
+// impatient gives up on a coordinator that has been silent for far longer than any lease. One that lives dials again.
+type impatient struct {
+	conn net.Conn
+	r    io.Reader
+}
+
+func (i impatient) Read(b []byte) (int, error) {
+	_ = i.conn.SetReadDeadline(time.Now().Add(10 * time.Second))
+	return i.r.Read(b)
 }
 
 // Send writes one message.

@@ -38,7 +38,8 @@ type webConn struct {
 	started, http2 bool
 	frameLeft      int
 	lastStream     uint32
-	smallFrames    int // how many more of them the requests so far can explain
+	lost           []*Charge // for the requests that have not reached the handler in time
+	smallFrames    int       // how many more of them the requests so far can explain
 }
 
 func newWebConn(stream, socket net.Conn, state *tls.ConnectionState) *webConn {
@@ -112,21 +113,32 @@ func (c *webConn) beginFrame() error {
 		c.step()
 		c.pause()
 	}
-	return nil
+	select {
+	case <-c.closed:
+		return net.ErrClosed // or the hundreds of requests that are still in the buffers would all be started at once
+	default:
+		return nil
+	}
 }
 
 // awaitHandlers keeps the reader from getting far ahead of the handlers, where requests are charged and steps are counted.
 // A request that never gets there has been answered by net/http, which may keep that answer for as long as the connection lasts.
 func (c *webConn) awaitHandlers() {
-	const mostAhead = 64
+	const mostAhead = 8
+	for ; c.unseen.Load() < 0; c.unseen.Add(1) { // one that was given up for lost was only late
+		c.lost[0].Free()
+		c.lost = c.lost[1:]
+	}
 	for c.unseen.Load() > min(c.proven.Load(), mostAhead) {
 		select {
 		case <-c.seen:
 		case <-c.closed:
 			return
 		case <-time.After(longestPause):
-			c.unseen.Add(-1)
-			c.account.request(requestCost + maxHeaderBytes)
+			if charge := c.account.request(requestCost + maxHeaderBytes); charge != nil {
+				c.lost = append(c.lost, charge)
+				c.unseen.Add(-1)
+			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"rowlock"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
@@ -94,6 +95,96 @@ func TestAFatProbeCostsNobodyTheirLink(t *testing.T) {
 	}
 	if cancel(); !errors.Is(<-outcome, context.Canceled) {
 		t.Error("the waiting call did not wait")
+	}
+}
+
+// confirm sends a search from one of l's transactions in the name of another, and confirms it with a story of its own
+// when it gets there. It returns the next probe that l is sent.
+func (l *rawLink) confirm(from, origin uint64, story []byte) *wire.Reply {
+	id := func(seq uint64) *wire.TxnID { return &wire.TxnID{Client: wire.ClientID(token), Seq: seq} }
+	l.send(&wire.Request{Op: wire.Op_PROBE, Txn: from, Epoch: 1, Probe: &wire.Probe{Origin: id(origin), Round: 1, Fresh: true}})
+	own := func() *wire.Reply {
+		for { // others start probes too
+			if reply := l.await(wire.Kind_PROBED); deadlock.IDOf(reply.Probe.Origin) == deadlock.IDOf(id(origin)) {
+				return reply
+			}
+		}
+	}
+	reply := own()
+	reply.Probe.Target, reply.Probe.Confirmation = &wire.Member{Id: id(from)}, &wire.Confirmation{Closing: reply.Probe.Hop, Story: story}
+	l.send(&wire.Request{Op: wire.Op_PROBE, Txn: reply.Txn, Epoch: 1, Probe: reply.Probe})
+	return own()
+}
+
+// The forger's 2 waits for an innocent transaction, which waits for the forger's 1. There is no cycle.
+func TestAForgedProbeShowsNobodysLabel(t *testing.T) {
+	r := newRig(t)
+	forger, innocent := r.hello(1), r.client.Begin(rowlock.WithLabel("payroll"))
+	_, err := innocent.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(6))
+	r.must(err)
+	forger.send(lockRequest(1, 1, keyspace.Int(5)))
+	forger.send(lockRequest(2, 2, keyspace.Int(6)))
+	forger.settle()
+	go innocent.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(5))
+	forger.await(wire.Kind_NUDGE)
+	if story := forger.confirm(2, 1, nil).Probe.Confirmation.Story; len(story) == 0 || bytes.Contains(story, []byte("payroll")) {
+		t.Errorf("the forger got the story %q", story)
+	}
+}
+
+func TestAForgedStoryPutsNobodyOnADeadlock(t *testing.T) {
+	r := newRig(t)
+	forger := r.hello(1)
+	for i, key := range []int64{5, 6, 6, 5} { // a real cycle of its own
+		forger.send(lockRequest(uint64(1+i%2), uint64(1+i), keyspace.Int(key)))
+	}
+	forger.settle()
+	slander, _ := (&wire.Story{Waits: []*wire.Wait{{Waiter: r.txn.ID().Wire(), Label: "innocent"}}}).MarshalVT()
+	second := forger.confirm(1, 2, slander) // has confirmed that 1 waits for 2
+	forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: 2, Epoch: 1, Probe: &wire.Probe{Origin: second.Probe.Origin, Round: 2, Fresh: true}})
+	otherEdge, firstEdge := forger.await(wire.Kind_PROBED).Probe.Hop, second.Probe.Hop
+	pass := func(txn uint64, p *wire.Probe, hop *wire.Hop) {
+		p.Hop = hop
+		forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: txn, Epoch: 1, Probe: p})
+	}
+	// Nor can it add to the story on the way.
+	var longer wire.Probe
+	encoded, _ := second.Probe.MarshalVT()
+	r.must(longer.UnmarshalVT(encoded))
+	longer.Confirmation.Story = append(longer.Confirmation.Story, slander...)
+	pass(1, &longer, otherEdge)
+	pass(1, second.Probe, otherEdge)
+	pass(2, forger.await(wire.Kind_PROBED).Probe, firstEdge)
+	verdict := forger.await(wire.Kind_ANSWER)
+	if told := deadlock.ErrorOf(verdict.Probe); verdict.Status != wire.Status_DEADLOCK || len(told.Cycle) != 2 || strings.Contains(told.Error(), "innocent") {
+		t.Errorf("got %v, with %v", verdict.Status, told)
+	}
+}
+
+func TestATransactionMayHaveOnlySoManyCallsWaiting(t *testing.T) {
+	r := newRigOf(t, Config{LockMemory: 256 << 20})
+	holder, txn := r.client.Begin(), r.client.Begin()
+	_, err := holder.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
+	r.must(err)
+	outcomes := make(chan error, wire.MaxWaiting+1)
+	for range cap(outcomes) {
+		go func() {
+			_, err := txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
+			outcomes <- err
+		}()
+	}
+	select {
+	case err := <-outcomes:
+		if !errors.Is(err, rowlock.ErrLimit) || !strings.Contains(err.Error(), "calls waiting") {
+			t.Fatalf("the call past the limit got %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("no call was refused")
+	}
+	_, err = txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(3)) // one that need not wait
+	r.must(errors.Join(err, holder.Release(t.Context())))
+	for range wire.MaxWaiting {
+		r.must(<-outcomes)
 	}
 }
 
