@@ -24,6 +24,7 @@ type Config struct {
 	ServerCores    string   `json:"server_cores,omitempty"`
 	GeneratorCores string   `json:"generator_cores,omitempty"`
 	TLS            bool     `json:"tls,omitempty"`
+	PublicAPI      bool     `json:"public_api,omitempty"`
 	Certs          string   `json:"-"`
 	Consoles       int      `json:"consoles,omitempty"`
 	KeepAwake      bool     `json:"keep_awake"`

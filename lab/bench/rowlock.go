@@ -41,6 +41,9 @@ func Rowlock(binary string) Starter {
 			}
 		}
 		sys.Connect = sys.Cluster.dial(sys.Cluster.network)
+		if c.PublicAPI {
+			sys.Connect = dialPublic(seeds, c.Certs)
+		}
 		if err := survey(ctx, c, seeds, sys); err != nil {
 			sys.Stop()
 			return nil, err
