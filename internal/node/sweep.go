@@ -105,6 +105,7 @@ func (n *node) askForSweeps(ctx context.Context, srv *server.Server) {
 
 // sweepWhenAsked goes on sweeping until one finds no cycle.
 func (n *node) sweepWhenAsked(ctx context.Context) {
+	var rest time.Duration
 	for {
 		select {
 		case <-n.sweepAsked:
@@ -115,7 +116,8 @@ func (n *node) sweepWhenAsked(ctx context.Context) {
 		if sweep.Found() {
 			n.sweepSoon()
 		}
-		_ = clock.Sleep(ctx, sweep.Rest())
+		rest = sweep.Rest(rest)
+		_ = clock.Sleep(ctx, rest)
 	}
 }
 

@@ -95,9 +95,10 @@ func allWaiters(gathered []*wire.SweepReply) (all []*wire.TxnID) {
 	return all
 }
 
-// Rest returns how long the leader waits after the sweep. Beside a standing chain sweeps are asked for all the time
-// and find nothing, so it rests about ten times as long as the sweep kept it busy.
-func (s *Sweep) Rest() time.Duration {
+// Rest returns how long the leader waits after the sweep, given how long it waited before it. Beside a standing chain sweeps
+// are asked for all the time and find nothing, so it comes to rest about ten times as long as a sweep keeps it busy.
+// It gets there by doubling: a knot of thousands has no cycle for a moment after each victim, and stands still behind the next.
+func (s *Sweep) Rest(last time.Duration) time.Duration {
 	if s.found {
 		return shortestRest
 	}
@@ -105,7 +106,7 @@ func (s *Sweep) Rest() time.Duration {
 	for _, reply := range s.gathered {
 		rest += restPerWaiter * time.Duration(len(reply.GetWaiters()))
 	}
-	return min(rest, longestRest)
+	return min(rest, 2*max(last, shortestRest/2), longestRest)
 }
 
 // SweepGap is the least time between two of one node's requests for a sweep. All owners may be asking the same leader.

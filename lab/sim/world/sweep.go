@@ -13,6 +13,7 @@ import (
 // A sweeper is a node's part in leading sweeps.
 type sweeper struct {
 	asking, asked, busy bool
+	rest                time.Duration
 }
 
 // askForSweep goes to the first node that can answer. With EagerSweeps any will do, so that sweeps race each other.
@@ -56,7 +57,8 @@ func (n *Node) sweep() {
 		if sweep.Found() {
 			w.Logf("%s has swept, and found a cycle", n.Name)
 		}
-		n.After(sweep.Rest(), func() {
+		s.rest = sweep.Rest(s.rest)
+		n.After(s.rest, func() {
 			if s.busy = false; sweep.Found() || s.asked {
 				n.sweep()
 			}
