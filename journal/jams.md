@@ -77,6 +77,30 @@ We built the third row first and thought that we were done, since it cured the f
 The last row is also the simplest rule, and it passed that check: the p99 was back 9 s after the loss had ended, and no `Run` failed.
 Only a settlement's replacement still keeps its turn: it passes nobody, and nobody passes it.
 
+## A convoy outlived its root
+
+An idle transaction held the 100 hottest keys of one table for 3 s, under `mixed` at 30,000 a second, and nobody could yield. That made a convoy of 13,000 stuck holders.
+When the idle one released, their number *grew*, to 18,000 within 3 s, and the jam never cleared. Counting the holders by state showed why: none was directly behind anything long any more.
+The convoy's members had begun to deadlock, and each member of a cycle was stuck because the next one was. Gates ignore stuck holders, so newcomers kept joining.
+It is the loop of a distance-vector routing protocol, and we went through the same cures. All figures are single runs in simulated time.
+
+| cure | the seconds after the release, in thousands completed | why not |
+| --- | --- | --- |
+| none | 14, 28, 11, 17, 7, 8 | the pile grows |
+| send second notices without pacing | 10, 25, 6, 7, 37, 17 | a loop needs no delay |
+| a transaction is stuck behind a stuck holder only once | 36, 63, 36, 31, and clear | it shuts tables during a real stall too: 14,700 a second were served, against 22,400 |
+| deep waits are a jam in a table where nobody is directly stuck | 7, 2, 0.6, 2, 18, 87 | it would shut a table that a real chain only reaches at its second link |
+| the same, only for a second after a stuck call was a victim | 10, 2, 3, 1, 53, 14 | slower, and real convoys have victims too |
+| count the hops, up to a limit | not built | each lap of a loop would send a notice to everyone behind it |
+| **name the root, and ask its owner whether it is still long** | 5, 2, 2, 3, 63, 21, 84 | |
+| **that, and the pile stands at the back of each line** | 5, 2, 4, 52, 77, 52, 39, 33, 31, and clear | |
+
+The question costs one message for each client, root and 100 ms, and only while chains of transactions that may not yield are forming. Owners keep nothing for it.
+
+The first three seconds stay slow, and we guessed wrongly that a better order of queues would mend that. A knot of 7,000 holders has about one cycle at a time, everything else waits behind it,
+and each takes 40 ms to find at a round trip of 2 ms. A sweep that came between two cycles used to rest for 300 ms; it now gets there by doubling, which gained about a second.
+Only a smaller convoy would clear faster, and that means shutting the table to bystanders earlier. Yielding avoids the choice.
+
 ## Smaller choices
 
 - **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.

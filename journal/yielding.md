@@ -52,7 +52,15 @@ They come back after the settlement's own waiters, which hold locks. So the last
 
 A transaction that may yield is no longer refused after 1.25 or 1.75 s at a shard that is away. The refusals stay for those that may not, and the one after 0.5 s at an overloaded owner stays for all.
 
-## What is left
+## Readers that come back one after another
 
-Thousands of waiting shared ranges that all overlap are harmless while they wait. When the obstacle goes they take turns with the writers inside them, a look at each writer visits them all, and
-`convoy --one-in 20 --waiting-call range` then jammed for 5 s and more. That queue is moving, so nobody yields.
+Thousands of waiting shared ranges that all overlap are harmless while they wait. But after the release, `convoy --one-in 20 --waiting-call range --stall 12s` stood still. One run each, on 12 cores:
+
+| | the bystanders' worst second, p99 |
+| --- | --- |
+| at first | 2,240 ms |
+| a further range over the same keys does not wake a writer that is confined already | 594 ms |
+| **and a reader's range that was stuck gives way to holders** | 2.8 ms |
+
+We took it for a matter of CPU, and half of it was. The other half was our own pacing. The readers were let go 125 µs apart, so some reader always held the rows, and each was older than the writer that waited.
+Letting *every* call that was stuck give way cured it as well, but brought jams back: after a simulated stall `skewed` stood nearly still for 3 s, where it had recovered at once, and after a private lock it never did.

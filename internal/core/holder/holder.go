@@ -89,6 +89,8 @@ type Holder struct {
 	probeLine []*Txn // those that are to start a periodic probe
 	scouting  scouting
 
+	roots roots
+
 	// Scratch space, so that a request allocates nothing.
 	out       wire.Request
 	rider     wire.Reply

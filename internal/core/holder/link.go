@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -282,6 +283,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.route(r.Routes)
 	case wire.Kind_GONE:
 		h.gone(r)
+	case wire.Kind_UPROOTED:
+		h.uprooted(deadlock.RootOf(r.Obstacle.GetRoot()))
 	case wire.Kind_KILL:
 		h.killed(l, r)
 	default:

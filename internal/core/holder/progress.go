@@ -3,6 +3,7 @@ package holder
 import (
 	"slices"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
 
@@ -47,22 +48,36 @@ func (h *Holder) queued(t *Txn, reply *wire.Reply) {
 	}
 }
 
+// A progress is what owners are told. The zero value is that of a transaction that runs.
+type progress struct {
+	state wire.Progress
+	root  deadlock.Root // if it is stuck behind a holder, and may not yield
+}
+
 // progress is that of the call that is worst off.
-func (t *Txn) progress() wire.Progress {
+func (h *Holder) progress(t *Txn) progress {
 	if t.isLarge() {
-		return wire.Progress_RUNNING // so it soon counts as long, and stays so: thousands may be parked on it
+		return progress{} // so it soon counts as long, and stays so: thousands may be parked on it
 	}
 	p := wire.Progress_STUCK_DEEP
 	for p > wire.Progress_RUNNING && t.waits[p] == 0 {
 		p--
 	}
-	if t.heldBack != nil || slices.ContainsFunc(t.stakes, (*stake).waitsForShard) {
+	away := t.heldBack != nil || slices.ContainsFunc(t.stakes, (*stake).waitsForShard)
+	if away {
 		p = max(p, wire.Progress_STUCK)
 	}
-	if t.mayYield() {
-		return min(p, wire.Progress_YIELDING)
+	switch {
+	case t.mayYield():
+		return progress{state: min(p, wire.Progress_YIELDING)}
+	case away || p < wire.Progress_STUCK:
+		return progress{state: p}
 	}
-	return p
+	if root, found := h.rootOf(t); found {
+		return progress{p, root}
+	}
+	h.watch(t) // the root may turn long again
+	return progress{state: wire.Progress_BLOCKED_DEEP}
 }
 
 func (st *stake) waitsForShard() bool {
@@ -71,7 +86,7 @@ func (st *stake) waitsForShard() bool {
 
 func (h *Holder) progressChanged(t *Txn) {
 	// That a transaction need no longer yield can wait for the next tick. By then most have been released, which says as much.
-	if p := t.progress(); p != wire.Progress_RUNNING || t.said != wire.Progress_YIELDING {
+	if p := h.progress(t); p.state != wire.Progress_RUNNING || t.said != wire.Progress_YIELDING {
 		h.report(t, p)
 	} else if t.reported {
 		h.watch(t)
@@ -80,15 +95,17 @@ func (h *Holder) progressChanged(t *Txn) {
 
 // report tells the owners that have credit for it, and leaves the others to a later tick, when it may no longer be needed.
 // Thousands of transactions can become stuck at once, and what they say must not keep an owner from their renewals.
-func (h *Holder) report(t *Txn, p wire.Progress) {
-	t.said, t.reported = p, p != wire.Progress_RUNNING
+func (h *Holder) report(t *Txn, p progress) {
+	newRoot := p.root != t.root
+	t.said, t.root, t.reported = p.state, p.root, p.state != wire.Progress_RUNNING
 	for _, st := range t.stakes {
+		st.unsure = st.unsure || newRoot && st.reported
 		switch s := st.shard; {
-		case !st.hasLocks() || t.releasing || st.progress == p && !st.unsure:
+		case !st.hasLocks() || t.releasing || st.progress == p.state && !st.unsure:
 		case s.open(h.now):
-			st.progress, st.reported, st.unsure = p, true, false
+			st.progress, st.reported, st.unsure = p.state, true, false
 			out := h.newRequest(wire.Op_PROGRESS)
-			out.Progress = p
+			out.Progress, out.Root = p.state, p.root.Wire()
 			h.sendFor(st, out)
 		default:
 			t.reported = true

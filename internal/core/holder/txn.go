@@ -41,6 +41,7 @@ type Txn struct {
 	sharded   bool // it has called on a sharded table, so some call may have scouts or a census
 	waits     waits
 	said      wire.Progress // as last reported
+	root      deadlock.Root // likewise
 	reported  bool          // an owner may think that it waits, or has yet to be told
 	yields    int           // with those of earlier attempts
 	gaveWayTo *obstacle     // when it last yielded, or was refused
@@ -338,7 +339,7 @@ func (h *Holder) watch(t *Txn) {
 
 func (h *Holder) tendTxn(t *Txn) {
 	if t.reported {
-		h.report(t, t.progress())
+		h.report(t, h.progress(t))
 	}
 	switch {
 	case t.err == nil:

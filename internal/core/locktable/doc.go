@@ -40,6 +40,8 @@
 //     It keeps its age throughout.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
 //     parked on is stuck. Its window is then the one key that stops it, until three slow holders have followed one another.
+//     Afterwards, until it is overdue, it is looked at after the others that are woken with it. If it is for a range in
+//     a sharing mode, it also gives way to holders' calls as a newcomer does under rule 4.
 //  8. A newcomer first passes the table's gate, which keeps it outside while the table is jammed (admission.go).
 //  9. A call passes one that waits for its own transaction anyway. An upgrade is the usual case.
 //     A call that has been told to [Shard.Pass] ignores all reservations.

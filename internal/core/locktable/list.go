@@ -13,7 +13,7 @@ func (l *link) leave() {
 	}
 }
 
-// A line is a ring of calls, oldest first. The zero line is empty.
+// A line is a ring of calls, in order of rank. The zero line is empty.
 type line struct{ end link }
 
 func (q *line) first() *call {
@@ -35,7 +35,7 @@ func (q *line) last() *link {
 func (q *line) join(c *call) {
 	c.link.leave()
 	at := q.last()
-	for steps := 0; steps < 64 && at.call != nil && at.call.age > c.age; steps++ {
+	for steps := 0; steps < 64 && at.call != nil && at.call.rank() > c.rank(); steps++ {
 		at = at.prev
 	}
 	c.link = link{prev: at, next: at.next, call: c}

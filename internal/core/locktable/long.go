@@ -24,8 +24,8 @@ func (st State) String() string {
 // Active reports whether the transaction is on its way to its end.
 func (st State) Active() bool { return st < Yielding }
 
-// slow reports whether a wait for the transaction is a long one.
-func (st State) slow() bool { return st > Yielding }
+// Slow reports whether a wait for the transaction is a long one.
+func (st State) Slow() bool { return st > Yielding }
 
 func (st State) waits() bool { return st != Running && st != Long }
 
@@ -43,14 +43,26 @@ func (s *Shard) SetState(t *Txn, st State) {
 	}
 	t.state = st
 	for _, h := range t.holdings {
-		if s.recount(h); h.table.waiters > 0 && !(was.Active() && st.Active()) {
-			for _, c := range h.claims {
-				s.wakeAll(&c.value.parked)
-			}
+		if s.recount(h); !(was.Active() && st.Active()) {
+			s.wakeParked(h)
 		}
 	}
-	if st.slow() && !was.slow() && t.entries <= fewClaims {
+	if st.Slow() && !was.Slow() && t.entries <= fewClaims {
 		s.wakeParkedElsewhere(t)
+	}
+}
+
+// NewRoot says that the chain in which t is stuck now ends elsewhere. Config.Queuing is told of each call that is stuck behind t. Work must follow.
+func (s *Shard) NewRoot(t *Txn) {
+	t.roots++
+	for _, h := range t.holdings {
+		s.wakeParked(h)
+	}
+}
+
+func (s *Shard) wakeParked(h *holding) {
+	for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
+		s.wakeAll(&h.claims[i].value.parked)
 	}
 }
 
@@ -74,6 +86,7 @@ func (s *Shard) wakeParkedElsewhere(t *Txn) {
 type cause struct {
 	holder TxnID
 	age    uint64 // of the holder's claim
+	roots  uint16 // the holder's
 }
 
 func (c *call) stuck() bool { return c.cause.age != 0 }
@@ -83,8 +96,8 @@ func (o *obstacle) cause() cause {
 	case o.claim == nil:
 	case o.claim.call != nil:
 		return o.claim.call.cause
-	case o.claim.holding.txn.state.slow():
-		return cause{o.claim.holding.txn.ID, o.claim.age}
+	case o.claim.holding.txn.state.Slow():
+		return cause{o.claim.holding.txn.ID, o.claim.age, o.claim.holding.txn.roots}
 	}
 	return cause{}
 }
@@ -106,16 +119,17 @@ const maxLongHolders = 3
 
 func (c *call) outOfPatience() bool { return c.longHolders >= maxLongHolders }
 
-// noteCause reports whether c has become stuck, has ceased to be, or is stuck behind another holder.
+// noteCause reports whether c has become stuck, has ceased to be, or is stuck behind another holder or root.
 func (c *call) noteCause(why cause) (changed bool) {
 	was := c.cause
 	if c.cause.age = why.age; why.age == 0 {
 		return was.age != 0 // it remembers the holder, which may turn slow again
 	}
+	c.wasStuck, c.cause.roots = true, why.roots
 	if c.cause.holder = why.holder; why.holder != was.holder && why.age > c.age && !c.outOfPatience() {
 		c.longHolders++
 	}
-	return was.age == 0 || why.holder != was.holder
+	return was.age == 0 || why.holder != was.holder || why.roots != was.roots
 }
 
 // dueWindow returns where c, which has just been parked on o, may reserve.

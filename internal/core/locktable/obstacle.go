@@ -31,6 +31,11 @@ func (w *window) clip(pieces []piece) (parts []piece) {
 
 func (w *window) inRange() bool { return w.confined && !w.stuck }
 
+// liesIn reports whether p is a range that would leave w as it is.
+func (w *window) liesIn(p *piece) bool {
+	return w.inRange() && p.kind != exactKeys && !p.mode.Writes() && intersect(w.span, p.span) == w.span
+}
+
 func (w *window) narrow(r keyspace.Range) {
 	if w.confined {
 		r = intersect(w.span, r)
@@ -64,6 +69,9 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
 	for mode := keyspace.Exclusive; mode.Valid() && !o.window.sealed(); mode-- {
 		c.findRanges(need, mode, &o)
+	}
+	if o.window.confined && !o.window.sealed() && onlyKeys(need) {
+		o.window.narrow(need[0].span) // so that a further range over the same keys changes nothing: see confine
 	}
 	first := c.goesFirst(need)
 	if first && o.claim == nil && c.findHolder(need, &o) {

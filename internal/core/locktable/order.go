@@ -35,8 +35,11 @@ func onlyKeys(need []piece) bool { return len(need) == 1 && need[0].kind == exac
 
 // goesFirst reports whether c passes the calls that are not overdue. A replacement keeps its turn, for it would pass thousands at once.
 func (c *call) goesFirst(need []piece) bool {
-	replaces := slices.ContainsFunc(need, func(p piece) bool { return p.kind == coarseRange })
-	return (c.holding.txn.holder || c.overdue()) && len(need) > 0 && !replaces
+	return (c.holding.txn.holder || c.overdue()) && len(need) > 0 && !replaces(need)
+}
+
+func replaces(need []piece) bool {
+	return slices.ContainsFunc(need, func(p piece) bool { return p.kind == coarseRange })
 }
 
 // passesRange reports whether c goes before the earlier call that has reserved the range r. It never passes a replacement,
@@ -60,12 +63,32 @@ func (c *call) noteUpgrade(need []piece, o obstacle) {
 // binding returns which reservations of exact keys in a band c must leave alone, if any.
 func (c *call) binding(b band, need []piece) (f filter, any bool) {
 	switch {
-	case c.holding.table.inBand[b] == 0, b != overdue && c.goesFirst(need):
+	case c.holding.table.inBand[b] == 0:
 		return f, false
-	case b == ahead && onlyKeys(need):
+	case b == ahead && c.givesWay(need):
 		return b.before(latest, c.holding), true
+	case b != overdue && c.goesFirst(need):
+		return f, false
 	}
 	return b.before(c.age, c.holding), true
+}
+
+// givesWay reports whether c is bound even by later calls that are ahead. Newcomers' keys are. So is a reader's range that has
+// waited for something long: thousands of those are let go one after another, and a later writer would wait for the last of them.
+func (c *call) givesWay(need []piece) bool {
+	if c.wasStuck && c.isRange && !c.mode.Writes() {
+		return !c.overdue() && !replaces(need)
+	}
+	return onlyKeys(need) && !c.goesFirst(need)
+}
+
+// rank is the place of c in a line. Inside a table, what has piled up behind something long stands at the back until it is overdue.
+// Otherwise a transaction that has got out of the pile would join it again at its next key, while it held the first.
+func (c *call) rank() uint64 {
+	if c.wasStuck && !c.overdue() && c.side != outside {
+		return bandAges + c.age
+	}
+	return c.age
 }
 
 // dueBand returns the band in which c, which has just been parked, is to reserve. A call gets ahead of earlier ones
@@ -171,7 +194,7 @@ func (c *call) parkOnHolder(held *claim, mayAccompany bool) {
 	c.link.leave()
 	at := held.parked.last()
 	for steps := 0; mayAccompany && steps < 8 && at.call != nil; at, steps = at.prev, steps+1 {
-		if w := at.call; w.key == c.key && w.mode == c.mode && w.age < c.age && w.leads {
+		if w := at.call; w.key == c.key && w.mode == c.mode && w.rank() < c.rank() && w.leads {
 			c.accompanies = true
 			w.companions.join(c)
 			w.companions.take(&c.companions)

@@ -60,6 +60,8 @@ func (w *world) binding(o, c *mcall, need mlocks) mlocks {
 	reserved, earlier := w.reserved(o.real()), o.id < c.id
 	switch {
 	case o.txn == c.txn || c.passes:
+	case o.real().band == ahead && c.seen != nil && c.seen.wasStuck && c.seen.isRange && !c.seen.mode.Writes() && !w.isOverdue(c) && c.onlyKeys(need.replacements()):
+		return reserved
 	case earlier && w.goesFirst(c, need) && o.real().band != overdue:
 		return reserved.replacements()
 	case earlier:
@@ -153,6 +155,9 @@ func (w *world) checkStuck(c *mcall) {
 	q := c.txn.real.Queuing(c.id)
 	if c.told != nil && (c.told.Stuck != q.Stuck || c.told.Deep != q.Deep || q.Stuck && c.told.Holder != q.Holder) {
 		w.Fatalf("the owner of call %d was told %+v, and now it is %+v", c.id, *c.told, q)
+	}
+	if q.Stuck && !real.wasStuck || real.wasStuck && !w.anyWasSlow {
+		w.Fatalf("call %d is %+v, and remembers being stuck: %v", c.id, q, real.wasStuck)
 	}
 	if ahead := real.behind; ahead != nil {
 		if q.Stuck != ahead.stuck() || q.Stuck && q.Holder != ahead.cause.holder {

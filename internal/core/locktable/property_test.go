@@ -37,7 +37,9 @@ type world struct {
 
 	begun  uint64
 	grants int
-	ledger ledger
+
+	anyWasSlow bool
+	ledger     ledger
 }
 
 // universe returns n keys or so, among them the smallest, the largest, and long ones that share a prefix.
@@ -220,6 +222,7 @@ func (w *world) run() {
 
 func (w *world) setState(t *mtxn, st State) {
 	w.Logf("txn %d is %v (%d)", t.name, st, st)
+	w.anyWasSlow = w.anyWasSlow || st.Slow()
 	if !t.coarsened && st != t.state {
 		t.state, t.wanted = st, false
 	}
@@ -402,6 +405,7 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 		w.ledger.earn(-1)
 	}
 	if v.coarsens && !t.coarsened {
+		w.anyWasSlow = true
 		t.coarsened, t.state, t.wanted = true, Long, t.wanted && t.state == Long
 	}
 	t.held = v.after

@@ -43,6 +43,7 @@ type call struct {
 	stale         bool   // need is out of date until the next look
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
 	accompanies   bool
+	wasStuck      bool // see givesWay and rank
 	side          side
 	deep          bool // the holder in its way was waiting too
 	gap           bool
@@ -242,7 +243,7 @@ func (s *Shard) confine(h *holding, p *piece, age uint64) {
 		return // which keeps the hand-over of a hot range from visiting its whole queue
 	}
 	h.table.wanted.conflicts(p, others(h), func(r *claim, _ keyspace.Range) step {
-		if r.age > age && !r.call.window.sealed() {
+		if w := &r.call.window; r.age > age && !w.sealed() && !w.liesIn(p) {
 			s.wake(r.call)
 		}
 		return next

@@ -98,6 +98,7 @@ type Txn struct {
 	holder    bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
 	coarsened bool
 	state     State
+	roots     uint16 // how often NewRoot has been called
 }
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}

@@ -275,7 +275,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		}
 	case wire.Op_PROGRESS:
 		if rec != nil && rec.holds {
-			o.noteProgress(rec, r.Progress)
+			o.noteProgress(rec, r)
 		}
 	case wire.Op_YIELD:
 		if rec != nil {
@@ -285,6 +285,8 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.watch(l, s, r)
 	case wire.Op_WATCHERS:
 		o.countWatchers(l, s, r)
+	case wire.Op_CHECK_ROOT:
+		o.checkRoot(l, s, deadlock.RootOf(r.Root))
 	case wire.Op_PROBE:
 		if rec != nil && deadlock.Plausible(r.Probe) {
 			o.probe(rec, r.Probe)

@@ -54,8 +54,8 @@ func (o *Owner) noteRollback(rec *record) {
 }
 
 // noteProgress takes a client's word for the state of its transaction. The two are numbered alike.
-func (o *Owner) noteProgress(rec *record, p wire.Progress) {
-	rec.said = min(locktable.State(p), locktable.Long)
+func (o *Owner) noteProgress(rec *record, r *wire.Request) {
+	rec.said = min(locktable.State(r.Progress), locktable.Long)
 	if rec.said.Active() {
 		o.restartTimer(rec)
 	} else {
@@ -63,11 +63,24 @@ func (o *Owner) noteProgress(rec *record, p wire.Progress) {
 		rec.mayYield = rec.said == locktable.Yielding
 	}
 	o.setState(rec, rec.said)
+	if root := deadlock.RootOf(r.Root); root != rec.root && rec.locks.State() != locktable.Long {
+		rec.root = root
+		rec.shard.locks.NewRoot(rec.locks)
+	}
+}
+
+// checkRoot answers only if root is no longer long in its own right. holder/root.go says why clients ask.
+func (o *Owner) checkRoot(l *Link, s *shard, root deadlock.Root) {
+	if rec := o.find(root.Holder, s); rec == nil || rec.root != (deadlock.Root{}) || !rec.locks.State().Slow() {
+		reply := o.newReply(wire.Kind_UPROOTED)
+		reply.Obstacle = &wire.Obstacle{Root: root.Wire()}
+		o.send(l, reply)
+	}
 }
 
 func (o *Owner) setState(rec *record, state locktable.State) {
 	if state != rec.locks.State() {
-		rec.wantedBy = nil
+		rec.wantedBy, rec.root = nil, deadlock.Root{}
 		rec.shard.locks.SetState(rec.locks, state)
 	}
 }
@@ -136,6 +149,9 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
 	if q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
+		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {
+			reply.Obstacle.Root = holder.root.Wire()
+		}
 	}
 	o.send(w.link, reply)
 }

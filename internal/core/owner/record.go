@@ -36,6 +36,7 @@ type record struct {
 	mayYield   bool
 	settlement bool            // it has locked settlementKeys
 	said       locktable.State // by its client, last
+	root       deadlock.Root   // by its word too: where the chain ends in which it is stuck, unless that is itself
 	timer      timer
 	wantedBy   *wire.Wait // whom its client was told of, since its state last changed
 	heldUp     *wire.Wait // whom its client was last told of, until it answers with YIELD

@@ -63,6 +63,8 @@ const (
 	Op_WATCH Op = 17
 	// Follows WATCH, when the number of those that wait (total) has changed by much. Only operators care. Not answered.
 	Op_WATCHERS Op = 18
+	// Names no transaction. Asks whether the root is still long. Answered by UPROOTED if it is not.
+	Op_CHECK_ROOT Op = 60
 	// ROLLBACK for just some keys of one table. More keys than fit come in further requests, each with its own id.
 	Op_UNLOCK Op = 105
 )
@@ -89,6 +91,7 @@ var (
 		16:  "YIELD",
 		17:  "WATCH",
 		18:  "WATCHERS",
+		60:  "CHECK_ROOT",
 		105: "UNLOCK",
 	}
 	Op_value = map[string]int32{
@@ -111,6 +114,7 @@ var (
 		"YIELD":          16,
 		"WATCH":          17,
 		"WATCHERS":       18,
+		"CHECK_ROOT":     60,
 		"UNLOCK":         105,
 	}
 )
@@ -228,6 +232,8 @@ const (
 	Kind_WANTED Kind = 11
 	// The obstacle has gone, and so many (entries) of those that yielded may come back now.
 	Kind_GONE Kind = 12
+	// The root in the obstacle has gone, or is no longer long.
+	Kind_UPROOTED Kind = 60
 )
 
 // Enum value maps for Kind.
@@ -246,6 +252,7 @@ var (
 		10: "QUEUED",
 		11: "WANTED",
 		12: "GONE",
+		60: "UPROOTED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -261,6 +268,7 @@ var (
 		"QUEUED":           10,
 		"WANTED":           11,
 		"GONE":             12,
+		"UPROOTED":         60,
 	}
 )
 
@@ -364,7 +372,9 @@ type Obstacle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// It names no holder if the shard itself is away.
-	Wait          *Wait `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *Wait `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// In QUEUED: where the chain ends, if the holder is only stuck behind another.
+	Root          *Root `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +423,66 @@ func (x *Obstacle) GetWait() *Wait {
 	return nil
 }
 
+func (x *Obstacle) GetRoot() *Root {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+// The holder at the end of a chain of stuck transactions, and a shard where it is long.
+type Root struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Holder        *TxnID                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Root) Reset() {
+	*x = Root{}
+	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Root) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Root) ProtoMessage() {}
+
+func (x *Root) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Root.ProtoReflect.Descriptor instead.
+func (*Root) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Root) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Root) GetHolder() *TxnID {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Op    Op                     `protobuf:"varint,1,opt,name=op,proto3,enum=rowlock.wire.Op" json:"op,omitempty"`
@@ -457,7 +527,9 @@ type Request struct {
 	MayYield bool      `protobuf:"varint,32,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	Progress Progress  `protobuf:"varint,33,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
 	Obstacle *Obstacle `protobuf:"bytes,34,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	Hello    *Hello    `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
+	// CHECK_ROOT; and PROGRESS, if the transaction is stuck behind a holder and may not yield.
+	Root  *Root  `protobuf:"bytes,60,opt,name=root,proto3" json:"root,omitempty"`
+	Hello *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
 	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -475,7 +547,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	mi := &file_rowlock_wire_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +559,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	mi := &file_rowlock_wire_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +572,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetOp() Op {
@@ -692,6 +764,13 @@ func (x *Request) GetObstacle() *Obstacle {
 	return nil
 }
 
+func (x *Request) GetRoot() *Root {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 func (x *Request) GetHello() *Hello {
 	if x != nil {
 		return x.Hello
@@ -757,7 +836,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[2]
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +848,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[2]
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +861,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetToken() []byte {
@@ -884,7 +963,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +975,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +988,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetKind() Kind {
@@ -1160,7 +1239,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1251,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1264,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Retained) GetTable() uint64 {
@@ -1214,7 +1293,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1305,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1318,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cluster) GetId() string {
@@ -1275,7 +1354,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1366,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1379,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Served) GetShard() uint32 {
@@ -1335,7 +1414,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1426,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1439,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1388,10 +1467,14 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"H\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"p\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
-	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\"\x8d\a\n" +
+	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\x12&\n" +
+	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\"I\n" +
+	"\x04Root\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xb5\a\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1420,7 +1503,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06blocks\x18\x1f \x01(\bR\x06blocks\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
-	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12)\n" +
+	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
+	"\x04root\x18< \x01(\v2\x12.rowlock.wire.RootR\x04root\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +
@@ -1492,7 +1576,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\x85\x02\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\x95\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1515,7 +1599,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bPROGRESS\x10\x0f\x12\t\n" +
 	"\x05YIELD\x10\x10\x12\t\n" +
 	"\x05WATCH\x10\x11\x12\f\n" +
-	"\bWATCHERS\x10\x12\x12\n" +
+	"\bWATCHERS\x10\x12\x12\x0e\n" +
+	"\n" +
+	"CHECK_ROOT\x10<\x12\n" +
 	"\n" +
 	"\x06UNLOCK\x10i*_\n" +
 	"\bProgress\x12\v\n" +
@@ -1525,7 +1611,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bYIELDING\x10\x03\x12\t\n" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STUCK_DEEP\x10\x05*\xab\x01\n" +
+	"STUCK_DEEP\x10\x05*\xb9\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1545,7 +1631,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x12\n" +
 	"\n" +
 	"\x06WANTED\x10\v\x12\b\n" +
-	"\x04GONE\x10\f*\x86\x01\n" +
+	"\x04GONE\x10\f\x12\f\n" +
+	"\bUPROOTED\x10<*\x86\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -1572,44 +1659,49 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rowlock_wire_link_proto_goTypes = []any{
 	(Op)(0),          // 0: rowlock.wire.Op
 	(Progress)(0),    // 1: rowlock.wire.Progress
 	(Kind)(0),        // 2: rowlock.wire.Kind
 	(Status)(0),      // 3: rowlock.wire.Status
 	(*Obstacle)(nil), // 4: rowlock.wire.Obstacle
-	(*Request)(nil),  // 5: rowlock.wire.Request
-	(*Hello)(nil),    // 6: rowlock.wire.Hello
-	(*Reply)(nil),    // 7: rowlock.wire.Reply
-	(*Retained)(nil), // 8: rowlock.wire.Retained
-	(*Cluster)(nil),  // 9: rowlock.wire.Cluster
-	(*Served)(nil),   // 10: rowlock.wire.Served
-	(*Route)(nil),    // 11: rowlock.wire.Route
-	(*Wait)(nil),     // 12: rowlock.wire.Wait
-	(*Probe)(nil),    // 13: rowlock.wire.Probe
+	(*Root)(nil),     // 5: rowlock.wire.Root
+	(*Request)(nil),  // 6: rowlock.wire.Request
+	(*Hello)(nil),    // 7: rowlock.wire.Hello
+	(*Reply)(nil),    // 8: rowlock.wire.Reply
+	(*Retained)(nil), // 9: rowlock.wire.Retained
+	(*Cluster)(nil),  // 10: rowlock.wire.Cluster
+	(*Served)(nil),   // 11: rowlock.wire.Served
+	(*Route)(nil),    // 12: rowlock.wire.Route
+	(*Wait)(nil),     // 13: rowlock.wire.Wait
+	(*TxnID)(nil),    // 14: rowlock.wire.TxnID
+	(*Probe)(nil),    // 15: rowlock.wire.Probe
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
-	12, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
-	0,  // 1: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
-	1,  // 2: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
-	4,  // 3: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
-	6,  // 4: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
-	13, // 5: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
-	2,  // 6: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	3,  // 7: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	8,  // 8: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	9,  // 9: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	10, // 10: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
-	11, // 11: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	13, // 12: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
-	4,  // 13: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
-	12, // 14: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
+	5,  // 1: rowlock.wire.Obstacle.root:type_name -> rowlock.wire.Root
+	14, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
+	0,  // 3: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
+	1,  // 4: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
+	4,  // 5: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
+	5,  // 6: rowlock.wire.Request.root:type_name -> rowlock.wire.Root
+	7,  // 7: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	15, // 8: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
+	2,  // 9: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	3,  // 10: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	9,  // 11: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	10, // 12: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	11, // 13: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
+	12, // 14: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	15, // 15: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
+	4,  // 16: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
+	13, // 17: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }
@@ -1624,7 +1716,7 @@ func file_rowlock_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -160,6 +160,18 @@ func (l *ledger) measure(length time.Duration) (rate float64, p99 time.Duration)
 	return float64(l.done) / length.Seconds(), p99
 }
 
+// stall has an idle transaction hold the hottest keys of the busiest table for so long.
+func (l *ledger) stall(length time.Duration) {
+	idle, hottest := l.begin(l.Clients[0]), statement{mode: keyspace.Exclusive}
+	for k := range int64(100) {
+		hottest.keys = append(hottest.keys, keyspace.Int(k))
+	}
+	idle.Priority = 1
+	idle.run([]statement{hottest}, func(err error) { must(0, err) })
+	l.run(length)
+	idle.release()
+}
+
 var jams = []struct {
 	name, shape      string
 	roundTrip        time.Duration
@@ -199,14 +211,7 @@ func TestWhatPilesUpInAStallIsServedAtThePeakRate(t *testing.T) {
 	l := newLedger("deep", 200*time.Microsecond)
 	l.arrive(load)
 	_, before := l.measure(time.Second)
-	idle, hottest := l.begin(l.Clients[0]), statement{mode: keyspace.Exclusive}
-	for k := range int64(100) {
-		hottest.keys = append(hottest.keys, keyspace.Int(k))
-	}
-	idle.Priority = 1
-	idle.run([]statement{hottest}, func(err error) { must(0, err) })
-	l.run(2 * time.Second)
-	idle.release()
+	l.stall(2 * time.Second)
 	if rate, _ := l.measure(3 * time.Second); rate < 0.8*peak {
 		t.Errorf("the pile was served at %.0f a second", rate)
 	}
@@ -256,6 +261,19 @@ func TestAFewRangesDoNotKeepAJamAlive(t *testing.T) {
 	_, before := l.measure(time.Second)
 	l.Slow(Everyone, Everyone, 100*time.Millisecond, 12*time.Second)
 	l.run(27 * time.Second)
+	if _, after := l.measure(time.Second); after > 2*before {
+		t.Errorf("the p99 was %v, and is %v", before, after)
+	}
+}
+
+// A convoy of thousands is full of deadlocks. If their members kept one another stuck, no gate would close, and it would go on growing.
+func TestAConvoyDoesNotOutliveItsRoot(t *testing.T) {
+	t.Parallel()
+	l := newLedger("mixed", 2*time.Millisecond)
+	l.arrive(30_000)
+	_, before := l.measure(time.Second / 2)
+	l.stall(3 * time.Second)
+	l.run(12 * time.Second)
 	if _, after := l.measure(time.Second); after > 2*before {
 		t.Errorf("the p99 was %v, and is %v", before, after)
 	}
