@@ -93,6 +93,11 @@ export class Txn {
     return this.#free('RollbackTo', savepoint, {});
   }
 
+  /** Is `rollbackTo` for just these keys, as READ COMMITTED needs for rows that did not match. No call for locks in the table may be out. */
+  async unlock(since: Savepoint, table: Table, keys: Key[]): Promise<void> {
+    await this.#free('Unlock', since, { ...tableTo(table), keys: keys.map(keyTo) });
+  }
+
   /** The gate before a commit: it resolves only if every lock has been held without a break. */
   async validate({ signal }: CallOptions = {}): Promise<void> {
     await this.#call('Validate', {}, signal);

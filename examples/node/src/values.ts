@@ -7,7 +7,8 @@ export type Key = number | bigint | Uint8Array;
 /** A table's number. A sharded table spreads its keys over all shards, and is a different table from the whole one of that number. */
 export type Table = number | bigint | { sharded: number | bigint };
 
-export type Mode = 'SHARED' | 'EXCLUSIVE';
+/** PostgreSQL's four row-lock strengths, from the weakest: FOR KEY SHARE, FOR SHARE, FOR NO KEY UPDATE and FOR UPDATE. */
+export type Mode = 'KEY_SHARE' | 'SHARED' | 'NO_KEY_UPDATE' | 'EXCLUSIVE';
 
 /** Includes both its ends. */
 export interface Range {
@@ -20,8 +21,8 @@ export interface Grant {
   fence: bigint;
   /** One for each key asked for, or for each key taken, on any kind of table. */
   fences: bigint[];
-  /** The ranges that the transaction now holds in the table for writing: the lowest 16. */
-  ranges: Range[];
+  /** The ranges that the transaction now holds in the table in the two writing modes: the lowest 16. */
+  ranges: (Range & { mode: Mode })[];
   /** What it retains in the table: one for a key, and two for a range. */
   entries: number;
   waitedMs: number;
@@ -62,7 +63,8 @@ const rangeFrom = (range: Message): Range => ({ lo: keyFrom(range.lo), hi: keyFr
 export function grantFrom(grant: Message, keys: number): Grant {
   const fence = BigInt(grant.fence);
   const fences = grant.fences.length > 0 ? grant.fences.map(BigInt) : Array(keys).fill(fence);
-  return { fence, fences, ranges: grant.ranges.map(rangeFrom), entries: grant.entries, waitedMs: grant.waitedMs };
+  const ranges = grant.ranges.map((range: Message, i: number) => ({ ...rangeFrom(range), mode: grant.rangeModes[i] }));
+  return { fence, fences, ranges, entries: grant.entries, waitedMs: grant.waitedMs };
 }
 
 export function waitFrom({ waiter, label, holder, table, sharded, mode, keys }: Message): Wait {

@@ -73,7 +73,7 @@ func (all *tellers) awaitProgress(t *testing.T, when string) {
 func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
 	t.Parallel()
 	nodeCommand(t) // skip before starting a cluster
-	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 1, Shards: 8, Args: func(i int) []string {
+	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 1, Shards: 8, TLS: true, Args: func(i int) []string {
 		return []string{"--capacity", []string{"0", "0", "0", "1", "1"}[i]} // n0 coordinates, n1 and n2 take calls, n3 and n4 own
 	}})
 	nodes := cluster.Nodes()
@@ -83,6 +83,7 @@ func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
 	var commands []*exec.Cmd
 	for process := range all.said {
 		cmd := nodeCommand(t, "transfers.js", "7", nodes[1+process].HTTP, nodes[2-process].HTTP, nodes[0].HTTP)
+		cmd.Env = append(os.Environ(), "ROWLOCK_CERTS="+cluster.Certs("client"), "NODE_NO_WARNINGS=1")
 		inputs, commands = append(inputs, must(cmd.StdinPipe())(t)), append(commands, cmd)
 		output := must(cmd.StdoutPipe())(t)
 		if err := cmd.Start(); err != nil {
@@ -91,7 +92,7 @@ func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
 		running.Go(func() { all.follow(process, output) })
 	}
 	all.awaitProgress(t, "before any fault")
-	owner := must(api.Client{}.Owner(soon(t), nodes[0].Addr, "7"))(t).Node
+	owner := must(must(api.NewClient(cluster.Certs("admin")))(t).Owner(soon(t), nodes[0].Addr, "7"))(t).Node
 	cluster.Kill(slices.IndexFunc(nodes, func(n local.Node) bool { return n.Name == owner }))
 	all.awaitProgress(t, "after the owner was killed")
 	aborted := all.count(0, "retry aborted") + all.count(1, "retry aborted") + all.count(0, "unconfirmed") + all.count(1, "unconfirmed")

@@ -1,10 +1,13 @@
 // Locks pairs of a few accounts in any order until its input ends, and says for how long it relied on each lock.
-// Run several, and kill nodes. Usage: node transfers.js TABLE HOST:PORT...
+// Run several, and kill nodes. Usage: [ROWLOCK_CERTS=FOLDER] node transfers.js TABLE HOST:PORT...
+import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
+import grpc from '@grpc/grpc-js';
 import { Client, ReleaseError, RowlockError, type Txn } from '../index.js';
 
 const [table, ...addresses] = process.argv.slice(2);
-const client = new Client(addresses);
+const certs = process.env.ROWLOCK_CERTS, file = (name: string) => readFileSync(`${certs}/${name}`);
+const client = new Client(addresses, certs ? { credentials: grpc.credentials.createSsl(file('ca.crt'), file('tls.key'), file('tls.crt')) } : {});
 let open = true;
 process.stdin.resume().on('end', () => (open = false));
 

@@ -27,9 +27,9 @@ test('run returns the result, passes on other errors, and releases either way', 
 
 test('keys, ranges and fences keep all their bits', async () => {
   const table = newTable(), big = 2n ** 63n - 1n, txn = await client.begin();
-  assert.deepEqual((await txn.lock(table, 'EXCLUSIVE', [-5, 0, 7, big - 1n])).ranges, [{ lo: -5n, hi: big - 1n }]);
+  assert.deepEqual((await txn.lock(table, 'EXCLUSIVE', [-5, 0, 7, big - 1n])).ranges, [{ lo: -5n, hi: big - 1n, mode: 'EXCLUSIVE' }]);
   assert.ok(await free(table, big));
-  assert.deepEqual((await txn.lockRange(newTable(), 'EXCLUSIVE', Buffer.from('a'), Buffer.from('b'))).ranges, [{ lo: Buffer.from('a'), hi: Buffer.from('b') }]);
+  assert.deepEqual((await txn.lockRange(newTable(), 'EXCLUSIVE', Buffer.from('a'), Buffer.from('b'))).ranges, [{ lo: Buffer.from('a'), hi: Buffer.from('b'), mode: 'EXCLUSIVE' }]);
   const { fences } = await txn.lock({ sharded: table }, 'EXCLUSIVE', [1, 2, 3]);
   assert.ok(fences.length === 3 && fences.every((fence) => fence > 0n));
   assert.ok(!inspect(txn).includes(txn.handle), 'a log would show the secret handle');
@@ -66,6 +66,27 @@ test('a rollback frees what came before it, and nothing that was asked for after
     assert.deepEqual([await free(table, earlier), await free(table, later)], [true, false]);
   }
   await txn.release();
+});
+
+test('a foreign-key check passes a settlement of balances, and a reader does not', async () => {
+  const table = newTable();
+  await client.run(async (txn) => {
+    assert.deepEqual((await txn.lock(table, 'NO_KEY_UPDATE', [1, 3, 5, 7])).ranges, [{ lo: 1n, hi: 7n, mode: 'NO_KEY_UPDATE' }]);
+    assert.deepEqual([await free(table, 4, 'KEY_SHARE'), await free(table, 4, 'SHARED')], [true, false]);
+  });
+});
+
+test('unlock frees only its keys, and one that is refused leaves later calls alone', async () => {
+  const table = newTable(), holder = await client.begin(), txn = await client.begin(), since = await txn.savepoint();
+  await txn.lock(table, 'EXCLUSIVE', [1, 2]);
+  await txn.unlock(since, table, [1]);
+  assert.deepEqual([await free(table, 1), await free(table, 2)], [true, false]);
+  await assert.rejects(txn.unlock(since, table, [new Uint8Array(2000)]), { kind: 'invalid' });
+  await assert.rejects(holder.unlock(since, table, [2]), { kind: 'invalid' });
+  await txn.lock(table, 'EXCLUSIVE', [3]);
+  await txn.rollbackTo(since);
+  assert.ok((await free(table, 2)) && (await free(table, 3)));
+  await Promise.all([holder.release(), txn.release()]);
 });
 
 test('an idle transaction outlives its lease, and a blocked event loop ends its trust at once', async () => {

@@ -1,0 +1,41 @@
+# Versions of the protocol: each side names a range
+
+**Problem.** Any change to the protocol meant stopping every node and client. There were three unrelated version checks, and a node with a used folder met none of them before it joined.
+**Options.** One version for the whole cluster, which an operator raises in etcd; or a range that each process names to each peer.
+**Choice.** Ranges, under one number for all that crosses between processes. A node checks the members before it joins.
+**Deciding number.** None: only the second was built. With it, four nodes changed binaries under 19,000 transactions and none failed, in either direction.
+**Still stands.** Yes, but no second version exists yet, so no code that keeps an old behaviour has ever run.
+
+## Why not a cluster version
+
+CockroachDB and etcd keep one, because they migrate data on disk, and must know when there is no way back. Locks are in memory, and a shard that moves is written
+afresh. A cluster version would add a step for the operator and would still not cover clients, which are not members. So each member's record has its range,
+and a feature between nodes waits until all of them include its version.
+
+## What the old checks missed
+
+The link compared one byte, the admin interface compared a header with another number, and a snapshot had the link's. The connection that carries leases
+checked nothing. A node greeted its cluster only if its folder was empty, so an upgraded one went straight to etcd and became a member, which may be given shards.
+
+Two simpler checks at the start were reasoned away:
+
+| a node stays out if | what goes wrong |
+| --- | --- |
+| any member's record has no version in common | In an external etcd the records outlive a full stop, and nobody could ever join to remove them. |
+| any node that it greets refuses it | A good node that restarts while a bad one is starting would stay out too. |
+
+So it takes both: a member's record, and that member's own refusal. A cluster of one version pays one read of the members for that.
+
+We first wanted a sender to write its oldest version, which needs no agreement. That fails when 5-6 meets 6-7. A snapshot names the oldest version that can read it instead.
+
+## How it is tested
+
+`TestAnUnknownVersionGetsOneErrorAndCostsNoLock` builds this tree with two other numbers, and starts that as an owner and as a coordinator.
+The test of a rolling upgrade builds an earlier commit. Its first form restarted all four nodes in a second, before the earlier client had begun to lock.
+Now that client runs from a second before each restart, with deadlocks across the nodes.
+
+## Kubernetes, without Kubernetes
+
+No container engine could be run here. A test runs each pod's command line in a user namespace, confined to the image's files, with a hosts file for DNS.
+Go keeps that file for 5 s, which stood in for a stale DNS by chance: a pod that came back at a new address took up to 5.6 s to become ready, and nobody lost a lock.
+A client with staler DNS than the coordinators' would lose some, so [the guide](../docs/operations.md#on-kubernetes) asks for a short time to live.
