@@ -97,19 +97,32 @@ const firstSlicedSeed = 3_000_000_000
 // From firstRestlessSeed on, owners also find that they are never idle. They say that they are overloaded, and answers wait for a ride.
 const firstRestlessSeed = 4_000_000_000
 
+// From firstManyOwnersSeed on, each node runs several owners behind its links, as one with several cores does.
+// Half of these seeds are also of one of the kinds above.
+const firstManyOwnersSeed = 5_000_000_000
+
+// vary makes a cluster of the seed's kind.
+func vary(c *world.Config, seed uint64) {
+	if seed >= firstManyOwnersSeed {
+		c.Owners = 2 + int(seed%3)
+		seed = []uint64{0, 0, 0, 0, firstEagerSeed, firstNarrowSeed, firstSlicedSeed, firstRestlessSeed}[seed%8] + seed/8%1000
+	}
+	c.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
+	if seed >= firstRestlessSeed {
+		c.Window, c.NeverIdle = int(seed%3), true
+	} else if seed >= firstSlicedSeed {
+		c.Slice, c.EagerSweeps = 1+int(seed%4), seed%5 == 0
+	} else if seed >= firstNarrowSeed {
+		c.Window = 1 + int(seed%2)
+	}
+}
+
 // Run plays one seed, and writes what happens to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
-	r.cluster.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
-	if seed >= firstRestlessSeed {
-		r.cluster.Window, r.cluster.NeverIdle = int(seed%3), true
-	} else if seed >= firstSlicedSeed {
-		r.cluster.Slice, r.cluster.EagerSweeps = 1+int(seed%4), seed%5 == 0
-	} else if seed >= firstNarrowSeed {
-		r.cluster.Window = 1 + int(seed%2)
-	}
+	vary(&r.cluster, seed)
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
 	defer func() {

@@ -63,6 +63,12 @@ func TestEveryPromiseHoldsWhenWorkIsSliced(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenOwnersShareLinks(t *testing.T) {
+	if sweep(t, firstManyOwnersSeed, *seeds/2).Victims < 20 {
+		t.Fatal("too little happened")
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
 	for seed := range uint64(15) {
 		var first, second strings.Builder

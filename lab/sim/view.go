@@ -165,7 +165,7 @@ func (r *run) look(n *world.Node) {
 			continue
 		}
 		s.holds, s.waits = s.holds[:0], s.waits[:0]
-		if v.open = n.Owner.Txns(shard, r.read); v.open && !(slices.Equal(v.holds, s.holds) && slices.Equal(v.waits, s.waits)) {
+		if v.open = n.Owner.Of(shard).Txns(shard, r.read); v.open && !(slices.Equal(v.holds, s.holds) && slices.Equal(v.waits, s.waits)) {
 			v.holds, v.waits, s.holds, s.waits, changed = s.holds, s.waits, v.holds, v.waits, true
 		}
 	}

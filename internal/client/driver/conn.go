@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,15 +26,11 @@ type conn struct {
 	driver  *Driver
 	stream  *transport.Conn
 	link    *holder.Link
-	worker  uint32
 	closing atomic.Bool
 	busy    atomic.Bool // its last read woke several callers
 }
 
 func (c *conn) Send(r *wire.Request) {
-	if r.Op == wire.Op_HELLO {
-		r.Hello.Worker = c.worker
-	}
 	if c.stream.Queue(r) {
 		c.driver.dirty = append(c.driver.dirty, c)
 	}
@@ -63,10 +57,8 @@ func (c *conn) flush(mayYield bool) {
 func (d *Driver) connect(addr string) {
 	defer signal(d.answer)
 	began := time.Now()
-	node, number, _ := strings.Cut(addr, "#")
-	worker, _ := strconv.Atoi(number)
-	stream, err := d.open(node)
-	c := &conn{driver: d, stream: stream, worker: uint32(worker)}
+	stream, err := d.open(addr)
+	c := &conn{driver: d, stream: stream}
 	d.With(func(h *holder.Holder, now clock.Time) {
 		if err != nil {
 			h.DialFailed(addr, err)

@@ -1,6 +1,7 @@
 package deadlock
 
 import (
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -13,13 +14,18 @@ const (
 )
 
 // An Allowance caps one kind of work. It earns a second every second, and may be overdrawn by a burst.
-type Allowance struct{ spent clock.Time }
+// It is safe for concurrent use.
+type Allowance struct{ spent atomic.Int64 } // a clock.Time
 
 // Spend charges for work that has been done.
-func (a *Allowance) Spend(cost time.Duration, now clock.Time) { a.spent = max(a.spent, now).Add(cost) }
+func (a *Allowance) Spend(cost time.Duration, now clock.Time) {
+	for spent := a.spent.Load(); !a.spent.CompareAndSwap(spent, max(spent, int64(now))+int64(cost)); {
+		spent = a.spent.Load()
+	}
+}
 
 // Due returns from when more work is allowed.
-func (a *Allowance) Due() clock.Time { return a.spent.Add(-burst) }
+func (a *Allowance) Due() clock.Time { return clock.Time(a.spent.Load()).Add(-burst) }
 
 // Allows reports whether more work is allowed now.
 func (a *Allowance) Allows(now clock.Time) bool { return a.Due() <= now }

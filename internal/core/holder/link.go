@@ -75,10 +75,10 @@ func (l *Link) echoed(echo, now clock.Time) {
 	if !old && (echo > l.echo || echo >= l.owedSince) {
 		l.owedSince = 0
 	}
-	if echo > l.echo {
-		l.advanced = now
+	// A node with several owners may answer a later request first.
+	if l.heard = now; echo > l.echo {
+		l.echo, l.advanced = echo, now
 	}
-	l.echo, l.heard = echo, now
 }
 
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.

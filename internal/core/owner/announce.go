@@ -1,12 +1,17 @@
 package owner
 
-import "rowlock/internal/net/wire"
+import (
+	"slices"
+
+	"rowlock/internal/net/wire"
+)
 
 // A link is told the whole list of shards once, and from then on only which of them have changed. With many clients that
 // waits until its turn comes or it is sent something else, so the shards that open after a failover share a few messages.
 type announcing struct {
 	task
 	changed []uint32 // a ring of the latest shards to have changed
+	ever    []uint32 // all that ever have, in ascending order
 	changes uint64   // how many there have been
 	untold  int      // the clients at the front of the roster that the present pass has yet to come to
 	passOf  uint64   // changes, when it began
@@ -18,6 +23,9 @@ func (o *Owner) announce(shards ...int) {
 	for _, number := range shards {
 		a.changed[a.changes%uint64(len(a.changed))] = uint32(number)
 		a.changes++
+		if at, found := slices.BinarySearch(a.ever, uint32(number)); !found {
+			a.ever = slices.Insert(a.ever, at, uint32(number))
+		}
 	}
 	if !a.queued && a.passOf != a.changes {
 		o.run(&a.task)
@@ -48,24 +56,31 @@ func (o *Owner) tellChanges(l *Link) (named int) {
 	if l == nil || l.closed || l.told == a.changes {
 		return 0
 	}
-	reply := &wire.Reply{Kind: wire.Kind_SERVING, OnlyChanges: a.changes-l.told <= uint64(len(a.changed))}
-	if !reply.OnlyChanges {
-		reply.Serving, l.told = o.served(), a.changes
+	reply := &wire.Reply{Kind: wire.Kind_SERVING, OnlyChanges: true}
+	if a.changes-l.told > uint64(len(a.changed)) {
+		// A list of all that is served would deny the shards of the node's other owners.
+		for _, number := range a.ever {
+			reply.Serving = append(reply.Serving, o.state(number))
+		}
+		l.told = a.changes
 	}
 	for ; l.told < a.changes; l.told++ {
 		number := a.changed[l.told%uint64(len(a.changed))]
-		s := o.shards[number]
-		if o.serves(s) {
-			reply.Serving = append(reply.Serving, s.served())
-		} else {
-			reply.Serving = append(reply.Serving, &wire.Served{Shard: number})
-		}
-		if route := o.routes[number]; route != nil && (s == nil || s.epoch < route.Epoch) {
+		reply.Serving = append(reply.Serving, o.state(number))
+		if s, route := o.shards[number], o.routes[number]; route != nil && (s == nil || s.epoch < route.Epoch) {
 			reply.Routes = append(reply.Routes, route)
 		}
 	}
 	o.send(l, reply)
 	return len(reply.Serving) + len(reply.Routes)
+}
+
+// state has epoch 0 for a shard that is not served.
+func (o *Owner) state(number uint32) *wire.Served {
+	if s := o.shards[number]; o.serves(s) {
+		return s.served()
+	}
+	return &wire.Served{Shard: number}
 }
 
 func (s *shard) served() *wire.Served {

@@ -33,16 +33,22 @@ type Link struct {
 
 	told       uint64       // how many changes of shards it has been told of
 	unanswered int          // requests since the last reply
-	credit     int          // as it was last told
-	spent      int          // since then
-	eagerIn    int64        // the last of the pool's periods in which it needed more than an equal part
+	account    *account     // its credit
 	riders     []wire.Rider // answers that wait for the next reply
 	departs    bool         // it is in Owner.departures
 	returning  int          // its watches in Owner.returning
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
-func NewLink(conn Conn) *Link { return &Link{conn: conn} }
+func NewLink(conn Conn) *Link { return &Link{conn: conn, account: new(account)} }
+
+// Beside returns a Link for another Owner of the same node, over the same connection as l. The two have one credit.
+func (l *Link) Beside(conn Conn) *Link {
+	return &Link{conn: conn, account: l.account, MostCredit: l.MostCredit}
+}
+
+// Open reports whether l has been welcomed, and not closed since.
+func (l *Link) Open() bool { return l.client != nil && !l.closed }
 
 // A client outlives its connections for as long as it has records here.
 type client struct {
@@ -145,13 +151,41 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 	o.done = wire.PackRiders(o.done[:0], l.riders)
 	r.Done, l.riders = o.done, l.riders[:0]
 	o.giveCredit(l, r)
-	kept := max(0, min(l.lease, wire.MaxTrust))
-	if o.ignoresKill(l.client) {
-		kept = 0
-	}
-	r.KeptMs, r.LeaseNs = kept.Milliseconds(), int64(max(0, min(kept, o.leaseEnd.Sub(l.heard))))
-	if r.QueuedNs = 0; r.Overloaded && r.LeaseNs > 0 {
-		r.QueuedNs = int64(l.refund)
-	}
+	o.promise(l).Stamp(r)
 	l.conn.Send(r)
+}
+
+// A Promise is the lease on a reply. wire.Reply explains its parts.
+type Promise struct{ Lease, Kept, Queued time.Duration }
+
+// Stamp puts p on r.
+func (p Promise) Stamp(r *wire.Reply) {
+	if r.LeaseNs, r.KeptMs, r.QueuedNs = int64(p.Lease), p.Kept.Milliseconds(), 0; p.Lease > 0 {
+		r.QueuedNs = int64(p.Queued)
+	}
+}
+
+func (o *Owner) promise(l *Link) (p Promise) {
+	if !o.ignoresKill(l.client) {
+		p.Kept = max(0, min(l.lease, wire.MaxTrust))
+	}
+	if p.Lease = max(0, min(p.Kept, o.leaseEnd.Sub(l.heard))); o.overloaded() {
+		p.Queued = l.refund
+	}
+	return p
+}
+
+// Renew takes only the renewal from a request that another Owner of the node will answer, and returns what this one would promise.
+func (o *Owner) Renew(l *Link, r *wire.Request, now clock.Time) Promise {
+	if o.Stalled(now) {
+		o.closeLinks()
+	}
+	if !l.Open() {
+		return Promise{}
+	}
+	if o.renew(l, r); r.Op == wire.Op_RENEW {
+		o.killKnown(l.client, r.Txn)
+	}
+	o.tellChanges(l)
+	return o.promise(l)
 }

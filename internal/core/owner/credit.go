@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -30,7 +31,7 @@ const (
 	longestPause = 400 * time.Millisecond
 )
 
-// A pool is all the credit that an owner gives.
+// A pool is all the credit that a node gives.
 type pool struct {
 	size int
 
@@ -50,14 +51,17 @@ type pool struct {
 	eager, eagerBefore int
 }
 
-// NoteIdle says for how long, in all, the node has had nothing to read. It comes before each batch of requests.
-func (o *Owner) NoteIdle(total time.Duration, now clock.Time) {
-	p := &o.pool
-	if elapsed := now.Sub(p.reviewed); p.reviewed == 0 {
-		p.reviewed, p.idle = now, total
-	} else if elapsed >= reviewEvery {
-		p.review(elapsed, min(total-p.idle, elapsed), now)
-		p.reviewed, p.idle, p.spent, p.woken, p.exhausted = now, total, 0, 0, false
+// An account is one link's credit. All the owners of a node may use it at once.
+type account struct {
+	credit  atomic.Int64 // as it was last told
+	spent   atomic.Int64 // since then
+	eagerIn atomic.Int64 // the last of the pool's periods in which it needed more than an equal part
+}
+
+// set spares other cores a write that would change nothing.
+func set(a *atomic.Int64, to int64) {
+	if a.Load() != to {
+		a.Store(to)
 	}
 }
 
@@ -88,26 +92,28 @@ func (o *Owner) overloaded() bool { return o.now < o.pool.overloadedUntil }
 
 // spend notes a request that took credit, and reports whether the client needs to hear that it has been read.
 func (o *Owner) spend(l *Link, r *wire.Request) (owesReply bool) {
-	p, unread := &o.pool, int(r.Unread)+1
+	p, a, unread := &o.pool, l.account, int(r.Unread)+1
+	credit := a.credit.Load()
 	p.spent++
-	p.exhausted = p.exhausted || unread >= l.credit
-	if unread*len(o.roster) >= p.size && l.eagerIn != p.period {
-		l.eagerIn = p.period
+	p.exhausted = p.exhausted || int64(unread) >= credit
+	if unread*len(o.roster) >= p.size && a.eagerIn.Load() < p.period {
+		a.eagerIn.Store(p.period)
 		p.eager++
 	}
-	l.spent++
-	return 2*l.spent >= l.credit
+	return 2*a.spent.Add(1) >= credit
 }
 
 // giveCredit shares the pool equally among all clients, and once more among the eager ones. So an idle client hoards little,
 // and a busy one is not held to a thousandth. A share of less than one call is one call, and then a pause.
 func (o *Owner) giveCredit(l *Link, r *wire.Reply) {
 	p, sharers := &o.pool, len(o.roster)
-	if l.eagerIn >= p.period-1 {
+	if l.account.eagerIn.Load() >= p.period-1 {
 		sharers = max(p.eager, p.eagerBefore, 1)
 	}
-	l.credit, l.spent = min(max(p.size/sharers, 1), cmp.Or(l.MostCredit, mostPool)), 0
-	r.Credit, r.Overloaded, r.PauseNs = uint32(l.credit), o.overloaded(), 0
+	credit := min(max(p.size/sharers, 1), cmp.Or(l.MostCredit, mostPool))
+	set(&l.account.credit, int64(credit))
+	set(&l.account.spent, 0)
+	r.Credit, r.Overloaded, r.PauseNs = uint32(credit), o.overloaded(), 0
 	if sharers > p.size {
 		r.PauseNs = int64(min(creditWorth*time.Duration(sharers-p.size)/time.Duration(p.size), longestPause))
 	}

@@ -51,7 +51,7 @@ func (o *Owner) gatherHerd(rec *record) {
 func (o *Owner) letHerdGo(s *shard) {
 	if p := &s.pace; p.gap > 0 && o.now >= p.next {
 		p.next = max(p.next, o.now.Add(-mostOverdue))
-		gap := max(p.gap, o.leastGap()*time.Duration(len(o.herds))) // or their releases would pile up in front of every renewal
+		gap := max(p.gap, o.leastGap()*time.Duration(len(o.herds)+o.pooled.otherHerds)) // or their releases would pile up in front of every renewal
 		n := o.now.Sub(p.next)/gap + 1
 		p.next = p.next.Add(n * gap)
 		o.pool.woken += s.locks.LetGo(int(n))

@@ -34,8 +34,9 @@ type Config struct {
 	Former  []string // the ids of the clusters that it was recovered from
 	Shards  int
 	Memory  *locktable.Memory
-	Secret  []byte // the same on every node
-	Seed    uint64 // for hashing keys
+	Shared  *Shared // nil if the node has no other Owner
+	Secret  []byte  // the same on every node
+	Seed    uint64  // for hashing keys
 	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
 	IdleLimit time.Duration
 	// MaxTxns is how many transactions one client may have here, each counted once for each of its shards. 0 is the default.
@@ -45,9 +46,10 @@ type Config struct {
 	Bounds locktable.Bounds // zero, except in tests
 }
 
-// An Owner is all the lock state of one node.
+// An Owner is the lock state of a node's shards, or of some of them (see package dispatch).
 type Owner struct {
 	config Config
+	*Shared
 	limits func(keyspace.Table) locktable.Limits
 	now    clock.Time // of the event being handled
 
@@ -72,7 +74,6 @@ type Owner struct {
 
 	timers     timer     // the head of a ring, the first to end first
 	untold     []newWait // calls whose clients are to be told again what they wait for
-	notices    deadlock.Allowance
 	returning  []watch
 	nextReturn clock.Time
 	yields     []Yield // the most recent
@@ -81,22 +82,23 @@ type Owner struct {
 	announcing announcing
 	reaping    reaping
 
-	pool       pool
+	pool       pool // the node's as of the last look, with what has been spent here since
+	pooled     pooled
 	departures []departure // the first to be due first
 
-	probes, nudges, ahead deadlock.Allowance // for searches and confirmations, for each round, and for scouts that are turned away
-	scouts                list.List          // of posts, the oldest first
-	relay                 *deadlock.Relay
-	newWaits              []newWait         // oldest first
-	unlisted              []*shard          // those whose blockers this round has yet to find
-	listing               locktable.Listing // of the first
-	lister                task
-	unnudged              []bookmark // the rest of this round's blockers
-	postponed             postponedProbes
-	wantsSweep            bool
-	killed                []killing
-	deadlocks             []Deadlock // the most recent
-	counts                Counts
+	ahead      deadlock.Allowance // for scouts that are turned away
+	scouts     list.List          // of posts, the oldest first
+	relay      *deadlock.Relay
+	newWaits   []newWait         // oldest first
+	unlisted   []*shard          // those whose blockers this round has yet to find
+	listing    locktable.Listing // of the first
+	lister     task
+	unnudged   []bookmark // the rest of this round's blockers
+	postponed  postponedProbes
+	wantsSweep bool
+	killed     []killing
+	deadlocks  []Deadlock // the most recent
+	counts     Counts
 
 	contention contention
 
@@ -121,6 +123,7 @@ func New(config Config) *Owner {
 	config.Slice = cmp.Or(config.Slice, locktable.DefaultSlice)
 	o := &Owner{
 		config: config,
+		Shared: cmp.Or(config.Shared, NewShared()),
 		limits: func(keyspace.Table) locktable.Limits {
 			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
 		},
@@ -231,7 +234,7 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.stepForRiders(l, r)
 	}
 	o.dispatch(l, r)
-	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.spent > 0 {
+	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.account.spent.Load() > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
 }

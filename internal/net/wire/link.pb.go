@@ -825,11 +825,9 @@ type Hello struct {
 	// The client's id is a hash of this secret, so knowing an id is not enough to speak for it.
 	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Rises with each connection.
-	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	LeaseNs    int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
-	WantRoutes bool   `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
-	// Which of the node's workers the link is for.
-	Worker        uint32 `protobuf:"varint,95,opt,name=worker,proto3" json:"worker,omitempty"`
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	LeaseNs       int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	WantRoutes    bool   `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,13 +888,6 @@ func (x *Hello) GetWantRoutes() bool {
 		return x.WantRoutes
 	}
 	return false
-}
-
-func (x *Hello) GetWorker() uint32 {
-	if x != nil {
-		return x.Worker
-	}
-	return 0
 }
 
 type Reply struct {
@@ -1513,7 +1504,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vshort_lease\x182 \x01(\bR\n" +
 	"shortLease\x12\x16\n" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x12\n" +
-	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x16\x10\x17\"\x91\x01\n" +
+	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x16\x10\x17\"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1521,8 +1512,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\x12\x16\n" +
-	"\x06worker\x18_ \x01(\rR\x06worker\"\x97\b\n" +
+	"wantRoutes\"\x97\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +

@@ -487,13 +487,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Worker != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Worker))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.WantRoutes {
 		i--
 		if m.WantRoutes {
@@ -1234,9 +1227,6 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.WantRoutes {
 		n += 2
-	}
-	if m.Worker != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Worker))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2698,25 +2688,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantRoutes = bool(v != 0)
-		case 95:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Worker", wireType)
-			}
-			m.Worker = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Worker |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5334,25 +5305,6 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WantRoutes = bool(v != 0)
-		case 95:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Worker", wireType)
-			}
-			m.Worker = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Worker |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

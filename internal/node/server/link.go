@@ -3,10 +3,12 @@ package server
 import (
 	"errors"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/dispatch"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
@@ -17,56 +19,123 @@ import (
 // the answers to its waiting calls, and its lease runs out unless it catches up.
 const congestedBytes = 64 << 10
 
-// maxBatch bounds how long one connection holds the mutex.
+// maxBatch bounds how long one connection holds a mutex, and how long its replies wait to be written.
 const maxBatch = 64
 
-// A link is an owner.Conn on a real connection.
+// A link is a dispatch.Link on a real connection.
 type link struct {
 	server  *Server
-	worker  *worker
-	dealer  *dealer
 	conn    *transport.Conn
 	caller  *callers.Link
-	state   *owner.Link
-	request wire.Request
-	charged int64 // lock memory, guarded by worker.mu
 	closing atomic.Bool
 	heard   atomic.Int64 // the clock.Time of its last request
+
+	charging sync.Mutex
+	charged  atomic.Int64 // lock memory
+
+	// The rest belongs to whoever is between begin and end.
+	mu      sync.Mutex
+	state   *dispatch.Link
+	request wire.Request
+	now     clock.Time
+	held    *worker // the one whose mutex it has, if any
+	dirty   []*link // those that need a flush at the end
+	leaving bool
 }
 
-func (l *link) Send(r *wire.Reply) {
-	if l.closing.Load() {
+func (l *link) begin() {
+	l.mu.Lock()
+	l.now = clock.Now()
+}
+
+func (l *link) end() {
+	l.flushAll()
+	l.mu.Unlock()
+}
+
+// flushAll lets go of the worker, and does the system calls that were put off.
+func (l *link) flushAll() {
+	if l.held != nil {
+		l.dirty, l.held = l.held.release(l.dirty), nil
+	}
+	for _, dirty := range l.dirty {
+		dirty.flush()
+	}
+	clear(l.dirty)
+	l.dirty = l.dirty[:0]
+}
+
+// Owner implements dispatch.Node. It keeps the mutex for as long as requests are for the same worker.
+func (l *link) Owner(i int) (*owner.Owner, clock.Time) {
+	w := l.server.workers[i]
+	for l.held != w {
+		if l.held != nil {
+			l.dirty = l.held.release(l.dirty)
+		}
+		if l.held, l.now = w, w.lockSoon(l.now); w.owner.Stalled(l.now) && !l.leaving {
+			l.flushAll()
+			time.Sleep(time.Millisecond)
+			l.now = clock.Now()
+		} else {
+			w.owner.NoteIdle(l.server.poller.Idle(l.now), l.now)
+		}
+	}
+	return w.owner, l.now
+}
+
+// Conn implements dispatch.Node.
+func (l *link) Conn(i int) owner.Conn { return outlet{l, l.server.workers[i]} }
+
+// extend tells the link of a worker that has started.
+func (l *link) extend() {
+	l.begin()
+	defer l.end()
+	l.state.Extend()
+}
+
+// An outlet is how one worker sends to a link, while its mutex is held.
+type outlet struct {
+	*link
+	worker *worker
+}
+
+func (o outlet) Send(r *wire.Reply) {
+	if o.closing.Load() {
 		return
 	}
-	if l.conn.Queue(r) {
-		l.worker.dirty = append(l.worker.dirty, l)
+	if o.conn.Queue(r) {
+		o.worker.dirty = append(o.worker.dirty, o.link)
 	}
-	if !l.charge() {
-		l.Close()
+	if !o.charge() {
+		o.Close()
+	}
+}
+
+func (o outlet) Close() {
+	if !o.closing.Swap(true) {
+		o.worker.dirty = append(o.worker.dirty, o.link)
 	}
 }
 
 // charge brings the lock memory that l is charged for in line with its buffers, and reports whether they fit.
 func (l *link) charge() bool {
-	switch more := int64(l.caller.Footprint+2*l.conn.Backlog()) - l.charged; {
-	case more > 0 && !l.server.memory.Reserve(more):
-		return false
-	case more < 0:
-		l.server.memory.Free(-more)
-		fallthrough
-	default:
-		l.charged += more
+	s := l.server
+	due := int64(l.caller.Footprint + dispatch.BytesPerOwner*(s.shards.InUse()-1) + 2*l.conn.Backlog())
+	if due == l.charged.Load() {
 		return true
 	}
+	l.charging.Lock()
+	defer l.charging.Unlock()
+	if more := due - l.charged.Load(); more < 0 {
+		s.memory.Free(-more)
+	} else if !s.memory.Reserve(more) {
+		return false
+	}
+	l.charged.Store(due)
+	return true
 }
 
 func (l *link) Congested() bool { return l.conn.Backlog() > congestedBytes }
-
-func (l *link) Close() {
-	if !l.closing.Swap(true) {
-		l.worker.dirty = append(l.worker.dirty, l)
-	}
-}
 
 func (l *link) flush() {
 	l.conn.Flush()
@@ -83,8 +152,8 @@ func (l *link) unused() time.Duration { return clock.Now().Sub(clock.Time(l.hear
 
 // Serve runs one link until it ends.
 func (s *Server) Serve(caller *callers.Link) {
-	l := &link{server: s, worker: s.workers[0], conn: caller.Conn, caller: caller}
-	l.state = owner.NewLink(l)
+	l := &link{server: s, conn: caller.Conn, caller: caller}
+	l.state = dispatch.NewLink(l, s.shards, 0)
 	l.heard.Store(int64(clock.Now()))
 	caller.WhenUnused(l.unused)
 	var err error
@@ -107,11 +176,11 @@ func (s *Server) Serve(caller *callers.Link) {
 		s.config.Log.Debug("closing a link", "from", l.conn.Stream().RemoteAddr(), "error", err)
 		caller.Refuse(err.Error())
 	}
-	if l.dealer != nil {
-		l.dealer.disconnect()
-	}
-	l.worker.with(func(o *owner.Owner, _ clock.Time) { o.Disconnect(l.state) })
-	s.memory.Free(l.charged)
+	l.begin()
+	l.leaving = true
+	l.state.Disconnect()
+	l.end()
+	s.memory.Free(l.charged.Load())
 	s.mu.Lock()
 	delete(s.links, l)
 	s.mu.Unlock()
@@ -131,28 +200,23 @@ func (l *link) read() error {
 		return err
 	}
 	_ = l.conn.Stream().SetReadDeadline(time.Time{})
-	if trial == "locks" {
-		return l.deal(hello)
-	}
-	_ = l.request.UnmarshalVTUnsafe(hello) // handle says what is wrong with it
-	l.worker = l.server.workers[int(l.request.Hello.GetWorker())%len(l.server.workers)]
-	l.worker.newcomers.Add(1)
+	l.server.newcomers.Add(1)
 	err = l.handle(hello)
-	if l.worker.newcomers.Add(-1); err != nil && err != errCongested {
+	if l.server.newcomers.Add(-1); err != nil && err != errCongested {
 		return err
 	}
 	for {
 		l.caller.AwaitBacklog()
-		if err := l.worker.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
+		if err := l.server.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
 			return err
 		}
 	}
 }
 
-// giveWayAndHandle lets new connections have the mutex first, since a client that is back after a break has little of
-// its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with the mutex held.
+// giveWayAndHandle lets new connections have the mutexes first, since a client that is back after a break has little of
+// its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with one held.
 func (l *link) giveWayAndHandle(message []byte) error {
-	if l.worker.newcomers.Load() > 0 {
+	if l.server.newcomers.Load() > 0 {
 		runtime.Gosched()
 	}
 	return l.handle(message)
@@ -160,21 +224,16 @@ func (l *link) giveWayAndHandle(message []byte) error {
 
 // handle takes one message, and those that arrived with it.
 func (l *link) handle(message []byte) error {
-	w, request := l.worker, &l.request
-	now := w.lockSoon()
-	for ; w.owner.Stalled(now); now = w.lock() {
-		w.unlock()
-		time.Sleep(time.Millisecond)
-	}
-	defer w.unlock()
-	l.heard.Store(int64(now))
-	w.owner.NoteIdle(w.poller.Idle(now), now)
+	l.begin()
+	defer l.end()
+	l.heard.Store(int64(l.now))
+	request := &l.request
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
-		w.owner.Receive(l.state, request, now)
+		l.state.Receive(request, l.now)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
 		if n == maxBatch || request.Op == wire.Op_LOOKUP {
 			break

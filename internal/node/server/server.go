@@ -1,15 +1,21 @@
 // Package server gives package owner its sockets and its clock.
 //
-// One mutex guards the owner. The poller takes it for each connection that is ready, handles the requests that have
-// arrived, lets it go, and writes the replies: to that client, and to any other whose call it has just let through.
+// A node's shards are shared out among several owners, each behind a mutex of its own (worker.go). The poller reads a connection
+// that is ready, takes for each request the mutex of its shard's owner (link.go, and package dispatch), and then writes the replies:
+// to that client, and to any other whose call it has just let through. It uses one thread, and more only while that one is behind.
 package server
 
 import (
+	"cmp"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/dispatch"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/core/owner"
@@ -22,6 +28,7 @@ type Config struct {
 	Cluster    string
 	Former     []string // as in owner.Config
 	Shards     int
+	Workers    int // the most owners that it runs at once; 0 to go by its cores
 	LockMemory int64
 	Secret     []byte        // the same on every node
 	IdleLimit  time.Duration // as in owner.Config
@@ -45,7 +52,9 @@ type Route struct {
 // A Server serves one node's shards. Its methods are safe for concurrent use.
 type Server struct {
 	config  Config
+	poller  *transport.Poller
 	workers []*worker
+	shards  *dispatch.Map // to workers
 	memory  *locktable.Memory
 	closing sync.Once
 	closed  chan struct{}
@@ -53,6 +62,10 @@ type Server struct {
 
 	surveying   chan struct{} // one at a time
 	sweepWanted chan struct{}
+
+	newcomers atomic.Int32 // links that want a mutex and have not been welcomed
+
+	assigning sync.Mutex // held until a shard's worker is ready for it
 
 	mu    sync.Mutex
 	links map[*link]struct{} // nil once closed
@@ -63,7 +76,10 @@ func New(config Config) *Server {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	workers := min(cmp.Or(config.Workers, defaultWorkers()), config.Shards)
 	s := &Server{
+		poller:      transport.NewPoller(),
+		shards:      dispatch.NewMap(config.Shards, workers),
 		config:      config,
 		closed:      make(chan struct{}),
 		surveying:   make(chan struct{}, 1),
@@ -71,13 +87,11 @@ func New(config Config) *Server {
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}
-	shared := transport.NewPoller()
-	for i := range trialWorkers {
-		if i > 0 && trial == "independent" {
-			shared = transport.NewPoller()
-		}
+	shared := owner.NewShared()
+	for range workers {
 		s.workers = append(s.workers, s.newWorker(shared))
 	}
+	s.running.Go(s.workers[0].run)
 	return s
 }
 
@@ -88,7 +102,25 @@ func (s *Server) Each(f func(*owner.Owner, clock.Time)) {
 	}
 }
 
-func (s *Server) workerOf(shard int) *worker { return s.workers[workerOf(shard, len(s.workers))] }
+func (s *Server) workerOf(shard int) *worker { return s.workers[s.shards.Owner(shard)] }
+
+// assign is workerOf for a shard that is about to arrive. A worker starts with its first, so a node with one shard runs one.
+func (s *Server) assign(shard int) *worker {
+	s.assigning.Lock()
+	defer s.assigning.Unlock()
+	if s.shards.Assign(shard) {
+		s.mu.Lock()
+		links := slices.Collect(maps.Keys(s.links))
+		if s.links != nil {
+			s.running.Go(s.workerOf(shard).run)
+		}
+		s.mu.Unlock()
+		for _, l := range links {
+			l.extend()
+		}
+	}
+	return s.workerOf(shard)
+}
 
 // SetLease says until when no other node can be given this one's shards. Past that, nothing is granted.
 // It returns owner.Owner.WantsLongLease.
@@ -109,14 +141,14 @@ func (s *Server) SetLimits(limits func(keyspace.Table) locktable.Limits) {
 func (s *Server) SetRoutes(routes []Route) {
 	list := make([]*wire.Route, len(routes))
 	for i, r := range routes {
-		list[i] = &wire.Route{Shard: uint32(r.Shard), Epoch: r.Epoch, Addr: s.addrOf(r)}
+		list[i] = &wire.Route{Shard: uint32(r.Shard), Epoch: r.Epoch, Addr: r.Addr}
 	}
 	s.Each(func(o *owner.Owner, now clock.Time) { o.SetRoutes(list, now) })
 }
 
 // Open is owner.Owner.Open.
 func (s *Server) Open(shard int, epoch uint64, inherit bool) (err error) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { err = o.Open(shard, epoch, inherit, now) })
+	s.assign(shard).with(func(o *owner.Owner, now clock.Time) { err = o.Open(shard, epoch, inherit, now) })
 	return err
 }
 
@@ -136,7 +168,7 @@ func (s *Server) Stage(encoded []byte) (err error) {
 	if err := snapshot.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	s.workerOf(int(snapshot.Shard)).with(func(o *owner.Owner, now clock.Time) { err = o.Stage(&snapshot, now) })
+	s.assign(int(snapshot.Shard)).with(func(o *owner.Owner, now clock.Time) { err = o.Stage(&snapshot, now) })
 	return err
 }
 
@@ -156,11 +188,7 @@ func (s *Server) Close() {
 		s.mu.Unlock()
 		close(s.closed)
 		s.running.Wait()
-		for i, w := range s.workers {
-			if i == 0 || trial == "independent" {
-				w.poller.Close()
-			}
-		}
+		s.poller.Close()
 	})
 }
 

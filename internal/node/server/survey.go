@@ -21,7 +21,7 @@ const (
 // Survey runs v to its end. After each slice it calls found, without the mutex, and then empties v's findings.
 func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) error {
 	step := func(o *owner.Owner, now clock.Time) bool { return o.Survey(v, now) }
-	for _, w := range s.workers {
+	for _, w := range s.workers[:s.shards.InUse()] {
 		v.Rewind()
 		err := w.inSlices(ctx, s.surveying, surveySlice, step, func() {
 			found()

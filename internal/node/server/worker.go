@@ -2,39 +2,47 @@ package server
 
 import (
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
-	"rowlock/internal/net/transport"
 )
 
 // A worker runs one owner, which has some of the node's shards.
 type worker struct {
-	server    *Server
-	poller    *transport.Poller
-	kick      chan struct{}
-	sweeping  chan struct{} // one at a time
-	newcomers atomic.Int32  // links that want the mutex and have not been welcomed
+	server   *Server
+	kick     chan struct{}
+	sweeping chan struct{} // one at a time
 
 	mu    sync.Mutex
 	owner *owner.Owner
 	dirty []*link    // those that need a flush or a close once mu is free
 	wake  clock.Time // when run wakes by itself
-	last  clock.Time // for the trial
+	now   clock.Time // the latest that the owner has been told
 }
 
-func (s *Server) newWorker(poller *transport.Poller) *worker {
+// defaultWorkers gives each core several, so that two threads seldom want the same one. Each costs every link a little.
+func defaultWorkers() int {
+	if n, _ := strconv.Atoi(os.Getenv("ROWLOCK_WORKERS")); n > 0 {
+		return n
+	}
+	if cores := runtime.GOMAXPROCS(0); cores > 1 {
+		return min(4*cores, 16)
+	}
+	return 1
+}
+
+func (s *Server) newWorker(shared *owner.Shared) *worker {
 	c := &s.config
-	w := &worker{server: s, poller: poller, kick: make(chan struct{}, 1), sweeping: make(chan struct{}, 1)}
+	w := &worker{server: s, kick: make(chan struct{}, 1), sweeping: make(chan struct{}, 1)}
 	w.owner = owner.New(owner.Config{
-		Cluster: c.Cluster, Former: c.Former, Shards: c.Shards, Memory: s.memory, Secret: c.Secret, Seed: rand.Uint64(),
+		Cluster: c.Cluster, Former: c.Former, Shards: c.Shards, Memory: s.memory, Shared: shared, Secret: c.Secret, Seed: rand.Uint64(),
 		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns,
 	})
-	s.running.Go(w.run)
 	return w
 }
 
@@ -45,29 +53,38 @@ func (w *worker) with(f func(*owner.Owner, clock.Time)) {
 	f(w.owner, now)
 }
 
-// lock returns the time, read under the mutex so that the owner never sees it go back.
 func (w *worker) lock() clock.Time {
 	w.mu.Lock()
-	return clock.Now()
+	w.now = clock.Now()
+	return w.now
 }
 
 // A thread that sleeps for the mutex takes longer to wake than a batch takes to serve, and the mutex stands idle meanwhile.
 const spinFor = 200 * time.Microsecond
 
-// lockSoon is lock for the poller's threads.
-func (w *worker) lockSoon() clock.Time {
-	for began := clock.Now(); !w.mu.TryLock(); {
-		if runtime.NumCPU() == 1 || clock.Now().Sub(began) > spinFor {
+// lockSoon is lock for the poller's threads, which take a mutex too often to read the clock each time.
+func (w *worker) lockSoon(lately clock.Time) clock.Time {
+	for now := lately; ; now = clock.Now() {
+		if w.mu.TryLock() {
+			w.now = max(w.now, now) // the owner must never see it go back
+			return w.now
+		} else if runtime.NumCPU() == 1 || now.Sub(lately) > spinFor {
 			return w.lock()
 		}
 	}
-	return clock.Now()
 }
 
 // unlock does the system calls that were put off while the mutex was held.
 func (w *worker) unlock() {
 	var few [8]*link
-	dirty := append(few[:0], w.dirty...)
+	for _, l := range w.release(few[:0]) {
+		l.flush()
+	}
+}
+
+// release is unlock for a caller that will flush later. It appends the links that need it.
+func (w *worker) release(dirty []*link) []*link {
+	dirty = append(dirty, w.dirty...)
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 	kick := w.wake != 0 && (w.owner.Busy() || w.owner.Due() < w.wake)
@@ -76,15 +93,13 @@ func (w *worker) unlock() {
 	}
 	sweep := w.owner.WantsSweep()
 	w.mu.Unlock()
-	for _, l := range dirty {
-		l.flush()
-	}
 	if kick {
 		signal(w.kick)
 	}
 	if sweep {
 		signal(w.server.sweepWanted)
 	}
+	return dirty
 }
 
 func signal(c chan<- struct{}) {

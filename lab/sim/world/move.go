@@ -34,7 +34,7 @@ func (m *move) freeze() {
 		return
 	}
 	w.Logf("%s freezes shard %d for %s", n.Name, m.shard, m.to.Name)
-	snapshot := must(must(n.Owner.Freeze(m.shard, n.Clock())).MarshalVT())
+	snapshot := must(must(n.Owner.Of(m.shard).Freeze(m.shard, n.Clock())).MarshalVT())
 	n.grantee.Forget(m.shard)
 	w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
 	w.Post(&n.Process, &m.to.Process, func() { m.stage(snapshot) })
@@ -49,7 +49,7 @@ func (m *move) stage(encoded []byte) {
 	if n.incarnation == nil || n.epochs[m.shard] > snapshot.Epoch {
 		return
 	}
-	err := n.Owner.Stage(&snapshot, n.Clock())
+	err := n.Owner.assign(m.shard).Stage(&snapshot, n.Clock())
 	w.Logf("%s stages shard %d: %v", n.Name, m.shard, err)
 	if err != nil {
 		return

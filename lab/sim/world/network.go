@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/core/dispatch"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
@@ -91,7 +93,7 @@ type conn struct {
 	node     *Node
 	up, down pipe
 	near     *holder.Link
-	far      *owner.Link
+	far      *dispatch.Link
 }
 
 // The two ends of a conn, as a holder.Conn and an owner.Conn.
@@ -106,6 +108,18 @@ func (c *clientEnd) Send(r *wire.Request) {
 }
 
 func (c *clientEnd) Close() { c.up.write(nil) }
+
+func (c *nodeEnd) Owner(i int) (*owner.Owner, clock.Time) {
+	o, now := c.node.Owner.all[i], c.node.Clock()
+	if c.node.world.NeverIdle {
+		o.NoteIdle(0, now)
+	} else {
+		o.NoteIdle(c.node.idleTime(), now)
+	}
+	return o, now
+}
+
+func (c *nodeEnd) Conn(int) owner.Conn { return c }
 
 func (c *nodeEnd) Send(r *wire.Reply) {
 	c.node.world.observer.Replied(c.node, c.client, r)
@@ -130,14 +144,13 @@ func must[T any](v T, err error) T {
 func (w *World) connect(c *Client, n *Node, took time.Duration) {
 	w.dialled++
 	k := &conn{number: w.dialled, client: c, node: n}
-	k.far = owner.NewLink((*nodeEnd)(k))
-	k.far.MostCredit = c.window
+	k.far = dispatch.NewLink((*nodeEnd)(k), n.Owner.shards, c.window)
 	k.up = pipe{from: &c.Process, to: &n.Process, receive: k.request, pumpOnce: k.up.pump}
 	k.down = pipe{from: &n.Process, to: &c.Process, receive: k.reply, pumpOnce: k.down.pump}
-	k.up.stalled = func() bool { return n.Owner.Stalled(n.Clock()) }
+	k.up.stalled = func() bool { return n.Owner.stalled(n.Clock()) }
 	k.up.ended = func() {
 		w.Logf("%s sees #%d end", n.Name, k.number)
-		n.Owner.Disconnect(k.far)
+		k.far.Disconnect()
 	}
 	k.down.ended = func() {
 		w.Logf("%s sees #%d end", c.Name, k.number)
@@ -159,12 +172,7 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
-	if n.world.NeverIdle {
-		n.Owner.NoteIdle(0, n.Clock())
-	} else {
-		n.Owner.NoteIdle(n.idleTime(), n.Clock())
-	}
-	n.Owner.Receive(k.far, r, n.Clock())
+	k.far.Receive(r, n.Clock())
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}
 }

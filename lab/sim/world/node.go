@@ -15,7 +15,7 @@ import (
 // A Node is a process that runs an owner, as packages server and node do.
 type Node struct {
 	Process
-	Owner    *owner.Owner
+	Owner    *Owners
 	Request  wire.Request // the one being handled, if any
 	Sweeping bool         // it is taking a step of a sweep
 
@@ -36,11 +36,10 @@ type Node struct {
 func (w *World) startNode(machine int) {
 	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
-	n.Owner = owner.New(owner.Config{
+	n.Owner = newOwners(n, max(w.Owners, 1), owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
 		Slice: w.Slice, Bounds: w.Bounds,
-	})
-	n.Owner.SetLimits(w.Limits)
+	}, w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.check)
 	if w.EagerSweeps {
@@ -51,14 +50,14 @@ func (w *World) startNode(machine int) {
 // step follows each event. Deferred work is put off a little, so that requests can come in between.
 func (n *Node) step() {
 	n.world.observer.NodeStepped(n)
-	if n.Owner.WantsSweep() {
+	if n.Owner.any((*owner.Owner).WantsSweep) {
 		n.askForSweep()
 	}
-	if n.Owner.Busy() && !n.working {
+	if n.Owner.busy() && !n.working {
 		n.working = true
 		n.After(n.world.Between(0, 100*time.Microsecond), func() {
 			n.working = false
-			n.Owner.Work(n.Clock())
+			n.Owner.work(n.Clock())
 		})
 	}
 	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
@@ -70,12 +69,12 @@ func (n *Node) step() {
 			}
 		})
 	}
-	if due := max(n.Owner.Due(), 1); n.alarm == 0 || due < n.alarm {
+	if due := max(n.Owner.due(), 1); n.alarm == 0 || due < n.alarm {
 		n.alarm = due
 		n.After(n.until(due), func() {
 			if n.alarm == due {
 				n.alarm = 0
-				n.Owner.Tick(n.Clock())
+				n.Owner.tick(n.Clock())
 			}
 		})
 	}
@@ -134,7 +133,7 @@ func (n *Node) ask() {
 	if in == nil {
 		return
 	}
-	long := n.Owner.WantsLongLease(n.Clock())
+	long := n.Owner.any(func(o *owner.Owner) bool { return o.WantsLongLease(n.Clock()) })
 	r := n.grantee.Ask(long, n.Clock())
 	for _, name := range n.placement.coordinators {
 		c := w.etcd.coordinatorAt(name)
@@ -151,7 +150,7 @@ func (n *Node) ask() {
 				if n.grantee.Receive(name, reply, n.Clock()); n.grantee.Returns() > returns {
 					n.checkOnce()
 				}
-				n.Owner.SetLease(n.grantee.Until(), n.Clock())
+				n.Owner.setLease(n.grantee.Until(), n.Clock())
 				n.open()
 			})
 		})
@@ -174,7 +173,7 @@ func (n *Node) follow(p placement) {
 			routes = append(routes, &wire.Route{Shard: uint32(shard), Epoch: s.epoch, Addr: s.owner.node.Name})
 		}
 	}
-	n.Owner.SetRoutes(routes, n.Clock())
+	n.Owner.setRoutes(routes, n.Clock())
 	for shard, s := range p.shards {
 		meter.End() // a real node takes a step for each shard
 		switch {
@@ -195,7 +194,7 @@ func (n *Node) open() {
 	for shard, s := range n.placement.shards {
 		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) {
 			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
-			must(0, n.Owner.Open(shard, s.epoch, s.inherit, n.Clock()))
+			must(0, n.Owner.assign(shard).Open(shard, s.epoch, s.inherit, n.Clock()))
 			n.epochs[shard] = s.epoch
 			n.world.etcd.opened(n, shard, s.epoch)
 		}
@@ -203,7 +202,7 @@ func (n *Node) open() {
 }
 
 func (n *Node) drop(shard int) {
-	n.Owner.Drop(shard, n.Clock())
+	n.Owner.Of(shard).Drop(shard, n.Clock())
 	n.grantee.Forget(shard)
 	n.epochs[shard] = 0
 }

@@ -81,11 +81,12 @@ func (n *Node) sweepStep(owners []*Node, requests []*wire.SweepRequest, then fun
 			continue
 		}
 		awaited++
-		job, o := &owner.SweepJob{Request: r}, owners[i]
+		o := owners[i]
 		w.Post(&n.Process, &o.Process, func() {
-			o.answerSweep(job, func() {
+			jobs := o.Owner.shards.SweepJobs(r)
+			o.answerSweep(jobs, 0, func() {
 				w.Post(&o.Process, &n.Process, func() {
-					replies[i] = &job.Reply
+					replies[i] = o.Owner.shards.SweepReply(jobs)
 					if awaited--; awaited == 0 {
 						finish()
 					}
@@ -99,11 +100,13 @@ func (n *Node) sweepStep(owners []*Node, requests []*wire.SweepRequest, then fun
 }
 
 // answerSweep lets requests come in between the steps.
-func (n *Node) answerSweep(job *owner.SweepJob, done func()) {
+func (n *Node) answerSweep(jobs []owner.SweepJob, i int, done func()) {
 	n.Sweeping = true
-	more := n.Owner.Sweep(job, n.Clock())
-	if n.Sweeping = false; more {
-		n.After(n.world.Between(0, 20*time.Microsecond), func() { n.answerSweep(job, done) })
+	if !n.Owner.all[i].Sweep(&jobs[i], n.Clock()) {
+		i++
+	}
+	if n.Sweeping = false; i < len(jobs) {
+		n.After(n.world.Between(0, 20*time.Microsecond), func() { n.answerSweep(jobs, i, done) })
 	} else {
 		done()
 	}

@@ -28,6 +28,7 @@ type Config struct {
 	EagerSweeps     bool // every node sweeps all the time, and not just when probes are slow
 	NeverIdle       bool // owners are told so, although messages cost them nothing
 	Window          int  // unless 0, the most credit that a client gets from one owner
+	Owners          int  // of each node; 0 for one
 	Slice           int  // as in owner.Config and holder.Config
 	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
@@ -79,7 +80,9 @@ func (w *World) Close() {
 		for shard := range w.Shards {
 			n.drop(shard)
 		}
-		*n.Owner = owner.Owner{}
+		for _, o := range n.Owner.all {
+			*o = owner.Owner{}
+		}
 	}
 }
 
