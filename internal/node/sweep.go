@@ -190,14 +190,10 @@ func (n *node) hedge(ctx context.Context, owner string, r *wire.SweepRequest) (*
 			default:
 			}
 		}()
-		again := time.After(hedgeAfter)
-		if deadlock.Trial("unhedged") {
-			again = nil
-		}
 		select {
 		case a := <-first:
 			return a.reply, a.err
-		case <-again:
+		case <-time.After(hedgeAfter):
 		}
 	}
 }

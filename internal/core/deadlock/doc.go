@@ -76,8 +76,8 @@
 // get round, one of those leases runs out, and that ends the cycle.
 //
 // That holds while the caps allow: an owner's Allowance, and the number of probes that a client starts at each tick.
-// A probe that meets either waits its turn, and a sweep follows within half a second. One also follows a periodic probe's second
-// hop, in case the rest are slow, as on a network that loses packets. Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it
+// A probe that meets either waits its turn, and a sweep follows within half a second. One also follows a periodic probe that
+// finds a chain of old waits, in case its other hops are slow, as on a network that loses packets. Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it
 // gathered and saw again. What no sweep can see (members on owners that cannot reach its leader) is left to the probes,
 // shortest first. A large tangle or a long ring of that kind can outlast the 2 s.
 package deadlock

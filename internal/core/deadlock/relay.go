@@ -59,15 +59,6 @@ func NewRelay(secret []byte) *Relay {
 // Forget drops the record of visits. Call it every round, so that a lost probe is not taken for a delivered one.
 func (r *Relay) Forget() { r.visits = nil }
 
-// CallsForSweep reports whether a search suggests a cycle that probes are slow to break. A fresh one has come a long way.
-// A periodic one has passed others that wait too, so it may be on a cycle that has stood for a while, or its client is behind.
-func CallsForSweep(p *wire.Probe) bool {
-	if p.Fresh {
-		return p.Length >= longPath || Trial("sweeps-first")
-	}
-	return p.Length >= suspectPath || p.Crowded
-}
-
 // Cross returns a searching probe as the holder of e must see it, or nil if it is not worth sending.
 // fans says that the waiter has other edges too.
 func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {

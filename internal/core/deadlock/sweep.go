@@ -113,3 +113,15 @@ func (s *Sweep) Rest(last time.Duration) time.Duration {
 func SweepGap(owners int) time.Duration {
 	return min(max(restPerOwner*time.Duration(owners), shortestRest), longestRest)
 }
+
+const (
+	longPath = 16 // hops; most cycles are shorter
+
+	// Short chains come and go all the time, and a sweep reads every call that waits behind a settlement. So it takes both.
+	suspectPath, suspectWait = 2, 100 * time.Millisecond
+)
+
+// CallsForSweep reports whether a search may be on a cycle that probes are slow to break. It has come to a call that has waited so long.
+func CallsForSweep(p *wire.Probe, waited time.Duration) bool {
+	return p.Length >= longPath || p.Crowded || !p.Fresh && p.Length >= suspectPath && waited >= suspectWait
+}

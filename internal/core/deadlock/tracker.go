@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// How many hops a fresh probe makes before it calls for a sweep, and how many a periodic one does.
-	longPath, suspectPath = 16, 2
 	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
 	roundGap = 400 * time.Millisecond
 	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.

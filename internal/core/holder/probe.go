@@ -36,8 +36,8 @@ func (h *Holder) member(t *Txn) *wire.Member {
 func (h *Holder) nudged(t *Txn, fresh bool) {
 	switch self := h.member(t); {
 	case self == nil:
-	case fresh || deadlock.Trial("unrationed"):
-		h.sendProbe(t, t.tracker.Start(self, fresh, h.now))
+	case fresh:
+		h.sendProbe(t, t.tracker.Start(self, true, h.now))
 	case !t.inLine:
 		t.inLine, h.probeLine = true, append(h.probeLine, t)
 	}

@@ -118,15 +118,16 @@ func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
 
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
-	slow := p.Confirmation == nil && deadlock.CallsForSweep(p)
-	switch o.wantsSweep = o.wantsSweep || slow; {
-	case slow && p.Fresh: // it was only to save time, and the sweep will be quicker
-	case p.Confirmation == nil:
-		o.search(rec, locktable.Walk{}, p)
-	case o.mayProbe(false):
-		if !o.confirm(rec, p) && !deadlock.Trial("no-second-search") {
+	switch {
+	case p.Confirmation != nil:
+		if o.mayProbe(false) && !o.confirm(rec, p) {
 			// Its search took only the first way that it found to rec, and another may be part of a cycle that still stands.
 			o.nudge(rec, true, &o.probes)
+		}
+	case len(rec.waiting) > 0:
+		slow := deadlock.CallsForSweep(p, o.now.Sub(rec.waiting[0].since))
+		if o.wantsSweep = o.wantsSweep || slow; !slow || !p.Fresh { // a fresh one was only to save time
+			o.search(rec, locktable.Walk{}, p)
 		}
 	}
 }
@@ -178,7 +179,7 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 // Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
 // It looks at one slice of the edges, and leaves the rest to a sweep.
 func (o *Owner) breakPairs(rec *record) {
-	if !rec.ranked() || deadlock.Trial("no-pairs") {
+	if !rec.ranked() {
 		return
 	}
 	type loser struct {

@@ -53,7 +53,7 @@ func (o *Owner) afford(allowed bool) bool {
 
 // mayProbe reports whether the allowance has room. What does not multiply may overdraw it, so a tangle holds up no simple cycle beside it.
 func (o *Owner) mayProbe(fans bool) bool {
-	return o.afford(o.probes.Allows(o.now) || !fans && o.probes.Allows(o.now.Add(overdraft)) || deadlock.Trial("unrationed"))
+	return o.afford(o.probes.Allows(o.now) || !fans && o.probes.Allows(o.now.Add(overdraft)))
 }
 
 // search sends p across one slice of the edges of rec. Nearly always that is all of them. It returns the effort.
@@ -101,7 +101,9 @@ func (o *Owner) readEdgesForProbes(rec *record, walk *locktable.Walk) (edges []l
 	if effort = len(edges); !walk.Done() {
 		effort = o.config.Slice
 	}
-	o.probes.Spend(edgeCost*time.Duration(effort), o.now)
+	if rec.fans { // one edge is free, or a burst of calls behind a settlement would call for a sweep
+		o.probes.Spend(edgeCost*time.Duration(effort), o.now)
+	}
 	return edges, effort
 }
 
