@@ -353,7 +353,7 @@ func BenchmarkTangle(b *testing.B) {
 	}
 }
 
-// inShardOrder returns three keys of a sharded table that a call asks for one after another.
+// inShardOrder returns three keys of a sharded table in the order in which a call waits for them.
 func inShardOrder(c *rowlock.Client, table rowlock.Table) (first, second, third int64) {
 	var keys []int64
 	for k := int64(0); len(keys) < 3; k++ {
@@ -364,7 +364,7 @@ func inShardOrder(c *rowlock.Client, table rowlock.Table) (first, second, third 
 	return keys[0], keys[1], keys[2]
 }
 
-// The bystanders never release, so neither call ever comes to the shard where it would meet the other.
+// The bystanders never release, so each call waits in its first shard, and meets the other only in a later one.
 func TestACycleThroughShardsThatItsCallsHaveNotReachedIsBroken(t *testing.T) {
 	_, _, a, b, bystander, _ := scene(t)
 	p, q, client := newShardedTable(), newShardedTable(), dial(t, shared)
@@ -383,11 +383,13 @@ func TestACycleThroughShardsThatItsCallsHaveNotReachedIsBroken(t *testing.T) {
 	release(t, a)
 }
 
-// Its later keys stay free, and whoever takes one meanwhile can close a cycle. Once it is withdrawn they cannot.
-func TestAShardedCallThatWaitsTakesNothingFurtherOn(t *testing.T) {
+// Its other keys stay free, and whoever takes one meanwhile can close a cycle. Once it is withdrawn they cannot.
+func TestAShardedCallThatWaitsForLongHoldsNoneOfItsKeys(t *testing.T) {
 	_, _, a, b, bystander, late := scene(t)
 	p, client := newShardedTable(), dial(t, shared)
 	first, second, third := inShardOrder(client, p)
+	own := newTable()
+	lock(t, a, own, x, 1)
 	lock(t, bystander, p, x, second)
 	ctx, withdraw := context.WithCancel(soon(t))
 	waiting := make(chan error, 1)
@@ -395,16 +397,16 @@ func TestAShardedCallThatWaitsTakesNothingFurtherOn(t *testing.T) {
 		_, err := a.Lock(ctx, p, x, ints(first, second, third)...)
 		waiting <- err
 	}()
-	eventually(t, "its first key is held", func() bool { return len(heldOf(t, client, p, []int64{first})) == 1 })
 	time.Sleep(time.Second)
 	tryLock(t, b, p, x, nil, third)
-	wantOutcome(t, start(t, b, p, x, first), rowlock.ErrDeadlock)
+	wantFree(t, client, p, first)
+	wantOutcome(t, start(t, b, own, x, 1), rowlock.ErrDeadlock)
 	release(t, b)
 
 	lock(t, late, p, x, third)
 	withdraw()
 	wantOutcome(t, waiting, context.Canceled)
-	behind := start(t, late, p, x, first)
+	behind := start(t, late, own, x, 1)
 	time.Sleep(time.Second)
 	wantWaiting(t, behind)
 	release(t, a)

@@ -67,7 +67,7 @@ type Range = keyspace.Range
 type Table = keyspace.Table
 
 // Sharded returns a table that spreads its keys over all shards, for traffic that one owner cannot carry.
-// It takes no ranges and is never coarsened. It is a different table from Table(id).
+// It takes no ranges, except by LockTable, and is never coarsened. It is a different table from Table(id).
 func Sharded(id uint64) Table { return keyspace.Sharded(id) }
 
 // A Mode is the strength of a lock. A stronger one does for any weaker one, and a key counts once, in its strongest.
@@ -85,6 +85,9 @@ const (
 	// Exclusive is FOR UPDATE, for a delete or a change of key. It conflicts with every mode.
 	Exclusive = keyspace.Exclusive
 )
+
+// A Request is one of those of [Txn.LockAll]: it asks for its Keys of Table in Mode.
+type Request = holder.Request
 
 // A TxnID names a transaction in errors, and in the output of the rowlock command.
 type TxnID = deadlock.TxnID

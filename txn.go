@@ -31,12 +31,26 @@ func (t *Txn) ID() TxnID { return TxnID{Client: t.driver.ID(), Seq: t.state.Seq}
 
 // Lock waits until it can have all the keys, and holds none of them until then. They may come in any order and
 // any number, with duplicates. Asking for a key in a stronger mode than it is held in upgrades it.
-//
-// On a sharded table the keys are granted one shard after another, so a call that fails may leave some held.
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
 	return t.lock(ctx, table, call, call.SetLock(t.driver.Shards(), table, mode, false, keys))
+}
+
+// LockAll is Lock for keys of several tables, or in several modes, and returns a grant for each request. It asks all their owners
+// at once, so uncontended it takes one round trip. It is granted whole or not at all: a call that fails leaves nothing,
+// except a range that it coarsened. Transactions that each make just one call, and do not coarsen, never deadlock.
+func (t *Txn) LockAll(ctx context.Context, requests ...Request) ([]Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	if err := t.await(ctx, call, call.SetLockAll(t.driver.Shards(), requests)); err != nil {
+		return nil, err
+	}
+	grants := make([]Grant, len(requests))
+	for i, r := range requests {
+		grants[i] = t.grant(r.Table, call.Grant(i))
+	}
+	return grants, nil
 }
 
 // TryLock is Lock that fails with ErrConflict instead of waiting for another transaction, as NOWAIT does.
@@ -54,6 +68,14 @@ func (t *Txn) LockRange(ctx context.Context, table Table, mode Mode, lo, hi Key)
 	return t.lock(ctx, table, call, call.SetRange(t.driver.Shards(), table, mode, lo, hi))
 }
 
+// LockTable locks every key that a table has or could have. On a whole table it is a range like any other. On a sharded
+// table it is one in every shard, which count as no entries.
+func (t *Txn) LockTable(ctx context.Context, table Table, mode Mode) (Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	return t.lock(ctx, table, call, call.SetTable(t.driver.Shards(), table, mode))
+}
+
 // LockAvailable locks and returns the first keys that it can have without waiting, in the order given and at most
 // limit of them, as SKIP LOCKED does. If passing the budget would mean waiting for others in the gaps,
 // it takes only the keys that fit.
@@ -67,9 +89,17 @@ func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit i
 	return call.Picked, grant, nil
 }
 
+// lock is for a call of one request.
 func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid error) (Grant, error) {
+	if err := t.await(ctx, call, invalid); err != nil {
+		return Grant{}, err
+	}
+	return t.grant(table, call.Grant(0)), nil
+}
+
+func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error {
 	if invalid != nil {
-		return Grant{}, invalid
+		return invalid
 	}
 	limited := ctx
 	if t.lockTimeout > 0 {
@@ -77,19 +107,21 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 		limited, cancel = context.WithTimeout(ctx, t.lockTimeout)
 		defer cancel()
 	}
-	if err := t.do(limited, call); err != nil {
-		if err == context.DeadlineExceeded && ctx.Err() == nil {
-			err = ErrTimeout
-		}
-		return Grant{}, err
+	err := t.do(limited, call)
+	if err == context.DeadlineExceeded && ctx.Err() == nil {
+		return ErrTimeout
 	}
-	if call.Waited > 0 {
-		t.waited.Add(int64(call.Waited))
+	return err
+}
+
+func (t *Txn) grant(table Table, g *holder.Grant) Grant {
+	if g.Waited > 0 {
+		t.waited.Add(int64(g.Waited))
 	}
 	return Grant{
-		Fence: call.Fence, Ranges: call.Ranges, RangeModes: call.RangeModes, Entries: call.Entries, Waited: call.Waited,
-		table: table, shards: t.driver.Shards(), fences: call.Fences,
-	}, nil
+		Fence: g.Fence, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
+		table: table, shards: t.driver.Shards(), fences: g.Fences,
+	}
 }
 
 // do sends nothing for a caller that has already given up.

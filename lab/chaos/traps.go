@@ -91,7 +91,7 @@ func (w tangle) Run(ctx context.Context, env *workload.Env) {
 	})
 }
 
-// A shardedTangle does the same to a few keys of sharded tables. It holds them for long enough that calls send scouts.
+// A shardedTangle does the same to a few keys of sharded tables. It holds them for long enough that parts stand aside.
 type shardedTangle struct{ callers int }
 
 func (w shardedTangle) Run(ctx context.Context, env *workload.Env) {

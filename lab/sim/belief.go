@@ -20,8 +20,8 @@ type belief struct {
 	certain      [maxTables]claim // what it had when HeldUntil last answered
 	certainUntil clock.Time
 
-	made    []*call                              // all that lock
-	allowed []*call                              // those whose keys it may be holding
+	made    []*request                           // all that lock
+	allowed []*request                           // those whose keys it may be holding
 	asked   [maxTables][keyspace.NumModes]keySet // all that it ever asked for
 	entries [maxTables]int                       // all that it ever asked for, counted as the budget does and with repeats
 	counted [maxTables]keySet                    // the keys that surely count toward its weight
@@ -37,10 +37,12 @@ type grant struct {
 }
 
 func (b *belief) allow(c *call) {
-	b.made, b.allowed = append(b.made, c), append(b.allowed, c)
-	b.asked[c.table][c.mode.Index()] |= c.keys
-	if b.entries[c.table] += c.keys.len(); c.op == lockRange {
-		b.entries[c.table]++
+	b.made, b.allowed = append(b.made, c.requests...), append(b.allowed, c.requests...)
+	for _, q := range c.requests {
+		b.asked[q.table][q.mode.Index()] |= q.keys
+		if b.entries[q.table] += q.keys.len(); c.op == lockRange {
+			b.entries[q.table]++
+		}
 	}
 }
 
@@ -77,7 +79,7 @@ func (r *run) judgeUnlock(c *call) {
 		r.fail(Justified, "%s succeeds while a call on its table is out", c)
 	}
 	for _, o := range c.txn.made[:c.earlier] {
-		if o.table == c.table && o.level > c.level && o.op != lockRange {
+		if o.table == c.table && o.level > c.level && !o.isRange() {
 			o.unlocked |= o.keys & c.frees
 		}
 	}
@@ -101,10 +103,18 @@ func (r *run) judge(c *call) {
 	switch {
 	case c.Err != nil:
 		r.judgeFailure(c)
+		r.checkLeftNothing(c)
 	case c.locks():
-		r.judgeGrant(c)
+		r.counts.Grants++
+		for i, q := range c.requests {
+			r.judgeGrant(q, c.Grant(i))
+		}
+		if c.spans {
+			r.counts.Spanned++
+			r.findEdges() // those to its parts are hard now
+		}
 	case c.op == rollback:
-		t.allowed = slices.DeleteFunc(t.allowed, func(o *call) bool { return o.level > c.level && o.rollbacks <= c.rollbacks })
+		t.allowed = slices.DeleteFunc(t.allowed, func(o *request) bool { return o.level > c.level && o.rollbacks <= c.rollbacks })
 	case c.op == unlock:
 		r.judgeUnlock(c)
 	case c.op == validate:
@@ -115,9 +125,8 @@ func (r *run) judge(c *call) {
 	r.checkStanding(t)
 }
 
-func (r *run) judgeGrant(c *call) {
+func (r *run) judgeGrant(c *request, told *holder.Grant) {
 	t, tb, keys := c.txn, r.tables[c.table], c.keys
-	r.counts.Grants++
 	if c.op == lockAvailable {
 		if keys = setOf(c.Picked); keys&^c.keys != 0 || len(c.Picked) > c.limit || len(c.Picked) != keys.len() {
 			r.fail(OnlyAsked, "%s, with a limit of %d, took %v", c, c.limit, c.Picked)
@@ -126,16 +135,16 @@ func (r *run) judgeGrant(c *call) {
 			return
 		}
 	}
-	t.believe(grant{claim: claimOf(keys, c.mode), table: c.table, level: c.level, isRange: c.op == lockRange})
-	for i, held := range c.Ranges {
+	t.believe(grant{claim: claimOf(keys, c.mode), table: c.table, level: c.level, isRange: c.isRange()})
+	for i, held := range told.Ranges {
 		if c.rollbacks == t.rollbacks {
-			t.believe(grant{claim: claimOf(spanOf(held), c.RangeModes[i]), table: c.table, level: reported, isRange: true})
+			t.believe(grant{claim: claimOf(spanOf(held), told.RangeModes[i]), table: c.table, level: reported, isRange: true})
 		}
 	}
-	if c.Entries > tb.limits.ExactLimit+2 {
-		r.fail(Bound, "%s is told of %d entries", c, c.Entries)
+	if told.Entries > tb.limits.ExactLimit+2 {
+		r.fail(Bound, "%s is told of %d entries", c, told.Entries)
 	}
-	if c.op != lockRange {
+	if !c.isRange() {
 		t.counted[c.table] |= keys
 	}
 	// A grant that is not trusted cannot be acted on, and may be older than those that others have heard of.
@@ -143,17 +152,17 @@ func (r *run) judgeGrant(c *call) {
 		return
 	}
 	if !tb.id.IsSharded() {
-		r.checkFence(c, keys, c.Fence)
+		r.checkFence(c, keys, told.Fence)
 		return
 	}
 	for _, k := range tb.keys {
 		if key := keySet(1) << numberOf(k); keys&key != 0 {
-			r.checkFence(c, key, c.Fences[tb.id.ShardOf(k, r.Shards)])
+			r.checkFence(c, key, told.Fences[tb.id.ShardOf(k, r.Shards)])
 		}
 	}
 }
 
-func (r *run) checkFence(c *call, keys keySet, fence int64) {
+func (r *run) checkFence(c *request, keys keySet, fence int64) {
 	g := grant{claim: claimOf(keys, c.mode), txn: c.txn, fence: fence}
 	for _, earlier := range r.grants[c.table] {
 		if earlier.fence >= fence && earlier.txn != c.txn && earlier.conflicts(g.claim) {
@@ -175,7 +184,7 @@ func (r *run) judgeFailure(c *call) {
 			r.fail(Justified, "%s: %v", c, err)
 		}
 	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):
-	case errors.Is(err, holder.ErrLimit) && r.mayBeOver(c):
+	case errors.Is(err, holder.ErrLimit) && slices.ContainsFunc(c.requests, r.mayBeOver):
 	case errors.Is(err, holder.ErrInvalid) && c.locks() && c.rollbacks < t.rollbacks:
 	case errors.Is(err, holder.ErrInvalid) && c.mustFail:
 	default:
@@ -185,13 +194,14 @@ func (r *run) judgeFailure(c *call) {
 
 // mayBeOver reports whether c could have been refused for a reason. In a sharded table a key counts once,
 // however many calls name it, and those of other calls that were refused do not count at all.
-func (r *run) mayBeOver(c *call) bool {
+// One of several requests does: its call had room until it was refused for another.
+func (r *run) mayBeOver(c *request) bool {
 	t, table := c.txn, c.table
 	entries := t.entries[table]
 	if r.tables[table].id.IsSharded() {
-		named := c.keys
+		var named keySet
 		for _, o := range t.made {
-			if o.table == table && !errors.Is(o.Err, holder.ErrLimit) {
+			if o.table == table && !o.isRange() && (o.call == c.call || len(o.requests) > 1 || !errors.Is(o.Err, holder.ErrLimit)) {
 				named |= o.keys
 			}
 		}

@@ -18,6 +18,7 @@ type edge struct {
 	holder *txn
 	shard  int
 	since  time.Duration
+	soft   bool // the holder has it only as part of a call that has not returned
 }
 
 func (e edge) String() string {
@@ -46,14 +47,15 @@ func (r *run) findEdges() {
 				}
 				h.txn.involved = r.version + 1
 				h.txn.noteBlocks(w.ask, shard)
+				soft := !h.firm().conflicts(w.need)
 				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
-					edges = append(edges, old[i])
+					edges, fresh = append(edges, edge{w.ask, h.txn, shard, old[i].since, soft}), fresh || soft != old[i].soft
 				} else if i := slices.IndexFunc(w.ask.earlier, func(e edge) bool { return e.holder == h.txn }); i >= 0 {
 					// To the application it is one wait, so asking again buys no time.
-					edges, fresh = append(edges, edge{w.ask, h.txn, shard, w.ask.earlier[i].since}), true
+					edges, fresh = append(edges, edge{w.ask, h.txn, shard, w.ask.earlier[i].since, soft}), true
 					w.ask.earlier = slices.Delete(w.ask.earlier, i, i+1)
 				} else {
-					edges, fresh = append(edges, edge{w.ask, h.txn, shard, r.Now}), true
+					edges, fresh = append(edges, edge{w.ask, h.txn, shard, r.Now, soft}), true
 				}
 			}
 		}
@@ -61,7 +63,7 @@ func (r *run) findEdges() {
 	if g.edges, g.spare = edges, old; !fresh {
 		return
 	}
-	for _, edges := range knots(edges) {
+	for _, edges := range knots(where(edges, func(e edge) bool { return !e.soft })) {
 		k := &knot{edges}
 		for _, e := range edges {
 			if n := len(e.ask.cycles); n == 0 || !slices.Equal(e.ask.cycles[n-1].edges, edges) {
@@ -204,6 +206,7 @@ func (t *txn) undoing() bool {
 // audit checks what is a matter of time.
 func (r *run) audit() {
 	r.auditCycles()
+	r.auditSpans()
 	r.auditQueues()
 	r.auditGates()
 	r.auditYields()
@@ -276,9 +279,9 @@ func (r *run) auditQueues() {
 	for shard, v := range r.views {
 		for _, w := range v.waits {
 			blocked := func(e edge) bool {
-				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.scout && !e.ask.outside
+				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.aside && !e.ask.outside
 			}
-			if !v.served() || w.ask.scout || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
+			if !v.served() || w.ask.aside || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
 			if idle == nil {

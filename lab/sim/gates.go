@@ -20,7 +20,7 @@ func (r *run) auditGates() {
 			if !w.outside || !v.served() || r.disturbed(r.Now-gateBound, world.Everyone) {
 				continue
 			}
-			holds := w.ask.txn.has != [maxTables]claim{}
+			holds := r.holdsFirmly(w.ask.txn)
 			if !holds && slices.ContainsFunc(v.holds, func(h hold) bool { return r.shareGate(h.table, w.ask.table) && len(h.txn.calls) > 0 }) {
 				continue
 			}

@@ -73,10 +73,16 @@ func newProfile(random *rand.Rand) profile {
 	}
 	p.cluster.Limits = func(t keyspace.Table) locktable.Limits { return p.tables[placeOf(t)].limits }
 	p.operations = []operation{lock, lock, lock, lock}
-	for _, op := range []operation{lockRange, tryLock, lockAvailable, rollback, validate, idle, unlock} {
+	for _, op := range []operation{lockRange, tryLock, lockAvailable, rollback, validate, idle, unlock, lockAll} {
 		if random.IntN(2) == 0 {
 			p.operations = append(p.operations, op)
 		}
+	}
+	switch random.IntN(8) {
+	case 0:
+		p.operations = append(p.operations, lockTable)
+	case 1:
+		p.operations = append(p.operations, lockAll, lockAll, lockAll, lockAll, lockAll, lockAll)
 	}
 	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
 	p.modes = oneOf(random, []keyspace.Mode{s, x, x}, []keyspace.Mode{s, x, x}, []keyspace.Mode{k, s, n, n, x, x}, []keyspace.Mode{k, n, n, x})

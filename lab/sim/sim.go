@@ -23,20 +23,23 @@ type Promise string
 
 // The promises, with the rules of the contract that make them.
 const (
-	Exclusion   Promise = "no two transactions believe in conflicting locks"         // 1
-	Bound       Promise = "a transaction retains no more than its budget"            // 6, 9
-	OnlyAsked   Promise = "a transaction holds only what it asked for, or its cover" // 7 to 10
-	Broken      Promise = "every cycle is broken in time"                            // 12
-	OneVictim   Promise = "a cycle has one victim"                                   // 12
-	RealCycle   Promise = "every victim was on a real cycle"                         // 13
-	RightVictim Promise = "the victim is the weakest of its cycle"                   // 14
-	Undo        Promise = "a victim keeps its locks for a moment, and no longer"     // 15
-	Released    Promise = "nothing blocks after an acknowledged release"             // 16
-	Justified   Promise = "nothing fails without a fault that justifies it"          // 17, 18
-	ToldFirst   Promise = "a client knows before its locks are gone"                 // 15, 18, 19
-	LossTold    Promise = "Release never succeeds after a lock was lost"             // 18
-	DoubtEnds   Promise = "doubt ends with the client's lease"                       // 17
-	Fences      Promise = "fences rise"                                              // 20
+	Exclusion   Promise = "no two transactions believe in conflicting locks"           // 1
+	Whole       Promise = "a call that fails leaves nothing"                           // 2
+	SingleCall  Promise = "a transaction of one call is no victim, unless it coarsens" // 2
+	Visible     Promise = "the owners know of every wait of a holder"                  // 12
+	Bound       Promise = "a transaction retains no more than its budget"              // 6, 9
+	OnlyAsked   Promise = "a transaction holds only what it asked for, or its cover"   // 7 to 10
+	Broken      Promise = "every cycle is broken in time"                              // 12
+	OneVictim   Promise = "a cycle has one victim"                                     // 12
+	RealCycle   Promise = "every victim was on a real cycle"                           // 13
+	RightVictim Promise = "the victim is the weakest of its cycle"                     // 14
+	Undo        Promise = "a victim keeps its locks for a moment, and no longer"       // 15
+	Released    Promise = "nothing blocks after an acknowledged release"               // 16
+	Justified   Promise = "nothing fails without a fault that justifies it"            // 17, 18
+	ToldFirst   Promise = "a client knows before its locks are gone"                   // 15, 18, 19
+	LossTold    Promise = "Release never succeeds after a lock was lost"               // 18
+	DoubtEnds   Promise = "doubt ends with the client's lease"                         // 17
+	Fences      Promise = "fences rise"                                                // 20
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
 	RightYield  Promise = "a transaction yields only when it may and must, and is told why"
 	DueYield    Promise = "a yield that is due comes in time"
@@ -80,7 +83,8 @@ type run struct {
 	graph   graph
 	probed  []*txn // those that the present step sent detection messages to
 	victims map[string]*txn
-	keptOut map[*ask]time.Duration // since when a call has been outside for no reason
+	keptOut map[*ask]time.Duration       // since when a call has been outside for no reason
+	hidden  map[hiddenWait]time.Duration // since when
 	grants  [maxTables][]grant
 }
 

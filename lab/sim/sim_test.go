@@ -24,7 +24,7 @@ func TestEveryPromiseHolds(t *testing.T) {
 	counts.Passes += sweep(t, uint64(1+*seeds), *seeds).Passes
 	// A workload that no longer reached these would pass for nothing.
 	for _, n := range []int{counts.Moves, counts.Coarsened, counts.Staged, counts.Victims, counts.Passes, counts.Aborts, counts.Unavailable,
-		counts.KeptOut, counts.Yields, counts.Returned, counts.Unlocks} {
+		counts.Spanned, counts.Insisted, counts.KeptOut, counts.Yields, counts.Returned, counts.Unlocks} {
 		if n < 50 {
 			t.Fatal("too little happened")
 		}
@@ -32,8 +32,8 @@ func TestEveryPromiseHolds(t *testing.T) {
 	if counts.Doubted == 0 {
 		t.Fatal("no transaction asked to release while in doubt")
 	}
-	if counts.Scouted == 0 {
-		t.Fatal("no cycle ran through a scout")
+	if counts.Aside == 0 {
+		t.Fatal("no cycle ran through a part that stood aside")
 	}
 }
 

@@ -42,13 +42,13 @@ type wait struct {
 	outside bool
 }
 
-// An ask is a call as one owner gets it: on a sharded table, one shard's part.
+// An ask is a call as one owner gets it: of one that spans, a single part.
 type ask struct {
 	claim
 	txn        *txn
 	id         uint64
 	table      int
-	scout      bool // its call has yet to come to this shard
+	aside      bool // its call waits for another part
 	outside    bool // it is kept outside a gate
 	wasOutside bool
 	calls      []*call // it belongs to one of these
@@ -67,27 +67,30 @@ func (a *ask) wanted() bool {
 // A standing is what the views say of one transaction.
 type standing struct {
 	has      [maxTables]claim
-	present  bool // it holds or awaits something
-	involved int  // the last version in which it waited or blocked someone, plus one
-	victim   *ask // the call that an owner has failed
-	outgrew  bool // it has asked again after a verdict
-	place    int  // in the graph being built
+	exact    [maxTables]keySet // the keys of that which lie in no range
+	present  bool              // it holds or awaits something
+	involved int               // the last version in which it waited or blocked someone, plus one
+	victim   *ask              // the call that an owner has failed
+	coarsens [maxTables]bool   // it has held or awaited a replacement there
+	outgrew  bool              // it has asked again after a verdict
+	place    int               // in the graph being built
 }
 
 // Requested is for world.Observer.
 func (r *run) Requested(c *world.Client, m *wire.Request) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
 	r.noteYieldRequest(t, m)
+	r.noteKept(t, m.Kept)
 	switch r.ambush(c, m); m.Op {
-	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_SCOUT:
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE:
 		keys, _ := keyspace.Unpack(nil, m.Keys)
 		set, mode, table := setOf(keys), keyspace.Mode(m.Mode), placeOf(keyspace.Table(m.Table))
 		if m.Op == wire.Op_LOCK_RANGE {
 			set = set.hull()
 		}
 		if t.asks[m.Id] == nil {
-			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, scout: m.Op == wire.Op_SCOUT, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
-				return c.table != table || c.mode != mode || set&^c.keys != 0
+			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, aside: m.Aside, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
+				return !slices.ContainsFunc(c.requests, func(q *request) bool { return q.table == table && q.mode == mode && set&^q.keys == 0 })
 			})}
 			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
 				t.asks[m.Id].earlier, t.outgrew = t.asks[c.Reply.Id].edges, true
@@ -109,12 +112,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	switch t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]; {
 	case m.Kind == wire.Kind_NUDGE || m.Kind == wire.Kind_PROBED:
 		// A confirmation that ends is answered, to a client that was waiting when it sent that.
-		answers := m.Kind == wire.Kind_NUDGE && n.Request.Txn == m.Txn && n.Request.Probe.GetConfirmation() != nil
-		// A scout that is turned away has those nudged who are in its way.
-		if q := &n.Request; m.Kind == wire.Kind_NUDGE && q.Op == wire.Op_SCOUT && q.Txn != m.Txn {
-			keys, _ := keyspace.Unpack(nil, q.Keys)
-			answers = answers || t.has[placeOf(keyspace.Table(q.Table))].conflicts(claimOf(setOf(keys), keyspace.Mode(q.Mode)))
-		}
+		// So is the word that a grant on a cycle is kept.
+		answers := m.Kind == wire.Kind_NUDGE && n.Request.Txn == m.Txn && (n.Request.Probe.GetConfirmation() != nil || n.Request.Op == wire.Op_KEEP)
 		if !answers && t.involved != r.version+1 {
 			r.probed = append(r.probed, t)
 		}
@@ -122,9 +121,10 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		r.look(n) // the cycle may have closed in this very step
 		t.victim = t.asks[m.Id]
 		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
+		r.checkSingleCall(t)
 		r.checkChoice(t.victim)
-		if t.victim.scout {
-			r.counts.Scouted++
+		if t.victim.aside {
+			r.counts.Aside++
 		}
 		if n.Sweeping {
 			r.counts.Swept++
@@ -134,6 +134,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		r.checkObstacle(t, m.Obstacle)
 	case m.Kind == wire.Kind_WANTED || len(m.Ranges) > 0:
 		r.look(n) // that wait, or that coarsened range, may be gone by the end of this step
+	case m.Insists:
+		r.counts.Insisted++
 	case m.Status == wire.Status_STAGED:
 		r.counts.Staged++
 	}
@@ -200,7 +202,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			return
 		case l.Coarsened:
 			h.coarse.add(c)
-			t.wasLong = true
+			t.wasLong, t.coarsens[h.table] = true, true
 		default:
 			h.explicit.add(c)
 		}
@@ -211,7 +213,10 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 	locks.Waits(func(w locktable.Wait) {
 		a := t.asks[w.Call]
 		need := a.claim
-		locks.Replacement(w.Call, func(mode keyspace.Mode, cover keyspace.Range) { need.add(claimOf(spanOf(cover), mode)) })
+		locks.Replacement(w.Call, func(mode keyspace.Mode, cover keyspace.Range) {
+			need.add(claimOf(spanOf(cover), mode))
+			t.coarsens[a.table] = t.coarsens[a.table] || !a.aside
+		})
 		if a.outside = w.Outside; a.outside && !a.wasOutside {
 			a.wasOutside = true
 			r.counts.KeptOut++
@@ -223,7 +228,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 // sumUp brings each transaction's standing in line with the views, and checks it.
 func (r *run) sumUp() {
 	for _, t := range r.open {
-		t.has, t.present = [maxTables]claim{}, false
+		t.has, t.exact, t.present = [maxTables]claim{}, [maxTables]keySet{}, false
 	}
 	appears := func(t *txn) {
 		if t.present = true; !slices.Contains(r.open, t) {
@@ -235,6 +240,7 @@ func (r *run) sumUp() {
 			h := &v.holds[i]
 			h.txn.noteHolds(shard, r.Now)
 			h.txn.has[h.table].add(h.claim)
+			h.txn.exact[h.table] |= h.exact.all
 			appears(h.txn)
 			r.checkHold(h)
 		}
@@ -263,22 +269,27 @@ func (r *run) checkHold(h *hold) {
 	if h.coarse.exclusive != 0 && h.coarse.exclusive != h.coarse.written {
 		budget = max(budget, 2) // a range for each writing mode is the least that they can be coarsened to
 	}
-	if all > limits.ExactLimit+2 || !sharded && written > budget+2 {
+	if !sharded && (all > limits.ExactLimit+2 || written > budget+2) {
 		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", t, all, h.table, written, limits)
 	}
-	var allowed claim
-	for _, c := range t.allowed {
-		if c.table == h.table {
-			allowed.add(claimOf(c.keys&^c.unlocked, c.mode))
-		}
-	}
-	extra := h.exact.beyond(allowed) | h.explicit.beyond(allowed) | h.coarse.beyond(t.mayCover(h.table))
+	extra := h.unexplained() | h.coarse.beyond(t.mayCover(h.table))
 	if sharded || t.entries[h.table] <= limits.Budget {
 		extra |= h.coarse.all
 	}
 	if extra != 0 {
 		r.fail(OnlyAsked, "%s holds %v in table %d", t, extra, h.table)
 	}
+}
+
+// unexplained returns the keys of h, apart from coarsened ranges, that no call gives it a right to.
+func (h *hold) unexplained() keySet {
+	var allowed claim
+	for _, q := range h.txn.allowed {
+		if q.table == h.table {
+			allowed.add(q.claim())
+		}
+	}
+	return h.exact.beyond(allowed) | h.explicit.beyond(allowed)
 }
 
 // checkStanding compares what the owners have of t with what it has been told.
@@ -296,7 +307,7 @@ func (r *run) checkStanding(t *txn) {
 		if missing := t.certain[i].beyond(t.has[i]); missing != 0 && t.client.Clock() < t.certainUntil && !t.releasing && !r.closing[t.client] {
 			r.fail(ToldFirst, "%s has lost %v in table %d sooner than HeldUntil said", t, missing, i)
 		}
-		if n := t.has[i].all.len(); tb.id.IsSharded() && n > tb.limits.ExactLimit {
+		if n := t.exact[i].len(); tb.id.IsSharded() && n > tb.limits.ExactLimit {
 			r.fail(Bound, "%s has %d keys in table %s, under %+v", t, n, tb.id, tb.limits)
 		}
 	}

@@ -20,6 +20,8 @@ type operation string
 const (
 	lock          operation = "Lock"
 	lockRange     operation = "LockRange"
+	lockAll       operation = "LockAll"
+	lockTable     operation = "LockTable"
 	tryLock       operation = "TryLock"
 	lockAvailable operation = "LockAvailable"
 	rollback      operation = "RollbackTo"
@@ -60,33 +62,54 @@ func (t *txn) String() string { return fmt.Sprintf("%s.%d", t.client.Name, t.Seq
 // A call is one of the workload's.
 type call struct {
 	holder.Call
-	op        operation
-	txn       *txn
-	table     int
-	mode      keyspace.Mode
-	keys      keySet
-	limit     int
-	level     uint32
-	rollbacks int   // how many its transaction had begun before
-	locked    int64 // its transaction's weight when it began
-	yielded   int   // how often its transaction had by then
-	began     time.Duration
-	done      bool
-	then      func()
+	op           operation
+	txn          *txn
+	requests     []*request // if it locks
+	spans        bool       // it has parts in several shards or requests
+	kept         bool       // and its client has said that it has them all
+	limit        int
+	level        uint32
+	rollbacks    int   // how many its transaction had begun before
+	locked       int64 // its transaction's weight when it began
+	yielded      int   // how often its transaction had by then
+	began, ended time.Duration
+	done         bool
+	then         func()
 
-	unlocked keySet // those of its keys that an unlock has freed since
-	// Of an unlock: its keys, how many calls for locks came before it, and whether one on its table was out.
+	// Of an unlock: its table and keys, how many requests for locks came before it, and whether one on that table was out.
+	table    int
 	frees    keySet
 	earlier  int
 	mustFail bool
 }
 
-func (c *call) locks() bool { return c.keys != 0 }
+// A request is what a call asks of one table. Only LockAll has several.
+type request struct {
+	*call
+	table    int
+	mode     keyspace.Mode
+	keys     keySet
+	unlocked keySet // those of its keys that an unlock has freed since
+}
+
+func (q *request) claim() claim { return claimOf(q.keys&^q.unlocked, q.mode) }
+
+func (c *call) locks() bool { return len(c.requests) > 0 }
+
+func (c *call) isRange() bool { return c.op == lockRange || c.op == lockTable }
+
+func (c *call) names(table int) bool {
+	return slices.ContainsFunc(c.requests, func(q *request) bool { return q.table == table })
+}
 
 func (c *call) String() string {
 	switch {
 	case c.locks():
-		return fmt.Sprintf("%s %s table %d %s %v", c.txn, c.op, c.table, c.mode, c.keys)
+		s := fmt.Sprintf("%s %s", c.txn, c.op)
+		for _, q := range c.requests {
+			s += fmt.Sprintf(" table %d %s %v", q.table, q.mode, q.keys)
+		}
+		return s
 	case c.op == unlock:
 		return fmt.Sprintf("%s %s table %d level %d %v", c.txn, c.op, c.table, c.level, c.frees)
 	case c.op == rollback:
@@ -192,13 +215,52 @@ func (r *run) prepare(c *call) {
 		c.SetValidate()
 		return
 	}
-	c.table, c.mode = r.Rand.IntN(len(r.tables)), oneOf(r.Rand, r.modes...)
+	q, keys := r.drawRequest(c)
+	tb := r.tables[q.table]
+	var err error
+	switch {
+	case c.op == lockRange && !tb.id.IsSharded():
+		lo := r.Rand.IntN(len(tb.keys))
+		ends := keyspace.Range{Lo: tb.keys[lo], Hi: tb.keys[min(lo+r.Rand.IntN(8), len(tb.keys)-1)]}
+		q.keys, err = spanOf(ends), c.SetRange(r.Shards, tb.id, q.mode, ends.Lo, ends.Hi)
+	case c.op == lockTable:
+		q.keys, err = span(0, 63), c.SetTable(r.Shards, tb.id, q.mode)
+		for shard := 0; tb.id.IsSharded() && shard < r.Shards; shard++ {
+			r.dependOn(c.txn, shard)
+			c.spans = shard > 0
+		}
+	case c.op == unlock:
+		c.requests, c.table, c.frees, c.level = nil, q.table, q.keys, r.Rand.Uint32N(c.level)
+		err = c.SetUnlock(r.Shards, tb.id, c.level, keys)
+	case c.op == lockAvailable:
+		c.limit = 1 + r.Rand.IntN(len(keys))
+		err = c.SetAvailable(r.Shards, tb.id, q.mode, c.limit, keys)
+	case c.op == tryLock:
+		err = c.SetLock(r.Shards, tb.id, q.mode, true, keys)
+	case c.op == lockAll:
+		all := []holder.Request{{Table: tb.id, Mode: q.mode, Keys: keys}}
+		for range oneOf(r.Rand, 1, 1, 2, 3) {
+			q, keys := r.drawRequest(c)
+			all = append(all, holder.Request{Table: r.tables[q.table].id, Mode: q.mode, Keys: keys})
+		}
+		c.spans, err = true, c.SetLockAll(r.Shards, all)
+	default:
+		c.op, err = lock, c.SetLock(r.Shards, tb.id, q.mode, false, keys)
+	}
+	if err != nil {
+		panic(err)
+	}
+}
+
+// drawRequest adds a request to c, and returns its keys as an application would pass them.
+func (r *run) drawRequest(c *call) (*request, []keyspace.Key) {
+	q := &request{call: c, table: r.Rand.IntN(len(r.tables)), mode: oneOf(r.Rand, r.modes...)}
 	last := c.txn.lastKeys
 	again := len(last) > 0 && (r.OneIn(3) || c.op == unlock) // calls of one transaction on the same keys are where the subtleties are
 	if again {
-		c.table = c.txn.lastTable
+		q.table = c.txn.lastTable
 	}
-	tb := r.tables[c.table]
+	tb := r.tables[q.table]
 	keys := make([]keyspace.Key, oneOf(r.Rand, 1, 1, 1, 2, 3, 1+r.Rand.IntN(len(tb.keys))))
 	for i := range keys {
 		keys[i] = oneOf(r.Rand, tb.keys...)
@@ -206,32 +268,19 @@ func (r *run) prepare(c *call) {
 	if again {
 		keys = append(keys, oneOf(r.Rand, last...))
 	}
-	c.txn.lastTable, c.txn.lastKeys = c.table, keys
-	var err error
-	switch c.keys = setOf(keys); {
-	case c.op == lockRange && !tb.id.IsSharded():
-		lo := r.Rand.IntN(len(tb.keys))
-		ends := keyspace.Range{Lo: tb.keys[lo], Hi: tb.keys[min(lo+r.Rand.IntN(8), len(tb.keys)-1)]}
-		c.keys, err = spanOf(ends), c.SetRange(r.Shards, tb.id, c.mode, ends.Lo, ends.Hi)
-	case c.op == unlock:
-		c.keys, c.frees, c.level = 0, c.keys, r.Rand.Uint32N(c.level)
-		err = c.SetUnlock(r.Shards, tb.id, c.level, keys)
-	case c.op == lockAvailable:
-		c.limit = 1 + r.Rand.IntN(len(keys))
-		err = c.SetAvailable(r.Shards, tb.id, c.mode, c.limit, keys)
-	case c.op == tryLock:
-		err = c.SetLock(r.Shards, tb.id, c.mode, true, keys)
-	default:
-		c.op, err = lock, c.SetLock(r.Shards, tb.id, c.mode, false, keys)
-	}
-	if err != nil {
-		panic(err)
-	}
+	c.txn.lastTable, c.txn.lastKeys = q.table, keys
 	for _, k := range keys {
 		shard := tb.id.ShardOf(k, r.Shards)
-		c.txn.shards |= 1 << shard
-		c.txn.hosts |= r.views[shard].owners
+		r.dependOn(c.txn, shard)
+		c.spans = c.spans || shard != tb.id.ShardOf(keys[0], r.Shards)
 	}
+	q.keys, c.requests = setOf(keys), append(c.requests, q)
+	return q, keys
+}
+
+func (r *run) dependOn(t *txn, shard int) {
+	t.shards |= 1 << shard
+	t.hosts |= r.views[shard].owners
 }
 
 func (r *run) start(c *call) {
@@ -248,7 +297,7 @@ func (r *run) start(c *call) {
 		t.rollbacks++
 		t.disown(c)
 	case c.op == unlock:
-		c.earlier, c.mustFail = len(t.made), slices.ContainsFunc(t.calls, func(o *call) bool { return o.locks() && o.table == c.table })
+		c.earlier, c.mustFail = len(t.made), slices.ContainsFunc(t.calls, func(o *call) bool { return o.names(c.table) })
 		if !c.mustFail {
 			t.unlocks = true
 			t.disown(c)
@@ -278,7 +327,7 @@ func (r *run) Finished(finished *holder.Call) {
 	if c.done {
 		r.fail(NoPanic, "%s returns twice", c)
 	}
-	c.done, c.txn.calls = true, slices.DeleteFunc(c.txn.calls, func(o *call) bool { return o == c })
+	c.done, c.ended, c.txn.calls = true, r.Now, slices.DeleteFunc(c.txn.calls, func(o *call) bool { return o == c })
 	r.judge(c)
 	if c.then != nil {
 		c.then()

@@ -151,41 +151,27 @@ func (r *run) judgeYield(c *call) {
 	// A shard is silent for as long as its client has not heard from it since a fault.
 	o, shard := r.txns[y.Stuck.Holder], &r.views[y.Shard]
 	calm := !r.disturbed(min(c.began-aftermath, t.client.Heard[shard.node.Host]), world.Everyone) && !r.stalled(t.client, c.began)
+	table, stuck := placeOf(y.Stuck.Table), keySet(0)
+	for _, q := range c.requests {
+		if q.table == table && q.mode == y.Stuck.Mode {
+			stuck |= q.keys
+		}
+	}
 	switch {
-	case r.txns[y.Stuck.Waiter] != t || placeOf(y.Stuck.Table) != c.table || y.Stuck.Mode != c.mode:
+	case r.txns[y.Stuck.Waiter] != t || stuck == 0:
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
 	case o == nil && calm && shard.served() && shard.openedAt < c.began:
 		r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
 	case o == nil:
-	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(c.keys|t.mayCover(c.table).all) == 0 ||
-		!slices.ContainsFunc(o.blocked, func(b blocking) bool { return b.shard == y.Shard && b.ask.table == c.table }):
+	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(stuck|t.mayCover(table).all) == 0 ||
+		!slices.ContainsFunc(o.blocked, func(b blocking) bool { return b.shard == y.Shard && b.ask.table == table }):
 		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
 	}
 	if calm {
-		r.checkLeftNothing(c)
+		r.checkGone(c, CleanYield)
 	}
 	if !r.OneIn(4) {
 		t.stepsLeft = 0 // as Run does; the others carry on with what they hold
-	}
-}
-
-// checkLeftNothing: on a sharded table the parts that were granted stay, as after any failure.
-func (r *run) checkLeftNothing(c *call) {
-	t := c.txn
-	if !r.tables[c.table].id.IsSharded() {
-		t.allowed = slices.DeleteFunc(t.allowed, func(o *call) bool { return o == c })
-	}
-	for _, v := range r.views {
-		for _, w := range v.waits {
-			if !w.ask.scout && len(w.ask.calls) == 1 && w.ask.calls[0] == c {
-				r.fail(CleanYield, "%s has yielded, and still waits", c)
-			}
-		}
-		for i := range v.holds {
-			if v.holds[i].txn == t {
-				r.checkHold(&v.holds[i])
-			}
-		}
 	}
 }
 
@@ -222,9 +208,9 @@ func (r *run) dueYield(t *txn) *ask {
 		return nil
 	}
 	queues := func(e edge) bool {
-		return r.views[e.shard].served() && !e.ask.scout && !e.ask.outside && e.ask.wanted()
+		return r.views[e.shard].served() && !e.ask.aside && !e.ask.outside && e.ask.wanted()
 	}
-	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && queues(e) }) {
+	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && !e.soft && queues(e) }) {
 		return nil
 	}
 	for _, e := range r.graph.edges {

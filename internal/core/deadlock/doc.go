@@ -17,7 +17,7 @@
 // A probe has a fixed size: it carries the weakest member so far, and leaves a crumb at each client that
 // says by which edge it came.
 //
-// A call on a sharded table that waits for long sends scouts to its later shards, which wait there in its stead.
+// A call that spans shards has a part in each, with edges of its own. An edge to a part that can still be given back is soft.
 //
 // # Confirmation
 //

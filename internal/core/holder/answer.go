@@ -2,6 +2,7 @@ package holder
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/core/keyspace"
@@ -42,12 +43,10 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		}
 	case wire.Op_WITHDRAW:
 		h.withdrawn(r, reply)
-	case wire.Op_SCOUT:
-		h.scoutAnswered(r.scout, l, reply)
 	case wire.Op_COUNT:
 		r.remove()
 		if reply.Status != wire.Status_OK {
-			h.cutShort(c, failure(c, reply))
+			h.fail(c, failure(c.census.table, reply))
 			return
 		}
 		h.counted(r, reply)
@@ -89,9 +88,7 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		if r.op == wire.Op_ROLLBACK || r.op == wire.Op_UNLOCK {
 			r.op = wire.Op_CHECK // it is done, and a second answer would come after those of later calls
 		}
-		if r.call != nil {
-			h.setQueuing(st.txn, r.call, queuing{}) // or it would yield to an obstacle that has gone, for its own grant
-		}
+		h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
 		h.resend(r)
 		return false
 	case st.belief == doubted && h.now >= st.shard.trustedUntil():
@@ -104,106 +101,164 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 	return true
 }
 
-func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
+// forgetAnswers must come before r is sent again, since its owner will say everything again.
+func (h *Holder) forgetAnswers(r *request) {
 	c := r.call
-	switch reply.Status {
-	case wire.Status_OK:
-		if h.vouched(r, reply) {
-			h.granted(r, reply)
-			h.nextPart(c)
+	if c == nil {
+		return
+	}
+	if r.granted {
+		r.setGranted(false)
+		c.pending, r.part.contended = c.pending+1, false
+	}
+	if r.part != nil && (!c.spans || r.part == c.lead) {
+		h.setQueuing(r.stake.txn, c, queuing{})
+	}
+}
+
+func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
+	c, p := r.call, r.part
+	switch {
+	case r.granted:
+	case reply.Status == wire.Status_OK:
+		if h.vouched(r, reply) && h.granted(r, reply) {
+			h.proceed(c)
 		}
-	case wire.Status_STAGED:
-		if c.continues(c.next + 1) {
-			c.next++
+	case reply.Status == wire.Status_STAGED:
+		if p.next+1 < p.to {
+			p.next++
 			h.transmit(r)
 		}
-	case wire.Status_DEADLOCK:
+	case reply.Status == wire.Status_DEADLOCK:
 		if !h.judged(c, reply.Probe) {
+			h.forgetAnswers(r)
 			r.remove()
-			h.setQueuing(c.txn, c, queuing{})
-			c.next = c.firstPart()
-			h.nextPart(c)
+			h.askPart(c, p, r.aside)
 		}
+	case reply.Status == wire.Status_OVER_LIMIT && h.mayFit(r, int(reply.Entries)):
 	default:
+		h.dropRefused(r)
+		h.fail(c, failure(p.ask.table, reply))
+	}
+}
+
+// dropRefused ends a request that its owner has refused. One of several parts may have been granted when it was sent before.
+func (h *Holder) dropRefused(r *request) {
+	if !r.call.spans {
 		r.remove()
-		if reply.Status != wire.Status_OVER_LIMIT || !h.overLimit(r, int(reply.Entries)) {
-			h.cutShort(c, failure(c, reply))
-		}
+		r.part.request = nil
 	}
 }
 
 // withdrawn handles either answer that a withdrawal can get: the call's own, which won the race, or WITHDRAWN.
+// A part that is given back never wins, since the withdrawal frees it.
 func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 	c := r.call
 	switch {
 	case reply.Status == wire.Status_WITHDRAWN:
 		r.remove()
 		r.stake.updateEntries(r.reserve.table, reply.Retained)
-		if c != nil {
-			h.cutShort(c, ErrWithdrawn)
+		if c != nil && (r.part != nil || c.failure != nil) {
+			h.fail(c, ErrWithdrawn)
 		}
-	case reply.Status == wire.Status_OK && c != nil && c.census == nil && h.now < r.stake.shard.trustedUntil() && h.vouched(r, reply):
-		h.granted(r, reply)
-		if c.next == len(c.parts) {
+	case reply.Status != wire.Status_OK || c == nil || r.part == nil:
+	case h.now < r.stake.shard.trustedUntil() && h.vouched(r, reply):
+		if h.granted(r, reply); c.pending == 0 {
 			h.finish(c, nil)
 		} else {
-			h.cutShort(c, ErrWithdrawn)
+			h.finish(c, ErrWithdrawn)
 		}
 	}
 }
 
-// granted notes a grant, and moves the call on to its next part.
-func (h *Holder) granted(r *request, reply *wire.Reply) {
-	st, c, t := r.stake, r.call, r.stake.txn
-	r.remove()
-	if c.op != wire.Op_LOCK_AVAILABLE || len(reply.Picked) > 0 {
-		if st.tenure != reply.Tenure {
-			st.tenure, st.locked = reply.Tenure, 0 // a new record counts from nothing
-		}
-		st.believe(held)
-		c.noteFence(int(st.shard.number), reply.Fence)
+// An answer is what an owner said when it granted a part.
+type answer struct {
+	tenure, fence, locked int64
+	entries               int
+	ranges                []keyspace.Range
+	modes                 []keyspace.Mode
+	picked                []uint32
+}
+
+// granted notes the grant of one part, and reports whether that was the last, so that the call has them all for good.
+func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
+	st, c, p, t := r.stake, r.call, r.part, r.stake.txn
+	p.answer = answer{tenure: reply.Tenure, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
+	p.answer.ranges, p.answer.modes = unpackRanges(reply)
+	if p.ask.Waited += time.Duration(reply.WaitedNs); p.ask.table.IsSharded() {
+		st.noteEntries(p.ask.table, p.answer.entries)
 	}
+	if c.pending--; c.spans && !h.grantedProvisionally(r) {
+		return false
+	}
+	c.take()
 	if h.setQueuing(t, c, queuing{}); t.reported {
-		h.progressChanged(t) // to this shard too, if another call still waits
-	}
-	if reply.Locked > st.locked {
-		t.locked, st.locked = t.locked+reply.Locked-st.locked, reply.Locked
-	}
-	c.Entries = int(reply.Entries)
-	c.Ranges, c.RangeModes = unpackRanges(reply)
-	c.Waited += time.Duration(reply.WaitedNs)
-	if c.table.IsSharded() {
-		c.Entries = st.noteEntries(c.table, c.Entries)
+		h.progressChanged(t) // to these shards too, if another call still waits
 	}
 	if c.op == wire.Op_LOCK_AVAILABLE {
-		candidates := c.keys[:c.parts[c.next].keys]
-		for _, i := range reply.Picked {
-			if int(i) < len(candidates) {
-				c.Picked = append(c.Picked, candidates[i])
-			}
-		}
-		c.keys = c.keys[len(candidates):]
+		c.endRound(len(h.shards))
 	}
-	// Asked again while it waited, a big call is granted as of its first part.
-	for c.next++; c.continues(c.next); {
-		c.next++
-	}
-	h.scoutAgain(t)
-	if len(t.calls) > 1 { // a cycle that closes through scouts alone is left to the next wait, or the next round
+	if len(t.calls) > 1 {
 		t.changed = true
 		h.tendWaits(t)
 	}
+	return true
 }
 
-func (c *Call) noteFence(shard int, fence int64) {
-	if !c.table.IsSharded() {
-		c.Fence = fence
+// take makes the parts of c the transaction's, once all have been granted.
+func (c *Call) take() {
+	c.detach()
+	for i := range c.parts {
+		p := &c.parts[i]
+		r, st := p.request, p.request.stake
+		r.remove()
+		if c.op != wire.Op_LOCK_AVAILABLE || len(p.answer.picked) > 0 && !c.peeking {
+			st.believeIn(&p.answer)
+			if p.ask.noteFence(p.shard, p.answer.fence); c.spans {
+				st.keep(r.id)
+			}
+		}
+		p.ask.Entries, p.ask.Ranges, p.ask.RangeModes = p.answer.entries, p.answer.ranges, p.answer.modes
+	}
+	for i := range c.asks {
+		if a := &c.asks[i]; a.table.IsSharded() {
+			a.Entries = c.txn.entries(a.table)
+		}
+	}
+	c.txn.noteSafety()
+}
+
+// detach lets the requests of c go on without it.
+func (c *Call) detach() {
+	for _, r := range c.requests {
+		r.call = nil
+	}
+	clear(c.requests)
+	c.requests = c.requests[:0]
+}
+
+// believeIn notes that the transaction has locks here. noteSafety must follow.
+func (st *stake) believeIn(a *answer) {
+	if st.tenure != a.tenure {
+		st.tenure, st.locked = a.tenure, 0 // a new record counts from nothing
+	}
+	if a.locked > st.locked {
+		st.txn.locked, st.locked = st.txn.locked+a.locked-st.locked, a.locked
+	}
+	if st.belief == none {
+		st.setBelief(held)
+	}
+}
+
+func (a *ask) noteFence(shard int, fence int64) {
+	if !a.table.IsSharded() {
+		a.Fence = fence
 		return
 	}
-	if c.Fences == nil {
-		c.Fences, c.Fence = map[int]int64{}, fence
+	if a.Fences == nil {
+		a.Fences, a.Fence = map[int]int64{}, fence
 	}
-	c.Fences[shard], c.Fence = fence, min(c.Fence, fence)
+	a.Fences[shard], a.Fence = max(a.Fences[shard], fence), min(a.Fence, fence)
 }
 
 func unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode) {

@@ -69,7 +69,7 @@ func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
 		return false
 	}
 	t := c.txn
-	return t.mayYield() && len(t.calls) == 1 && !t.sharded && t.holdsBeside(s) && !t.hasStake(s)
+	return t.mayYield() && len(t.calls) == 1 && !t.sharded && !c.spans && t.holdsBeside(s) && !t.hasStake(s)
 }
 
 func (t *Txn) hasStake(s *shard) bool {
@@ -122,7 +122,7 @@ func (h *Holder) begin(t *Txn) {
 func (h *Holder) startCalls(t *Txn) {
 	for _, c := range slices.Clone(t.calls) {
 		if slices.Contains(t.calls, c) {
-			h.nextPart(c)
+			h.proceed(c)
 		}
 	}
 }
@@ -158,7 +158,6 @@ func (h *Holder) takeBack(s *shard) {
 	for _, st := range stakes {
 		t, r := st.txn, st.requests[0]
 		since := r.since
-		r.call.next = r.call.firstPart()
 		r.remove()
 		h.removeStake(st)
 		h.enqueue(t, s, since, (*list.List).PushFront)
@@ -172,5 +171,5 @@ func (st *stake) onlyBegun() bool {
 		return false
 	}
 	r := st.requests[0]
-	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.table.IsSharded()
+	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.spans && !r.part.ask.table.IsSharded()
 }

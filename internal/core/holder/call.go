@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -15,46 +16,79 @@ import (
 type Call struct {
 	Data any // the caller's
 
-	// The outcome.
-	Err        error
+	// The outcome, with Grant.
+	Err    error
+	Picked []keyspace.Key
+
+	op     wire.Op
+	noWait bool
+	level  uint32
+	weight int64 // the keys that its transaction had locked when it began
+
+	serial uint64 // rises with each call that its client starts
+
+	asks   []ask
+	parts  []part // by table, and then by shard: the order in which every call waits
+	chunks []chunk
+	packed []byte
+	lent   bool           // a census may still be reading packed and chunks, so they are not used again
+	keys   []keyspace.Key // scratch space for sorting
+
+	txn      *Txn // nil once finished
+	requests []*request
+	admitted bool // it has begun to ask, and takes room under exact limits
+	pending  int  // parts that have yet to be granted
+	answered bool // it has succeeded, and only doubt can hold it up
+	queuing
+	span
+	picking
+	yield  *YieldError // set once it is being withdrawn in order to yield
+	census *census     // set while its keys are being counted
+}
+
+// A Request is some keys of one table, in one mode.
+type Request struct {
+	Table keyspace.Table
+	Mode  keyspace.Mode
+	Keys  []keyspace.Key
+}
+
+// A Grant is the outcome of one Request.
+type Grant struct {
 	Fence      int64
 	Fences     map[int]int64 // by shard, for a sharded table
 	Ranges     []keyspace.Range
 	RangeModes []keyspace.Mode // of each of those
 	Entries    int
 	Waited     time.Duration
-	Picked     []keyspace.Key
-
-	op     wire.Op
-	table  keyspace.Table
-	mode   keyspace.Mode
-	noWait bool
-	limit  int
-	level  uint32
-	weight int64 // the keys that its transaction had locked when it began
-
-	serial uint64 // rises with each call that its client starts
-
-	packed []byte
-	lent   bool // a census may still be reading packed and parts, so they are not used again
-	parts  []part
-	next   int            // the part that is out
-	keys   []keyspace.Key // scratch space for sorting; SetAvailable leaves its candidates here
-
-	txn      *Txn // nil once finished
-	requests []*request
-	answered bool // it has succeeded, and only doubt can hold it up
-	queuing
-	yield     *YieldError // set once it is being withdrawn in order to yield
-	census    *census     // set while its keys are being counted
-	scouts    []*scout
-	scouted   bool   // they have been planned
-	unscouted []part // those whose scouts have yet to leave
-	refused   []part // those whose scouts were turned away
 }
 
-// A part is as many of a call's keys in one shard as fit a request.
+// Grant returns the outcome of a call's i-th request. Only SetLockAll makes more than one.
+func (c *Call) Grant(i int) *Grant { return &c.asks[i].Grant }
+
+// An ask is a Request once it has been packed.
+type ask struct {
+	Grant
+	table    keyspace.Table
+	mode     keyspace.Mode
+	from, to int // in Call.chunks, by shard
+	keys     int
+	sum      sum // on a sharded table
+}
+
+// A part is what an ask wants of one shard. Its owner grants it in one step.
 type part struct {
+	ask            *ask
+	shard          int
+	from, to, next int // in Call.chunks; next is the one that is out
+	keys           int
+	request        *request // nil until it is asked for, and once it has been given back
+	contended      bool     // it has had to wait, or someone waits for it
+	answer         answer
+}
+
+// A chunk is as many of a part's keys as fit a request.
+type chunk struct {
 	shard      int
 	start, end int // in Call.packed
 	keys       int
@@ -63,18 +97,25 @@ type part struct {
 // maxKeptKeys bounds the buffers that a reused Call keeps.
 const maxKeptKeys = 2048
 
-func (c *Call) reset(op wire.Op, table keyspace.Table, mode keyspace.Mode) {
+func (c *Call) reset(op wire.Op) {
+	c.unpack()
+	*c = Call{Data: c.Data, op: op, asks: c.asks[:0], parts: c.parts, chunks: c.chunks, packed: c.packed, keys: c.keys[:0], requests: c.requests[:0]}
+}
+
+// unpack forgets the parts of c.
+func (c *Call) unpack() {
 	if c.lent {
-		c.packed, c.parts = nil, nil
+		c.packed, c.chunks, c.lent = nil, nil, false
 	}
-	*c = Call{Data: c.Data, op: op, table: table, mode: mode, packed: c.packed[:0], parts: c.parts[:0], keys: c.keys[:0], requests: c.requests[:0]}
+	c.parts, c.chunks, c.packed = c.parts[:0], c.chunks[:0], c.packed[:0]
 }
 
 // Trim lets go of the buffers of a big call.
 func (c *Call) Trim() {
-	if cap(c.keys) > maxKeptKeys || cap(c.packed) > 2*wire.MaxKeyBytes {
-		c.keys, c.packed, c.parts = nil, nil, nil
+	if cap(c.keys) > maxKeptKeys || cap(c.packed) > 2*wire.MaxKeyBytes || cap(c.parts)+cap(c.asks) > 4*keyspace.DefaultShards {
+		c.keys, c.packed, c.chunks, c.parts, c.asks = nil, nil, nil, nil, nil
 	}
+	c.candidates = nil
 }
 
 func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
@@ -91,23 +132,54 @@ func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
 
 // SetLock makes c lock keys, which may come in any order and are not kept.
 func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noWait bool, keys []keyspace.Key) error {
-	c.reset(wire.Op_LOCK, table, mode)
+	err := c.SetLockAll(shards, []Request{{table, mode, keys}})
 	c.noWait = noWait
-	if err := checkKeys(mode, keys...); err != nil {
-		return err
+	return err
+}
+
+// SetLockAll makes c lock the keys of all the requests.
+func (c *Call) SetLockAll(shards int, requests []Request) error {
+	c.reset(wire.Op_LOCK)
+	for _, r := range requests {
+		if err := checkKeys(r.Mode, r.Keys...); err != nil {
+			return err
+		}
+		from := len(c.chunks)
+		switch {
+		case r.Table.IsSharded():
+			c.packByShard(shards, r.Table, r.Keys)
+		case keyspace.Ascending(r.Keys):
+			c.pack(r.Table.Shard(shards), r.Keys)
+		default:
+			c.keys = appendInPieces(c.keys[:0], r.Keys)
+			keyspace.Sort(c.keys)
+			c.pack(r.Table.Shard(shards), slices.Compact(c.keys))
+		}
+		c.asks = append(c.asks, ask{table: r.Table, mode: r.Mode, from: from, to: len(c.chunks)})
 	}
-	switch {
-	case table.IsSharded():
-		// One shard after another, in the same order everywhere, so that two single calls cannot deadlock.
-		c.packByShard(shards, keys)
-	case keyspace.Ascending(keys):
-		c.pack(shards, keys)
-	default:
-		c.keys = appendInPieces(c.keys, keys)
-		keyspace.Sort(c.keys)
-		c.pack(shards, slices.Compact(c.keys))
-	}
+	c.divide()
 	return nil
+}
+
+// divide makes the parts, once the asks are packed. Only the chunks of a LOCK can be staged, to be granted together.
+func (c *Call) divide() {
+	for i := range c.asks {
+		a := &c.asks[i]
+		for n := a.from; n < a.to; n++ {
+			k := c.chunks[n]
+			if c.op != wire.Op_LOCK || n == a.from || k.shard != c.chunks[n-1].shard {
+				c.parts = append(c.parts, part{ask: a, shard: k.shard, from: n})
+			}
+			p := &c.parts[len(c.parts)-1]
+			p.to, p.keys, a.keys = n+1, p.keys+k.keys, a.keys+k.keys
+		}
+	}
+	if len(c.asks) > 1 {
+		slices.SortStableFunc(c.parts, func(a, b part) int {
+			return cmp.Or(cmp.Compare(a.ask.table, b.ask.table), cmp.Compare(a.shard, b.shard))
+		})
+	}
+	c.pending, c.span = len(c.parts), span{spans: len(c.parts) > 1}
 }
 
 // The collector cannot interrupt append while it copies, or slices.Grow while it clears, and while it waits for one goroutine it
@@ -131,12 +203,12 @@ func grow[T any](s []T, n int) []T {
 }
 
 // packByShard packs keys by shard and then in order. It hashes each just once, which for a long one costs far more than comparing it.
-func (c *Call) packByShard(shards int, keys []keyspace.Key) {
+func (c *Call) packByShard(shards int, table keyspace.Table, keys []keyspace.Key) {
 	type place struct{ shard, index int }
 	var few [32]place
 	places := grow(few[:0], len(keys))
 	for i, k := range keys {
-		places = append(places, place{c.table.ShardOf(k, shards), i})
+		places = append(places, place{table.ShardOf(k, shards), i})
 	}
 	slices.SortFunc(places, func(a, b place) int {
 		if a.shard != b.shard {
@@ -144,7 +216,7 @@ func (c *Call) packByShard(shards int, keys []keyspace.Key) {
 		}
 		return keys[a.index].Compare(keys[b.index])
 	})
-	c.keys = grow(c.keys, len(keys))
+	c.keys = grow(c.keys[:0], len(keys))
 	c.makeRoom(keys)
 	for i, p := range places {
 		c.keys = append(c.keys, keys[p.index])
@@ -157,89 +229,83 @@ func (c *Call) packByShard(shards int, keys []keyspace.Key) {
 
 // SetRange makes c lock a range.
 func (c *Call) SetRange(shards int, table keyspace.Table, mode keyspace.Mode, lo, hi keyspace.Key) error {
-	c.reset(wire.Op_LOCK_RANGE, table, mode)
+	c.reset(wire.Op_LOCK_RANGE)
 	switch err := checkKeys(mode, lo, hi); {
 	case err != nil:
 		return err
 	case table.IsSharded():
-		return fmt.Errorf("%w: sharded table %s takes no ranges", ErrInvalid, table)
+		return fmt.Errorf("%w: sharded table %s takes no ranges; lock its keys, or all of it by LockTable", ErrInvalid, table)
 	case hi.Less(lo):
 		return fmt.Errorf("%w: the range from %s to %s is inverted", ErrInvalid, lo, hi)
 	}
-	c.pack(shards, []keyspace.Key{lo, hi})
+	c.pack(table.Shard(shards), []keyspace.Key{lo, hi})
+	c.asks = append(c.asks, ask{table: table, mode: mode, to: len(c.chunks)})
+	c.divide()
 	return nil
 }
 
-// SetAvailable makes c lock the first limit keys that are free.
-func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) error {
-	c.reset(wire.Op_LOCK_AVAILABLE, table, mode)
-	if err := checkKeys(mode, keys...); err != nil {
-		return err
+// SetTable makes c lock every key of a table.
+func (c *Call) SetTable(shards int, table keyspace.Table, mode keyspace.Mode) error {
+	all := keyspace.AllKeys
+	if !table.IsSharded() {
+		return c.SetRange(shards, table, mode, all.Lo, all.Hi)
 	}
-	if c.limit = min(limit, len(keys)); limit < 0 {
-		return fmt.Errorf("%w: the limit is %d", ErrInvalid, limit)
+	c.reset(wire.Op_LOCK_RANGE)
+	c.pack(0, []keyspace.Key{all.Lo, all.Hi})
+	for len(c.chunks) < shards {
+		c.chunks = append(c.chunks, c.chunks[0])
+		c.chunks[len(c.chunks)-1].shard = len(c.chunks) - 1
 	}
-	c.keys = grow(c.keys, len(keys))
-	seen := make(map[keyspace.Key]bool, len(keys))
-	for _, k := range keys {
-		if !seen[k] && limit > 0 {
-			seen[k], c.keys = true, append(c.keys, k)
-		}
-	}
-	c.pack(shards, c.keys)
-	return nil
+	c.asks = append(c.asks, ask{table: table, mode: mode, to: shards})
+	c.divide()
+	return checkKeys(mode)
 }
 
 // SetRollback makes c free what was locked above a savepoint's level.
 func (c *Call) SetRollback(level uint32) {
-	c.reset(wire.Op_ROLLBACK, 0, 0)
+	c.reset(wire.Op_ROLLBACK)
 	c.level = level
 }
 
 // SetValidate makes c ask every owner whether the locks have been held without a break.
-func (c *Call) SetValidate() { c.reset(wire.Op_CHECK, 0, 0) }
+func (c *Call) SetValidate() { c.reset(wire.Op_CHECK) }
 
 // SetRelease makes c end the transaction.
-func (c *Call) SetRelease() { c.reset(wire.Op_RELEASE, 0, 0) }
+func (c *Call) SetRelease() { c.reset(wire.Op_RELEASE) }
 
-// pack cuts keys into parts wherever the shard changes or a request is full.
-func (c *Call) pack(shards int, keys []keyspace.Key) {
+// pack packs keys that all lie in one shard.
+func (c *Call) pack(shard int, keys []keyspace.Key) {
 	c.makeRoom(keys)
-	for len(keys) > 0 {
-		shard, n := c.table.ShardOf(keys[0], shards), len(keys)
-		if c.table.IsSharded() {
-			for n = 1; n < len(keys) && c.table.ShardOf(keys[n], shards) == shard; {
-				n++
-			}
-		}
-		c.packFor(shard, keys[:n])
-		keys = keys[n:]
-	}
+	c.packFor(shard, keys)
 }
 
 func (c *Call) makeRoom(keys []keyspace.Key) {
 	most := 0
 	for _, k := range keys {
-		most += k.Len() + 2 + k.Len()/128 // with its length, and perhaps the first byte of a part
+		most += k.Len() + 2 + k.Len()/128 // with its length, and perhaps the first byte of a chunk
 	}
 	c.packed = grow(c.packed, most)
 }
 
-// packFor packs keys that all lie in one shard.
+// packFor is pack when there is room already.
 func (c *Call) packFor(shard int, keys []keyspace.Key) {
 	for len(keys) > 0 {
-		n, size := 0, 1
-		for _, k := range keys {
-			if size += k.Len() + 2; size > wire.MaxKeyBytes {
-				break
-			}
-			n++
-		}
-		start := len(c.packed)
+		n, start := fitInAChunk(keys), len(c.packed)
 		c.packed = keyspace.Pack(c.packed, keys[:n])
-		c.parts = append(c.parts, part{shard: shard, start: start, end: len(c.packed), keys: n})
+		c.chunks = append(c.chunks, chunk{shard: shard, start: start, end: len(c.packed), keys: n})
 		keys = keys[n:]
 	}
+}
+
+// fitInAChunk returns how many of the first keys do.
+func fitInAChunk(keys []keyspace.Key) int {
+	size := 1
+	for n, k := range keys {
+		if size += k.Len() + 2; size > wire.MaxKeyBytes {
+			return n
+		}
+	}
+	return len(keys)
 }
 
 func (c *Call) locks() bool {
@@ -249,27 +315,27 @@ func (c *Call) locks() bool {
 // waits reports whether c is a call for locks that can stand in a queue.
 func (c *Call) waits() bool { return c.op == wire.Op_LOCK && !c.noWait || c.op == wire.Op_LOCK_RANGE }
 
-// partOut returns the packed keys of the part that is out.
-func (c *Call) partOut() []byte { return c.packed[c.parts[c.next].start:c.parts[c.next].end] }
-
-// continues reports whether part i belongs with the one before it, to be granted together.
-func (c *Call) continues(i int) bool {
-	return c.op == wire.Op_LOCK && i > 0 && i < len(c.parts) && c.parts[i].shard == c.parts[i-1].shard
+func (c *Call) packedKeys(chunk int) []byte {
+	return c.packed[c.chunks[chunk].start:c.chunks[chunk].end]
 }
 
-// firstPart returns where the parts begin that are granted together with the one that is out.
-func (c *Call) firstPart() int {
-	i := c.next
-	for c.continues(i) {
-		i--
+// awaited returns the request that c is waiting for, or nil if it has none out.
+func (c *Call) awaited() *request {
+	if c.lead != nil && c.lead.request != nil {
+		return c.lead.request
 	}
-	return i
+	for _, r := range c.requests {
+		if !r.granted && (r.op != wire.Op_WITHDRAW || r.part != nil || c.failure != nil) {
+			return r
+		}
+	}
+	return nil
 }
 
 // givesUpOn reports whether c should fail, now that the shard of st has been away for long.
 // Where the transaction has locks it waits for as long as its lease: there is nothing else that it could do without them.
 func (c *Call) givesUpOn(st *stake, pastLease bool) bool {
-	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st }) {
+	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st && !r.granted }) {
 		return false
 	}
 	if st.hasLocks() {

@@ -14,13 +14,12 @@ import (
 // Later calls need no room in it: each was admitted by a guess that counted this call, or awaits its own census.
 // A call that will be refused must take no room either, so a census starts only when the earlier ones are over.
 type census struct {
-	limit   int  // as the refusal gave it
-	running bool // else it awaits its turn, and its call has no request out
+	table   keyspace.Table
+	running bool // else it awaits its turn, and its call asks for nothing
 	spoilt  bool // what it has counted so far may no longer be true
 
-	keys     merge                 // those not yet asked about
-	unsure   []int                 // other shards, whose entries the client cannot vouch for
-	promised map[keyspace.Key]bool // for LockAvailable: the earlier calls' keys
+	keys   merge // those not yet asked about
+	unsure []int // other shards, whose entries the client cannot vouch for
 
 	question []byte // the packed keys that are out
 	shard    int    // where the last answer came from, or -1
@@ -29,26 +28,31 @@ type census struct {
 	total    int
 }
 
-// overLimit follows a refusal of r for the exact limit, and reports whether its call may fit after all.
-func (h *Holder) overLimit(r *request, limit int) bool {
-	c, t := r.call, r.stake.txn
-	if !c.table.IsSharded() {
+// mayFit follows a refusal of r for the exact limit. It reports whether its call is to try again.
+func (h *Holder) mayFit(r *request, limit int) bool {
+	c, a, t := r.call, r.part.ask, r.stake.txn
+	if !a.table.IsSharded() {
 		return false
 	}
-	t.spoilCensuses()
-	if r.counted || c.op == wire.Op_LOCK && c.firstPart() > 0 || r.cannotFit(limit) {
+	if t.spoilCensuses(); a.sum.counted || c.cannotFit(a, limit) {
 		return false
 	}
-	c.census, c.next = &census{limit: limit}, c.firstPart()
-	h.startCensus(t)
+	h.dropRefused(r)
+	h.giveBackAll(c)
+	if c.op == wire.Op_LOCK_AVAILABLE && c.seenFree == 0 {
+		c.planRound(len(h.shards), true) // only the keys that it can have count
+		h.proceed(c)
+	} else {
+		c.census = &census{table: a.table}
+		h.startCensus(t)
+	}
 	return true
 }
 
-// cannotFit reports whether the keys of a call pass the limit by themselves, so that no count could help it.
+// cannotFit reports whether the keys of an ask pass the limit by themselves, so that no count could help it.
 // If the limit has been lowered the transaction may have them all already, but not if they are more than all else in the guess.
-func (r *request) cannotFit(limit int) bool {
-	own := r.reserve.keys
-	return r.op == wire.Op_LOCK && own > limit && own > r.total-own
+func (c *Call) cannotFit(a *ask, limit int) bool {
+	return c.op == wire.Op_LOCK && a.keys > limit && a.keys > a.sum.total-a.keys
 }
 
 func (t *Txn) spoilCensuses() {
@@ -65,46 +69,42 @@ func (h *Holder) startCensus(t *Txn) {
 	for i := 0; i < len(t.callsIfSharded()); i++ {
 		switch c := t.calls[i]; {
 		case c.census == nil || c.census.running:
-		case slices.ContainsFunc(c.earlier(), (*Call).undecided):
+		case slices.ContainsFunc(c.earlier(), func(o *Call) bool { return o.undecided(c.census.table) }):
 			h.watch(t)
 		default:
-			*c.census = census{limit: c.census.limit, running: true, shard: -1}
+			*c.census = census{table: c.census.table, running: true, shard: -1}
 			h.planCensus(c)
 			h.nextQuestion(c)
 		}
 	}
 }
 
-// earlier returns the calls on c's table that began before it and are still out.
+// earlier returns the calls on the table of c's census that began before it and are still out.
 func (c *Call) earlier() []*Call {
 	calls := slices.Clone(c.txn.calls[:slices.Index(c.txn.calls, c)])
-	return slices.DeleteFunc(calls, func(o *Call) bool { return o.table != c.table })
+	return slices.DeleteFunc(calls, func(o *Call) bool { return o.mostIn(c.census.table) == 0 })
 }
 
-// undecided reports whether it is too soon to say what room c needs. That never takes a wait for a lock.
+// undecided reports whether it is too soon to say what room c needs in a table. That never takes a wait for a lock.
 // If a request that has left is refused, a census hears so before the answer to its own question to that shard.
-func (c *Call) undecided() bool {
-	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || len(c.requests) == 0 || !c.requests[0].sent
+func (c *Call) undecided(table keyspace.Table) bool {
+	sent := slices.ContainsFunc(c.asks, func(a ask) bool { return a.table == table && a.sum.sent })
+	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || !sent
 }
 
 func (h *Holder) planCensus(c *Call) {
 	n := c.census
-	for _, o := range c.earlier() {
-		n.keys.add(o)
+	for _, o := range append(c.earlier(), c) {
+		n.keys.add(o, n.table)
 	}
-	if c.op == wire.Op_LOCK {
-		n.keys.add(c)
-	} else {
-		n.promised = map[keyspace.Key]bool{}
-	}
-	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == c.table }
+	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == n.table }
 	for _, st := range c.txn.stakes {
 		switch shard := int(st.shard.number); {
 		case n.keys.visits(shard):
 		case slices.ContainsFunc(st.requests, unsure):
 			n.unsure = append(n.unsure, shard)
 		default:
-			n.total += st.entries[c.table]
+			n.total += st.entries[n.table]
 		}
 	}
 }
@@ -120,11 +120,6 @@ func (n *census) pose() (shard int, ok bool) {
 	default:
 		return 0, false
 	}
-	if n.promised != nil {
-		for _, k := range keys {
-			n.promised[k] = true
-		}
-	}
 	n.question = keyspace.Pack(nil, keys)
 	return shard, true
 }
@@ -133,21 +128,28 @@ func (n *census) pose() (shard int, ok bool) {
 func (h *Holder) nextQuestion(c *Call) {
 	t, n := c.txn, c.census
 	if shard, ok := n.pose(); ok {
-		h.askShard(c, shard, wire.Op_COUNT)
+		if r := h.newRequestOf(c, shard, wire.Op_COUNT); r != nil {
+			h.askFor(r)
+		}
 		return
 	}
-	n.total += n.missing
-	if c.op == wire.Op_LOCK && n.missing == 0 || c.op == wire.Op_LOCK_AVAILABLE && c.cutAtPromise(len(h.shards)) && n.total <= n.limit {
+	if n.total += n.missing; n.missing == 0 {
 		n.total = 0 // the call needs no room of its own
 	}
-	h.nextPart(c)
+	for i := range c.asks {
+		if a := &c.asks[i]; a.table == n.table {
+			a.sum = sum{total: n.total, known: true, counted: true}
+		}
+	}
+	c.census = nil
+	h.proceed(c)
 	h.startCensus(t)
 }
 
 func (h *Holder) counted(r *request, reply *wire.Reply) {
 	c, n, shard := r.call, r.call.census, int(r.stake.shard.number)
-	r.stake.updateEntries(c.table, reply.Retained)
-	if entries := r.stake.entries[c.table]; shard != n.shard {
+	r.stake.updateEntries(n.table, reply.Retained)
+	if entries := r.stake.entries[n.table]; shard != n.shard {
 		n.shard, n.entries, n.total = shard, entries, n.total+entries
 	} else if entries != n.entries {
 		n.spoilt = true // a grant came between two questions to one shard
@@ -158,17 +160,4 @@ func (h *Holder) counted(r *request, reply *wire.Reply) {
 	} else {
 		h.nextQuestion(c)
 	}
-}
-
-// cutAtPromise is for LockAvailable, whose owner would take a candidate for new although an earlier call has room
-// for it. It makes the next part hold only such promised candidates or none, and reports which.
-func (c *Call) cutAtPromise(shards int) (promised bool) {
-	named := c.census.promised
-	promised = named[c.keys[0]]
-	if n := slices.IndexFunc(c.keys, func(k keyspace.Key) bool { return named[k] != promised }); n >= 0 {
-		c.packed, c.parts, c.next = nil, nil, 0
-		c.pack(shards, c.keys[:n])
-		c.pack(shards, c.keys[n:])
-	}
-	return promised
 }

@@ -12,7 +12,8 @@ import (
 
 // Each owner says how many calls it may be sent that it has not read yet (see owner/credit.go). A transaction's first call to
 // a shard waits for that credit: in the shard's backlog if it is the first of all, and otherwise at the link's gate, which goes first.
-// Whatever else a transaction sends there never waits, nor does one that has locked many keys: there are few, and each has much to lose.
+// So do the parts of a call that spans shards. Whatever else a transaction sends never waits, nor
+// does one that has locked many keys: there are few, and each has much to lose.
 const (
 	heavy = 1000
 	// Those that hold nothing get one turn in this many, so that they do not starve.
@@ -38,6 +39,7 @@ type credit struct {
 	gate line
 	// The calls that go again on a new connection and are all that their transactions have asked. There can be tens
 	// of thousands, standing in queues. They keep their places there, and are on no cycle, so they need not hurry.
+	// Nor need the parts of calls that wait elsewhere.
 	again    line
 	backlogs []*shard // those that have one, in the order of their turns
 	turns    int
@@ -86,8 +88,8 @@ func (l *line) join(r *request) {
 func (l *line) oldest() *request {
 	for ; len(*l) > 0; *l = (*l)[1:] {
 		if p := (*l)[0]; len(p.stake.requests) > 0 && p.stake.shard.bound {
-			if r := p.stake.requests[0]; r.id == p.id && r.putOff {
-				return r
+			if i, found := p.stake.findRequest(p.id); found && p.stake.requests[i].putOff {
+				return p.stake.requests[i]
 			}
 		}
 	}
@@ -95,10 +97,32 @@ func (l *line) oldest() *request {
 	return nil
 }
 
+// stopPart is stopAtGate for a call that spans, at a shard that it has asked before. When a holder turns long, and again when it
+// lets go, every call behind it rearranges all its parts at once. So a part is given back only when there is credit, and the
+// request that takes its place goes with that. Its edges are in sight all the while, so there is no hurry, and no need to refuse it.
+func (h *Holder) stopPart(r *request) bool {
+	st, l := r.stake, r.stake.shard.link
+	i, _ := st.findRequest(r.id)
+	switch givesBack := r.op == wire.Op_WITHDRAW; {
+	case r.call.failure != nil || r.sent && !givesBack:
+		return false
+	case givesBack && !l.hasCredit(h.now), i > 0 && st.requests[i-1].putOff:
+		l.credit.again.join(r)
+	case !givesBack && !r.aside && !l.hasCredit(h.now):
+		l.credit.gate.join(r)
+	default:
+		return false
+	}
+	return true
+}
+
 // stopAtGate reports whether r has to wait there.
 func (h *Holder) stopAtGate(r *request) bool {
 	st, t, l := r.stake, r.stake.txn, r.stake.shard.link
-	if st.asked || r.scout != nil || r.alone || t.Locked() >= heavy || l.hasCredit(h.now) && !st.requests[0].putOff {
+	if st.asked && r.call != nil && r.call.spans && t.Locked() < heavy {
+		return h.stopPart(r)
+	}
+	if st.asked || r.alone || t.Locked() >= heavy || l.hasCredit(h.now) && !st.requests[0].putOff {
 		return false
 	}
 	l.credit.gate.join(r)
@@ -177,7 +201,7 @@ func overloadAt(addr string) error {
 
 // letIn sends all that a stake has at the gate, in order.
 func (h *Holder) letIn(st *stake) {
-	if !st.atGate {
+	if !st.atGate || !st.shard.bound {
 		return
 	}
 	st.atGate = false
@@ -191,7 +215,7 @@ func (h *Holder) letIn(st *stake) {
 func (h *Holder) sendAgain(c *credit) bool {
 	r := c.again.oldest()
 	if r != nil {
-		h.resend(r)
+		h.letIn(r.stake)
 	}
 	return r != nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -26,23 +27,23 @@ var (
 	errRolledBack = fmt.Errorf("%w: the transaction was rolled back to a savepoint before this call", ErrInvalid)
 )
 
-// failure words an owner's refusal of c.
-func failure(c *Call, r *wire.Reply) error {
+// failure words an owner's refusal of a call on table.
+func failure(table keyspace.Table, r *wire.Reply) error {
 	switch r.Status {
 	case wire.Status_CONFLICT:
-		return fmt.Errorf("%w: another transaction holds or awaits one of the keys in table %s", ErrConflict, c.table)
+		return fmt.Errorf("%w: another transaction holds or awaits one of the keys in table %s", ErrConflict, table)
 	case wire.Status_OVER_LIMIT:
 		advice := "lock a shared range instead of shared keys"
-		if c.table.IsSharded() {
+		if table.IsSharded() {
 			advice = "use a whole table, where keys can be coarsened and ranges locked"
 		}
 		return fmt.Errorf("%w: a transaction may retain %d exact keys in table %s; %s, or raise the table's exact limit",
-			ErrLimit, r.Entries, c.table, advice)
+			ErrLimit, r.Entries, table, advice)
 	case wire.Status_OVER_MEMORY:
 		if r.Text != "" {
 			return fmt.Errorf("%w: %s", ErrLimit, r.Text)
 		}
-		return fmt.Errorf("%w: the owner of table %s is short of lock memory; lock a range or fewer keys, or try again later", ErrLimit, c.table)
+		return fmt.Errorf("%w: the owner of table %s is short of lock memory; lock a range or fewer keys, or try again later", ErrLimit, table)
 	case wire.Status_WITHDRAWN:
 		return ErrWithdrawn
 	}

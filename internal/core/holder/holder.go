@@ -87,7 +87,6 @@ type Holder struct {
 	lastCall uint64
 
 	probeLine []*Txn // those that are to start a periodic probe
-	scouting  scouting
 
 	roots roots
 
@@ -147,7 +146,6 @@ func (h *Holder) Tick(now clock.Time) {
 		t.watched = false
 		h.tendTxn(t)
 	}
-	h.sendScouts()
 }
 
 // excusePause keeps the client from blaming its own pause on the nodes. Leases are not excused.

@@ -50,7 +50,6 @@ type Link struct {
 	slowness  time.Duration // how long connecting took
 	nextDial  clock.Time
 	broke     clock.Time // when the last connection failed that had been welcomed
-	nextScout clock.Time // see sparesScout
 	attempts  int        // since the last welcome
 }
 
@@ -301,15 +300,16 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.answer(t, l, r)
 	case wire.Kind_NUDGE:
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
-		t.blocking = h.now.Add(nudgeGap)
-		if h.hurryScouts(t, r.Fresh || r.Ahead); !r.Ahead {
-			h.nudged(t, r.Fresh)
-		}
+		h.tellKept(t)
+		h.nudged(t, r.Fresh)
+	case wire.Kind_CONTESTED:
+		h.contested(t, r)
 	case wire.Kind_QUEUED:
 		h.queued(t, r)
 	case wire.Kind_WANTED:
 		h.wantedBy(t, r)
 	case wire.Kind_PROBED:
+		h.tellKept(t)
 		h.relayProbe(t, r.Probe)
 	}
 }

@@ -27,7 +27,7 @@ func TestAMergeListsWhatOneCallForAllItsKeysWould(t *testing.T) {
 				keys[i] = keyspace.Bytes(fmt.Appendf(nil, "%0*d", width, dice.IntN(200)))
 			}
 			fill(c, keys)
-			m.add(c)
+			m.add(c, keyspace.Sharded(1))
 			all = append(all, keys...)
 		}
 		fill(c, all)
@@ -36,9 +36,9 @@ func TestAMergeListsWhatOneCallForAllItsKeysWould(t *testing.T) {
 				t.Fatalf("visits(%d) should be %v", shard, want)
 			}
 		}
-		for ; c.next < len(c.parts); c.next++ {
-			if shard, keys := m.take(); shard != c.parts[c.next].shard || !slices.Equal(keyspace.Pack(nil, keys), c.partOut()) {
-				t.Fatalf("part %d has %d keys of shard %d, want %+v", c.next, len(keys), shard, c.parts[c.next])
+		for i, want := range c.chunks {
+			if shard, keys := m.take(); shard != want.shard || !slices.Equal(keyspace.Pack(nil, keys), c.packedKeys(i)) {
+				t.Fatalf("chunk %d has %d keys of shard %d, want %+v", i, len(keys), shard, want)
 			}
 		}
 		if len(m) > 0 {

@@ -21,6 +21,16 @@ const (
 // waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
 func (st *stake) waitingAt() bool { return slices.ContainsFunc(st.requests, (*request).waits) }
 
+// waitingStakes is how many messages a probe from t takes: a call that spans has a part in each of its shards.
+func (t *Txn) waitingStakes() (n int) {
+	for _, st := range t.stakes {
+		if st.waitingAt() {
+			n++
+		}
+	}
+	return n
+}
+
 // member returns t as probes know it, or nil if it is not waiting and so is on no cycle.
 func (h *Holder) member(t *Txn) *wire.Member {
 	if !slices.ContainsFunc(t.stakes, (*stake).waitingAt) {
@@ -58,7 +68,8 @@ func (h *Holder) startProbes(gap time.Duration) {
 			continue
 		}
 		if p := t.tracker.Start(self, false, h.now); p != nil {
-			p.Crowded, share = crowded, share-1
+			cost := max(1, t.waitingStakes())
+			p.Crowded, share = crowded || len(h.probeLine)*cost > startsPerTick*longestLine, share-cost
 			h.sendProbe(t, p)
 		}
 	}
@@ -81,6 +92,9 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 		return
 	}
 	for _, st := range t.stakes {
+		if st.asked && (p.Confirmation != nil || !st.waitingAt()) {
+			h.letIn(st) // a part that stands aside here may be waiting for credit, and can be followed or chosen only once it has left
+		}
 		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
@@ -146,10 +160,10 @@ func (st *stake) tellingWaits() (waits [3]*request) {
 	return waits
 }
 
-// owesFork reports whether a call has begun to wait here since the last FORK. Nobody queues behind a scout, so that needs none.
+// owesFork reports whether a call has begun to wait here since the last FORK.
 func (st *stake) owesFork() bool {
 	for i := len(st.requests) - 1; i >= 0 && st.requests[i].id > st.forkedUpTo; i-- {
-		if r := st.requests[i]; r.waits() && r.scout == nil {
+		if r := st.requests[i]; r.waits() {
 			return true
 		}
 	}
@@ -166,13 +180,10 @@ func (st *stake) owesWeight(weight int64) bool {
 // awaits elsewhere, and what it weighs now. A weight that keeps changing is sent once a tick.
 func (h *Holder) fork(t *Txn) {
 	weight, soon := h.weight(t), h.now.Sub(t.forked) < TickEvery/2
-	scoutsToo := t.reweighsScouts(h.now)
 	for _, st := range t.stakes {
 		switch {
 		case len(t.calls) > 1 && st.owesFork():
 		case !st.owesWeight(weight):
-			continue
-		case !scoutsToo && !slices.ContainsFunc(st.requests, func(r *request) bool { return r.waits() && r.scout == nil }):
 			continue
 		case soon:
 			h.watch(t)

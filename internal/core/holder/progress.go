@@ -43,8 +43,12 @@ func (h *Holder) setQueuing(t *Txn, c *Call, q queuing) {
 
 // queued handles an owner's word that a call waits.
 func (h *Holder) queued(t *Txn, reply *wire.Reply) {
-	if r := t.request(reply.Id); r != nil && r.call != nil && r.waits() {
-		h.setQueuing(t, r.call, queuing{true, reply.Deep, reply.Obstacle})
+	r := t.request(reply.Id)
+	if r == nil || r.call == nil || !r.waits() || r.aside || r.call.isFailing() {
+		return
+	}
+	if c := r.call; !c.spans || h.partQueued(r, reply) {
+		h.setQueuing(t, c, queuing{true, reply.Deep, reply.Obstacle})
 	}
 }
 
@@ -81,7 +85,9 @@ func (h *Holder) progress(t *Txn) progress {
 }
 
 func (st *stake) waitsForShard() bool {
-	return st.shard.away && slices.ContainsFunc(st.requests, func(r *request) bool { return r.call != nil && r.call.locks() })
+	return st.shard.away && slices.ContainsFunc(st.requests, func(r *request) bool {
+		return r.call != nil && r.call.locks() && r.call.awaited() == r
+	})
 }
 
 func (h *Holder) progressChanged(t *Txn) {
@@ -101,7 +107,7 @@ func (h *Holder) report(t *Txn, p progress) {
 	for _, st := range t.stakes {
 		st.unsure = st.unsure || newRoot && st.reported
 		switch s := st.shard; {
-		case !st.hasLocks() || t.releasing || st.progress == p.state && !st.unsure:
+		case !st.hasLocks() && st.provisional == 0 || t.releasing || st.progress == p.state && !st.unsure:
 		case s.open(h.now):
 			st.progress, st.reported, st.unsure = p.state, true, false
 			out := h.newRequest(wire.Op_PROGRESS)
@@ -127,6 +133,9 @@ func (h *Holder) setAway(s *shard, away bool) {
 	if s.away != away {
 		s.away = away
 		for _, st := range s.awaited() {
+			if away {
+				h.standBackFrom(st)
+			}
 			h.progressChanged(st.txn)
 		}
 	}

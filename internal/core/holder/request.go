@@ -5,33 +5,34 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
 // A request is something that a stake's shard has yet to answer. It can outlive the call that made it.
 type request struct {
 	stake     *stake
-	call      *Call  // nil if nobody waits for the answer
-	scout     *scout // if it is one
+	call      *Call // nil if nobody waits for the answer
+	part      *part // of that call, if it asks for locks
 	op        wire.Op
 	id        uint64
 	level     uint32
 	since     clock.Time // when it last left, or else when it was made
-	leftAlone bool       // as its transaction's only call, so no QUEUED is owed for it
+	leftAlone bool       // as its transaction's only request, so no QUEUED is owed for it
 	sent      bool
 	putOff    bool  // it is at the gate
-	alone     bool  // it is all that its transaction has asked
+	alone     bool  // it is the first that its transaction has asked, in its only call
+	aside     bool  // see span.go
+	granted   bool  // provisionally, on the present connection
 	locked    int64 // the weight that it showed
 	reserve   tally // keys of a sharded table that it may yet be granted
-	total     int   // the sum for the owner to check; the same each time that it is sent
-	counted   bool  // total is from a census, and no guess
 
 	unlocks []byte // the packed keys of an UNLOCK, whose table is that of reserve
 }
 
-// waits reports whether r may be standing in a queue.
+// waits reports whether r may be standing in a queue, or aside.
 func (r *request) waits() bool {
-	return r.sent && (r.op == wire.Op_SCOUT || (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && !r.call.noWait)
+	return r.sent && !r.granted && (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && !r.call.noWait
 }
 
 // Start begins c for t. It ends with Env.Finished, perhaps before Start returns.
@@ -53,11 +54,14 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	if h.addCall(t, c); t.heldBack != nil && len(t.stakes) > 0 {
 		t.leaveBacklog()
 		h.progressChanged(t)
-		h.nextPart(t.calls[0])
+		h.proceed(t.calls[0])
+	} else if first := t.calls[0]; len(t.calls) == 2 && first.spans && first.admitted {
+		first.exposed = true
+		h.arrange(first)
 	}
 	if c.locks() {
 		if c.level, c.weight = t.level, t.Locked(); !h.awaitObstacle(c) && !h.holdBack(c) {
-			h.nextPart(c)
+			h.proceed(c)
 		}
 		return
 	}
@@ -79,7 +83,10 @@ func (h *Holder) addCall(t *Txn, c *Call) {
 		t.calls = t.callList[:0]
 	}
 	h.lastCall++
-	c.serial, t.calls, t.sharded = h.lastCall, append(t.calls, c), t.sharded || c.table.IsSharded()
+	c.serial, t.calls = h.lastCall, append(t.calls, c)
+	for i := range c.asks {
+		t.sharded = t.sharded || c.asks[i].table.IsSharded()
+	}
 }
 
 func (t *Txn) removeCall(c *Call) {
@@ -88,32 +95,47 @@ func (t *Txn) removeCall(c *Call) {
 	}
 }
 
-// nextPart asks for the parts from c.next that are granted together, or finishes c if there are none.
-func (h *Holder) nextPart(c *Call) {
-	if c.isFailing() {
-		return
-	}
-	if c.next == len(c.parts) || c.op == wire.Op_LOCK_AVAILABLE && len(c.Picked) >= c.limit {
+// proceed asks for the parts of c, or finishes it if there are none left.
+func (h *Holder) proceed(c *Call) {
+	switch t := c.txn; {
+	case c.isFailing():
+	case c.pending == 0:
 		h.finishIfAnswered(c)
-		return
+	case c.spans:
+		c.admit()
+		c.exposed = len(t.stakes) > 0 || len(t.calls) > 1
+		h.arrange(c)
+	default:
+		c.admit()
+		h.askPart(c, &c.parts[0], false)
 	}
-	h.askShard(c, c.parts[c.next].shard, c.op)
 }
 
-func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
+// askPart reports false if c has been refused, or put in a backlog, instead.
+func (h *Holder) askPart(c *Call, p *part, aside bool) bool {
+	r := h.newRequestOf(c, p.shard, c.op)
+	if r == nil {
+		return false
+	}
+	if r.part, r.aside, p.request, p.next = p, aside, r, p.from; p.ask.table.IsSharded() {
+		r.reserve = tally{p.ask.table, p.keys}
+	}
+	h.askFor(r)
+	return true
+}
+
+// newRequestOf returns nil if the shard is in no state to be asked, and has then dealt with c.
+func (h *Holder) newRequestOf(c *Call, shard int, op wire.Op) *request {
 	t, s := c.txn, &h.shards[shard]
 	if c.waitsInBacklog(s, h.now) {
 		h.joinBacklog(t, s)
 		h.progressChanged(t)
-		return
+		return nil
 	}
 	if s.hopeless(h.now) && t.cannotWaitFor(s) {
 		h.want(s)
 		h.refuse(c, s, s.unavailable())
-		return
-	}
-	if len(c.scouts) > 0 && op == wire.Op_LOCK {
-		h.recallScouts(c, shard)
+		return nil
 	}
 	st := h.stake(t, s)
 	st.level = max(st.level, c.level)
@@ -121,17 +143,18 @@ func (h *Holder) askShard(c *Call, shard int, op wire.Op) {
 	if r.stake != nil {
 		r = new(request)
 	}
-	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now, alone: !st.asked && len(t.stakes) == 1 && len(t.calls) == 1}
-	if c.table.IsSharded() && op != wire.Op_COUNT {
-		r.admit()
-	}
-	if h.ask(r); s.away {
+	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now, alone: !st.asked && len(c.requests) == 0 && len(t.stakes) == 1 && len(t.calls) == 1}
+	return r
+}
+
+// askFor is ask for a request of a call for locks.
+func (h *Holder) askFor(r *request) {
+	t := r.stake.txn
+	if h.ask(r); r.stake.shard.away {
 		h.progressChanged(t)
 	}
 	if len(t.calls) > 1 {
 		t.changed = true
-		h.watch(t)
-	} else if len(c.scouts) > 0 || !r.alone && c.hasShardsAhead() {
 		h.watch(t)
 	}
 }
@@ -146,13 +169,13 @@ func (h *Holder) ask(r *request) {
 	h.transmit(r)
 }
 
-// resend starts a big call over, since its parts were only staged.
+// resend starts a big part over, since its chunks were only staged.
 func (h *Holder) resend(r *request) {
 	if r.op == wire.Op_LOCK {
-		r.call.next = r.call.firstPart()
+		r.part.next = r.part.from
 	}
 	h.sendRequest(r)
-	if !r.waits() || r.scout != nil {
+	if !r.waits() {
 		return
 	}
 	t := r.stake.txn
@@ -177,28 +200,22 @@ func (h *Holder) sendRequest(r *request) {
 	out := h.newRequest(r.op)
 	out.Id, out.Level = r.id, r.level
 	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
-		out.Table, out.Mode, out.NoWait, out.Label = uint64(c.table), uint32(c.mode), c.noWait, t.Label
-		if r.op == wire.Op_COUNT {
-			out.Keys = c.census.question
+		if p := r.part; p == nil {
+			out.Table, out.Mode, out.Keys = uint64(c.census.table), uint32(keyspace.Shared), c.census.question
 		} else {
-			out.Keys, out.Part, out.More = c.partOut(), uint32(c.next-c.firstPart()), c.continues(c.next+1)
+			out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
+			out.Part, out.More, out.Total, p.ask.sum.sent = uint32(p.next-p.from), p.next+1 < p.to, uint32(p.ask.sum.total), true
+			out.Provisional, out.Aside, out.Limit = c.spans, r.aside || c.peeking, c.mostToTake(p)
 		}
 		if out.Alone, r.leftAlone = r.alone, r.alone; !r.alone {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, st.hasLocks()
 		}
-		out.Limit, out.MayYield = uint32(c.limit-len(c.Picked)), t.mayYield()
-		if c.table.IsSharded() {
-			r.fillInSums(out)
-		}
+		out.NoWait, out.Label, out.MayYield = c.noWait, t.Label, t.mayYield()
 	} else if r.op == wire.Op_WITHDRAW {
 		out.Table = uint64(r.reserve.table)
 	} else if r.op == wire.Op_UNLOCK {
 		out.Table, out.Keys = uint64(r.reserve.table), r.unlocks
-	} else if r.op == wire.Op_SCOUT {
-		r.scout.fillIn(out, h.now)
-		h.weigh(t, out)
-		r.locked, out.Holds = out.Locked, st.hasLocks()
 	}
 	r.sent, r.putOff, r.since, st.asked = true, false, h.now, true
 	h.sendFor(st, out)
@@ -211,6 +228,8 @@ func (h *Holder) sendFor(st *stake, out *wire.Request) {
 		if out.Op == h.gathering {
 			h.gather(s.link, st.txn, out)
 		} else {
+			n := max(len(st.kept)-wire.MaxKept, 0)
+			out.Kept, st.kept = st.kept[n:], st.kept[:n]
 			h.send(s.link, out)
 		}
 	}
@@ -223,7 +242,7 @@ func (st *stake) findRequest(id uint64) (at int, found bool) {
 
 // isOut reports whether r, which c made, is still unanswered. Once its stake is released it is not, and its memory may be in other use.
 func (r *request) isOut(c *Call) bool {
-	if r.call != c && (r.scout == nil || r.scout.of != c) {
+	if r.call != c {
 		return false
 	}
 	_, found := r.stake.findRequest(r.id)
@@ -231,6 +250,7 @@ func (r *request) isOut(c *Call) bool {
 }
 
 func (r *request) remove() {
+	r.setGranted(false)
 	if i, found := r.stake.findRequest(r.id); found {
 		r.stake.requests = slices.Delete(r.stake.requests, i, i+1)
 	}
@@ -242,18 +262,19 @@ func (r *request) remove() {
 // Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
 // finishes when it has; until then the caller may still Abandon it.
 func (h *Holder) Withdraw(c *Call, now clock.Time) {
-	h.now = now
-	switch h.recallScouts(c, len(h.shards)); {
+	switch h.now = now; {
 	case c.txn == nil:
 	case c.isFailing():
 		h.abandon(c, c.txn.failure)
 	case c.answered && c.locks():
 		h.finish(c, nil) // the grant has won the race
-	case c.locks() && len(c.requests) > 0 && c.requests[0].sent && c.requests[0].stake.shard.bound:
-		h.letIn(c.requests[0].stake) // it may have been granted while its connection was down
-		h.withdraw(c.requests[0])
-	case len(c.requests) == 0:
-		h.cutShort(c, ErrWithdrawn)
+	case !c.locks() || len(c.requests) == 0:
+		h.abandon(c, ErrWithdrawn)
+	case c.spans || c.parts[0].request == nil:
+		h.fail(c, ErrWithdrawn)
+	case c.parts[0].request.sent && c.parts[0].request.stake.shard.bound:
+		h.letIn(c.parts[0].request.stake) // it may have been granted while its connection was down
+		h.withdraw(c.parts[0].request)
 	default:
 		h.abandon(c, ErrWithdrawn)
 	}
@@ -262,12 +283,13 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 // Abandon finishes c, unless it has finished. What it asked for is withdrawn, rolled back or released in the background.
 func (h *Holder) Abandon(c *Call, now clock.Time) {
 	if h.now = now; c.txn != nil {
-		h.abandon(c, ErrWithdrawn)
+		h.abandon(c, cmp.Or(c.failure, ErrWithdrawn))
 	}
 }
 
 func (h *Holder) withdraw(r *request) {
 	if r.op != wire.Op_WITHDRAW {
+		r.setGranted(false)
 		r.op = wire.Op_WITHDRAW
 		h.transmit(r)
 	}
@@ -301,19 +323,11 @@ func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
 	}
 }
 
-// cutShort fails c, unless it is a LockAvailable that has taken some keys: those are its answer.
-func (h *Holder) cutShort(c *Call, err error) {
-	if len(c.Picked) > 0 {
-		err = nil
-	}
-	h.finish(c, err)
-}
-
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.removeCall(c)
-	if len(c.scouts) > 0 {
-		h.recallScouts(c, len(h.shards))
+	if len(c.Picked) > 0 && t.err == nil && err != errRolledBack {
+		err = nil // the keys that LockAvailable took in earlier rounds are its answer
 	}
 	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
 		t.leaveBacklog()
@@ -332,7 +346,7 @@ func (h *Holder) finish(c *Call, err error) {
 			t.tracker.Rest()
 		}
 	}
-	c.Err, c.txn, c.census, c.unscouted, c.refused, t.idleSince = err, nil, nil, nil, nil, 0
+	c.Err, c.txn, c.census, t.idleSince = err, nil, nil, 0
 	h.env.Finished(c)
 	h.startCensus(t)
 }

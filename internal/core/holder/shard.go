@@ -294,17 +294,19 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 func (h *Holder) resendAll(s *shard) bool {
 	var all []*request
 	for _, st := range s.stakes {
-		all = append(all, st.requests...)
+		for _, r := range st.requests {
+			all, r.putOff = append(all, r), false
+		}
 		h.reportAgain(st)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
 	for _, r := range all {
-		if r.call != nil {
-			h.setQueuing(r.stake.txn, r.call, queuing{}) // the owner will say again
-		}
-		if r.putOff = false; r.alone && r.op != wire.Op_WITHDRAW {
+		patient := r.alone || r.sent && (r.aside || r.granted)
+		h.forgetAnswers(r)
+		if patient && r.op != wire.Op_WITHDRAW {
 			s.link.credit.again.join(r)
 		} else if !h.stopAtGate(r) {
+			h.letIn(r.stake)
 			h.resend(r)
 		}
 	}

@@ -7,19 +7,27 @@ import (
 
 // A sharded table's exact limit holds for the sum over its shards, which only the client knows. A call is admitted
 // if its keys fit together with what the transaction holds and what its earlier calls may yet be granted. Then the
-// last call admitted has vouched for all of them, and a call that has passed its first shard is not refused later.
+// last call admitted has vouched for all of them, and a call that an owner has let wait is not refused later.
 //
-// So a call tells its first shard a guess at that sum, which takes every key of every call that is out for a new
-// one. Only if the guess is refused is the true sum worth finding (see census), and the call tries once more.
+// So every part carries a guess at that sum, which takes every key of every call that is out for a new one.
+// Only if the guess is refused is the true sum worth finding (see census), and the call tries once more.
 //
-// LockAvailable cannot know how many keys it will get, so each of its parts is admitted by itself.
+// LockAvailable cannot know how many keys it will get, so each of its rounds is admitted by itself.
 
 type tally struct {
 	table keyspace.Table
 	keys  int
 }
 
-// callsIfSharded returns the calls among which to look for scouts or a census. A transaction that keeps to whole tables,
+// A sum is what the owners of an ask check against the limit.
+type sum struct {
+	total   int
+	known   bool
+	counted bool // total is from a census, and no guess
+	sent    bool
+}
+
+// callsIfSharded returns the calls among which to look for a census. A transaction that keeps to whole tables,
 // or has ended, can have thousands, and then no step goes through them.
 func (t *Txn) callsIfSharded() []*Call {
 	if !t.sharded || t.err != nil {
@@ -28,74 +36,64 @@ func (t *Txn) callsIfSharded() []*Call {
 	return t.calls
 }
 
-// mostToCome returns how many keys c may yet be granted.
-func (c *Call) mostToCome() (keys int) {
-	for _, p := range c.parts[c.firstPart():] {
-		keys += p.keys
+// mostIn returns how many keys of a table c may yet be granted.
+func (c *Call) mostIn(table keyspace.Table) (keys int) {
+	if c.pending == 0 || c.failure != nil {
+		return 0
 	}
-	if c.op == wire.Op_LOCK_AVAILABLE {
-		return min(keys, c.limit-len(c.Picked))
+	for i := range c.asks {
+		switch a := &c.asks[i]; {
+		case a.table != table:
+		case c.op == wire.Op_LOCK_AVAILABLE:
+			return min(len(c.candidates), c.missing())
+		case c.op == wire.Op_LOCK:
+			keys += a.keys
+		}
 	}
 	return keys
 }
 
-// admit reserves room for r and its call's later parts, and notes the sum for the owner to check.
-func (r *request) admit() {
-	c := r.call
-	r.reserve = tally{c.table, c.mostToCome()}
-	switch {
-	case c.census != nil:
-		r.total, r.counted, c.census = c.census.total, true, nil
-	case c.op == wire.Op_LOCK && c.next == 0:
-		r.total = r.reserve.keys + r.elsewhere() + r.stake.entries[c.table]
+// admit reserves room for c, and notes the sums that it has not got yet.
+func (c *Call) admit() {
+	c.admitted = true
+	for i := range c.asks {
+		if a := &c.asks[i]; a.table.IsSharded() && !a.sum.known && c.mostIn(a.table) > 0 && !c.peeking {
+			a.sum = sum{total: c.txn.guess(a.table), known: true}
+		}
 	}
 }
 
-// fillInSums is for a request about to leave. LockAvailable's owner adds the keys that it picks.
-func (r *request) fillInSums(out *wire.Request) {
-	if r.op != wire.Op_LOCK_AVAILABLE {
-		out.Total = uint32(r.total)
-		return
+// guess returns the most that t can come to retain in a table by what it has asked so far.
+func (t *Txn) guess(table keyspace.Table) int {
+	entries := t.entries(table)
+	for _, c := range t.calls {
+		if c.admitted {
+			entries += c.mostIn(table)
+		}
 	}
-	// Sent again, it may itself have added to what the owner counts, so no total can be trusted.
-	if r.counted = r.counted && !r.sent; r.counted {
-		out.Elsewhere, out.Total = uint32(r.total), uint32(r.total)
-	} else if out.Elsewhere = uint32(r.elsewhere()); !r.sent {
-		out.Total = out.Elsewhere + uint32(r.stake.entries[r.call.table])
-	}
-}
-
-// elsewhere returns what the transaction retains in other shards, and the most that its other calls may add in any.
-func (r *request) elsewhere() (entries int) {
-	t, table := r.stake.txn, r.call.table
 	for _, st := range t.stakes {
-		if st != r.stake {
-			entries += st.entries[table]
-		}
-		for _, o := range st.requests {
-			if o != r && o.reserve.table == table {
-				entries += o.reserve.keys
+		for _, r := range st.requests {
+			if r.op == wire.Op_WITHDRAW && r.reserve.table == table {
+				entries += r.reserve.keys // it may be granted first
 			}
-		}
-	}
-	for _, o := range t.calls {
-		if o.census != nil && o.table == table {
-			entries += o.mostToCome()
 		}
 	}
 	return entries
 }
 
-// noteEntries returns the transaction's entries in table over all shards.
-func (st *stake) noteEntries(table keyspace.Table, entries int) (total int) {
+// entries returns what t retains in a table over all shards, as they last said.
+func (t *Txn) entries(table keyspace.Table) (total int) {
+	for _, st := range t.stakes {
+		total += st.entries[table]
+	}
+	return total
+}
+
+func (st *stake) noteEntries(table keyspace.Table, entries int) {
 	if st.entries == nil {
 		st.entries = map[keyspace.Table]int{}
 	}
 	st.entries[table] = entries
-	for _, o := range st.txn.stakes {
-		total += o.entries[table]
-	}
-	return total
 }
 
 // updateEntries takes in an answer about one table. It has no figure if the owner has no record of the transaction.

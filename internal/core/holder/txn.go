@@ -38,7 +38,7 @@ type Txn struct {
 
 	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
 
-	sharded   bool // it has called on a sharded table, so some call may have scouts or a census
+	sharded   bool // it has called on a sharded table, so some call may have a census
 	waits     waits
 	said      wire.Progress // as last reported
 	root      deadlock.Root // likewise
@@ -48,14 +48,12 @@ type Txn struct {
 	awaits    *obstacle     // that of an earlier attempt, until it has gone
 	watching  *watching
 
-	watched  bool
-	changed  bool // it gained a lock or a call while another call was out, which can close a cycle
-	tracker  *deadlock.Tracker
-	inLine   bool       // it is in Holder.probeLine
-	blocking clock.Time // until when it is taken to block someone
-	scouting txnScouting
-	pin      *pin
-	forked   clock.Time // when owners were last sent a FORK
+	watched bool
+	changed bool // it gained a lock or a call while another call was out, which can close a cycle
+	tracker *deadlock.Tracker
+	inLine  bool // it is in Holder.probeLine
+	pin     *pin
+	forked  clock.Time // when owners were last sent a FORK
 
 	// Most transactions' lists fit here.
 	stakeList [3]*stake
@@ -87,7 +85,10 @@ type stake struct {
 	tenure   int64
 	locked   int64
 	entries  map[keyspace.Table]int // sharded tables only
-	requests []*request             // unanswered, oldest first
+	requests []*request             // unanswered or provisionally granted, oldest first
+
+	provisional int      // how many of those have been granted
+	kept        []uint64 // the provisional grants whose calls have returned, until the owner is told
 
 	// The last FORK: the requests that it followed, and the weight that it showed.
 	forkedUpTo   uint64
@@ -95,6 +96,7 @@ type stake struct {
 
 	firstRequest request
 	requestList  [1]*request
+	keptList     [1]uint64
 }
 
 // What a transaction believes about its locks in a shard.
@@ -109,10 +111,14 @@ const (
 )
 
 func (st *stake) believe(b belief) {
+	st.setBelief(b)
+	st.txn.noteSafety()
+}
+
+func (st *stake) setBelief(b belief) {
 	st.shard.count(st.belief, -1)
 	st.shard.count(b, +1)
 	st.belief, st.checking = b, false
-	st.txn.noteSafety()
 }
 
 func (s *shard) count(b belief, n int) {
@@ -344,7 +350,6 @@ func (h *Holder) tendTxn(t *Txn) {
 	switch {
 	case t.err == nil:
 		h.startCensus(t)
-		h.planScouts(t)
 		h.tendWaits(t)
 	case t.releasing:
 	case h.now >= t.releaseAt:

@@ -75,11 +75,11 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	}
 	mayYield, yields := t.mayYield(), t.yields
 	for _, c := range slices.Clone(t.calls) {
-		if c.txn != t || !c.locks() || len(c.requests) == 0 && t.heldBack == nil {
+		if c.txn != t || !c.locks() || c.awaited() == nil && t.heldBack == nil || c.failure != nil && c.yield == nil {
 			continue
 		}
 		silent := h.unanswered(c)
-		if silent && c.shardAwaited() == reply.Shard {
+		if shard, _ := c.awaitedAt(); silent && shard == reply.Shard {
 			continue // that shard has just spoken, and the lock that is wanted may be the late grant of this very call
 		}
 		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
@@ -96,20 +96,21 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	}
 }
 
-// shardAwaited returns where c has a request out, or waits in the backlog.
-func (c *Call) shardAwaited() uint32 {
-	if len(c.requests) > 0 {
-		return c.requests[0].stake.shard.number
+// awaitedAt returns where c has a request out, or waits in the backlog, and for what.
+func (c *Call) awaitedAt() (shard uint32, _ *ask) {
+	p := &c.parts[0]
+	if r := c.awaited(); r != nil {
+		return r.stake.shard.number, cmp.Or(r.part, p).ask
 	}
-	return uint32(c.parts[c.next].shard)
+	return uint32(p.shard), p.ask
 }
 
 // unanswered reports whether c waits for its shard, or has gone without any word for long.
 func (h *Holder) unanswered(c *Call) bool {
-	if len(c.requests) == 0 {
+	r := c.awaited()
+	if r == nil {
 		return true // it is in a backlog
 	}
-	r := c.requests[0]
 	s := r.stake.shard
 	// A shard that has spoken again counts as away until the next tick.
 	if away := s.away && (!s.bound || s.link.silent(h.now)); away || c.queued && c.yield == nil {
@@ -122,8 +123,9 @@ func (h *Holder) unanswered(c *Call) bool {
 func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 	t, obstacle := c.txn, c.obstacle
 	if obstacle == nil {
-		wait := deadlock.Wait{Waiter: deadlock.TxnID{Client: h.id, Seq: t.Seq}, Label: t.Label, Table: c.table, Mode: c.mode}
-		obstacle = &wire.Obstacle{Shard: c.shardAwaited(), Wait: wait.Wire()}
+		shard, a := c.awaitedAt()
+		wait := deadlock.Wait{Waiter: deadlock.TxnID{Client: h.id, Seq: t.Seq}, Label: t.Label, Table: a.table, Mode: a.mode}
+		obstacle = &wire.Obstacle{Shard: shard, Wait: wait.Wire()}
 	}
 	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
 	for _, st := range t.stakes {

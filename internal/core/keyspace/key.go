@@ -2,6 +2,7 @@
 package keyspace
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"strconv"
@@ -117,6 +118,9 @@ func (k Key) String() string {
 // A Range is the keys from Lo to Hi, both included.
 type Range struct{ Lo, Hi Key }
 
+// AllKeys is the range from the least key to the greatest.
+var AllKeys = Range{Bytes(nil), Bytes(bytes.Repeat([]byte{0xff}, MaxKeyLen))}
+
 // Contains reports whether k lies in r.
 func (r Range) Contains(k Key) bool { return !k.Less(r.Lo) && !r.Hi.Less(k) }
 
@@ -128,8 +132,11 @@ func (r Range) Overlaps(o Range) bool { return !r.Hi.Less(o.Lo) && !o.Hi.Less(r.
 
 // String shows a range to a person, and a range of one key as that key.
 func (r Range) String() string {
-	if r.Lo == r.Hi {
+	switch {
+	case r.Lo == r.Hi:
 		return r.Lo.String()
+	case r == AllKeys:
+		return "every key"
 	}
 	return "[" + r.Lo.String() + ", " + r.Hi.String() + "]"
 }

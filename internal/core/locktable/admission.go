@@ -165,7 +165,7 @@ func (s *Shard) entered(g *gate, c *call) {
 type side uint8
 
 const (
-	uncounted side = iota // it is stuck, or a scout
+	uncounted side = iota // it is stuck, or stands aside
 	inside
 	outside
 )

@@ -115,7 +115,7 @@ func (w *world) noteCrowd() {
 			c.mayReenter = true
 		}
 		if c.mayReenter {
-			c.among = max(c.among, len(w.waiting)+len(w.scouts))
+			c.among = max(c.among, len(w.waiting)+len(w.asides))
 		}
 	}
 }

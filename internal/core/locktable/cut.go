@@ -20,6 +20,7 @@ type cut struct {
 	span       keyspace.Range
 	everywhere bool
 	keys       []keyspace.Key
+	part       uint64 // unless 0, only the claims of this provisional grant
 }
 
 // covering returns which of the ascending, disjoint ranges covers r, or -1.
@@ -46,7 +47,9 @@ func (x *cut) takes(c *claim, r keyspace.Range) bool {
 }
 
 // concerns reports whether c is of the modes and levels that the cut names.
-func (x *cut) concerns(c *claim) bool { return c.mode <= x.mode && c.level >= x.level }
+func (x *cut) concerns(c *claim) bool {
+	return c.mode <= x.mode && c.level >= x.level && (x.part == 0 || c.part == x.part)
+}
 
 // spared appends the keys of c that the cut leaves.
 func (x *cut) spared(keys []keyspace.Key, c *claim) []keyspace.Key {
@@ -154,6 +157,6 @@ func (s *Shard) apply(x *cut, h *holding, lost []*claim) {
 		s.letGo(h, c)
 	}
 	for _, c := range lost {
-		s.holdKeys(h, sorted(x.spared(nil, c)), c.mode, c.level, c.age)
+		s.holdKeys(h, sorted(x.spared(nil, c)), c.mode, origin{c.level, c.part, c.age})
 	}
 }

@@ -11,7 +11,7 @@ import (
 type Edge struct {
 	Call    uint64
 	Blocker *Txn
-	Soft    bool // only the order of a queue makes the call wait, and Pass would end that
+	Soft    bool // only the order of a queue, or a provisional grant, makes the call wait, and Pass would end that
 	// Stamp differs between two sightings of a hard edge if the edge may have lapsed in between.
 	Stamp uint32
 	Table keyspace.Table
@@ -28,15 +28,17 @@ func (t *Txn) Fork() {
 
 func (t *Txn) isFork() bool { return t.forked || t.waiting > 1 }
 
-// Pass lets a waiting call ignore the reservations of earlier calls from now on.
+// Pass lets a waiting call ignore the reservations of earlier calls from now on, and asks for the provisional grants in its way.
 func (s *Shard) Pass(t *Txn, call uint64) {
 	if c := t.call(call); c != nil && c.age != 0 {
+		s.insist(c)
 		s.pass(c)
 	}
 }
 
 func (s *Shard) pass(c *call) {
 	c.passes, c.behind = true, nil
+	c.holding.txn.partsPass = c.holding.txn.partsPass || c.part != 0
 	s.wake(c)
 }
 
@@ -44,7 +46,8 @@ func (s *Shard) pass(c *call) {
 // Each edge stands at the instant that it is read. The zero Walk is about all the calls.
 //
 // A call that conflicts with holders has hard edges to exactly those, but a holder is reported for just the first call
-// that it blocks: one edge is all that a cycle needs. Any other call has soft edges to whoever holds up the calls ahead
+// that it blocks: one edge is all that a cycle needs. An edge to a provisional grant is soft.
+// Any other call has soft edges to whoever holds up the calls ahead
 // of it. If that is its own transaction the call passes instead, so Work must follow. A call that Work has yet to look at
 // may have no edges. An edge can come twice if another Walk has run between two slices.
 type Walk struct {
@@ -133,11 +136,11 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 			edges = append(edges, Edge{Call: c.id, Blocker: blocker, Soft: soft, Stamp: c.shrunk + blocker.shed, Table: c.holding.table.id, Mode: c.mode, Keys: at})
 		}
 	}
-	over := w.findHolders(e, func(held *holding, at keyspace.Range) {
+	over := w.findHolders(e, func(held *holding, at keyspace.Range, soft bool) {
 		// A claim of its own can be in the way of the call ahead only if it came between two slices.
 		if held != ahead.holding && held != c.holding {
 			w.blocked = true
-			report(held.txn, at, ahead != c)
+			report(held.txn, at, ahead != c || soft)
 		}
 	})
 	if !over {
@@ -165,10 +168,10 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 
 // findHolders goes on with the search for those in the way of w.ahead, and reports whether it is over.
 // Candidates can only say who, so they are asked once it is known that somebody is.
-func (w *Walk) findHolders(e *effort, found func(*holding, keyspace.Range)) (over bool) {
+func (w *Walk) findHolders(e *effort, found func(_ *holding, _ keyspace.Range, soft bool)) (over bool) {
 	tb, need := w.ahead.holding.table, w.ahead.need
 	if w.Among == nil || !w.blocked {
-		return w.search.run(&tb.held, need, e, func(held *claim, at keyspace.Range) { found(held.holding, at) })
+		return w.search.run(&tb.held, need, e, func(held *claim, at keyspace.Range) { found(held.holding, at, held.soft()) })
 	}
 	for ; w.candidate < w.Candidates && *e > 0; w.candidate, *e = w.candidate+1, *e-1 {
 		t := w.Among(w.candidate)
@@ -177,8 +180,8 @@ func (w *Walk) findHolders(e *effort, found func(*holding, keyspace.Range)) (ove
 		}
 		if h := t.find(tb.id); h != nil {
 			*e -= effort(w.ahead.entries)
-			if at, conflicts := h.conflict(need); conflicts {
-				found(h, at)
+			if at, soft, conflicts := h.conflict(need); conflicts {
+				found(h, at, soft)
 			}
 		}
 	}
@@ -199,7 +202,7 @@ func (t *Txn) EdgeTo(blocker *Txn, id uint64) (Edge, bool) {
 			continue
 		}
 		if h := blocker.find(c.holding.table.id); h != nil {
-			if at, found := h.conflict(c.need); found {
+			if at, soft, found := h.conflict(c.need); found && !soft {
 				return Edge{Call: c.id, Blocker: blocker, Stamp: c.shrunk + blocker.shed, Table: h.table.id, Mode: c.mode, Keys: at}, true
 			}
 		}

@@ -8,19 +8,22 @@ import (
 
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
+	if a.part != 0 {
+		s.provide(h, a.part, p)
+	}
 	h.locked += p.locked
 	h.txn.locked += p.locked
 	if len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
 		return h.result(Granted)
 	}
 	for _, r := range p.cut.cover {
-		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, 0)
+		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{})
 	}
 	if p.addRange {
-		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, a.level)
+		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, origin{level: a.level, part: a.part})
 	}
 	s.apply(&p.cut, h, p.lost)
-	s.holdKeys(h, p.keys, a.mode, a.level, 0)
+	s.holdKeys(h, p.keys, a.mode, origin{level: a.level, part: a.part})
 	h.tally = p.tally
 	for i := range p.need {
 		if p.need[i].kind != exactKeys {
@@ -43,7 +46,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 }
 
 // holdRanges gives h the ascending ranges. Calls parked on a range that one of them widens move over unwoken.
-func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like piece, level uint32) {
+func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like piece, o origin) {
 	made := make([]*claim, len(ranges))
 	p.lost = slices.DeleteFunc(p.lost, func(c *claim) bool {
 		i := c.widenedBy(ranges, like.mode)
@@ -57,7 +60,7 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 	})
 	for i, r := range ranges {
 		if like.span = r; made[i] == nil {
-			made[i] = s.hold(h, &like, level, 0)
+			made[i] = s.hold(h, &like, o)
 		}
 	}
 	for _, c := range p.lost {
@@ -68,5 +71,13 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 }
 
 func (h *holding) result(status Status) Result {
-	return Result{Status: status, Entries: h.tally.entries(), Locked: h.txn.locked}
+	return Result{Status: status, Entries: h.entries(), Locked: h.txn.locked}
+}
+
+// entries is what h counts towards the limit. In a sharded table a lock on every key has a range in each shard, which does not.
+func (h *holding) entries() int {
+	if h.table.id.IsSharded() {
+		return h.tally.keys.all()
+	}
+	return h.tally.entries()
 }

@@ -121,14 +121,21 @@ func (s *Shard) leaveTable(tb *table) {
 	}
 }
 
-// holdKeys records ascending keys as held. The caller keeps the tally. Unless since is zero, they have been held from that age on.
-func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, level uint32, since uint64) {
+// An origin says how a lock came to be held.
+type origin struct {
+	level uint32
+	part  uint64 // unless 0, the id of its provisional grant
+	since uint64 // unless 0, it has been held from that age on
+}
+
+// holdKeys records ascending keys as held. The caller keeps the tally.
+func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o origin) {
 	for part := range slices.Chunk(keys, maxClaim) {
 		p, tails := keysPiece(part, mode), tailBytes(part...)
 		open := &h.open[mode.Index()]
 		c := *open
-		if c == nil || c.level != level || since != 0 && since < c.age || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
-			if c = s.hold(h, &p, level, since); !c.run {
+		if c == nil || c.level != o.level || c.part != o.part || o.since != 0 && o.since < c.age || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
+			if c = s.hold(h, &p, o); !c.run {
 				*open = c
 			}
 		}
@@ -139,9 +146,9 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, le
 }
 
 // hold gives h a new claim.
-func (s *Shard) hold(h *holding, p *piece, level uint32, since uint64) *claim {
-	c := s.newClaim(&h.table.held, h, p, cmp.Or(since, s.tick()))
-	c.level = level
+func (s *Shard) hold(h *holding, p *piece, o origin) *claim {
+	c := s.newClaim(&h.table.held, h, p, cmp.Or(o.since, s.tick()))
+	c.level, c.part = o.level, o.part
 	if len(h.claims) == 0 {
 		h.bounds = p.span
 	}
@@ -187,7 +194,7 @@ func (h *holding) meet(p *piece, visit visitor) bool {
 
 // blocks reports whether h holds something that conflicts with need.
 func (h *holding) blocks(need []piece) bool {
-	_, found := h.conflict(need)
+	_, _, found := h.conflict(need)
 	return found
 }
 
@@ -196,19 +203,22 @@ func (h *holding) blocksKey(k keyspace.Key, mode keyspace.Mode) bool {
 	return len(h.claims) > 0 && h.blocks([]piece{keysPiece([]keyspace.Key{k}, mode)})
 }
 
-// conflict returns a key or range on which h conflicts with need.
-func (h *holding) conflict(need []piece) (where keyspace.Range, found bool) {
-	for i := 0; i < len(need) && !found; i++ {
+// conflict returns a key or range on which h conflicts with need. It is soft if all such claims are.
+func (h *holding) conflict(need []piece) (where keyspace.Range, soft, found bool) {
+	for i := 0; i < len(need) && (soft || !found); i++ {
 		p := &need[i]
-		found = !h.meet(p, func(c *claim, at keyspace.Range) step {
+		h.meet(p, func(c *claim, at keyspace.Range) step {
 			if !c.mode.Conflicts(p.mode) {
 				return next
 			}
-			if where = at; p.kind == exactKeys {
+			if where, soft, found = at, c.soft(), true; p.kind == exactKeys {
 				where.Hi = at.Lo
+			}
+			if soft {
+				return next
 			}
 			return stop
 		})
 	}
-	return where, found
+	return where, soft, found
 }

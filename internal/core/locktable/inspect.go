@@ -14,15 +14,21 @@ const (
 // Entries returns what t retains in table.
 func (t *Txn) Entries(table keyspace.Table) int {
 	if h := t.find(table); h != nil {
-		return h.tally.entries()
+		return h.entries()
 	}
 	return 0
+}
+
+// HoldsIn reports whether t has any lock in table.
+func (t *Txn) HoldsIn(table keyspace.Table) bool {
+	h := t.find(table)
+	return h != nil && len(h.claims) > 0
 }
 
 // Ranges appends to buf the lowest ranges that t holds in a table in the writing modes, at most 16.
 func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []HeldRange) []HeldRange {
 	h, start := t.find(table), len(buf)
-	if h == nil || h.tally.entries() == h.tally.keys.all() {
+	if h == nil || h.entries() == h.tally.keys.all() {
 		return buf
 	}
 	for _, mode := range keyspace.Modes {

@@ -1,7 +1,6 @@
 package locktable
 
 import (
-	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -17,14 +16,13 @@ type Request struct {
 	Range   keyspace.Range
 	Holder  bool   // its transaction holds locks elsewhere, or has other calls out
 	NoWait  bool   // Conflict instead of Waiting
-	Scout   bool   // it only waits: see scout.go
 	Level   uint32 // the savepoint level
 
 	// A big call comes in parts, with keys that ascend across them. Part 0 starts it, or starts it again.
 	Part uint32
 	More bool
 
-	Elsewhere int // for a sharded table: the entries that the transaction may retain in it on other shards
+	Provisional, Aside bool // see provisional.go
 }
 
 // A Status says how a request went.
@@ -55,23 +53,25 @@ type Result struct {
 	Coarsened bool  // this grant made a replacement
 }
 
+// takesRange reports whether a table can be locked over r. A sharded one has its keys in no order, so it must be all of them.
+func takesRange(id keyspace.Table, r keyspace.Range) bool {
+	return !id.IsSharded() || r == keyspace.AllKeys
+}
+
 func (r *Request) valid() bool {
-	if !r.Mode.Valid() || r.Elsewhere < 0 {
-		return false
-	}
-	if r.Scout && (!r.Table.IsSharded() || r.Part > 0 || r.More) {
+	if !r.Mode.Valid() {
 		return false
 	}
 	if r.IsRange {
-		return !r.Table.IsSharded() && !r.Range.Hi.Less(r.Range.Lo) && len(r.Keys) == 0 && r.Part == 0 && !r.More
+		return takesRange(r.Table, r.Range) && !r.Range.Hi.Less(r.Range.Lo) && len(r.Keys) == 0 && r.Part == 0 && !r.More
 	}
 	return keyspace.Ascending(r.Keys)
 }
 
 func (r *Request) ask() ask {
 	a := ask{keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
-	if r.Table.IsSharded() {
-		a.elsewhere = min(r.Elsewhere, math.MaxInt32)
+	if r.Provisional {
+		a.part = r.ID
 	}
 	return a
 }
@@ -99,9 +99,6 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	}
 	s.noteRequest(t, r)
 	a := r.ask()
-	if r.Scout {
-		return s.tryScout(h, &a, r.ID)
-	}
 	if r.More || continues {
 		if !continues {
 			c = &call{ask: a, id: r.ID, holding: h}
@@ -111,7 +108,6 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 		if res := s.stage(c, r.Keys); res.Status != Staged || r.More {
 			return res
 		}
-		c.elsewhere = a.elsewhere
 		a = c.ask
 		s.withdraw(c)
 	}
@@ -160,10 +156,14 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if p.limit != 0 {
 		return h.overLimit(p.limit)
 	}
+	if r.Aside {
+		return s.tryAside(h, a, p, r.ID)
+	}
 	if !r.NoWait && !h.txn.holder && h.table.gate.closed() {
 		return s.tryOutside(h, a, p, r.ID)
 	}
 	arrival := s.arrival(h)
+	arrival.passes = a.part != 0 && h.txn.partsPass && !r.NoWait
 	o := arrival.obstacle(p.need)
 	switch {
 	case o.claim == nil && s.admitGrant(h, p):
@@ -174,7 +174,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	case o.claim == nil || !s.admitWait(h, a, p):
 		return h.result(OverMemory)
 	}
-	c := &call{id: r.ID, holding: h}
+	c := &call{id: r.ID, holding: h, passes: arrival.passes}
 	s.enqueue(c)
 	c.noteUpgrade(p.need, o)
 	s.park(c, a, p, o)
@@ -194,7 +194,7 @@ func (s *Shard) tryOutside(h *holding, a *ask, p *plan, id uint64) Result {
 // arrival stands for a call of h that has not had to wait yet, and is younger than all that have.
 func (s *Shard) arrival(h *holding) *call {
 	c := &s.scratch.call
-	c.holding, c.age = h, latest
+	c.holding, c.age, c.passes = h, latest, false
 	return c
 }
 
@@ -231,7 +231,7 @@ func (c *call) waitingResult() Result {
 
 // LockAvailable locks the first keys of r, up to limit, that can be had without waiting, and returns their positions.
 // Here the keys are in the caller's order. If they would make a replacement that has to wait, it takes only those
-// that fit without one.
+// that fit without one. If r is Aside, it only says which it would take.
 func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res Result) {
 	defer s.reconcile()
 	req := *r
@@ -244,6 +244,9 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 		return nil, Result{Status: OverMemory, Locked: t.locked}
 	}
 	s.noteRequest(t, r)
+	if r.Aside {
+		return s.pick(h, r, limit, true), h.result(Granted)
+	}
 	for _, mayCoarsen := range []bool{true, false} {
 		picked, req.Keys = s.pick(h, r, limit, mayCoarsen), req.Keys[:0]
 		for _, i := range picked {
@@ -278,12 +281,12 @@ func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked
 	return picked
 }
 
-// Missing returns how many of keys, which are ascending and distinct, t does not hold in any mode.
+// Missing returns how many of keys, which are ascending and distinct, t does not hold exact in any mode.
 func (s *Shard) Missing(t *Txn, table keyspace.Table, keys []keyspace.Key) int {
 	h := t.find(table)
 	if h == nil {
 		return len(keys)
 	}
-	missing, _ := s.sift(h, &ask{mode: keyspace.KeyShare, level: math.MaxUint32}, keys)
-	return len(missing)
+	missing := s.notExact(h, keys)
+	return missing.all()
 }

@@ -70,8 +70,8 @@ func (s *Shard) wakeParked(h *holding) {
 // Whom they are parked on may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
 func (s *Shard) wakeParkedElsewhere(t *Txn) {
 	looks := fewClaims
-	t.meetWaiters(func(w *claim, _ keyspace.Range) step {
-		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.scout {
+	t.meetWaiters(true, func(w *claim, _ keyspace.Range) step {
+		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.aside {
 			s.wake(c)
 		}
 		if looks--; looks == 0 {
@@ -160,16 +160,18 @@ func (c *call) stop() Stop {
 
 // A Queuing is what a waiting call's client needs to know of it.
 type Queuing struct {
-	Deep   bool // as of its last look: a call is not woken when a holder begins or ends a short wait
-	Stuck  bool // it waits for something long, which is Holder
-	Holder TxnID
-	At     Stop
+	Deep     bool // as of its last look: a call is not woken when a holder begins or ends a short wait
+	Stuck    bool // it waits for something long, which is Holder
+	Holder   TxnID
+	At       Stop
+	Confined bool // by a range
+	Replaces bool // it needs a replacement
 }
 
 // Queuing describes a waiting call.
 func (t *Txn) Queuing(call uint64) Queuing {
 	c := t.call(call)
-	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop()}
+	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.window.inRange(), len(c.cover) > 0}
 }
 
 // Waiter returns a transaction that waits for a lock of t, or nil. It looks up all that t holds, so it is nil for a large one.
@@ -177,7 +179,10 @@ func (t *Txn) Waiter() (waiter *Txn, at Stop) {
 	if t.entries > maxClaim {
 		return nil, Stop{}
 	}
-	t.meetWaiters(func(w *claim, keys keyspace.Range) step {
+	t.meetWaiters(false, func(w *claim, keys keyspace.Range) step {
+		if w.call.aside {
+			return next
+		}
 		waiter, at = w.holding.txn, Stop{w.holding.table.id, w.mode, keys}
 		return stop
 	})
@@ -185,10 +190,13 @@ func (t *Txn) Waiter() (waiter *Txn, at Stop) {
 }
 
 // meetWaiters visits what others want of the locks of t.
-func (t *Txn) meetWaiters(visit visitor) {
+func (t *Txn) meetWaiters(softToo bool, visit visitor) {
 	for _, h := range t.holdings {
 		for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
 			c := h.claims[i].value
+			if !softToo && c.soft() {
+				continue
+			}
 			p := piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind}
 			if !h.table.wanted.conflicts(&p, others(h), visit) {
 				return

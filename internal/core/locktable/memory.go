@@ -68,15 +68,16 @@ func (m *Memory) ceiling(entries int) int64 {
 
 // What things cost on the heap, in bytes. TestAccountingFollowsTheHeap keeps these honest.
 const (
-	txnBytes     = int64(unsafe.Sizeof(Txn{})) + 32 + 200 // with its place in lists, and the owner's record
-	callBytes    = int64(unsafe.Sizeof(call{})) + 48 + 64 // likewise
-	holdingBytes = int64(unsafe.Sizeof(holding{})) + 32
-	tableBytes   = int64(unsafe.Sizeof(table{})) + 96
-	claimBytes   = int64(unsafe.Sizeof(claim{})) + 16
-	spanBytes    = int64(unsafe.Sizeof(spanNode{}))
-	pieceBytes   = int64(unsafe.Sizeof(piece{}))
-	keyBytes     = int64(unsafe.Sizeof(keyspace.Key{}))
-	entryBytes   = 2 * int64(unsafe.Sizeof(entry{})) // in a leaf or a segment that is half full
+	txnBytes       = int64(unsafe.Sizeof(Txn{})) + 32 + 200 // with its place in lists, and the owner's record
+	callBytes      = int64(unsafe.Sizeof(call{})) + 48 + 64 // likewise
+	holdingBytes   = int64(unsafe.Sizeof(holding{})) + 32
+	tableBytes     = int64(unsafe.Sizeof(table{})) + 96
+	provisionBytes = 2 * int64(unsafe.Sizeof(provision{}))
+	claimBytes     = int64(unsafe.Sizeof(claim{})) + 16
+	spanBytes      = int64(unsafe.Sizeof(spanNode{}))
+	pieceBytes     = int64(unsafe.Sizeof(piece{}))
+	keyBytes       = int64(unsafe.Sizeof(keyspace.Key{}))
+	entryBytes     = 2 * int64(unsafe.Sizeof(entry{})) // in a leaf or a segment that is half full
 )
 
 // tailBytes returns what keys keep on the heap beyond their first 8 bytes.

@@ -8,14 +8,14 @@ import (
 
 // An ask is what a call asked for, less what its transaction turned out to hold already.
 type ask struct {
-	keys      []keyspace.Key
-	folded    []keyspace.Range // in place of keys that were too many to stay exact
-	span      keyspace.Range
-	locked    int64 // how many keys were folded, or lay in a range already held
-	elsewhere int
-	level     uint32
-	mode      keyspace.Mode
-	isRange   bool
+	keys    []keyspace.Key
+	folded  []keyspace.Range // in place of keys that were too many to stay exact
+	span    keyspace.Range
+	locked  int64  // how many keys were folded, or lay in a range already held
+	part    uint64 // its id, if it is to be granted provisionally
+	level   uint32
+	mode    keyspace.Mode
+	isRange bool
 }
 
 // A plan is what granting a call would do at this instant. It never outlives the step that made it.
@@ -97,7 +97,9 @@ func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, k
 }
 
 // satisfies reports whether a needs no record of what c has.
-func (c *claim) satisfies(a *ask) bool { return c.mode >= a.mode && c.level <= a.level }
+func (c *claim) satisfies(a *ask) bool {
+	return c.mode >= a.mode && c.level <= a.level && (c.part == a.part || !c.provisional())
+}
 
 // owns reports whether one range of h already gives a all of r.
 func (h *holding) owns(a *ask, r keyspace.Range) bool {
@@ -135,13 +137,15 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 	}
 	if p.addRange {
 		p.locked += 2
+	}
+	if p.addRange && a.part == 0 {
 		p.cut = cut{mode: a.mode, level: a.level, span: a.span}
 	}
 	p.count(h, a, fresh)
 
 	limits := s.config.Limits(h.table.id)
 	h.table.treeOnly = limits.KeepGaps
-	over := p.tally.counted()+a.elsewhere > limits.exact()
+	over := h.table.id.IsSharded() && p.tally.keys.all() > limits.exact() // its client sees to the sum over all shards
 	if !h.table.id.IsSharded() && (!p.tally.fits(limits) || len(a.folded) > 0) {
 		s.coarsen(p, h, a, limits)
 		over = p.tally.counted() > limits.exact()

@@ -25,8 +25,8 @@ type world struct {
 	keys    []keyspace.Key // ascending: the model's key i is keys[i]
 	txns    []*mtxn
 	waiting []*mcall // oldest first
-	scouts  []*mcall
-	rare    bool            // it has scouts if the table is sharded, and herds if not
+	asides  []*mcall
+	rare    bool            // calls stand aside if the table is sharded, and herds if not
 	short   bool            // its calls are small, and most transactions make one at a time
 	modes   []keyspace.Mode // those that calls are drawn from
 	calls   uint64
@@ -70,7 +70,7 @@ func TestAgreesWithTheModel(t *testing.T) {
 	}
 }
 
-func TestScoutsAndHerdsAgreeWithTheModel(t *testing.T) {
+func TestCallsThatStandAsideAndHerdsAgreeWithTheModel(t *testing.T) {
 	for _, table := range []keyspace.Table{7, keyspace.Sharded(7)} {
 		for range 3 {
 			rapid.Check(t, func(t *rapid.T) {
@@ -164,7 +164,7 @@ func (w *world) run() {
 		switch n := w.number(48); {
 		case n < 22 && w.short && len(t.calls) > 0:
 		case n < 6 && w.rare && w.table.IsSharded():
-			w.scout(t)
+			w.standAside(t)
 		case n < 26:
 			w.lock(t)
 		case n < 28:
@@ -236,18 +236,18 @@ func (w *world) work() {
 	w.quiet = true
 }
 
-// scout sends one, or withdraws one that t has.
-func (w *world) scout(t *mtxn) {
-	if i := slices.IndexFunc(w.scouts, func(c *mcall) bool { return c.txn == t }); i >= 0 && w.oneIn(2) {
-		w.withdraw(w.scouts[i])
+// standAside has a call do that, or withdraws one that t has.
+func (w *world) standAside(t *mtxn) {
+	if i := slices.IndexFunc(w.asides, func(c *mcall) bool { return c.txn == t }); i >= 0 && w.oneIn(2) {
+		w.withdraw(w.asides[i])
 		return
 	}
 	c, r := w.newCall(t)
-	r.Scout = true
-	w.Logf("txn %d call %d scouts %v", t.name, c.id, c.asked)
+	r.Aside = true
+	w.Logf("txn %d call %d stands aside for %v", t.name, c.id, c.asked)
 	w.noteRequest(t, &r)
 	if res := w.shard.Lock(t.real, &r); res.Status == Waiting {
-		w.scouts = append(w.scouts, c)
+		w.asides = append(w.asides, c)
 	} else {
 		w.refused(c, res)
 	}
@@ -257,13 +257,13 @@ func (w *world) scout(t *mtxn) {
 // noteRequest makes t a holder if it has another call out, or says that it holds locks elsewhere.
 func (w *world) noteRequest(t *mtxn, r *Request) {
 	r.Holder = w.oneIn(4)
-	scouts := slices.ContainsFunc(w.scouts, func(c *mcall) bool { return c.txn == t })
-	t.holder = t.holder || r.Holder || len(t.calls) > 0 || scouts
+	asides := slices.ContainsFunc(w.asides, func(c *mcall) bool { return c.txn == t })
+	t.holder = t.holder || r.Holder || len(t.calls) > 0 || asides
 }
 
-func (w *world) refused(scout *mcall, r Result) {
-	if r.Status != OverLimit || !w.verdict(scout).overLimit {
-		w.Fatalf("scout %d was answered: %+v", scout.id, r)
+func (w *world) refused(aside *mcall, r Result) {
+	if r.Status != OverLimit || !w.verdict(aside).overLimit {
+		w.Fatalf("call %d, aside, was answered: %+v", aside.id, r)
 	}
 }
 
@@ -307,7 +307,7 @@ func (w *world) lock(t *mtxn) {
 	}
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
-		c.among, c.seen = len(w.waiting)+len(w.scouts), c.real()
+		c.among, c.seen = len(w.waiting)+len(w.asides), c.real()
 		if c.outside() != keptOut {
 			w.Fatalf("call %d should be outside: %v", c.id, keptOut)
 		}
@@ -361,9 +361,9 @@ func (w *world) lockAvailable(t *mtxn) {
 
 func (w *world) done(real *Txn, id uint64, r Result) {
 	t := real.Data.(*mtxn)
-	if i := slices.IndexFunc(w.scouts, func(c *mcall) bool { return c.id == id }); i >= 0 {
-		w.refused(w.scouts[i], r)
-		w.forget(w.scouts[i])
+	if i := slices.IndexFunc(w.asides, func(c *mcall) bool { return c.id == id }); i >= 0 {
+		w.refused(w.asides[i], r)
+		w.forget(w.asides[i])
 		return
 	}
 	c := t.calls[slices.IndexFunc(t.calls, func(c *mcall) bool { return c.id == id })]
@@ -413,8 +413,8 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 }
 
 func (w *world) forget(c *mcall) {
-	if slices.Contains(w.scouts, c) {
-		w.scouts = without(w.scouts, c)
+	if slices.Contains(w.asides, c) {
+		w.asides = without(w.asides, c)
 		return
 	}
 	c.txn.calls, w.waiting = without(c.txn.calls, c), without(w.waiting, c)
@@ -429,7 +429,7 @@ func (w *world) withdraw(c *mcall) {
 
 func (w *world) rollback(t *mtxn, level uint32) {
 	w.Logf("txn %d rolls back to %d", t.name, level)
-	for _, c := range slices.Concat(t.calls, w.scouts) {
+	for _, c := range slices.Concat(t.calls, w.asides) {
 		if c.txn == t && c.level > level {
 			w.withdraw(c)
 		}
@@ -441,7 +441,7 @@ func (w *world) rollback(t *mtxn, level uint32) {
 
 // unlock names some of the keys, held or not. Those that lie in a range stay held, but only as that range is.
 func (w *world) unlock(t *mtxn, level uint32) {
-	for _, c := range slices.Concat(t.calls, w.scouts) {
+	for _, c := range slices.Concat(t.calls, w.asides) {
 		if c.txn == t {
 			w.withdraw(c)
 		}
@@ -467,7 +467,7 @@ func (w *world) release(t *mtxn) {
 	for len(t.calls) > 0 {
 		w.forget(t.calls[0])
 	}
-	w.scouts = slices.DeleteFunc(w.scouts, func(c *mcall) bool { return c.txn == t })
+	w.asides = slices.DeleteFunc(w.asides, func(c *mcall) bool { return c.txn == t })
 	if w.rare {
 		w.shard.Gather(t.real, t.name%2 == 0)
 	}

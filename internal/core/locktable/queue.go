@@ -47,7 +47,7 @@ type call struct {
 	side          side
 	deep          bool // the holder in its way was waiting too
 	gap           bool
-	scout         bool
+	aside         bool
 }
 
 // look grants a waiting call, fails it, or parks it again.
@@ -59,8 +59,8 @@ func (s *Shard) look(c *call) {
 	if p.limit != 0 {
 		s.withdraw(c)
 		r = h.overLimit(p.limit)
-	} else if c.scout {
-		s.post(c, &a, p)
+	} else if c.aside {
+		s.standAside(c, &a, p)
 		return
 	} else if o := c.obstacle(p.need); c.goesBackOut(o) && s.admit(cost(p.need), 0) {
 		s.keepOut(c, &a, p) // it is now charged for a whole reservation, so with no memory left it stays inside
@@ -80,10 +80,10 @@ func (s *Shard) look(c *call) {
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
-	if !p.cut.cover.includes(c.cover) {
-		c.shrunk++
+	wasConfined, replaced := c.window.inRange(), len(c.cover) > 0
+	if c.noteCover(p); a.part != 0 && len(c.cover) > 0 {
+		c.holding.pin()
 	}
-	c.cover = p.cut.cover
 	newCause := c.noteCause(o.cause())
 	c.noteParked()
 	changed := c.need == nil || len(a.keys) != len(c.keys) || !slices.EqualFunc(c.need, p.need, samePiece)
@@ -98,13 +98,24 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	if newCause {
 		s.wakeAll(&c.followers)
 	}
-	changedDepth := c.deep != o.deep()
-	if c.deep = o.deep(); (newCause || changedDepth) && c.holding.txn.holder && s.config.Queuing != nil {
+	news := newCause || c.deep != o.deep() || c.part != 0 && (wasConfined != c.window.inRange() || replaced != (len(c.cover) > 0))
+	if c.deep = o.deep(); news && (c.holding.txn.holder || c.part != 0) && s.config.Queuing != nil {
 		s.config.Queuing(c.holding.txn, c.id)
 	}
-	if o.claim != nil && c.behind == nil && !o.claim.holding.txn.state.Active() && s.config.Wanted != nil {
+	if o.claim == nil || c.behind != nil {
+		return
+	}
+	if s.contest(o.claim); !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
 		s.config.Wanted(o.claim.holding.txn, c.holding.txn, c.stop())
 	}
+}
+
+// noteCover changes the stamps of c if its replacement has shrunk.
+func (c *call) noteCover(p *plan) {
+	if !p.cut.cover.includes(c.cover) {
+		c.shrunk++
+	}
+	c.cover = p.cut.cover
 }
 
 // join puts c in the line of its obstacle. It keeps its companions only if nothing has changed that concerns them.
@@ -270,7 +281,7 @@ func (s *Shard) replanAfterGain(h *holding) {
 	}
 	room := s.config.Limits(h.table.id).Budget - h.tally.counted()
 	for _, c := range h.txn.calls {
-		if c.holding == h && (c.behind != nil || c.accompanies || c.isRange || c.cover != nil || len(c.keys)+c.elsewhere > room) {
+		if c.holding == h && (c.behind != nil || c.accompanies || c.isRange || c.cover != nil || len(c.keys) > room) {
 			s.outdate(c)
 		}
 	}

@@ -225,10 +225,10 @@ func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
 	}
 }
 
-func TestAScoutThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
+func TestACallAsideThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
 	r := newRig(t, 1, 1<<30)
 	txn := r.Begin()
-	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(1)}, Scout: true}))
+	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(1)}, Aside: true}))
 	r.want(Granted, r.Lock(txn, &Request{ID: 2, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(2)}}))
 	_, state := r.Export()
 	var status Status

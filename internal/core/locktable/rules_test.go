@@ -200,14 +200,14 @@ func (w *world) edges() map[sighting]Edge {
 	}
 }
 
-// checkEdges: hard edges are exactly the conflicts, every waiting call but a scout has an edge, and Blockers covers them all.
+// checkEdges: hard edges are exactly the conflicts, every waiting call but one that stands aside has an edge, and Blockers covers them all.
 func (w *world) checkEdges() {
 	edges, blockers := w.edges(), map[*mtxn]int{}
 	w.shard.blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
 	w.checkPairs(edges)
 	inTheWay := map[*mtxn]bool{}
-	for i, c := range slices.Concat(w.waiting, w.scouts) {
-		need, found, scout := w.verdict(c).need, false, i >= len(w.waiting)
+	for i, c := range slices.Concat(w.waiting, w.asides) {
+		need, found, aside := w.verdict(c).need, false, i >= len(w.waiting)
 		if c.outside() {
 			need, found = nil, true // it holds nothing, so no cycle runs through it
 		}
@@ -215,7 +215,7 @@ func (w *world) checkEdges() {
 			s := sighting{c.id, t}
 			e, ok := edges[s]
 			hard := t != c.txn && t.held.conflict(need)
-			if hard != (ok && !e.Soft) || scout && e.Soft || ok && blockers[t] != 1 {
+			if hard != (ok && !e.Soft) || aside && e.Soft || ok && blockers[t] != 1 {
 				w.Fatalf("call %d and txn %d: conflict %v, edge %v %+v, blocker %d times", c.id, t.name, hard, ok, e, blockers[t])
 			}
 			if at := (mlocks{w.mlock(e.Keys, keyspace.Exclusive, 0, 0)}); hard && !(at.conflict(need) && at.conflict(t.held)) {
@@ -224,7 +224,7 @@ func (w *world) checkEdges() {
 			found, inTheWay[t] = found || ok, inTheWay[t] || hard
 			w.checkStamp(s, hard, e.Stamp)
 		}
-		if scout {
+		if aside {
 			continue
 		} else if !found {
 			w.Fatalf("call %d has no edge", c.id)

@@ -18,7 +18,8 @@ import (
 //	A lock x 1 5 7     A range s 1 9     A try x 1 (NOWAIT)     A skip x 2 9 1 5 (SKIP LOCKED, up to 2)
 //	A withdraw 2       A pass 2          A savepoint            A rollback 0
 //	A unlock 0 5 7 (back to savepoint 0)
-//	A release          A fork            limits 3 6 [gaps]      sharded [entries elsewhere]
+//	A release          A fork            limits 3 6 [gaps]      sharded
+//	A part x 1 5 (provisional)   A aside x 1   A keep 2
 //	show               edges             move
 //	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
 //	bounds PASSES CREDIT FEW (first)     tick (of the gates' clock)
@@ -30,6 +31,9 @@ func TestScripts(t *testing.T) {
 			if holder.State() == Yielding {
 				s.printf("%s is wanted by %s at %v", nameOf(holder), nameOf(waiter), at.Keys)
 			}
+		}
+		s.config.Contested = func(holder *Txn, id uint64, insists bool) {
+			s.printf("%s%d is %s", nameOf(holder), id, map[bool]string{false: "contested", true: "called back"}[insists])
 		}
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			words := []string{d.Cmd}
@@ -46,11 +50,10 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	*rig
-	table     keyspace.Table
-	elsewhere int
-	actors    []*actor
-	begun     uint64
-	out       strings.Builder
+	table  keyspace.Table
+	actors []*actor
+	begun  uint64
+	out    strings.Builder
 }
 
 type actor struct {
@@ -86,7 +89,7 @@ func (s *script) run(words []string) {
 	case "limits":
 		s.limits = Limits{Budget: n[0], ExactLimit: n[1], KeepGaps: slices.Contains(words, "gaps")}
 	case "sharded":
-		s.table, s.elsewhere = keyspace.Sharded(1), append(n, 0)[0]
+		s.table = keyspace.Sharded(1)
 	case "bounds":
 		s.config.Bounds = Bounds{Passes: uint8(n[0]), Credit: n[1], Few: n[2]}
 	case "tick":
@@ -122,10 +125,12 @@ func (s *script) actor(name string) *actor {
 
 func (s *script) act(a *actor, verb string, words []string, n []int) {
 	switch verb {
-	case "lock", "try", "range", "skip":
+	case "lock", "try", "range", "skip", "part", "aside":
 		s.call(a, verb, keyspace.Modes[strings.Index("ksnx", words[0])], n)
 	case "withdraw":
 		s.Withdraw(a.Txn, uint64(n[0]))
+	case "keep":
+		s.Keep(a.Txn, uint64(n[0]))
 	case "pass":
 		s.Pass(a.Txn, uint64(n[0]))
 	case "fork":
@@ -150,7 +155,8 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 
 func (s *script) call(a *actor, verb string, mode keyspace.Mode, n []int) {
 	a.calls++
-	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Elsewhere: s.elsewhere, Holder: a.holds}
+	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Holder: a.holds}
+	r.Provisional, r.Aside = verb == "part" || verb == "aside", verb == "aside"
 	r.Keys = intKeys(n)
 	switch verb {
 	case "range":

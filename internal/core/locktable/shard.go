@@ -38,6 +38,8 @@ type Config struct {
 	Queuing func(t *Txn, call uint64)
 	// Wanted, unless nil, is told that a call has been parked on a holder that is not Active. It must not re-enter the shard.
 	Wanted func(holder, waiter *Txn, at Stop)
+	// Contested, unless nil, is told that a provisional grant is in the way of a call. It must not re-enter the shard.
+	Contested func(holder *Txn, id uint64, insists bool)
 	// Now, unless nil, dates what ClosedGates reports. It decides nothing.
 	Now func() clock.Time
 }
@@ -80,25 +82,27 @@ type Txn struct {
 	Data any // the owner's
 	ID   TxnID
 
-	shard     *Shard
-	holdings  []*holding
-	byTable   map[keyspace.Table]*holding // only if there are many
-	calls     []*call                     // by id
-	entries   int                         // held and asked for, in all tables: its size, when memory is short
-	locked    int64
-	seen      uint64 // the last Walk that reported a hard edge to it
-	seenAhead uint64 // the last that reported a soft one
-	listed    uint64 // the last Listing that found it
-	waiting   int32
-	shed      uint32 // how often it has let go of locks
-	slot      slot
-	forkSlot  slot
-	forked    bool
-	ending    bool // see Dismantle
-	holder    bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
-	coarsened bool
-	state     State
-	roots     uint16 // how often NewRoot has been called
+	shard      *Shard
+	holdings   []*holding
+	byTable    map[keyspace.Table]*holding // only if there are many
+	calls      []*call                     // by id
+	provisions []provision                 // likewise
+	entries    int                         // held and asked for, in all tables: its size, when memory is short
+	locked     int64
+	seen       uint64 // the last Walk that reported a hard edge to it
+	seenAhead  uint64 // the last that reported a soft one
+	listed     uint64 // the last Listing that found it
+	waiting    int32
+	shed       uint32 // how often it has let go of locks
+	slot       slot
+	forkSlot   slot
+	forked     bool
+	ending     bool // see Dismantle
+	holder     bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
+	coarsened  bool
+	partsPass  bool // see provisional.go
+	state      State
+	roots      uint16 // how often NewRoot has been called
 }
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}
@@ -154,12 +158,14 @@ func (t *Txn) removeCall(c *call) {
 }
 
 // Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.
+// It also frees what the call has been granted provisionally.
 func (s *Shard) Withdraw(t *Txn, call uint64) bool {
 	c := t.call(call)
 	if c != nil {
 		s.cancel(c)
-		s.reconcile()
 	}
+	s.takeBack(t, call)
+	s.reconcile()
 	return c != nil
 }
 
@@ -251,7 +257,8 @@ func (s *Shard) Release(t *Txn) {
 	}
 	s.txns.remove(&t.slot)
 	s.forks.remove(&t.forkSlot)
-	*t = Txn{holdings: emptied(t.holdings), calls: emptied(t.calls)}
+	s.used -= provisionBytes * int64(len(t.provisions))
+	*t = Txn{provisions: emptied(t.provisions), holdings: emptied(t.holdings), calls: emptied(t.calls)}
 	txns.Put(t)
 	s.used -= txnBytes
 	s.reconcile()

@@ -37,6 +37,7 @@ type savedClaim struct {
 	Kind  kind
 	Mode  keyspace.Mode
 	Level uint32
+	Part  uint64 // if it is provisional
 	Keys  []byte // or a range's ends
 }
 
@@ -47,14 +48,14 @@ type savedCall struct {
 	Mode                keyspace.Mode
 	Level, Shrunk       uint32
 	IsRange, Passes     bool
-	Scout, Outside      bool
+	Aside, Outside      bool
 	Passed, LongHolders uint8
 	PassedOutside       uint8
 	LongHolder          TxnID
 	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
 	Stops               []byte
 	Locked              int64
-	Elsewhere           int
+	Provisional         bool
 }
 
 var (
@@ -111,7 +112,11 @@ func (h *holding) save() savedHolding {
 		if keys = sorted(c.appendKeys(keys[:0])); c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
 		}
-		saved.Claims = append(saved.Claims, savedClaim{c.kind, c.mode, c.level, keyspace.Pack(nil, keys)})
+		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Keys: keyspace.Pack(nil, keys)}
+		if c.provisional() {
+			claim.Part = c.part
+		}
+		saved.Claims = append(saved.Claims, claim)
 	}
 	return saved
 }
@@ -119,8 +124,8 @@ func (h *holding) save() savedHolding {
 func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
-		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Elsewhere: c.elsewhere,
-		Stops: keyspace.Pack(nil, c.stops), Scout: c.scout, Outside: c.side == outside,
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Provisional: c.part != 0,
+		Stops: keyspace.Pack(nil, c.stops), Aside: c.aside, Outside: c.side == outside,
 		Passed: c.passed, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
@@ -140,8 +145,8 @@ func Import(c Config, state []byte) (*Shard, []*Txn, error) {
 		return nil, nil, fmt.Errorf("%w: %v", errSnapshot, err)
 	}
 	s := NewShard(c)
-	s.crowd = math.MaxInt                        // no call is joining: each reserves as it did
-	s.config.Queuing, s.config.Wanted = nil, nil // the owner does not know the transactions yet
+	s.crowd = math.MaxInt                                                 // no call is joining: each reserves as it did
+	s.config.Queuing, s.config.Wanted, s.config.Contested = nil, nil, nil // the owner does not know the transactions yet
 	txns, err := s.restore(&snap)
 	s.crowd, s.config = defaultCrowd, c
 	if err != nil {
@@ -200,31 +205,30 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		if s.reconcile(); !s.admit(cost([]piece{p}), 0) {
 			return errNoRoom
 		}
+		if c.Part != 0 && !s.restoreProvision(h, c.Part, p) {
+			return errSnapshot
+		}
 		if p.kind != exactKeys {
-			s.hold(h, &p, c.Level, 0)
+			s.hold(h, &p, origin{level: c.Level, part: c.Part})
 			h.tally.addRanges(p.mode, p.kind, 1)
 			continue
 		}
 		fresh := s.notExact(h, p.keys)
-		if slices.ContainsFunc(p.keys, func(k keyspace.Key) bool { return fresh.all() < len(p.keys) && h.hasTwin(k, c) }) {
-			return errSnapshot
-		}
-		s.holdKeys(h, p.keys, p.mode, c.Level, 0)
+		s.holdKeys(h, p.keys, p.mode, origin{level: c.Level, part: c.Part})
 		h.tally.addKeys(p.mode, len(p.keys), fresh)
 	}
 	s.recount(h)
 	return nil
 }
 
-// hasTwin reports whether h has k exact in the same mode and at the same level as c, which no shard ever does.
-func (h *holding) hasTwin(k keyspace.Key, c savedClaim) bool {
-	p := keysPiece([]keyspace.Key{k}, c.Mode)
-	return !h.meet(&p, func(held *claim, _ keyspace.Range) step {
-		if held.kind == exactKeys && held.mode == c.Mode && held.level == c.Level {
-			return stop
-		}
-		return next
-	})
+// restoreProvision notes one claim of a provisional grant, and reports false if that grant is in another table.
+func (s *Shard) restoreProvision(h *holding, id uint64, p piece) bool {
+	if _, found := h.txn.findProvision(id); !found {
+		s.provide(h, id, &plan{addRange: true})
+	}
+	i, _ := h.txn.findProvision(id)
+	h.txn.provisions[i].locked += int64(len(p.keys))
+	return h.txn.provisions[i].holding == h
 }
 
 func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {
@@ -234,7 +238,8 @@ func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {
 		if !ok || !c.Mode.Valid() || c.Kind != explicitRange && (c.Kind != coarseRange || !c.Mode.Writes() || c.Level != 0) {
 			return p, false
 		}
-		return piece{span: ranges[0], mode: c.Mode, kind: c.Kind}, r.valid()
+		r.Range = ranges[0]
+		return piece{span: r.Range, mode: c.Mode, kind: c.Kind}, r.valid()
 	}
 	var err error
 	if r.Keys, err = keyspace.Unpack(nil, c.Keys); err != nil || len(r.Keys) == 0 {
@@ -250,7 +255,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if err != nil || !ok || h == nil || t.call(saved.ID) != nil {
 		return errSnapshot
 	}
-	r := Request{Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Elsewhere: saved.Elsewhere, Scout: saved.Scout}
+	r := Request{ID: saved.ID, Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Provisional: saved.Provisional}
 	a := r.ask()
 	a.folded, a.locked = ranges[1:], saved.Locked
 	if !r.valid() || len(a.folded) > 0 && (!a.mode.Writes() || a.isRange || saved.Table.IsSharded()) {
@@ -260,7 +265,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
-	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, scout: saved.Scout}
+	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, aside: saved.Aside}
 	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
 	c.passedOutside = min(saved.PassedOutside, maxPasses)
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
@@ -268,8 +273,8 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
 		c.stops = stops
 	}
-	if s.enqueue(c); c.scout {
-		s.post(c, &a, p)
+	if s.enqueue(c); c.aside {
+		s.standAside(c, &a, p)
 	} else if saved.Outside && !t.holder {
 		s.keepOut(c, &a, p)
 	} else {

@@ -18,9 +18,6 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		o.send(l, reply)
 		return
 	}
-	if o.turnsAway(l, s, rec, req, r) {
-		return
-	}
 	s.calls++
 	o.counts.Calls++
 	if limit := o.limitPassed(l.client, rec, req.Table); limit != "" {
@@ -39,11 +36,11 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		}
 		rec = o.newRecord(l.client, s, r.Txn, locks)
 		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
-		rec.onlyScouted = true
 	}
-	rec.lastCall, rec.lastID, rec.onlyScouted = o.now, max(rec.lastID, r.Id), rec.onlyScouted && req.Scout
-	if !req.Scout {
-		rec.mayYield = r.MayYield
+	rec.lastCall, rec.lastID, rec.mayYield = o.now, max(rec.lastID, r.Id), r.MayYield
+	if limit := o.sumPassed(rec, req, r); limit > 0 {
+		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverLimit, Limit: limit}))
+		return
 	}
 	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasHerd() {
 		s.locks.MakeWay(rec.locks, req)
@@ -55,14 +52,21 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys)), retainedIn(rec, req.Table)
 		o.send(l, reply)
 	case wire.Op_LOCK_AVAILABLE:
-		if r.Total > 0 {
-			// What was granted here since the client last heard is in Elsewhere too, as room for its other calls.
-			req.Elsewhere = min(req.Elsewhere, max(0, int(r.Total)-rec.locks.Entries(req.Table)))
-		}
 		o.lockAvailable(l, rec, req, int(r.Limit))
 	default:
 		o.lock(l, rec, req, r)
 	}
+}
+
+// sumPassed returns the exact limit of a sharded table, if the sum over all shards that the client has sent passes it.
+func (o *Owner) sumPassed(rec *record, req *locktable.Request, r *wire.Request) (limit int) {
+	if r.Total == 0 || r.Part > 0 || rec.waitingCall(r.Id) != nil {
+		return 0
+	}
+	if limits := o.limits(req.Table); int(r.Total) > max(limits.Budget, limits.ExactLimit) {
+		return max(limits.Budget, limits.ExactLimit)
+	}
+	return 0
 }
 
 // limitPassed words the limit on one caller that a call in table would pass, if any. rec is nil for a transaction's first call here.
@@ -84,7 +88,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	req := &o.request
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
-		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Scout: r.Op == wire.Op_SCOUT,
+		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Aside: r.Aside,
 	}
 	switch {
 	case err != nil:
@@ -95,18 +99,18 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 		return nil, fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
 	case len(r.Label) > wire.MaxLabel:
 		return nil, "the label is too long"
-	case !s.contains(req.Table, keys, o.config.Shards):
+	case !(r.Op == wire.Op_LOCK_RANGE && req.Table.IsSharded()) && !s.contains(req.Table, keys, o.config.Shards):
 		return nil, "the keys belong to another shard"
-	}
-	if req.Table.IsSharded() {
-		req.Elsewhere = int(r.Elsewhere)
 	}
 	switch r.Op {
 	case wire.Op_LOCK_RANGE:
-		if len(keys) != 2 || keys[1].Less(keys[0]) || req.Table.IsSharded() || r.More || r.Part > 0 {
-			return nil, "a range needs a whole table, and two ends in order"
+		if len(keys) != 2 || keys[1].Less(keys[0]) || r.More || r.Part > 0 {
+			return nil, "a range needs two ends in order"
 		}
 		req.IsRange, req.Range, req.Keys = true, keyspace.Range{Lo: keys[0], Hi: keys[1]}, nil
+		if req.Table.IsSharded() && req.Range != keyspace.AllKeys {
+			return nil, "a range on a sharded table must have every key"
+		}
 	case wire.Op_LOCK_AVAILABLE:
 		if r.More || r.Part > 0 || !keyspace.Ascending(slices.SortedFunc(slices.Values(keys), keyspace.Key.Compare)) {
 			return nil, "the keys must be distinct, and in one part"
@@ -121,20 +125,13 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link = l                           // asked again after a reconnect or a move: it keeps its place
+		w.link, w.aside = l, req.Aside       // asked again after a reconnect or a move: it keeps its place
 		rec.shard.locks.Lock(rec.locks, req) // but its transaction may have become a holder
-		if !r.Alone && !req.Scout {
+		if !r.Alone || r.Provisional {
 			o.tellAgain(rec, w)
 		}
 		o.stand(rec, w, r)
 		return
-	}
-	if r.Total > 0 && r.Part == 0 {
-		if limits := o.limits(req.Table); int(r.Total) > max(limits.Budget, limits.ExactLimit) {
-			refusal := locktable.Result{Status: locktable.OverLimit, Limit: max(limits.Budget, limits.ExactLimit)}
-			o.send(l, o.outcome(rec, req.ID, req.Table, refusal))
-			return
-		}
 	}
 	result := rec.shard.locks.Lock(rec.locks, req)
 	if result.Status != locktable.Waiting {
@@ -145,16 +142,16 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.refuseToWait(l, rec, r)
 		return
 	}
-	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l})
+	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l, aside: req.Aside})
 	rec.shard.waiting++
-	if !req.Scout {
+	if !req.Aside {
 		o.counts.Waits++
 		o.noteWait(rec, req.ID, req.Table)
 	}
 	if result.Gap {
 		o.counts.GapWaits++
 	}
-	if !r.Alone && !req.Scout {
+	if !r.Alone || r.Provisional {
 		o.tellQueued(rec, w)
 	}
 	o.stand(rec, w, r)
@@ -173,9 +170,7 @@ func (o *Owner) refuseToWait(l *Link, rec *record, r *wire.Request) {
 // stand seeks the cycles of a call that waits, also when it is asked again: while its link was down it could not be chosen,
 // so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
 func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
-	if rec.weigh(r); r.Op == wire.Op_SCOUT {
-		o.postScout(rec, w)
-	}
+	rec.weigh(r)
 	if r.Holds {
 		o.breakPairs(rec)
 	}
@@ -220,7 +215,7 @@ func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limi
 		}
 		reply.Picked = append(reply.Picked, position)
 	}
-	if len(picked) > 0 {
+	if len(picked) > 0 && !req.Aside {
 		rec.picks = append(slices.Delete(rec.picks, 0, max(0, len(rec.picks)+1-maxPicks)), &wire.Picks{Id: req.ID, Picked: reply.Picked})
 	}
 	o.chargePicks(rec)
@@ -249,7 +244,9 @@ func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
 		reply.Tenure = rec.tenure
 		switch r.Op {
 		case wire.Op_WITHDRAW:
-			o.withdraw(rec, r.Id)
+			if o.withdraw(rec, r.Id); rec.holds {
+				o.noteRollback(rec)
+			}
 			reply.Retained = retainedIn(rec, keyspace.Table(r.Table))
 		case wire.Op_ROLLBACK:
 			// Done again after later calls, it would free their locks too.
@@ -294,7 +291,7 @@ func retainedIn(rec *record, table keyspace.Table) []*wire.Retained {
 func retained(rec *record) (tables []*wire.Retained) {
 	for i := range rec.locks.Tables() {
 		table := rec.locks.TableAt(i)
-		if entries := rec.locks.Entries(table); entries > 0 {
+		if entries := rec.locks.Entries(table); rec.locks.HoldsIn(table) {
 			tables = append(tables, &wire.Retained{Table: uint64(table), Entries: uint64(entries)})
 		}
 	}

@@ -14,7 +14,6 @@ package owner
 
 import (
 	"cmp"
-	"container/list"
 	"fmt"
 	"time"
 
@@ -86,8 +85,6 @@ type Owner struct {
 	pooled     pooled
 	departures []departure // the first to be due first
 
-	ahead      deadlock.Allowance // for scouts that are turned away
-	scouts     list.List          // of posts, the oldest first
 	relay      *deadlock.Relay
 	newWaits   []newWait         // oldest first
 	unlisted   []*shard          // those whose blockers this round has yet to find
@@ -257,8 +254,12 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		o.release(rec)
 		rec = nil
 	}
+	if rec != nil && len(r.Kept) > 0 {
+		o.keep(rec, r)
+	}
 	switch r.Op {
-	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT, wire.Op_SCOUT:
+	case wire.Op_KEEP:
+	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT:
 		o.call(l, s, rec, r)
 	case wire.Op_WITHDRAW, wire.Op_ROLLBACK:
 		o.amend(l, rec, r)

@@ -141,13 +141,13 @@ func (o *Owner) tellUntold() {
 
 // tellQueued tells a holder's client what its call waits for.
 func (o *Owner) tellQueued(rec *record, w *waitingCall) {
-	if w.scout != nil {
+	if w.aside {
 		return
 	}
 	reply := o.newReply(wire.Kind_QUEUED)
 	q := rec.locks.Queuing(w.id)
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
-	if q.Stuck {
+	if reply.Confined, reply.Replaces = q.Confined, q.Replaces; q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
 		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {
 			reply.Obstacle.Root = holder.root.Wire()

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"container/list"
 	"slices"
 	"sort"
 
@@ -14,18 +13,17 @@ import (
 
 // A record is one transaction in one shard, from its first call there until its release.
 type record struct {
-	client      *client // nil once released
-	txn         uint64
-	shard       *shard
-	index       int // in shard.records
-	listed      int // in client.list
-	place       int // in shard.weighed, from 1; or 0
-	locks       *locktable.Txn
-	tenure      int64
-	lastID      uint64 // of the latest call; a client's ids rise
-	label       string
-	fans        bool // when its edges were last read for a probe, it had several
-	onlyScouted bool // its client has been granted nothing here, and knows so
+	client *client // nil once released
+	txn    uint64
+	shard  *shard
+	index  int // in shard.records
+	listed int // in client.list
+	place  int // in shard.weighed, from 1; or 0
+	locks  *locktable.Txn
+	tenure int64
+	lastID uint64 // of the latest call; a client's ids rise
+	label  string
+	fans   bool // when its edges were last read for a probe, it had several
 
 	began, lastCall, nudged clock.Time
 
@@ -56,7 +54,7 @@ type waitingCall struct {
 	id    uint64
 	table keyspace.Table
 	since clock.Time
-	scout *list.Element // in Owner.scouts, if it is one: its call waits elsewhere, and is counted there
+	aside bool // its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
 	link   *Link
 	untold bool // it is in Owner.untold
@@ -117,9 +115,6 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 func (o *Owner) forget(rec *record) {
 	s := rec.shard
 	s.waiting, s.watches = s.waiting-len(rec.waiting), s.watches-len(rec.watches)
-	for i := range rec.waiting {
-		o.unpostScout(&rec.waiting[i])
-	}
 	last := len(s.records) - 1
 	s.records[rec.index], s.records[last].index = s.records[last], rec.index
 	s.records = slices.Delete(s.records, last, last+1)
@@ -174,9 +169,7 @@ func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
 	} else {
 		rec.waiting = slices.Delete(rec.waiting, i, i+1)
 	}
-	if rec.shard.waiting--; w.scout != nil {
-		o.unpostScout(&w)
-	} else {
+	if rec.shard.waiting--; !w.aside {
 		rec.lastCall = o.now
 		o.noteWaited(o.now.Sub(w.since))
 	}

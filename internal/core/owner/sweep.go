@@ -174,7 +174,7 @@ func (j *SweepJob) add(rec *record, e locktable.Edge) {
 	if n := len(j.Reply.Waiters); n > 0 {
 		w = j.Reply.Waiters[n-1]
 	}
-	if w == nil || w.Call != e.Call || deadlock.IDOf(w.Member.Id) != rec.id() {
+	if w == nil || w.Call != e.Call || w.Soft != e.Soft || deadlock.IDOf(w.Member.Id) != rec.id() {
 		w = &wire.Waiter{Member: rec.member(), Call: e.Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: e.Soft}
 		j.Reply.Waiters = append(j.Reply.Waiters, w)
 	}

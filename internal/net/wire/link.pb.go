@@ -42,7 +42,7 @@ const (
 	Op_LOCK_AVAILABLE Op = 6
 	// Counts how many of the keys the transaction does not hold yet. On a sharded table there may be no keys.
 	Op_COUNT Op = 7
-	// Takes back the call with the same id. It names the call's table if that is sharded.
+	// Takes back the call with the same id, and frees what it was granted provisionally. It names the call's table if that is sharded.
 	Op_WITHDRAW Op = 8
 	Op_ROLLBACK Op = 9
 	// Asks for the transaction's tenure.
@@ -52,9 +52,8 @@ const (
 	Op_FORK Op = 12
 	// Not answered.
 	Op_PROBE Op = 13
-	// Says that a LOCK on a sharded table, which waits elsewhere, will ask for these keys. It waits for their holders
-	// without reserving or ever taking them, until it is withdrawn. Answered only if it does not stay, or is a victim's.
-	Op_SCOUT Op = 14
+	// Carries only kept. With an id it follows a CONTESTED that insists. Not answered.
+	Op_KEEP Op = 80
 	// Tells a shard where the transaction holds locks how it is getting on. Not answered.
 	Op_PROGRESS Op = 15
 	// Follows WANTED, and says that the transaction yields, and because of which obstacle. Only operators care. Not answered.
@@ -86,7 +85,7 @@ var (
 		11:  "RELEASE",
 		12:  "FORK",
 		13:  "PROBE",
-		14:  "SCOUT",
+		80:  "KEEP",
 		15:  "PROGRESS",
 		16:  "YIELD",
 		17:  "WATCH",
@@ -109,7 +108,7 @@ var (
 		"RELEASE":        11,
 		"FORK":           12,
 		"PROBE":          13,
-		"SCOUT":          14,
+		"KEEP":           80,
 		"PROGRESS":       15,
 		"YIELD":          16,
 		"WATCH":          17,
@@ -226,7 +225,7 @@ const (
 	Kind_PROBED Kind = 8
 	// The transaction must end; text says why. A client that does not say that it knows soon gets no more lease.
 	Kind_KILL Kind = 9
-	// The call with this id, which is not alone, stands in a queue: behind something long, if there is an obstacle.
+	// The call with this id, which is provisional or not alone, stands in a queue: behind something long, if there is an obstacle.
 	Kind_QUEUED Kind = 10
 	// Someone waits for a lock of the transaction, which is yielding or has held it for long.
 	Kind_WANTED Kind = 11
@@ -234,6 +233,8 @@ const (
 	Kind_GONE Kind = 12
 	// The root in the obstacle has gone, or is no longer long.
 	Kind_UPROOTED Kind = 60
+	// Someone waits for the provisional grant with this id.
+	Kind_CONTESTED Kind = 80
 )
 
 // Enum value maps for Kind.
@@ -253,6 +254,7 @@ var (
 		11: "WANTED",
 		12: "GONE",
 		60: "UPROOTED",
+		80: "CONTESTED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -269,6 +271,7 @@ var (
 		"WANTED":           11,
 		"GONE":             12,
 		"UPROOTED":         60,
+		"CONTESTED":        80,
 	}
 )
 
@@ -310,8 +313,6 @@ const (
 	Status_OVER_MEMORY Status = 5
 	Status_DEADLOCK    Status = 6
 	Status_INVALID     Status = 7
-	// A SCOUT does not stand here, or no longer does.
-	Status_TURNED_AWAY Status = 8
 )
 
 // Enum value maps for Status.
@@ -325,7 +326,6 @@ var (
 		5: "OVER_MEMORY",
 		6: "DEADLOCK",
 		7: "INVALID",
-		8: "TURNED_AWAY",
 	}
 	Status_value = map[string]int32{
 		"OK":          0,
@@ -336,7 +336,6 @@ var (
 		"OVER_MEMORY": 5,
 		"DEADLOCK":    6,
 		"INVALID":     7,
-		"TURNED_AWAY": 8,
 	}
 )
 
@@ -506,10 +505,7 @@ type Request struct {
 	// A big call comes in parts under one id, each sent when the last is STAGED.
 	Part uint32 `protobuf:"varint,14,opt,name=part,proto3" json:"part,omitempty"`
 	More bool   `protobuf:"varint,15,opt,name=more,proto3" json:"more,omitempty"`
-	// LOCK_AVAILABLE on a sharded table: the entries that the transaction may retain in it apart from this shard's.
-	Elsewhere uint32 `protobuf:"varint,16,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
-	// LOCK on a sharded table, at the call's first shard: the most that it may retain in all shards after the call.
-	// LOCK_AVAILABLE there, when first sent: the most that it may retain in all shards without the call.
+	// A call for keys of a sharded table: the most that the transaction may retain in all its shards after the call.
 	// WATCH and WATCHERS: how many of the client's transactions wait for the obstacle.
 	Total uint32 `protobuf:"varint,21,opt,name=total,proto3" json:"total,omitempty"`
 	// LOCK_AVAILABLE: the most keys to take.
@@ -521,8 +517,13 @@ type Request struct {
 	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
 	// The transaction holds locks in this shard.
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
-	// SCOUT: the transaction is known to block someone. Otherwise the scout only has its keys' holders nudged, and is turned away.
-	Blocks bool `protobuf:"varint,31,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// This is one part of a call that has several. WITHDRAW frees its grant, until a later request says that it is kept.
+	Provisional bool `protobuf:"varint,80,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The part only stands aside: it has its edges, but reserves nothing and is never granted.
+	// LOCK_AVAILABLE: it only asks which of the keys are free.
+	Aside bool `protobuf:"varint,81,opt,name=aside,proto3" json:"aside,omitempty"`
+	// With any request of the transaction: the ids of provisional grants whose calls have returned.
+	Kept []uint64 `protobuf:"varint,82,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	// With a call for locks: the transaction would yield, so WANTED is of use to it.
 	MayYield bool      `protobuf:"varint,32,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	Progress Progress  `protobuf:"varint,33,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
@@ -680,13 +681,6 @@ func (x *Request) GetMore() bool {
 	return false
 }
 
-func (x *Request) GetElsewhere() uint32 {
-	if x != nil {
-		return x.Elsewhere
-	}
-	return 0
-}
-
 func (x *Request) GetTotal() uint32 {
 	if x != nil {
 		return x.Total
@@ -736,11 +730,25 @@ func (x *Request) GetHolds() bool {
 	return false
 }
 
-func (x *Request) GetBlocks() bool {
+func (x *Request) GetProvisional() bool {
 	if x != nil {
-		return x.Blocks
+		return x.Provisional
 	}
 	return false
+}
+
+func (x *Request) GetAside() bool {
+	if x != nil {
+		return x.Aside
+	}
+	return false
+}
+
+func (x *Request) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
 }
 
 func (x *Request) GetMayYield() bool {
@@ -903,7 +911,6 @@ type Reply struct {
 	Status Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
 	Fence  int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Names the owner's record of the transaction. A different one means that its locks were lost in between.
-	// With OVER_MEMORY or TURNED_AWAY, none means that there is no record.
 	Tenure int64 `protobuf:"fixed64,8,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// Entries retained in the table; for COUNT, the count; for OVER_LIMIT, the limit.
 	Entries uint64 `protobuf:"varint,9,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -919,8 +926,6 @@ type Reply struct {
 	Retained []*Retained `protobuf:"bytes,14,rep,name=retained,proto3" json:"retained,omitempty"`
 	// NUDGE: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// NUDGE: it is only in the way of a scout that was turned away. It should send its own, and no probe.
-	Ahead bool `protobuf:"varint,23,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// NUDGE: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
 	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
 	// How many requests that spend credit may follow the one that is echoed.
@@ -944,10 +949,16 @@ type Reply struct {
 	Obstacle *Obstacle `protobuf:"bytes,25,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// WANTED: who waits, and for what.
 	Waiter *Wait `protobuf:"bytes,26,opt,name=waiter,proto3" json:"waiter,omitempty"`
-	// WANTED: where.
+	// WANTED and CONTESTED: where.
 	Shard uint32 `protobuf:"varint,27,opt,name=shard,proto3" json:"shard,omitempty"`
 	// QUEUED: the holder in the way is waiting too.
-	Deep          bool `protobuf:"varint,28,opt,name=deep,proto3" json:"deep,omitempty"`
+	Deep bool `protobuf:"varint,28,opt,name=deep,proto3" json:"deep,omitempty"`
+	// QUEUED: a range is in the way, so the call must reserve nothing outside it.
+	Confined bool `protobuf:"varint,80,opt,name=confined,proto3" json:"confined,omitempty"`
+	// QUEUED: it waits for a replacement.
+	Replaces bool `protobuf:"varint,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// CONTESTED: that wait is on a cycle. The client must give the part back, or else say that it is kept.
+	Insists       bool `protobuf:"varint,81,opt,name=insists,proto3" json:"insists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,13 +1112,6 @@ func (x *Reply) GetFresh() bool {
 	return false
 }
 
-func (x *Reply) GetAhead() bool {
-	if x != nil {
-		return x.Ahead
-	}
-	return false
-}
-
 func (x *Reply) GetIdleLimitNs() int64 {
 	if x != nil {
 		return x.IdleLimitNs
@@ -1216,6 +1220,27 @@ func (x *Reply) GetShard() uint32 {
 func (x *Reply) GetDeep() bool {
 	if x != nil {
 		return x.Deep
+	}
+	return false
+}
+
+func (x *Reply) GetConfined() bool {
+	if x != nil {
+		return x.Confined
+	}
+	return false
+}
+
+func (x *Reply) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
+func (x *Reply) GetInsists() bool {
+	if x != nil {
+		return x.Insists
 	}
 	return false
 }
@@ -1465,7 +1490,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xb5\a\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xd7\a\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1482,16 +1507,17 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\ano_wait\x18\f \x01(\bR\x06noWait\x12\x14\n" +
 	"\x05label\x18\r \x01(\tR\x05label\x12\x12\n" +
 	"\x04part\x18\x0e \x01(\rR\x04part\x12\x12\n" +
-	"\x04more\x18\x0f \x01(\bR\x04more\x12\x1c\n" +
-	"\telsewhere\x18\x10 \x01(\rR\telsewhere\x12\x14\n" +
+	"\x04more\x18\x0f \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x15 \x01(\rR\x05total\x12\x14\n" +
 	"\x05limit\x18\x11 \x01(\rR\x05limit\x12\x18\n" +
 	"\aweighed\x18\x1a \x01(\bR\aweighed\x12\x1a\n" +
 	"\bpriority\x18\x1b \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
 	"\x04born\x18\x1d \x01(\x10R\x04born\x12\x14\n" +
-	"\x05holds\x18\x1e \x01(\bR\x05holds\x12\x16\n" +
-	"\x06blocks\x18\x1f \x01(\bR\x06blocks\x12\x1b\n" +
+	"\x05holds\x18\x1e \x01(\bR\x05holds\x12 \n" +
+	"\vprovisional\x18P \x01(\bR\vprovisional\x12\x14\n" +
+	"\x05aside\x18Q \x01(\bR\x05aside\x12\x12\n" +
+	"\x04kept\x18R \x03(\x04R\x04kept\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
 	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
@@ -1504,7 +1530,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vshort_lease\x182 \x01(\bR\n" +
 	"shortLease\x12\x16\n" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x12\n" +
-	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x16\x10\x17\"y\n" +
+	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1512,7 +1538,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x97\b\n" +
+	"wantRoutes\"\xd9\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1532,8 +1558,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\twaited_ns\x18\f \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +
-	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\x14\n" +
-	"\x05ahead\x18\x17 \x01(\bR\x05ahead\x12\"\n" +
+	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\"\n" +
 	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
 	"\x06credit\x18F \x01(\rR\x06credit\x12\x19\n" +
 	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x12\n" +
@@ -1551,7 +1576,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bobstacle\x18\x19 \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12*\n" +
 	"\x06waiter\x18\x1a \x01(\v2\x12.rowlock.wire.WaitR\x06waiter\x12\x14\n" +
 	"\x05shard\x18\x1b \x01(\rR\x05shard\x12\x12\n" +
-	"\x04deep\x18\x1c \x01(\bR\x04deep\":\n" +
+	"\x04deep\x18\x1c \x01(\bR\x04deep\x12\x1a\n" +
+	"\bconfined\x18P \x01(\bR\bconfined\x12\x1a\n" +
+	"\breplaces\x18R \x01(\bR\breplaces\x12\x18\n" +
+	"\ainsists\x18Q \x01(\bR\ainsistsJ\x04\b\x17\x10\x18\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +
@@ -1566,7 +1594,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\x95\x02\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\x9a\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1584,8 +1612,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x12\v\n" +
 	"\aRELEASE\x10\v\x12\b\n" +
 	"\x04FORK\x10\f\x12\t\n" +
-	"\x05PROBE\x10\r\x12\t\n" +
-	"\x05SCOUT\x10\x0e\x12\f\n" +
+	"\x05PROBE\x10\r\x12\b\n" +
+	"\x04KEEP\x10P\x12\f\n" +
 	"\bPROGRESS\x10\x0f\x12\t\n" +
 	"\x05YIELD\x10\x10\x12\t\n" +
 	"\x05WATCH\x10\x11\x12\f\n" +
@@ -1593,7 +1621,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"CHECK_ROOT\x10<\x12\n" +
 	"\n" +
-	"\x06UNLOCK\x10i*_\n" +
+	"\x06UNLOCK\x10i\"\x04\b\x0e\x10\x0e*_\n" +
 	"\bProgress\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\x10\n" +
@@ -1601,7 +1629,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bYIELDING\x10\x03\x12\t\n" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STUCK_DEEP\x10\x05*\xb9\x01\n" +
+	"STUCK_DEEP\x10\x05*\xc8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1622,7 +1650,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06WANTED\x10\v\x12\b\n" +
 	"\x04GONE\x10\f\x12\f\n" +
-	"\bUPROOTED\x10<*\x86\x01\n" +
+	"\bUPROOTED\x10<\x12\r\n" +
+	"\tCONTESTED\x10P*{\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -1633,8 +1662,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"OVER_LIMIT\x10\x04\x12\x0f\n" +
 	"\vOVER_MEMORY\x10\x05\x12\f\n" +
 	"\bDEADLOCK\x10\x06\x12\v\n" +
-	"\aINVALID\x10\a\x12\x0f\n" +
-	"\vTURNED_AWAY\x10\bB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\aINVALID\x10\a\"\x04\b\b\x10\bB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_link_proto_rawDescOnce sync.Once

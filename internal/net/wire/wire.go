@@ -37,6 +37,9 @@ const (
 // It is far above the holds of short transactions and the stalls of a busy machine, and it is all that bystanders lose.
 const LongAfter = 100 * time.Millisecond
 
+// MaxKept is how many ids one request lists as kept.
+const MaxKept = 16
+
 // MaxReturning is how many transactions that have yielded come back for one GONE.
 const MaxReturning = 16
 
@@ -52,7 +55,7 @@ const (
 // SpendsCredit reports whether r brings an owner new work. What keeps, ends or adds to locks that are held there is free,
 // since holding that back would only keep others waiting.
 func (r *Request) SpendsCredit() bool {
-	return r.Op == Op_PROGRESS || !r.Holds && (r.Op == Op_LOCK || r.Op == Op_LOCK_RANGE || r.Op == Op_LOCK_AVAILABLE || r.Op == Op_SCOUT)
+	return r.Op == Op_PROGRESS || (!r.Holds || r.Provisional) && (r.Op == Op_LOCK || r.Op == Op_LOCK_RANGE || r.Op == Op_LOCK_AVAILABLE)
 }
 
 // CheckLease says why a client may not ask for lease, if it may not.

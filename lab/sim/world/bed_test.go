@@ -19,7 +19,7 @@ import (
 type bed struct {
 	*World
 	messages, bytes int
-	waits, scouts   int
+	waits           int
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
 	onVerdict       func(*Node, *Client)
@@ -59,9 +59,6 @@ func (d *bed) slowFailovers() {
 }
 
 func (d *bed) Requested(_ *Client, r *wire.Request) {
-	if r.Op == wire.Op_SCOUT {
-		d.scouts++
-	}
 	if r.Op == wire.Op_PROBE || r.Op == wire.Op_FORK {
 		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
 	}

@@ -65,7 +65,9 @@ func (w *World) showRequest(c *Client, r *wire.Request) string {
 	l.add(r.Level != 0, "level %d", r.Level)
 	l.add(r.NoWait, "nowait")
 	l.add(r.Part > 0 || r.More, "part %d more=%t", r.Part, r.More)
-	l.add(r.Elsewhere != 0, "elsewhere %d", r.Elsewhere)
+	l.add(r.Provisional, "provisional")
+	l.add(r.Aside, "aside")
+	l.add(len(r.Kept) > 0, "kept %v", r.Kept)
 	w.showProbe(&l, r.Probe)
 	return strings.Join(l, " ")
 }
@@ -77,6 +79,9 @@ func (w *World) showReply(c *Client, r *wire.Reply) string {
 	l.add(len(r.Ranges) > 0, "ranges %v", showKeys(r.Ranges))
 	l.add(len(r.Picked) > 0, "picked %v", r.Picked)
 	l.add(r.Fresh, "fresh")
+	l.add(r.Obstacle != nil, "stuck")
+	l.add(r.Confined, "confined")
+	l.add(r.Insists, "insists")
 	for _, s := range r.Serving {
 		l.add(true, "%d@%d", s.Shard, s.Epoch)
 	}

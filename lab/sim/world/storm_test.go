@@ -62,7 +62,7 @@ func (s *storm) attempt(t *txn, tr *transfer, step int, waited time.Duration) {
 	invalid := c.SetLock(64, keyspace.Table(account%64), mode, false, []keyspace.Key{keyspace.Int(int64(account))})
 	t.start(c, invalid, func(err error) {
 		if err == nil {
-			s.attempt(t, tr, step+1, waited+c.Waited)
+			s.attempt(t, tr, step+1, waited+c.Grant(0).Waited)
 			return
 		}
 		s.victims++

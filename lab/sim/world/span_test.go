@@ -64,7 +64,7 @@ func (o *overload) jam(keys []keyspace.Key, calls int) {
 	}
 }
 
-func TestScoutsDoNotBuryTheOwners(t *testing.T) {
+func TestPartsThatStandAsideDoNotBuryTheOwners(t *testing.T) {
 	for _, clients := range []int{1, 16} {
 		o, bystander := newJam(clients, 3000)
 		o.run(4 * time.Second)
@@ -74,7 +74,7 @@ func TestScoutsDoNotBuryTheOwners(t *testing.T) {
 	}
 }
 
-func TestScoutsThatAreAllTakenBackAtOnceCostNoLease(t *testing.T) {
+func TestWideCallsThatAllMoveOnAtOnceCostNoLease(t *testing.T) {
 	for _, clients := range []int{16, 200} {
 		o, bystander := newJam(clients, 3000)
 		for _, n := range o.Nodes {
@@ -88,19 +88,15 @@ func TestScoutsThatAreAllTakenBackAtOnceCostNoLease(t *testing.T) {
 	}
 }
 
-func TestScoutsOfThoseWhoBlockSomeoneGoFirst(t *testing.T) {
+func TestAJamOfOneClientHidesNoCycle(t *testing.T) {
 	o, _ := newJam(1, 3000)
 	o.wantCycleAheadBroken(t)
 }
 
-func TestOnlyTheScoutsOfThoseWhoBlockSomeoneStay(t *testing.T) {
+func TestNorDoesOneOfManyClients(t *testing.T) {
 	o, _ := newJam(200, 3000)
 	o.makeOwnersFast()
 	o.run(4 * time.Second)
-	last := o.Nodes[63%len(o.Nodes)]
-	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 0 {
-		t.Errorf("the owner of the last shard has %d scouts", scouts)
-	}
 	o.wantCycleAheadBroken(t)
 }
 
@@ -129,8 +125,8 @@ func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
 	}
 }
 
-// Both wait in the first shard, and their scouts find the last one free. Then each is granted the key that the other wants there.
-func TestAGrantThatClosesACycleAheadSendsTheScoutsAgain(t *testing.T) {
+// Both wait in the first shard, and find the last one free. Then each is granted the key that the other wants there.
+func TestAGrantThatClosesACycleAheadIsSeen(t *testing.T) {
 	o, _ := newJam(1, 20)
 	o.makeOwnersFast()
 	c := o.Clients[0]
@@ -149,79 +145,15 @@ func TestAGrantThatClosesACycleAheadSendsTheScoutsAgain(t *testing.T) {
 	}
 }
 
-// All the jam's calls block a writer, so their scouts stay. An owner keeps only so many, and has room again when they go.
-func TestAnOwnersRoomForScoutsFillsAndEmpties(t *testing.T) {
+// All the jam's calls block a writer, and then go.
+func TestACycleIsFoundAfterAJamOfBlockers(t *testing.T) {
 	o, bystander := newJam(24, 2400)
 	o.makeOwnersFast()
 	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
 	o.run(4 * time.Second)
-	last := o.Nodes[63%len(o.Nodes)]
-	if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 8192 {
-		t.Errorf("the owner of the last shard has %d scouts", scouts)
-	}
 	bystander.release()
 	o.run(3 * time.Second)
 	o.begin(o.Clients[0]).lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 0))
-	o.wantCycleAheadBroken(t)
-}
-
-func TestScoutsGoAgainInCaseTheirNudgeWasLost(t *testing.T) {
-	o, _ := newJam(1, 1)
-	if o.run(3 * time.Second); o.scouts < 3*63 {
-		t.Errorf("%d were sent in 3 s", o.scouts)
-	}
-}
-
-// B wants A's key in the last shard. It is then granted one that A's scout had found free, and waits again on its way.
-func TestSoDoesAGrantOfOnePartOfACall(t *testing.T) {
-	o, _ := newJam(1, 20)
-	o.makeOwnersFast()
-	o.run(5 * time.Second)
-	c := o.Clients[0]
-	a, b, brief := o.begin(c), o.begin(c), o.begin(c)
-	lock := func(t *txn, shards ...int) {
-		var keys []keyspace.Key
-		for _, shard := range shards {
-			keys = append(keys, keyIn(shard, 1e6))
-		}
-		t.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
-	}
-	lock(o.begin(c), 0, 11)
-	lock(brief, 1)
-	lock(a, 5)
-	lock(b, 6)
-	o.run(100 * time.Millisecond)
-	lock(a, 0, 10)
-	lock(b, 1, 10, 11, 63)
-	o.run(500 * time.Millisecond)
-	lock(a, 63)
-	o.run(100 * time.Millisecond)
-	brief.release()
-	if o.run(500 * time.Millisecond); a.lost() == b.lost() {
-		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
-	}
-}
-
-func TestAReleaseFreesTheRoomOfItsScouts(t *testing.T) {
-	o, _ := newJam(1, 0)
-	o.makeOwnersFast()
-	keys := keysOfOneOwner()
-	for range 4 {
-		var all []*txn
-		for range 600 {
-			x := o.begin(o.Clients[0])
-			x.lock(o.other, keyspace.Shared, 0, func(error) { x.lockSpread(keyspace.Shared, func(error) {}, keys...) })
-			all = append(all, x)
-		}
-		o.run(100 * time.Millisecond)
-		writer := o.begin(o.Clients[0])
-		writer.lock(o.other, keyspace.Exclusive, 0, func(error) {})
-		o.run(2 * time.Second)
-		for _, x := range append(all, writer) {
-			x.release()
-		}
-		o.run(500 * time.Millisecond)
-	}
 	o.wantCycleAheadBroken(t)
 }
 
@@ -264,8 +196,8 @@ func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
 	}
 }
 
-// All of the jam block a writer. Their scouts find free keys, or else a holder; either way they are more than an owner keeps.
-func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
+// All of the jam block a writer. Their later parts find free keys, or else a holder.
+func TestNorDoTensOfThousandsOfParts(t *testing.T) {
 	for _, held := range []bool{false, true} {
 		keys := keysOfOneOwner()
 		o, bystander := newJamOn(keys, 8, 9000)
@@ -274,10 +206,6 @@ func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
 		}
 		o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
 		o.run(3 * time.Second)
-		last := o.Nodes[63%len(o.Nodes)]
-		if scouts := last.Owner.Stats(last.Clock()).Waiters; scouts != 8192 {
-			t.Errorf("the owner of the last shard has %d scouts", scouts)
-		}
 		broken := o.plantCycleAhead()
 		if o.run(time.Second); !broken() || o.aborted+o.refused > 0 {
 			t.Errorf("held: %t, broken: %t; %v", held, broken(), o)
@@ -285,8 +213,8 @@ func TestNorDoMoreScoutsThanThereIsRoomFor(t *testing.T) {
 	}
 }
 
-// The wide call runs through its last shards between two ticks, with scouts still to send. Just then one of the other call is turned away.
-func TestACallCanEndWhileItOwesScouts(t *testing.T) {
+// The wide call gets its last parts while an owner of the other call is paused.
+func TestACallEndsBesideOneThatWaits(t *testing.T) {
 	o, bystander := newJam(1, 0)
 	o.makeOwnersFast()
 	x := o.begin(o.Clients[0])
@@ -317,8 +245,8 @@ func newLoneOwner(clients int) (o *overload, keys []keyspace.Key, bystander *txn
 	return o, keys, bystander
 }
 
-// Each grant has a call's scouts go again, and changes its weight. In a long queue, every call looks as if it waited.
-func TestCallsThatMoveOnDoNotBuryTheirOwnerInScouts(t *testing.T) {
+// In a long queue, every call looks as if it waited.
+func TestCallsThatMoveOnDoNotBuryTheirOwner(t *testing.T) {
 	o, keys, bystander := newLoneOwner(16)
 	o.jam(keys, 600)
 	o.run(100 * time.Millisecond)
@@ -331,8 +259,8 @@ func TestCallsThatMoveOnDoNotBuryTheirOwnerInScouts(t *testing.T) {
 	}
 }
 
-// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each scout of the jam has a holder nudged too.
-func TestNudgesForScoutsLeaveThePeriodicOnesTheirTime(t *testing.T) {
+// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each part of the jam waits for a holder too.
+func TestNudgesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
 	o, keys, _ := newLoneOwner(1)
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
 	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
@@ -365,8 +293,8 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 	}
 }
 
-// Those that stand all go again on a new connection, and no window holds them back.
-func TestNoMoreScoutsStandThanCanBeSentAgainWithinALease(t *testing.T) {
+// Those that stand aside all go again on a new connection, and no window holds them back.
+func TestPartsThatStandAsideAreSentAgainWithinALease(t *testing.T) {
 	keys := keysOfOneOwner()
 	o, bystander := newJamOn(keys, 1, 6000)
 	o.makeOwnersFast()
@@ -378,20 +306,5 @@ func TestNoMoreScoutsStandThanCanBeSentAgainWithinALease(t *testing.T) {
 	o.run(2 * time.Second)
 	if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
 		t.Errorf("%v; the idle holder: %v", o, err)
-	}
-}
-
-func TestAnOwnerThatIsBehindGetsFewScouts(t *testing.T) {
-	o, keys, _ := newLoneOwner(4)
-	o.jam(keys, 200)
-	o.run(100 * time.Millisecond)
-	o.slow, o.Nodes[0].Cost = 0, 100*time.Microsecond
-	for range 2 * 2500 * 2 {
-		o.After(o.Between(0, 2*time.Second), func() { o.transact(o.anyClient(), false) })
-	}
-	o.run(time.Second)
-	o.scouts = 0
-	if o.run(time.Second); o.scouts > 4*10 {
-		t.Errorf("it got %d in a second", o.scouts)
 	}
 }

@@ -1,0 +1,272 @@
+package holder
+
+import (
+	"slices"
+
+	"rowlock/internal/net/wire"
+)
+
+// A call of several parts asks for them all at once, so uncontended it takes one round trip. Their grants are provisional:
+// until the call returns, the client can give any of them back and ask again, and the caller never knows.
+//
+//  1. Every call has its parts in the same order. The first that has to wait is the call's lead.
+//  2. It keeps the parts before the lead. One after the lead is given back as soon as it has to wait too, or someone
+//     waits for it, and is asked for again when it has become the lead. So calls wait for each other only in that order,
+//     which makes no cycle and starves nobody, and a part that nobody else wants is in hand when the wait is over.
+//  3. While the lead waits for something long, the call is aloof: it gives back all other parts, wanted or not.
+//     After three such waits it keeps to rule 2, unless it waits for a range (rule 10 of the contract) or a shard.
+//  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns aloof.
+//  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
+//     So such a part stands aside at its owner, where it has its edges but reserves nothing and is never granted.
+//
+// A provisional grant stays among its stake's requests, and is asked for again on a new connection like any other. So the
+// transaction need not believe in it, and is not aborted if it is lost. An owner takes no lock away without ending the
+// connection or the epoch, so a grant that came on the present connection is good for as long as the shard is trusted.
+type span struct {
+	spans                 bool  // the call has several parts
+	lead                  *part // nil while none is known to wait
+	aloof                 bool
+	replaces, keepsShards bool // see keptWithLead
+	longWaits             int
+	exposed               bool  // see rule 5
+	failure               error // it will end with this, once its parts have been given back
+}
+
+const maxLongWaits = 3
+
+// arrange asks for the parts of c and gives them back, as the rules say. It reports false if c has ended.
+func (h *Holder) arrange(c *Call) bool {
+	if c.isFailing() || c.failure != nil || c.census != nil || c.pending == 0 {
+		return true
+	}
+	h.chooseLead(c)
+	pastLead := false
+	for i := range c.parts {
+		p := &c.parts[i]
+		wanted := p == c.lead || (!c.aloof || c.keptWithLead(p)) && !(pastLead && p.contended)
+		pastLead = pastLead || p == c.lead
+		if p.request != nil && p.request.aside == wanted {
+			h.giveBack(c, p)
+		}
+		if p.request == nil && (wanted || c.exposed && c.waits()) && !h.askPart(c, p, !wanted) {
+			return false
+		}
+	}
+	return true
+}
+
+// keptWithLead reports whether even an aloof call keeps p, which is in the table of its lead. That is so in two cases.
+// Two requests may pass a budget only together: without p the lead would be granted at once, and p would wait in its place,
+// over and over. And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
+func (c *Call) keptWithLead(p *part) bool {
+	return (c.replaces || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
+}
+
+func (h *Holder) chooseLead(c *Call) {
+	if c.aloof {
+		return
+	}
+	var lead *part
+	for i := range c.parts {
+		switch p := &c.parts[i]; {
+		case p.request != nil && p.request.granted:
+		case h.shards[p.shard].away:
+			h.setLead(c, p, true)
+			return
+		case p.contended && lead == nil:
+			lead = p
+		}
+	}
+	h.setLead(c, lead, false)
+}
+
+func (h *Holder) setLead(c *Call, p *part, aloof bool) {
+	changed := c.lead != p
+	if c.lead, c.aloof = p, aloof; changed {
+		c.replaces, c.keepsShards = false, false
+		h.setQueuing(c.txn, c, queuing{})
+	}
+}
+
+// partQueued handles an owner's word that a part waits, and reports whether that is what its call waits for now.
+func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
+	c, p := r.call, r.part
+	p.contended = true
+	stuck := reply.Obstacle != nil && c.longWaits < maxLongWaits
+	if !c.aloof && (stuck || reply.Confined) {
+		c.longWaits++
+		h.setLead(c, p, true)
+		c.keepsShards = p.ask.table.IsSharded()
+	}
+	if h.chooseLead(c); p == c.lead {
+		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
+	}
+	if reply.Replaces && r.stake.provisional > 0 {
+		h.expose(c) // its owner has pinned those grants
+	}
+	return h.arrange(c) && p == c.lead && p.request == r
+}
+
+// standBackFrom follows when the shard of st has gone away.
+func (h *Holder) standBackFrom(st *stake) {
+	for _, r := range slices.Clone(st.requests) {
+		switch c := r.call; {
+		case c == nil || !c.spans || st.txn.err != nil:
+		case c.failure != nil:
+			h.fail(c, c.failure)
+		default:
+			h.arrange(c)
+		}
+	}
+}
+
+// contested handles an owner's word that someone waits for a grant which it takes to be provisional.
+func (h *Holder) contested(t *Txn, reply *wire.Reply) {
+	switch r := t.request(reply.Id); {
+	case t.err != nil:
+	case r != nil && !r.granted:
+		h.letIn(r.stake) // its withdrawal may be waiting for credit
+	case r != nil && r.granted:
+		c := r.call
+		// Unless its lead waits, the call is about to return or to find one that does.
+		if r.part.contended = true; reply.Insists && c.queued {
+			c.aloof, c.keepsShards = true, false
+		}
+		if h.arrange(c); r.op == wire.Op_WITHDRAW {
+			h.letIn(r.stake)
+		}
+	case r == nil && reply.Insists:
+		// The call has returned, so the cycle is a real one. If the part has been given back instead, the owner ignores this.
+		for _, st := range t.stakes {
+			if st.shard.number == reply.Shard {
+				st.keep(reply.Id)
+				out := h.newRequest(wire.Op_KEEP)
+				out.Id = reply.Id
+				h.sendFor(st, out)
+			}
+		}
+	}
+}
+
+// keep notes that a provisional grant has become final. Its owner is told with the next message. That may be lost,
+// or be the release: an owner that has not heard asks when it matters.
+func (st *stake) keep(id uint64) {
+	if st.kept == nil {
+		st.kept = st.keptList[:0]
+	}
+	st.kept = append(st.kept, id)
+}
+
+// tellKept is for a transaction that may be on a cycle, which would otherwise be found twice: first with soft edges.
+func (h *Holder) tellKept(t *Txn) {
+	if len(t.calls) == 0 || t.err != nil {
+		return
+	}
+	for _, st := range t.stakes {
+		if len(st.kept) > 0 {
+			h.sendFor(st, h.newRequest(wire.Op_KEEP))
+		}
+	}
+}
+
+func (r *request) setGranted(granted bool) {
+	if r.granted == granted {
+		return
+	}
+	if r.granted = granted; granted {
+		r.stake.provisional++
+	} else {
+		r.stake.provisional--
+	}
+}
+
+// grantedProvisionally reports whether the call of r now has all its parts, and can rely on them.
+func (h *Holder) grantedProvisionally(r *request) (whole bool) {
+	st, c, p, t := r.stake, r.call, r.part, r.stake.txn
+	r.setGranted(true)
+	p.contended = false
+	last := c.pending == 0
+	if last && h.trustsAll(c) {
+		return true
+	}
+	rearrange := p == c.lead || last
+	if len(p.answer.ranges) > 0 && !p.ask.table.IsSharded() {
+		// It may have coarsened, and such a range cannot be given back.
+		st.believeIn(&p.answer)
+		t.noteSafety()
+		h.expose(c)
+		rearrange = true
+	}
+	if p == c.lead {
+		h.setLead(c, nil, false)
+	}
+	if (!rearrange || h.arrange(c)) && t.reported {
+		h.progressChanged(t)
+	}
+	return false
+}
+
+// expose follows when a newcomer has come to hold something for good. It can be a victim now, so its first part must be weighed.
+func (h *Holder) expose(c *Call) {
+	if first := &c.parts[0]; !c.exposed && first.request != nil && !first.request.granted {
+		h.giveBack(c, first)
+	}
+	c.exposed = true
+}
+
+// trustsAll reports whether every grant of c is sure to stand. It asks again for any that is not.
+func (h *Holder) trustsAll(c *Call) bool {
+	for i := range c.parts {
+		r := c.parts[i].request
+		if s := r.stake.shard; !s.bound || h.now >= s.trustedUntil() {
+			if h.forgetAnswers(r); s.bound {
+				h.resend(r)
+			}
+		}
+	}
+	return c.pending == 0
+}
+
+// giveBack takes back a part, whether it waits or has been granted.
+func (h *Holder) giveBack(c *Call, p *part) {
+	r := p.request
+	if p.request, r.part = nil, nil; r.granted {
+		c.pending++
+		c.txn.spoilCensuses()
+	}
+	if !r.sent {
+		r.remove()
+		return
+	}
+	r.stake.unsure = r.stake.reported // an owner forgets the progress of one that holds nothing
+	h.withdraw(r)
+}
+
+func (h *Holder) giveBackAll(c *Call) {
+	for i := range c.parts {
+		if p := &c.parts[i]; p.request != nil && p.request.isOut(c) {
+			h.giveBack(c, p)
+		}
+	}
+	h.setLead(c, nil, false)
+}
+
+// fail ends c once nothing of it is left at any owner that answers. The first failure is the one that counts.
+func (h *Holder) fail(c *Call, err error) {
+	if c.failure == nil {
+		c.failure = err
+		for _, r := range slices.Clone(c.requests) {
+			if r.op == wire.Op_COUNT {
+				r.remove()
+			}
+		}
+		c.census = nil
+		h.giveBackAll(c)
+		for _, r := range c.requests {
+			h.letIn(r.stake)
+		}
+	}
+	if !slices.ContainsFunc(c.requests, func(r *request) bool { return !r.stake.shard.away }) {
+		h.abandon(c, c.failure)
+	}
+}

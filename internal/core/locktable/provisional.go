@@ -1,0 +1,165 @@
+package locktable
+
+import (
+	"cmp"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A client's call can have parts in several shards and tables, and is granted whole or not at all. So each part is granted
+// provisionally: [Shard.Withdraw] frees it, until [Shard.Keep] says that the call has returned. Only the client decides which.
+//
+//   - Its claims carry its id, and satisfy no other call. One that wants the same keys records them again, so it loses nothing.
+//   - It makes no range redundant, nor any key. A replacement that it causes stays.
+//   - An edge to it is soft. The first call to be parked on it contests it, and a call that is told to pass insists.
+//   - Once a part has been told to pass, so do those that follow it, until one is kept. Otherwise each would be given
+//     back while the next found the same cycle.
+//   - It is pinned once another part waits for a replacement in its table, and edges to it are hard from then on.
+//     The two may pass the budget only together, so giving it back would end no cycle: the other would be granted, and it would wait instead.
+//
+// While one part waits, the others may stand aside. Such a call has edges to the holders of what it needs, and nothing else
+// of a call: it reserves nothing, stands in no line, and is never granted. It stays until it is withdrawn.
+
+// A provision is one provisional grant.
+type provision struct {
+	id                uint64
+	holding           *holding
+	locked            int64
+	shed              uint32 // its transaction's, at the time
+	contested, pinned bool
+}
+
+func (t *Txn) findProvision(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(t.provisions, id, func(p provision, id uint64) int { return cmp.Compare(p.id, id) })
+}
+
+// provisional reports whether a held claim may yet be given back.
+func (c *claim) provisional() bool {
+	if c.part == 0 {
+		return false
+	}
+	_, found := c.holding.txn.findProvision(c.part)
+	return found
+}
+
+// soft reports whether an edge to a held claim is.
+func (c *claim) soft() bool {
+	if c.part == 0 {
+		return false
+	}
+	i, found := c.holding.txn.findProvision(c.part)
+	return found && !c.holding.txn.provisions[i].pinned
+}
+
+func (h *holding) pin() {
+	for i := range h.txn.provisions {
+		p := &h.txn.provisions[i]
+		p.pinned = p.pinned || p.holding == h
+	}
+}
+
+// provide must come before a provisional grant is carried out.
+func (s *Shard) provide(h *holding, id uint64, p *plan) {
+	t := h.txn
+	switch i, found := t.findProvision(id); {
+	case found:
+		// It is asked for again on a new connection, and its client may not have heard who waits.
+		t.provisions[i].contested = false
+		for _, c := range h.claims {
+			if c.value.part == id {
+				s.wakeAll(&c.value.parked)
+			}
+		}
+	case len(p.keys) > 0 || p.addRange:
+		t.provisions = slices.Insert(t.provisions, i, provision{id: id, holding: h, locked: p.locked, shed: t.shed})
+		s.used += provisionBytes
+	}
+}
+
+func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
+	i, found := t.findProvision(id)
+	if found {
+		p = t.provisions[i]
+		t.provisions = slices.Delete(t.provisions, i, i+1)
+		s.used -= provisionBytes
+	}
+	return p, found
+}
+
+// Keep makes a provisional grant final, and reports whether there was one.
+func (s *Shard) Keep(t *Txn, id uint64) bool {
+	defer s.reconcile()
+	_, found := s.endProvision(t, id)
+	t.partsPass = t.partsPass && !found
+	return found
+}
+
+// takeBack frees a provisional grant, if there is one. Its keys no longer count as locked, or each retry would make t heavier.
+func (s *Shard) takeBack(t *Txn, id uint64) {
+	p, found := s.endProvision(t, id)
+	if !found {
+		return
+	}
+	h, x := p.holding, cut{mode: keyspace.Exclusive, part: id, everywhere: true}
+	lost, before := x.lost(nil, h), h.tally.entries()
+	h.tally = x.tally(h, lost)
+	s.apply(&x, h, lost)
+	// Another call that has met those keys has not counted them. If it has been granted, it still has them, unless it has let go.
+	if p.shed == t.shed && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.aside }) {
+		freed := min(int64(before-h.tally.entries()), p.locked)
+		h.locked, t.locked = h.locked-freed, t.locked-freed
+	}
+	if p.pinned {
+		t.shed++ // otherwise no hard edge has lapsed
+	}
+	s.replan(h)
+	s.recount(h)
+}
+
+// contest follows when a call has been parked on a held claim.
+func (s *Shard) contest(held *claim) {
+	t := held.holding.txn
+	if i, found := t.findProvision(held.part); found && !t.provisions[i].contested && s.config.Contested != nil {
+		t.provisions[i].contested = true
+		s.config.Contested(t, held.part, false)
+	}
+}
+
+// insist asks for the provisional grants in the way of c. If very many others are in its way too, it is for a later pass to find them.
+func (s *Shard) insist(c *call) {
+	var last *claim
+	looks := maxClaim
+	for i := 0; i < len(c.need) && s.config.Contested != nil; i++ {
+		c.holding.table.held.conflicts(&c.need[i], others(c.holding), func(held *claim, _ keyspace.Range) step {
+			if held != last && held.soft() {
+				s.config.Contested(held.holding.txn, held.part, true)
+			}
+			if held != last {
+				last, looks = held, looks-1
+			}
+			if looks <= 0 {
+				return stop
+			}
+			return next
+		})
+	}
+}
+
+func (s *Shard) tryAside(h *holding, a *ask, p *plan, id uint64) Result {
+	if !s.admitWait(h, a, p) {
+		return h.result(OverMemory)
+	}
+	c := &call{id: id, holding: h, aside: true}
+	s.enqueue(c)
+	s.standAside(c, a, p)
+	return c.waitingResult()
+}
+
+// standAside is park for such a call.
+func (s *Shard) standAside(c *call, a *ask, p *plan) {
+	c.link.leave()
+	c.stale = false
+	c.noteCover(p)
+	s.want(c, a, p)
+}

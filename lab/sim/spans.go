@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/lab/sim/world"
+)
+
+// The oracle does not ask an owner which grants are provisional. It knows which calls have returned.
+
+// firm returns what of h its transaction cannot give back: all but the parts of calls that span and have not been granted.
+// The earlier rounds of LockAvailable are final, so that counts as firm. So does all in a table where a call coarsens (rule 2).
+func (h *hold) firm() claim {
+	if h.txn.coarsens[h.table] {
+		return h.claim
+	}
+	var granted claim
+	for _, q := range h.txn.allowed {
+		if q.table == h.table && (!q.spans || q.done && q.Err == nil || q.kept || q.op == lockAvailable) {
+			granted.add(q.claim())
+		}
+	}
+	return claim{h.all & granted.all, h.shared & granted.shared, h.written & granted.written, h.exclusive & granted.exclusive}
+}
+
+// noteKept follows a client's word that calls have all their parts. One of them may not have returned, if a lock is in doubt.
+func (r *run) noteKept(t *txn, ids []uint64) {
+	for _, id := range ids {
+		if a := t.asks[id]; a != nil && !slices.ContainsFunc(a.calls, func(c *call) bool { return c.done && c.Err == nil }) {
+			for _, c := range a.calls {
+				c.kept = true
+			}
+			r.findEdges()
+		}
+	}
+}
+
+func (r *run) holdsFirmly(t *txn) bool {
+	return slices.ContainsFunc(r.views, func(v view) bool {
+		return slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == t && h.firm().all != 0 })
+	})
+}
+
+// checkSingleCall follows when an owner has chosen t as a victim.
+func (r *run) checkSingleCall(t *txn) {
+	if t.coarsens == [maxTables]bool{} && !slices.ContainsFunc(t.made, func(q *request) bool { return q.call != t.made[0].call }) {
+		r.fail(SingleCall, "%s is chosen", t.made[0].call)
+	}
+}
+
+// checkLeftNothing follows a call that has failed. Unless a fault kept its owners from answering, nothing of it is left by now.
+// A rollback fails its calls at once, and is judged when it returns.
+func (r *run) checkLeftNothing(c *call) {
+	t := c.txn
+	if c.locks() && t.cause == nil && !errors.Is(c.Err, holder.ErrInvalid) && !errors.Is(c.Err, holder.ErrYield) &&
+		!errors.Is(c.Err, holder.ErrUnavailable) && !r.disturbed(0, world.Everyone) {
+		r.checkGone(c, Whole)
+	}
+}
+
+// checkGone takes away the right of c's transaction to what c asked for.
+func (r *run) checkGone(c *call, promise Promise) {
+	t := c.txn
+	t.allowed = slices.DeleteFunc(t.allowed, func(q *request) bool { return q.call == c })
+	for _, v := range r.views {
+		for _, w := range v.waits {
+			if len(w.ask.calls) == 1 && w.ask.calls[0] == c {
+				r.fail(promise, "%s has failed, and still waits", c)
+			}
+		}
+		for i := range v.holds {
+			if h := &v.holds[i]; h.txn == t && h.unexplained() != 0 {
+				r.fail(promise, "%s has failed, and leaves %v in table %d", c, h.unexplained(), h.table)
+			}
+		}
+	}
+}
+
+// spanBound is how long after a fault the owners may be wrong about the parts of a call.
+const spanBound = time.Second
+
+// A hiddenWait is a request that cannot be granted for a lock of holder, though no owner has that edge.
+type hiddenWait struct {
+	request *request
+	holder  *txn
+}
+
+// auditSpans looks for the parts of a failed call that have outlasted the faults, and for a wait that no probe could follow.
+// It takes the latter from what the applications know, since the cycles are read off the owners.
+func (r *run) auditSpans() {
+	var hidden map[hiddenWait]time.Duration
+	for _, t := range r.open {
+		if t.cause != nil || t.client.Dead || r.disturbed(r.Now-spanBound, world.Everyone) || r.stalled(t.client, r.Now) {
+			continue
+		}
+		for _, q := range t.made {
+			if q.spans && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) {
+				r.checkGone(q.call, Whole)
+			}
+			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable {
+				continue
+			}
+			for _, o := range r.open {
+				if o == t || !o.trusted() || !o.believed[q.table].conflicts(q.claim()) ||
+					slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.ask.txn == t && e.holder == o }) {
+					continue
+				}
+				if hidden == nil {
+					hidden = map[hiddenWait]time.Duration{}
+				}
+				w := hiddenWait{q, o}
+				if hidden[w] = cmp.Or(r.hidden[w], r.Now); r.Now-hidden[w] > 4*auditEvery {
+					r.fail(Visible, "%s waits for %s", q.call, o)
+				}
+			}
+		}
+	}
+	r.hidden = hidden
+}
