@@ -142,6 +142,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.BoolVar(&c.Sharded, "sharded", false, "make those tables sharded")
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", c.LockTimeout, "fail a short transaction's call after this long")
+	f.BoolVar(&c.LockAll, "lock-all", false, "short transactions make one call, by LockAll, and not one for each table; only the Go client has it")
 	f.BoolVar(&c.ValidateFirst, "validate", false, "short transactions call Validate before they hold their locks")
 	f.DurationVar(&c.TrustLease, "trust-lease", 0, "with --validate: ask no owner if HeldUntil is at least this far ahead")
 	f.IntVar(&c.Open, "open", 0, "idle transactions that hold 15 keys each throughout")

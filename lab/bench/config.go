@@ -44,6 +44,7 @@ type Config struct {
 	Sharded       bool          `json:"sharded"`
 	Hold          time.Duration `json:"hold_ns"`
 	LockTimeout   time.Duration `json:"lock_timeout_ns"`
+	LockAll       bool          `json:"lock_all,omitempty"`
 	ValidateFirst bool          `json:"validate,omitempty"`
 	TrustLease    time.Duration `json:"trust_lease_ns,omitempty"`
 
@@ -282,7 +283,7 @@ func (c Config) warmUp() workload.Short {
 func (c Config) short() workload.Short {
 	s := presetNamed(c.Workload).short
 	s.Rate, s.Callers, s.Tables, s.Sharded, s.Hold, s.LockTimeout = c.Rate, c.Callers, c.Tables, c.Sharded, c.Hold, c.LockTimeout
-	s.Validate, s.TrustLease = c.ValidateFirst, c.TrustLease
+	s.AtOnce, s.Validate, s.TrustLease = c.LockAll, c.ValidateFirst, c.TrustLease
 	s.MaxKeys, s.HotTables, s.AnyOrder, s.PrivateFirst, s.OneIn = c.Keys, c.HotTables, c.AnyOrder, c.Private, c.OneIn
 	s.Retry, s.RetryWaiters = c.ByBegin != beginAll, c.ByBegin == beginNone
 	if c.Rate > 0 { // in a closed loop every caller would soon be stuck behind a settlement

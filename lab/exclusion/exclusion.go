@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"rowlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/workload"
 )
@@ -102,9 +103,21 @@ type txn struct {
 
 func (t *txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
 	grant, err := t.Txn.Lock(ctx, table, mode, keys)
-	if err != nil {
-		return grant, err
+	if err == nil {
+		t.noteGrant(table, mode, keys, grant)
 	}
+	return grant, err
+}
+
+func (t *txn) LockAll(ctx context.Context, requests []rowlock.Request) ([]workload.Grant, error) {
+	grants, err := workload.LockAll(ctx, t.Txn, requests)
+	for i, grant := range grants {
+		t.noteGrant(requests[i].Table, requests[i].Mode, requests[i].Keys, grant)
+	}
+	return grants, err
+}
+
+func (t *txn) noteGrant(table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key, grant workload.Grant) {
 	if len(grant.Ranges) > 0 && !slices.Equal(grant.Ranges, t.ranges[table]) {
 		t.noteRanges(table, grant.Ranges)
 	}
@@ -117,7 +130,6 @@ func (t *txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode
 			t.noteRow(row{table, keys[i]}, mode)
 		}
 	}
-	return grant, nil
 }
 
 func (t *txn) Release(ctx context.Context) error {

@@ -51,6 +51,15 @@ func (t rowlockTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspac
 	return Grant{g.Fence, g.Ranges, g.Entries, g.Waited}, err
 }
 
+func (t rowlockTxn) LockAll(ctx context.Context, requests []rowlock.Request) ([]Grant, error) {
+	granted, err := t.Txn.LockAll(ctx, requests...)
+	grants := make([]Grant, len(granted))
+	for i, g := range granted {
+		grants[i] = Grant{g.Fence, g.Ranges, g.Entries, g.Waited}
+	}
+	return grants, err
+}
+
 // A trustingTxn commits within HeldUntil: see Options.TrustLease.
 type trustingTxn struct {
 	rowlockTxn

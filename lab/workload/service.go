@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -25,6 +26,25 @@ type Txn interface {
 	Validate(ctx context.Context) error
 	Err() error
 	Release(ctx context.Context) error
+}
+
+// An AllLocker is a Txn that can lock in several tables with one call.
+type AllLocker interface {
+	LockAll(ctx context.Context, requests []rowlock.Request) ([]Grant, error)
+}
+
+// LockAll makes one call if the service has such a thing, and otherwise one for each request, in order.
+func LockAll(ctx context.Context, txn Txn, requests []rowlock.Request) (grants []Grant, err error) {
+	if all, ok := txn.(AllLocker); ok {
+		return all.LockAll(ctx, requests)
+	}
+	grants = make([]Grant, len(requests))
+	for i, r := range requests {
+		if grants[i], err = txn.Lock(ctx, r.Table, r.Mode, r.Keys); err != nil {
+			return nil, err
+		}
+	}
+	return grants, nil
 }
 
 // Options describe a transaction.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 )
@@ -29,6 +30,7 @@ type Short struct {
 	Sharded              bool
 	SharedCalls          float64 // the share of calls that are shared
 	Hold, LockTimeout    time.Duration
+	AtOnce               bool          // make all of a transaction's calls as one, by LockAll
 	Validate             bool          // before the hold, which stands for the commit
 	TrustLease           time.Duration // as in Options
 
@@ -216,16 +218,8 @@ func (g *shortGenerator) runWithRetries(ctx context.Context, client Client, opti
 // attempt makes t's calls, and holds the locks for a while if it gets them all.
 func (g *shortGenerator) attempt(ctx context.Context, txn Txn, t *shortTxn) error {
 	t.Keys, t.Acquired = 0, clock.Now()
-	for i, c := range t.calls {
-		asked := t.Acquired
-		grant, err := txn.Lock(ctx, c.table, c.mode, c.keys)
-		t.Calls, t.Acquired = t.Calls+1, clock.Now()
-		t.LongestCall = max(t.LongestCall, t.Acquired.Sub(asked))
-		if err != nil {
-			return err
-		}
-		t.Keys += len(c.keys)
-		t.Waited = t.Waited || grant.Waited > 0 && (i == 0 || t.Class == Bystander || t.Class == Waiter)
+	if err := g.lock(ctx, txn, t); err != nil {
+		return err
 	}
 	if g.Validate {
 		if err := txn.Validate(ctx); err != nil {
@@ -234,6 +228,40 @@ func (g *shortGenerator) attempt(ctx context.Context, txn Txn, t *shortTxn) erro
 	}
 	time.Sleep(g.Hold)
 	return nil
+}
+
+func (g *shortGenerator) lock(ctx context.Context, txn Txn, t *shortTxn) error {
+	if g.AtOnce {
+		requests := make([]rowlock.Request, len(t.calls))
+		for i, c := range t.calls {
+			requests[i] = rowlock.Request{Table: c.table, Mode: c.mode, Keys: c.keys}
+		}
+		grants, err := LockAll(ctx, txn, requests)
+		t.noteCall()
+		for i, grant := range grants {
+			t.noteGrant(i, grant)
+		}
+		return err
+	}
+	for i, c := range t.calls {
+		grant, err := txn.Lock(ctx, c.table, c.mode, c.keys)
+		if t.noteCall(); err != nil {
+			return err
+		}
+		t.noteGrant(i, grant)
+	}
+	return nil
+}
+
+func (t *shortTxn) noteCall() {
+	asked := t.Acquired
+	t.Calls, t.Acquired = t.Calls+1, clock.Now()
+	t.LongestCall = max(t.LongestCall, t.Acquired.Sub(asked))
+}
+
+func (t *shortTxn) noteGrant(call int, grant Grant) {
+	t.Keys += len(t.calls[call].keys)
+	t.Waited = t.Waited || grant.Waited > 0 && (call == 0 || t.Class == Bystander || t.Class == Waiter)
 }
 
 // draw appends one transaction's calls.

@@ -59,9 +59,11 @@ var Suites = []Suite{
 	}},
 	{"hot", []trial{
 		{name: "hot", systems: "rowlock baseline redis postgres-advisory", args: "hot", shown: throughput, callers: []int{8, 32, 128, 512}},
+		{name: "hot-lock-all", systems: "rowlock", args: "hot --lock-all", shown: throughput, callers: []int{8, 32, 128, 512}},
 		{name: "hot-same-load", systems: "rowlock redis postgres-advisory", args: "hot", shown: latency, load: 0.5, loadOf: "hot/redis hot/postgres-advisory"},
 	}, []target{
 		{what: "txn/s over the best peer's", figure: "hot/rowlock/txn_per_s", over: "hot/redis/txn_per_s hot/postgres-advisory/txn_per_s", atLeast: 1.5},
+		{what: "with LockAll, txn/s over the best peer's", figure: "hot-lock-all/rowlock/txn_per_s", over: "hot/redis/txn_per_s hot/postgres-advisory/txn_per_s", atLeast: 2},
 		{what: "p99 over the best peer's, at half of its peak", figure: "hot-same-load/rowlock/bystander_p99_us",
 			over: "hot-same-load/redis/bystander_p99_us hot-same-load/postgres-advisory/bystander_p99_us", atMost: 1},
 	}},

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,20 @@ func keysFrom(asked []*pb.Key) ([]rowlock.Key, error) {
 		}
 	}
 	return keys, nil
+}
+
+func requestsFrom(asked []*pb.TableKeys) ([]rowlock.Request, error) {
+	requests := make([]rowlock.Request, len(asked))
+	for i, r := range asked {
+		table, badTable := tableFrom(r.GetTable(), r.GetSharded())
+		mode, badMode := modeFrom(r.GetMode())
+		keys, badKey := keysFrom(r.GetKeys())
+		if err := cmp.Or(badTable, badMode, badKey); err != nil {
+			return nil, err
+		}
+		requests[i] = rowlock.Request{Table: table, Mode: mode, Keys: keys}
+	}
+	return requests, nil
 }
 
 func keyTo(k rowlock.Key) *pb.Key {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rowlock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
@@ -48,35 +50,28 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 
 func millis(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 
-// A lockRequest is any of the three calls for locks.
+// A lockRequest is any of the calls for locks.
 type lockRequest interface {
 	GetTxn() string
-	GetTable() uint64
-	GetMode() pb.Mode
 	GetRollbacks() uint32
 }
 
-// A lockCall returns its grant, and the keys that it covers.
-type lockCall func(*rowlock.Txn, rowlock.Table, rowlock.Mode, []rowlock.Key) (rowlock.Grant, []rowlock.Key, error)
+// A lockCall is given what was asked, once that has been checked. It returns a grant for each request, and says whether it took anything.
+type lockCall func(*rowlock.Txn, []rowlock.Request) (grants []rowlock.Grant, took bool, err error)
 
-func (g service) lock(ctx context.Context, r lockRequest, sharded bool, asked []*pb.Key, call lockCall) (_ *pb.Grant, trustMs uint32, err error) {
+// lock makes a call that may go to so many shards, and returns its grants with the fences of the keys in its requests.
+func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys, shards int, call lockCall) (_ []*pb.Grant, trustMs uint32, err error) {
 	s, err := g.resume(ctx, r.GetTxn())
-	table, badTable := tableFrom(r.GetTable(), sharded)
-	mode, badMode := modeFrom(r.GetMode())
-	keys, badKey := keysFrom(asked)
-	if err = cmp.Or(err, badTable, badMode, badKey); err != nil {
+	requests, invalid := requestsFrom(asked)
+	if err = cmp.Or(err, invalid); err != nil {
 		return nil, 0, status(err)
-	}
-	shards := 1
-	if sharded {
-		shards = len(keys)
 	}
 	if err := s.admitCall(r.GetRollbacks(), shards); err != nil {
 		return nil, 0, status(err)
 	}
-	grant, keys, err := call(s.txn, table, mode, keys)
+	grants, took, err := call(s.txn, requests)
 	if err == nil {
-		s.holds.CompareAndSwap(false, grant.Entries > 0)
+		s.holds.CompareAndSwap(false, took)
 		trustMs, err = s.promiseAll(arrivalOf(ctx).at)
 	} else if errors.Is(err, rowlock.ErrYield) {
 		s.yielded.Store(true)
@@ -84,37 +79,88 @@ func (g service) lock(ctx context.Context, r lockRequest, sharded bool, asked []
 	if err != nil {
 		return nil, 0, status(s.explain(err))
 	}
-	return grantTo(grant, table, keys), trustMs, nil
+	told := make([]*pb.Grant, len(grants))
+	for i, grant := range grants {
+		told[i] = grantTo(grant, requests[i].Table, requests[i].Keys)
+	}
+	return told, trustMs, nil
+}
+
+// lockOne is lock for a call of one request. call leaves in it the keys that were taken.
+func (g service) lockOne(ctx context.Context, r lockRequest, asked *pb.TableKeys, call func(*rowlock.Txn, *rowlock.Request) (rowlock.Grant, error)) (*pb.Grant, uint32, error) {
+	grants, trustMs, err := g.lock(ctx, r, []*pb.TableKeys{asked}, mostShards(asked),
+		func(txn *rowlock.Txn, requests []rowlock.Request) ([]rowlock.Grant, bool, error) {
+			grant, err := call(txn, &requests[0])
+			return []rowlock.Grant{grant}, grant.Entries > 0, err
+		})
+	if err != nil {
+		return nil, 0, err
+	}
+	return grants[0], trustMs, nil
+}
+
+func mostShards(asked ...*pb.TableKeys) (shards int) {
+	for _, r := range asked {
+		if r.GetSharded() {
+			shards += len(r.Keys)
+		} else {
+			shards++
+		}
+	}
+	return shards
 }
 
 func (g service) Lock(ctx context.Context, r *pb.LockRequest) (*pb.LockResponse, error) {
-	grant, trust, err := g.lock(ctx, r, r.Sharded, r.Keys,
-		func(txn *rowlock.Txn, table rowlock.Table, mode rowlock.Mode, keys []rowlock.Key) (rowlock.Grant, []rowlock.Key, error) {
-			lock := txn.Lock
+	grant, trust, err := g.lockOne(ctx, r, &pb.TableKeys{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode, Keys: r.Keys},
+		func(txn *rowlock.Txn, q *rowlock.Request) (rowlock.Grant, error) {
 			if r.NoWait {
-				lock = txn.TryLock
+				return txn.TryLock(ctx, q.Table, q.Mode, q.Keys...)
 			}
-			grant, err := lock(ctx, table, mode, keys...)
-			return grant, keys, err
+			return txn.Lock(ctx, q.Table, q.Mode, q.Keys...)
 		})
 	return &pb.LockResponse{Grant: grant, TrustMs: trust}, err
 }
 
+func (g service) LockAll(ctx context.Context, r *pb.LockAllRequest) (*pb.LockAllResponse, error) {
+	grants, trust, err := g.lock(ctx, r, r.Requests, mostShards(r.Requests...),
+		func(txn *rowlock.Txn, requests []rowlock.Request) ([]rowlock.Grant, bool, error) {
+			grants, err := txn.LockAll(ctx, requests...)
+			return grants, slices.ContainsFunc(grants, func(g rowlock.Grant) bool { return g.Entries > 0 }), err
+		})
+	return &pb.LockAllResponse{Grants: grants, TrustMs: trust}, err
+}
+
+func (g service) LockTable(ctx context.Context, r *pb.LockTableRequest) (*pb.LockTableResponse, error) {
+	shards := 1
+	if r.Sharded {
+		shards = keyspace.MaxShards
+	}
+	grants, trust, err := g.lock(ctx, r, []*pb.TableKeys{{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode}}, shards,
+		func(txn *rowlock.Txn, requests []rowlock.Request) ([]rowlock.Grant, bool, error) {
+			grant, err := txn.LockTable(ctx, requests[0].Table, requests[0].Mode)
+			return []rowlock.Grant{grant}, true, err
+		})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LockTableResponse{Grant: grants[0], TrustMs: trust}, nil
+}
+
 func (g service) LockRange(ctx context.Context, r *pb.LockRangeRequest) (*pb.LockRangeResponse, error) {
-	grant, trust, err := g.lock(ctx, r, false, []*pb.Key{r.Lo, r.Hi},
-		func(txn *rowlock.Txn, table rowlock.Table, mode rowlock.Mode, ends []rowlock.Key) (rowlock.Grant, []rowlock.Key, error) {
-			grant, err := txn.LockRange(ctx, table, mode, ends[0], ends[1])
-			return grant, ends, err
+	grant, trust, err := g.lockOne(ctx, r, &pb.TableKeys{Table: r.Table, Mode: r.Mode, Keys: []*pb.Key{r.Lo, r.Hi}},
+		func(txn *rowlock.Txn, q *rowlock.Request) (rowlock.Grant, error) {
+			return txn.LockRange(ctx, q.Table, q.Mode, q.Keys[0], q.Keys[1])
 		})
 	return &pb.LockRangeResponse{Grant: grant, TrustMs: trust}, err
 }
 
 func (g service) LockAvailable(ctx context.Context, r *pb.LockAvailableRequest) (*pb.LockAvailableResponse, error) {
 	var taken []rowlock.Key
-	grant, trust, err := g.lock(ctx, r, r.Sharded, r.Keys,
-		func(txn *rowlock.Txn, table rowlock.Table, mode rowlock.Mode, keys []rowlock.Key) (grant rowlock.Grant, _ []rowlock.Key, err error) {
-			taken, grant, err = txn.LockAvailable(ctx, table, mode, int(r.Limit), keys...)
-			return grant, taken, err
+	grant, trust, err := g.lockOne(ctx, r, &pb.TableKeys{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode, Keys: r.Keys},
+		func(txn *rowlock.Txn, q *rowlock.Request) (grant rowlock.Grant, err error) {
+			taken, grant, err = txn.LockAvailable(ctx, q.Table, q.Mode, int(r.Limit), q.Keys...)
+			q.Keys = taken
+			return grant, err
 		})
 	reply := &pb.LockAvailableResponse{Grant: grant, TrustMs: trust}
 	for _, k := range taken {

@@ -56,6 +56,32 @@ func TestCallersMeetTheSameLocksAsGoClients(t *testing.T) {
 	}
 }
 
+func TestLockAllAndLockTable(t *testing.T) {
+	t.Parallel()
+	locks, c, first, second, ctx := sharedLocks(t), native(t, shared), newTable(), newTable(), soon(t)
+	txn := begin(t, locks, minute)
+	all := &pb.LockAllRequest{Txn: txn, Requests: []*pb.TableKeys{
+		{Table: first, Mode: pb.Mode_EXCLUSIVE, Keys: keys(1)},
+		{Table: second, Sharded: true, Mode: pb.Mode_SHARED, Keys: keys(1, 2, 3, 4)},
+	}}
+	if _, err := locks.LockAll(ctx, all); connect.CodeOf(err) != connect.CodeResourceExhausted || held(t, c, first, 1) {
+		t.Fatalf("a call that passes the limit in its second table: %v", err)
+	}
+	all.Requests[1].Keys = keys(1, 2)
+	reply := must(locks.LockAll(ctx, all))(t)
+	if g := reply.Grants; len(g) != 2 || g[0].Fence == 0 || len(g[1].Fences) != 2 || g[1].Entries != 2 || reply.TrustMs == 0 || !held(t, c, first, 1) {
+		t.Fatalf("got %v", reply)
+	}
+
+	txn = begin(t, locks, minute)
+	if reply := must(locks.LockTable(ctx, &pb.LockTableRequest{Txn: txn, Table: first, Sharded: true, Mode: pb.Mode_SHARED}))(t); reply.TrustMs == 0 {
+		t.Fatalf("got %v", reply)
+	}
+	if _, err := c.Begin().TryLock(ctx, rowlock.Sharded(first), rowlock.Exclusive, rowlock.Int(77)); !errors.Is(err, rowlock.ErrConflict) {
+		t.Fatalf("a key of the locked table: %v", err)
+	}
+}
+
 // It is not parallel: it keeps this process busy, and on a small machine the tests beside it would run out of time.
 func TestFailuresHaveStandardCodesAndCostNoLock(t *testing.T) {
 	locks, c, table := sharedLocks(t), native(t, shared), newTable()

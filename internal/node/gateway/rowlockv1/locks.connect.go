@@ -39,6 +39,10 @@ const (
 	LocksBeginProcedure = "/rowlock.v1.Locks/Begin"
 	// LocksLockProcedure is the fully-qualified name of the Locks's Lock RPC.
 	LocksLockProcedure = "/rowlock.v1.Locks/Lock"
+	// LocksLockAllProcedure is the fully-qualified name of the Locks's LockAll RPC.
+	LocksLockAllProcedure = "/rowlock.v1.Locks/LockAll"
+	// LocksLockTableProcedure is the fully-qualified name of the Locks's LockTable RPC.
+	LocksLockTableProcedure = "/rowlock.v1.Locks/LockTable"
 	// LocksLockRangeProcedure is the fully-qualified name of the Locks's LockRange RPC.
 	LocksLockRangeProcedure = "/rowlock.v1.Locks/LockRange"
 	// LocksLockAvailableProcedure is the fully-qualified name of the Locks's LockAvailable RPC.
@@ -63,6 +67,11 @@ type LocksClient interface {
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Lock waits until it can have all the keys. Several calls of one transaction may wait at once.
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
+	// LockAll is Lock for keys of several tables, or in several modes. It asks all their owners at once, and is granted whole
+	// or not at all. Transactions that each make just one call, and do not coarsen, never deadlock.
+	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
+	// LockTable locks every key that a table has or could have. It works on sharded tables too.
+	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
 	// LockRange locks every key from lo to hi, both included. Sharded tables take no ranges.
 	LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error)
 	// LockAvailable locks the first keys that it can have without waiting, as SKIP LOCKED does.
@@ -104,6 +113,18 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+LocksLockProcedure,
 			connect.WithSchema(locksMethods.ByName("Lock")),
+			connect.WithClientOptions(opts...),
+		),
+		lockAll: connect.NewClient[LockAllRequest, LockAllResponse](
+			httpClient,
+			baseURL+LocksLockAllProcedure,
+			connect.WithSchema(locksMethods.ByName("LockAll")),
+			connect.WithClientOptions(opts...),
+		),
+		lockTable: connect.NewClient[LockTableRequest, LockTableResponse](
+			httpClient,
+			baseURL+LocksLockTableProcedure,
+			connect.WithSchema(locksMethods.ByName("LockTable")),
 			connect.WithClientOptions(opts...),
 		),
 		lockRange: connect.NewClient[LockRangeRequest, LockRangeResponse](
@@ -161,6 +182,8 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 type locksClient struct {
 	begin         *connect.Client[BeginRequest, BeginResponse]
 	lock          *connect.Client[LockRequest, LockResponse]
+	lockAll       *connect.Client[LockAllRequest, LockAllResponse]
+	lockTable     *connect.Client[LockTableRequest, LockTableResponse]
 	lockRange     *connect.Client[LockRangeRequest, LockRangeResponse]
 	lockAvailable *connect.Client[LockAvailableRequest, LockAvailableResponse]
 	savepoint     *connect.Client[SavepointRequest, SavepointResponse]
@@ -183,6 +206,24 @@ func (c *locksClient) Begin(ctx context.Context, req *BeginRequest) (*BeginRespo
 // Lock calls rowlock.v1.Locks.Lock.
 func (c *locksClient) Lock(ctx context.Context, req *LockRequest) (*LockResponse, error) {
 	response, err := c.lock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LockAll calls rowlock.v1.Locks.LockAll.
+func (c *locksClient) LockAll(ctx context.Context, req *LockAllRequest) (*LockAllResponse, error) {
+	response, err := c.lockAll.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LockTable calls rowlock.v1.Locks.LockTable.
+func (c *locksClient) LockTable(ctx context.Context, req *LockTableRequest) (*LockTableResponse, error) {
+	response, err := c.lockTable.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -267,6 +308,11 @@ type LocksHandler interface {
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Lock waits until it can have all the keys. Several calls of one transaction may wait at once.
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
+	// LockAll is Lock for keys of several tables, or in several modes. It asks all their owners at once, and is granted whole
+	// or not at all. Transactions that each make just one call, and do not coarsen, never deadlock.
+	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
+	// LockTable locks every key that a table has or could have. It works on sharded tables too.
+	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
 	// LockRange locks every key from lo to hi, both included. Sharded tables take no ranges.
 	LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error)
 	// LockAvailable locks the first keys that it can have without waiting, as SKIP LOCKED does.
@@ -304,6 +350,18 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 		LocksLockProcedure,
 		svc.Lock,
 		connect.WithSchema(locksMethods.ByName("Lock")),
+		connect.WithHandlerOptions(opts...),
+	)
+	locksLockAllHandler := connect.NewUnaryHandlerSimple(
+		LocksLockAllProcedure,
+		svc.LockAll,
+		connect.WithSchema(locksMethods.ByName("LockAll")),
+		connect.WithHandlerOptions(opts...),
+	)
+	locksLockTableHandler := connect.NewUnaryHandlerSimple(
+		LocksLockTableProcedure,
+		svc.LockTable,
+		connect.WithSchema(locksMethods.ByName("LockTable")),
 		connect.WithHandlerOptions(opts...),
 	)
 	locksLockRangeHandler := connect.NewUnaryHandlerSimple(
@@ -360,6 +418,10 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 			locksBeginHandler.ServeHTTP(w, r)
 		case LocksLockProcedure:
 			locksLockHandler.ServeHTTP(w, r)
+		case LocksLockAllProcedure:
+			locksLockAllHandler.ServeHTTP(w, r)
+		case LocksLockTableProcedure:
+			locksLockTableHandler.ServeHTTP(w, r)
 		case LocksLockRangeProcedure:
 			locksLockRangeHandler.ServeHTTP(w, r)
 		case LocksLockAvailableProcedure:
@@ -391,6 +453,14 @@ func (UnimplementedLocksHandler) Begin(context.Context, *BeginRequest) (*BeginRe
 
 func (UnimplementedLocksHandler) Lock(context.Context, *LockRequest) (*LockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Lock is not implemented"))
+}
+
+func (UnimplementedLocksHandler) LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.LockAll is not implemented"))
+}
+
+func (UnimplementedLocksHandler) LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.LockTable is not implemented"))
 }
 
 func (UnimplementedLocksHandler) LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error) {

@@ -490,6 +490,319 @@ func (x *LockResponse) GetTrustMs() uint32 {
 	return 0
 }
 
+type LockAllRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Txn      string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Requests []*TableKeys           `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	// See RollbackToRequest.rollbacks.
+	Rollbacks     uint32 `protobuf:"varint,3,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockAllRequest) Reset() {
+	*x = LockAllRequest{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockAllRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockAllRequest) ProtoMessage() {}
+
+func (x *LockAllRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockAllRequest.ProtoReflect.Descriptor instead.
+func (*LockAllRequest) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LockAllRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *LockAllRequest) GetRequests() []*TableKeys {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *LockAllRequest) GetRollbacks() uint32 {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return 0
+}
+
+// TableKeys are some keys of one table, in one mode. The fields are those of LockRequest.
+type TableKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Sharded       bool                   `protobuf:"varint,2,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	Mode          Mode                   `protobuf:"varint,3,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
+	Keys          []*Key                 `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableKeys) Reset() {
+	*x = TableKeys{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableKeys) ProtoMessage() {}
+
+func (x *TableKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableKeys.ProtoReflect.Descriptor instead.
+func (*TableKeys) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TableKeys) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableKeys) GetSharded() bool {
+	if x != nil {
+		return x.Sharded
+	}
+	return false
+}
+
+func (x *TableKeys) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *TableKeys) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type LockAllResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request, in the same order.
+	Grants        []*Grant `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	TrustMs       uint32   `protobuf:"varint,2,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockAllResponse) Reset() {
+	*x = LockAllResponse{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockAllResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockAllResponse) ProtoMessage() {}
+
+func (x *LockAllResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockAllResponse.ProtoReflect.Descriptor instead.
+func (*LockAllResponse) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LockAllResponse) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *LockAllResponse) GetTrustMs() uint32 {
+	if x != nil {
+		return x.TrustMs
+	}
+	return 0
+}
+
+type LockTableRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Txn     string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Table   uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Sharded bool                   `protobuf:"varint,3,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	Mode    Mode                   `protobuf:"varint,4,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
+	// See RollbackToRequest.rollbacks.
+	Rollbacks     uint32 `protobuf:"varint,5,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockTableRequest) Reset() {
+	*x = LockTableRequest{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockTableRequest) ProtoMessage() {}
+
+func (x *LockTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockTableRequest.ProtoReflect.Descriptor instead.
+func (*LockTableRequest) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LockTableRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *LockTableRequest) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *LockTableRequest) GetSharded() bool {
+	if x != nil {
+		return x.Sharded
+	}
+	return false
+}
+
+func (x *LockTableRequest) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *LockTableRequest) GetRollbacks() uint32 {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return 0
+}
+
+type LockTableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On a sharded table it has no fences, since those belong to keys: lock the keys to be written too, which never waits.
+	Grant         *Grant `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	TrustMs       uint32 `protobuf:"varint,2,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockTableResponse) Reset() {
+	*x = LockTableResponse{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockTableResponse) ProtoMessage() {}
+
+func (x *LockTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockTableResponse.ProtoReflect.Descriptor instead.
+func (*LockTableResponse) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LockTableResponse) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *LockTableResponse) GetTrustMs() uint32 {
+	if x != nil {
+		return x.TrustMs
+	}
+	return 0
+}
+
 type LockRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -505,7 +818,7 @@ type LockRangeRequest struct {
 
 func (x *LockRangeRequest) Reset() {
 	*x = LockRangeRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +830,7 @@ func (x *LockRangeRequest) String() string {
 func (*LockRangeRequest) ProtoMessage() {}
 
 func (x *LockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +843,7 @@ func (x *LockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRangeRequest.ProtoReflect.Descriptor instead.
 func (*LockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockRangeRequest) GetTxn() string {
@@ -585,7 +898,7 @@ type LockRangeResponse struct {
 
 func (x *LockRangeResponse) Reset() {
 	*x = LockRangeResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +910,7 @@ func (x *LockRangeResponse) String() string {
 func (*LockRangeResponse) ProtoMessage() {}
 
 func (x *LockRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +923,7 @@ func (x *LockRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRangeResponse.ProtoReflect.Descriptor instead.
 func (*LockRangeResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRangeResponse) GetGrant() *Grant {
@@ -645,7 +958,7 @@ type LockAvailableRequest struct {
 
 func (x *LockAvailableRequest) Reset() {
 	*x = LockAvailableRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +970,7 @@ func (x *LockAvailableRequest) String() string {
 func (*LockAvailableRequest) ProtoMessage() {}
 
 func (x *LockAvailableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +983,7 @@ func (x *LockAvailableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAvailableRequest.ProtoReflect.Descriptor instead.
 func (*LockAvailableRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{8}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockAvailableRequest) GetTxn() string {
@@ -734,7 +1047,7 @@ type LockAvailableResponse struct {
 
 func (x *LockAvailableResponse) Reset() {
 	*x = LockAvailableResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +1059,7 @@ func (x *LockAvailableResponse) String() string {
 func (*LockAvailableResponse) ProtoMessage() {}
 
 func (x *LockAvailableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +1072,7 @@ func (x *LockAvailableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAvailableResponse.ProtoReflect.Descriptor instead.
 func (*LockAvailableResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{9}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockAvailableResponse) GetGrant() *Grant {
@@ -806,7 +1119,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1131,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1144,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{10}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetFence() int64 {
@@ -885,7 +1198,7 @@ type SavepointRequest struct {
 
 func (x *SavepointRequest) Reset() {
 	*x = SavepointRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1210,7 @@ func (x *SavepointRequest) String() string {
 func (*SavepointRequest) ProtoMessage() {}
 
 func (x *SavepointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1223,7 @@ func (x *SavepointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavepointRequest.ProtoReflect.Descriptor instead.
 func (*SavepointRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{11}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavepointRequest) GetTxn() string {
@@ -929,7 +1242,7 @@ type SavepointResponse struct {
 
 func (x *SavepointResponse) Reset() {
 	*x = SavepointResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1254,7 @@ func (x *SavepointResponse) String() string {
 func (*SavepointResponse) ProtoMessage() {}
 
 func (x *SavepointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1267,7 @@ func (x *SavepointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavepointResponse.ProtoReflect.Descriptor instead.
 func (*SavepointResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{12}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavepointResponse) GetSavepoint() uint32 {
@@ -978,7 +1291,7 @@ type RollbackToRequest struct {
 
 func (x *RollbackToRequest) Reset() {
 	*x = RollbackToRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1303,7 @@ func (x *RollbackToRequest) String() string {
 func (*RollbackToRequest) ProtoMessage() {}
 
 func (x *RollbackToRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1316,7 @@ func (x *RollbackToRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackToRequest.ProtoReflect.Descriptor instead.
 func (*RollbackToRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{13}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RollbackToRequest) GetTxn() string {
@@ -1035,7 +1348,7 @@ type RollbackToResponse struct {
 
 func (x *RollbackToResponse) Reset() {
 	*x = RollbackToResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1360,7 @@ func (x *RollbackToResponse) String() string {
 func (*RollbackToResponse) ProtoMessage() {}
 
 func (x *RollbackToResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1373,7 @@ func (x *RollbackToResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackToResponse.ProtoReflect.Descriptor instead.
 func (*RollbackToResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
 }
 
 type UnlockRequest struct {
@@ -1079,7 +1392,7 @@ type UnlockRequest struct {
 
 func (x *UnlockRequest) Reset() {
 	*x = UnlockRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1404,7 @@ func (x *UnlockRequest) String() string {
 func (*UnlockRequest) ProtoMessage() {}
 
 func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1417,7 @@ func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockRequest.ProtoReflect.Descriptor instead.
 func (*UnlockRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnlockRequest) GetTxn() string {
@@ -1157,7 +1470,7 @@ type UnlockResponse struct {
 
 func (x *UnlockResponse) Reset() {
 	*x = UnlockResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1482,7 @@ func (x *UnlockResponse) String() string {
 func (*UnlockResponse) ProtoMessage() {}
 
 func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1495,7 @@ func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockResponse.ProtoReflect.Descriptor instead.
 func (*UnlockResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
 }
 
 type KeepAliveRequest struct {
@@ -1195,7 +1508,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1520,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1533,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeepAliveRequest) GetTxns() []string {
@@ -1240,7 +1553,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1565,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1578,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeepAliveResponse) GetRenewals() []*Renewal {
@@ -1286,7 +1599,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1611,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1624,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Renewal) GetTrustMs() uint32 {
@@ -1337,7 +1650,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1662,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1675,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ValidateRequest) GetTxn() string {
@@ -1381,7 +1694,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1706,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1719,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ValidateResponse) GetTrustMs() uint32 {
@@ -1425,7 +1738,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1750,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1763,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseRequest) GetTxn() string {
@@ -1468,7 +1781,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1793,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1806,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{28}
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
@@ -1510,7 +1823,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1835,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1848,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Deadlock) GetCycle() []*Wait {
@@ -1568,7 +1881,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1893,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1906,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Yield) GetStuck() *Wait {
@@ -1634,7 +1947,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1959,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1972,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Wait) GetWaiter() string {
@@ -1745,6 +2058,27 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\trollbacks\x18\a \x01(\rR\trollbacks\"R\n" +
 	"\fLockResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.rowlock.v1.GrantR\x05grant\x12\x19\n" +
+	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"s\n" +
+	"\x0eLockAllRequest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x121\n" +
+	"\brequests\x18\x02 \x03(\v2\x15.rowlock.v1.TableKeysR\brequests\x12\x1c\n" +
+	"\trollbacks\x18\x03 \x01(\rR\trollbacks\"\x86\x01\n" +
+	"\tTableKeys\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
+	"\asharded\x18\x02 \x01(\bR\asharded\x12$\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12#\n" +
+	"\x04keys\x18\x04 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\"W\n" +
+	"\x0fLockAllResponse\x12)\n" +
+	"\x06grants\x18\x01 \x03(\v2\x11.rowlock.v1.GrantR\x06grants\x12\x19\n" +
+	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"\x98\x01\n" +
+	"\x10LockTableRequest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x18\n" +
+	"\asharded\x18\x03 \x01(\bR\asharded\x12$\n" +
+	"\x04mode\x18\x04 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12\x1c\n" +
+	"\trollbacks\x18\x05 \x01(\rR\trollbacks\"W\n" +
+	"\x11LockTableResponse\x12'\n" +
+	"\x05grant\x18\x01 \x01(\v2\x11.rowlock.v1.GrantR\x05grant\x12\x19\n" +
 	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"\xc0\x01\n" +
 	"\x10LockRangeRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x14\n" +
@@ -1828,10 +2162,12 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\x11\n" +
 	"\rNO_KEY_UPDATE\x10\x04\x12\r\n" +
-	"\tEXCLUSIVE\x10\x022\xcd\x05\n" +
+	"\tEXCLUSIVE\x10\x022\xdb\x06\n" +
 	"\x05Locks\x12<\n" +
 	"\x05Begin\x12\x18.rowlock.v1.BeginRequest\x1a\x19.rowlock.v1.BeginResponse\x129\n" +
-	"\x04Lock\x12\x17.rowlock.v1.LockRequest\x1a\x18.rowlock.v1.LockResponse\x12H\n" +
+	"\x04Lock\x12\x17.rowlock.v1.LockRequest\x1a\x18.rowlock.v1.LockResponse\x12B\n" +
+	"\aLockAll\x12\x1a.rowlock.v1.LockAllRequest\x1a\x1b.rowlock.v1.LockAllResponse\x12H\n" +
+	"\tLockTable\x12\x1c.rowlock.v1.LockTableRequest\x1a\x1d.rowlock.v1.LockTableResponse\x12H\n" +
 	"\tLockRange\x12\x1c.rowlock.v1.LockRangeRequest\x1a\x1d.rowlock.v1.LockRangeResponse\x12T\n" +
 	"\rLockAvailable\x12 .rowlock.v1.LockAvailableRequest\x1a!.rowlock.v1.LockAvailableResponse\x12H\n" +
 	"\tSavepoint\x12\x1c.rowlock.v1.SavepointRequest\x1a\x1d.rowlock.v1.SavepointResponse\x12K\n" +
@@ -1855,7 +2191,7 @@ func file_rowlock_v1_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_v1_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_rowlock_v1_locks_proto_goTypes = []any{
 	(Mode)(0),                     // 0: rowlock.v1.Mode
 	(*Key)(nil),                   // 1: rowlock.v1.Key
@@ -1864,76 +2200,91 @@ var file_rowlock_v1_locks_proto_goTypes = []any{
 	(*BeginResponse)(nil),         // 4: rowlock.v1.BeginResponse
 	(*LockRequest)(nil),           // 5: rowlock.v1.LockRequest
 	(*LockResponse)(nil),          // 6: rowlock.v1.LockResponse
-	(*LockRangeRequest)(nil),      // 7: rowlock.v1.LockRangeRequest
-	(*LockRangeResponse)(nil),     // 8: rowlock.v1.LockRangeResponse
-	(*LockAvailableRequest)(nil),  // 9: rowlock.v1.LockAvailableRequest
-	(*LockAvailableResponse)(nil), // 10: rowlock.v1.LockAvailableResponse
-	(*Grant)(nil),                 // 11: rowlock.v1.Grant
-	(*SavepointRequest)(nil),      // 12: rowlock.v1.SavepointRequest
-	(*SavepointResponse)(nil),     // 13: rowlock.v1.SavepointResponse
-	(*RollbackToRequest)(nil),     // 14: rowlock.v1.RollbackToRequest
-	(*RollbackToResponse)(nil),    // 15: rowlock.v1.RollbackToResponse
-	(*UnlockRequest)(nil),         // 16: rowlock.v1.UnlockRequest
-	(*UnlockResponse)(nil),        // 17: rowlock.v1.UnlockResponse
-	(*KeepAliveRequest)(nil),      // 18: rowlock.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),     // 19: rowlock.v1.KeepAliveResponse
-	(*Renewal)(nil),               // 20: rowlock.v1.Renewal
-	(*ValidateRequest)(nil),       // 21: rowlock.v1.ValidateRequest
-	(*ValidateResponse)(nil),      // 22: rowlock.v1.ValidateResponse
-	(*ReleaseRequest)(nil),        // 23: rowlock.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 24: rowlock.v1.ReleaseResponse
-	(*Deadlock)(nil),              // 25: rowlock.v1.Deadlock
-	(*Yield)(nil),                 // 26: rowlock.v1.Yield
-	(*Wait)(nil),                  // 27: rowlock.v1.Wait
+	(*LockAllRequest)(nil),        // 7: rowlock.v1.LockAllRequest
+	(*TableKeys)(nil),             // 8: rowlock.v1.TableKeys
+	(*LockAllResponse)(nil),       // 9: rowlock.v1.LockAllResponse
+	(*LockTableRequest)(nil),      // 10: rowlock.v1.LockTableRequest
+	(*LockTableResponse)(nil),     // 11: rowlock.v1.LockTableResponse
+	(*LockRangeRequest)(nil),      // 12: rowlock.v1.LockRangeRequest
+	(*LockRangeResponse)(nil),     // 13: rowlock.v1.LockRangeResponse
+	(*LockAvailableRequest)(nil),  // 14: rowlock.v1.LockAvailableRequest
+	(*LockAvailableResponse)(nil), // 15: rowlock.v1.LockAvailableResponse
+	(*Grant)(nil),                 // 16: rowlock.v1.Grant
+	(*SavepointRequest)(nil),      // 17: rowlock.v1.SavepointRequest
+	(*SavepointResponse)(nil),     // 18: rowlock.v1.SavepointResponse
+	(*RollbackToRequest)(nil),     // 19: rowlock.v1.RollbackToRequest
+	(*RollbackToResponse)(nil),    // 20: rowlock.v1.RollbackToResponse
+	(*UnlockRequest)(nil),         // 21: rowlock.v1.UnlockRequest
+	(*UnlockResponse)(nil),        // 22: rowlock.v1.UnlockResponse
+	(*KeepAliveRequest)(nil),      // 23: rowlock.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),     // 24: rowlock.v1.KeepAliveResponse
+	(*Renewal)(nil),               // 25: rowlock.v1.Renewal
+	(*ValidateRequest)(nil),       // 26: rowlock.v1.ValidateRequest
+	(*ValidateResponse)(nil),      // 27: rowlock.v1.ValidateResponse
+	(*ReleaseRequest)(nil),        // 28: rowlock.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 29: rowlock.v1.ReleaseResponse
+	(*Deadlock)(nil),              // 30: rowlock.v1.Deadlock
+	(*Yield)(nil),                 // 31: rowlock.v1.Yield
+	(*Wait)(nil),                  // 32: rowlock.v1.Wait
 }
 var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	1,  // 0: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
 	1,  // 1: rowlock.v1.Range.hi:type_name -> rowlock.v1.Key
 	0,  // 2: rowlock.v1.LockRequest.mode:type_name -> rowlock.v1.Mode
 	1,  // 3: rowlock.v1.LockRequest.keys:type_name -> rowlock.v1.Key
-	11, // 4: rowlock.v1.LockResponse.grant:type_name -> rowlock.v1.Grant
-	0,  // 5: rowlock.v1.LockRangeRequest.mode:type_name -> rowlock.v1.Mode
-	1,  // 6: rowlock.v1.LockRangeRequest.lo:type_name -> rowlock.v1.Key
-	1,  // 7: rowlock.v1.LockRangeRequest.hi:type_name -> rowlock.v1.Key
-	11, // 8: rowlock.v1.LockRangeResponse.grant:type_name -> rowlock.v1.Grant
-	0,  // 9: rowlock.v1.LockAvailableRequest.mode:type_name -> rowlock.v1.Mode
-	1,  // 10: rowlock.v1.LockAvailableRequest.keys:type_name -> rowlock.v1.Key
-	11, // 11: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
-	1,  // 12: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
-	2,  // 13: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
-	0,  // 14: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
-	1,  // 15: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
-	20, // 16: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
-	27, // 17: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
-	27, // 18: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
-	27, // 19: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
-	0,  // 20: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
-	2,  // 21: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
-	3,  // 22: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
-	5,  // 23: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
-	7,  // 24: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
-	9,  // 25: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
-	12, // 26: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
-	14, // 27: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
-	16, // 28: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
-	18, // 29: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
-	21, // 30: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
-	23, // 31: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
-	4,  // 32: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
-	6,  // 33: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
-	8,  // 34: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
-	10, // 35: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
-	13, // 36: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
-	15, // 37: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
-	17, // 38: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
-	19, // 39: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
-	22, // 40: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
-	24, // 41: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 4: rowlock.v1.LockResponse.grant:type_name -> rowlock.v1.Grant
+	8,  // 5: rowlock.v1.LockAllRequest.requests:type_name -> rowlock.v1.TableKeys
+	0,  // 6: rowlock.v1.TableKeys.mode:type_name -> rowlock.v1.Mode
+	1,  // 7: rowlock.v1.TableKeys.keys:type_name -> rowlock.v1.Key
+	16, // 8: rowlock.v1.LockAllResponse.grants:type_name -> rowlock.v1.Grant
+	0,  // 9: rowlock.v1.LockTableRequest.mode:type_name -> rowlock.v1.Mode
+	16, // 10: rowlock.v1.LockTableResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 11: rowlock.v1.LockRangeRequest.mode:type_name -> rowlock.v1.Mode
+	1,  // 12: rowlock.v1.LockRangeRequest.lo:type_name -> rowlock.v1.Key
+	1,  // 13: rowlock.v1.LockRangeRequest.hi:type_name -> rowlock.v1.Key
+	16, // 14: rowlock.v1.LockRangeResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 15: rowlock.v1.LockAvailableRequest.mode:type_name -> rowlock.v1.Mode
+	1,  // 16: rowlock.v1.LockAvailableRequest.keys:type_name -> rowlock.v1.Key
+	16, // 17: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
+	1,  // 18: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
+	2,  // 19: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
+	0,  // 20: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
+	1,  // 21: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
+	25, // 22: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
+	32, // 23: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
+	32, // 24: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
+	32, // 25: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
+	0,  // 26: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
+	2,  // 27: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
+	3,  // 28: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
+	5,  // 29: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
+	7,  // 30: rowlock.v1.Locks.LockAll:input_type -> rowlock.v1.LockAllRequest
+	10, // 31: rowlock.v1.Locks.LockTable:input_type -> rowlock.v1.LockTableRequest
+	12, // 32: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
+	14, // 33: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
+	17, // 34: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
+	19, // 35: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
+	21, // 36: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
+	23, // 37: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
+	26, // 38: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
+	28, // 39: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
+	4,  // 40: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
+	6,  // 41: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
+	9,  // 42: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
+	11, // 43: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
+	13, // 44: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
+	15, // 45: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
+	18, // 46: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
+	20, // 47: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
+	22, // 48: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
+	24, // 49: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
+	27, // 50: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
+	29, // 51: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_v1_locks_proto_init() }
@@ -1948,7 +2299,7 @@ func file_rowlock_v1_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_v1_locks_proto_rawDesc), len(file_rowlock_v1_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
