@@ -3,6 +3,7 @@
 package world
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -306,5 +307,65 @@ func TestPartsThatStandAsideAreSentAgainWithinALease(t *testing.T) {
 	o.run(2 * time.Second)
 	if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
 		t.Errorf("%v; the idle holder: %v", o, err)
+	}
+}
+
+func integers(n int) (keys []keyspace.Key) {
+	for k := range int64(n) {
+		keys = append(keys, keyspace.Int(k))
+	}
+	return keys
+}
+
+// roundTrips returns how many a call takes, to the nearest.
+func (d *bed) roundTrips(t *testing.T, c *holder.Call, invalid error) int {
+	x, began, took := d.begin(d.Clients[0]), d.Now, time.Duration(0)
+	x.start(c, invalid, func(err error) {
+		if took = d.Now - began; err != nil {
+			t.Error(err)
+		}
+		x.release()
+	})
+	d.run(time.Second)
+	return int(took.Round(2*d.Latency) / (2 * d.Latency))
+}
+
+func TestHowManyRoundTripsACallThatSpansTakes(t *testing.T) {
+	d, c := newBed(1, 10*time.Millisecond), new(holder.Call)
+	want := func(what string, trips int, invalid error) {
+		if got := d.roundTrips(t, c, invalid); got != trips {
+			t.Errorf("%s took %d round trips, want %d", what, got, trips)
+		}
+	}
+	const x = keyspace.Exclusive
+	keys := integers(1000)
+	want("15 keys", 1, c.SetLock(64, spread, x, false, keys[:15]))
+	want("three tables", 1, c.SetLockAll(64, []holder.Request{{Table: 1, Mode: x, Keys: keys[:2]}, {Table: spread, Mode: x, Keys: keys}, {Table: 2, Mode: x, Keys: keys}}))
+	want("the whole table", 1, c.SetTable(64, spread, x))
+	want("all that are available", 1, c.SetAvailable(64, spread, x, 1000, keys))
+
+	d.begin(d.Clients[1]).lockSpread(x, func(error) {}, slices.Concat(keys[2:900], keys[901:990])...)
+	d.run(time.Second)
+	want("five of the few that are available", 3, c.SetAvailable(64, spread, x, 5, keys))
+	if first := []keyspace.Key{keys[0], keys[1], keys[900], keys[990], keys[991]}; !slices.Equal(c.Picked, first) {
+		t.Errorf("it took %v, want %v", c.Picked, first)
+	}
+}
+
+// Each of its keys always has a holder and a queue, and the calls for one key are never short of their turn.
+func TestAWideCallAmongHotKeysDoesNotStarve(t *testing.T) {
+	d, keys, granted := newBed(1, time.Millisecond), keysInEveryShard()[:16], false
+	var take func(keyspace.Key)
+	take = func(k keyspace.Key) {
+		x := d.begin(d.anyClient())
+		x.lockSpread(keyspace.Exclusive, func(error) { x.release(); take(k) }, k)
+	}
+	for _, k := range slices.Repeat(keys, 3) {
+		take(k)
+	}
+	d.run(20 * time.Millisecond)
+	d.begin(d.Clients[0]).lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, keys...)
+	if d.run(100 * time.Millisecond); !granted {
+		t.Error("it has not been granted")
 	}
 }
