@@ -27,6 +27,7 @@ type webConn struct {
 	in      *bufio.Reader
 	closed  chan struct{}
 	closing sync.Once
+	ignored chan struct{} // the server's
 
 	resume  atomic.Int64  // the clock.Time before which no further request is read
 	unseen  atomic.Int64  // HTTP/2 requests that have been read, and have yet to reach the handler
@@ -42,8 +43,9 @@ type webConn struct {
 	smallFrames    int       // how many more of them the requests so far can explain
 }
 
-func newWebConn(stream, socket net.Conn, state *tls.ConnectionState) *webConn {
-	return &webConn{Conn: stream, socket: socket, tls: state, in: bufio.NewReader(stream), closed: make(chan struct{}), seen: make(chan struct{}, 1)}
+func newWebConn(stream, socket net.Conn, state *tls.ConnectionState, ignored chan struct{}) *webConn {
+	return &webConn{Conn: stream, socket: socket, tls: state, in: bufio.NewReader(stream), ignored: ignored,
+		closed: make(chan struct{}), seen: make(chan struct{}, 1)}
 }
 
 const (
@@ -53,6 +55,9 @@ const (
 )
 
 func (c *webConn) Read(b []byte) (int, error) {
+	if err := c.err(); err != nil {
+		return 0, err
+	}
 	if !c.started {
 		// The server sniffs the protocol in the same way, and no request is shorter than this.
 		start, err := c.in.Peek(len("PRI * HTTP/2.0"))
@@ -113,9 +118,14 @@ func (c *webConn) beginFrame() error {
 		c.step()
 		c.pause()
 	}
+	return c.err()
+}
+
+// err keeps the server from going on with a connection that has been hung up. Hundreds of requests can still be in its buffers.
+func (c *webConn) err() error {
 	select {
 	case <-c.closed:
-		return net.ErrClosed // or the hundreds of requests that are still in the buffers would all be started at once
+		return net.ErrClosed
 	default:
 		return nil
 	}
@@ -180,6 +190,9 @@ func (c *webConn) ended(seenThrough bool) {
 }
 
 func (c *webConn) Write(b []byte) (int, error) {
+	if err := c.err(); err != nil {
+		return 0, err
+	}
 	_ = c.socket.SetWriteDeadline(time.Now().Add(patience))
 	n, err := c.Conn.Write(b)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -188,14 +201,37 @@ func (c *webConn) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// hangUp closes the socket alone, since TLS could block on its farewell.
-func (c *webConn) hangUp() {
-	c.closing.Do(func() { close(c.closed) })
-	_ = c.socket.Close()
+// hangUp makes the server let go of the connection. It closes the socket alone, since TLS could block on its farewell.
+// A suspect that has again done nothing but stall is ignored for a while first, or it would be back at once to fill the pool anew.
+func (c *webConn) hangUp(again bool) {
+	c.closing.Do(func() {
+		close(c.closed)
+		if !again || c.proven.Load() > 0 || !c.ignore() {
+			_ = c.socket.Close()
+		}
+	})
 }
 
-func (c *webConn) Close() error {
-	defer c.account.close("")
-	defer c.hangUp()
-	return c.Conn.Close()
+func (c *webConn) ignore() bool {
+	select {
+	case c.ignored <- struct{}{}:
+	default:
+		return false
+	}
+	socket, ignored := c.socket, c.ignored
+	_ = socket.SetDeadline(time.Now())
+	time.AfterFunc(strangerTime, func() {
+		_ = socket.Close()
+		<-ignored
+	})
+	return true
+}
+
+func (c *webConn) Close() (err error) {
+	if c.err() == nil {
+		err = c.Conn.Close()
+	}
+	c.hangUp(false)
+	c.account.close("")
+	return err
 }

@@ -54,7 +54,7 @@ func New(config Config) *Frontend {
 	files, o := int64(min(limit.Cur, 1<<30)), &offenders{log: config.Log, records: map[Offender]*record{}}
 	// The pools leave a tenth of the files to etcd and to hand-overs.
 	return &Frontend{
-		config: config, offenders: o, web: newWebServer(config),
+		config: config, offenders: o, web: newWebServer(config, files/50),
 		links:         newPool("links", config.LockMemory/2, files*2/5, o),
 		http:          newPool("HTTP", max(config.LockMemory/4, minHTTPBytes), files/6, o),
 		strangers:     newPool("handshakes", 96<<20, files/4, o),
@@ -133,7 +133,7 @@ type Link struct {
 func (f *Frontend) serveLink(name string, conn *transport.Conn) {
 	defer conn.Free()
 	l := &Link{Conn: conn, Footprint: transport.Footprint(f.config.Certs != nil)}
-	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), conn.Close)
+	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
 	defer l.account.close("")
 	if err := l.account.own.reserve(links); err != nil {
 		l.Refuse(err.Error())

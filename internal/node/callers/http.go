@@ -30,6 +30,7 @@ type webServer struct {
 	conns     chan net.Conn
 	closed    chan struct{}
 	closing   sync.Once
+	ignored   chan struct{} // holds one for each socket that is left open: see webConn.hangUp
 }
 
 type (
@@ -40,8 +41,9 @@ type (
 // ChargeOf returns the charge of the request that ctx is for.
 func ChargeOf(ctx context.Context) *Charge { return ctx.Value(chargeKey{}).(*Charge) }
 
-func newWebServer(config Config) *webServer {
-	w := &webServer{handler: config.Handler, essential: config.Essential, conns: make(chan net.Conn), closed: make(chan struct{})}
+func newWebServer(config Config, mostIgnored int64) *webServer {
+	w := &webServer{handler: config.Handler, essential: config.Essential, conns: make(chan net.Conn), closed: make(chan struct{}),
+		ignored: make(chan struct{}, mostIgnored)}
 	w.server = http.Server{
 		Handler: w, DisableGeneralOptionsHandler: true, Protocols: new(http.Protocols),
 		MaxHeaderBytes: maxHeaderBytes, IdleTimeout: time.Minute,
@@ -59,7 +61,7 @@ func newWebServer(config Config) *webServer {
 }
 
 func (w *webServer) serve(p *pool, name string, stream, socket net.Conn, state *tls.ConnectionState) {
-	c := newWebConn(stream, socket, state)
+	c := newWebConn(stream, socket, state, w.ignored)
 	c.account = p.open(name, socket.RemoteAddr(), int64(transport.Footprint(state != nil)), c.hangUp)
 	select {
 	case w.conns <- c:

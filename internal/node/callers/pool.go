@@ -84,8 +84,10 @@ type account struct {
 	own     Charge               // for the connection itself; it is reserved while any of its requests is
 	charges map[*Charge]struct{} // those that end with the connection, own among them
 	sums    sums
-	waiting int    // requests that are reserved
-	hangUp  func() // closes the connection without blocking; nil once the account is closed
+	waiting int // requests that are reserved
+	// hangUp ends the connection without blocking, and is nil once the account is closed.
+	// It is told whether this is a suspect that has left requests stalled once more.
+	hangUp func(again bool)
 }
 
 // A Charge is the memory of one request, or one transaction. Its methods are safe for concurrent use.
@@ -97,7 +99,7 @@ type Charge struct {
 }
 
 // open makes a revocable charge for a new connection.
-func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func()) *account {
+func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func(again bool)) *account {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.callers[name]
@@ -275,9 +277,9 @@ func (a *account) closeLocked(why offence) {
 	}
 	if why != "" {
 		a.pool.offenders.note(a, why)
-		a.hangUp()
-		if stalled := len(a.charges) - 1 - a.waiting; stalled > 0 {
-			a.caller.suspectUntil = clock.Now().Add(suspectFor)
+		now, stalled := clock.Now(), a.stalled() > 0
+		if a.hangUp(stalled && now < a.caller.suspectUntil); stalled {
+			a.caller.suspectUntil = now.Add(suspectFor)
 		}
 	}
 	for c := range a.charges {
@@ -288,6 +290,9 @@ func (a *account) closeLocked(why offence) {
 	delete(a.caller.accounts, a)
 	a.pool.forget(a.caller)
 }
+
+// stalled counts the requests that are not reserved.
+func (a *account) stalled() int { return len(a.charges) - 1 - a.waiting }
 
 // forget drops a caller that has nothing left. One that owes steps, or is suspect, cannot shed that by connecting anew.
 func (p *pool) forget(c *caller) {

@@ -34,5 +34,5 @@ func (a *account) step() clock.Time {
 func (a *account) stallsAgain(allowed int) bool {
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
-	return len(a.charges)-1-a.waiting > allowed && clock.Now() < a.caller.suspectUntil
+	return a.stalled() > allowed && clock.Now() < a.caller.suspectUntil
 }

@@ -46,7 +46,7 @@ func newStranger(conn net.Conn, strangers *pool) *stranger {
 	socket := transport.NewIncoming(conn)
 	s := &stranger{Conn: socket, socket: socket, deadline: time.Now().Add(strangerTime), left: strangerBytes}
 	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
-	s.account = strangers.open(host, conn.RemoteAddr(), silentCost, func() { _ = socket.Close() })
+	s.account = strangers.open(host, conn.RemoteAddr(), silentCost, func(bool) { _ = socket.Close() })
 	_ = s.SetDeadline(s.deadline)
 	return s
 }
