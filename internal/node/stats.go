@@ -72,6 +72,7 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
 		overloaded.Store(stats.Overloaded)
+		limiting.Store(n.callers.Limiting())
 		for _, s := range stats.Shards {
 			after[s.Shard] = s
 			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
@@ -100,14 +101,15 @@ func TuneGC(lockMemory int64) {
 	}
 }
 
-// overloaded is, like the collector, the whole process's.
-var overloaded atomic.Bool
+// These are, like the collector, the whole process's.
+var overloaded, limiting atomic.Bool
 
 // retune runs after each collection. It allows 16 MiB of garbage, or 40% of the heap if that is more.
 // An overloaded node allows far more: while it collects, it gets through half as many requests, and leases are at stake.
+// So does one that is limiting a caller, whose garbage would otherwise put a collection into every bystander's p99.
 func retune(int) {
 	garbage, live := int64(16<<20), max(liveHeap(), 1)
-	if overloaded.Load() && live > 32<<20 { // a smaller heap is soon collected
+	if limiting.Load() || overloaded.Load() && live > 32<<20 { // a smaller heap is soon collected
 		garbage = 256 << 20
 	}
 	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))

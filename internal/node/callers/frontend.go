@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
@@ -166,6 +167,9 @@ func (l *Link) AwaitBacklog() {
 
 // Offenders lists the callers that were most lately refused, slowed or cut off.
 func (f *Frontend) Offenders() []Offender { return f.offenders.list() }
+
+// Limiting reports whether any caller has lately been.
+func (f *Frontend) Limiting() bool { return f.offenders.anySince(clock.Now().Add(-patience)) }
 
 // HTTPMemory returns how much memory is charged to callers over HTTP, and the most that can be.
 func (f *Frontend) HTTPMemory() (used, limit int64) {

@@ -70,6 +70,17 @@ func (o *offenders) note(a *account, why offence) {
 	}
 }
 
+func (o *offenders) anySince(t clock.Time) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range o.records {
+		if r.last > t {
+			return true
+		}
+	}
+	return false
+}
+
 func (o *offenders) list() (all []Offender) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
