@@ -14,7 +14,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/transport"
-	"rowlock/internal/net/wire"
 )
 
 // patience is how long a caller may leave an answer unread.
@@ -122,47 +121,6 @@ func (f *Frontend) accept(l net.Listener, strangers *pool, meet func(*stranger))
 			}()
 		}
 	}
-}
-
-// A Link is the connection of a Go client.
-type Link struct {
-	*transport.Conn
-	Footprint int // about how much memory it takes while it is idle
-	account   *account
-}
-
-func (f *Frontend) serveLink(name string, conn *transport.Conn) {
-	defer conn.Free()
-	l := &Link{Conn: conn, Footprint: transport.Footprint(f.config.Certs != nil)}
-	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
-	defer l.account.close("")
-	if err := l.account.own.reserve(links); err != nil {
-		l.Refuse(err.Error())
-		return
-	}
-	f.config.Link(l)
-}
-
-// Refuse tells the client why the link is about to be closed.
-func (l *Link) Refuse(why string) {
-	l.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: why})
-	l.Flush()
-}
-
-// WhenUnused lets the link be closed to make room for another, while howLong returns more than 0. That must not block.
-func (l *Link) WhenUnused(howLong func() time.Duration) {
-	p := l.account.pool
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if l.account.hangUp != nil {
-		p.unused[l.account] = howLong
-	}
-}
-
-// AwaitBacklog blocks until the client has read all its replies. If it takes too long, the link is closed.
-func (l *Link) AwaitBacklog() {
-	defer time.AfterFunc(patience, func() { l.account.close(unread) }).Stop()
-	l.Conn.AwaitBacklog()
 }
 
 // Offenders lists the callers that were most lately refused, slowed or cut off.

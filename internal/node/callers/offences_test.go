@@ -68,6 +68,7 @@ var offences = []offence{
 	}},
 	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
+	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink},
 	{name: "stalled handshakes", connections: 3000, commit: offender.stallHandshake, byStranger: true},
 }
 
@@ -177,17 +178,43 @@ func (o offender) hoard(ctx context.Context, i int) {
 	}
 }
 
-func (o offender) leaveLinkUnread(ctx context.Context, i int) {
+// dialLink returns nil if it fails.
+func (o offender) dialLink(ctx context.Context, i int) *transport.Conn {
 	conn := o.dial(ctx, i, o.Addr)
 	if conn == nil {
-		return
+		return nil
 	}
 	link, err := transport.Client(ctx, conn, presenting(o.Certs))
 	if err != nil {
-		return
+		return nil
 	}
 	token := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(i)), uint64(time.Now().UnixNano()))
 	link.Queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, Generation: 1, LeaseNs: int64(time.Hour)}})
+	return link
+}
+
+// floodLink sends requests as fast as the node takes them, and reads the replies.
+func (o offender) floodLink(ctx context.Context, i int) {
+	link := o.dialLink(ctx, i)
+	if link == nil {
+		return
+	}
+	for err := error(nil); err == nil; {
+		for range 5000 {
+			link.Queue(&wire.Request{Op: wire.Op_RENEW})
+		}
+		link.Flush()
+		for n := 0; n < 5000 && err == nil; n++ {
+			_, err = link.Read()
+		}
+	}
+}
+
+func (o offender) leaveLinkUnread(ctx context.Context, i int) {
+	link := o.dialLink(ctx, i)
+	if link == nil {
+		return
+	}
 	for range 20 { // for long enough that it does not look unused
 		link.Queue(&wire.Request{Op: wire.Op_LOOKUP})
 		link.Flush()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -71,8 +72,9 @@ type caller struct {
 	suspectUntil clock.Time            // a connection of its has lately been closed with requests stalled
 	forgetting   bool                  // a timer will see whether it can be forgotten
 
-	// Its handshakes queue at the second for each turn, and before that at the first if they have yet to begin.
-	newHandshakes, handshakes sync.Mutex
+	links atomic.Int64
+	// Its handshakes, or its links' work that is set aside, take turns. A handshake that has yet to begin first queues at newcomer.
+	turn, newcomer sync.Mutex
 }
 
 // An account is one connection's. It lasts as long as the transactions that were begun on that, so once it is closed

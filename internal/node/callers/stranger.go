@@ -121,10 +121,10 @@ func (s *stranger) takeTurn(first bool) error {
 	}
 	address, queued := s.account.caller, time.Now()
 	if first {
-		address.newHandshakes.Lock()
-		defer address.newHandshakes.Unlock()
+		address.newcomer.Lock()
+		defer address.newcomer.Unlock()
 	}
-	address.handshakes.Lock()
+	address.turn.Lock()
 	s.turns <- struct{}{}
 	s.hasTurn, s.deadline = true, s.deadline.Add(time.Since(queued))
 	return s.SetDeadline(s.deadline)
@@ -134,7 +134,7 @@ func (s *stranger) endTurn() {
 	if s.hasTurn {
 		s.hasTurn = false
 		<-s.turns
-		s.account.caller.handshakes.Unlock()
+		s.account.caller.turn.Unlock()
 		s.account.own.Unreserve()
 	}
 }

@@ -41,6 +41,10 @@ type link struct {
 	held    *worker // the one whose mutex it has, if any
 	dirty   []*link // those that need a flush at the end
 	leaving bool
+
+	// These belong to whoever reads it.
+	work   int    // done since it last had nothing to read
+	putOff []byte // the message that was over its share
 }
 
 func (l *link) begin() {
@@ -191,7 +195,11 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-var errCongested = errors.New("congested")
+// These take a link out of the poller for a while.
+var (
+	errCongested = errors.New("congested")
+	errOverShare = errors.New("over its share")
+)
 
 func (l *link) read() error {
 	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(helloTimeout))
@@ -207,15 +215,36 @@ func (l *link) read() error {
 	}
 	for {
 		l.caller.AwaitBacklog()
-		if err := l.server.poller.Each(l.conn, l.giveWayAndHandle); err != errCongested {
+		if err = l.server.poller.Each(l.conn, l.giveWayAndHandle); err == errOverShare {
+			err = l.handleAside()
+		}
+		if err != nil && err != errCongested {
 			return err
 		}
 	}
 }
 
+// handleAside takes the rest of what has been read, on the link's own goroutine.
+func (l *link) handleAside() (err error) {
+	for message, more := l.putOff, true; more; message, more = l.conn.Next() {
+		if l.caller.Aside(func() { err = l.handle(message) }); err != nil {
+			break
+		}
+	}
+	l.work, l.putOff = 0, nil
+	return err
+}
+
+// workOf guesses what a message takes, in the units of callers.Link.Share.
+func workOf(message []byte) int { return 1 + len(message)/64 }
+
 // giveWayAndHandle lets new connections have the mutexes first, since a client that is back after a break has little of
 // its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with one held.
 func (l *link) giveWayAndHandle(message []byte) error {
+	if l.work+workOf(message) > l.caller.Share() {
+		l.putOff = message
+		return errOverShare
+	}
 	if l.server.newcomers.Load() > 0 {
 		runtime.Gosched()
 	}
@@ -227,18 +256,24 @@ func (l *link) handle(message []byte) error {
 	l.begin()
 	defer l.end()
 	l.heard.Store(int64(l.now))
-	request := &l.request
+	request, share := &l.request, l.caller.Share()
 	for n, more := 1, true; more; n++ {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
 		l.state.Receive(request, l.now)
+		l.work += workOf(message)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
-		if n == maxBatch || request.Op == wire.Op_LOOKUP {
+		if request.Op == wire.Op_LOOKUP {
+			l.work += l.server.config.Shards
+			break
+		} else if n == maxBatch || l.work >= share && l.putOff == nil {
 			break
 		}
-		message, more = l.conn.Next()
+		if message, more = l.conn.Next(); !more {
+			l.work = 0
+		}
 	}
 	if l.Congested() {
 		return errCongested

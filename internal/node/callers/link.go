@@ -1,0 +1,72 @@
+package callers
+
+import (
+	"time"
+
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+)
+
+// A Link is the connection of a Go client.
+type Link struct {
+	*transport.Conn
+	Footprint int // about how much memory it takes while it is idle
+	account   *account
+}
+
+func (f *Frontend) serveLink(name string, conn *transport.Conn) {
+	defer conn.Free()
+	l := &Link{Conn: conn, Footprint: transport.Footprint(f.config.Certs != nil)}
+	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
+	defer l.account.close("")
+	if err := l.account.own.reserve(links); err != nil {
+		l.Refuse(err.Error())
+		return
+	}
+	l.account.caller.links.Add(1)
+	defer l.account.caller.links.Add(-1)
+	f.config.Link(l)
+}
+
+// Refuse tells the client why the link is about to be closed.
+func (l *Link) Refuse(why string) {
+	l.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: why})
+	l.Flush()
+}
+
+// WhenUnused lets the link be closed to make room for another, while howLong returns more than 0. That must not block.
+func (l *Link) WhenUnused(howLong func() time.Duration) {
+	p := l.account.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l.account.hangUp != nil {
+		p.unused[l.account] = howLong
+	}
+}
+
+// AwaitBacklog blocks until the client has read all its replies. If it takes too long, the link is closed.
+func (l *Link) AwaitBacklog() {
+	defer time.AfterFunc(patience, func() { l.account.close(unread) }).Stop()
+	l.Conn.AwaitBacklog()
+}
+
+// The poller reads links in turn, so a round would take as long as one caller likes if it had enough of them. So a caller gets only so much work
+// done in a round, in units of about a microsecond. That is several times what credit lets all clients together have unread.
+const (
+	roundWork = 1 << 17
+	leastWork = 8
+)
+
+// Share returns how much work the link may have done in one turn of the poller's.
+func (l *Link) Share() int { return max(roundWork/int(l.account.caller.links.Load()), leastWork) }
+
+// Aside runs work that is over the link's share, and so must not be the poller's. That of one caller takes one core at most.
+func (l *Link) Aside(work func()) {
+	turn := &l.account.caller.turn
+	if !turn.TryLock() {
+		l.account.pool.offenders.note(l.account, slowed)
+		turn.Lock()
+	}
+	defer turn.Unlock()
+	work()
+}

@@ -1,0 +1,125 @@
+package callers
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// A bench is a pool whose connections only note that they were closed.
+type bench struct {
+	*pool
+	closed []string
+}
+
+func newBench(size, files int64) *bench {
+	return &bench{pool: newPool("HTTP", size, files, &offenders{log: slog.New(slog.DiscardHandler), records: map[Offender]*record{}})}
+}
+
+func (b *bench) connect(caller, name string) *account {
+	return b.open(caller, &net.TCPAddr{}, 10, func(bool) { b.closed = append(b.closed, name) })
+}
+
+func TestTheLargestCallersWorstConnectionMakesRoom(t *testing.T) {
+	b := newBench(1000, 1000)
+	b.connect("small", "older").request(100)
+	b.connect("large", "idle")
+	waiting := b.connect("large", "waiting").request(300)
+	if err := waiting.Reserve(); err != nil {
+		t.Fatal(err)
+	}
+	b.connect("large", "stalled").request(250)
+	time.Sleep(50 * time.Millisecond)
+	if b.connect("large", "fresh").request(350) == nil || !slices.Equal(b.closed, []string{"stalled"}) {
+		t.Errorf("%v were closed", b.closed)
+	}
+	if got := b.offenders.list(); len(got) != 1 || got[0] != (Offender{"large", "evicted", 1}) {
+		t.Errorf("the offenders are %v", got)
+	}
+}
+
+func TestConnectionsPayForTheirFiles(t *testing.T) {
+	b := newBench(1<<20, 2)
+	for _, name := range []string{"first", "second", "third"} {
+		b.connect("caller", name)
+		time.Sleep(20 * time.Millisecond)
+	}
+	if len(b.closed) == 0 || b.closed[0] != "first" || slices.Contains(b.closed, "third") {
+		t.Errorf("%v were closed", b.closed)
+	}
+}
+
+func TestOneCallerMayReserveNearlyAllAndOthersStillFindRoom(t *testing.T) {
+	const size, each = 800_000, 100
+	b := newBench(size, size)
+	fill := func(a *account) (taken int64) {
+		for request := a.request(1); ; taken += each {
+			if _, err := request.Transaction(each); errors.Is(err, ErrFull) && strings.Contains(err.Error(), a.caller.name) {
+				return taken
+			} else if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	const all = size / 4
+	greedy := b.connect("shared", "")
+	if first, sibling, other := fill(greedy), fill(b.connect("shared", "")), fill(b.connect("other", "")); first < all*8/10 || sibling < all/25 || other < all/15 {
+		t.Errorf("of %d bytes, a connection got %d, another of its caller's %d, and another caller %d", all, first, sibling, other)
+	}
+	for greedy.request(each).Reserve() == nil {
+	}
+	if keepAlive := greedy.request(size / 8); keepAlive == nil || len(b.closed) > 0 {
+		t.Error("a caller that has reserved all that it may has no room for a KeepAlive")
+	}
+}
+
+func TestAPoolStaysWithinItsSizeAndLeaksNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		b, bytes := newBench(1000, 100), rapid.Int64Range(1, 300)
+		accounts := []*account{b.connect("a", "")}
+		requests, txns := []*Charge{accounts[0].request(1)}, []*Charge(nil)
+		for range rapid.IntRange(1, 100).Draw(t, "steps") {
+			a, c := accounts[rapid.IntRange(0, len(accounts)-1).Draw(t, "account")], requests[rapid.IntRange(0, len(requests)-1).Draw(t, "request")]
+			switch rapid.IntRange(0, 6).Draw(t, "step") {
+			case 0:
+				accounts = append(accounts, b.connect(rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "caller"), ""))
+			case 1:
+				if c := a.request(bytes.Draw(t, "bytes")); c != nil {
+					requests = append(requests, c)
+				}
+			case 2:
+				_ = c.Grow(bytes.Draw(t, "bytes"))
+			case 3:
+				if c.kind == revocable {
+					_ = c.Reserve()
+				}
+			case 4:
+				c.Unreserve()
+			case 5:
+				if txn, err := c.Transaction(bytes.Draw(t, "bytes")); err == nil {
+					txns = append(txns, txn)
+				}
+			case 6:
+				a.close("")
+			}
+			if b.used > b.size+10 { // a new connection is not closed to make room for itself
+				t.Fatalf("%d bytes are charged", b.used)
+			}
+		}
+		for _, c := range append(requests, txns...) {
+			c.Free()
+		}
+		for _, a := range accounts {
+			a.close("")
+		}
+		if b.used != 0 || b.sums != (sums{}) {
+			t.Fatalf("%d bytes are still charged: %v", b.used, b.sums)
+		}
+	})
+}
