@@ -22,7 +22,8 @@ const (
 	// So an overload refuses it after this long.
 	gatePatience = 500 * time.Millisecond
 	// What piles up in the first longestBurst of a shortage, or in an outage, is served. Backlogs that go on to grow well past that will not
-	// drain, and would only make every call slow. Until the shortage ends, an overload then refuses whoever has waited for shortPatience.
+	// drain, and would only make every call slow. An overload then refuses whoever has waited for shortPatience, until it has
+	// refused nobody for longestBurst: each new pile of waiting callers would stall their process again.
 	longestBurst  = 500 * time.Millisecond
 	shortPatience = 25 * time.Millisecond
 	// While calls go unread for this long, more credit is of no use: the client or the network is behind, which the owner cannot see.
@@ -34,6 +35,7 @@ type credit struct {
 	limit      int
 	unread     []clock.Time // when the requests left that have spent it, oldest first
 	pauseUntil clock.Time
+	shedUntil  clock.Time
 	shortage   shortage
 
 	gate line
@@ -49,7 +51,6 @@ type credit struct {
 type shortage struct {
 	since, reviewed clock.Time
 	burst           int // the most that waited in backlogs during the first longestBurst
-	growing         bool
 }
 
 // receive takes back the credit of all that the owner had read when it sent r.
@@ -162,7 +163,7 @@ func (c *credit) reviewShortage(now clock.Time) {
 	if s.since, s.reviewed = cmp.Or(s.since, now), now; now.Sub(s.since) < longestBurst {
 		s.burst = max(s.burst, waiting)
 	} else if waiting > s.burst+s.burst/4 {
-		s.growing = true
+		c.shedUntil = now.Add(longestBurst)
 	}
 }
 
@@ -183,7 +184,7 @@ func (h *Holder) shed(l *Link) {
 			h.letIn(r.stake)
 		}
 	}
-	if !l.overloaded || !c.shortage.growing {
+	if !l.overloaded || h.now >= c.shedUntil {
 		return
 	}
 	// Backwards, since a backlog that empties leaves the list.
@@ -191,6 +192,7 @@ func (h *Holder) shed(l *Link) {
 		b := &c.backlogs[i].backlog
 		for ; left > 0 && b.refusable.Len() > 0 && h.now.Sub(b.oldestRefusable().since) >= shortPatience; left-- {
 			h.failCalls(b.oldestRefusable().txn, l.overload, (*Call).locks)
+			c.shedUntil = h.now.Add(longestBurst)
 		}
 	}
 }

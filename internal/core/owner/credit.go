@@ -25,6 +25,9 @@ const (
 	// An owner with time to spare has the usual pool, or more while that is used up, as it is over long round trips.
 	// It keeps no more, since all clients may spend what they have just when it stalls.
 	leastPool, usualPool, mostPool = 16, 2048, 32768
+	// A fast owner gives less than it could: more transactions at once than fit a core's cache make each of them dearer.
+	// But with many clients, each needs enough for its calls to share a packet.
+	fullQueue, fullBatch = 512, 8
 	// Demand and overload are remembered for this long.
 	remembered = time.Second
 	// However many clients there are, each may call this often.
@@ -33,7 +36,7 @@ const (
 
 // A pool is all the credit that a node gives.
 type pool struct {
-	size int
+	size, cores int
 
 	// Since the last review.
 	reviewed  clock.Time
@@ -68,14 +71,15 @@ func set(a *atomic.Int64, to int64) {
 func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
 	// A herd goes at the pace of the whole pool, and does not wait for replies. Counted in full, it would never slow down.
 	worth := int(time.Duration(p.spent+p.woken/2) * creditWorth / max(elapsed-idle, 1))
+	worth = min(worth, max(fullQueue*p.cores, fullBatch*p.eagerLinks()))
 	if p.saturated = idle < elapsed/leastIdle; p.saturated {
-		p.size = min(max(worth, p.size/4, leastPool), mostPool) // one stall says little about the next period
+		p.size = max(worth, p.size/4, leastPool) // one stall says little about the next period
 	} else {
 		most := max(usualPool, p.size/2)
 		if p.exhausted {
 			most = mostPool
 		}
-		p.size = min(max(worth, p.size+int(time.Duration(p.size)*idle/reviewEvery)), most)
+		p.size = min(max(worth, p.size+int(time.Duration(p.size)*idle/max(elapsed, 1))), most)
 	}
 	short := p.saturated && p.exhausted
 	if short && p.wasShort {
@@ -86,6 +90,8 @@ func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
 		p.period, p.eager, p.eagerBefore = period, 0, p.eager
 	}
 }
+
+func (p *pool) eagerLinks() int { return max(p.eager, p.eagerBefore, 1) }
 
 // overloaded is the one signal of overload: the owner has no time to spare, and clients have more to send.
 func (o *Owner) overloaded() bool { return o.now < o.pool.overloadedUntil }
@@ -108,7 +114,7 @@ func (o *Owner) spend(l *Link, r *wire.Request) (owesReply bool) {
 func (o *Owner) giveCredit(l *Link, r *wire.Reply) {
 	p, sharers := &o.pool, len(o.roster)
 	if l.account.eagerIn.Load() >= p.period-1 {
-		sharers = max(p.eager, p.eagerBefore, 1)
+		sharers = p.eagerLinks()
 	}
 	credit := min(max(p.size/sharers, 1), cmp.Or(l.MostCredit, mostPool))
 	set(&l.account.credit, int64(credit))

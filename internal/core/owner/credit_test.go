@@ -18,7 +18,7 @@ func TestAnOwnerIsOverloadedOnlyIfFewerCallsWouldHelp(t *testing.T) {
 		"the route has become slower": {reviewEvery / 2, true, false, mostPool},
 		"it is calm":                  {reviewEvery / 2, false, false, usualPool},
 	} {
-		p, now := pool{size: usualPool}, clock.Time(time.Hour)
+		p, now := pool{size: usualPool, cores: 1}, clock.Time(time.Hour)
 		for range 20 {
 			now, p.spent, p.exhausted = now.Add(reviewEvery), 500, c.exhausted
 			p.review(reviewEvery, c.idle, now)

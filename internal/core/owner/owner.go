@@ -120,7 +120,7 @@ func New(config Config) *Owner {
 	config.Slice = cmp.Or(config.Slice, locktable.DefaultSlice)
 	o := &Owner{
 		config: config,
-		Shared: cmp.Or(config.Shared, NewShared()),
+		Shared: cmp.Or(config.Shared, NewShared(1)),
 		limits: func(keyspace.Table) locktable.Limits {
 			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
 		},

@@ -19,8 +19,8 @@ type Shared struct {
 	allHerds int
 }
 
-// NewShared returns the Shared of a node that has just started.
-func NewShared() *Shared { return &Shared{nodePool: pool{size: usualPool}} }
+// NewShared returns the Shared of a node that has just started on so many cores.
+func NewShared(cores int) *Shared { return &Shared{nodePool: pool{size: usualPool, cores: cores}} }
 
 // Each Owner works with a copy of the node's pool, or all cores would fight over it at every call. It is brought up to date this often.
 const poolEvery = time.Millisecond

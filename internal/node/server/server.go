@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,7 +88,7 @@ func New(config Config) *Server {
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}
-	shared := owner.NewShared()
+	shared := owner.NewShared(runtime.GOMAXPROCS(0))
 	for range workers {
 		s.workers = append(s.workers, s.newWorker(shared))
 	}
