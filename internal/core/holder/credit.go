@@ -143,8 +143,8 @@ func (h *Holder) letThrough(l *Link) {
 		}
 		h.letIn(r.stake)
 	}
-	// An owner that is silent is not overloaded but away, and calls wait for it or for its successor.
-	if c.gate.oldest() == nil && len(c.backlogs) == 0 || l.silent(h.now) {
+	// An owner that reads nothing is not overloaded but away, whatever it last said, and calls wait for it or for its successor.
+	if c.gate.oldest() == nil && len(c.backlogs) == 0 || h.now.Sub(l.advanced) > silentAfter {
 		c.shortage = shortage{}
 		return
 	}
