@@ -22,6 +22,7 @@ import (
 // Their ids then differ in TxnID.Client too.
 type Client struct {
 	drivers *driver.Pool
+	tracer  Tracer
 	lastSeq atomic.Uint64
 }
 
@@ -55,7 +56,7 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Client{drivers: drivers}, nil
+	return &Client{drivers: drivers, tracer: o.tracer}, nil
 }
 
 // Shards returns how many shards the cluster has.
@@ -76,7 +77,7 @@ func (c *Client) Begin(opts ...TxnOption) *Txn { return c.begin(false, opts) }
 
 func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
 	seq, now := c.lastSeq.Add(1), clock.Now()
-	t := &Txn{driver: c.drivers.Pick(seq, now)}
+	t := &Txn{driver: c.drivers.Pick(seq, now), tracer: c.tracer}
 	t.state.MayYield, t.state.Persistent = underRun, underRun
 	t.state.Seq, t.state.Born, t.state.Data = seq, wallOffset+int64(now), t
 	for _, opt := range opts {

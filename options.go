@@ -20,6 +20,7 @@ type options struct {
 	tls     func() *tls.Config
 	certs   string
 	cluster string
+	tracer  Tracer
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 }
 
@@ -55,7 +56,8 @@ func WithPriority(priority int) TxnOption {
 	return func(t *Txn) { t.state.Priority = int64(priority) }
 }
 
-// WithLabel names a transaction for people, in deadlock errors and operators' tools. It is cut to 128 bytes.
+// WithLabel names a transaction for people, in deadlock errors, in the traces of those who wait for it, and in operators' tools.
+// Other clients can therefore read it. It is cut to 128 bytes.
 func WithLabel(label string) TxnOption {
 	label = strings.ToValidUTF8(label[:min(len(label), wire.MaxLabel)], "")
 	return func(t *Txn) { t.state.Label = label }

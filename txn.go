@@ -17,6 +17,7 @@ import (
 // the context's error; either way the transaction lives on with all that it held before.
 type Txn struct {
 	driver      *driver.Driver
+	tracer      Tracer
 	lockTimeout time.Duration
 	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 
@@ -100,7 +101,14 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error {
 	if invalid != nil {
 		return invalid
+	} else if t.tracer != nil && t.tracer.Traces(ctx) {
+		return t.traced(ctx, call)
 	}
+	return t.doInTime(ctx, call)
+}
+
+// doInTime is do under the lock timeout.
+func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 	limited := ctx
 	if t.lockTimeout > 0 {
 		var cancel context.CancelFunc

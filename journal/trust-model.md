@@ -9,7 +9,7 @@ detection, so what one sends reaches others.
 | --- | --- | --- |
 | a stranger | use CPU on handshakes | send a request, or run a node out of files |
 | a web page | link to the console | send any other request, even with the browser's certificate |
-| a client | lock any key, for ever; fill lock memory; lie about its priority; see the ids, labels and keys on its own deadlocks | release, use or list another's locks; pose as a node |
+| a client | lock any key, for ever; fill lock memory; lie about its priority; see the ids, labels and keys on its own deadlocks, and the id and label of [whoever blocks it](tracing-waits.md) | release, use or list another's locks; pose as a node |
 | an admin | see and end any transaction; drain; change settings | hand over a shard, join, or reach etcd |
 | a node | anything | |
 

@@ -44,7 +44,7 @@ func runClient(s settings, r *recorder) error {
 		defer r.watchNodes(s.seeds())()
 	}
 	network := &network{}
-	conn, err := s.dial(context.Background(), rowlock.WithDialer(network.dial), rowlock.WithLease(s.lease))
+	conn, err := s.dial(context.Background(), rowlock.WithDialer(network.dial), rowlock.WithLease(s.lease), rowlock.WithTracer(sampler{}))
 	if err != nil {
 		return err
 	}
@@ -270,3 +270,9 @@ func (l link) Write(b []byte) (int, error) {
 	time.Sleep(l.left("mute"))
 	return l.Conn.Write(b)
 }
+
+// A sampler traces one call in eight.
+type sampler struct{}
+
+func (sampler) Traces(context.Context) bool              { return rand.IntN(8) == 0 }
+func (sampler) Waited(context.Context, rowlock.LockWait) {}

@@ -36,7 +36,7 @@ func drawOptions(r *rand.Rand, clients int) []ClientOptions {
 }
 
 func (o ClientOptions) list() []rowlock.Option {
-	options := []rowlock.Option{rowlock.WithCerts(o.Certs)}
+	options := []rowlock.Option{rowlock.WithCerts(o.Certs), rowlock.WithTracer(sampler{})}
 	if o.Lease != 0 {
 		options = append(options, rowlock.WithLease(o.Lease))
 	}
@@ -51,6 +51,12 @@ func (o ClientOptions) list() []rowlock.Option {
 	}
 	return options
 }
+
+// A sampler traces one call in eight, so that owners' word of who blocks a call meets every fault.
+type sampler struct{}
+
+func (sampler) Traces(context.Context) bool              { return rand.IntN(8) == 0 }
+func (sampler) Waited(context.Context, rowlock.LockWait) {}
 
 func (o ClientOptions) flags() []string {
 	return []string{fmt.Sprint("--lease=", o.Lease), fmt.Sprint("--dialer=", o.Dialer), "--certs=" + o.Certs}

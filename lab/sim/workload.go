@@ -308,6 +308,7 @@ func (r *run) start(c *call) {
 			r.counts.Doubted++
 		}
 	}
+	c.Traced = t.Seq%8 == 0
 	p.Holder.Start(&t.Txn, &c.Call, p.Clock())
 	if r.timeouts && r.OneIn(4) {
 		p.After(r.Between(0, oneOf(r.Rand, 4*r.Latency, 20*time.Millisecond, time.Second)), func() {

@@ -15,6 +15,9 @@ import (
 // Holder and may take long; then it belongs to the Holder, from Start until Env.Finished. It can be used again.
 type Call struct {
 	Data any // the caller's
+	// Traced, if it is set after the Set method, asks for Blocker.
+	Traced  bool
+	Blocker *Blocker // nil unless it waited
 
 	// The outcome, with Grant.
 	Err    error

@@ -306,6 +306,8 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.contested(t, r)
 	case wire.Kind_QUEUED:
 		h.queued(t, r)
+	case wire.Kind_BLOCKED_BY:
+		t.blockedBy(r)
 	case wire.Kind_WANTED:
 		h.wantedBy(t, r)
 	case wire.Kind_PROBED:

@@ -214,7 +214,7 @@ func (h *Holder) sendRequest(r *request) {
 		if trial == "oldest" {
 			out.Born = t.Born
 		}
-		out.NoWait, out.Label, out.MayYield = c.noWait, t.Label, t.mayYield()
+		out.NoWait, out.Label, out.MayYield, out.Traced = c.noWait, t.Label, t.mayYield(), c.Traced
 	} else if r.op == wire.Op_WITHDRAW {
 		out.Table = uint64(r.reserve.table)
 	} else if r.op == wire.Op_UNLOCK {
@@ -339,7 +339,7 @@ func (h *Holder) finish(c *Call, err error) {
 		h.tellWatchers(t.leaveWatch())
 	}
 	if err == ErrWithdrawn && c.yield != nil {
-		err, t.gaveWayTo = c.yield, &obstacle{c.yield.Shard, c.yield.Stuck.Holder}
+		err, t.gaveWayTo = c.yield, c.yieldedTo()
 	}
 	if h.setQueuing(t, c, queuing{}); t.reported {
 		h.watch(t) // it may have been waiting for a shard

@@ -48,6 +48,7 @@ func (t *Txn) isLarge() bool { return t.locked+int64(len(t.calls)) >= heavy }
 type obstacle struct {
 	shard  int
 	holder deadlock.TxnID
+	why    *Blocker // for the trace of the next attempt
 }
 
 // Retry makes t, which has made no call, another attempt at the work of earlier.
@@ -60,7 +61,8 @@ func (t *Txn) Retry(earlier *Txn) {
 // locks anything. Otherwise thousands would take their other locks again and again, and keep every owner overloaded.
 func (h *Holder) refuse(c *Call, s *shard, err error) {
 	if c.txn.Persistent {
-		c.txn.gaveWayTo = &obstacle{shard: int(s.number)}
+		table, mode := c.Asked()
+		c.txn.gaveWayTo = &obstacle{shard: int(s.number), why: &Blocker{Wait: deadlock.Wait{Table: table, Mode: mode}}}
 	}
 	h.abandon(c, err)
 }
@@ -175,6 +177,9 @@ func (h *Holder) awaitObstacle(c *Call) bool {
 		return false
 	default:
 		h.joinBacklog(t, &h.shards[t.awaits.shard])
+	}
+	if t.awaits != nil {
+		c.Blocker = t.awaits.why
 	}
 	return true
 }

@@ -149,6 +149,9 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.counts.Waits++
 		o.noteWait(rec, req.ID, req.Table)
 	}
+	if r.Traced {
+		o.tellBlocker(rec, w, req)
+	}
 	if result.Gap {
 		o.counts.GapWaits++
 	}

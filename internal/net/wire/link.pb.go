@@ -231,6 +231,8 @@ const (
 	Kind_WANTED Kind = 11
 	// The obstacle has gone, and so many (entries) of those that yielded may come back now.
 	Kind_GONE Kind = 12
+	// The traced call with this id has begun to wait. The obstacle, which need not be long, says for whom; text is that one's label.
+	Kind_BLOCKED_BY Kind = 110
 	// The root in the obstacle has gone, or is no longer long.
 	Kind_UPROOTED Kind = 60
 	// Someone waits for the provisional grant with this id.
@@ -240,21 +242,22 @@ const (
 // Enum value maps for Kind.
 var (
 	Kind_name = map[int32]string{
-		0:  "KIND_UNSPECIFIED",
-		1:  "WELCOME",
-		2:  "REFUSED",
-		3:  "RENEWED",
-		4:  "SERVING",
-		5:  "ROUTES",
-		6:  "ANSWER",
-		7:  "NUDGE",
-		8:  "PROBED",
-		9:  "KILL",
-		10: "QUEUED",
-		11: "WANTED",
-		12: "GONE",
-		60: "UPROOTED",
-		80: "CONTESTED",
+		0:   "KIND_UNSPECIFIED",
+		1:   "WELCOME",
+		2:   "REFUSED",
+		3:   "RENEWED",
+		4:   "SERVING",
+		5:   "ROUTES",
+		6:   "ANSWER",
+		7:   "NUDGE",
+		8:   "PROBED",
+		9:   "KILL",
+		10:  "QUEUED",
+		11:  "WANTED",
+		12:  "GONE",
+		110: "BLOCKED_BY",
+		60:  "UPROOTED",
+		80:  "CONTESTED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -270,6 +273,7 @@ var (
 		"QUEUED":           10,
 		"WANTED":           11,
 		"GONE":             12,
+		"BLOCKED_BY":       110,
 		"UPROOTED":         60,
 		"CONTESTED":        80,
 	}
@@ -538,6 +542,8 @@ type Request struct {
 	UnheardNs int64 `protobuf:"varint,23,opt,name=unheard_ns,json=unheardNs,proto3" json:"unheard_ns,omitempty"`
 	// A reply has come with less than half of the owner's promise left, so the client could do with a longer one.
 	ShortLease bool `protobuf:"varint,50,opt,name=short_lease,json=shortLease,proto3" json:"short_lease,omitempty"`
+	// With a call for locks: if it has to wait, send BLOCKED_BY.
+	Traced bool `protobuf:"varint,110,opt,name=traced,proto3" json:"traced,omitempty"`
 	// With a request that spends credit: how many more of those the client has yet to hear have been read.
 	Unread uint32 `protobuf:"varint,70,opt,name=unread,proto3" json:"unread,omitempty"`
 	// RELEASE and CHECK: the same for the transaction's other shards at this node, each a packed Rider of shard, epoch and id.
@@ -810,6 +816,13 @@ func (x *Request) GetUnheardNs() int64 {
 func (x *Request) GetShortLease() bool {
 	if x != nil {
 		return x.ShortLease
+	}
+	return false
+}
+
+func (x *Request) GetTraced() bool {
+	if x != nil {
+		return x.Traced
 	}
 	return false
 }
@@ -1490,7 +1503,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xd7\a\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xef\a\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1529,6 +1542,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"unheard_ns\x18\x17 \x01(\x03R\tunheardNs\x12\x1f\n" +
 	"\vshort_lease\x182 \x01(\bR\n" +
 	"shortLease\x12\x16\n" +
+	"\x06traced\x18n \x01(\bR\x06traced\x12\x16\n" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x12\n" +
 	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"y\n" +
 	"\x05Hello\x12\x14\n" +
@@ -1629,7 +1643,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bYIELDING\x10\x03\x12\t\n" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STUCK_DEEP\x10\x05*\xc8\x01\n" +
+	"STUCK_DEEP\x10\x05*\xd8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1649,7 +1663,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x12\n" +
 	"\n" +
 	"\x06WANTED\x10\v\x12\b\n" +
-	"\x04GONE\x10\f\x12\f\n" +
+	"\x04GONE\x10\f\x12\x0e\n" +
+	"\n" +
+	"BLOCKED_BY\x10n\x12\f\n" +
 	"\bUPROOTED\x10<\x12\r\n" +
 	"\tCONTESTED\x10P*{\n" +
 	"\x06Status\x12\x06\n" +
