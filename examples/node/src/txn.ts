@@ -72,6 +72,18 @@ export class Txn {
     return grantFrom(reply.grant, keys.length);
   }
 
+  /** Is `lock` for keys of several tables, or in several modes, with a grant for each request. It is granted whole or not at all. */
+  async lockAll(requests: { table: Table; mode: Mode; keys: Key[] }[], { signal }: CallOptions = {}): Promise<Grant[]> {
+    const asked = requests.map(({ table, mode, keys }) => ({ ...tableTo(table), mode, keys: keys.map(keyTo) }));
+    const { grants } = await this.#callForLocks('LockAll', { requests: asked }, signal);
+    return requests.map(({ keys }, i) => grantFrom(grants[i], keys.length));
+  }
+
+  /** Locks every key that a table has or could have. On a sharded table it brings no fence: also lock the keys that you write. */
+  async lockTable(table: Table, mode: Mode, { signal }: CallOptions = {}): Promise<Grant> {
+    return grantFrom((await this.#callForLocks('LockTable', { ...tableTo(table), mode }, signal)).grant, 0);
+  }
+
   /** Locks every key from lo to hi, both included. Sharded tables take no ranges. */
   async lockRange(table: number | bigint, mode: Mode, lo: Key, hi: Key, { signal }: CallOptions = {}): Promise<Grant> {
     if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
@@ -130,7 +142,7 @@ export class Txn {
 
   async #callForLocks(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
     const reply = await this.#call(method, { ...request, rollbacks: await this.#rollbacks }, signal);
-    this.waitedMs += reply.grant?.waitedMs ?? 0;
+    this.waitedMs += (reply.grants ?? [reply.grant]).reduce((longest: number, grant: Message) => Math.max(longest, grant.waitedMs), 0);
     return reply;
   }
 

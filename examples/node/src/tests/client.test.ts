@@ -89,6 +89,18 @@ test('unlock frees only its keys, and one that is refused leaves later calls alo
   await Promise.all([holder.release(), txn.release()]);
 });
 
+test('lockAll takes all or nothing, and lockTable takes every key', async () => {
+  const whole = newTable(), sharded = { sharded: newTable() }, holder = await client.begin(), txn = await client.begin({ lockTimeoutMs: 500 });
+  const requests = [{ table: whole, mode: 'EXCLUSIVE' as const, keys: [1] }, { table: sharded, mode: 'NO_KEY_UPDATE' as const, keys: [1, 2] }];
+  await holder.lockTable(sharded, 'SHARED');
+  await assert.rejects(txn.lockAll(requests), { kind: 'timeout' });
+  assert.ok(await free(whole, 1));
+  await holder.release();
+  assert.deepEqual((await txn.lockAll(requests)).map((grant) => grant.fences.filter((fence) => fence > 0n).length), [1, 2]);
+  assert.deepEqual([await free(whole, 1), await free(sharded, 2), await free(sharded, 3)], [false, false, true]);
+  await txn.release();
+});
+
 test('an idle transaction outlives its lease, and a blocked event loop ends its trust at once', async () => {
   const table = newTable();
   let attempts = 0;
