@@ -88,6 +88,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [gateway-lease](gateway-lease.md) | the public API's two times |
 | [looking-at-a-live-node](looking-at-a-live-node.md) | without stalling it |
 | [showing-jams-and-yields](showing-jams-and-yields.md) | when a closed gate is worth telling of, and whose word to take |
+| [tracing-waits](tracing-waits.md) | the owner names the blocker as a traced wait begins |
 | [protocol-versions](protocol-versions.md) | each side names a range, and a node that fits nowhere stays out |
 | [trust-model](trust-model.md) | who may do what |
 | **Checking** | |

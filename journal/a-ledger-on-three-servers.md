@@ -36,4 +36,5 @@ behind those, and nobody would stamp the rows of the paused writer: the test of 
   whose worst was 2 s), so the harness also has `-rate`, which times a transfer from when it was due.
 - rowlock's one clear win came from yielding, and not from deadlocks. With tellers that hold a busy account and wait for the settlement, the others' p99 stayed at 9 to 10 ms,
   against 0.3 to 2 s, although its settlement lasted seven times as long.
+- Three mistakes were planted in turn: recovery that always commits, recovery that never does, and work that may be done twice. The test of all faults caught each.
 - With every fault and a million rows, in one run: 41,004 transfers, two statements refused by a fence, three prepared parts committed by recovery and three rolled back, and every account right.
