@@ -3,7 +3,7 @@
 **Problem.** Any change to the protocol meant stopping every node and client. There were three unrelated version checks, and a node with a used folder met none of them before it joined.
 **Options.** One version for the whole cluster, which an operator raises in etcd; or a range that each process names to each peer.
 **Choice.** Ranges, under one number for all that crosses between processes. A node checks the members before it joins.
-**Deciding number.** None: only the second was built. With it, four nodes changed binaries under 19,000 transactions and none failed, in either direction.
+**Deciding number.** None: only the second was built. With it, four nodes changed binaries under 26,000 transactions of both releases, in either direction, and every promise held.
 **Still stands.** Yes, but no second version exists yet, so no code that keeps an old behaviour has ever run.
 
 ## Why not a cluster version
@@ -31,8 +31,12 @@ We first wanted a sender to write its oldest version, which needs no agreement. 
 ## How it is tested
 
 `TestAnUnknownVersionGetsOneErrorAndCostsNoLock` builds this tree with two other numbers, and starts that as an owner and as a coordinator.
-The test of a rolling upgrade builds an earlier commit. Its first form restarted all four nodes in a second, before the earlier client had begun to lock.
-Now that client runs from a second before each restart, with deadlocks across the nodes.
+The test of a rolling upgrade builds an earlier commit, and took three attempts:
+
+1. It restarted all four nodes in a second, before the earlier client had begun to lock.
+2. With that client's benchmark running around each restart, it passed even against a commit from before calls went to all shards at once. Its load had no sharded table.
+3. Now a client of each release runs the whole of `chaos` on the same keys, and one checker judges both histories.
+   It caught both changes that we planted: a renumbered field of a snapshot, and one of a call that spans shards, the second in only one of the two directions.
 
 ## Kubernetes, without Kubernetes
 

@@ -18,8 +18,6 @@ import (
 type Rolling struct {
 	Config
 	Rows int64
-	// Beside, if set, starts other work before each restart. That restart is over once wait has returned.
-	Beside func(seeds []string) (wait func())
 }
 
 // A RollingResult says whether anyone noticed.
@@ -51,9 +49,6 @@ func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 		var settling error
 		for i := range d.Nodes {
 			var share sync.WaitGroup
-			if d.Beside != nil {
-				share.Go(d.Beside(s.Seeds()))
-			}
 			share.Go(func() { settling = errors.Join(settling, r.settle(ctx, txn, d.Rows*int64(i+1)/int64(d.Nodes))) })
 			err := s.restart(ctx, i)
 			if share.Wait(); err != nil {

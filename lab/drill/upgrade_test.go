@@ -12,15 +12,19 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"rowlock"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/bench"
+	"rowlock/internal/node/api"
+	"rowlock/lab/chaos"
+	"rowlock/lab/check"
+	"rowlock/lab/history"
+	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/workload"
 )
 
 // previousRelease is the commit that this tree must work beside. CONTRIBUTING.md says when to move it.
@@ -59,54 +63,97 @@ func buildCommit(t *testing.T, commit string) string {
 	return binary
 }
 
-// Every node changes its binary during one settlement, under this tree's client, whose history is checked, and under the earlier one's.
+// One node after another changes its binary, under a client of each release. Those two share their keys, and run all
+// that "rowlock chaos" does: settlements, deadlocks, yields, ranges and sharded tables. One checker judges both histories.
 func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 	if *upgradeFrom == "" {
 		t.Skip("no release has been made yet; -upgrade-from names a commit")
 	}
 	t.Parallel()
 	earlier, present := buildCommit(t, *upgradeFrom), localtest.Binary(t)
-	for name, binaries := range map[string][2]string{"upgrade": {earlier, present}, "reversal": {present, earlier}} {
-		t.Run(name, func(t *testing.T) {
-			cfg := config(t, 4)
-			starts := make([]int, cfg.Nodes)
-			cfg.Wrap = func(i int, argv []string) []string {
-				argv[0] = binaries[min(starts[i], 1)]
-				starts[i]++
-				return argv
-			}
-			r, err := Rolling{Config: cfg, Rows: 1_000_000, Beside: func(seeds []string) func() { return startClients(t, earlier, seeds) }}.Run(t.Context())
-			if err != nil {
-				t.Fatal(err)
-			}
-			if t.Log(r); !r.Held() || r.Settled != 1_000_000 {
-				t.Fail()
-			}
+	t.Run("upgrade", func(t *testing.T) { roll(t, earlier, present) })
+	t.Run("reversal", func(t *testing.T) { roll(t, present, earlier) })
+}
+
+// eachMix is how long the clients run on each mix of the two releases.
+const eachMix = 2500 * time.Millisecond
+
+func roll(t *testing.T, from, to string) {
+	cfg, binary := config(t, 4).Config, from
+	cfg.Wrap = func(_ int, argv []string) []string { return append([]string{binary}, argv[1:]...) }
+	cluster, histories := localtest.Start(t, cfg), t.TempDir()
+	if err := chaos.Prepare(t.Context(), api.Client{}, cluster.Seeds()[0]); err != nil {
+		t.Fatal(err)
+	}
+	wantKept := lockEveryShard(t, cluster)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ends := time.Now().Add(time.Duration(cfg.Nodes+2) * eachMix)
+	for part, binary := range []string{from, to} {
+		clients.Go(func() {
+			record(t, binary, "--addr", strings.Join(cluster.Seeds(), ","), "--out", filepath.Join(histories, fmt.Sprint(part, history.Suffix)),
+				"--part", fmt.Sprint(part), "--parts", "2", "--shards", fmt.Sprint(cfg.Shards), "--duration", time.Until(ends).String())
 		})
+	}
+	binary = to
+	for i := range cfg.Nodes {
+		time.Sleep(min(eachMix, time.Until(ends)/time.Duration(cfg.Nodes+1-i)))
+		if err := (stage{Cluster: cluster}).restart(t.Context(), i); err != nil {
+			t.Fatalf("restarting node %d: %v", i, err)
+		}
+		t.Logf("node %d has changed, with %v of the load to go", i, time.Until(ends).Round(time.Millisecond))
+	}
+	clients.Wait()
+	wantKept()
+	merge, err := history.Open(histories)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := check.Run(t.Context(), merge, check.Config{})
+	if t.Log(report); err != nil || !report.Held() || report.Verdicts[check.RealVictim].Evidence == 0 {
+		t.Error("the promises did not hold, or were not tested", err)
 	}
 }
 
-// startClients has a binary's own client do short transactions and break deadlocks, from a second before it returns.
-func startClients(t *testing.T, binary string, seeds []string) (wait func()) {
-	var out bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), binary, "bench", "uniform", "--addr", strings.Join(seeds, ","), "--json",
-		"--warmup", "0s", "--duration", "2500ms", "--rate", "500", "--rings", "10")
-	cmd.Stdout, cmd.Stderr = &out, t.Output()
-	started := cmd.Start()
-	time.Sleep(time.Second)
+// record runs a binary's own client, which must commit transactions and lose none to the cluster.
+func record(t *testing.T, binary string, args ...string) {
+	cmd := exec.CommandContext(t.Context(), binary, append([]string{"chaos", "record", "--prepared", "--varied", "--rate", "1000"}, args...)...)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	committed, failed := 0, map[string]int{}
+	for line := range bytes.Lines(out) {
+		var p chaos.Progress
+		err = errors.Join(err, json.Unmarshal(line, &p))
+		committed += p.Committed
+		for cause, n := range p.Failed {
+			failed[cause] += n
+		}
+	}
+	t.Logf("%s committed %d short transactions, and these failed: %v", binary, committed, failed)
+	for _, own := range []history.Outcome{history.Timeout, history.Yield, history.Deadlock} { // some draw a lock timeout of 1 ms
+		delete(failed, own.String())
+	}
+	if err != nil || committed == 0 || len(failed) > 0 {
+		t.Error("the client failed", err)
+	}
+}
+
+// lockEveryShard begins a transaction with a lock in each shard, on a key that nobody else wants.
+func lockEveryShard(t *testing.T, cluster *local.Cluster) (wantKept func()) {
+	client, err := rowlock.Dial(t.Context(), cluster.Seeds())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	txn := client.Begin(rowlock.WithLockTimeout(patience))
+	for shard := range client.Shards() {
+		if _, err := txn.Lock(t.Context(), rowlock.Table(1<<50+shard), rowlock.Exclusive, rowlock.Int(1)); err != nil {
+			t.Fatal(err)
+		}
+	}
 	return func() {
-		var r bench.Result
-		if err := errors.Join(started, cmd.Wait(), json.Unmarshal(out.Bytes(), &r)); err != nil || len(r.Violations()) > 0 {
-			t.Errorf("the earlier client: %v %v", err, r.Violations())
-		}
-		for class, tally := range r.Classes {
-			if len(tally.Failures) > 0 {
-				t.Errorf("the earlier client's transactions of class %s failed: %v", class, tally.Errors)
-			}
-		}
-		committed, rings := r.Of(workload.Bystander).InTime, r.Of(workload.Ring).InTime
-		if t.Logf("the earlier client committed %d transactions, and had %d deadlocks broken", committed, rings); committed == 0 || rings == 0 {
-			t.Fail()
+		if err := txn.Validate(t.Context()); err != nil {
+			t.Errorf("a transaction with a lock in every shard has lost one: %v", err)
 		}
 	}
 }
@@ -144,14 +191,7 @@ func TestAnUnknownVersionGetsOneErrorAndCostsNoLock(t *testing.T) {
 			t.Errorf("%s does not name both versions in one line:\n%s", who, out)
 		}
 	}
-	client, err := rowlock.Dial(ctx, cluster.Seeds())
-	must(err)
-	defer client.Close()
-	txn := client.Begin()
-	for table := range cfg.Shards {
-		_, err := txn.Lock(ctx, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1))
-		must(err)
-	}
+	wantKept := lockEveryShard(t, cluster)
 
 	for _, command := range []string{"status", "shell"} { // the admin interface, and the link
 		out, _ := exec.CommandContext(ctx, future, command, "--addr", cluster.Seeds()[1]).CombinedOutput()
@@ -176,5 +216,5 @@ func TestAnUnknownVersionGetsOneErrorAndCostsNoLock(t *testing.T) {
 		must(cluster.StartNode(i))
 		must(cluster.WaitReady(ctx))
 	}
-	must(txn.Validate(ctx))
+	wantKept()
 }
