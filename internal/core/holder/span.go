@@ -11,8 +11,9 @@ import (
 //
 //  1. Every call has its parts in the same order. The first that has to wait is the call's lead.
 //  2. It keeps the parts before the lead. One after the lead is given back as soon as it has to wait too, or someone
-//     waits for it, and is asked for again when it has become the lead. So calls wait for each other only in that order,
-//     which makes no cycle and starves nobody, and a part that nobody else wants is in hand when the wait is over.
+//     waits for it, and is tried once more when the lead is next in its line. It waits only when it has become the lead.
+//     So calls wait for each other in that order, which makes no cycle and starves nobody, and yet the other parts are
+//     mostly in hand when the wait is over.
 //  3. While the lead waits for something long, the call is aloof: it gives back all other parts, wanted or not.
 //     After three such waits it keeps to rule 2, unless it waits for a range (rule 10 of the contract) or a shard.
 //  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns aloof.
@@ -27,6 +28,7 @@ type span struct {
 	lead                  *part // nil while none is known to wait
 	aloof                 bool
 	replaces, keepsShards bool // see keptWithLead
+	next                  bool // the lead has been first in its line
 	longWaits             int
 	exposed               bool  // see rule 5
 	failure               error // it will end with this, once its parts have been given back
@@ -89,7 +91,7 @@ func (h *Holder) chooseLead(c *Call) {
 func (h *Holder) setLead(c *Call, p *part, aloof bool) {
 	changed := c.lead != p
 	if c.lead, c.aloof = p, aloof; changed {
-		c.replaces, c.keepsShards = false, false
+		c.next, c.replaces, c.keepsShards = false, false, false
 		h.setQueuing(c.txn, c, queuing{})
 	}
 }
@@ -111,12 +113,26 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		c.keepsShards = p.ask.table.IsSharded()
 	}
 	if h.chooseLead(c); p == c.lead {
+		if reply.Next && !c.next && trial != "lazy" {
+			c.leadIsNext()
+		}
 		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
 	}
 	if reply.Replaces && r.stake.provisional > 0 {
 		h.expose(c) // its owner has pinned those grants
 	}
 	return h.arrange(c) && p == c.lead && p.request == r
+}
+
+// leadIsNext has the parts that were given back asked for once more. The lead is about to be granted, and may be a hot key:
+// fetched only then, they would keep it held for another round trip.
+func (c *Call) leadIsNext() {
+	c.next = true
+	for i := range c.parts {
+		if p := &c.parts[i]; p.request == nil || p.request.aside {
+			p.contended = false
+		}
+	}
 }
 
 // standBackFrom follows when the shard of st has gone away.

@@ -120,6 +120,21 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	s.recount(h)
 }
 
+// isNext reports whether c is a part that waits only for a holder, and for one that will soon let go.
+func (c *call) isNext() bool {
+	return c.part != 0 && c.behind == nil && !c.accompanies && c.side == inside
+}
+
+// A standing is what the client of a part must be told of, beside what any holder's is.
+type standing struct{ confined, replaces, next bool }
+
+func (c *call) standing() standing {
+	if c.part == 0 {
+		return standing{}
+	}
+	return standing{c.window.inRange(), len(c.cover) > 0, c.isNext()}
+}
+
 // contest follows when a call has been parked on a held claim.
 func (s *Shard) contest(c *call, held *claim) {
 	t := held.holding.txn

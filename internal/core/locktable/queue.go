@@ -80,7 +80,7 @@ func (s *Shard) look(c *call) {
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
-	wasConfined, replaced := c.window.inRange(), len(c.cover) > 0
+	stood := c.standing()
 	if c.noteCover(p); a.part != 0 && len(c.cover) > 0 {
 		c.holding.pin()
 	}
@@ -98,7 +98,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	if newCause {
 		s.wakeAll(&c.followers)
 	}
-	news := newCause || c.deep != o.deep() || c.part != 0 && (wasConfined != c.window.inRange() || replaced != (len(c.cover) > 0))
+	news := newCause || c.deep != o.deep() || c.standing() != stood
 	if c.deep = o.deep(); news && (c.holding.txn.holder || c.part != 0) && s.config.Queuing != nil {
 		s.config.Queuing(c.holding.txn, c.id)
 	}

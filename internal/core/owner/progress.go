@@ -110,9 +110,14 @@ func (o *Owner) hears(c *client) bool {
 }
 
 // queuingChanged is how a lock table reports that a call has become stuck or deep, or has ceased to be.
+// That a part is next in line cannot wait, and is said once: its client has a round trip in which to get the others.
 func (o *Owner) queuingChanged(t *locktable.Txn, call uint64) {
 	rec := recordOf(t)
-	if w := rec.waitingCall(call); w != nil { // or it is the call's first look, and stand follows
+	switch w := rec.waitingCall(call); {
+	case w == nil: // it is the call's first look, and stand follows
+	case !w.toldNext && t.Queuing(call).Next:
+		o.tellQueued(rec, w)
+	default:
 		o.tellAgain(rec, w)
 	}
 }
@@ -147,12 +152,13 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	reply := o.newReply(wire.Kind_QUEUED)
 	q := rec.locks.Queuing(w.id)
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
-	if reply.Confined, reply.Replaces = q.Confined, q.Replaces; q.Stuck {
+	if reply.Confined, reply.Replaces, reply.Next = q.Confined, q.Replaces, q.Next; q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
 		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {
 			reply.Obstacle.Root = holder.root.Wire()
 		}
 	}
+	w.toldNext = w.toldNext || q.Next
 	o.send(w.link, reply)
 }
 

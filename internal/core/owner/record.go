@@ -56,9 +56,10 @@ type waitingCall struct {
 	since clock.Time
 	aside bool // its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
-	link   *Link
-	untold bool // it is in Owner.untold
-	told   bool // by QUEUED
+	link     *Link
+	untold   bool // it is in Owner.untold
+	told     bool // by QUEUED
+	toldNext bool
 }
 
 // A weight is what ranks a transaction as a victim, as its client last showed it.

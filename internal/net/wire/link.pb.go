@@ -970,6 +970,8 @@ type Reply struct {
 	Confined bool `protobuf:"varint,80,opt,name=confined,proto3" json:"confined,omitempty"`
 	// QUEUED: it waits for a replacement.
 	Replaces bool `protobuf:"varint,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// QUEUED: it is a part, and no other call is ahead of it.
+	Next bool `protobuf:"varint,83,opt,name=next,proto3" json:"next,omitempty"`
 	// CONTESTED: that wait is on a cycle. The client must give the part back, or else say that it is kept.
 	Insists       bool `protobuf:"varint,81,opt,name=insists,proto3" json:"insists,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1247,6 +1249,13 @@ func (x *Reply) GetConfined() bool {
 func (x *Reply) GetReplaces() bool {
 	if x != nil {
 		return x.Replaces
+	}
+	return false
+}
+
+func (x *Reply) GetNext() bool {
+	if x != nil {
+		return x.Next
 	}
 	return false
 }
@@ -1552,7 +1561,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xd9\b\n" +
+	"wantRoutes\"\xed\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1592,7 +1601,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05shard\x18\x1b \x01(\rR\x05shard\x12\x12\n" +
 	"\x04deep\x18\x1c \x01(\bR\x04deep\x12\x1a\n" +
 	"\bconfined\x18P \x01(\bR\bconfined\x12\x1a\n" +
-	"\breplaces\x18R \x01(\bR\breplaces\x12\x18\n" +
+	"\breplaces\x18R \x01(\bR\breplaces\x12\x12\n" +
+	"\x04next\x18S \x01(\bR\x04next\x12\x18\n" +
 	"\ainsists\x18Q \x01(\bR\ainsistsJ\x04\b\x17\x10\x18\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
