@@ -87,7 +87,6 @@ type part struct {
 	keys           int
 	request        *request // nil until it is asked for, and once it has been given back
 	contended      bool     // it has had to wait, or someone waits for it
-	outranked      bool
 	answer         answer
 }
 

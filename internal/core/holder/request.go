@@ -211,9 +211,6 @@ func (h *Holder) sendRequest(r *request) {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, st.hasLocks()
 		}
-		if trial == "oldest" {
-			out.Born = t.Born
-		}
 		out.NoWait, out.Label, out.MayYield, out.Traced = c.noWait, t.Label, t.mayYield(), c.Traced
 	} else if r.op == wire.Op_WITHDRAW {
 		out.Table = uint64(r.reserve.table)

@@ -46,12 +46,6 @@ func (h *Holder) arrange(c *Call) bool {
 	for i := range c.parts {
 		p := &c.parts[i]
 		wanted := p == c.lead || (!c.aloof || c.keptWithLead(p)) && !(pastLead && p.contended)
-		switch trial {
-		case "strict":
-			wanted = wanted && !pastLead
-		case "oldest":
-			wanted = p == c.lead || !c.aloof || c.keptWithLead(p)
-		}
 		pastLead = pastLead || p == c.lead
 		if p.request != nil && p.request.aside == wanted {
 			h.giveBack(c, p)
@@ -100,12 +94,6 @@ func (h *Holder) setLead(c *Call, p *part, aloof bool) {
 func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	c, p := r.call, r.part
 	p.contended = true
-	for i := range c.parts {
-		if o := &c.parts[i]; o.outranked && o.request != nil && o.request.granted {
-			o.outranked = false
-			h.giveBack(c, o)
-		}
-	}
 	stuck := reply.Obstacle != nil && c.longWaits < maxLongWaits
 	if !c.aloof && (stuck || reply.Confined) {
 		c.longWaits++
@@ -113,7 +101,7 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		c.keepsShards = p.ask.table.IsSharded()
 	}
 	if h.chooseLead(c); p == c.lead {
-		if reply.Next && !c.next && trial != "lazy" {
+		if reply.Next && !c.next {
 			c.leadIsNext()
 		}
 		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
@@ -154,14 +142,6 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 	case t.err != nil:
 	case r != nil && !r.granted:
 		h.letIn(r.stake) // its withdrawal may be waiting for credit
-	case r != nil && trial == "oldest" && !reply.Insists:
-		if c := r.call; c.queued {
-			h.giveBack(c, r.part)
-			h.letIn(r.stake)
-			h.arrange(c)
-		} else {
-			r.part.outranked = true
-		}
 	case r != nil && r.granted:
 		c := r.call
 		// Unless its lead waits, the call is about to return or to find one that does.

@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"cmp"
-	"os"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -21,8 +20,6 @@ import (
 //
 // While one part waits, the others may stand aside. Such a call has edges to the holders of what it needs, and nothing else
 // of a call: it reserves nothing, stands in no line, and is never granted. It stays until it is withdrawn.
-
-var trialOldest = os.Getenv("ROWLOCK_SPAN_TRIAL") == "oldest"
 
 // A provision is one provisional grant.
 type provision struct {
@@ -136,11 +133,8 @@ func (c *call) standing() standing {
 }
 
 // contest follows when a call has been parked on a held claim.
-func (s *Shard) contest(c *call, held *claim) {
+func (s *Shard) contest(held *claim) {
 	t := held.holding.txn
-	if trialOldest && c.holding.txn.Born > t.Born {
-		return
-	}
 	if i, found := t.findProvision(held.part); found && !t.provisions[i].contested && s.config.Contested != nil {
 		t.provisions[i].contested = true
 		s.config.Contested(t, held.part, false)

@@ -105,7 +105,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	if o.claim == nil || c.behind != nil {
 		return
 	}
-	if s.contest(c, o.claim); !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
+	if s.contest(o.claim); !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
 		s.config.Wanted(o.claim.holding.txn, c.holding.txn, c.stop())
 	}
 }

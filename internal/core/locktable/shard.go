@@ -81,7 +81,6 @@ type Shard struct {
 type Txn struct {
 	Data any // the owner's
 	ID   TxnID
-	Born int64 // only in the trial "oldest"
 
 	shard      *Shard
 	holdings   []*holding

@@ -37,7 +37,6 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		rec = o.newRecord(l.client, s, r.Txn, locks)
 		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
 	}
-	rec.locks.Born = r.Born
 	rec.lastCall, rec.lastID, rec.mayYield = o.now, max(rec.lastID, r.Id), r.MayYield
 	if limit := o.sumPassed(rec, req, r); limit > 0 {
 		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverLimit, Limit: limit}))
