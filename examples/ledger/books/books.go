@@ -47,10 +47,13 @@ type Books struct {
 // ServerOf returns which of so many servers has an account.
 func ServerOf(id int64, servers int) int { return int(id % int64(servers)) }
 
-// Transfer moves amount between two different accounts. name must be unique to it.
+// Transfer moves amount between two accounts. name must be unique to it.
 //
 // It locks each account when it comes to it, as two SQL statements would. So two transfers can deadlock.
 func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64) error {
+	if from == to { // it would read one row twice, and its second stamp would refuse its first write
+		return errors.New("an account cannot pay itself")
+	}
 	return b.run(ctx, name, from, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
 		debit, err := b.lockAndRead(ctx, txn, from)
 		if err != nil {

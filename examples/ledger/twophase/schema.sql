@@ -1,5 +1,6 @@
 -- Each server has this table. An attempt has committed if and only if its home server has a row that says so.
--- A row may be deleted once no server has its attempt prepared, and nobody will ask for its work again.
+-- Such a row may be deleted once no server has its attempt prepared, and nobody will ask for its work again.
+-- Keep the few rows of attempts that were given up: each is all that stops a paused process from committing its home's part.
 create table decisions (
     attempt   text primary key,
     work      text, -- null if the attempt was given up
