@@ -93,14 +93,20 @@ func (k *call) toldOfConflict() bool {
 	return k.answer != nil && (k.answer.Waited > 0 || k.answer.Outcome == history.Conflict)
 }
 
+// mayWaitElsewhere reports whether a fault at another shard could hold k up, of which its own table says nothing. A retry asks
+// its obstacle's shard whether that has gone. And no call returns while its transaction is in doubt of a lock (rule 17).
+// A history shows no doubt unless Err is called meanwhile, so only a doubt that ended in an abort is allowed for.
+func (k *call) mayWaitElsewhere() bool {
+	return k.mayAwait() || !k.opening && k.answer != nil && k.answer.Outcome == history.Aborted
+}
+
 // judgeWait requires that a call which was blocked had something in its way.
 func (c *Checker) judgeWait(k *call) {
 	end := c.now
 	if k.answer != nil {
 		end = k.answer.At.Latest
 	}
-	// A retry asks its obstacle's shard whether that has gone, and this table says nothing of that shard.
-	blocked := k.toldOfConflict() || k.passedOver() && !(k.mayAwait() && c.faultNear(period{k.asked, end}, outage))
+	blocked := k.toldOfConflict() || k.passedOver() && !(k.mayWaitElsewhere() && c.faultNear(period{k.asked, end}, outage))
 	k.judged = end
 	k.overtaken = k.first && !k.mayAwait() && k.passedOver() && !c.faultNear(period{k.asked, end}, outage)
 	c.judgePasses(k, end)
