@@ -42,7 +42,7 @@ func (n *node) stats() api.Stats {
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
-		s.Outside, s.Yields = from.Outside, from.Yields
+		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.server.RequestTimes()
 		jams := a.server.Jams()
 		for _, j := range jams[:min(len(jams), api.MaxJams)] {
 			s.Jams = append(s.Jams, api.Jam{Node: n.self.Name, Shard: j.Shard, Table: j.Table.String(), LastedMs: j.Lasted.Seconds() * 1000,

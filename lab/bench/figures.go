@@ -114,6 +114,8 @@ func (r *Result) shortFigures(fs *figures) {
 	fs.add("bystander_p99_us", b.Acquire.Micros(0.99))
 	fs.add("bystander_p999_us", b.Acquire.Micros(0.999))
 	fs.add("worst_second_p99_us", worst(r.Seconds, 0.99))
+	fs.add("call_p50_us", b.Call.Micros(0.5))
+	fs.add("call_p99_us", b.Call.Micros(0.99))
 	if r.Config.Rate > 0 {
 		fs.add("lateness_p50_us", b.Lateness.Micros(0.5))
 		fs.add("lateness_p99_us", b.Lateness.Micros(0.99))
@@ -191,6 +193,7 @@ func (r *Result) usageFigures(fs *figures) {
 	}
 	if first, last, ok := span(r.Server); ok {
 		cpu("server", first, last)
+		ownerFigures(fs, first, last)
 		fs.add("peak_lock_memory_mib", float64(last.PeakLockMemory)/mib)
 		fs.add("server_peak_rss_mib", float64(last.PeakRSS)/mib)
 		fs.add("probes", float64(last.Probes-first.Probes))
@@ -205,6 +208,21 @@ func (r *Result) usageFigures(fs *figures) {
 		cpu("client", first, last)
 		fs.add("client_peak_rss_mib", float64(last.PeakRSS)/mib)
 		fs.add("stolen_cores", (last.StolenSeconds-first.StolenSeconds)/seconds)
+	}
+}
+
+// ownerFigures tell rowlock from the echo where the headline cannot, because that is mostly the waking of threads.
+func ownerFigures(fs *figures, first, last Usage) {
+	var h Histogram
+	for micros, n := range last.RequestTimes {
+		if n -= first.RequestTimes[micros]; n > 0 {
+			_ = h.values().RecordValues(min(micros, longest.Microseconds()), n) // fails only out of range
+		}
+	}
+	if h.Count() > 0 {
+		fs.add("in_owner_p50_us", h.Micros(0.5))
+		fs.add("in_owner_p99_us", h.Micros(0.99))
+		fs.add("in_owner_p999_us", h.Micros(0.999))
 	}
 }
 

@@ -143,7 +143,7 @@ func nodesUsage(ctx context.Context, admin api.Client, nodes []api.NodeStatus, a
 		wg.Go(func() {
 			if s, err := ask(ctx, n.Addr); err == nil {
 				usages[i] = Usage{CPUSeconds: s.CPUSeconds, RSS: s.RSS, PeakRSS: s.PeakRSS, LiveHeap: s.LiveHeap,
-					PeakLockMemory: s.PeakMemory, Probes: s.Probes, Refused: s.Refused, Reaped: s.Reaped}
+					PeakLockMemory: s.PeakMemory, Probes: s.Probes, Refused: s.Refused, Reaped: s.Reaped, RequestTimes: s.RequestTimes}
 			}
 		})
 	}

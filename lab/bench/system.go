@@ -47,13 +47,18 @@ type Usage struct {
 	Reaped         uint64  `json:"reaped"`
 	StolenSeconds  float64 `json:"stolen_seconds"` // from a generator's virtual machine, by its host
 	Missing        int     `json:"missing"`        // servers that did not answer, and are not counted
+
+	RequestTimes map[int64]int64 `json:"request_times_us,omitempty"` // as in api.Stats
 }
 
 // Add counts another process.
 func (u *Usage) Add(o Usage) {
+	times := map[int64]int64{}
+	addCounts(times, u.RequestTimes)
+	addCounts(times, o.RequestTimes)
 	*u = Usage{u.CPUSeconds + o.CPUSeconds, u.RSS + o.RSS, max(u.PeakRSS, o.PeakRSS), u.LiveHeap + o.LiveHeap,
 		max(u.PeakLockMemory, o.PeakLockMemory), u.Probes + o.Probes, u.Refused + o.Refused, u.Reaped + o.Reaped,
-		u.StolenSeconds + o.StolenSeconds, u.Missing + o.Missing}
+		u.StolenSeconds + o.StolenSeconds, u.Missing + o.Missing, times}
 }
 
 // ProcessUsage reads the usage of processes on this machine from /proc.

@@ -15,6 +15,7 @@ import (
 type Tally struct {
 	Acquire  Histogram `json:"acquire"`  // from when it was due until it had its locks
 	Lateness Histogram `json:"lateness"` // the part of that before the generator began it
+	Call     Histogram `json:"call"`     // from making one call for locks until it returned
 	Release  Histogram `json:"release"`  // of settlements
 
 	InTime  int64            `json:"in_time"` // succeeded and released before the run's end
@@ -68,6 +69,9 @@ func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
 	t, took, failed := ts.Of(o.Class), o.Acquired.Sub(o.Due), o.Err != nil
 	t.Acquire.Record(took, failed)
 	t.Lateness.Record(o.Begun.Sub(o.Due), false)
+	for _, took := range o.CallTimes[:o.Timed] {
+		t.Call.Record(took, false)
+	}
 	t.Calls, t.Keys, t.Entries = t.Calls+int64(o.Calls), t.Keys+int64(o.Keys), max(t.Entries, o.Entries)
 	if o.Waited {
 		t.Waited++
@@ -136,6 +140,7 @@ func (ts *Tallies) merge(other Tallies) {
 		t := ts.Of(class)
 		t.Acquire.Merge(o.Acquire)
 		t.Lateness.Merge(o.Lateness)
+		t.Call.Merge(o.Call)
 		t.Release.Merge(o.Release)
 		t.InTime, t.Waited, t.Calls, t.Keys = t.InTime+o.InTime, t.Waited+o.Waited, t.Calls+o.Calls, t.Keys+o.Keys
 		t.Entries = max(t.Entries, o.Entries)

@@ -257,6 +257,9 @@ func (t *shortTxn) noteCall() {
 	asked := t.Acquired
 	t.Calls, t.Acquired = t.Calls+1, clock.Now()
 	t.LongestCall = max(t.LongestCall, t.Acquired.Sub(asked))
+	if t.Timed < len(t.CallTimes) {
+		t.CallTimes[t.Timed], t.Timed = t.Acquired.Sub(asked), t.Timed+1
+	}
 }
 
 func (t *shortTxn) noteGrant(call int, grant Grant) {

@@ -68,10 +68,12 @@ type Outcome struct {
 	Told     error // of a ring, the error that a victim got
 	Err      error
 
-	LongestCall time.Duration   // of a short transaction, granted or not
-	NeedsLost   bool            // it wants a key of which Env.Lost is true
-	Yields      int             // attempts that yielded
-	Retries     map[Cause]int64 // attempts after the first, by what ended the one before
+	LongestCall time.Duration    // of a short transaction, granted or not
+	CallTimes   [6]time.Duration // and its first few calls, of which
+	Timed       int              // so many are filled in
+	NeedsLost   bool             // it wants a key of which Env.Lost is true
+	Yields      int              // attempts that yielded
+	Retries     map[Cause]int64  // attempts after the first, by what ended the one before
 }
 
 // Together runs workloads at the same time.

@@ -34,7 +34,7 @@ type target struct {
 }
 
 const (
-	latency    = "bystander_p50_us bystander_p99_us bystander_p999_us worst_second_p99_us lateness_p99_us server_cpu_per_txn_us client_cpu_per_txn_us failed"
+	latency    = "bystander_p50_us bystander_p99_us bystander_p999_us worst_second_p99_us lateness_p99_us call_p50_us call_p99_us in_owner_p50_us in_owner_p99_us server_cpu_per_txn_us client_cpu_per_txn_us failed"
 	throughput = "txn_per_s bystander_p99_us server_cores server_cpu_per_txn_us client_cores failed"
 	bulk       = "lock_s release_us entries_retained server_cpu_s server_rss_growth_mib client_rss_growth_mib"
 	rings      = "rings rings_with_one_victim ring_p99_us ring_max_us"

@@ -33,6 +33,9 @@ type Stats struct {
 	Refused   uint64 `json:"refused"`
 	Reaped    uint64 `json:"reaped"`
 
+	// RequestTimes counts requests by the most microseconds from their being read to their replies being written. No wait for a lock is in that.
+	RequestTimes map[int64]int64 `json:"request_times_us"`
+
 	Shards []ShardStats `json:"shards"` // those that it serves
 
 	CPUSeconds float64 `json:"cpu_seconds"` // user and system

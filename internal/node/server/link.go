@@ -254,16 +254,19 @@ func (l *link) giveWayAndHandle(message []byte) error {
 // handle takes one message, and those that arrived with it.
 func (l *link) handle(message []byte) error {
 	l.begin()
-	defer l.end()
-	l.heard.Store(int64(l.now))
-	request, share := &l.request, l.caller.Share()
-	for n, more := 1, true; more; n++ {
+	request, share, began, n := &l.request, l.caller.Share(), l.now, 0
+	defer func() {
+		l.end()
+		l.server.timing.note(clock.Now().Sub(began), n)
+	}()
+	l.heard.Store(int64(began))
+	for more := true; more; {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
 		l.state.Receive(request, l.now)
-		l.work += workOf(message)
+		n, l.work = n+1, l.work+workOf(message)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
 		if request.Op == wire.Op_LOOKUP {
 			l.work += l.server.config.Shards

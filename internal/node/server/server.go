@@ -64,6 +64,7 @@ type Server struct {
 	surveying   chan struct{} // one at a time
 	sweepWanted chan struct{}
 
+	timing    timing
 	newcomers atomic.Int32 // links that want a mutex and have not been welcomed
 
 	assigning sync.Mutex // held until a shard's worker is ready for it
