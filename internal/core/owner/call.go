@@ -72,8 +72,8 @@ func (o *Owner) sumPassed(rec *record, req *locktable.Request, r *wire.Request) 
 // limitPassed words the limit on one caller that a call in table would pass, if any. rec is nil for a transaction's first call here.
 func (o *Owner) limitPassed(c *client, rec *record, table keyspace.Table) string {
 	switch {
-	case rec == nil && len(c.records) >= o.config.MaxTxns:
-		return fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", len(c.records))
+	case rec == nil && c.tally.records.Load() >= int64(o.config.MaxTxns):
+		return fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", o.config.MaxTxns)
 	case rec != nil && rec.locks.Tables() >= wire.MaxTables && !rec.locks.Uses(table):
 		return fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
 			"split the work, or put several tables' keys into one", wire.MaxTables, table, rec.shard.number)

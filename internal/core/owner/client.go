@@ -58,6 +58,7 @@ type client struct {
 	lease      time.Duration
 	expires    clock.Time
 	itsClock   clock.Reckoning
+	tally      *tally
 	records    map[recordKey]*record
 	list       []*record // the same, in an order that a replay repeats
 }
@@ -65,7 +66,7 @@ type client struct {
 func (o *Owner) client(id uint64) *client {
 	c := o.clients[id]
 	if c == nil {
-		c = &client{id: id, records: map[recordKey]*record{}}
+		c = &client{id: id, records: map[recordKey]*record{}, tally: o.takeTally(id)}
 		o.clients[id] = c
 		o.roster = append(o.roster, c)
 	}

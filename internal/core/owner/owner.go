@@ -38,7 +38,7 @@ type Config struct {
 	Seed    uint64  // for hashing keys
 	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
 	IdleLimit time.Duration
-	// MaxTxns is how many transactions one client may have here, each counted once for each of its shards. 0 is the default.
+	// MaxTxns is how many transactions one client may have at the node, each counted once for each of its shards. 0 is the default.
 	MaxTxns int
 	// Slice is about how many claims, calls or clients one step of a task deals with. 0 is the default; the simulator narrows it.
 	Slice  int

@@ -110,6 +110,7 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 	locks.Data, locks.ID = rec, locktable.TxnID(rec.id())
 	s.records, c.list = append(s.records, rec), append(c.list, rec)
 	c.records[recordKey{txn, s.number}] = rec
+	c.tally.records.Add(1)
 	return rec
 }
 
@@ -127,6 +128,7 @@ func (o *Owner) forget(rec *record) {
 	c.list[rec.listed], c.list[last].listed = c.list[last], rec.listed
 	c.list[last], c.list = nil, c.list[:last]
 	delete(c.records, recordKey{rec.txn, s.number})
+	c.tally.records.Add(-1)
 	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
 		o.config.Memory.Free(bytes)
 	}

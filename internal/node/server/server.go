@@ -6,7 +6,6 @@
 package server
 
 import (
-	"cmp"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -29,7 +28,6 @@ type Config struct {
 	Cluster    string
 	Former     []string // as in owner.Config
 	Shards     int
-	Workers    int // the most owners that it runs at once; 0 to go by its cores
 	LockMemory int64
 	Secret     []byte        // the same on every node
 	IdleLimit  time.Duration // as in owner.Config
@@ -78,7 +76,7 @@ func New(config Config) *Server {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	workers := min(cmp.Or(config.Workers, defaultWorkers()), config.Shards)
+	workers := min(mostWorkers(), config.Shards)
 	s := &Server{
 		poller:      transport.NewPoller(),
 		shards:      dispatch.NewMap(config.Shards, workers),

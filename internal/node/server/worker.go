@@ -25,8 +25,8 @@ type worker struct {
 	now   clock.Time // the latest that the owner has been told
 }
 
-// defaultWorkers gives each core several, so that two threads seldom want the same one. Each costs every link a little.
-func defaultWorkers() int {
+// mostWorkers gives each core several, so that two threads seldom want the same one. Each costs every link a little.
+func mostWorkers() int {
 	if n, _ := strconv.Atoi(os.Getenv("ROWLOCK_WORKERS")); n > 0 {
 		return n
 	}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/net/wire"
+)
+
+func TestSeveralWorkersAreOneNode(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	const shards = 4
+	r := newRigOf(t, Config{Shards: shards, MaxTxns: shards + 1})
+	for shard := 1; shard < shards; shard++ {
+		r.must(r.server.Open(shard, 1, false)) // each starts a worker, beside a link that is in use
+	}
+	if n := r.server.shards.InUse(); n != shards {
+		t.Fatalf("%d workers are in use", n)
+	}
+	tableIn := func(shard int) (table rowlock.Table) {
+		for table = 1; table.Shard(shards) != shard; table++ {
+		}
+		return table
+	}
+	txn := r.client.Begin()
+	for shard := range shards {
+		_, err := txn.Lock(t.Context(), tableIn(shard), rowlock.Exclusive, rowlock.Int(7))
+		r.must(err)
+	}
+	extra := r.client.Begin()
+	if _, err := extra.Lock(t.Context(), tableIn(1), rowlock.Exclusive, rowlock.Int(8)); !errors.Is(err, rowlock.ErrLimit) {
+		t.Errorf("one transaction more than the node allows a client got %v", err)
+	}
+	r.must(extra.Release(t.Context()))
+
+	stats := r.server.Stats()
+	inOrder := slices.IsSortedFunc(stats.Shards, func(a, b ShardStats) int { return a.Shard - b.Shard })
+	if stats.Txns != shards+1 || stats.Clients != 1 || len(stats.Shards) != shards || !inOrder {
+		t.Errorf("the node's figures are %+v", stats)
+	}
+	held, v := 0, &owner.Survey{Holdings: true}
+	if r.must(r.server.Survey(t.Context(), v, func() { held += len(v.Held) })); held != shards+1 {
+		t.Errorf("a survey found %d holdings", held)
+	}
+	r.server.Sweep(t.Context(), &wire.SweepRequest{Gather: true})
+	if sweeps := r.server.Stats().Sweeps; sweeps != 1 {
+		t.Errorf("one sweep counts as %d", sweeps)
+	}
+
+	time.Sleep(2 * time.Second) // more than a lease
+	r.must(txn.Validate(t.Context()))
+	r.must(txn.Release(t.Context()))
+}
