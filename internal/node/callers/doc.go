@@ -30,7 +30,8 @@
 // Handshakes take turns, by address, on a quarter of the cores. The links of one caller share a bounded part of each
 // round of the poller, and what they send beyond that is served aside, on one core.
 //
-// Over HTTP, a caller may take 200 steps a second that lock nothing:
+// Requests to the public API take turns too, which go to the caller and the connection that have had the least.
+// Besides, a caller may take 200 steps a second that lock nothing:
 // a request that is not about locks, a needless frame, and on a connection that finishes few of its requests, one that it gives up,
 // or piles on unfinished ones after the caller has been cut off for that. A connection that takes more steps is not refused,
 // but read more slowly. The caller's other connections are not held up.

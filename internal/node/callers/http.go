@@ -106,6 +106,12 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(context.WithValue(r.Context(), chargeKey{}, charge))
 	r.TLS = c.tls
 	essential := w.essential(r)
+	if essential {
+		// Even one that fails at once must queue. And until it has, its connection is not read much further.
+		charge.TakeTurn()
+		charge.EndTurn()
+	}
+	defer charge.EndTurn()
 	c.began(essential)
 	answer := &answerWriter{ResponseWriter: to, conn: c, charge: charge}
 	w.handler.ServeHTTP(answer, r)
@@ -141,6 +147,7 @@ type answerWriter struct {
 const smallWrite = 4 << 10
 
 func (w *answerWriter) Write(b []byte) (int, error) {
+	w.charge.EndTurn()
 	if more := len(b) - max(w.paid, smallWrite); more > 0 {
 		// The bytes exist already, so it is too late to refuse them.
 		if w.paid = len(b); w.charge.Grow(2*int64(more)) != nil {
@@ -153,6 +160,7 @@ func (w *answerWriter) Write(b []byte) (int, error) {
 }
 
 func (w *answerWriter) Flush() {
+	w.charge.EndTurn()
 	w.flushed = true
 	defer w.watch().Stop()
 	w.ResponseWriter.(http.Flusher).Flush()

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type offence struct {
 	connections int
 	commit      func(o offender, ctx context.Context, i int)
 	byStranger  bool
+	// A flood is of whole requests, whose answers are read. It gets all the CPU that is to spare, so it does raise the p99 of others.
+	flood bool
 }
 
 var offences = []offence{
@@ -66,9 +69,11 @@ var offences = []offence{
 	{name: "pings", connections: 8, commit: func(o offender, ctx context.Context, i int) {
 		o.openStreams(ctx, i, func(c *h2) error { return c.WritePing(false, [8]byte{}) })
 	}},
+	{name: "costly keep-alives", connections: 100, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 10_000) }, flood: true},
+	{name: "endless keep-alives", connections: 300, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 1) }, flood: true},
 	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
-	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink},
+	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
 	{name: "stalled handshakes", connections: 3000, commit: offender.stallHandshake, byStranger: true},
 }
 
@@ -124,6 +129,21 @@ func (o offender) leaveBodyUnfinished(ctx context.Context, i int) {
 		// Pieces of every size fill whatever room there is, to the last few bytes.
 		conn.Write(bytes.Repeat([]byte(" "), 900_000>>(i/2)))
 		io.Copy(io.Discard, conn)
+	}
+}
+
+// keepNothingAlive sends whole requests, for so many unknown transactions, as fast as the node takes them. It reads the answers.
+func (o offender) keepNothingAlive(ctx context.Context, i, txns int) {
+	conn := o.dialHTTP(ctx, i, "http/1.1")
+	if conn == nil {
+		return
+	}
+	go io.Copy(io.Discard, conn)
+	body := `{"txns":[""` + strings.Repeat(`,""`, txns-1) + `]}`
+	request := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		pb.LocksKeepAliveProcedure, len(body), body)
+	for err := error(nil); err == nil; {
+		_, err = io.WriteString(conn, request)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,7 @@ type pool struct {
 	size      int64
 	fileBytes int64 // the least that a connection is charged, so that the pool is full before its files run out
 	offenders *offenders
+	turns     turns // only for HTTP
 
 	mu      sync.Mutex
 	used    int64
@@ -60,6 +62,7 @@ type pool struct {
 
 func newPool(what string, size, files int64, offenders *offenders) *pool {
 	return &pool{what: what, size: size, fileBytes: size / max(files, 1), offenders: offenders,
+		turns:   turns{free: max(1, runtime.GOMAXPROCS(0)-1)}, // the last core is for leases and links
 		callers: map[string]*caller{}, unused: map[*account]func() time.Duration{}}
 }
 
@@ -72,6 +75,7 @@ type caller struct {
 	suspectUntil clock.Time            // a connection of its has lately been closed with requests stalled
 	forgetting   bool                  // a timer will see whether it can be forgotten
 
+	queue queue // guarded by the mutex of the pool's turns
 	links atomic.Int64
 	// Its handshakes, or its links' work that is set aside, take turns. A handshake that has yet to begin first queues at newcomer.
 	turn, newcomer sync.Mutex
@@ -86,18 +90,21 @@ type account struct {
 	own     Charge               // for the connection itself; it is reserved while any of its requests is
 	charges map[*Charge]struct{} // those that end with the connection, own among them
 	sums    sums
-	waiting int // requests that are reserved
+	waiting int   // requests that are reserved
+	queue   queue // as in caller
 	// hangUp ends the connection without blocking, and is nil once the account is closed.
 	// It is told whether this is a suspect that has left requests stalled once more.
 	hangUp func(again bool)
 }
 
-// A Charge is the memory of one request, or one transaction. Its methods are safe for concurrent use.
+// A Charge is the memory of one request, or one transaction.
 type Charge struct {
 	account *account
 	bytes   int64
 	kind    kind
 	since   clock.Time // since when it has been revocable
+
+	turnBegan clock.Time // 0 unless the request has a turn
 }
 
 // open makes a revocable charge for a new connection.

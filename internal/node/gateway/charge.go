@@ -42,7 +42,7 @@ func arrivalOf(ctx context.Context) arrival { return ctx.Value(arrivalKey{}).(ar
 // chargeBody notes a request's arrival, and charges for its body as that is read.
 func chargeBody(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body := chargedBody{r.Body, callers.ChargeOf(r.Context()), bodyByteCost}
+		body := chargedBody{r.Body, callers.ChargeOf(r.Context()), bodyByteCost, Serves(r)}
 		if r.URL.Path == pb.LocksKeepAliveProcedure {
 			body.byteCost = keepAliveByteCost
 		}
@@ -56,9 +56,14 @@ type chargedBody struct {
 	io.ReadCloser
 	charge   *callers.Charge
 	byteCost int64
+	inTurns  bool // what is read is decoded in a turn
 }
 
 func (b chargedBody) Read(p []byte) (int, error) {
+	if b.inTurns {
+		b.charge.EndTurn()
+		defer b.charge.TakeTurn()
+	}
 	n, err := b.ReadCloser.Read(p)
 	if n > 0 {
 		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil {
@@ -68,17 +73,19 @@ func (b chargedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// reserveWhileWaiting keeps a call for locks from being cut off to make room. The other requests are over in a moment,
-// and so need no reservation, which could be refused.
+// reserveWhileWaiting is for the time that a request waits for the owners. It ends the request's turn, and keeps it from being cut off
+// to make room. If that is refused, a call for locks fails. Any other carries on, for it may be what would end such calls.
 func reserveWhileWaiting(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
-		if strings.HasPrefix(r.Spec().Procedure, pb.LocksLockProcedure) { // all of their names begin so
-			charge := callers.ChargeOf(ctx)
-			if err := charge.Reserve(); err != nil {
-				return nil, exhausted(err)
-			}
-			defer charge.Unreserve()
+		charge, procedure := callers.ChargeOf(ctx), r.Spec().Procedure
+		if procedure == pb.LocksKeepAliveProcedure {
+			return next(ctx, r) // it only computes
 		}
+		charge.EndTurn()
+		if err := charge.Reserve(); err != nil && strings.HasPrefix(procedure, pb.LocksLockProcedure) { // all of their names begin so
+			return nil, exhausted(err)
+		}
+		defer charge.Unreserve()
 		return next(ctx, r)
 	}
 }

@@ -226,12 +226,16 @@ func (l *link) read() error {
 
 // handleAside takes the rest of what has been read, on the link's own goroutine.
 func (l *link) handleAside() (err error) {
+	l.work = 0
 	for message, more := l.putOff, true; more; message, more = l.conn.Next() {
 		if l.caller.Aside(func() { err = l.handle(message) }); err != nil {
 			break
 		}
 	}
-	l.work, l.putOff = 0, nil
+	// One that was over its share even without the poller's part comes straight back here.
+	if l.putOff = nil; l.work <= l.caller.Share() {
+		l.work = 0
+	}
 	return err
 }
 
@@ -274,7 +278,7 @@ func (l *link) handle(message []byte) error {
 		} else if n == maxBatch || l.work >= share && l.putOff == nil {
 			break
 		}
-		if message, more = l.conn.Next(); !more {
+		if message, more = l.conn.Next(); !more && l.putOff == nil {
 			l.work = 0
 		}
 	}

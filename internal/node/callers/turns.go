@@ -1,0 +1,98 @@
+package callers
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// turns share out the cores among requests, by fair queueing: the next goes to the caller that has had the least time,
+// and of its connections to the one that has had the least.
+//
+// Go's scheduler gives each goroutine that is ready up to 10 ms. So a few hundred connections that always have another request
+// would make everything else, leases included, wait for seconds. Those that wait for a turn are not ready.
+type turns struct {
+	mu      sync.Mutex
+	free    int
+	callers queue
+}
+
+// A queue is a connection's, a caller's, or that of all callers. It is in its parent for as long as any request waits in it.
+type queue struct {
+	had      time.Duration
+	level    time.Duration // what the child that was chosen last had had by then
+	children []*queue
+	requests []chan struct{} // only in a connection's
+}
+
+func (q *queue) empty() bool { return len(q.children)+len(q.requests) == 0 }
+
+// join comes before a request is added to child. One that has been idle has saved nothing up.
+func (q *queue) join(child *queue) {
+	if child.empty() {
+		child.had, q.children = max(child.had, q.level), append(q.children, child)
+	}
+}
+
+// next removes the request whose turn it is. q must not be empty.
+func (q *queue) next() (request chan struct{}) {
+	if len(q.requests) > 0 {
+		request, q.requests = q.requests[0], q.requests[1:]
+		return request
+	}
+	child := slices.MinFunc(q.children, func(a, b *queue) int { return cmp.Compare(a.had, b.had) })
+	if request, q.level = child.next(), child.had; child.empty() {
+		q.children = slices.DeleteFunc(q.children, func(c *queue) bool { return c == child })
+	}
+	return request
+}
+
+// TakeTurn waits until the request may compute. It must not wait for anything else before EndTurn.
+// The two are for the request's own goroutine, and either does nothing if it is repeated.
+func (c *Charge) TakeTurn() {
+	if c.turnBegan != 0 {
+		return
+	}
+	a, t := c.account, &c.account.pool.turns
+	t.mu.Lock()
+	if t.free > 0 {
+		t.free--
+		t.mu.Unlock()
+	} else {
+		granted := make(chan struct{})
+		t.callers.join(&a.caller.queue)
+		a.caller.queue.join(&a.queue)
+		a.queue.requests = append(a.queue.requests, granted)
+		crowds := len(a.caller.queue.children) > crowd
+		t.mu.Unlock()
+		if crowds {
+			a.pool.offenders.note(a, slowed)
+		}
+		<-granted
+	}
+	c.turnBegan = clock.Now()
+}
+
+// crowd is how many of a caller's connections must wait for a turn before that is worth telling an operator.
+const crowd = 64
+
+// EndTurn charges the turn's time to the request's caller and connection, and passes it on.
+func (c *Charge) EndTurn() {
+	if c.turnBegan == 0 {
+		return
+	}
+	a, t, took := c.account, &c.account.pool.turns, clock.Now().Sub(c.turnBegan)
+	c.turnBegan = 0
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.callers.empty() {
+		t.free++ // and what nobody else wanted is not held against it later
+		return
+	}
+	a.caller.queue.had += took
+	a.queue.had += took
+	close(t.callers.next())
+}
