@@ -41,6 +41,7 @@ type link struct {
 	held    *worker // the one whose mutex it has, if any
 	dirty   []*link // those that need a flush at the end
 	leaving bool
+	visits  int // to workers, for the request in hand: a short one can concern them all
 
 	// These belong to whoever reads it.
 	work   int    // done since it last had nothing to read
@@ -72,7 +73,7 @@ func (l *link) flushAll() {
 // Owner implements dispatch.Node. It keeps the mutex for as long as requests are for the same worker.
 func (l *link) Owner(i int) (*owner.Owner, clock.Time) {
 	w := l.server.workers[i]
-	for l.held != w {
+	for l.visits++; l.held != w; {
 		if l.held != nil {
 			l.dirty = l.held.release(l.dirty)
 		}
@@ -269,8 +270,9 @@ func (l *link) handle(message []byte) error {
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
+		l.visits = 0
 		l.state.Receive(request, l.now)
-		n, l.work = n+1, l.work+workOf(message)
+		n, l.work = n+1, l.work+workOf(message)+max(l.visits-1, 0)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
 		if request.Op == wire.Op_LOOKUP {
 			l.work += l.server.config.Shards
