@@ -91,6 +91,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [tracing-waits](tracing-waits.md) | the owner names the blocker as a traced wait begins |
 | [protocol-versions](protocol-versions.md) | each side names a range, and a node that fits nowhere stays out |
 | [trust-model](trust-model.md) | who may do what |
+| [callers](callers.md) | charge everything to its caller, and take back what waits for it |
 | **Checking** | |
 | [simulator](simulator.md) | an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |

@@ -54,7 +54,7 @@ With all rules, in one run with Node's stock gRPC client on a heavily loaded VM:
 - **Waiting calls starve their own cure.** With Go's default of 250 streams a connection, 400 waiting calls kept the
   `Release` that would free them from being sent, until the test gave up after 10 s. Streams are now all but unlimited, and
   memory quotas bound them, with separate room for renewals. Filling the quota of transactions then showed that those already
-  open could not take another lock, so newcomers are now refused first.
+  open could not take another lock, so newcomers are now refused first. Those quotas have since become part of [one rule for all callers](callers.md).
 
 ## What it costs
 

@@ -1,5 +1,7 @@
 # Who is trusted with what
 
+The roles stand. The rooms, and what was left open, are replaced by [one rule for all callers](callers.md). [docs/trust.md](../docs/trust.md) has the model as it is now.
+
 **Problem.** A node's ports can free any lock: by a kill, a forged hand-over or a write to etcd. And clients are part of deadlock
 detection, so what one sends reaches others.
 
@@ -13,7 +15,7 @@ detection, so what one sends reaches others.
 | an admin | see and end any transaction; drain; change settings | hand over a shard, join, or reach etcd |
 | a node | anything | |
 
-A later attack showed that a client can also make others *lose* their locks, by exhausting a node: [the guarantees](../docs/guarantees.md#what-they-assume) list three ways.
+A later attack showed that a client can also make others *lose* their locks, by exhausting a node.
 
 So clients are trusted not to get in the way, since one range over a table stops it, and for nothing else. The limits on them are against
 accidents. There are no permissions by table, and no revocation but a new CA. An open connection outlives its certificate.
