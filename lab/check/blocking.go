@@ -95,10 +95,7 @@ func (k *call) toldOfConflict() bool {
 
 // mayWaitElsewhere reports whether a fault at another shard could hold k up, of which its own table says nothing. A retry asks
 // its obstacle's shard whether that has gone. And no call returns while its transaction is in doubt of a lock (rule 17).
-// A history shows no doubt unless Err is called meanwhile, so only a doubt that ended in an abort is allowed for.
-func (k *call) mayWaitElsewhere() bool {
-	return k.mayAwait() || !k.opening && k.answer != nil && k.answer.Outcome == history.Aborted
-}
+func (k *call) mayWaitElsewhere() bool { return k.mayAwait() || k.txn.doubted > k.asked }
 
 // judgeWait requires that a call which was blocked had something in its way.
 func (c *Checker) judgeWait(k *call) {

@@ -115,6 +115,7 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 	}
 	called := e.At.Earliest.Add(-e.Ago)
 	if e.Outcome == history.Unavailable && e.Kind == history.Checked {
+		t.doubted = called
 		c.checkDoubt(t, e, called)
 	}
 	if e.Outcome != history.OK || called <= t.believedAt() {

@@ -18,8 +18,9 @@ type txn struct {
 	victim         bool
 	judged         bool // as a victim, though several of its calls may fail
 	stuck          bool
-	doubtedTooLong bool // and reported
-	search, depth  int  // the last cycleSearch that came by, and where its link is on that one's path
+	doubtedTooLong bool       // and reported
+	doubted        clock.Time // when Err last said that it was in doubt
+	search, depth  int        // the last cycleSearch that came by, and where its link is on that one's path
 
 	terms         history.Terms
 	obstacle      *visitor // that it may wait for before its first lock, if that was still there as it began

@@ -21,6 +21,8 @@ import (
 const (
 	checkEvery  = 40 * time.Millisecond
 	mostChecked = 256
+	// A bystander is also checked when a call has taken this long, so that the history shows whether it waits in doubt.
+	slowCall = time.Second
 )
 
 // A Recorder is a client that writes down each of its calls. It is a workload.Client.
@@ -146,6 +148,9 @@ type Txn struct {
 // Lock implements workload.Txn.
 func (t *Txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
 	call := t.ask(&Event{Table: table, Mode: mode, Keys: keys})
+	if t.bystander && call > 1 {
+		defer time.AfterFunc(slowCall, func() { _ = t.Err() }).Stop()
+	}
 	grant, err := t.txn.Lock(ctx, table, mode, keys...)
 	return t.answer(call, table, grant, err)
 }
