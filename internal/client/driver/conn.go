@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -15,14 +14,6 @@ import (
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
-
-// trialPoller reads all connections on one thread, as a node does: see journal/a-clients-cores.md.
-var trialPoller = func() *transport.Poller {
-	if os.Getenv("ROWLOCK_CLIENT_POLLER") == "" {
-		return nil
-	}
-	return transport.NewPoller()
-}()
 
 // dialTimeout ends one attempt. The holder starts others meanwhile.
 const dialTimeout = 3 * time.Second
@@ -126,14 +117,6 @@ func (c *conn) read() error {
 		c.busy.Store(len(c.driver.finished)-before >= busyBatch)
 	}
 	for first := true; ; first = false {
-		if !first && trialPoller != nil {
-			defer c.stream.Free()
-			return trialPoller.Each(c.stream, func(m []byte) error {
-				message = m
-				c.driver.With(receive)
-				return err
-			})
-		}
 		if message, err = c.stream.Read(); err != nil {
 			return fmt.Errorf("the connection broke: %w", err)
 		}

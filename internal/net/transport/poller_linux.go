@@ -24,11 +24,9 @@ import (
 type Poller struct {
 	epoll, wake int
 	running     sync.WaitGroup
-	extra       atomic.Int32  // threads in catchUp
-	idle        atomic.Int64  // the time.Duration for which it has waited
-	rested      clock.Time    // when it last had to wait
-	stint       time.Duration // how long ago that was, when it last looked
-	haste       int           // rises while messages follow each other closely
+	extra       atomic.Int32 // threads in catchUp
+	idle        atomic.Int64 // the time.Duration for which it has waited
+	haste       int          // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
@@ -101,7 +99,7 @@ func (p *Poller) run() {
 	var events [batch]unix.EpollEvent
 	for {
 		n := p.wait(&events)
-		if p.isBehind(n) && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
+		if n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
 			p.extra.Add(1)
 			p.running.Go(p.catchUp)
 		}
@@ -110,15 +108,6 @@ func (p *Poller) run() {
 		}
 		p.readAll(events[:n])
 	}
-}
-
-// A few busy connections never fill a batch. So the thread is also behind if it has had no rest for this long, and several are ready.
-const longestStint = 500 * time.Microsecond
-
-var trialStint = os.Getenv("ROWLOCK_STINT") != "off"
-
-func (p *Poller) isBehind(ready int) bool {
-	return ready == batch || trialStint && ready > 1+int(p.extra.Load()) && p.stint > longestStint
 }
 
 // catchUp shares the system calls with run until it finds nothing to read. Neither ever waits for the other.
@@ -148,9 +137,7 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	now := clock.Now()
 	if now.Sub(began) > spinFor/4 {
 		p.idle.Add(int64(now.Sub(began)))
-		p.rested = now
 	}
-	p.stint = now.Sub(p.rested)
 	if now.Sub(began) <= spinFor {
 		p.haste = min(p.haste+1, maxHaste)
 	} else {

@@ -2,9 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"time"
 
@@ -27,9 +25,6 @@ type worker struct {
 
 // mostWorkers gives each core several, so that two threads seldom want the same one. Each costs every link a little.
 func mostWorkers() int {
-	if n, _ := strconv.Atoi(os.Getenv("ROWLOCK_WORKERS")); n > 0 {
-		return n
-	}
 	if cores := runtime.GOMAXPROCS(0); cores > 1 {
 		return min(4*cores, 16)
 	}
