@@ -57,32 +57,12 @@ func (t *keyHash) hash(word uint64) uint64 { return keyspace.Mix(word ^ t.seed) 
 // topBit returns the highest power of two in n.
 func topBit(n int) int { return 1 << (bits.Len(uint(n)) - 1) }
 
-func (t *keyHash) segmentOf(hash uint64) int {
-	top := topBit(len(t.segments))
-	seg := int(hash>>32) & (2*top - 1)
-	if seg >= len(t.segments) {
-		seg -= top
-	}
-	return seg
-}
-
-// prefetch reads the first bucket of each word, and returns something of them so that the reads are not compiled away.
-// Searches branch on what they read, so they wait for one cache miss after another. These misses overlap.
-//
-//go:noinline
-func (t *keyHash) prefetch(words []uint64) (any uint16) {
-	for _, word := range words {
-		hash := t.hash(word)
-		buckets := t.segments[t.segmentOf(hash)].buckets
-		any |= buckets[int(hash)&(len(buckets)-1)].at
-	}
-	return any
-}
-
 // find returns the segment of a word, and the bucket that has it or else the empty one in which it would go.
 func (t *keyHash) find(word uint64) (seg, at int) {
-	hash := t.hash(word)
-	seg = t.segmentOf(hash)
+	hash, top := t.hash(word), topBit(len(t.segments))
+	if seg = int(hash>>32) & (2*top - 1); seg >= len(t.segments) {
+		seg -= top
+	}
 	buckets := t.segments[seg].buckets
 	for at = int(hash); ; at++ {
 		if at &= len(buckets) - 1; buckets[at].at == 0 || buckets[at].word == word {
@@ -201,13 +181,6 @@ func (t *keyHash) meet(claims []*claim, p *piece, f filter, visit visitor) bool 
 		return true
 	}
 	if p.kind == exactKeys {
-		if len(p.keys) <= roomyWords {
-			var words [roomyWords]uint64
-			for i, k := range p.keys {
-				words[i] = head(k)
-			}
-			t.prefetch(words[:len(p.keys)])
-		}
 		for _, k := range p.keys {
 			word, _ := wordOf(k)
 			seg, at := t.find(word)

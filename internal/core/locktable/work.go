@@ -75,9 +75,6 @@ func (s *Shard) tidy(effort int) (spent int) {
 func (s *Shard) unindexKeys(c *claim, most int) int {
 	x, n := c.index, min(c.len(), most)
 	before, left := x.heapBytes(), c.len()-n
-	if x.hash.used > 0 && len(c.words) <= roomyWords {
-		x.hash.prefetch(c.words)
-	}
 	for i := c.len() - 1; i >= left; i-- {
 		if !x.hash.remove(c, i) {
 			x.remove(c, i)
