@@ -142,6 +142,17 @@ var Suites = []Suite{
 		{name: "8M-by-10", systems: "rowlock", args: "bulk --nodes 1 --call-size 10", shown: bulk},
 		{name: "8M-at-once", systems: "rowlock", args: "bulk --nodes 1 --call-size 8000000", shown: bulk},
 	}, nil},
+	{"cores", []trial{
+		{name: "four-clients", systems: "rowlock baseline redis", args: "uniform", shown: throughput, callers: []int{256, 2048}},
+		{name: "one-client", systems: "rowlock baseline", args: "uniform --clients 1", shown: throughput, callers: []int{512, 2048}},
+		{name: "one-core", systems: "rowlock baseline", args: "uniform --nodes 1 --clients 200 --callers 3200", shown: throughput, oneCore: true},
+		{name: "all-cores", systems: "rowlock baseline", args: "uniform --nodes 1 --clients 200 --callers 3200", shown: throughput},
+	}, []target{
+		{what: "txn/s from four clients over Redis's", figure: "four-clients/rowlock/txn_per_s", over: "four-clients/redis/txn_per_s", atLeast: 6},
+		{what: "from one", figure: "one-client/rowlock/txn_per_s", over: "four-clients/redis/txn_per_s", atLeast: 6},
+		{what: "server CPU over Redis's", figure: "four-clients/rowlock/server_cpu_per_txn_us", over: "four-clients/redis/server_cpu_per_txn_us", atMost: 1.0 / 6},
+		{what: "one node's txn/s on the servers' cores over that on one", figure: "all-cores/rowlock/txn_per_s", over: "one-core/rowlock/txn_per_s", atLeast: 3},
+	}},
 	shardedSuite(),
 	shapesSuite(),
 	{"costs", []trial{
