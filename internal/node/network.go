@@ -33,7 +33,8 @@ func openNetwork(cfg Config) (_ *network, err error) {
 	} else if n.certs != nil {
 		n.etcdDial = freshCredentials{credentials.NewTLS(nil), n.certs}
 	}
-	n.peers = api.Over(&http.Transport{IdleConnTimeout: 5 * time.Second, MaxIdleConnsPerHost: movesAtOnce}, n.certs)
+	dialer := &net.Dialer{Timeout: 5 * time.Second} // a dial outlives the request that began it
+	n.peers = api.Over(&http.Transport{DialContext: dialer.DialContext, IdleConnTimeout: 5 * time.Second, MaxIdleConnsPerHost: movesAtOnce}, n.certs)
 	listeners := []*net.Listener{&n.addr, &n.http, &n.etcd, &n.peer}
 	if len(cfg.Etcd) > 0 {
 		listeners = listeners[:2]

@@ -165,7 +165,11 @@ func (n *node) askToSweep(ctx context.Context, owner string, r *wire.SweepReques
 	if owner == n.self.Addr {
 		return n.sweepHere(ctx, r)
 	}
-	reply, err := n.hedge(ctx, owner, r)
+	ask := n.hedge
+	if _, silent := n.silentOwners.Load(owner); silent {
+		ask = n.network.peers.SweepStep // one that is cut off would cost every sweep six connections
+	}
+	reply, err := ask(ctx, owner, r)
 	if err != nil {
 		n.silentOwners.Store(owner, true)
 	} else {

@@ -24,7 +24,7 @@
 // A probe that comes home goes back along its crumbs, and each owner checks that the same call still faces
 // the same holder under the same stamp. After a full lap it goes on to the victim's edge, whose owner fails
 // the call. If the path crossed a soft edge (a place in a queue) it only goes back that far, and the owner
-// lets that call pass.
+// lets that call pass. That is always safe, so nothing is checked on the way.
 //
 // A cycle of two inside one shard, such as a double upgrade, needs neither pass: its owner sees both edges at once,
 // and breaks it in the step that closes it (Pair).
@@ -76,8 +76,9 @@
 // get round, one of those leases runs out, and that ends the cycle.
 //
 // That holds while the caps allow: an owner's Allowance, and the number of probes that a client starts at each tick.
-// A probe that meets either waits its turn, and a sweep follows within half a second. One also follows a periodic probe that
-// finds a chain of old waits, in case its other hops are slow, as on a network that loses packets. Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it
-// gathered and saw again. What no sweep can see (members on owners that cannot reach its leader) is left to the probes,
-// shortest first. A large tangle or a long ring of that kind can outlast the 2 s.
+// A probe that meets either waits its turn, and a sweep follows within half a second. A sweep also follows a periodic probe
+// that comes upon a chain of old waits, in case its other hops are slow, as on a network that loses packets.
+// Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it gathered and saw again.
+// What no sweep can see (members on owners that cannot reach its leader) is left to the probes, shortest first.
+// A tangle of thousands or a long ring of that kind can outlast the 2 s.
 package deadlock

@@ -53,6 +53,42 @@ func TestATangleAndARingBesideItAreBrokenInTime(t *testing.T) {
 	}
 }
 
+// separateNodes cuts every node off from the others, so that no sweep sees a whole cycle. Leases and links go on.
+func (d *bed) separateNodes() {
+	const nodes = Etcd<<17 - 2
+	for _, n := range d.Nodes {
+		d.Partition(n.Host, nodes&^n.Host, Forever)
+	}
+}
+
+// This is what the order of postponed probes, the overdraft and the shortcut in package owner are for.
+func TestATangleAndARingBesideItAreBrokenWithoutSweeps(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.separateNodes()
+	if _, left, last := d.tangle(1000); left > 0 || last > 2*time.Second {
+		t.Errorf("%d are left, and the last victim came after %v", left, last)
+	}
+	if len(d.broken) != 1 || d.broken[0] > 50*time.Millisecond {
+		t.Errorf("the ring's victims came after %v", d.broken)
+	}
+}
+
+func BenchmarkTangleWithoutSweeps(b *testing.B) {
+	for _, members := range []int{100, 500, 1000, 2000} {
+		for seed := range uint64(3) {
+			b.Run(fmt.Sprintf("%d/seed=%d", members, seed), func(b *testing.B) {
+				d := newBed(seed, time.Millisecond)
+				d.separateNodes()
+				_, left, last := d.tangle(members)
+				b.ReportMetric(float64(left), "left")
+				b.ReportMetric(last.Seconds()*1000, "last-victim-ms")
+				b.ReportMetric(float64(d.messages), "msgs")
+				report(b, d.broken, 1) // of the ring beside it
+			})
+		}
+	}
+}
+
 func TestALongRingOnASlowNetworkIsBrokenInTime(t *testing.T) {
 	d := newBed(1, 10*time.Millisecond)
 	d.ring(1000, atOnce)
