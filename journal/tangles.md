@@ -1,5 +1,7 @@
 # Tangles and long rings: a sweep on demand, and a cap on probes
 
+The sweep stands. Most of the rationing of probes that this page describes has since gone: see [sweeps-first.md](sweeps-first.md).
+
 **Problem.** [Probes](finding-cycles.md) broke rule 12 in two ways.
 
 - *Tangles.* 500 transactions each hold 3 of 100 keys shared, and then want a fourth exclusive. Every probe multiplies at every waiter,
