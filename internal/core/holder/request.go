@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -91,7 +92,7 @@ func (h *Holder) addCall(t *Txn, c *Call) {
 
 func (t *Txn) removeCall(c *Call) {
 	if i, found := slices.BinarySearchFunc(t.calls, c.serial, func(c *Call, serial uint64) int { return cmp.Compare(c.serial, serial) }); found {
-		t.calls = slices.Delete(t.calls, i, i+1)
+		t.calls = fifo.Delete(t.calls, i)
 	}
 }
 
@@ -252,7 +253,7 @@ func (r *request) isOut(c *Call) bool {
 func (r *request) remove() {
 	r.setGranted(false)
 	if i, found := r.stake.findRequest(r.id); found {
-		r.stake.requests = slices.Delete(r.stake.requests, i, i+1)
+		r.stake.requests = fifo.Delete(r.stake.requests, i)
 	}
 	if r.call != nil {
 		r.call.requests = slices.DeleteFunc(r.call.requests, func(o *request) bool { return o == r })

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -153,8 +154,7 @@ func (t *Txn) addCall(c *call) {
 
 func (t *Txn) removeCall(c *call) {
 	i, _ := t.findCall(c.id)
-	copy(t.calls[i:], t.calls[i+1:])
-	t.calls = pop(t.calls)
+	t.calls = fifo.Delete(t.calls, i)
 }
 
 // Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.

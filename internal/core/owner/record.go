@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
@@ -166,12 +167,7 @@ func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
 		return waitingCall{}
 	}
 	w := rec.waiting[i]
-	if i < len(rec.waiting)/2 { // calls mostly end in order, and there can be thousands
-		copy(rec.waiting[1:], rec.waiting[:i])
-		rec.waiting[0], rec.waiting = waitingCall{}, rec.waiting[1:]
-	} else {
-		rec.waiting = slices.Delete(rec.waiting, i, i+1)
-	}
+	rec.waiting = fifo.Delete(rec.waiting, i)
 	if rec.shard.waiting--; !w.aside {
 		rec.lastCall = o.now
 		o.noteWaited(o.now.Sub(w.since))

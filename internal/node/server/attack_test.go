@@ -167,7 +167,11 @@ func TestATransactionMayHaveOnlySoManyCallsWaiting(t *testing.T) {
 	_, err := holder.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
 	r.must(err)
 	outcomes := make(chan error, wire.MaxWaiting+1)
-	for range cap(outcomes) {
+	for i := range cap(outcomes) {
+		// The node shares this process, and would be starved by so many goroutines that were all ready at once.
+		for i%500 == 0 && r.server.Stats().Waiters < i && len(outcomes) == 0 {
+			time.Sleep(time.Millisecond)
+		}
 		go func() {
 			_, err := txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
 			outcomes <- err
