@@ -109,8 +109,10 @@ var overloaded, limiting atomic.Bool
 // So does one that is limiting a caller, whose garbage would otherwise put a collection into every bystander's p99.
 func retune(int) {
 	garbage, live := int64(16<<20), max(liveHeap(), 1)
-	if limiting.Load() || overloaded.Load() && live > 32<<20 { // a smaller heap is soon collected
+	if overloaded.Load() && live > 32<<20 { // a smaller heap is soon collected
 		garbage = 256 << 20
+	} else if limiting.Load() {
+		garbage = max(garbage, 256<<20-live) // an offender that has grown the heap already must not double it
 	}
 	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))
 	runtime.AddCleanup(new([32]byte), retune, 0)
