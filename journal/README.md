@@ -76,7 +76,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Speed** | |
 | [measuring-the-headline](measuring-the-headline.md) | an open loop that does not measure itself |
 | [the-link](the-link.md) | frames on TCP, or a gRPC stream |
-| [running-a-node](running-a-node.md) | one polling thread, one mutex |
+| [running-a-node](running-a-node.md) | one polling thread; replaced: one mutex |
+| [a-nodes-cores](a-nodes-cores.md) | several owners behind the same links |
+| [a-clients-cores](a-clients-cores.md) | more holders, but only while one cannot keep up |
 | [large-steps](large-steps.md) | make the work unnecessary, slice the rest, and count every step |
 | [backlogs](backlogs.md) | a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |

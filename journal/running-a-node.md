@@ -49,11 +49,15 @@ remaining thread's time was its reads, and another quarter cache misses on keys,
 
 ## One mutex for the node, not one for each shard
 
+**This has been replaced** by [a-nodes-cores.md](a-nodes-cores.md).
+
 A transaction's lock and release take 4.3 µs of a node in all, a third of it in system calls: 230,000 transactions a second on one core (`uniform`, one run, an 8-core
 virtual machine). One mutex lets clients, leases and shards be a single state machine, which is what the simulator drives. When many links are ready at once, more threads
 share their system calls, which gains little ([performance.md](../docs/performance.md#misses)). What cannot be short, such as waking 50,000 calls, is cut into slices with requests in between.
 
 ## The client
+
+A `Client` that one turn cannot keep up with now runs several: [a-clients-cores.md](a-clients-cores.md).
 
 - **Callers write their own requests.** A hand-off to a writer goroutine would be one more wake-up on the path that is measured.
 - **But busy callers share a write.** We expected writes to batch by themselves under load, as callers queued behind one in progress. They barely did: writes were a third

@@ -1,0 +1,42 @@
+# A client that uses its cores
+
+**Problem.** One `Client` carried 135,000 transactions a second where four in the same process carried 358,000. Its holder takes one step at a time, and was at work nine tenths of the time.
+**Options.** Make that one turn cheaper; always run several holders; or run several only while one cannot keep up.
+**Choice.** The last. A `Client` is a pool of drivers, and uses as few as keep each at work less than 60% of the time.
+**Deciding number.** One `Client` now carries 0.96 to 1.06 of what four do. At 40,000 a second its CPU and p99 are what they were.
+**It stands.** An attempt to wake fewer threads lost again: see below.
+
+## The options
+
+*A cheaper turn* was not built. The turn took 7 µs a transaction, much of it cache misses on calls that other cores had just written, and the target leaves it under 2.
+
+*Always several* is what four clients in one process already show. In `night` they cost the generator 232 µs a transaction where one costs 101 ([running-a-node.md](running-a-node.md#the-clients-wake-ups-nothing-gained)), because thin links share fewer packets.
+
+*Only when needed* leaves the holder as it is. Each driver is a separate client to the nodes, and a transaction stays with the one that began it, so no rule of the protocol changes.
+A new driver takes the cluster's id and the routes from the first. With only the seeds, it could find them dead, or follow one into another cluster.
+
+`uniform --nodes 2 --callers 1024`, with the servers on two cores and the generator on ten, of an Intel Xeon virtual machine whose other cores were busy. Three alternating rounds:
+
+| | thousand txn/s | over Redis's | server µs a txn |
+| --- | --- | --- | --- |
+| Redis, with 256 callers | 47, 49, 36 | | 42, 40, 52 |
+| one `Client` before (`f1a230e`) | 100, 156, 124 | 2.2, 3.2, 3.5 | 7.9, 7.3, 7.4 |
+| one `Client` (`3ff6432`) | 245, 271, 306 | 5.3, 5.5, 8.5 | 7.6, 7.0, 6.3 |
+| four | 247, 283, 287 | 5.3, 5.8, 8.0 | 7.9, 6.9, 6.8 |
+
+The target is 6 times, at a sixth of the CPU, and the third round only met it because Redis had a bad run. The servers are the limit now. Their profile is flat: a fifth is system calls,
+an eighth is finding keys in hash tables, and nothing else reaches 4%.
+
+## One polling thread in the client: not kept
+
+A node gained much by reading all links on one thread, so c0f8c33 tries that for all the clients of a process, behind `ROWLOCK_CLIENT_POLLER`. The p99 in ms, in alternating runs of 2 s:
+
+| | a goroutine a link (**kept**) | one polling thread |
+| --- | --- | --- |
+| `night`, four clients in the process | 1.63, 1.10, 1.30 | 1.13, 0.91, 0.87 |
+| its servers' µs a txn | 68, 66, 68 | 73, 72, 72 |
+| `day`, one client at 40,000 a second | 3.90, 1.45, 1.13 | 1.18, 1.69, 1.04 |
+| one client at 200 a second | 0.86, 0.87, 0.93 | 1.00, 1.06, 0.98 |
+
+It would have improved the headline by a quarter. But the generator's own lateness fell by about as much as the p99 did, so much of that gain was the benchmark's.
+And each of the ledger's 200 database processes makes 200 transactions a second, which is the last row. There the poller must wake a second thread for the caller, where a link's goroutine hands over its own.
