@@ -228,8 +228,8 @@ func (r *run) auditCycles() {
 		if w.cause != nil || h.cause != nil || !e.ask.wanted() {
 			return false
 		}
-		// Without an owner to free them, locks end when their clients stop trusting them.
-		return r.views[e.shard].served() || w.trusted() && h.trusted()
+		// Without an owner to free them, locks end when their clients stop trusting them. A part was never trusted.
+		return r.views[e.shard].served() || w.trusted() && h.trusted() && h.believed[e.ask.table].all != 0
 	}
 	edges := where(r.graph.edges, stands)
 	for len(edges) > 1 {
