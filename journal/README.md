@@ -56,7 +56,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [finding-cycles](finding-cycles.md) | probes, not detectors |
 | [tangles](tangles.md) | a sweep on demand, and a cap on probes |
 | [sweeps-first](sweeps-first.md) | probes stay first, with less rationing; and deadlocks when packets are lost |
-| [scouts](scouts.md) | a sharded call that waits shows where it will go next |
+| [spanning-calls](spanning-calls.md) | ask every shard at once, wait in one order, and give back what others want |
+| [scouts](scouts.md) | replaced: a sharded call that waits shows where it will go next |
 | [one-victim](one-victim.md) | a victim refuses a verdict that it has outgrown |
 | [upgrade-storms](upgrade-storms.md) | a victim stays away for longer than it queued |
 | **Failures** | |

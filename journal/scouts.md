@@ -1,5 +1,7 @@
 # Deadlocks that a sharded call has not come to yet
 
+**Replaced by [spanning-calls](spanning-calls.md).** A call now asks all its shards at once.
+
 **Problem.** A call on a sharded table asks its shards one after another, in the same order everywhere, so that two single calls never deadlock. But B can hold 32 and ask for {47, 44} while A holds 44 and asks for 32.
 If a bystander holds 47, whose shard comes first, no owner knows that B wants 44. The two are deadlocked all the same. On an idle node, with a bystander that held for 5 s, the victim came after 5.007 s.
 [The independent check](checking-the-promises.md) found it, since it judges by what callers see. The simulator reads waits off the owners, and so could not.
