@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
@@ -74,7 +75,7 @@ func (w handover) Run(ctx context.Context, env *workload.Env) {
 }
 
 // A tangle crowds a few small tables, whose budget is small too, with everything that the contract allows: concurrent
-// calls, ranges, upgrades, calls that give up, and replacements that wait while their transaction gains keys.
+// calls, calls across tables, ranges, upgrades, calls that give up, and replacements that wait while their transaction gains keys.
 type tangle struct{ callers int }
 
 const (
@@ -106,12 +107,31 @@ func tangledTxn(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]k
 		var calls sync.WaitGroup
 		for range 1 + r.IntN(4)/2 {
 			own := rand.New(rand.NewPCG(r.Uint64(), 0))
+			if own.IntN(4) == 0 {
+				calls.Go(func() { tangledLockAll(ctx, own, txn, tables, near) })
+				continue
+			}
 			calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near) })
 		}
 		calls.Wait()
 		time.Sleep(between(r, time.Millisecond, longestHold))
 	}
 	_ = txn.Validate(ctx)
+}
+
+// tangledLockAll may name a table twice, and may give up.
+func tangledLockAll(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]keyspace.Table, near int64) {
+	ctx, cancel := context.WithTimeout(ctx, between(r, time.Millisecond, 5*time.Second))
+	defer cancel()
+	requests := make([]rowlock.Request, 2+r.IntN(4)/3)
+	for i := range requests {
+		q := rowlock.Request{Table: tables[i%2], Mode: []keyspace.Mode{keyspace.Shared, keyspace.Exclusive, keyspace.Exclusive}[r.IntN(3)]}
+		for range 1 + r.IntN(3) {
+			q.Keys = append(q.Keys, keyspace.Int(near+r.Int64N(60)))
+		}
+		requests[i] = q
+	}
+	_, _ = txn.LockAll(ctx, requests)
 }
 
 func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keyspace.Table, near int64) {

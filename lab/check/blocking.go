@@ -61,7 +61,7 @@ func (tb *table) noteServed(k service) {
 // passing returns the grants of the calls that could have passed k over, or nil.
 func (k *call) passing() *grants {
 	switch s := k.table.served[k.txn.id.Client]; {
-	case s == nil:
+	case s == nil || k.joined():
 		return nil
 	case k.first:
 		return &s.first

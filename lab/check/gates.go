@@ -137,7 +137,7 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 	if v.calls++; v.calls == 1 {
 		v.asked = ask.At.Earliest
 	}
-	// A call for several keys of a sharded table holds those of one shard while it waits in the next.
+	// A call for several keys of a sharded table counts as a holder in one shard while it waits in another.
 	if !v.waits && (len(v.gates) > 0 || ask.Table.IsSharded() && len(ask.Keys) > 1) {
 		v.waits = true
 		for _, g := range v.gates {

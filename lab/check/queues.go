@@ -21,7 +21,7 @@ const (
 // of it. A call for more keys may leave some unreserved, and then the clients cannot tell who passed it.
 func (c *Checker) judgePasses(k *call, end clock.Time) {
 	m := k.member(0)
-	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
+	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.joined() || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
 		return
 	}
 	c.report.Verdicts[Passing].Evidence++
@@ -104,7 +104,7 @@ func (c *Checker) countBesideLongWait(k *call) {
 	}
 }
 
-// firstInTheWay is firstBlocker, but for the calls that had yielded and left nothing before k was asked.
+// firstInTheWay is firstBlocker, but for the calls that had failed and left nothing before k was asked.
 func (c *Checker) firstInTheWay(k *call) *claim {
 	for b := range k.blockers {
 		if b.kind == reach || b.answer == nil || !b.answer.At.Before(k.ask.At) || !c.leftNothing(b.call) {
@@ -114,8 +114,9 @@ func (c *Checker) firstInTheWay(k *call) *claim {
 	return nil
 }
 
-// leftNothing reports whether k yielded with an answer from its owner. On a sharded table, it keeps what earlier shards granted.
+// leftNothing reports whether k met a conflict, or yielded with an answer from its owner.
 func (c *Checker) leftNothing(k *call) bool {
-	return k.answer.Outcome == history.Yield && k.answer.Terms.Obstacle != history.TxnID{} && !k.table.id.IsSharded() &&
+	yielded := k.answer.Outcome == history.Yield && k.answer.Terms.Obstacle != history.TxnID{}
+	return (yielded || k.answer.Outcome == history.Conflict) &&
 		!c.faultNear(period{k.asked, k.answer.At.Latest}, stallLimit) && k.answer.At.Latest > c.now.Add(-linger/2) // faults are forgotten
 }

@@ -142,6 +142,8 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Mode = keyspace.Shared
 	case word == "x":
 		e.Mode = keyspace.Exclusive
+	case word == "joins":
+		e.Joins = true
 	case word == "sharded":
 		e.Table = keyspace.Sharded(1)
 	case name == "times":

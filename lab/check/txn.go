@@ -58,7 +58,7 @@ type call struct {
 	dequeued    clock.Time // at the latest, if its owner's answer shows it
 	judged      clock.Time // when its wait is, or was
 	search      int        // the last search for a victim's cycle, or for a stranded call's queue, that came by
-	from        int        // the lowest shard at which that search for a cycle has taken it to wait
+	together    *[]*call   // the requests of its LockAll, if there are several
 	mode        keyspace.Mode
 	isGranted   bool
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
@@ -78,6 +78,25 @@ type call struct {
 	members  []*member // those that are in crowds, if any
 	kept     []*claim  // those that ranges have met, if any
 	listed   []*claim  // its blockers that no crowd tells of
+}
+
+func (k *call) join(previous *call) {
+	if previous.together == nil {
+		previous.together = &[]*call{previous}
+	}
+	k.together = previous.together
+	*k.together = append(*k.together, k)
+}
+
+// joined reports whether k is one of several requests. It may then be unanswered, and in no queue, for the sake of another.
+func (k *call) joined() bool { return k.together != nil }
+
+// requests returns k and the others of its LockAll.
+func (k *call) requests() []*call {
+	if k.joined() {
+		return *k.together
+	}
+	return []*call{k}
 }
 
 func (k *call) granted() bool { return k.isGranted }
@@ -128,6 +147,9 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 			k.overlapped, other.overlapped = true, true
 		}
 	}
+	if e.Joins && len(t.open) > 0 {
+		k.join(t.open[len(t.open)-1])
+	}
 	t.open = append(t.open, k)
 	if len(e.Keys) > 0 {
 		c.stakeKeys(k)
@@ -151,7 +173,7 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 	}
 	if e.Outcome == history.OK {
 		c.grant(k)
-	} else if e.Outcome != history.Conflict && e.Outcome != history.Limit {
+	} else if e.Outcome != history.Conflict && e.Outcome != history.Limit || k.joined() { // a range that it coarsened stays
 		k.unsure = true
 	}
 	c.judgeWait(k)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
 )
 
@@ -31,9 +30,9 @@ func (c *Checker) judgeVictim(k *call) {
 		c.report.Verdicts[RealVictim].Evidence++
 		// A crowd can make millions of possible edges, and those to holders are usually enough to close the cycle.
 		if !certain {
-			certain, _ = c.seekCycle(t, wait, false, (*call).likelyBlockers)
+			certain, _ = c.explore(t, wait, false, (*call).likelyBlockers)
 		}
-		closes, ring := c.seekCycle(t, wait, certain, (*call).blockers)
+		closes, ring := c.explore(t, wait, certain, (*call).blockers)
 		if !closes {
 			proof := []*history.Event{k.ask, k.answer}
 			for b := range k.blockers {
@@ -47,38 +46,15 @@ func (c *Checker) judgeVictim(k *call) {
 	})
 }
 
-// seekCycle explores from each shard at which a sharded call of the victim may have stood, until a cycle closes.
-func (c *Checker) seekCycle(victim *txn, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
-	stops := []int{0}
-	for _, k := range victim.waits {
-		if k.table.id.IsSharded() {
-			for _, key := range k.ask.Keys {
-				stops = append(stops, k.table.shardOf(key))
-			}
-		}
-	}
-	slices.Sort(stops)
-	for _, at := range slices.Compact(stops) {
-		if closes, ring = c.explore(victim, at, wait, known, edges); closes {
-			break
-		}
-	}
-	return closes, ring
-}
-
-// explore follows every possible edge from a victim during its wait, taking its sharded calls to have come to shard at.
-// It reports whether one leads back, if that is not known, and if there was never more than one way to go, the calls of that lone ring.
-func (c *Checker) explore(victim *txn, at int, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
+// explore follows every possible edge from a victim during its wait. It reports whether one leads back, if that is not known,
+// and if there was never more than one way to go, the calls of that lone ring.
+func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call, func(*claim) bool)) (closes bool, ring []*call) {
 	closes = known
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			from, possible := at, true
-			if holding != nil {
-				from, possible = holding.possiblyHeldDuring(k)
-			}
-			if possible && (k.search != search || from < k.from) && k.possiblyWaiting().overlaps(wait) && k.firstBlocker() != nil {
-				k.search, k.from, ring = search, from, append(ring, k)
+			if (holding == nil || holding.possiblyHeldDuring(k)) && k.search != search && k.possiblyWaiting().overlaps(wait) && k.firstBlocker() != nil {
+				k.search, ring = search, append(ring, k)
 			}
 		}
 	}
@@ -91,14 +67,10 @@ func (c *Checker) explore(victim *txn, at int, wait period, known bool, edges fu
 			switch {
 			case !wait.overlaps(period{b.asked, b.txn.gone}):
 				continue
-			case k.table.id.IsSharded() && k.table.shardOf(b.span.Lo) < k.from: // it has that key already
 			case b.txn != victim:
 				visit(b.txn, b)
 			default:
-				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool {
-					from, possible := b.possiblyHeldDuring(k)
-					return possible && from <= at
-				})
+				closes = closes || slices.ContainsFunc(ring[:own], b.possiblyHeldDuring)
 			}
 			first = cmp.Or(first, b.txn)
 			if lone = lone && b.txn == first; closes && !lone {
@@ -114,19 +86,18 @@ func (c *Checker) explore(victim *txn, at int, wait period, known bool, edges fu
 }
 
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
-// A call holds nothing while it waits, so a cycle of queue order alone is no cycle here. But on a sharded table it
-// asks the shards in rising order and holds its keys in those that it has passed, so it then waits only from the next on.
-func (cl *claim) possiblyHeldDuring(k *call) (from int, possible bool) {
+// A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
+// The exception is a LockAll that names a table twice and coarsens there.
+func (cl *claim) possiblyHeldDuring(k *call) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
-		return 0, cl.call != k || k.overlapped
-	case cl.call != k:
-		return 0, cl.asked <= k.possiblyWaiting().to
-	case !k.table.id.IsSharded():
-		return 0, false
+		return cl.call != k || k.overlapped
+	case cl.call == k:
+		return false
+	case k.joined() && cl.together == k.together:
+		return cl.overlapped && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
 	}
-	from = k.table.shardOf(cl.span.Lo) + 1
-	return from, slices.ContainsFunc(k.ask.Keys, func(key keyspace.Key) bool { return k.table.shardOf(key) >= from })
+	return cl.asked <= k.possiblyWaiting().to
 }
 
 func (c *Checker) countVictim(k *call, ring []*call) {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"rowlock/internal/core/keyspace"
 )
 
 // A standstill is transactions that each hold some keys of a sharded table, and have one call out for others.
@@ -15,18 +13,10 @@ type standstill []struct{ held, asked []int64 }
 
 const fewShards = 5
 
-func shardOfInt(key int64) int { return keyspace.Sharded(1).ShardOf(keyspace.Int(key), fewShards) }
-
-// firstIsOnCycle tries every shard at which each call could stand. Those in at have been chosen.
-func (s standstill) firstIsOnCycle(at ...int) bool {
-	if len(at) < len(s) {
-		return slices.ContainsFunc(s[len(at)].asked, func(key int64) bool { return s.firstIsOnCycle(append(at, shardOfInt(key))...) })
-	}
+// firstIsOnCycle takes each call to wait for all its keys, and to hold none.
+func (s standstill) firstIsOnCycle() bool {
 	waitsFor := func(a, b int) bool {
-		return a != b && slices.ContainsFunc(s[a].asked, func(key int64) bool {
-			holds := slices.Contains(s[b].held, key) || slices.Contains(s[b].asked, key) && shardOfInt(key) < at[b]
-			return holds && shardOfInt(key) >= at[a]
-		})
+		return a != b && slices.ContainsFunc(s[a].asked, func(key int64) bool { return slices.Contains(s[b].held, key) })
 	}
 	reached := []int{0}
 	for i := 0; i < len(reached); i++ {
@@ -52,16 +42,6 @@ func (s standstill) script() string {
 	return b.String() + "30 A fails deadlock\n"
 }
 
-// anyIsOnCycle asks that of each in turn.
-func (s standstill) anyIsOnCycle() bool {
-	for i := range s {
-		if slices.Concat(s[i:], s[:i]).firstIsOnCycle() {
-			return true
-		}
-	}
-	return false
-}
-
 func randomStandstill(dice *rand.Rand) standstill {
 	const keys = 12
 	s := make(standstill, 2+dice.IntN(4))
@@ -83,22 +63,19 @@ func randomStandstill(dice *rand.Rand) standstill {
 	return s
 }
 
-// The checker may go round a cycle of others and take one call to stand at two shards, so beside such a cycle it can be too kind.
 func TestAVictimOnAShardedTableIsAcceptedIfItCanHaveBeenOnACycle(t *testing.T) {
 	const rounds = 1000
-	dice, possible, excused := rand.New(rand.NewPCG(1, 2)), 0, 0
+	dice, possible := rand.New(rand.NewPCG(1, 2)), 0
 	for range rounds {
 		s := randomStandstill(dice)
 		switch got, want := judge(t, s.script(), 1).Verdicts[RealVictim].Violations == 0, s.firstIsOnCycle(); {
 		case got && want:
 			possible++
-		case got && s[1:].anyIsOnCycle():
-			excused++
 		case got != want:
 			t.Fatalf("accepted is %v:\n%s", got, s.script())
 		}
 	}
-	if possible < rounds/10 || possible > rounds*9/10 || excused > rounds/100 {
-		t.Errorf("of %d victims %d can have been on a cycle, and %d more were accepted", rounds, possible, excused)
+	if possible < rounds/10 || possible > rounds*9/10 {
+		t.Errorf("of %d victims %d can have been on a cycle", rounds, possible)
 	}
 }

@@ -84,7 +84,7 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 	}
 	return waiter != nil && slices.ContainsFunc(waiter.waits, func(w *call) bool {
 		for b := range w.blockers {
-			if b.txn == k.txn && (b.call != k || k.overlapped || b.kind == reach || k.table.id.IsSharded()) {
+			if b.txn == k.txn && (b.call != k || k.overlapped || b.kind == reach) {
 				return w.possiblyWaiting().overlaps(wait)
 			}
 		}
@@ -102,7 +102,7 @@ func (c *Checker) wasStuck(k *call, wait period) bool {
 		return away || wait.to.Sub(t.began) >= longAfter ||
 			slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.entries > h.table.Budget })
 	}
-	obstacle := c.seekBehind([]*call{k}, func(t *txn) bool { return t.id == named })
+	obstacle := c.seekBehind(k.requests(), func(t *txn) bool { return t.id == named })
 	return obstacle != nil && (long(obstacle) || c.seekBehind(obstacle.waits, long) != nil)
 }
 
@@ -134,7 +134,7 @@ func (c *Checker) findLateYields() {
 			continue
 		}
 		for _, k := range t.open {
-			if !k.table.id.IsSharded() && k.ask.At.Latest < c.now.Add(-yieldLimit) {
+			if !k.table.id.IsSharded() && !k.joined() && k.ask.At.Latest < c.now.Add(-yieldLimit) {
 				c.judgeLateYield(k)
 			}
 		}
@@ -165,7 +165,7 @@ func (c *Checker) waiterFor(t *txn, since clock.Time) *call {
 			continue
 		}
 		for _, o := range held.crowd.roll.members {
-			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && !o.mayAwait() && !c.mayBeKeptOut(o.call) {
+			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && !o.joined() && !o.mayAwait() && !c.mayBeKeptOut(o.call) {
 				return o.call
 			}
 		}

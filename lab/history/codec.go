@@ -12,6 +12,9 @@ import (
 
 // A record is its kind and outcome in one byte, the time since the record before it, and its kind's fields as varints.
 
+// joins is added to the mode of an Ask.
+const joins = 16
+
 var errMalformed = errors.New("malformed record")
 
 // A codec holds what records are written relative to. The writer's and the reader's stay in step.
@@ -32,7 +35,7 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 	}
 	switch e.Kind {
 	case Ask:
-		b = appendInts(b, int64(e.Call), int64(e.Table), int64(e.Mode))
+		b = appendInts(b, int64(e.Call), int64(e.Table), int64(e.Mode)|bit(e.Joins)*joins)
 		b = appendRanges(appendKeys(b, e.Keys), e.Ranges)
 	case Answer:
 		b = appendInts(b, int64(e.Call), e.Fence, int64(e.Entries), int64(e.Waited))
@@ -187,6 +190,7 @@ func (c *codec) decode(b []byte, e *Event) error {
 	switch e.Kind {
 	case Ask:
 		e.Call, e.Table, e.Mode = int(r.int()), keyspace.Table(r.int()), keyspace.Mode(r.int())
+		e.Mode, e.Joins = e.Mode&^joins, e.Mode&joins != 0
 		e.Keys, e.Ranges = r.keys(), r.ranges()
 	case Answer:
 		e.Call, e.Fence, e.Entries, e.Waited = int(r.int()), r.int(), int(r.int()), time.Duration(r.int())

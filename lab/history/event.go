@@ -86,6 +86,7 @@ type Event struct {
 	Kind    Kind
 	Outcome Outcome
 	Mode    keyspace.Mode
+	Joins   bool  // on an Ask: it is another request of the same LockAll as the call before it. Each has its own Answer
 	Host    int32 // a client's place, from 1, or 0 if unknown. A Tick sets its file's; a Stall names the only one that it touches
 	Source  int   // the process; one source's events are in their true order
 	At      Instant

@@ -169,9 +169,33 @@ func (t *Txn) LockRange(ctx context.Context, table keyspace.Table, mode keyspace
 	return t.answer(call, table, grant, err)
 }
 
+// LockAll implements workload.AllLocker.
+func (t *Txn) LockAll(ctx context.Context, requests []rowlock.Request) ([]workload.Grant, error) {
+	t.mu.Lock()
+	first := t.calls + 1
+	for i, r := range requests {
+		t.noteAsk(&Event{Table: r.Table, Mode: r.Mode, Keys: r.Keys, Joins: i > 0})
+	}
+	t.mu.Unlock()
+	granted, err := t.txn.LockAll(ctx, requests...)
+	granted, grants := append(granted, make([]rowlock.Grant, len(requests)-len(granted))...), make([]workload.Grant, len(requests))
+	for i, r := range requests {
+		grants[i], _ = t.answer(first+i, r.Table, granted[i], err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return grants, nil
+}
+
 func (t *Txn) ask(e *Event) (call int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.noteAsk(e)
+}
+
+// noteAsk needs t.mu.
+func (t *Txn) noteAsk(e *Event) (call int) {
 	t.calls++
 	e.Kind, e.Txn, e.Call = Ask, t.id, t.calls
 	if t.calls == 1 && t.terms != (Terms{}) {
