@@ -29,7 +29,7 @@ type span struct {
 	aloof                 bool
 	replaces, keepsShards bool // see keptWithLead
 	next                  bool // the lead has been first in its line
-	longWaits             int
+	longWaits, gaveWay    int
 	exposed               bool  // see rule 5
 	failure               error // it will end with this, once its parts have been given back
 }
@@ -146,7 +146,7 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 		c := r.call
 		// Unless its lead waits, the call is about to return or to find one that does.
 		if r.part.contended = true; reply.Insists && c.queued {
-			c.aloof, c.keepsShards = true, false
+			h.giveWay(c, r)
 		}
 		if h.arrange(c); r.op == wire.Op_WITHDRAW {
 			h.letIn(r.stake)
@@ -162,6 +162,18 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 			}
 		}
 	}
+}
+
+// giveWay follows when r, which has been granted, is on a cycle. Two calls that cross within one table can both give way,
+// and cross again, for ever. So a call that has done it before tosses a coin: it may leave its lead instead, and queue for r.
+func (h *Holder) giveWay(c *Call, r *request) {
+	const golden = 0x9E3779B97F4A7C15
+	c.gaveWay++
+	if p := r.part; c.gaveWay > 2 && (r.id*golden^uint64(h.now))*golden>>63 == 1 {
+		h.giveBack(c, p)
+		h.setLead(c, p, true)
+	}
+	c.aloof, c.keepsShards = true, false
 }
 
 // keep notes that a provisional grant has become final. Its owner is told with the next message. That may be lost,
