@@ -105,8 +105,9 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	lost, before := x.lost(nil, h), h.tally.entries()
 	h.tally = x.tally(h, lost)
 	s.apply(&x, h, lost)
-	// Another call that has met those keys has not counted them. If it has been granted, it still has them, unless it has let go.
-	if p.shed == t.shed && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.aside }) {
+	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
+	// unless it has let go of them or folded them into a range.
+	if p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.aside }) {
 		freed := min(int64(before-h.tally.entries()), p.locked)
 		h.locked, t.locked = h.locked-freed, t.locked-freed
 	}
