@@ -44,6 +44,19 @@ Redis, the best peer, did 20.8, 20.3 and 20.4 in the same turns, with 32 callers
 
 Letting the later parts go on waiting while the lead is next gained another 3 to 10% in the simulator. We left it out, because calls would then wait out of order.
 
+## What it cost, and what it left
+
+`4858953` before and `c82e1be` after, in turn, on the same busy machine. Calls to one shard differ by less than the runs do.
+
+| | before | after |
+| --- | --- | --- |
+| `uniform`, thousand txn/s | 240, 212, 250 | 226, 237, 241 |
+| server µs a transaction | 15.2, 16.3, 14.4 | 15.3, 15.7, 14.8 |
+| `hot`, thousand txn/s | 31.9, 29.3, 35.2 | 33.7, 32.7, 32.8 |
+
+`deep --sharded --callers 3000` still begins with a knot. It reached 13,000 a second in its fifth, seventh and fourth second before, and in its fifth, fifth and fourth at `ce024ac`, which has other changes too.
+Its transactions make five calls each, in any order, so they deadlock however each call is made.
+
 ## What we got wrong
 
 - **We meant scouts to go without a trace.** Their pacing and their bookkeeping did. But a transaction that holds something else can still be deadlocked at a part that it has given back,
