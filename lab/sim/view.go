@@ -34,6 +34,9 @@ type hold struct {
 	exact, explicit       claim // its keys, and the ranges that it asked for
 	coarse                claim
 	ranges, writingRanges int
+
+	// A key that a part holds is recorded again when another call is granted it. Nothing else shows that edges to it are now hard.
+	records int
 }
 
 type wait struct {
@@ -196,6 +199,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			s.holds = append(s.holds, hold{txn: t, table: placeOf(l.Table)})
 		}
 		h, c := &s.holds[len(s.holds)-1], claimOf(spanOf(l.Keys), l.Mode)
+		h.records++
 		switch h.add(c); {
 		case !l.IsRange:
 			h.exact.add(c)
