@@ -56,6 +56,22 @@ func BenchmarkShort(b *testing.B) {
 	}
 }
 
+// A scan locks 1,000 keys at a time, and gives back nine in ten, one by one. An operation is one key.
+func BenchmarkScan(b *testing.B) {
+	r, keys := newRig(b, 1<<30, 1<<32), make([]keyspace.Key, 1000)
+	txn := r.Begin()
+	for i := 0; b.Loop(); i++ {
+		if i%len(keys) == 0 {
+			r.want(Granted, r.Lock(txn, &Request{Table: 1, Mode: keyspace.NoKeyUpdate, Level: 1, Keys: ascending(keys, int64(2*i))}))
+		}
+		if at := i % len(keys); at%10 > 0 {
+			r.Unlock(txn, 1, keys[at:at+1], 0)
+		}
+		r.Work()
+	}
+	b.ReportMetric(float64(r.memory.Used())/float64(txn.Entries(1)), "B/kept-key")
+}
+
 // A settlement locks 2M keys beside 50 short transactions. An operation is the whole settlement.
 func BenchmarkSettlement(b *testing.B) {
 	const rows = 2_000_000

@@ -43,7 +43,7 @@ func (p *piece) clip(r keyspace.Range) (piece, bool) {
 }
 
 // A claim is a piece that stands in an index: held, wanted or reserved.
-// It comes and goes whole, so dropping it is one store, however many keys it has.
+// Dropping it is one store, however many keys it has. Only Unlock takes keys out of one.
 type claim struct {
 	holding *holding // nil once dropped; the index forgets the claim later
 	call    *call    // nil if the claim is held
@@ -71,6 +71,9 @@ func (c *claim) key(i int) keyspace.Key {
 	}
 	return keyspace.Word(c.words[i])
 }
+
+// room returns the bytes of the arrays that c has for its keys.
+func (c *claim) room() int64 { return 8*int64(cap(c.words)) + keyBytes*int64(cap(c.keys)) }
 
 // entries returns what c counts toward the size of its transaction.
 func (c *claim) entries() int {

@@ -9,17 +9,15 @@ import (
 )
 
 // A cut names locks that a holding is to lose: those that a new range makes
-// redundant, or those that a rollback or an unlock frees. The zero cut names none.
+// redundant, or those that a rollback frees. The zero cut names none.
 type cut struct {
 	cover cover // everything that it absorbs
 
-	// And the locks that are no stronger than mode and no earlier than level: inside span, everywhere,
-	// or the exact ones on some ascending keys.
+	// And the locks that are no stronger than mode and no earlier than level, inside span or everywhere.
 	mode       keyspace.Mode
 	level      uint32
 	span       keyspace.Range
 	everywhere bool
-	keys       []keyspace.Key
 	part       uint64 // unless 0, only the claims of this provisional grant
 }
 
@@ -34,16 +32,7 @@ func covering(ranges []keyspace.Range, r keyspace.Range) int {
 
 // takes reports whether the cut takes all that c has in r.
 func (x *cut) takes(c *claim, r keyspace.Range) bool {
-	switch {
-	case x.cover.replaces(c.mode) || x.cover.absorbs(c.mode, r):
-		return true
-	case !x.concerns(c):
-		return false
-	case len(x.keys) > 0:
-		from, to := within(x.keys, r)
-		return c.kind == exactKeys && r.Lo == r.Hi && from < to
-	}
-	return x.everywhere || x.span.Covers(r)
+	return x.cover.replaces(c.mode) || x.cover.absorbs(c.mode, r) || x.concerns(c) && (x.everywhere || x.span.Covers(r))
 }
 
 // concerns reports whether c is of the modes and levels that the cut names.
@@ -70,7 +59,7 @@ func (x *cut) touches(c *claim) bool {
 		return true
 	}
 	inCover := len(x.cover) > 0 && c.mode <= x.cover[0].mode && c.span.Overlaps(x.cover.bounds())
-	if !inCover && !(x.concerns(c) && c.span.Overlaps(x.reach().span)) {
+	if !inCover && !(x.concerns(c) && c.span.Overlaps(x.span)) {
 		return false
 	}
 	for i := range c.len() {
@@ -81,14 +70,6 @@ func (x *cut) touches(c *claim) bool {
 	return false
 }
 
-// reach returns the keys or the span that the cut names.
-func (x *cut) reach() piece {
-	if len(x.keys) > 0 {
-		return keysPiece(x.keys, x.mode)
-	}
-	return piece{span: x.span, kind: explicitRange}
-}
-
 // lost appends the claims of h that the cut takes anything of.
 func (x *cut) lost(found []*claim, h *holding) []*claim {
 	if len(x.cover) > 0 || x.everywhere {
@@ -96,8 +77,7 @@ func (x *cut) lost(found []*claim, h *holding) []*claim {
 			found = append(found, c.value)
 		}
 	} else {
-		reach := x.reach()
-		h.meet(&reach, func(c *claim, _ keyspace.Range) step {
+		h.meet(&piece{span: x.span, kind: explicitRange}, func(c *claim, _ keyspace.Range) step {
 			found = append(found, c)
 			return next
 		})

@@ -9,7 +9,7 @@
 //	                        ├── its need inside its window ► table.reserved
 //	                        └── parked on one held claim or one other call, or kept outside the table's gate
 //
-// A claim is some keys or one range, in one mode; it comes and goes whole. An index finds claims by key. Read
+// A claim is some keys or one range, in one mode. For each mode, an index finds claims by key. Read
 // lock.go first, then plan.go (what a call needs), obstacle.go (whether it must wait) and queue.go (how it waits).
 // Then order.go (who goes first), long.go (waits that will last) and admission.go (who is let in).
 // provisional.go is about calls that are only one part of what a client asks for.
@@ -17,6 +17,13 @@
 // Steps are short. Release marks claims as dropped and wakes calls, and no more; [Shard.Work] looks at the
 // woken calls and tidies the indexes, a slice at a time, with other requests served in between. A [Walk] over
 // a waiter's edges goes in slices too, and so does the end of a very large transaction ([Shard.Dismantle]).
+//
+// # Modes and coarsening
+//
+// [keyspace.Mode] alone says which modes conflict, and which of them write. A key that is upgraded has a record in each
+// of its modes, so that a rollback need only drop the later ones, and it counts once, in its strongest (tally.go).
+// A call that would pass the budget replaces all of one writing mode with a range in that mode: the mode with the more
+// entries, and both if that is not enough. A range absorbs the weaker locks inside it, and the stronger stay exact.
 //
 // # Who is granted
 //
@@ -38,7 +45,8 @@
 //  6. A call that a range blocks, held or awaited and not passed, is confined: it reserves only inside that range, its window.
 //     Otherwise a settlement would hold up every key that anyone asked for together with one of its own. Several
 //     ranges leave it what they have in common, and a call behind a confined call gets that call's window.
-//     It keeps its age throughout.
+//     It keeps its age throughout. Inside a writing range it reserves in no stronger mode than the range's, so a foreign-key
+//     check that passes a settlement also passes the deletes that wait for it.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
 //     parked on is stuck. Its window is then the one key that stops it, until three slow holders have followed one another.
 //     Afterwards, until it is overdue, it is looked at after the others that are woken with it. If it is for a range in
@@ -63,12 +71,13 @@
 // So take any other call. At its last look a call c found an obstacle o in
 // conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
-//   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the herd. The one exception is an exclusive
-//     range that a wider one replaces: its line moves to the wider range, which is an obstacle to them all.
+//   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the herd. The one exception is a writing
+//     range that a wider one in its mode replaces: its line moves to the wider range, which is an obstacle to them all.
+//     Or o lost the key, and Unlock woke its line.
 //   - o, a call, stopped reserving the key, or its reservation stopped binding c. Only reserve and dropClaims change a
 //     reservation, and both wake the call's followers.
 //   - The need of c changed, or its transaction came to block o. Either that transaction gained or lost something,
-//     and grant and Rollback wake its calls (grant skips those that stay exact and wait for a holder, whose key it
+//     and grant, Rollback and Unlock wake its calls (grant skips those that stay exact and wait for a holder, whose key it
 //     cannot have gained); or the need of o changed, and reserve woke its followers.
 //   - c was told to pass, became overdue, or its transaction became a holder. Each wakes it.
 //
@@ -76,7 +85,7 @@
 // limits change a need too, and apply from the next look: until then the call waits as the old ones said.)
 //
 // Rule 10 needs one more wake-up: a range that appears over a waiting call must confine it. So grant and reserve
-// wake those who want keys in a new range. They skip calls whose window already lies in an exclusive range, since a
+// wake those who want keys in a new range. They skip calls whose window already lies in a writing range, since a
 // reservation there holds up nobody who is not held up anyway. A confined call is parked on the cause of its window,
 // so it is looked at when that goes. A call that has passed a range under rule 9 is not woken when the range stops waiting
 // for it: it is confined at its next look, and until then reserves what it would if there were no range.

@@ -129,7 +129,7 @@ func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
 	x.table, x.hash.seed = h.table, s.config.Seed
 	x.table.users++
 	bytes := claimBytes + 8*int64(cap(c.words))
-	if priority := keyspace.Mix(s.tick() ^ s.config.Seed); c.kind != exactKeys {
+	if priority := s.priority(); c.kind != exactKeys {
 		x.ranges = x.ranges.insert(c, priority)
 		x.size += 2
 		bytes += spanBytes + tailBytes(c.span.Lo, c.span.Hi)
@@ -141,6 +141,9 @@ func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
 	return c
 }
 
+// priority draws the place of a claim in a tree of spans.
+func (s *Shard) priority() uint64 { return keyspace.Mix(s.tick() ^ s.config.Seed) }
+
 const idBytes = 12 // a place in index.claims and one in index.free
 
 func (s *Shard) charge(c *claim, bytes int64) {
@@ -150,7 +153,7 @@ func (s *Shard) charge(c *claim, bytes int64) {
 
 // copyKeys adds a copy of keys to a held claim.
 func (s *Shard) copyKeys(c *claim, keys []keyspace.Key, tails int64) {
-	from, before := c.len(), 8*int64(cap(c.words))+keyBytes*int64(cap(c.keys))
+	from, before := c.len(), c.room()
 	if tails > 0 || len(c.keys) > 0 {
 		c.keys = append(c.keys, keys...)
 	} else {
@@ -160,7 +163,7 @@ func (s *Shard) copyKeys(c *claim, keys []keyspace.Key, tails int64) {
 		}
 	}
 	c.span = hull(c.span, keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]})
-	s.charge(c, 8*int64(cap(c.words))+keyBytes*int64(cap(c.keys))-before+tails)
+	s.charge(c, c.room()-before+tails)
 	s.indexKeys(c, from)
 }
 
@@ -173,9 +176,20 @@ func (s *Shard) indexKeys(c *claim, from int) {
 	}
 	before := x.heapBytes()
 	for i := from; i < c.len(); i++ {
-		if c.call != nil || x.table.treeOnly || !x.hash.insert(c, i) {
-			x.insert(c, i)
-		}
+		x.addKey(c, i)
 	}
 	s.used += x.heapBytes() - before
+}
+
+// addKey puts key number at of c into the hash table, or else into the tree.
+func (x *index) addKey(c *claim, at int) {
+	if c.call != nil || x.table.treeOnly || !x.hash.insert(c, at) {
+		x.insert(c, at)
+	}
+}
+
+func (x *index) removeKey(c *claim, at int) {
+	if !x.hash.remove(c, at) {
+		x.remove(c, at)
+	}
 }

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"math/bits"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -31,10 +32,14 @@ type plan struct {
 }
 
 // A possession is what a transaction already has of a key that it asks for.
-type possession struct {
-	enough bool          // at least the mode asked for, and until at least the same rollback
-	exact  keyspace.Mode // the strongest in which it is held exact, at any level; or zero
-}
+// Bit m is set if it holds the key exact in mode m, at any level.
+type possession uint8
+
+// hasEnough is set if it has at least the mode asked for, and until at least the same rollback.
+const hasEnough possession = 1
+
+// exact returns the strongest mode in which the key is held exact, or zero.
+func (p possession) exact() keyspace.Mode { return keyspace.Mode(bits.Len8(uint8(p >> 1))) }
 
 // alreadyHeld returns what h has of each of keys, or nil if it has nothing of any. For each mode,
 // fresh counts those that a must record and that are not yet held exact in that mode or a stronger one.
@@ -49,20 +54,20 @@ func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []poss
 			has = append(s.scratch.has[:0], make([]possession, len(keys))...)
 		}
 		from, to := within(keys, at)
-		for i, enough := from, c.satisfies(a); i < to; i++ {
-			if has[i].enough = has[i].enough || enough; c.kind == exactKeys {
-				has[i].exact = max(has[i].exact, c.mode)
-			}
+		for i, gives := from, c.gives(a); i < to; i++ {
+			has[i] |= gives
 		}
 		return next
 	})
+	enough := 0
 	for _, key := range has {
-		if key.enough {
-			fresh.add(keyspace.Exclusive, -1)
-		} else if key.exact != 0 {
-			fresh.add(key.exact, -1)
+		if key&hasEnough != 0 {
+			enough++
+		} else if key != 0 {
+			fresh.add(key.exact(), -1)
 		}
 	}
+	fresh.add(keyspace.Exclusive, -enough)
 	if has != nil && len(keys) <= maxClaim {
 		s.scratch.has = has
 	}
@@ -84,9 +89,9 @@ func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, k
 	}
 	left := s.scratch.keys[:0]
 	for i, key := range has {
-		if !key.enough {
+		if key&hasEnough == 0 {
 			left = append(left, keys[i])
-		} else if key.exact == 0 {
+		} else if key == hasEnough {
 			a.locked++
 		}
 	}
@@ -96,16 +101,21 @@ func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, k
 	return left, fresh
 }
 
-// satisfies reports whether a needs no record of what c has.
-func (c *claim) satisfies(a *ask) bool {
-	return c.mode >= a.mode && c.level <= a.level && (c.part == a.part || !c.provisional())
+func (c *claim) gives(a *ask) (p possession) {
+	if c.mode >= a.mode && c.level <= a.level && (c.part == a.part || !c.provisional()) {
+		p = hasEnough
+	}
+	if c.kind == exactKeys {
+		p |= 1 << c.mode
+	}
+	return p
 }
 
 // owns reports whether one range of h already gives a all of r.
 func (h *holding) owns(a *ask, r keyspace.Range) bool {
 	lo := keysPiece([]keyspace.Key{r.Lo}, a.mode)
 	return !h.meet(&lo, func(c *claim, _ keyspace.Range) step {
-		if c.kind != exactKeys && c.satisfies(a) && c.span.Covers(r) {
+		if c.gives(a) == hasEnough && c.span.Covers(r) {
 			return stop
 		}
 		return next
@@ -202,8 +212,8 @@ func (s *Shard) replace(p *plan, h *holding, a *ask, addRange bool, c cover) {
 	}
 	has, fresh := s.alreadyHeld(h, a, p.keys)
 	for i, key := range has {
-		if key.exact != 0 && c.absorbs(key.exact, only(p.keys[i])) {
-			fresh.add(key.exact, 1) // the weaker record goes, so the key counts anew
+		if held := key.exact(); held != 0 && c.absorbs(held, only(p.keys[i])) {
+			fresh.add(held, 1) // the weaker record goes, so the key counts anew
 		}
 	}
 	p.count(h, a, fresh)

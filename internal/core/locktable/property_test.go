@@ -356,6 +356,7 @@ func (w *world) lockAvailable(t *mtxn) {
 			w.Fatalf("%v was skipped for no reason", l)
 		}
 	}
+	w.noteFolded(c)
 	w.answered(c, res)
 }
 

@@ -186,33 +186,6 @@ func (s *Shard) Rollback(t *Txn, level uint32) {
 	s.reconcile()
 }
 
-// Unlock is Rollback for just the given keys of one table, which are ascending and distinct. Ranges stay.
-// It reports whether it freed anything. No call of t may be waiting in that table, since it relies on what t holds.
-func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level uint32) (freed bool) {
-	h := t.find(table)
-	if h == nil || len(keys) == 0 || level == math.MaxUint32 {
-		return false
-	}
-	defer s.reconcile()
-	return s.freeKeys(h, &cut{mode: keyspace.Exclusive, level: level + 1, keys: keys})
-}
-
-// freeKeys carries out a cut that names keys, and reports whether it took anything.
-// It counts only those keys afresh, since a transaction may give back thousands, one at a time.
-func (s *Shard) freeKeys(h *holding, x *cut) (freed bool) {
-	lost := x.lost(nil, h)
-	if len(lost) == 0 {
-		return false
-	}
-	before := s.notExact(h, x.keys)
-	s.apply(x, h, lost)
-	for i, after := range s.notExact(h, x.keys) {
-		h.tally.keys[i] -= after - before[i]
-	}
-	s.noteLoss(h)
-	return true
-}
-
 // noteLoss must follow when h has let go of locks, and its tally is up to date.
 func (s *Shard) noteLoss(h *holding) {
 	s.replan(h)

@@ -76,9 +76,7 @@ func (s *Shard) unindexKeys(c *claim, most int) int {
 	x, n := c.index, min(c.len(), most)
 	before, left := x.heapBytes(), c.len()-n
 	for i := c.len() - 1; i >= left; i-- {
-		if !x.hash.remove(c, i) {
-			x.remove(c, i)
-		}
+		x.removeKey(c, i)
 	}
 	c.words, c.keys = c.words[:min(left, len(c.words))], c.keys[:min(left, len(c.keys))]
 	x.size -= n

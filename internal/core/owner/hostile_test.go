@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -53,6 +54,12 @@ func FuzzProgress(f *testing.F) {
 	add(&wire.Request{Op: wire.Op_YIELD})
 	add(&wire.Request{Op: wire.Op_YIELD, Obstacle: &wire.Obstacle{Shard: 1 << 31, Wait: &wire.Wait{}}})
 	add(&wire.Request{Op: wire.Op_ROLLBACK, Id: 3})
+	key := keyspace.Pack(nil, []keyspace.Key{keyspace.Int(1)})
+	add(&wire.Request{Op: wire.Op_UNLOCK, Id: 4, Keys: key})
+	add(&wire.Request{Op: wire.Op_UNLOCK, Id: 4})
+	for _, mode := range []uint32{uint32(keyspace.NoKeyUpdate), 5, 256 + 1} {
+		add(&wire.Request{Op: wire.Op_LOCK, Id: 2, Level: 1, Mode: mode, Keys: key})
+	}
 	for _, a := range seeds {
 		for _, b := range seeds {
 			f.Add(a, b, a)

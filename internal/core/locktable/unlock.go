@@ -1,0 +1,130 @@
+package locktable
+
+import (
+	"cmp"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// Unlock is Rollback for just the given keys of one table, which are ascending and distinct. Ranges stay.
+// It reports whether it freed anything. No call of t may be waiting in that table, since it relies on what t holds.
+//
+// A scan gives back thousands of keys, a few at a time. So they are taken out of their claims in place, and only they are
+// counted afresh: a cut would make each of those claims anew.
+func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level uint32) (freed bool) {
+	h := t.find(table)
+	if h == nil || len(keys) == 0 {
+		return false
+	}
+	type record struct {
+		claim *claim
+		key   keyspace.Key
+	}
+	var records []record
+	p := keysPiece(keys, keyspace.Exclusive)
+	h.meet(&p, func(c *claim, at keyspace.Range) step {
+		if c.kind == exactKeys && c.level > level {
+			records = append(records, record{c, at.Lo})
+		}
+		return next
+	})
+	if len(records) == 0 {
+		return false
+	}
+	before := s.notExact(h, keys)
+	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(a.claim.slot, b.claim.slot) })
+	for len(records) > 0 {
+		c, gone := records[0].claim, s.scratch.keys[:0]
+		for ; len(records) > 0 && records[0].claim == c; records = records[1:] {
+			gone = append(gone, records[0].key)
+		}
+		if len(gone) == c.len() {
+			s.letGo(h, c)
+		} else {
+			s.thin(c, sorted(gone))
+		}
+	}
+	for i, after := range s.notExact(h, keys) {
+		h.tally.keys[i] -= after - before[i]
+	}
+	s.noteLoss(h)
+	s.reconcile()
+	return true
+}
+
+// thin takes some ascending keys out of a held claim, which has others too. The claim keeps its age, and its line is woken.
+func (s *Shard) thin(c *claim, gone []keyspace.Key) {
+	x, heap, room := c.index, c.index.heapBytes(), c.room()
+	if c.run {
+		x.runs = x.runs.remove(c) // its bounds may change
+		c.removeFromRun(gone)
+		c.span = keyspace.Range{Lo: c.key(0), Hi: c.key(c.len() - 1)}
+		x.runs = x.runs.insert(c, s.priority())
+	} else {
+		for _, k := range gone {
+			c.removeIndexed(k)
+		}
+		if gone[0] == c.span.Lo || gone[len(gone)-1] == c.span.Hi {
+			c.span = c.bounds() // a replacement is made from these, so they must be exact
+		}
+	}
+	if room > 8*roomyWords && c.len() < (cap(c.words)+cap(c.keys))/4 {
+		c.words, c.keys = slices.Clone(c.words), slices.Clone(c.keys)
+	}
+	x.size -= len(gone)
+	c.holding.resize(-len(gone))
+	s.used += x.heapBytes() - heap
+	s.charge(c, c.room()-room-tailBytes(gone...))
+	s.wakeAll(&c.parked)
+}
+
+// removeFromRun closes the holes that some ascending keys leave in a run.
+func (c *claim) removeFromRun(gone []keyspace.Key) {
+	to := c.search(0, gone[0])
+	for i, from := 0, to+1; i < len(gone); i++ {
+		end := c.len()
+		if i+1 < len(gone) {
+			end = c.search(from, gone[i+1])
+		}
+		c.moveKeys(to, from, end)
+		to, from = to+end-from, end+1
+	}
+	c.truncate(to)
+}
+
+// removeIndexed takes k out of a claim whose keys are indexed one by one, and puts the last key in its place.
+func (c *claim) removeIndexed(k keyspace.Key) {
+	at, last := slices.Index(c.words, head(k)), c.len()-1
+	if len(c.keys) > 0 {
+		at = slices.Index(c.keys, k)
+	}
+	if c.index.removeKey(c, at); at < last {
+		c.index.removeKey(c, last)
+		c.moveKeys(at, last, last+1)
+		c.index.addKey(c, at)
+	}
+	c.truncate(last)
+}
+
+// moveKeys copies the keys of c from one position up to another to a lower place.
+func (c *claim) moveKeys(to, from, end int) {
+	if len(c.keys) > 0 {
+		copy(c.keys[to:], c.keys[from:end])
+	} else {
+		copy(c.words[to:], c.words[from:end])
+	}
+}
+
+// truncate leaves a held claim its first n keys.
+func (c *claim) truncate(n int) {
+	c.words, c.keys = c.words[:min(n, len(c.words))], slices.Delete(c.keys, min(n, len(c.keys)), len(c.keys))
+}
+
+// bounds returns the smallest range around the keys of c.
+func (c *claim) bounds() keyspace.Range {
+	if len(c.keys) > 0 {
+		return keyspace.Range{Lo: slices.MinFunc(c.keys, keyspace.Key.Compare), Hi: slices.MaxFunc(c.keys, keyspace.Key.Compare)}
+	}
+	return keyspace.Range{Lo: keyspace.Word(slices.Min(c.words)), Hi: keyspace.Word(slices.Max(c.words))}
+}
