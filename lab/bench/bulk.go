@@ -34,7 +34,7 @@ func (r runner) bulk(ctx context.Context) (*Result, error) {
 	for i := int64(0); i < s.Rows; i += int64(s.CallSize) {
 		keys = s.AppendRows(keys[:0], i)
 		begun := time.Now()
-		grant, err := txn.Lock(ctx, s.Table, keyspace.Exclusive, keys)
+		grant, err := txn.Lock(ctx, s.Table, cmp.Or(s.Mode, keyspace.Exclusive), keys)
 		if err != nil {
 			return nil, fmt.Errorf("after %d rows: %w", i, err)
 		}

@@ -151,6 +151,8 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.CallSize, "call-size", c.CallSize, "keys in each call of a settlement")
 	f.BoolVar(&c.Shuffled, "shuffled", false, "give those keys in no order, for the client to sort")
 	f.StringVar(&c.Shape, "shape", c.Shape, fmt.Sprint("how a settlement's rows lie: one of ", workload.Shapes))
+	f.BoolVar(&c.NoKeyUpdate, "no-key-update", false, "settle in mode NoKeyUpdate, and not Exclusive")
+	f.Float64Var(&c.KeyChecks, "key-checks", 0, "share of short transactions whose first call is for a settled row in mode KeyShare (open loop only)")
 	f.Float64Var(&c.Inside, "inside", c.Inside, "share of short transactions that begin inside a settlement's span (open loop only)")
 	f.BoolVar(&c.NoDay, "no-day", c.NoDay, "do not repeat the run without its settlements, or a convoy without its waiters")
 	f.IntVar(&c.Herd, "herd", c.Herd, "calls that wait behind one range")

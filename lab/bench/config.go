@@ -55,6 +55,9 @@ type Config struct {
 	Inside   float64 `json:"inside"`
 	NoDay    bool    `json:"no_day"`
 
+	NoKeyUpdate bool    `json:"no_key_update,omitempty"`
+	KeyChecks   float64 `json:"key_checks,omitempty"`
+
 	Rings     float64       `json:"rings"`
 	RingMin   int           `json:"ring_min"`
 	RingMax   int           `json:"ring_max"`
@@ -168,7 +171,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("no workload %q", c.Workload)
 	case c.Duration <= 0 || c.Clients < 1 || c.Tables < 1 || c.CallSize < 1 || c.Nodes < 1:
 		return errors.New("--duration, --clients, --tables, --call-size and --nodes must be positive")
-	case min(c.Rate, c.Rings, c.Transfers, c.Inside) < 0 || min(c.Callers, c.Herd, c.Open, c.Keys) < 0 || c.Stagger < 0:
+	case min(c.Rate, c.Rings, c.Transfers, c.Inside, c.KeyChecks) < 0 || min(c.Callers, c.Herd, c.Open, c.Keys) < 0 || c.Stagger < 0:
 		return errors.New("rates, counts and times cannot be negative")
 	case c.RingMin < 2 || c.RingMax < c.RingMin || c.RingMax > workload.MaxRing:
 		return fmt.Errorf("--ring-size must be from 2 to %d", workload.MaxRing)
@@ -287,7 +290,7 @@ func (c Config) short() workload.Short {
 	s.MaxKeys, s.HotTables, s.AnyOrder, s.PrivateFirst, s.OneIn = c.Keys, c.HotTables, c.AnyOrder, c.Private, c.OneIn
 	s.Retry, s.RetryWaiters = c.ByBegin != beginAll, c.ByBegin == beginNone
 	if c.Rate > 0 { // in a closed loop every caller would soon be stuck behind a settlement
-		s.Inside = c.Inside
+		s.Inside, s.KeyChecks = c.Inside, c.KeyChecks
 	}
 	return s
 }
@@ -297,6 +300,9 @@ func (c Config) Settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
 	for i := range all {
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
+		if c.NoKeyUpdate {
+			all[i].Mode = keyspace.NoKeyUpdate
+		}
 		if c.Obstacle != "" {
 			all[i].Table = workload.JournalTable
 		}

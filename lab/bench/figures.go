@@ -92,7 +92,8 @@ func (r *Result) Figure(name string) (Number, bool) {
 
 // shortTxns sums f over the short transactions.
 func (r *Result) shortTxns(f func(*Tally) int64) float64 {
-	return float64(f(r.tally(workload.Bystander)) + f(r.tally(workload.WantedRow)) + f(r.tally(workload.WantedGap)) + f(r.tally(workload.Waiter)))
+	return float64(f(r.tally(workload.Bystander)) + f(r.tally(workload.WantedRow)) + f(r.tally(workload.WantedGap)) + f(r.tally(workload.Waiter)) +
+		f(r.tally(workload.KeyCheck)))
 }
 
 func begun(t *Tally) int64 { return t.Acquire.Count() }
@@ -116,6 +117,10 @@ func (r *Result) shortFigures(fs *figures) {
 	fs.add("worst_second_p99_us", worst(r.Seconds, 0.99))
 	fs.add("call_p50_us", b.Call.Micros(0.5))
 	fs.add("call_p99_us", b.Call.Micros(0.99))
+	if checks := r.tally(workload.KeyCheck); begun(checks) > 0 {
+		fs.add("key_check_p50_us", checks.Acquire.Micros(0.5))
+		fs.add("key_check_p99_us", checks.Acquire.Micros(0.99))
+	}
 	if r.Config.Rate > 0 {
 		fs.add("lateness_p50_us", b.Lateness.Micros(0.5))
 		fs.add("lateness_p99_us", b.Lateness.Micros(0.99))

@@ -76,7 +76,7 @@ func Prepare(ctx context.Context, admin api.Client, addr string) error {
 
 func settings(budget int) history.Settings {
 	s := history.Settings{Default: history.Limits{Budget: budget}, Tables: map[keyspace.Table]history.Limits{}}
-	for i := range keyspace.Table(tangledTables) {
+	for i := range keyspace.Table(tangledTables + mixedTables) {
 		s.Tables[firstTangled+i] = history.Limits{Budget: tangledBudget, ExactLimit: tangledBudget}
 	}
 	return s
@@ -183,7 +183,7 @@ func (t Traffic) load(length time.Duration, shards int) workload.Workload {
 	}
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
-		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, queues{})
+		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, queues{})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)

@@ -83,6 +83,7 @@ const (
 	tangledTables = 16
 	tangledBudget = 6
 	tangledKeys   = 400
+	tangledSpan   = 60 // of one transaction's keys
 )
 
 func (w tangle) Run(ctx context.Context, env *workload.Env) {
@@ -102,6 +103,48 @@ func (w shardedTangle) Run(ctx context.Context, env *workload.Env) {
 	})
 }
 
+// A mixedTangle is a tangle in all four modes, in tables of its own, whose transactions unlock some of what they have just locked.
+type mixedTangle struct {
+	callers int
+	sharded bool // one of the tables is
+}
+
+const (
+	firstMixed  = firstTangled + tangledTables
+	mixedTables = 4
+)
+
+func (w mixedTangle) Run(ctx context.Context, env *workload.Env) {
+	repeat(ctx, env, w.callers, func(_ int, r *rand.Rand, txn *history.Txn) {
+		table, near := firstMixed+keyspace.Table(r.IntN(mixedTables)), r.Int64N(tangledKeys/4)
+		if w.sharded && table == firstMixed {
+			table = keyspace.Sharded(firstMixed)
+		}
+		savepoints := []history.Savepoint{txn.Savepoint()}
+		for range 1 + r.IntN(6) {
+			var calls sync.WaitGroup
+			for range 1 + r.IntN(4)/3 {
+				own := rand.New(rand.NewPCG(r.Uint64(), 0))
+				calls.Go(func() { tangledCall(ctx, own, txn, table, near, keyspace.Modes[:]) })
+			}
+			calls.Wait()
+			if r.IntN(3) == 0 {
+				var keys []keyspace.Key
+				for _, k := range r.Perm(tangledSpan)[:tangledSpan/2] {
+					keys = append(keys, keyspace.Int(near+int64(k)))
+				}
+				_ = txn.Unlock(ctx, savepoints[r.IntN(len(savepoints))], table, keys)
+			}
+			savepoints = append(savepoints, txn.Savepoint())
+			time.Sleep(between(r, time.Millisecond, 30*time.Millisecond))
+		}
+		_ = txn.Validate(ctx)
+	})
+}
+
+// mostlyExclusive is the modes of the other tangles, with repeats, to draw from.
+var mostlyExclusive = []keyspace.Mode{keyspace.Shared, keyspace.Exclusive, keyspace.Exclusive, keyspace.Exclusive, keyspace.Exclusive}
+
 func tangledTxn(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]keyspace.Table, near int64, longestHold time.Duration) {
 	for range 1 + r.IntN(4) {
 		var calls sync.WaitGroup
@@ -111,7 +154,7 @@ func tangledTxn(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]k
 				calls.Go(func() { tangledLockAll(ctx, own, txn, tables, near) })
 				continue
 			}
-			calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near) })
+			calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near, mostlyExclusive) })
 		}
 		calls.Wait()
 		time.Sleep(between(r, time.Millisecond, longestHold))
@@ -134,19 +177,17 @@ func tangledLockAll(ctx context.Context, r *rand.Rand, txn *history.Txn, tables 
 	_, _ = txn.LockAll(ctx, requests)
 }
 
-func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keyspace.Table, near int64) {
+func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keyspace.Table, near int64, modes []keyspace.Mode) {
 	patience := between(r, 100*time.Microsecond, 20*time.Millisecond)
 	if r.IntN(4) > 0 {
 		patience = 5 * time.Second
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	mode, keys := keyspace.Exclusive, make([]keyspace.Key, 1+r.IntN(5))
-	if r.IntN(5) == 0 {
-		mode = keyspace.Shared
-	}
+	keys := make([]keyspace.Key, 1+r.IntN(5))
+	mode := modes[r.IntN(len(modes))]
 	for i := range keys {
-		keys[i] = keyspace.Int(near + r.Int64N(60))
+		keys[i] = keyspace.Int(near + r.Int64N(tangledSpan))
 	}
 	switch kind := r.IntN(12); {
 	case kind == 0 && !table.IsSharded():

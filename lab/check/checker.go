@@ -7,6 +7,8 @@
 //	certain          |====================================|
 //	possible |------------------------------------------------------------------|
 //
+// Unlock ends a key's certain hold when it is called, and its possible hold when it returns nil.
+//
 // Two certain holds must not conflict, and a cycle of certain holds must not last. A call that waited must have had a
 // possible hold in its way, and a victim a cycle of them.
 //
@@ -115,6 +117,10 @@ func (c *Checker) Add(e *history.Event) {
 		c.answer(t, e)
 	case e.Kind == history.Checked || e.Kind == history.Verified:
 		c.believe(t, e)
+	case e.Kind == history.Unlock:
+		c.unlock(t, e)
+	case e.Kind == history.Unlocked && e.Outcome == history.OK:
+		c.unlocked(t, e)
 	case e.Kind == history.Release:
 		t.release = cmp.Or(t.release, e)
 	case e.Kind == history.Released:

@@ -27,20 +27,20 @@ const (
 	reach               // all that a replacement could cover; never certainly held
 )
 
-// held reports whether cl is known to have been granted.
-func (cl *claim) held() bool { return cl.kind != reach && cl.granted() }
+// held reports whether cl is known to have been granted, and its transaction has not begun to unlock it.
+func (cl *claim) held() bool {
+	return cl.kind != reach && cl.granted() && (cl.unlocked == nil || cl.kind != exact || !cl.unlocked[cl.span.Lo])
+}
 
 // A holding is what one transaction has asked of one table.
 type holding struct {
 	table    *table
-	calls    []*call  // those that have keys staked
-	explicit []*claim // asked for with LockRange
-	count    int      // of both kinds of claim
-	ranges   []*claim // coarsened, as of its newest grant
-	reach    *claim
+	calls    []*call    // those that have keys staked
+	explicit []*claim   // asked for with LockRange
+	count    int        // of both kinds of claim
+	ranges   []*claim   // coarsened, as of its newest grant
+	writes   [2]writing // NoKeyUpdate and Exclusive
 
-	hull    keyspace.Range // of all that it asked exclusive
-	hasHull bool
 	unsure  bool  // it may hold more than it was told
 	entries int   // asked for, duplicates too
 	fence   int64 // of its newest grant
@@ -48,6 +48,27 @@ type holding struct {
 
 	firstCall  call
 	firstCalls [1]*call
+}
+
+// A writing is what a holding has asked for in one writing mode.
+type writing struct {
+	hull  keyspace.Range
+	mode  keyspace.Mode // zero if that is nothing
+	reach *claim
+}
+
+// mayHaveCoarsened reports whether h may have or await a range that no grant has told of.
+func (h *holding) mayHaveCoarsened() bool {
+	return h.writes[0].reach != nil || h.writes[1].reach != nil
+}
+
+func (h *holding) dropReaches() {
+	for i := range h.writes {
+		if w := &h.writes[i]; w.reach != nil {
+			w.reach.drop()
+			w.reach = nil
+		}
+	}
 }
 
 type table struct {
@@ -107,10 +128,8 @@ func (c *Checker) dropHolding(h *holding) {
 	for _, r := range h.ranges {
 		r.drop()
 	}
-	if h.reach != nil {
-		h.reach.drop()
-	}
-	h.calls, h.explicit, h.ranges, h.reach = nil, nil, nil, nil
+	h.dropReaches()
+	h.calls, h.explicit, h.ranges = nil, nil, nil
 	tb, end := h.table, len(h.table.holdings)-1
 	last := tb.holdings[end]
 	tb.extents[h.index] = tb.extents[end]
@@ -122,9 +141,10 @@ func (c *Checker) dropHolding(h *holding) {
 func (h *holding) noteAsked(span keyspace.Range, mode keyspace.Mode, entries int) {
 	all, e := &h.table.extents[h.index], extentOf(span)
 	all.lo, all.hi = min(all.lo, e.lo), max(all.hi, e.hi)
-	if h.entries += entries; mode == keyspace.Exclusive {
-		widen(&h.hull, span, !h.hasHull)
-		h.hasHull = true
+	if h.entries += entries; mode.Writes() {
+		w := &h.writes[mode-keyspace.NoKeyUpdate]
+		widen(&w.hull, span, w.mode == 0)
+		w.mode = mode
 	}
 }
 

@@ -10,14 +10,16 @@ import (
 // reportedRanges is the most ranges that a grant lists. One that lists so many may have left some out.
 const reportedRanges = 16
 
-func (h *holding) covers(span keyspace.Range) bool {
-	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return r.span.Covers(span) })
+// covers reports whether one of h's ranges absorbs a lock on span.
+func (h *holding) covers(span keyspace.Range, mode keyspace.Mode) bool {
+	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return r.mode >= mode && r.span.Covers(span) })
 }
 
-func (h *holding) hasExclusive(key keyspace.Key) bool {
+// hasKey reports whether h has a claim on key in just that mode.
+func (h *holding) hasKey(key keyspace.Key, mode keyspace.Mode) bool {
 	within := extentOf(keyspace.Range{Lo: key, Hi: key})
 	for _, k := range h.calls {
-		if k.mode != keyspace.Exclusive || !k.extent.overlaps(within) {
+		if k.mode != mode || !k.extent.overlaps(within) {
 			continue
 		}
 		for nth, asked := range k.ask.Keys {
@@ -45,14 +47,18 @@ func (c *Checker) anticipateCoarsening(k *call) {
 	if h.explicit != nil {
 		entries += h.count
 	}
-	if !h.hasHull || h.table.id.IsSharded() || entries <= h.table.Budget && h.reach == nil {
+	if h.table.id.IsSharded() || entries <= h.table.Budget && !h.mayHaveCoarsened() {
 		return
 	}
-	known := h.reach
-	if known != nil {
-		known.drop()
+	for i := range h.writes {
+		w := &h.writes[i]
+		if w.reach != nil {
+			w.reach.drop()
+		}
+		if w.mode != 0 {
+			w.reach = c.stakeRange(k, w.hull, w.mode, reach, w.reach)
+		}
 	}
-	h.reach = c.stakeRange(k, h.hull, keyspace.Exclusive, reach, known)
 }
 
 // checkRanges takes in the ranges that k's grant reports.
@@ -60,7 +66,8 @@ func (c *Checker) checkRanges(k *call) {
 	h, reported := k.holding, k.answer.Ranges
 	if k.answer.Fence >= h.fence { // else a later grant's reply overtook this one
 		h.fence = k.answer.Fence
-		if !slices.EqualFunc(h.ranges, reported, func(cl *claim, r keyspace.Range) bool { return cl.span == r }) {
+		if !slices.EqualFunc(h.ranges, reported, func(cl *claim, r keyspace.Range) bool { return cl.span == r }) ||
+			!slices.EqualFunc(h.ranges, k.answer.RangeModes, func(cl *claim, m keyspace.Mode) bool { return cl.mode == m }) {
 			c.replaceRanges(k)
 		}
 	}
@@ -68,47 +75,52 @@ func (c *Checker) checkRanges(k *call) {
 		c.foldKeys(h)
 	}
 	// Once every call has been answered, the grants have said all that the transaction holds.
-	if h.reach != nil && !h.unsure && len(reported) < reportedRanges &&
+	if h.mayHaveCoarsened() && !h.unsure && len(reported) < reportedRanges &&
 		!slices.ContainsFunc(k.txn.open, func(o *call) bool { return o.holding == h }) {
-		h.reach.drop()
-		h.reach = nil
+		h.dropReaches()
 	}
 }
 
 func (c *Checker) replaceRanges(k *call) {
 	h, old := k.holding, k.holding.ranges
 	h.ranges = nil
-	for _, r := range k.answer.Ranges {
-		if i := slices.IndexFunc(old, func(cl *claim) bool { return cl.span == r }); i >= 0 {
+	var fresh []*claim
+	for nth, r := range k.answer.Ranges {
+		mode := k.answer.RangeModes[nth]
+		if i := slices.IndexFunc(old, func(cl *claim) bool { return cl.span == r && cl.mode == mode }); i >= 0 {
 			h.ranges = append(h.ranges, old[i])
 			old = slices.Delete(old, i, i+1)
 			continue
 		}
 		var known *claim
-		if len(old) > 0 && r.Covers(old[0].span) {
-			known = old[0]
+		if i := slices.IndexFunc(old, func(cl *claim) bool { return cl.mode == mode }); i >= 0 && r.Covers(old[i].span) {
+			known = old[i]
 		}
-		cl := c.stakeRange(k, r, keyspace.Exclusive, coarsened, known)
-		h.ranges = append(h.ranges, cl)
-		c.checkSmallest(cl, old)
+		cl := c.stakeRange(k, r, mode, coarsened, known)
+		h.ranges, fresh = append(h.ranges, cl), append(fresh, cl)
 		c.holdRange(cl)
 	}
+	for _, cl := range fresh {
+		c.checkSmallest(cl, old)
+	}
 	for _, cl := range old {
-		if !h.covers(cl.span) && len(h.ranges) < reportedRanges {
+		if !h.covers(cl.span, cl.mode) && len(h.ranges) < reportedRanges {
 			c.violate(Smallest, fmt.Sprintf("the range %v is no longer covered", cl.span), cl.answer, k.answer)
 		}
 		cl.drop()
 	}
 }
 
-// checkSmallest requires a new range to end at keys that were asked for, and to leave none of them out.
+// checkSmallest requires a new range to end at keys that were asked for in its mode, and to leave none of them out.
 func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	h, k := r.holding, r.call
 	c.report.Verdicts[Smallest].Evidence++
 	for _, end := range []keyspace.Key{r.span.Lo, r.span.Hi} {
-		endsAt := func(cl *claim) bool { return cl.mode == keyspace.Exclusive && (cl.span.Lo == end || cl.span.Hi == end) }
-		if !slices.ContainsFunc(old, endsAt) && !slices.ContainsFunc(h.explicit, endsAt) && !h.hasExclusive(end) {
-			c.violate(Smallest, fmt.Sprintf("the range ends at %v, which was never asked for exclusive", end), k.ask, k.answer)
+		endsAt := func(cl *claim) bool { return cl.mode == r.mode && (cl.span.Lo == end || cl.span.Hi == end) }
+		// A key outlasts a stronger range that was asked for after a later savepoint, though here it has been folded into that.
+		hides := func(cl *claim) bool { return cl.mode > r.mode && cl.span.Contains(end) }
+		if !slices.ContainsFunc(old, endsAt) && !slices.ContainsFunc(h.explicit, endsAt) && !h.hasKey(end, r.mode) && !slices.ContainsFunc(h.explicit, hides) {
+			c.violate(Smallest, fmt.Sprintf("the range ends at %v, which was never asked for %v", end, r.mode), k.ask, k.answer)
 			return
 		}
 	}
@@ -120,7 +132,11 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	}
 	for cl := range h.claims {
 		// Beside other calls, k may have been granted after the one that coarsened.
-		if cl.mode == keyspace.Exclusive && cl.held() && !r.span.Covers(cl.span) && (cl.call != k || !k.overlapped) {
+		if cl.mode != r.mode || !cl.held() || r.span.Covers(cl.span) || cl.call == k && k.overlapped {
+			continue
+		}
+		// A key that is held exclusive needs no weaker record.
+		if r.mode == keyspace.Exclusive || !h.covers(cl.span, keyspace.Exclusive) && !h.hasKey(cl.span.Lo, keyspace.Exclusive) {
 			c.violate(Smallest, fmt.Sprintf("the replacement leaves out key %v", cl.span), cl.ask, cl.answer, k.answer)
 			return
 		}
@@ -139,17 +155,17 @@ func (c *Checker) checkBound(k *call) {
 	if h.count <= h.table.Budget || len(h.ranges) >= reportedRanges {
 		return
 	}
-	all, exclusive := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
+	all, written := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
 	for cl := range h.claims {
 		// A key inside an explicit range may cost nothing.
-		if cl.kind == exact && cl.held() && (cl.mode == keyspace.Exclusive || h.explicit == nil) {
+		if cl.kind == exact && cl.held() && (cl.mode.Writes() || h.explicit == nil) {
 			all[cl.span.Lo] = true
-			if cl.mode == keyspace.Exclusive && !h.table.id.IsSharded() {
-				exclusive[cl.span.Lo] = true
+			if cl.mode.Writes() && !h.table.id.IsSharded() {
+				written[cl.span.Lo] = true
 			}
 		}
 	}
-	if len(all) > limit+2 || len(exclusive) > h.table.Budget+2 {
+	if len(all) > limit+2 || len(written) > h.table.Budget+2 {
 		c.violate(Bound, fmt.Sprintf("%d granted keys lie outside its ranges under a budget of %d", len(all), h.table.Budget), k.ask, k.answer)
 	}
 }

@@ -20,7 +20,7 @@ type crowd struct {
 	present int
 	grants  int                          // so far
 	changes int                          // arrivals and departures so far
-	holders [keyspace.NumModes][]*member // those present that were granted
+	holders [keyspace.NumModes][]*member // those present that were granted, and are not being unlocked
 }
 
 // A roll lists members in order of arrival, and only grows. When most have left, the crowd starts another.
@@ -53,7 +53,7 @@ func (c *Checker) gather(s *slot) *crowd {
 	g := &crowd{table: k.table, key: k.ask.Keys[nth], roll: &roll{members: make([]*member, 0, 2)}}
 	s.id, s.nth = c.keys.crowds.add(g), crowded
 	g.slot = *s
-	if m := g.join(k, nth, c.now); k.granted() {
+	if m := g.join(k, nth, c.now); m.held() {
 		g.grant(m)
 	}
 	return g
@@ -95,13 +95,18 @@ func (g *crowd) grant(m *member) {
 	*holders, g.roll.granted = append(*holders, m), append(g.roll.granted, m)
 }
 
+// ungrant takes k from the holders. A call that names the key twice is there twice.
+func (g *crowd) ungrant(k *call) {
+	holders := &g.holders[k.mode.Index()]
+	*holders = slices.DeleteFunc(*holders, func(m *member) bool { return m.call == k })
+}
+
 func (c *Checker) leave(m *member) {
 	g := m.crowd
 	g.changes++
 	m.crowd, m.left = nil, g.changes
-	if holders := &g.holders[m.mode.Index()]; m.granted() {
-		i := slices.Index(*holders, m)
-		*holders = slices.Delete(*holders, i, i+1)
+	if m.held() {
+		g.ungrant(m.call)
 	}
 	if g.present--; g.present == 0 {
 		c.keys.remove(g.slot)

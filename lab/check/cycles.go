@@ -154,7 +154,7 @@ func (t *txn) crowded(some []*member) []*member {
 	for _, h := range t.holdings {
 		for _, k := range h.calls {
 			for _, m := range k.members {
-				if m != nil && m.crowd != nil && k.granted() && len(some) < cap(some) {
+				if m != nil && m.crowd != nil && m.held() && len(some) < cap(some) {
 					some = append(some, m)
 				}
 			}

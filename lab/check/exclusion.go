@@ -38,7 +38,7 @@ func (c *Checker) holdRange(r *claim) {
 func (c *Checker) holdKeys(k *call) {
 	c.report.Verdicts[Exclusion].Evidence += k.staked
 	hashes, near := c.hashes(k), c.near(k, k.table.spans, k.table.past)
-	grant := pastGrant{k.answer.Fence, k.answer.At, k.txn.id}
+	grant := pastGrant{k.answer.Fence, k.answer.At, k.txn.id, k.mode}
 	c.fences.warm(hashes)
 	for nth := len(hashes) - 1; nth >= 0; nth-- {
 		if !k.isStaked(nth) {
@@ -59,7 +59,7 @@ func (c *Checker) holdKeys(k *call) {
 		if grant.fence == 0 {
 			continue
 		}
-		c.fences.swap(hashes[nth], k.mode, &grant, func(past *pastGrant) {
+		c.fences.swap(hashes[nth], &grant, func(past *pastGrant) {
 			if past.fence < grant.fence && past.at.Before(k.ask.At) {
 				c.report.Verdicts[Fences].Evidence++ // as order would find, but with no event to build
 				return

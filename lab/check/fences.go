@@ -9,26 +9,26 @@ import (
 // its hash picks, so the cache forgets cold keys; forgetting can hide a violation but never invents one.
 type fenceCache struct {
 	slots  []fenceSlot
-	shared []pastGrant // beside each slot, since few keys have one
+	shared []pastGrant // the highest in a sharing mode: beside each slot, since few keys have one
 	swaps  int
 	warmth uint64
 }
 
-// maxFenceSlots takes 27 MB. The cache starts small, for short histories.
+// maxFenceSlots takes 29 MB. The cache starts small, for short histories.
 const maxFenceSlots = 1 << 18
 
 // A fenceSlot fills one cache line.
 type fenceSlot struct {
 	hash      uint64
-	exclusive pastGrant
+	written   pastGrant // the highest in a writing mode
 	hasShared bool
-	_         [8]byte
 }
 
 type pastGrant struct {
 	fence int64
 	at    history.Instant
 	txn   history.TxnID
+	mode  keyspace.Mode
 }
 
 // warm is as in keyIndex.
@@ -41,24 +41,24 @@ func (f *fenceCache) warm(hashes []uint64) {
 }
 
 // swap remembers the grant of a key, and passes the remembered grants that conflict with it to compare.
-func (f *fenceCache) swap(hash uint64, mode keyspace.Mode, grant *pastGrant, compare func(*pastGrant)) {
+func (f *fenceCache) swap(hash uint64, grant *pastGrant, compare func(*pastGrant)) {
 	if f.swaps++; f.swaps > len(f.slots)/4 && len(f.slots) < maxFenceSlots {
 		f.grow()
 	}
 	i := hash & uint64(len(f.slots)-1)
 	slot, shared := &f.slots[i], &f.shared[i]
 	if slot.hash != hash {
-		slot.hash, slot.exclusive.fence, slot.hasShared = hash, 0, false
+		slot.hash, slot.written.fence, slot.hasShared = hash, 0, false
 	}
-	if slot.hasShared && mode == keyspace.Exclusive && shared.txn != grant.txn {
+	if slot.hasShared && grant.mode.Conflicts(shared.mode) && shared.txn != grant.txn {
 		compare(shared)
 	}
-	if slot.exclusive.fence != 0 && slot.exclusive.txn != grant.txn {
-		compare(&slot.exclusive)
+	if slot.written.fence != 0 && grant.mode.Conflicts(slot.written.mode) && slot.written.txn != grant.txn {
+		compare(&slot.written)
 	}
-	if mode == keyspace.Exclusive && grant.fence > slot.exclusive.fence {
-		slot.exclusive = *grant
-	} else if mode == keyspace.Shared && (!slot.hasShared || grant.fence > shared.fence) {
+	if grant.mode.Writes() && grant.fence > slot.written.fence {
+		slot.written = *grant
+	} else if !grant.mode.Writes() && (!slot.hasShared || grant.fence > shared.fence) {
 		*shared, slot.hasShared = *grant, true
 	}
 }

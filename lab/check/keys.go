@@ -83,7 +83,7 @@ func (c *Checker) stakeKeys(k *call) {
 	c.keys.reserve(len(keys))
 	c.keys.warm(hashes)
 	for nth, key := range keys {
-		if len(h.ranges) > 0 && h.covers(keyspace.Range{Lo: key, Hi: key}) {
+		if len(h.ranges) > 0 && h.covers(keyspace.Range{Lo: key, Hi: key}, k.mode) {
 			k.markUnstaked(nth)
 			continue
 		}
@@ -143,7 +143,7 @@ func (c *Checker) foldKeys(h *holding) {
 		hashes := c.hashes(k)
 		c.keys.warm(hashes)
 		for nth, key := range k.ask.Keys {
-			if k.isStaked(nth) && h.covers(keyspace.Range{Lo: key, Hi: key}) {
+			if k.isStaked(nth) && h.covers(keyspace.Range{Lo: key, Hi: key}, k.mode) {
 				c.remindWaiters(k.member(nth))
 				c.dropKey(k, nth, hashes[nth])
 				k.markUnstaked(nth)
@@ -159,7 +159,7 @@ func (c *Checker) foldKeys(h *holding) {
 // remindWaiters keeps a holder whose key is folded into a range among the holders that its rivals wait for.
 // They meet the range too, but their cycle may be older than it.
 func (c *Checker) remindWaiters(m *member) {
-	if m == nil || !m.granted() {
+	if m == nil || !m.held() {
 		return
 	}
 	for _, o := range m.crowd.roll.members {

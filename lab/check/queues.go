@@ -39,13 +39,18 @@ func (c *Checker) judgePasses(k *call, end clock.Time) {
 	for o := range k.blockers {
 		if o.asked <= queued {
 			ahead++
-		} else if o.held() && o.answer.At.Latest < end && (!k.granted() || o.answer.Fence < k.answer.Fence) {
+		} else if o.held() && !k.letsPass(o) && o.answer.At.Latest < end && (!k.granted() || o.answer.Fence < k.answer.Fence) {
 			passes, last = passes+1, o
 		}
 	}
 	if passes > maxPasses*(ahead+1) {
 		c.violate(Passing, fmt.Sprintf("a call with %d ahead of it was passed %d times", ahead, passes), k.ask, last.ask, last.answer, k.answer)
 	}
+}
+
+// letsPass reports whether k may have waited for a range that o passes straight through, and so reserved nothing against o.
+func (k *call) letsPass(o *claim) bool {
+	return slices.ContainsFunc(k.listed, func(r *claim) bool { return r.kind != exact && r.mode.Writes() && !r.mode.Conflicts(o.mode) })
 }
 
 func (k *call) waited() time.Duration {

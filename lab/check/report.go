@@ -61,6 +61,7 @@ type Report struct {
 	Unjudged                    int           // waits and victims that missing calls could explain
 	KeptOut                     int           // first calls that waited with nothing in their way, at a table that was jammed or in a burst
 	Reaped                      int           // transactions of paused or dead clients whose lock was seen to go to another
+	Unlocked                    int           // claims on keys that an Unlock is known to have freed
 
 	Excused        int // cycles that were seen standing over 2 s, within what faults allowed
 	LongestExcused time.Duration
@@ -110,6 +111,7 @@ func (r *Report) add(o *Report) {
 	r.PeakTransactions += o.PeakTransactions
 	r.Unjudged += o.Unjudged
 	r.Reaped += o.Reaped
+	r.Unlocked += o.Unlocked
 	r.KeptOut += o.KeptOut
 	r.Excused += o.Excused
 	r.ExclusionAcross += o.ExclusionAcross
@@ -182,6 +184,9 @@ func (r *Report) String() string {
 	}
 	if r.KeptOut > 0 {
 		fmt.Fprintf(&b, "%d first calls waited with their keys free, at a table that was jammed or in a burst\n", r.KeptOut)
+	}
+	if r.Unlocked > 0 {
+		fmt.Fprintf(&b, "%d keys were unlocked before their transactions ended\n", r.Unlocked)
 	}
 	if r.Reaped > 0 {
 		fmt.Fprintf(&b, "%d holders lost a lock to another while their client was paused or dead\n", r.Reaped)

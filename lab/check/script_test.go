@@ -22,6 +22,7 @@ var (
 		"passing": Passing, "other": OtherKeys, "yield": RealYield, "late": TimelyYield}
 	kinds = map[string]history.Kind{"ask": history.Ask, "got": history.Answer, "fails": history.Answer,
 		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
+		"unlock": history.Unlock, "unlocked": history.Unlocked,
 		"stall": history.Stall, "unstall": history.Unstall, "tick": history.Tick, "end": history.End}
 	outcomes = map[string]history.Outcome{"nil": history.OK, "deadlock": history.Deadlock, "aborted": history.Aborted,
 		"unavailable": history.Unavailable, "conflict": history.Conflict, "timeout": history.Timeout, "unknown": history.Unknown,
@@ -138,6 +139,12 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Waited = milliseconds(t, value)
 	case isOutcome:
 		e.Outcome = outcome
+	case word == "k":
+		e.Mode = keyspace.KeyShare
+	case word == "n":
+		e.Mode = keyspace.NoKeyUpdate
+	case name == "since":
+		e.Since = int(number(t, value))
 	case word == "s":
 		e.Mode = keyspace.Shared
 	case word == "x":
@@ -169,6 +176,11 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 	case strings.Contains(word, ".."):
 		lo, hi, _ := strings.Cut(cmp.Or(value, word), "..")
 		e.Ranges = append(e.Ranges, keyspace.Range{Lo: keyspace.Int(number(t, lo)), Hi: keyspace.Int(number(t, hi))})
+		if name == "nrange" {
+			e.RangeModes = append(e.RangeModes, keyspace.NoKeyUpdate)
+		} else {
+			e.RangeModes = append(e.RangeModes, keyspace.Exclusive)
+		}
 	default:
 		e.Keys = append(e.Keys, keyspace.Int(number(t, word)))
 	}

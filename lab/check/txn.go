@@ -72,12 +72,13 @@ type call struct {
 	id          uint32 // in the keyIndex
 	ringVictim  *call  // of the lone ring that it waited in
 
-	extent   extent    // of its keys
-	staked   int       // how many of them are claims
-	unstaked []bool    // which are not, if any
-	members  []*member // those that are in crowds, if any
-	kept     []*claim  // those that ranges have met, if any
-	listed   []*claim  // its blockers that no crowd tells of
+	extent   extent                // of its keys
+	staked   int                   // how many of them are claims
+	unstaked []bool                // which are not, if any
+	members  []*member             // those that are in crowds, if any
+	kept     []*claim              // those that ranges have met, if any
+	unlocked map[keyspace.Key]bool // those that an Unlock has been called for, if any
+	listed   []*claim              // its blockers that no crowd tells of
 }
 
 func (k *call) join(previous *call) {

@@ -55,6 +55,7 @@ type keyNote struct {
 type rangeNote struct {
 	keyspace.Range
 	table  keyspace.Table
+	mode   keyspace.Mode
 	holder *txn
 }
 
@@ -98,7 +99,27 @@ type txn struct {
 	checker *Checker
 	class   workload.Class
 	rows    []row
-	ranges  map[keyspace.Table][]keyspace.Range
+	ranges  map[keyspace.Table]heldRanges
+}
+
+// heldRanges are those that a grant tells of, and the mode of each.
+type heldRanges struct {
+	spans []keyspace.Range
+	modes []keyspace.Mode
+}
+
+// has reports whether one of them overlaps r, in a mode that passes the test.
+func (h heldRanges) has(r keyspace.Range, test func(keyspace.Mode) bool) bool {
+	for i, span := range h.spans {
+		if span.Overlaps(r) && test(h.modes[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h heldRanges) absorb(k keyspace.Key, mode keyspace.Mode) bool {
+	return h.has(keyspace.Range{Lo: k, Hi: k}, func(held keyspace.Mode) bool { return held >= mode })
 }
 
 func (t *txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
@@ -118,15 +139,16 @@ func (t *txn) LockAll(ctx context.Context, requests []rowlock.Request) ([]worklo
 }
 
 func (t *txn) noteGrant(table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key, grant workload.Grant) {
-	if len(grant.Ranges) > 0 && !slices.Equal(grant.Ranges, t.ranges[table]) {
-		t.noteRanges(table, grant.Ranges)
+	held := heldRanges{grant.Ranges, grant.RangeModes}
+	if len(held.spans) > 0 && !(slices.Equal(held.spans, t.ranges[table].spans) && slices.Equal(held.modes, t.ranges[table].modes)) {
+		t.noteRanges(table, held)
 	}
 	if len(t.rows) > notedPerTxn {
 		t.forgetRows(func(row) bool { return true })
 	}
 	t.rows = slices.Grow(t.rows, min(len(keys), notedPerCall))
 	for i := 0; i < len(keys); i += 1 + len(keys)/notedPerCall {
-		if !covered(grant.Ranges, keys[i]) {
+		if !held.absorb(keys[i], mode) {
 			t.noteRow(row{table, keys[i]}, mode)
 		}
 	}
@@ -154,28 +176,28 @@ func (t *txn) noteRow(r row, mode keyspace.Mode) {
 	b.notes = append(b.notes, keyNote{r, mode, t})
 	b.Unlock()
 	for _, n := range *t.checker.ranges.Load() {
-		if n.table == r.table && n.Contains(r.key) {
+		if n.table == r.table && n.Contains(r.key) && n.mode.Conflicts(mode) {
 			t.conflict(n.holder, r)
 		}
 	}
 }
 
-func (t *txn) noteRanges(table keyspace.Table, ranges []keyspace.Range) {
+func (t *txn) noteRanges(table keyspace.Table, ranges heldRanges) {
 	if t.ranges == nil {
-		t.ranges = map[keyspace.Table][]keyspace.Range{}
+		t.ranges = map[keyspace.Table]heldRanges{}
 	}
 	t.ranges[table] = ranges
 	for _, n := range t.publishRanges() {
-		if n.table == table && slices.ContainsFunc(ranges, n.Overlaps) {
+		if n.table == table && ranges.has(n.Range, n.mode.Conflicts) {
 			t.conflict(n.holder, row{table, n.Lo})
 		}
 	}
-	t.forgetRows(func(r row) bool { return r.table == table && covered(ranges, r.key) })
+	t.forgetRows(func(r row) bool { return r.table == table && ranges.absorb(r.key, keyspace.NoKeyUpdate) })
 	for i := range t.checker.buckets {
 		b := &t.checker.buckets[i]
 		b.Lock()
 		for _, n := range b.notes {
-			if n.table == table && covered(ranges, n.key) {
+			if n.table == table && ranges.has(keyspace.Range{Lo: n.key, Hi: n.key}, n.mode.Conflicts) {
 				t.conflict(n.holder, n.row)
 			}
 		}
@@ -190,8 +212,8 @@ func (t *txn) publishRanges() []rangeNote {
 	defer c.writing.Unlock()
 	notes := slices.DeleteFunc(slices.Clone(*c.ranges.Load()), func(n rangeNote) bool { return n.holder == t })
 	for table, ranges := range t.ranges {
-		for _, r := range ranges {
-			notes = append(notes, rangeNote{r, table, t})
+		for i, r := range ranges.spans {
+			notes = append(notes, rangeNote{r, table, ranges.modes[i], t})
 		}
 	}
 	c.ranges.Store(&notes)
@@ -227,8 +249,4 @@ func (t *txn) conflict(holder *txn, r row) {
 		text := fmt.Sprintf("a %s was granted key %v of table %v while a %s held it", t.class, r.key, r.table, holder.class)
 		t.checker.first.Store(&text)
 	}
-}
-
-func covered(ranges []keyspace.Range, k keyspace.Key) bool {
-	return slices.ContainsFunc(ranges, func(r keyspace.Range) bool { return r.Contains(k) })
 }

@@ -16,9 +16,9 @@ func (*pushover) Begin(workload.Options) workload.Txn { return &pushover{} }
 func (*pushover) Validate(context.Context) error      { return nil }
 func (*pushover) Release(context.Context) error       { return nil }
 func (p *pushover) Err() error                        { return p.err }
-func (*pushover) Lock(_ context.Context, _ keyspace.Table, _ keyspace.Mode, keys []keyspace.Key) (g workload.Grant, _ error) {
+func (*pushover) Lock(_ context.Context, _ keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (g workload.Grant, _ error) {
 	if len(keys) == 2 {
-		g.Ranges = []keyspace.Range{{Lo: keys[0], Hi: keys[1]}}
+		g.Ranges, g.RangeModes = []keyspace.Range{{Lo: keys[0], Hi: keys[1]}}, []keyspace.Mode{mode}
 	}
 	return g, nil
 }
@@ -40,22 +40,26 @@ func TestWhatCountsAsAViolation(t *testing.T) {
 	release := func(a, _ workload.Txn) { _ = a.Release(t.Context()) }
 	abort := func(a, _ workload.Txn) { a.(*txn).Txn.(*pushover).err = errors.New("aborted") }
 	const A, B, s, x = false, true, keyspace.Shared, keyspace.Exclusive
+	const k, n = keyspace.KeyShare, keyspace.NoKeyUpdate
 	for name, c := range map[string]struct {
 		violated bool
 		steps    []step
 	}{
-		"two writers":           {true, []step{lock(A, 1, x, 5), lock(B, 1, x, 5)}},
-		"a reader and a writer": {true, []step{lock(A, 1, x, 5), lock(B, 1, s, 5)}},
-		"an upgrade too soon":   {true, []step{lock(A, 1, s, 5), lock(B, 1, s, 5), lock(A, 1, x, 5)}},
-		"a gap of a range":      {true, []step{lock(A, 1, x, 1, 9), lock(B, 1, s, 5)}},
-		"a range over a key":    {true, []step{lock(B, 1, s, 5), lock(A, 1, x, 1, 9)}},
-		"ranges that touch":     {true, []step{lock(A, 1, x, 1, 9), lock(B, 1, x, 9, 20)}},
-		"two readers":           {false, []step{lock(A, 1, s, 5), lock(B, 1, s, 5)}},
-		"two tables":            {false, []step{lock(A, 1, x, 1, 9), lock(A, 1, x, 10), lock(B, 2, x, 5), lock(B, 2, x, 10)}},
-		"its own locks":         {false, []step{lock(A, 1, s, 5), lock(A, 1, x, 5), lock(A, 1, x, 1, 9)}},
-		"beside a range":        {false, []step{lock(A, 1, x, 1, 9), lock(B, 1, x, 0), lock(B, 1, x, 10)}},
-		"after release":         {false, []step{lock(A, 1, x, 1, 9), lock(A, 1, x, 10), release, lock(B, 1, x, 5), lock(B, 1, x, 10)}},
-		"after an abort":        {false, []step{lock(A, 1, x, 5), abort, lock(B, 1, x, 5)}},
+		"two writers":              {true, []step{lock(A, 1, x, 5), lock(B, 1, x, 5)}},
+		"a reader and a writer":    {true, []step{lock(A, 1, x, 5), lock(B, 1, s, 5)}},
+		"an upgrade too soon":      {true, []step{lock(A, 1, s, 5), lock(B, 1, s, 5), lock(A, 1, x, 5)}},
+		"a gap of a range":         {true, []step{lock(A, 1, x, 1, 9), lock(B, 1, s, 5)}},
+		"a range over a key":       {true, []step{lock(B, 1, s, 5), lock(A, 1, x, 1, 9)}},
+		"ranges that touch":        {true, []step{lock(A, 1, x, 1, 9), lock(B, 1, x, 9, 20)}},
+		"a reader in an update":    {true, []step{lock(A, 1, n, 1, 9), lock(B, 1, s, 5)}},
+		"a check on a deleted row": {true, []step{lock(A, 1, n, 1, 9), lock(A, 1, x, 5), lock(B, 1, k, 5)}},
+		"checks in an update":      {false, []step{lock(B, 1, k, 4), lock(A, 1, n, 1, 9), lock(B, 1, k, 5)}},
+		"two readers":              {false, []step{lock(A, 1, s, 5), lock(B, 1, s, 5)}},
+		"two tables":               {false, []step{lock(A, 1, x, 1, 9), lock(A, 1, x, 10), lock(B, 2, x, 5), lock(B, 2, x, 10)}},
+		"its own locks":            {false, []step{lock(A, 1, s, 5), lock(A, 1, x, 5), lock(A, 1, x, 1, 9)}},
+		"beside a range":           {false, []step{lock(A, 1, x, 1, 9), lock(B, 1, x, 0), lock(B, 1, x, 10)}},
+		"after release":            {false, []step{lock(A, 1, x, 1, 9), lock(A, 1, x, 10), release, lock(B, 1, x, 5), lock(B, 1, x, 10)}},
+		"after an abort":           {false, []step{lock(A, 1, x, 5), abort, lock(B, 1, x, 5)}},
 	} {
 		checker := New()
 		client := checker.Wrap(&pushover{})

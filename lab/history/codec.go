@@ -40,6 +40,11 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 	case Answer:
 		b = appendInts(b, int64(e.Call), e.Fence, int64(e.Entries), int64(e.Waited))
 		b = appendRanges(b, e.Ranges)
+		for i := range e.Ranges {
+			b = appendInts(b, int64(e.RangeModes[i]))
+		}
+	case Unlock, Unlocked:
+		b = appendKeys(appendInts(b, int64(e.Call), int64(e.Since), int64(e.Table)), e.Keys)
 	case Checked, Verified:
 		b = appendInts(b, int64(e.Ago))
 	case Stall, Unstall:
@@ -126,6 +131,12 @@ func (r *cursor) int() int64 {
 	return n
 }
 
+func (r *cursor) mode() keyspace.Mode {
+	m := keyspace.Mode(r.int())
+	r.bad = r.bad || !m.Valid()
+	return m
+}
+
 // count checks a number of things to come, each of which takes at least a byte.
 func (r *cursor) count(n int64) int {
 	if n < 0 || n > int64(len(r.b)) {
@@ -191,10 +202,16 @@ func (c *codec) decode(b []byte, e *Event) error {
 	case Ask:
 		e.Call, e.Table, e.Mode = int(r.int()), keyspace.Table(r.int()), keyspace.Mode(r.int())
 		e.Mode, e.Joins = e.Mode&^joins, e.Mode&joins != 0
+		r.bad = r.bad || !e.Mode.Valid()
 		e.Keys, e.Ranges = r.keys(), r.ranges()
 	case Answer:
 		e.Call, e.Fence, e.Entries, e.Waited = int(r.int()), r.int(), int(r.int()), time.Duration(r.int())
-		e.Ranges = r.ranges()
+		e.Ranges, e.RangeModes = r.ranges(), nil
+		for range e.Ranges {
+			e.RangeModes = append(e.RangeModes, r.mode())
+		}
+	case Unlock, Unlocked:
+		e.Call, e.Since, e.Table, e.Keys = int(r.int()), int(r.int()), keyspace.Table(r.int()), r.keys()
 	case Checked, Verified:
 		e.Ago = time.Duration(r.int())
 	case Stall, Unstall:

@@ -26,14 +26,16 @@ func (i Instant) Before(o Instant) bool { return i.Latest < o.Earliest }
 // A Kind says what an Event records, and so which of its fields are set.
 type Kind uint8
 
-// Ask and Release are recorded before the client is called, the others after it has returned.
+// Ask, Unlock and Release are recorded before the client is called, the others after it has returned.
 const (
 	Ask      Kind = iota + 1 // a call is about to be made: Call, Table, Mode, and Keys or one of Ranges; for a first call also Terms
-	Answer                   // it returned: Call, Outcome, and if OK the Grant's Fence, Entries, Waited and Ranges; if Yield, Terms
+	Answer                   // it returned: Call, Outcome, and if OK the Grant's Fence, Entries, Waited, Ranges and RangeModes; if Yield, Terms
 	Checked                  // Err returned Outcome. It was called at most Ago earlier, and before Release
 	Verified                 // the same for Validate
 	Release                  // Release is about to be called
 	Released                 // it returned Outcome
+	Unlock                   // Unlock is about to be called for Keys of Table. It concerns the calls after Since, up to and including Call
+	Unlocked                 // it returned Outcome; the rest is as before
 	Stall                    // a fault that delays messages began: Note
 	Unstall                  // one such fault ended
 	Tick                     // time has passed
@@ -83,25 +85,27 @@ type Terms struct {
 
 // An Event is one thing that a client did or saw.
 type Event struct {
-	Kind    Kind
-	Outcome Outcome
-	Mode    keyspace.Mode
-	Joins   bool  // on an Ask: it is another request of the same LockAll as the call before it. Each has its own Answer
-	Host    int32 // a client's place, from 1, or 0 if unknown. A Tick sets its file's; a Stall names the only one that it touches
-	Source  int   // the process; one source's events are in their true order
-	At      Instant
-	Txn     TxnID
-	Call    int // tells one transaction's calls apart
-	Table   keyspace.Table
-	Keys    []keyspace.Key
-	Ranges  []keyspace.Range
-	Fence   int64 // zero on a sharded table, where each key has its own
-	Entries int
-	Waited  time.Duration
-	Ago     time.Duration
-	Lease   time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
-	Note    string
-	Terms   *Terms // nil if all are zero
+	Kind       Kind
+	Outcome    Outcome
+	Mode       keyspace.Mode
+	Joins      bool  // on an Ask: it is another request of the same LockAll as the call before it. Each has its own Answer
+	Host       int32 // a client's place, from 1, or 0 if unknown. A Tick sets its file's; a Stall names the only one that it touches
+	Source     int   // the process; one source's events are in their true order
+	At         Instant
+	Txn        TxnID
+	Call       int // tells one transaction's calls apart
+	Since      int // how many of them came before a savepoint
+	Table      keyspace.Table
+	Keys       []keyspace.Key
+	Ranges     []keyspace.Range
+	RangeModes []keyspace.Mode // of an Answer's Ranges
+	Fence      int64           // zero on a sharded table, where each key has its own
+	Entries    int
+	Waited     time.Duration
+	Ago        time.Duration
+	Lease      time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
+	Note       string
+	Terms      *Terms // nil if all are zero
 }
 
 func (e *Event) String() string {
@@ -128,7 +132,7 @@ func (e *Event) what() string {
 		}
 		s := fmt.Sprintf("call %d is granted: fence %d (%#[2]x), %d entries, waited %v", e.Call, e.Fence, e.Entries, e.Waited)
 		if len(e.Ranges) > 0 {
-			s += ", holds " + few(e.Ranges)
+			s += fmt.Sprintf(", holds %s (%s)", few(e.Ranges), few(e.RangeModes))
 		}
 		return s
 	case Checked:
@@ -139,6 +143,10 @@ func (e *Event) what() string {
 		return "calls Release"
 	case Released:
 		return fmt.Sprintf("Release returns %v", e.Outcome)
+	case Unlock:
+		return fmt.Sprintf("unlocks %s in table %v, back to call %d", few(e.Keys), e.Table, e.Since)
+	case Unlocked:
+		return fmt.Sprintf("Unlock returns %v", e.Outcome)
 	case Stall:
 		return "fault begins: " + e.Note
 	case Unstall:

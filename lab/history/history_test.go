@@ -20,10 +20,11 @@ var samples = []Event{
 		Keys: []keyspace.Key{keyspace.Int(math.MaxInt64), keyspace.Int(math.MinInt64), keyspace.Int(4)}},
 	{Kind: Ask, Txn: TxnID{2, 1}, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(1), keyspace.Bytes([]byte("a"))}},
 	{Kind: Answer, Txn: TxnID{2, 0}, Fence: 1 << 50, Entries: 2, Waited: time.Second,
-		Ranges: []keyspace.Range{{Lo: keyspace.Bytes(nil), Hi: keyspace.Int(9)}}},
+		Ranges: []keyspace.Range{{Lo: keyspace.Bytes(nil), Hi: keyspace.Int(9)}}, RangeModes: []keyspace.Mode{keyspace.NoKeyUpdate}},
 	{Kind: Verified, Txn: TxnID{2, 9}, Outcome: Unknown, Ago: 5},
 	{Kind: Stall, Note: "pause n1"},
 	{Kind: Stall, Note: "pause c1", Host: 2},
+	{Kind: Unlock, Txn: TxnID{2, 0}, Call: 3, Since: 1, Table: 7, Keys: []keyspace.Key{keyspace.Int(5)}},
 }
 
 func must[T any](t *testing.T) func(T, error) T {
@@ -110,7 +111,7 @@ func TestFollowFindsLateFilesInOrder(t *testing.T) {
 			return
 		}
 		for i := range 100 {
-			[]*Writer{first, second}[i%2].Add(&Event{Kind: Ask, Call: i})
+			[]*Writer{first, second}[i%2].Add(&Event{Kind: Ask, Call: i, Mode: keyspace.Shared})
 			time.Sleep(time.Millisecond)
 		}
 		first.Close()

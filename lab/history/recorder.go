@@ -188,6 +188,31 @@ func (t *Txn) LockAll(ctx context.Context, requests []rowlock.Request) ([]worklo
 	return grants, nil
 }
 
+// A Savepoint is a rowlock.Savepoint, and how many calls came before it.
+type Savepoint struct {
+	real  rowlock.Savepoint
+	calls int
+}
+
+// Savepoint must not be called while a call for locks is out, or the history could not say which came first.
+func (t *Txn) Savepoint() Savepoint {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Savepoint{t.txn.Savepoint(), t.calls}
+}
+
+// Unlock frees keys that were locked since a savepoint. No call for locks in that table may begin until it has returned.
+func (t *Txn) Unlock(ctx context.Context, since Savepoint, table keyspace.Table, keys []keyspace.Key) error {
+	t.mu.Lock()
+	e := Event{Kind: Unlock, Txn: t.id, Call: t.calls, Since: since.calls, Table: table, Keys: keys}
+	t.mu.Unlock()
+	t.recorder.out.Add(&e)
+	err := t.txn.Unlock(ctx, since.real, table, keys...)
+	e.Kind, e.Outcome = Unlocked, OutcomeOf(err)
+	t.recorder.out.Add(&e)
+	return err
+}
+
 func (t *Txn) ask(e *Event) (call int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -206,7 +231,7 @@ func (t *Txn) noteAsk(e *Event) (call int) {
 }
 
 func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error) (workload.Grant, error) {
-	e := Event{Kind: Answer, Txn: t.id, Call: call, Outcome: OutcomeOf(err), Entries: g.Entries, Waited: g.Waited, Ranges: g.Ranges}
+	e := Event{Kind: Answer, Txn: t.id, Call: call, Outcome: OutcomeOf(err), Entries: g.Entries, Waited: g.Waited, Ranges: g.Ranges, RangeModes: g.RangeModes}
 	if !table.IsSharded() {
 		e.Fence = g.Fence
 	}
@@ -228,7 +253,7 @@ func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error)
 	if err == nil && !t.holding && !t.released && !t.bystander {
 		t.setHolding(true)
 	}
-	return workload.Grant{Fence: g.Fence, Ranges: g.Ranges, Entries: g.Entries, Waited: g.Waited}, err
+	return workload.Grant{Fence: g.Fence, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited}, err
 }
 
 func (t *Txn) setHolding(holding bool) {

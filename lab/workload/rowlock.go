@@ -48,14 +48,14 @@ type rowlockTxn struct{ *rowlock.Txn }
 
 func (t rowlockTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (Grant, error) {
 	g, err := t.Txn.Lock(ctx, table, mode, keys...)
-	return Grant{g.Fence, g.Ranges, g.Entries, g.Waited}, err
+	return Grant{g.Fence, g.Ranges, g.RangeModes, g.Entries, g.Waited}, err
 }
 
 func (t rowlockTxn) LockAll(ctx context.Context, requests []rowlock.Request) ([]Grant, error) {
 	granted, err := t.Txn.LockAll(ctx, requests...)
 	grants := make([]Grant, len(granted))
 	for i, g := range granted {
-		grants[i] = Grant{g.Fence, g.Ranges, g.Entries, g.Waited}
+		grants[i] = Grant{g.Fence, g.Ranges, g.RangeModes, g.Entries, g.Waited}
 	}
 	return grants, err
 }
@@ -85,5 +85,5 @@ func (t *rangeTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace
 		return t.rowlockTxn.Lock(ctx, table, mode, keys)
 	}
 	g, err := t.LockRange(ctx, table, mode, keys[0], keys[len(keys)-1])
-	return Grant{g.Fence, g.Ranges, g.Entries, g.Waited}, err
+	return Grant{g.Fence, g.Ranges, g.RangeModes, g.Entries, g.Waited}, err
 }

@@ -62,8 +62,9 @@ type Options struct {
 
 // A Grant is what a service says about a call that it granted. Peers leave it empty.
 type Grant struct {
-	Fence   int64
-	Ranges  []keyspace.Range // exclusive ranges now held in the table, though perhaps not all of them
-	Entries int              // retained in the table
-	Waited  time.Duration
+	Fence      int64
+	Ranges     []keyspace.Range // now held in the table in the writing modes, though perhaps not all of them
+	RangeModes []keyspace.Mode  // of each of those
+	Entries    int              // retained in the table
+	Waited     time.Duration
 }

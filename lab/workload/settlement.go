@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sort"
@@ -18,7 +19,8 @@ type Settlement struct {
 	Rows     int64
 	CallSize int
 	Shape    Shape
-	Shuffled bool // within each call
+	Mode     keyspace.Mode // zero for Exclusive
+	Shuffled bool          // within each call
 
 	OnFirstPart bool // and not on the generator that its table picks
 }
@@ -125,7 +127,7 @@ func (s Settlement) attempt(ctx context.Context, env *Env) error {
 		due := env.Start + clock.Time(float64(i)/s.rowsPerNanosecond(env))
 		sleep(ctx, due.Sub(clock.Now()))
 		begun := clock.Now()
-		grant, err := txn.Lock(ctx, s.Table, keyspace.Exclusive, keys)
+		grant, err := txn.Lock(ctx, s.Table, cmp.Or(s.Mode, keyspace.Exclusive), keys)
 		whole.Acquired, whole.Err, whole.Entries = clock.Now(), err, max(whole.Entries, grant.Entries)
 		whole.Calls++
 		one := Outcome{Class: SettleCall, Table: s.Table, Due: begun, Begun: begun, Acquired: whole.Acquired,

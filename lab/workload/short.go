@@ -37,6 +37,8 @@ type Short struct {
 	// A share Inside of the transactions begin with a key in the span of one of Beside.
 	Inside float64
 	Beside []Settlement
+	// In a share KeyChecks of the others, the first call gives way to one for a settled row in mode KeyShare.
+	KeyChecks float64
 
 	Pattern      Pattern
 	HotTables    int  // of SkewedCalls
@@ -156,6 +158,10 @@ func (g *shortGenerator) plan(n uint64, due clock.Time) shortTxn {
 	}
 	if own := t.calls[before:]; g.AnyOrder {
 		r.Shuffle(len(own), func(a, b int) { own[a], own[b] = own[b], own[a] })
+	}
+	if g.KeyChecks > 0 && len(g.Beside) > 0 && t.Class == Bystander && r.Float64() < g.KeyChecks {
+		t.Class, t.calls[0] = KeyCheck, g.Beside[r.IntN(len(g.Beside))].settledRow(r, g.env, due)
+		t.calls[0].mode = keyspace.KeyShare
 	}
 	if g.hasWaitersAt(due) && t.Class == Bystander && r.IntN(g.OneIn) == 0 {
 		g.makeWaiter(r, &t)

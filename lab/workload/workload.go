@@ -44,6 +44,7 @@ const (
 	Bystander  Class = "bystander"  // a short transaction that wants nothing in a settlement's span
 	WantedRow  Class = "wanted-row" // one that begins with a settled row
 	WantedGap  Class = "wanted-gap" // one that begins with a gap between settled rows
+	KeyCheck   Class = "key-check"  // one whose first call is a foreign-key check on a settled row
 	Waiter     Class = "waiter"     // one whose last step needs a settled row, or a row of an Obstacle
 	Chained    Class = "chained"    // one of an Obstacle's chain
 	Settling   Class = "settlement" // one attempt at a whole settlement
