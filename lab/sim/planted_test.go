@@ -45,6 +45,26 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
+// The comparison with PostgreSQL must catch a conflict that is missing, and one too many.
+func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
+	builds, err := exec.Command("go", "env", "GOCACHE").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"missing-conflict", "needless-conflict"} {
+		_, _, sources := plant(t, filepath.Join("testdata/planted", name))
+		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../..")
+		// The flag reaches the build of the nodes too, which must not replace the binary that other tests keep in the user's cache.
+		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+writeOverlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
+		out, _ := test.CombinedOutput()
+		caught := regexp.MustCompile(`the contract names no such difference.*\n.*`).Find(out)
+		if caught == nil {
+			t.Fatalf("%s was not caught:\n%.2000s", name, out)
+		}
+		t.Logf("%s: %s", name, caught)
+	}
+}
+
 func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
 	out, _ := runMetered(t, sources, scenario, "./world")
 	caught := regexp.MustCompile(`a step did \d+ units of work`).FindString(out)
