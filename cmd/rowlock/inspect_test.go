@@ -66,6 +66,13 @@ func findTheBlocker(t *testing.T, secure bool) {
 	run(`coarsened \[10, 30\]\n1 of 1 holdings`, "locks", "--table", "7", "--key", "15")
 	run(`(?s)7 +\[10, 30\] +1 +\d +n1.*job\S+ +3 +2 `, "top")
 	run("no deadlocks", "deadlocks")
+	mixed := client.Begin()
+	for i, mode := range []rowlock.Mode{rowlock.NoKeyUpdate, rowlock.KeyShare, rowlock.NoKeyUpdate, rowlock.Exclusive} {
+		if _, err := mixed.Lock(ctx, 9, mode, rowlock.Int([]int64{1, 8, 5, 3}[i])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	run(`coarsened no-key-update \[1, 5\]; 1 key-share, 1 exclusive: 3 8\n`, "locks", "--table", "9")
 	if secure {
 		for _, args := range [][]string{{"locks"}, {"waits"}, {"top"}, {"deadlocks"}, {"kill", chain[1]}} {
 			if _, err := run("^rowlock: this needs a certificate with the role admin.*\n$", append(args, "--certs", cluster.Certs("client"))...); err == nil {

@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,10 @@ func (s *shell) lock(ctx context.Context, verb string, args []string) error {
 		text += fmt.Sprintf(" after %v", grant.Waited.Round(time.Millisecond))
 	}
 	text += fmt.Sprintf(": fence %d, entries %d", grant.Fence, grant.Entries)
-	for _, r := range grant.Ranges {
-		text += ", range " + r.String()
+	for i, r := range grant.Ranges {
+		if text += ", range " + r.String(); grant.RangeModes[i] != rowlock.Exclusive {
+			text += " " + grant.RangeModes[i].String()
+		}
 	}
 	_, err = fmt.Fprintln(s.out, text)
 	return err
@@ -53,18 +56,13 @@ func (s *shell) lock(ctx context.Context, verb string, args []string) error {
 type call func(context.Context, *rowlock.Txn) (rowlock.Grant, error)
 
 func parseCall(verb string, args []string) (call, error) {
-	if len(args) < 2 {
-		return nil, fmt.Errorf("%s takes a table and keys: try help", verb)
-	}
-	table, err := keyspace.ParseTable(args[0])
+	mode, args, err := parseMode(verb, args)
 	if err != nil {
 		return nil, err
 	}
-	args, mode := args[1:], rowlock.Exclusive
-	if verb == "share" {
-		mode = rowlock.Shared
-	} else if verb == "range" && len(args) == 3 && args[2] == "shared" {
-		args, mode = args[:2], rowlock.Shared
+	table, args, err := parseTable(verb, args)
+	if err != nil {
+		return nil, err
 	}
 	keys, err := parseKeys(args)
 	if err == nil && verb == "range" && (len(args) != 2 || len(keys) != 2) {
@@ -79,6 +77,45 @@ func parseCall(verb string, args []string) (call, error) {
 		}
 		return txn.Lock(ctx, table, mode, keys...)
 	}, err
+}
+
+// parseMode returns the mode of a call, and its other words. A mode comes before the table, since any later word may be a key.
+func parseMode(verb string, args []string) (_ rowlock.Mode, rest []string, _ error) {
+	switch {
+	case verb == "share":
+		return rowlock.Shared, args, nil
+	case len(args) > 2 && !strings.ContainsAny(args[0], "0123456789"):
+		mode, err := keyspace.ParseMode(args[0])
+		return mode, args[1:], err
+	case verb == "range" && len(args) == 4 && args[3] == "shared":
+		return rowlock.Shared, args[:3], nil
+	}
+	return rowlock.Exclusive, args, nil
+}
+
+func parseTable(verb string, args []string) (_ rowlock.Table, keys []string, _ error) {
+	if len(args) < 2 {
+		return 0, nil, fmt.Errorf("%s takes a table and keys: try help", verb)
+	}
+	table, err := keyspace.ParseTable(args[0])
+	return table, args[1:], err
+}
+
+func (s *shell) unlock(ctx context.Context, args []string) error {
+	table, args, badTable := parseTable("unlock", args)
+	keys, badKey := parseKeys(args)
+	if err := cmp.Or(badTable, badKey); err != nil {
+		return err
+	}
+	n := len(s.savepoints)
+	if s.txn == nil || n == 0 {
+		return errors.New("there is no savepoint")
+	}
+	err := s.txn.Unlock(ctx, s.savepoints[n-1], table, keys...)
+	if err == nil {
+		fmt.Fprintln(s.out, "unlocked back to savepoint", n)
+	}
+	return err
 }
 
 func parseKeys(words []string) (keys []rowlock.Key, err error) {

@@ -19,7 +19,9 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   share TABLE KEY...     lock keys shared
   try   TABLE KEY...     lock keys exclusive, or fail at once
   range TABLE LO HI      lock a range exclusive; add "shared" to share it
+  lock MODE TABLE ...    lock, try and range in a mode: key-share, shared, no-key-update or exclusive
   savepoint, rollback    note what is held, and go back to that
+  unlock TABLE KEY...    go back to the last savepoint for just these keys
   validate               ask the owners whether every lock has been held without a break
   release                end the transaction; the next lock begins another
   begin [LABEL]          begin one with a label; "begin --yield [LABEL]" begins one that may yield
@@ -119,6 +121,8 @@ func (s *shell) do(ctx context.Context, verb string, args []string) error {
 	switch verb {
 	case "lock", "share", "try", "range":
 		return s.lock(ctx, verb, args)
+	case "unlock":
+		return s.unlock(ctx, args)
 	case "begin":
 		return s.begin(args)
 	case "retry":

@@ -84,6 +84,24 @@ func TestTwoShells(t *testing.T) {
 	b.end(true)
 }
 
+func TestModesAndUnlock(t *testing.T) {
+	addr := localtest.Start(t, local.Config{Shards: 2, Budget: 100}).Seeds()[0]
+	a, b := open(t, addr), open(t, addr)
+
+	a.say("lock no-key-update 1 1000..1100", "began", `granted: .*range \[1000, 1100\] no-key-update`)
+	b.say("try key-share 1 1050", "began", "granted")
+	b.say("range shared 1 1100 1200", "waiting")
+	a.say("lock update 1 5", `error: "update" is not a mode: want one of \[key-share`)
+	a.say("unlock 1 5", "error: there is no savepoint")
+	a.say("savepoint", "savepoint 1")
+	a.say("lock 2 5 6", "granted")
+	a.say("unlock 2 5", "unlocked")
+	a.say("lock 2 6", "granted: .*entries 1")
+	a.end(true)
+	b.say("", "granted after")
+	b.end(false)
+}
+
 func TestAShellYieldsAndRetries(t *testing.T) {
 	addr := localtest.Start(t, local.Config{Shards: 2}).Seeds()[0]
 	settlement, refund, payment := open(t, addr), open(t, addr), open(t, addr)

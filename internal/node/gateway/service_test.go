@@ -153,6 +153,40 @@ func TestALateRollbackFreesNothingTakenAfterIt(t *testing.T) {
 	}
 }
 
+func TestALateUnlockFreesNothingTakenAfterIt(t *testing.T) {
+	t.Parallel()
+	locks, c, table, ctx := sharedLocks(t), native(t, shared), newTable(), soon(t)
+	txn := begin(t, locks, minute)
+	savepoint := must(locks.Savepoint(ctx, &pb.SavepointRequest{Txn: txn}))(t).Savepoint
+	lock := exclusive(txn, table, 1, 2)
+	must(locks.Lock(ctx, lock))(t)
+	unlock := &pb.UnlockRequest{Txn: txn, Rollbacks: 1, Savepoint: savepoint, Table: lock.Table, Keys: lock.Keys[:1]}
+	if must(locks.Unlock(ctx, unlock))(t); held(t, c, table, 1) || !held(t, c, table, 2) {
+		t.Fatal("key 1 should be free, and 2 held")
+	}
+	lock.Rollbacks = 1
+	must(locks.Lock(ctx, lock))(t)
+	if must(locks.Unlock(ctx, unlock))(t); !held(t, c, table, 1) {
+		t.Fatal("the repeated unlock has freed a later lock")
+	}
+}
+
+func TestAKeyCheckPassesAnUpdatedRange(t *testing.T) {
+	t.Parallel()
+	locks, table, ctx := sharedLocks(t), newTable(), soon(t)
+	try := exclusive(begin(t, locks, minute), table, 1, 9)
+	update := &pb.LockRangeRequest{Txn: begin(t, locks, minute), Table: try.Table, Mode: pb.Mode_NO_KEY_UPDATE, Lo: try.Keys[0], Hi: try.Keys[1]}
+	if modes := must(locks.LockRange(ctx, update))(t).Grant.RangeModes; len(modes) != 1 || modes[0] != update.Mode {
+		t.Errorf("the grant tells of ranges in %v", modes)
+	}
+	try.NoWait, try.Mode = true, pb.Mode_SHARED
+	wantCode(t, second(locks.Lock(ctx, try)), connect.CodeFailedPrecondition)
+	try.Mode = 5
+	wantCode(t, second(locks.Lock(ctx, try)), connect.CodeInvalidArgument)
+	try.Mode = pb.Mode_KEY_SHARE
+	must(locks.Lock(ctx, try))(t)
+}
+
 // deadlock makes a cycle of a and b, each with one key, and returns the handle of the victim and what it was told.
 func deadlock(t *testing.T, locks pb.LocksClient, a, b string) (victim string, told *pb.Deadlock) {
 	table, ctx := newTable(), soon(t)

@@ -37,19 +37,24 @@ function lanesOf(locks) {
   return [...lanes, { title: 'waiting calls', note: count(locks.total_waiting), waiting: locks.waiting }];
 }
 
+const writes = mode => mode === 'exclusive' || mode === 'no-key-update';
+
+// The modes of a holding's exact keys, the strongest first, each with its count.
+const modesOf = h => [['exclusive', h.exclusive], ['no-key-update', h.no_key_update], ['shared', h.shared], ['key-share', h.key_share]].filter(m => m[1]);
+
 function holding(h, x, y, bottom) {
   const ranges = h.ranges.map(r => {
     const place = { x: x(r.lo) - 1, width: x(r.hi) - x(r.lo) + 2 };
-    return svg('g', { class: r.coarsened ? 'coarsened' : r.mode === 'shared' ? 'shared' : 'explicit' },
+    return svg('g', { class: r.coarsened ? 'coarsened' : writes(r.mode) ? 'explicit' : 'shared' },
       svg('rect', { ...place, class: 'shadow', y, height: bottom - y, 'pointer-events': 'none' }),
       svg('rect', { ...place, class: 'range', y: y + 3, height: laneHeight - 10, rx: 3 },
-        tip(`${h.txn.id} ${h.txn.label}\n${r.coarsened ? 'coarsened' : r.mode} ${keys(r)}`)),
-      place.width > 220 && svg('text', { x: place.x + 8, y: y + 16, 'pointer-events': 'none' }, clip(keys(r), place.width / 8)));
+        tip(`${h.txn.id} ${h.txn.label}\n${r.coarsened ? 'coarsened ' : ''}${r.mode} ${keys(r)}`)),
+      place.width > 220 && svg('text', { x: place.x + 8, y: y + 16, 'pointer-events': 'none' }, clip(keys(r) + (r.mode === 'exclusive' ? '' : ` ${r.mode}`), place.width / 8)));
   });
   const exact = h.sample.length > 0 && svg('path', {
-    class: 'keys ' + (h.exclusive ? 'exclusive' : 'shared'),
+    class: 'keys ' + (modesOf(h).some(([mode]) => writes(mode)) ? 'exclusive' : 'shared'),
     d: h.sample.map(k => `M${x(k) - 1} ${y + 4}h2v${laneHeight - 12}h-2z`).join(''),
-  }, tip(`${h.txn.id} ${h.txn.label}\n${count(h.exclusive)} exclusive and ${count(h.shared)} shared keys`));
+  }, tip(`${h.txn.id} ${h.txn.label}\nkeys: ${modesOf(h).map(([mode, n]) => `${count(n)} ${mode}`).join(', ')}`));
   return [ranges, exact];
 }
 
