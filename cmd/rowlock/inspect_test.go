@@ -73,6 +73,9 @@ func findTheBlocker(t *testing.T, secure bool) {
 		}
 	}
 	run(`coarsened no-key-update \[1, 5\]; 1 key-share, 1 exclusive: 3 8\n`, "locks", "--table", "9")
+	if err := mixed.Release(ctx); err != nil {
+		t.Fatal(err)
+	}
 	if secure {
 		for _, args := range [][]string{{"locks"}, {"waits"}, {"top"}, {"deadlocks"}, {"kill", chain[1]}} {
 			if _, err := run("^rowlock: this needs a certificate with the role admin.*\n$", append(args, "--certs", cluster.Certs("client"))...); err == nil {

@@ -103,8 +103,10 @@ func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspac
 		return grant, publicError(ctx, err)
 	}
 	grant = workload.Grant{Fence: reply.Grant.Fence, Entries: int(reply.Grant.Entries), Waited: time.Duration(reply.Grant.WaitedMs) * time.Millisecond}
-	for _, r := range reply.Grant.Ranges {
+	for i, r := range reply.Grant.Ranges {
 		grant.Ranges = append(grant.Ranges, keyspace.Range{Lo: keyspace.Bytes(r.Lo.Bytes), Hi: keyspace.Bytes(r.Hi.Bytes)})
+		at := slices.IndexFunc(keyspace.Modes[:], func(m keyspace.Mode) bool { return publicModes[m] == reply.Grant.RangeModes[i] })
+		grant.RangeModes = append(grant.RangeModes, keyspace.Modes[at])
 	}
 	return grant, nil
 }
