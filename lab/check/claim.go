@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -74,15 +73,12 @@ func (h *holding) dropReaches() {
 type table struct {
 	history.Limits
 	id       keyspace.Table
-	shards   int // the cluster's
 	holdings []*holding
 	extents  []extent // of each holding's claims, side by side so that a range can skip 100,000 of them quickly
 	spans    []*claim // every claim that is not exact
 	past     []*claim // the last few ranges that were held, for their fences
 	served   map[uint64]*served
 }
-
-func (tb *table) shardOf(key keyspace.Key) int { return tb.id.ShardOf(key, tb.shards) }
 
 // An extent is the first 8 bytes of a range's ends. Ranges can overlap only if their extents do.
 type extent struct{ lo, hi uint64 }
@@ -98,7 +94,7 @@ func (e extent) overlaps(o extent) bool { return e.lo <= o.hi && o.lo <= e.hi }
 func (c *Checker) table(id keyspace.Table) *table {
 	tb := c.tables[id]
 	if tb == nil {
-		tb = &table{id: id, shards: cmp.Or(c.config.Shards, keyspace.DefaultShards), Limits: c.config.Of(id), served: map[uint64]*served{}}
+		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]*served{}}
 		c.tables[id] = tb
 	}
 	return tb
