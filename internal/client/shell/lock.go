@@ -24,11 +24,11 @@ func (s *shell) lock(ctx context.Context, verb string, args []string) error {
 	if err != nil {
 		return err
 	}
-	var grant rowlock.Grant
+	var grants []rowlock.Grant
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		grant, err = call(ctx, s.txn)
+		grants, err = call(ctx, s.txn)
 	}()
 	select {
 	case <-done:
@@ -39,6 +39,13 @@ func (s *shell) lock(ctx context.Context, verb string, args []string) error {
 	if err != nil {
 		return err
 	}
+	for _, grant := range grants {
+		fmt.Fprintln(s.out, describeGrant(grant))
+	}
+	return nil
+}
+
+func describeGrant(grant rowlock.Grant) string {
 	text := "granted"
 	if grant.Waited > 0 {
 		text += fmt.Sprintf(" after %v", grant.Waited.Round(time.Millisecond))
@@ -49,13 +56,20 @@ func (s *shell) lock(ctx context.Context, verb string, args []string) error {
 			text += " " + grant.RangeModes[i].String()
 		}
 	}
-	_, err = fmt.Fprintln(s.out, text)
-	return err
+	return text
 }
 
-type call func(context.Context, *rowlock.Txn) (rowlock.Grant, error)
+type call func(context.Context, *rowlock.Txn) ([]rowlock.Grant, error)
+
+func one(grant rowlock.Grant, err error) ([]rowlock.Grant, error) { return []rowlock.Grant{grant}, err }
 
 func parseCall(verb string, args []string) (call, error) {
+	switch verb {
+	case "all":
+		return parseAll(args)
+	case "table":
+		return parseWholeTable(args)
+	}
 	mode, args, err := parseMode(verb, args)
 	if err != nil {
 		return nil, err
@@ -68,14 +82,14 @@ func parseCall(verb string, args []string) (call, error) {
 	if err == nil && verb == "range" && (len(args) != 2 || len(keys) != 2) {
 		err = errors.New("a range has two ends")
 	}
-	return func(ctx context.Context, txn *rowlock.Txn) (rowlock.Grant, error) {
+	return func(ctx context.Context, txn *rowlock.Txn) ([]rowlock.Grant, error) {
 		switch verb {
 		case "range":
-			return txn.LockRange(ctx, table, mode, keys[0], keys[1])
+			return one(txn.LockRange(ctx, table, mode, keys[0], keys[1]))
 		case "try":
-			return txn.TryLock(ctx, table, mode, keys...)
+			return one(txn.TryLock(ctx, table, mode, keys...))
 		}
-		return txn.Lock(ctx, table, mode, keys...)
+		return one(txn.Lock(ctx, table, mode, keys...))
 	}, err
 }
 

@@ -19,7 +19,9 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   share TABLE KEY...     lock keys shared
   try   TABLE KEY...     lock keys exclusive, or fail at once
   range TABLE LO HI      lock a range exclusive; add "shared" to share it
-  lock MODE TABLE ...    lock, try and range in a mode: key-share, shared, no-key-update or exclusive
+  all   TABLE KEY...     lock keys of several tables, all or none: all 1 42 and shared 2 7
+  table TABLE            lock every key of a table
+  lock MODE TABLE ...    any of these but share in a mode: key-share, shared, no-key-update or exclusive
   savepoint, rollback    note what is held, and go back to that
   unlock TABLE KEY...    go back to the last savepoint for just these keys
   validate               ask the owners whether every lock has been held without a break
@@ -119,7 +121,7 @@ func (s *shell) report(ctx context.Context, err error) {
 
 func (s *shell) do(ctx context.Context, verb string, args []string) error {
 	switch verb {
-	case "lock", "share", "try", "range":
+	case "lock", "share", "try", "range", "all", "table":
 		return s.lock(ctx, verb, args)
 	case "unlock":
 		return s.unlock(ctx, args)

@@ -102,6 +102,26 @@ func TestModesAndUnlock(t *testing.T) {
 	b.end(false)
 }
 
+func TestAShellLocksSeveralTablesAndAWholeOne(t *testing.T) {
+	addr := localtest.Start(t, local.Config{Shards: 2}).Seeds()[0]
+	a, b, c := open(t, addr), open(t, addr), open(t, addr)
+
+	a.say("table shared s2", "began", "granted")
+	b.say("all 1 42 and shared s2 1..20", "began", "granted.*entries 1", "granted.*entries 20")
+	c.say("try 1 42", "began", "error: lock not available")
+	b.say("release", "released")
+	b.say("all 1 42 and s2 1..20", "began", "waiting")
+	c.say("lock 1 42", "granted") // a call that waits for a range keeps nothing else
+	c.say("release", "released")
+	a.end(false)
+	b.say("", "granted", "granted")
+	b.end(false)
+	for _, slip := range []string{"all", "all 1", "all 1 2 and", "all and 1 2", "table", "table 1 2"} {
+		c.say(slip, "error: ")
+	}
+	c.end(true)
+}
+
 func TestAShellYieldsAndRetries(t *testing.T) {
 	addr := localtest.Start(t, local.Config{Shards: 2}).Seeds()[0]
 	settlement, refund, payment := open(t, addr), open(t, addr), open(t, addr)
