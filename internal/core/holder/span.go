@@ -19,6 +19,7 @@ import (
 //  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns aloof.
 //  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
 //     So such a part stands aside at its owner, where it has its edges but reserves nothing and is never granted.
+//  6. A transaction's first call comes to the gate of its first part's table. While it is kept outside there, it is aloof.
 //
 // A provisional grant stays among its stake's requests, and is asked for again on a new connection like any other. So the
 // transaction need not believe in it, and is not aborted if it is lost. An owner takes no lock away without ending the
@@ -45,7 +46,7 @@ func (h *Holder) arrange(c *Call) bool {
 	pastLead := false
 	for i := range c.parts {
 		p := &c.parts[i]
-		wanted := p == c.lead || (!c.aloof || c.keptWithLead(p)) && !(pastLead && p.contended)
+		wanted := p == c.lead || (!c.aloof || c.keptWithLead(p)) && !(pastLead && p.contended) || p.awaitsAdmission()
 		pastLead = pastLead || p == c.lead
 		if p.request != nil && p.request.aside == wanted {
 			h.giveBack(c, p)
@@ -55,6 +56,11 @@ func (h *Holder) arrange(c *Call) bool {
 		}
 	}
 	return true
+}
+
+// awaitsAdmission reports whether p has gone as a newcomer's, and is unanswered. Asked for again, it would pass the table's gate as a holder's.
+func (p *part) awaitsAdmission() bool {
+	return p.request != nil && p.request.alone && !p.request.granted && !p.contended
 }
 
 // keptWithLead reports whether even an aloof call keeps p, which is in the table of its lead. That is so in two cases.
@@ -95,7 +101,9 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	c, p := r.call, r.part
 	p.contended = true
 	stuck := reply.Obstacle != nil && c.longWaits < maxLongWaits
-	if !c.aloof && (stuck || reply.Confined) {
+	if reply.Outside {
+		h.setLead(c, p, true)
+	} else if !c.aloof && (stuck || reply.Confined) {
 		c.longWaits++
 		h.setLead(c, p, true)
 		c.keepsShards = p.ask.table.IsSharded()
@@ -217,7 +225,7 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 	if last && h.trustsAll(c) {
 		return true
 	}
-	rearrange := p == c.lead || last
+	rearrange := p == c.lead || last || c.aloof
 	if len(p.answer.ranges) > 0 && !p.ask.table.IsSharded() {
 		// It may have coarsened, and such a range cannot be given back.
 		st.believeIn(&p.answer)

@@ -107,6 +107,5 @@
 //
 // A call outside has no edges, but its transaction holds and reserves nothing, so it is on no cycle. Before it can hold
 // anything it makes a second call. Then its client sends a FORK, it becomes a holder, and the first call is let in.
-// The exception is the first part of a call that spans shards, whose other parts may be granted meanwhile. If one of those
-// holds someone up, a periodic probe comes to the part outside, and its owner lets it in.
+// If the call outside is the first part of one that spans shards, its client is told, and gives back the others.
 package locktable

@@ -167,12 +167,13 @@ type Queuing struct {
 	Confined bool // by a range
 	Replaces bool // it needs a replacement
 	Next     bool // see isNext
+	Outside  bool
 }
 
 // Queuing describes a waiting call.
 func (t *Txn) Queuing(call uint64) Queuing {
 	c := t.call(call)
-	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.window.inRange(), len(c.cover) > 0, c.isNext()}
+	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.window.inRange(), len(c.cover) > 0, c.isNext(), c.side == outside}
 }
 
 // Waiter returns a transaction that waits for a lock of t, or nil. It looks up all that t holds, so it is nil for a large one.

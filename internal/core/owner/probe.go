@@ -125,23 +125,10 @@ func (o *Owner) probe(rec *record, p *wire.Probe) {
 			o.nudge(rec, true, &o.probes)
 		}
 	case len(rec.waiting) > 0:
-		if !p.Fresh {
-			o.admitBlocker(rec)
-		}
 		slow := deadlock.CallsForSweep(p, o.now.Sub(rec.waiting[0].since))
 		if o.wantsSweep = o.wantsSweep || slow; !slow || !p.Fresh { // a fresh one was only to save time
 			o.search(rec, locktable.Walk{}, p)
 		}
-	}
-}
-
-// admitBlocker lets in a call that is kept outside its table, where it has no edges. The first part of a call that spans
-// comes as a newcomer. But a periodic probe shows that another part has been holding someone up, which may be a cycle.
-func (o *Owner) admitBlocker(rec *record) {
-	first := rec.waiting[0].id // only that can have been alone
-	if _, outside := rec.locks.Outside(first); outside {
-		rec.locks.Fork()
-		o.newWaits = append(o.newWaits, newWait{rec, first, o.now})
 	}
 }
 

@@ -152,7 +152,7 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	reply := o.newReply(wire.Kind_QUEUED)
 	q := rec.locks.Queuing(w.id)
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
-	if reply.Confined, reply.Replaces, reply.Next = q.Confined, q.Replaces, q.Next; q.Stuck {
+	if reply.Confined, reply.Replaces, reply.Next, reply.Outside = q.Confined, q.Replaces, q.Next, q.Outside; q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
 		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {
 			reply.Obstacle.Root = holder.root.Wire()

@@ -968,6 +968,8 @@ type Reply struct {
 	Deep bool `protobuf:"varint,28,opt,name=deep,proto3" json:"deep,omitempty"`
 	// QUEUED: a range is in the way, so the call must reserve nothing outside it.
 	Confined bool `protobuf:"varint,80,opt,name=confined,proto3" json:"confined,omitempty"`
+	// QUEUED: it is kept outside its table, so the call must hold and reserve nothing.
+	Outside bool `protobuf:"varint,60,opt,name=outside,proto3" json:"outside,omitempty"`
 	// QUEUED: it waits for a replacement.
 	Replaces bool `protobuf:"varint,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// QUEUED: it is a part, and no other call is ahead of it.
@@ -1242,6 +1244,13 @@ func (x *Reply) GetDeep() bool {
 func (x *Reply) GetConfined() bool {
 	if x != nil {
 		return x.Confined
+	}
+	return false
+}
+
+func (x *Reply) GetOutside() bool {
+	if x != nil {
+		return x.Outside
 	}
 	return false
 }
@@ -1561,7 +1570,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xed\b\n" +
+	"wantRoutes\"\x87\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1600,7 +1609,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06waiter\x18\x1a \x01(\v2\x12.rowlock.wire.WaitR\x06waiter\x12\x14\n" +
 	"\x05shard\x18\x1b \x01(\rR\x05shard\x12\x12\n" +
 	"\x04deep\x18\x1c \x01(\bR\x04deep\x12\x1a\n" +
-	"\bconfined\x18P \x01(\bR\bconfined\x12\x1a\n" +
+	"\bconfined\x18P \x01(\bR\bconfined\x12\x18\n" +
+	"\aoutside\x18< \x01(\bR\aoutside\x12\x1a\n" +
 	"\breplaces\x18R \x01(\bR\breplaces\x12\x12\n" +
 	"\x04next\x18S \x01(\bR\x04next\x12\x18\n" +
 	"\ainsists\x18Q \x01(\bR\ainsistsJ\x04\b\x17\x10\x18\":\n" +
