@@ -23,11 +23,13 @@ const busyBatch = 3
 
 // A conn is a holder.Conn on a real connection.
 type conn struct {
-	driver  *Driver
-	stream  *transport.Conn
-	link    *holder.Link
-	closing atomic.Bool
-	busy    atomic.Bool // its last read woke several callers
+	driver      *Driver
+	stream      *transport.Conn
+	link        *holder.Link
+	closing     atomic.Bool
+	busy        atomic.Bool  // its last read woke several callers
+	linger      atomic.Int64 // the time.Duration for which the node last asked that requests be gathered
+	lingerUntil atomic.Int64 // the clock.Time when that is too old to go by
 }
 
 func (c *conn) Send(r *wire.Request) {
@@ -44,6 +46,8 @@ func (c *conn) Close() {
 func (c *conn) flush(mayYield bool) {
 	if c.closing.Load() {
 		c.stream.Close()
+	} else if linger := time.Duration(c.linger.Load()); linger > 0 && clock.Now() < clock.Time(c.lingerUntil.Load()) {
+		time.AfterFunc(linger, c.stream.Flush)
 	} else {
 		if mayYield && c.busy.Load() {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
@@ -115,6 +119,8 @@ func (c *conn) read() error {
 			h.Receive(c.link, c, &reply, now)
 		}
 		c.busy.Store(len(c.driver.finished)-before >= busyBatch)
+		c.linger.Store(reply.LingerNs)
+		c.lingerUntil.Store(int64(now.Add(holder.TickEvery)))
 	}
 	for first := true; ; first = false {
 		if message, err = c.stream.Read(); err != nil {

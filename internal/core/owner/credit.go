@@ -27,11 +27,14 @@ const (
 	leastPool, usualPool, mostPool = 16, 2048, 32768
 	// A fast owner gives less than it could: more transactions at once than fit a core's cache make each of them dearer.
 	// But with many clients, each needs enough for its calls to share a packet.
-	fullQueue, fullBatch = 512, 8
+	fullQueue, fullBatch = 512, 16
 	// Demand and overload are remembered for this long.
 	remembered = time.Second
 	// However many clients there are, each may call this often.
 	longestPause = 400 * time.Millisecond
+	// With many clients, packets are what fills a node. One with no time to spare has them gather their requests for as long as
+	// it takes to serve a call from each, since they would stand in its queue meanwhile anyway. No timer is good for less than the least.
+	leastLinger, mostLinger = 500 * time.Microsecond, 3 * time.Millisecond
 )
 
 // A pool is all the credit that a node gives.
@@ -45,8 +48,9 @@ type pool struct {
 	woken     int  // the calls of herds
 	exhausted bool // some link has used all of its credit
 
-	saturated       bool // it had no time to spare, at the last review
-	wasShort        bool // and no credit either
+	perCall         time.Duration // of its time, at the last review
+	saturated       bool          // it had no time to spare, at the last review
+	wasShort        bool          // and no credit either
 	overloadedUntil clock.Time
 
 	// Links that need more than an equal part are counted afresh in each period of the length remembered.
@@ -72,11 +76,12 @@ func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
 	// A herd goes at the pace of the whole pool, and does not wait for replies. Counted in full, it would never slow down.
 	worth := int(time.Duration(p.spent+p.woken/2) * creditWorth / max(elapsed-idle, 1))
 	worth = min(worth, max(fullQueue*p.cores, fullBatch*p.eagerLinks()))
+	p.perCall = (elapsed - idle) / time.Duration(max(p.spent, 1))
 	if p.saturated = idle < elapsed/leastIdle; p.saturated {
 		p.size = max(worth, p.size/4, leastPool) // one stall says little about the next period
 	} else {
 		most := max(usualPool, p.size/2)
-		if p.exhausted {
+		if p.exhausted && now >= p.overloadedUntil { // in an overload it is idle only because its clients have stalled
 			most = mostPool
 		}
 		p.size = min(max(worth, p.size+int(time.Duration(p.size)*idle/max(elapsed, 1))), most)
@@ -119,7 +124,10 @@ func (o *Owner) giveCredit(l *Link, r *wire.Reply) {
 	credit := min(max(p.size/sharers, 1), cmp.Or(l.MostCredit, mostPool))
 	set(&l.account.credit, int64(credit))
 	set(&l.account.spent, 0)
-	r.Credit, r.Overloaded, r.PauseNs = uint32(credit), o.overloaded(), 0
+	r.Credit, r.Overloaded, r.PauseNs, r.LingerNs = uint32(credit), o.overloaded(), 0, 0
+	if pass := p.perCall * time.Duration(len(o.roster)); p.saturated && pass >= leastLinger {
+		r.LingerNs = int64(min(pass, mostLinger))
+	}
 	if sharers > p.size {
 		r.PauseNs = int64(min(creditWorth*time.Duration(sharers-p.size)/time.Duration(p.size), longestPause))
 	}

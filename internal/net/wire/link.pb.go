@@ -945,6 +945,8 @@ type Reply struct {
 	Credit uint32 `protobuf:"varint,70,opt,name=credit,proto3" json:"credit,omitempty"`
 	// If this reply shows that one of them has been read, the next must wait this long.
 	PauseNs int64 `protobuf:"varint,71,opt,name=pause_ns,json=pauseNs,proto3" json:"pause_ns,omitempty"`
+	// For the next moments, the client should keep each request back for this long, to be written with others.
+	LingerNs int64 `protobuf:"varint,73,opt,name=linger_ns,json=lingerNs,proto3" json:"linger_ns,omitempty"`
 	// With any kind: answers to RELEASE and CHECK, each a packed Rider of txn, id and tenure.
 	Done []byte `protobuf:"bytes,72,opt,name=done,proto3" json:"done,omitempty"`
 	// The node has no time to spare, and its clients have more to send. They refuse the calls that wait long for credit.
@@ -1146,6 +1148,13 @@ func (x *Reply) GetCredit() uint32 {
 func (x *Reply) GetPauseNs() int64 {
 	if x != nil {
 		return x.PauseNs
+	}
+	return 0
+}
+
+func (x *Reply) GetLingerNs() int64 {
+	if x != nil {
+		return x.LingerNs
 	}
 	return 0
 }
@@ -1570,7 +1579,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x87\t\n" +
+	"wantRoutes\"\xa4\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1593,7 +1602,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\"\n" +
 	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
 	"\x06credit\x18F \x01(\rR\x06credit\x12\x19\n" +
-	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x12\n" +
+	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x1b\n" +
+	"\tlinger_ns\x18I \x01(\x03R\blingerNs\x12\x12\n" +
 	"\x04done\x18H \x01(\fR\x04done\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x16 \x01(\bR\n" +

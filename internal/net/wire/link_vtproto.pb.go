@@ -643,6 +643,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LingerNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LingerNs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Done) > 0 {
 		i -= len(m.Done)
 		copy(dAtA[i:], m.Done)
@@ -1453,6 +1460,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.Done)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LingerNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LingerNs))
 	}
 	if m.Confined {
 		n += 3
@@ -3763,6 +3773,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.Done = []byte{}
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LingerNs", wireType)
+			}
+			m.LingerNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LingerNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confined", wireType)
@@ -6555,6 +6584,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Done = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LingerNs", wireType)
+			}
+			m.LingerNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LingerNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confined", wireType)
