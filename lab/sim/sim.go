@@ -98,7 +98,7 @@ const firstNarrowSeed = 2_000_000_000
 // as they do in a table with thousands of holders.
 const firstSlicedSeed = 3_000_000_000
 
-// From firstRestlessSeed on, owners also find that they are never idle. They say that they are overloaded, and answers wait for a ride.
+// From firstRestlessSeed on, owners also find that they are never idle. They say that they are overloaded.
 const firstRestlessSeed = 4_000_000_000
 
 // From firstManyOwnersSeed on, each node runs several owners behind its links, as one with several cores does.

@@ -35,7 +35,6 @@ type Link struct {
 	unanswered int          // requests since the last reply
 	account    *account     // its credit
 	riders     []wire.Rider // answers that wait for the next reply
-	departs    bool         // it is in Owner.departures
 	returning  int          // its watches in Owner.returning
 }
 

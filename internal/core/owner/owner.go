@@ -81,9 +81,8 @@ type Owner struct {
 	announcing announcing
 	reaping    reaping
 
-	pool       pool // the node's as of the last look, with what has been spent here since
-	pooled     pooled
-	departures []departure // the first to be due first
+	pool   pool // the node's as of the last look, with what has been spent here since
+	pooled pooled
 
 	relay      *deadlock.Relay
 	newWaits   []newWait         // oldest first
@@ -153,9 +152,6 @@ func (o *Owner) Due() clock.Time {
 	if first := o.timers.next; first.record != nil {
 		due = min(due, first.ends.Add(time.Millisecond)) // likewise
 	}
-	if len(o.departures) > 0 {
-		due = min(due, o.departures[0].at)
-	}
 	if len(o.closed) > 0 {
 		due = min(due, o.nextAdmit)
 	}
@@ -179,7 +175,6 @@ func (o *Owner) Tick(now clock.Time) {
 	if now >= o.nextReap || now >= o.nextRound {
 		o.reap()
 	}
-	o.depart()
 	o.reviewHolders()
 	o.tellUntold()
 	o.letReturn()
@@ -230,7 +225,7 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.stepIfServed(l, r)
 		o.stepForRiders(l, r)
 	}
-	o.dispatch(l, r)
+	o.sendRiders(l)
 	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.account.spent.Load() > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
