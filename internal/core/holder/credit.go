@@ -19,8 +19,8 @@ const (
 	// Those that hold nothing get one turn in this many, so that they do not starve.
 	gateTurns = 4
 	// A call at the gate may close a cycle, which nobody can see meanwhile, and others may be waiting for what its transaction holds.
-	// So an overload refuses it after this long.
-	gatePatience = 500 * time.Millisecond
+	// So an overload refuses it after this long, which leaves that cycle time for a broken connection too.
+	gatePatience = 300 * time.Millisecond
 	// What piles up in the first longestBurst of a shortage, or in an outage, is served. Backlogs that go on to grow well past that will not
 	// drain, and would only make every call slow. An overload then refuses whoever has waited for shortPatience, until it has
 	// refused nobody for longestBurst: each new pile of waiting callers would stall their process again.
@@ -157,6 +157,9 @@ func (c *credit) reviewShortage(now clock.Time) {
 	if now.Sub(s.reviewed) < TickEvery {
 		return
 	}
+	if now.Sub(s.reviewed) > renewEvery {
+		*s = shortage{} // the client has been paused, which is not the owner's doing
+	}
 	for _, shard := range c.backlogs {
 		waiting += shard.backlog.line.Len()
 	}
@@ -178,7 +181,8 @@ func (l *Link) outstays(r *request, now clock.Time) bool {
 func (h *Holder) shed(l *Link) {
 	c, left := &l.credit, defaultSlice
 	for r := c.gate.oldest(); r != nil && l.outstays(r, h.now) && left > 0; r, left = c.gate.oldest(), left-1 {
-		if l.overloaded && r.call != nil {
+		// A LockAvailable that has taken keys cannot fail, and to end it early would say that the others are not free.
+		if l.overloaded && r.call != nil && len(r.call.Picked) == 0 {
 			h.refuse(r.call, r.stake.shard, l.overload)
 		} else {
 			h.letIn(r.stake)

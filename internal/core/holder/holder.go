@@ -157,7 +157,6 @@ func (h *Holder) excusePause(pause time.Duration) {
 	}
 	for _, l := range h.roster {
 		excuse(&l.owedSince)
-		excuse(&l.credit.shortage.since)
 	}
 	for _, s := range h.wanted {
 		excuse(&s.downSince)
