@@ -84,7 +84,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [backlogs](backlogs.md) | a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
 | [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
-| [overload](overload.md) | the owner says when it is behind; a gate, paced resends, and what they do not cure |
+| [credit](credit.md) | the owner says how much may be sent, and when it is overloaded |
+| [fewer-frames](fewer-frames.md) | one release for a node; answers do not wait for a ride |
+| [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first; replaced: let one trigger judge |
 | [a-ledger-on-three-servers](a-ledger-on-three-servers.md) | fences as a package, two-phase commit, and where PostgreSQL alone wins |

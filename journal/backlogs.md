@@ -1,5 +1,7 @@
 # Backlogs: a stall must not become a collapse
 
+Its window is **replaced** by [credit](credit.md). The rest stands.
+
 **Problem.** On a busy machine the first `night` runs collapsed: once a stall had let a backlog form, it never drained, and transactions lost their leases by the hundred thousand.
 Any failover makes such a backlog. There were four causes. Two were in deadlock detection ([tangles.md](tangles.md)) and the client's mutex ([running-a-node.md](running-a-node.md)). These are the others.
 

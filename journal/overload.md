@@ -1,5 +1,7 @@
 # Overload: the owner says when it is behind
 
+**Replaced** by [credit](credit.md): the owner now says how much may be sent. The gate and the paced resends remain.
+
 **Problem.** At twice its peak load a node should keep 80% of its rate, and miss no deadlock. The [first window](backlogs.md) let a round trip grow to 100 or 250 ms before it shrank, because
 a client cannot tell the owner's delay from its own. Each hop of a probe paid that, and on one overloaded core rings stood for 2.8 to 6.4 s.
 

@@ -1,5 +1,7 @@
 # After a failover: replay the backlog, do not release it
 
+Option 5 is **replaced** by option 4, at three times the rate: see [credit](credit.md).
+
 **Problem.** From 2 s after an owner is lost, transactions that need none of its shards should see at most twice their usual p99. They saw 100 times. In `rowlock chaos failover`, 60,000 first calls
 pile up for the busiest table in three seconds. They all went when its shard came back, filled every core, and queued up on the hot keys of other tables.
 While they waited, the client also walked all of them every 20 ms, and each reconnect shuffled them, so that some were passed over for 10 s.
