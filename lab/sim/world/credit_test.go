@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -106,5 +107,32 @@ func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
 	txn.release()
 	if f.run(5 * time.Millisecond); f.count != 2*len(f.Nodes) || txn.client.Holder.Open() > 0 {
 		t.Errorf("%d frames for %d nodes, and %d transactions are still open", f.count, len(f.Nodes), txn.client.Holder.Open())
+	}
+}
+
+// The first key is held, so each call needs a later round, which may come to the overloaded owner with a key in hand.
+func TestAnOverloadNeverCutsALockAvailableShort(t *testing.T) {
+	o := newCrowd(4)
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	for range 30_000 {
+		o.After(o.Between(0, 3*time.Second), func() { o.transact(o.anyClient(), true) })
+	}
+	o.run(time.Second)
+	keys, whole := []keyspace.Key{keyspace.Int(0), keyspace.Int(1), keyspace.Int(2)}, 0
+	for table := range uint64(200) {
+		blocker, picker := o.begin(o.anyClient()), o.begin(o.anyClient())
+		held, pick, table := new(holder.Call), new(holder.Call), keyspace.Sharded(table)
+		blocker.start(held, held.SetLock(64, table, keyspace.Exclusive, false, keys[:1]), func(error) {
+			picker.start(pick, pick.SetAvailable(64, table, keyspace.Exclusive, 2, keys), func(err error) {
+				if err == nil && len(pick.Picked) < 2 {
+					t.Errorf("it took only %v of table %s", pick.Picked, table)
+				} else if err == nil {
+					whole++
+				}
+			})
+		})
+	}
+	if o.run(3 * time.Second); whole < 100 || o.refused == 0 {
+		t.Errorf("%d calls succeeded; %v", whole, o)
 	}
 }
