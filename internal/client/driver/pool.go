@@ -13,7 +13,7 @@ import (
 
 const (
 	// The pool uses as few drivers as keep each at work for less than this share of the time.
-	mostBusy    = 0.6
+	mostBusy    = 0.8
 	reviewEvery = 100 * time.Millisecond
 	maxDrivers  = 16
 )
