@@ -2,9 +2,9 @@
 
 **Problem.** One `Client` carried 135,000 transactions a second where four in the same process carried 358,000. Its holder takes one step at a time, and was at work nine tenths of the time.
 **Options.** Make that one turn cheaper; always run several holders; or run several only while one cannot keep up.
-**Choice.** The last. A `Client` is a pool of drivers, and uses as few as keep each at work less than 60% of the time.
-**Deciding number.** One `Client` now carries 0.96 to 1.06 of what four do. At 40,000 a second its CPU and p99 are what they were.
-**It stands.** An attempt to wake fewer threads lost again: see below.
+**Choice.** The last. A `Client` is a pool of drivers, and uses as few as keep each at work less than 80% of the time.
+**Deciding number.** One `Client` now carries 0.8 to 1.2 of what four do, where it carried 0.4 to 0.6. At 40,000 a second its CPU and p99 are what they were.
+**It stands,** but the target of 6 times Redis is missed. An attempt to wake fewer threads lost again: see below.
 
 ## The options
 
@@ -26,6 +26,22 @@ A new driver takes the cluster's id and the routes from the first. With only the
 
 The target is 6 times, at a sixth of the CPU, and the third round only met it because Redis had a bad run. The servers are the limit now. Their profile is flat: a fifth is system calls,
 an eighth is finding keys in hash tables, and nothing else reaches 4%.
+
+## On a quiet machine it is further off
+
+A 32-core AMD EPYC virtual machine, with four nodes sharing four cores and the generator on 16. The pool then grew at 60%. Three alternating rounds:
+
+| | thousand txn/s | over Redis's | server µs a txn |
+| --- | --- | --- | --- |
+| Redis, at the better of 256 and 2,048 callers | 52, 53, 53 | | 74, 73, 73 |
+| one `Client` before (`7d13176`) | 89, 122, 102 | 1.7, 2.3, 1.9 | 21, 17, 20 |
+| four before | 150, 253, 263 | 2.9, 4.8, 5.0 | 20, 14, 13 |
+| one `Client` (`999f1c2`, with credit and all else since) | 110, 175, 202 | 2.1, 3.3, 3.8 | 28, 20, 18 |
+| four | 139, 181, 165 | **2.7, 3.4, 3.1** | 25, 21, 22 |
+| `hot` with 32 callers: rowlock, and Redis | 16.0, 16.8, 15.7; 13.5, 12.6, 12.9 | 1.2, 1.3, 1.2 | |
+
+**So four clients had become slower.** Their p99 inside the owner was 1 to 5 ms, which is what preempted threads look like. We suspect that each was just over 60% busy and took a second driver.
+That halves what shares a packet, and eight links make a node add threads, on cores that it shares. So the pool now grows at 80%.
 
 ## One polling thread in the client: not kept
 

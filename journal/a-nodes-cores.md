@@ -4,7 +4,7 @@
 **Options.** Independent owners in one process, each with its own links; or several owners behind the same links, each under its own mutex.
 **Choice.** The second, with up to 16 owners. A node starts one more for each shard that arrives, so a node with one shard, or one core, runs one.
 **Deciding number.** Independent owners cost `night` 28% more of the servers' CPU, and shared links nothing. They also scaled less: 2.1 times one core, against 3.0.
-**It stands.** It replaces the one mutex of [running-a-node.md](running-a-node.md). The finished code has shown only 2.3 to 2.7 times: see the end.
+**It stands.** It replaces the one mutex of [running-a-node.md](running-a-node.md). The finished code has shown 2.1 to 4.7 times, and usually about 2.5, against a target of 3.
 
 ## The options
 
@@ -57,9 +57,13 @@ On 12 cores of an Intel Xeon virtual machine whose other cores were busy, in thr
 The generator had eight cores and filled them, so the last figure is a lower bound. This change alone (27c3347) gave one core 113,000 (92,000 to 120,000) against 118,000 (101,000 to 123,000) before it, in five rounds:
 a cost of a few percent would not show in that.
 
-A transaction takes 14 to 19 µs on four cores and 10 to 11 on one. In a profile on four, 55% was in the owners, 16% in system calls and 10% in taking mutexes.
+On the quiet EPYC machine, with 16 cores for the generator, it was 31, 44 and 58 on one core and 146, 91 and 140 on four (`999f1c2`), against 41, 51 and 73 and 79, 51 and 66 before (`7d13176`).
+So one core has lost a fifth to all the changes between those two together. In the second of its runs 3,423 transactions failed, and the cause was not recorded.
+There `night` had a p99 of 3.5, 3.7 and 3.6 ms against 3.2, 3.6 and 3.3, for 83 µs a transaction against 81.
+
+On the Xeon a transaction takes 14 to 19 µs on four cores and 10 to 11 on one. In a profile on four, 55% was in the owners, 16% in system calls and 10% in taking mutexes.
 The owners' share is about half again what it is on one core, and is spread over every function that touches a shard, since that moves between the cores' caches.
 Handing each request to a thread that keeps its owner would save that, for a hand-over and a wake-up. It has not been tried.
 
-At 40,000 a second nothing changed. In one binary, `night` had a p99 of 1.4, 1.1 and 1.2 ms with one owner a node and 1.6, 1.1 and 1.3 with 16, for 66, 68 and 67 µs a transaction against 68, 66 and 68.
+At 40,000 a second the owners changed nothing that we could measure there. In one binary, `night` had a p99 of 1.4, 1.1 and 1.2 ms with one owner a node and 1.6, 1.1 and 1.3 with 16, for 66, 68 and 67 µs a transaction against 68, 66 and 68.
 In `rough-night`, those who needed no lost shard had 1.5, 1.7 and 2.2 ms against 1.5, 1.6 and 2.3.
