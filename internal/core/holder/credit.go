@@ -19,8 +19,8 @@ const (
 	// Those that hold nothing get one turn in this many, so that they do not starve.
 	gateTurns = 4
 	// A call at the gate may close a cycle, which nobody can see meanwhile, and others may be waiting for what its transaction holds.
-	// So an overload refuses it after this long, which leaves that cycle time for a broken connection too.
-	gatePatience = 300 * time.Millisecond
+	// So an overload refuses it after this long.
+	gatePatience = 500 * time.Millisecond
 	// What piles up in the first longestBurst of a shortage, or in an outage, is served. Backlogs that go on to grow well past that will not
 	// drain, and would only make every call slow. An overload then refuses whoever has waited for shortPatience, until it has
 	// refused nobody for longestBurst: each new pile of waiting callers would stall their process again.
@@ -135,7 +135,7 @@ func (h *Holder) letThrough(l *Link) {
 	c := &l.credit
 	for left := defaultSlice; left > 0 && l.hasCredit(h.now); c.turns, left = c.turns+1, left-1 {
 		r := c.gate.oldest()
-		if (r == nil || c.turns%gateTurns == 0) && (h.sendAgain(c) || h.beginNext(c)) {
+		if (r == nil || c.turns%gateTurns == 0) && h.sendNewcomer(c) {
 			continue
 		} else if r == nil {
 			c.shortage = shortage{}
@@ -216,6 +216,14 @@ func (h *Holder) letIn(st *stake) {
 			h.resend(r)
 		}
 	}
+}
+
+// sendNewcomer lets the calls that go again and the backlogs take turns. After a break the former can take seconds.
+func (h *Holder) sendNewcomer(c *credit) bool {
+	if c.turns/gateTurns%2 == 0 {
+		return h.sendAgain(c) || h.beginNext(c)
+	}
+	return h.beginNext(c) || h.sendAgain(c)
 }
 
 func (h *Holder) sendAgain(c *credit) bool {

@@ -81,7 +81,7 @@ func (p *pool) review(elapsed, idle time.Duration, now clock.Time) {
 		p.size = max(worth, p.size/4, leastPool) // one stall says little about the next period
 	} else {
 		most := max(usualPool, p.size/2)
-		if p.exhausted && now >= p.overloadedUntil { // in an overload it is idle only because its clients have stalled
+		if p.exhausted {
 			most = mostPool
 		}
 		p.size = min(max(worth, p.size+int(time.Duration(p.size)*idle/max(elapsed, 1))), most)
