@@ -18,7 +18,7 @@ import (
 // a slow route is not taken for a queue, and no client can talk down the credit of others. One that ignores its credit
 // only lengthens its own queue, because links are read in turn.
 const (
-	creditWorth = 20 * time.Millisecond
+	creditWorth = 40 * time.Millisecond
 	// The pool is reviewed this often. An owner that was idle for less than one part in leastIdle of that had no time to spare.
 	reviewEvery = 50 * time.Millisecond
 	leastIdle   = 8

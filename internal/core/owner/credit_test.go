@@ -13,8 +13,8 @@ func TestAnOwnerIsOverloadedOnlyIfFewerCallsWouldHelp(t *testing.T) {
 		exhausted, overloaded bool
 		size                  int
 	}{
-		"it cannot keep up":           {0, true, true, 200},
-		"it is busy, and keeps up":    {0, false, false, 200},
+		"it cannot keep up":           {0, true, true, 400},
+		"it is busy, and keeps up":    {0, false, false, 400},
 		"the route has become slower": {reviewEvery / 2, true, false, mostPool},
 		"it is calm":                  {reviewEvery / 2, false, false, usualPool},
 	} {
