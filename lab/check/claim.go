@@ -181,8 +181,18 @@ func (r *claim) drop() {
 	}
 }
 
+// conflicting is the contract's table. It is written out apart from the one that the system reads, so that a mistake there shows.
+var conflicting = [keyspace.NumModes + 1][keyspace.NumModes + 1]bool{
+	keyspace.KeyShare:    {keyspace.Exclusive: true},
+	keyspace.Shared:      {keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+	keyspace.NoKeyUpdate: {keyspace.Shared: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+	keyspace.Exclusive:   {keyspace.KeyShare: true, keyspace.Shared: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+}
+
+func conflict(a, b keyspace.Mode) bool { return conflicting[a][b] }
+
 func (cl *claim) conflicts(o *claim) bool {
-	return o.txn != cl.txn && cl.mode.Conflicts(o.mode) && o.span.Overlaps(cl.span)
+	return o.txn != cl.txn && conflict(cl.mode, o.mode) && o.span.Overlaps(cl.span)
 }
 
 // rivals yields the claims of other transactions that conflict with a range.
@@ -198,7 +208,7 @@ func (r *claim) rivals(yield func(*claim) bool) {
 			continue
 		}
 		for _, k := range r.table.holdings[i].calls {
-			if !k.extent.overlaps(within) || !r.mode.Conflicts(k.mode) {
+			if !k.extent.overlaps(within) || !conflict(r.mode, k.mode) {
 				continue
 			}
 			for nth, key := range k.ask.Keys {

@@ -126,7 +126,10 @@ func (g *crowd) heldBy(k *call) bool {
 
 // rivalHolders yields the granted claims that are present and conflict with m, which is present too.
 func (m *member) rivalHolders(yield func(*claim) bool) {
-	for _, holders := range m.crowd.holders[m.mode.Against()[0].Index():] {
+	for i, holders := range m.crowd.holders {
+		if !conflict(m.mode, keyspace.Modes[i]) {
+			continue
+		}
 		for _, o := range holders {
 			if o.txn != m.txn && !yield(&o.claim) {
 				return
@@ -137,7 +140,7 @@ func (m *member) rivalHolders(yield func(*claim) bool) {
 
 // isBlockedBy reports whether o, a rival on a roll that m met, was present while m was and before its wait had ended.
 func (m *member) isBlockedBy(o *member, until clock.Time) bool {
-	return o.left > m.arrived && o.arrived < m.left && o.asked <= until && o.txn != m.txn && m.mode.Conflicts(o.mode)
+	return o.left > m.arrived && o.arrived < m.left && o.asked <= until && o.txn != m.txn && conflict(m.mode, o.mode)
 }
 
 func (m *member) blockers(until clock.Time, yield func(*claim) bool) (more bool) {

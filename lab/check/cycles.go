@@ -26,7 +26,7 @@ func (l link) since() clock.Time { return max(l.waiter.ask.At.Latest, l.holder.a
 
 // certainlyWants leaves out what only a replacement would wait for, as the clients cannot be sure of that.
 func (k *call) certainlyWants(b *claim) bool {
-	return k.txn != b.txn && k.ask.Mode.Conflicts(b.mode) &&
+	return k.txn != b.txn && conflict(k.ask.Mode, b.mode) &&
 		(slices.ContainsFunc(k.ask.Keys, b.span.Contains) || slices.ContainsFunc(k.ask.Ranges, b.span.Overlaps))
 }
 

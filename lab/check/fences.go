@@ -50,10 +50,10 @@ func (f *fenceCache) swap(hash uint64, grant *pastGrant, compare func(*pastGrant
 	if slot.hash != hash {
 		slot.hash, slot.written.fence, slot.hasShared = hash, 0, false
 	}
-	if slot.hasShared && grant.mode.Conflicts(shared.mode) && shared.txn != grant.txn {
+	if slot.hasShared && conflict(grant.mode, shared.mode) && shared.txn != grant.txn {
 		compare(shared)
 	}
-	if slot.written.fence != 0 && grant.mode.Conflicts(slot.written.mode) && slot.written.txn != grant.txn {
+	if slot.written.fence != 0 && conflict(grant.mode, slot.written.mode) && slot.written.txn != grant.txn {
 		compare(&slot.written)
 	}
 	if grant.mode.Writes() && grant.fence > slot.written.fence {

@@ -59,7 +59,7 @@ func (c *Checker) near(k *call, lists ...[]*claim) []*claim {
 	near := c.scratch.near[:0]
 	for _, ranges := range lists {
 		for _, r := range ranges {
-			if r.txn != k.txn && k.mode.Conflicts(r.mode) && k.extent.overlaps(extentOf(r.span)) {
+			if r.txn != k.txn && conflict(k.mode, r.mode) && k.extent.overlaps(extentOf(r.span)) {
 				near = append(near, r)
 			}
 		}

@@ -50,7 +50,7 @@ func (c *Checker) judgePasses(k *call, end clock.Time) {
 
 // letsPass reports whether k may have waited for a range that o passes straight through, and so reserved nothing against o.
 func (k *call) letsPass(o *claim) bool {
-	return slices.ContainsFunc(k.listed, func(r *claim) bool { return r.kind != exact && r.mode.Writes() && !r.mode.Conflicts(o.mode) })
+	return slices.ContainsFunc(k.listed, func(r *claim) bool { return r.kind != exact && r.mode.Writes() && !conflict(r.mode, o.mode) })
 }
 
 func (k *call) waited() time.Duration {
