@@ -177,6 +177,15 @@ func TestConsole(t *testing.T) {
 	p.shows("#graph", "1 yielded")
 	p.has(0, "main img")
 
+	mixed := client.Begin()
+	_, first := mixed.Lock(t.Context(), 8, rowlock.NoKeyUpdate, rowlock.Int(1), rowlock.Int(2), rowlock.Int(3))
+	if _, err := mixed.Lock(t.Context(), 8, rowlock.KeyShare, rowlock.Int(9)); first != nil || err != nil {
+		t.Fatal(first, err)
+	}
+	p.eval("document.getElementById('table').value = '8'")
+	p.shows("#keyspace .coarsened", "coarsened no-key-update")
+	p.shows("#keyspace .keys.shared", "1 key-share")
+
 	p.shows("#state", "ready")
 	p.has(1, "section[hidden] #jams")
 	// Under a budget of 2 the crowd would coarsen, and count as so many settlements.
