@@ -49,7 +49,7 @@ func TestAWrongModeCostsNobodyALock(t *testing.T) {
 	tryLock(t, c.Begin(), table, rowlock.Shared, rowlock.ErrConflict, 1)
 }
 
-// After every call, a second transaction tries each key in each mode. It must be stopped by all that the first asked for
+// After every call, other transactions try each key in each mode. It must be stopped by all that the first asked for
 // and by its ranges, gaps included, and by nothing else. And the first retains at most the budget and two endpoints.
 func TestAMixOfAllModesPastTheBudget(t *testing.T) {
 	t.Parallel()

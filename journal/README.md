@@ -50,6 +50,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [yielding](yielding.md) | a transaction that is stuck steps aside for those whom it holds up |
 | [herds](herds.md) | a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | one covering range, or several |
+| [four-modes](four-modes.md) | PostgreSQL's strengths from one table, and which writing mode is coarsened |
+| [unlock](unlock.md) | keys leave a claim in place |
 | [lock-memory](lock-memory.md) | whom to refuse |
 | [sharded-limit](sharded-limit.md) | guess high, and count only when refused |
 | **Deadlocks** | |
