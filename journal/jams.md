@@ -101,6 +101,20 @@ The first three seconds stay slow, and we guessed wrongly that a better order of
 and each takes 40 ms to find at a round trip of 2 ms. A sweep that came between two cycles used to rest for 300 ms; it now gets there by doubling, which gained about a second.
 Only a smaller convoy would clear faster, and that means shutting the table to bystanders earlier. Yielding avoids the choice.
 
+## Calls that span shards brought it back once more
+
+When a call began to ask all its shards at once, only its first part came to a gate. The others passed as a holder's and were granted meanwhile. Single runs in simulated time, on sharded tables:
+
+| | `skewed`, 10,000 callers | `deep` after a stall of 3 s | `skewed` after that stall |
+| --- | --- | --- | --- |
+| one shard after another, as before | 10,100 a second | slow for 1.5 s | slow for 3 s |
+| all at once | 4,700 | 100 a second, for good | 700 a second, for good |
+| a call gives back its parts while the first is kept outside | 13,000 | slow for 2 s | 1,000 a second, for good |
+| and whenever it waits for a holder that waits | 5,800 to 11,000 | slow for 1.5 s | slow for 2 s |
+| **or only if it has been stuck before** | 13,000 | not run | slow for 4 s |
+
+Giving each of the 64 gates a credit of 16 in place of 256 halved the knot after a burst of 10,000 callers, from 2.2 s to 1 s. We left it, since a calm shard can see bursts of that size.
+
 ## Smaller choices
 
 - **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.
@@ -115,9 +129,7 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 
 ## What is left
 
-- Sharded tables have 64 gates, and each lets a few in. A burst of thousands of callers, or a long stall of transactions that may not yield, still makes a knot that takes seconds to undo.
-- When 100,000 callers start at once, the client stands still for about a second, and the gates' clocks let in too many meanwhile.
-- A transaction that has taken a private lock goes first everywhere else. Thousands of those can pile up on the hottest keys in a stall, and take 2 to 4 s to clear.
-- With short ranges among the calls, the simulated rate fell from 166,000 a second with 1,000 callers to 75,000 with 10,000, in a trial of the present rule.
+- A knot comes apart one cycle at a time. After a burst of 10,000 callers on sharded tables or far away, of 100,000 anywhere, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
+- With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.

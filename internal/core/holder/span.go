@@ -16,6 +16,7 @@ import (
 //     mostly in hand when the wait is over.
 //  3. While the lead waits for something long, the call is aloof: it gives back all other parts, wanted or not.
 //     After three such waits it keeps to rule 2, unless it waits for a range (rule 10 of the contract) or a shard.
+//     Thousands may have piled up with it, and would form a knot. So afterwards it is aloof in deep waits too.
 //  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns aloof.
 //  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
 //     So such a part stands aside at its owner, where it has its edges but reserves nothing and is never granted.
@@ -30,12 +31,14 @@ type span struct {
 	aloof                 bool
 	replaces, keepsShards bool // see keptWithLead
 	next                  bool // the lead has been first in its line
-	longWaits, gaveWay    int
+	longWaits, deepWaits  int
+	gaveWay               int
 	exposed               bool  // see rule 5
 	failure               error // it will end with this, once its parts have been given back
 }
 
-const maxLongWaits = 3
+// Both bounds keep a call from starving. A pile drained as well with 16 deep waits as with 64, and hardly at all with 3.
+const maxLongWaits, maxDeepWaits = 3, 16
 
 // arrange asks for the parts of c and gives them back, as the rules say. It reports false if c has ended.
 func (h *Holder) arrange(c *Call) bool {
@@ -101,12 +104,17 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	c, p := r.call, r.part
 	p.contended = true
 	stuck := reply.Obstacle != nil && c.longWaits < maxLongWaits
-	if reply.Outside {
+	switch {
+	case reply.Outside:
 		h.setLead(c, p, true)
-	} else if !c.aloof && (stuck || reply.Confined) {
+	case c.aloof:
+	case stuck || reply.Confined:
 		c.longWaits++
 		h.setLead(c, p, true)
 		c.keepsShards = p.ask.table.IsSharded()
+	case reply.Deep && c.longWaits > 0 && c.deepWaits < maxDeepWaits:
+		c.deepWaits++
+		h.setLead(c, p, true)
 	}
 	if h.chooseLead(c); p == c.lead {
 		if reply.Next && !c.next {

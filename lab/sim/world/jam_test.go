@@ -163,6 +163,9 @@ func (l *ledger) measure(length time.Duration) (rate float64, p99 time.Duration)
 // stall has an idle transaction hold the hottest keys of the busiest table for so long.
 func (l *ledger) stall(length time.Duration) {
 	idle, hottest := l.begin(l.Clients[0]), statement{mode: keyspace.Exclusive}
+	if l.sharded {
+		hottest.table = keyspace.Sharded(0)
+	}
 	for k := range int64(100) {
 		hottest.keys = append(hottest.keys, keyspace.Int(k))
 	}
@@ -180,6 +183,7 @@ var jams = []struct {
 	{name: "deep", shape: "deep", roundTrip: 200 * time.Microsecond},
 	{name: "deep, far away", shape: "deep", roundTrip: 2 * time.Millisecond},
 	{name: "deep, sharded", shape: "deep", roundTrip: 200 * time.Microsecond, sharded: true},
+	{name: "skewed, sharded", shape: "skewed", roundTrip: 200 * time.Microsecond, sharded: true},
 	{name: "deep, after a private lock", shape: "deep", roundTrip: 200 * time.Microsecond, private: true},
 	{name: "skewed, after a private lock", shape: "skewed", roundTrip: 200 * time.Microsecond, private: true},
 }
@@ -276,5 +280,20 @@ func TestAConvoyDoesNotOutliveItsRoot(t *testing.T) {
 	l.run(12 * time.Second)
 	if _, after := l.measure(time.Second); after > 2*before {
 		t.Errorf("the p99 was %v, and is %v", before, after)
+	}
+}
+
+// The parts of a call go to many shards, and only the first comes to a gate.
+func TestAJamOnShardedTablesClears(t *testing.T) {
+	t.Parallel()
+	const peak, load = 12_000, 8000
+	l := newLedger("skewed", 200*time.Microsecond)
+	l.sharded = true
+	l.arrive(load)
+	l.run(time.Second / 2)
+	l.stall(2 * time.Second)
+	l.run(4 * time.Second)
+	if rate, _ := l.measure(time.Second); rate < 0.6*peak {
+		t.Errorf("4 s after the stall, %.0f a second are served", rate)
 	}
 }
