@@ -134,8 +134,8 @@ func (c *call) noteCause(why cause) (changed bool) {
 
 // dueWindow returns where c, which has just been parked on o, may reserve.
 func (c *call) dueWindow(o obstacle) window {
-	if c.stuck() && (!o.window.confined || o.instead) && !c.outOfPatience() {
-		return window{span: only(o.key), confined: true, stuck: true}
+	if c.stuck() && (!o.window.confined || o.instead) && (!c.outOfPatience() || o.window.shut) {
+		return window{span: only(o.key), confined: true, stuck: true, shut: o.window.shut}
 	}
 	return o.window
 }

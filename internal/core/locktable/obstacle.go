@@ -11,6 +11,7 @@ type window struct {
 	span     keyspace.Range
 	confined bool // otherwise it is the whole table
 	stuck    bool // no range is the cause, but a long wait for one key
+	shut     bool // nothing may be reserved, not even that key: see slowHolderOr
 	// If it lies in a range of a writing mode, this is that mode. The reservation is then
 	// no stronger, so it holds up nobody who is not held up anyway.
 	seal keyspace.Mode
@@ -21,7 +22,7 @@ func (w *window) sealed() bool { return w.seal != 0 }
 // clip returns what may be reserved of pieces inside w.
 func (w *window) clip(pieces []piece) (parts []piece) {
 	for i := range pieces {
-		if part, ok := pieces[i].clip(w.span); ok {
+		if part, ok := pieces[i].clip(w.span); ok && !w.shut {
 			part.mode = min(part.mode, cmp.Or(w.seal, part.mode))
 			parts = append(parts, part)
 		}
@@ -82,16 +83,28 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
-	} else if (!first || o.window.confined) && c.holding.txn.holder && !o.window.sealed() && o.claim.call != nil && o.cause().age == 0 {
-		// The queue ahead may be waiting for this very transaction, and would seem to move for as long as a slow holder stays.
-		// A call that is stuck reserves the key that stops it, so one that is confined can be stuck only inside its window (rule 10).
-		// A sealed window will not do, since the search for ranges has stopped at the first.
-		slow := obstacle{window: o.window, instead: true}
-		if c.findHolder(need, &slow) && slow.cause().age != 0 && (!o.window.confined || o.window.span.Contains(slow.key)) {
-			return slow
-		}
+	} else if (!first || o.window.confined) && c.holding.txn.holder && o.claim.call != nil && o.cause().age == 0 {
+		return c.slowHolderOr(need, o)
 	}
 	return o
+}
+
+// slowHolderOr returns a slow holder in the way of c, if there is one, in place of the call ahead that o names.
+// That queue may be waiting for this very transaction, and would seem to move for as long as the slow holder stays.
+func (c *call) slowHolderOr(need []piece, o obstacle) obstacle {
+	slow := obstacle{window: o.window, instead: true}
+	if !c.findHolder(need, &slow) || slow.cause().age == 0 {
+		return o
+	}
+	// A call that is stuck reserves the key that stops it, but under rule 10 only if that lies in every range in its way.
+	// The search for those has stopped at the first that seals.
+	if o.window.sealed() || o.window.confined && !o.window.span.Contains(slow.key) {
+		if c.outOfPatience() {
+			return o
+		}
+		slow.window.shut = true
+	}
+	return slow
 }
 
 // findHolder looks for a held claim in conflict with need. Among the first few it prefers the one

@@ -189,6 +189,10 @@ func (w *world) checkReservation(c *mcall) {
 	patient := real.longHolders < 3
 	switch {
 	case real.window.inRange():
+	case real.window.shut:
+		if !real.stuck() || !c.txn.holder || len(reserved) > 0 {
+			w.Fatalf("call %d is shut, and reserves %v", c.id, reserved)
+		}
 	case real.stuck() && patient:
 		stoppers := w.heldByOthers(c.txn)
 		if real.behind != nil {

@@ -20,7 +20,7 @@ import (
 //	A unlock 0 5 7 (back to savepoint 0)
 //	A release          A fork            limits 3 6 [gaps]      sharded
 //	A part x 1 5 (provisional)   A aside x 1   A keep 2
-//	show               edges             move
+//	show               edges             move                   A obstacle 2 (whom that call is stuck behind)
 //	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
 //	bounds PASSES CREDIT FEW (first)     tick (of the gates' clock)
 func TestScripts(t *testing.T) {
@@ -135,6 +135,12 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 		s.Pass(a.Txn, uint64(n[0]))
 	case "fork":
 		a.Fork()
+	case "obstacle":
+		for _, o := range s.actors {
+			if q := a.Queuing(uint64(n[0])); q.Stuck && q.Holder == o.ID {
+				s.printf("%s%d is stuck behind %s", a.name, n[0], o.name)
+			}
+		}
 	case "holds":
 		a.holds = true
 	case "is":
