@@ -13,6 +13,7 @@ A fixed window is `owner.Link.MostCredit` with the pool ignored: one line in `gi
 
 On a 32-core virtual machine that ran nothing else, three rounds in turn. The owner has one core, and the generator 24 or 28.
 The second column also has the other changes of those days: calls that span shards, several owners on a node, and the pool of drivers.
+Credit was then worth 20 ms, not 40, and but for `uniform` the answers to releases [waited for a ride](fewer-frames.md). **The figures have not been taken again since.**
 
     rowlock bench uniform --nodes 1 --server-cores 0 --generator-cores 8-31 [--rate R] [--clients 200] [--rings 5]
 
@@ -56,6 +57,8 @@ Refusing after 125 ms of shortage, not 500, gave 0.70, 0.46 and 0.69. It was not
 - *That a line which has stood for a second is an overload.* A burst, or the backlog of an outage, can take longer than that to drain. Only one that grows past its first peak is refused.
 - *That any call at the gate can be refused.* A `LockAvailable` that had keys from an earlier round then returned those, as if the rest were held. The flood below caught that in every run.
 - *That the owner's last word is good until the next.* Calls were refused as an overload during a partition, and after their own client's pause. The seeds from 4000000000, whose owners are never idle, found both.
+- *That 20 ms of work is enough for a slow owner.* With 200 clients that is less than a call each, and 10,000 waiters took over 4 s to go again after a break. The simulated flood with breaks failed with 5 seeds of 16; at 40 ms with none; at 60 ms with 2, by cycles of 2.2 s.
+- *That the pool should not grow just after an overload, and that the gate should refuse after 0.3 s.* Each failed a distant client of an owner with time to spare, and neither showed a gain.
 
 A backlog is now replayed three times as fast as it came, whatever other calls take: a failover of half a second leaves a sixth of what it did. A settlement's waiters go no faster than the pool allows.
 These are still two mechanisms, since one is in the client and one in the owner.
@@ -72,3 +75,6 @@ It is [the same check](checking-the-promises.md#an-overloaded-owner), which had 
 | --- | --- | --- | --- | --- | --- |
 | before calls spanned shards, with 500 ms at the gate | 12 | 1 | 0 | 0 | 0 |
 | after that | 8, four runs at once | 12 | 0 | **6 runs** | **12 runs** |
+| with that mended, and 300 ms at the gate | 6, two at once | 2 | 0 | **1 run**, 2.06 s | 0 |
+
+We traced that last cycle. It closed 0.1 s before one member's process was cut off for 0.9 s, and the other's was cut off 0.1 s after that ended. A starved owner does not always find a cycle in such a gap.
