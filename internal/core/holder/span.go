@@ -143,7 +143,7 @@ func (c *Call) leadIsNext() {
 func (h *Holder) standBackFrom(st *stake) {
 	for _, r := range slices.Clone(st.requests) {
 		switch c := r.call; {
-		case c == nil || !c.spans || st.txn.err != nil:
+		case c == nil || c.txn == nil || !c.spans || st.txn.err != nil: // the look at an earlier request may have ended c
 		case c.failure != nil:
 			h.fail(c, c.failure)
 		default:
