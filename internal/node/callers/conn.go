@@ -29,15 +29,17 @@ type webConn struct {
 	closing sync.Once
 	ignored chan struct{} // the server's
 
-	resume  atomic.Int64  // the clock.Time before which no further request is read
-	unseen  atomic.Int64  // HTTP/2 requests that have been read, and have yet to reach the handler
-	seen    chan struct{} // one of them has
-	proven  atomic.Int64  // essential requests that were seen through to the end
-	dropped atomic.Int64  // those that the caller gave up
+	resume      atomic.Int64  // the clock.Time before which no further request is read
+	unseen      atomic.Int64  // HTTP/2 requests that have been read, and have yet to reach the handler
+	seen        chan struct{} // one of them has
+	proven      atomic.Int64  // essential requests that were seen through to the end
+	dropped     atomic.Int64  // those that the caller gave up
+	deadlineSet atomic.Int64  // the clock.Time
 
 	// These are the reader's.
 	started, http2 bool
 	frameLeft      int
+	late           *time.Timer
 	lastStream     uint32
 	lost           []*Charge // for the requests that have not reached the handler in time
 	smallFrames    int       // how many more of them the requests so far can explain
@@ -45,7 +47,7 @@ type webConn struct {
 
 func newWebConn(stream, socket net.Conn, state *tls.ConnectionState, ignored chan struct{}) *webConn {
 	return &webConn{Conn: stream, socket: socket, tls: state, in: bufio.NewReader(stream), ignored: ignored,
-		closed: make(chan struct{}), seen: make(chan struct{}, 1)}
+		closed: make(chan struct{}), seen: make(chan struct{}, 1), late: time.NewTimer(longestPause)}
 }
 
 const (
@@ -140,11 +142,12 @@ func (c *webConn) awaitHandlers() {
 		c.lost = c.lost[1:]
 	}
 	for c.unseen.Load() > min(c.proven.Load(), mostAhead) {
+		c.late.Reset(longestPause)
 		select {
 		case <-c.seen:
 		case <-c.closed:
 			return
-		case <-time.After(longestPause):
+		case <-c.late.C:
 			if charge := c.account.request(requestCost + maxHeaderBytes); charge != nil {
 				c.lost = append(c.lost, charge)
 				c.unseen.Add(-1)
@@ -193,7 +196,10 @@ func (c *webConn) Write(b []byte) (int, error) {
 	if err := c.err(); err != nil {
 		return 0, err
 	}
-	_ = c.socket.SetWriteDeadline(time.Now().Add(patience))
+	if now := clock.Now(); now.Sub(clock.Time(c.deadlineSet.Load())) > patience/10 { // to move it costs more than a short write
+		c.deadlineSet.Store(int64(now))
+		_ = c.socket.SetWriteDeadline(time.Now().Add(patience))
+	}
 	n, err := c.Conn.Write(b)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.account.close(unread)

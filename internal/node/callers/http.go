@@ -115,7 +115,7 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	c.began(essential)
 	answer := &answerWriter{ResponseWriter: to, conn: c, charge: charge}
 	w.handler.ServeHTTP(answer, r)
-	if r.ProtoMajor == 2 && !answer.flushed {
+	if r.ProtoMajor == 2 {
 		answer.Flush() // or the server would wait with the last bytes, for as long as the caller likes, after the charge had ended
 	}
 	if essential {
@@ -140,6 +140,7 @@ type answerWriter struct {
 	conn    *webConn
 	charge  *Charge
 	paid    int // the longest write, since the handler is done with each before the next
+	written int
 	flushed bool
 }
 
@@ -155,12 +156,17 @@ func (w *answerWriter) Write(b []byte) (int, error) {
 		}
 	}
 	w.flushed = false
-	defer w.watch().Stop()
+	if w.written += len(b); w.written > smallWrite/2 { // less goes into the server's buffer
+		defer w.watch().Stop()
+	}
 	return w.ResponseWriter.Write(b)
 }
 
 func (w *answerWriter) Flush() {
 	w.charge.EndTurn()
+	if w.flushed {
+		return
+	}
 	w.flushed = true
 	defer w.watch().Stop()
 	w.ResponseWriter.(http.Flusher).Flush()

@@ -42,7 +42,7 @@ func arrivalOf(ctx context.Context) arrival { return ctx.Value(arrivalKey{}).(ar
 // chargeBody notes a request's arrival, and charges for its body as that is read.
 func chargeBody(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body := chargedBody{r.Body, callers.ChargeOf(r.Context()), bodyByteCost, Serves(r)}
+		body := &chargedBody{ReadCloser: r.Body, charge: callers.ChargeOf(r.Context()), byteCost: bodyByteCost, inTurns: Serves(r)}
 		if r.URL.Path == pb.LocksKeepAliveProcedure {
 			body.byteCost = keepAliveByteCost
 		}
@@ -57,18 +57,25 @@ type chargedBody struct {
 	charge   *callers.Charge
 	byteCost int64
 	inTurns  bool // what is read is decoded in a turn
+	read     int
 }
 
-func (b chargedBody) Read(p []byte) (int, error) {
-	if b.inTurns {
-		b.charge.EndTurn()
-		defer b.charge.TakeTurn()
-	}
+// The first bytes of a body are included in what a request costs anyway, and a short one is decoded in no time.
+const (
+	freeBytes = 128
+	shortBody = 1 << 10
+)
+
+func (b *chargedBody) Read(p []byte) (int, error) {
+	b.charge.EndTurn()
 	n, err := b.ReadCloser.Read(p)
-	if n > 0 {
+	if b.read += n; n > 0 && b.read > freeBytes {
 		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil {
 			return 0, exhausted(refused)
 		}
+	}
+	if b.inTurns && (err != nil || b.read > shortBody) {
+		b.charge.TakeTurn()
 	}
 	return n, err
 }
