@@ -70,6 +70,9 @@ Old and new alternately, three times each, with four nodes of four cores and one
 | its p99, s | 12.6, 13.1, 13.0 | 12.8, 11.2, 11.8 |
 | `uniform`, a second | 8,095, 10,017, 8,827 | 9,427, 9,253, 9,738 |
 
+At 2,500 a second, which two nodes of three cores can carry, `night` had a p50 of 1.68, 1.78 and 1.69 ms before, and 1.82, 1.77 and 1.69 ms after.
+Its p99 was 75, 36 and 78 ms before, and 33, 234 and 8 ms after: that machine was too noisy to say more.
+
 The first version of the turns took four for each request, and a timer for each write. On two nodes of three cores `uniform` then fell from 11,800 to 14,400 a second to 9,800 to 10,900.
 A short request now takes two turns and one timer.
 

@@ -207,6 +207,11 @@ func (c *webConn) Write(b []byte) (int, error) {
 	return n, err
 }
 
+// SetWriteDeadline leaves that to Write. The server would clear it after each answer in HTTP/1.
+func (c *webConn) SetWriteDeadline(time.Time) error { return nil }
+
+func (c *webConn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
+
 // hangUp makes the server let go of the connection. It closes the socket alone, since TLS could block on its farewell.
 // A suspect that has again done nothing but stall is ignored for a while first, or it would be back at once to fill the pool anew.
 func (c *webConn) hangUp(again bool) {

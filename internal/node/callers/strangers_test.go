@@ -2,10 +2,13 @@ package callers_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/raft/v3/raftpb"
@@ -88,4 +91,35 @@ func TestProbesNeedNoCertificateAndShowNothing(t *testing.T) {
 	if got := probe(node.HTTP, "/probe/live"); got != 200 {
 		t.Errorf("a node that is not ready says %d of its life", got)
 	}
+}
+
+// With room to spare, only the deadlines end these.
+func TestEveryWaitForACallerHasADeadline(t *testing.T) {
+	t.Parallel()
+	node := localtest.Start(t, local.Config{}).Nodes()[0]
+	o := offender{Addr: node.Addr, HTTP: node.HTTP, From: []string{"127.0.0.1"}}
+	ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
+	defer cancel()
+	var waiting sync.WaitGroup
+	for name, untilClosed := range map[string]func(){
+		"silence": func() { io.Copy(io.Discard, o.dial(ctx, 0, node.HTTP)) },
+		"a socket that is not read": func() {
+			for conn, err := o.dial(ctx, 0, node.HTTP), error(nil); err == nil; {
+				_, err = io.WriteString(conn, "POST /rowlock.v1.Locks/Begin HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			}
+		},
+		"a stream that gets no window": func() {
+			o.openStreams(ctx, 0, func(c *h2) error {
+				time.Sleep(100 * time.Millisecond)
+				return c.open("GET", "/healthz")
+			})
+		},
+	} {
+		waiting.Go(func() {
+			if untilClosed(); ctx.Err() != nil {
+				t.Errorf("the node put up with %s for a minute", name)
+			}
+		})
+	}
+	waiting.Wait()
 }
