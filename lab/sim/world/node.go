@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -135,7 +136,14 @@ func (n *Node) ask() {
 	}
 	long := n.Owner.any(func(o *owner.Owner) bool { return o.WantsLongLease(n.Clock()) })
 	r := n.grantee.Ask(long, n.Clock())
-	for _, name := range n.placement.coordinators {
+	// A real coordinator dials the nodes, so it hears one that has yet to learn of it.
+	names := slices.Clone(n.placement.coordinators)
+	for _, name := range w.etcd.coordinators {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
 		c := w.etcd.coordinatorAt(name)
 		if c == nil || n.unanswered[c] >= mostUnanswered {
 			continue
