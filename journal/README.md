@@ -66,6 +66,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
 | [doubt](doubt.md) | a release in doubt waits for the owner, and doubt ends with the lease |
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
+| [leases-finished](leases-finished.md) | a node voids a late verdict, grantors vouch for each other without etcd, and one delay lengthens a lease only a little |
 | [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [named-coordinators](named-coordinators.md) | an operator names them, and etcd never starts from a disk |

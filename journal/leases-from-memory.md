@@ -5,6 +5,7 @@
 **Choice.** The last, with a lease of 0.5 s that an owner lengthens by itself when a short one would cost more than it saves.
 **Deciding number.** At 40,000 transactions a second a killed owner's shards are away for 0.55 s at most, and a silent one's for 0.79 s, where it was 3 s.
 **It stands.** It replaces [node-leases](node-leases.md), and the merged renewals of [many-nodes](many-nodes.md). `go doc ./internal/core/lease` has the rules and the proof.
+[leases-finished](leases-finished.md) mends the misses below, and has later figures.
 
 ## What the plan had, and this has not
 
