@@ -73,3 +73,10 @@ Two yields named a waiter that the checker did not see waiting. One came 0.7 s a
 
 The first attempt had 8 tables, as the soak on one machine has. On separate machines the busiest owner was then near its limit, and **after 20 faults it jammed**: it had 89,000 transactions and served a twentieth of its rate,
 until the run ended 15 s after the load. The soaks that are reported have 64 tables.
+
+## On 200 one-core machines
+
+[The figures](../docs/scale.md#200-one-core-machines) are of one run each. We spoiled the night of 30 minutes ourselves, by copying the next run's programs to the machines while it ran. It shows what the lesser lengthening costs:
+a starved node can stand still for 2 s soon after its first delay, and is then replaced. We did not try whether the old rule would have saved those three.
+
+The runs with TLS were rehearsed with 40 clients, which hid that 1,000 cannot connect to one-core owners at once. They should be repeated with clients that start over a minute, and the storm looked into as a defect of its own.
