@@ -42,6 +42,7 @@ A 32-core AMD EPYC virtual machine, with four nodes sharing four cores and the g
 
 **So four clients had become slower.** Their p99 inside the owner was 1 to 5 ms, which is what preempted threads look like. We suspect that each was just over 60% busy and took a second driver.
 That halves what shares a packet, and eight links make a node add threads, on cores that it shares. So the pool now grows at 80%.
+**That has not been measured on that machine,** so the cause is not proved. On the Xeon the two settings could not be told apart.
 
 ## One polling thread in the client: not kept
 
