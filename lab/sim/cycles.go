@@ -207,6 +207,7 @@ func (t *txn) undoing() bool {
 func (r *run) audit() {
 	r.auditCycles()
 	r.auditSpans()
+	r.auditLongWaits()
 	r.auditQueues()
 	r.auditGates()
 	r.auditYields()

@@ -26,6 +26,7 @@ const (
 	Exclusion   Promise = "no two transactions believe in conflicting locks"           // 1
 	Whole       Promise = "a call that fails leaves nothing"                           // 2
 	SingleCall  Promise = "a transaction of one call is no victim, unless it coarsens" // 2
+	OtherKeys   Promise = "a call in a long wait gives its other parts back"           // 4
 	Visible     Promise = "the owners know of every wait of a holder"                  // 12
 	Bound       Promise = "a transaction retains no more than its budget"              // 6, 9
 	OnlyAsked   Promise = "a transaction holds only what it asked for, or its cover"   // 7 to 10
@@ -85,6 +86,7 @@ type run struct {
 	victims map[string]*txn
 	keptOut map[*ask]time.Duration       // since when a call has been outside for no reason
 	hidden  map[hiddenWait]time.Duration // since when
+	kept    map[*call]time.Duration      // since when a call in a long wait has held someone up with a part
 	grants  [maxTables][]grant
 }
 

@@ -121,3 +121,46 @@ func (r *run) auditSpans() {
 	}
 	r.hidden = hidden
 }
+
+// mostLongWaits is after how many a call may reserve all that it needs (rule 4), and so keep its parts.
+const mostLongWaits = 3
+
+func (a *ask) noteLongWait() {
+	if !a.waitedLong {
+		a.waitedLong = true
+		for _, c := range a.calls {
+			c.longWaits++
+		}
+	}
+}
+
+// auditLongWaits looks for a call that waits for an idle holder, and holds someone up with another of its parts.
+// It owes no yield for such a part, so it must give that back, and as soon. LockTable has no other keys.
+func (r *run) auditLongWaits() {
+	var kept map[*call]time.Duration
+	for _, e := range r.graph.edges {
+		if len(e.holder.calls) > 0 || !r.queues(e) || len(e.ask.calls) != 1 {
+			continue
+		}
+		c, t := e.ask.calls[0], e.ask.txn
+		if !c.spans || c.op == lockTable || c.longWaits > mostLongWaits || t.cause != nil || t.client.Dead ||
+			r.disturbed(r.Now-yieldBound, world.Everyone) || r.stalled(t.client, r.Now) {
+			continue
+		}
+		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && o.soft && r.queues(o) && c.aloneNames(o.ask.table) }) {
+			continue
+		}
+		if kept == nil {
+			kept = map[*call]time.Duration{}
+		}
+		if kept[c] = cmp.Or(r.kept[c], r.Now); r.Now-kept[c] > yieldBound {
+			r.fail(OtherKeys, "%s waits for %s, which is idle, and others wait for its parts", c, e.holder)
+		}
+	}
+	r.kept = kept
+}
+
+// aloneNames reports whether c is the only call that its transaction has out for a table.
+func (c *call) aloneNames(table int) bool {
+	return c.names(table) && !slices.ContainsFunc(c.txn.calls, func(o *call) bool { return o != c && o.names(table) })
+}

@@ -54,6 +54,7 @@ type ask struct {
 	aside      bool // its call waits for another part
 	outside    bool // it is kept outside a gate
 	wasOutside bool
+	waitedLong bool
 	calls      []*call // it belongs to one of these
 	cycles     []*knot // those that it has been in
 
@@ -112,7 +113,11 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 
 // Replied is for world.Observer.
 func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
-	switch t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]; {
+	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
+	if m.Kind == wire.Kind_QUEUED && (m.Obstacle != nil || m.Confined) {
+		t.asks[m.Id].noteLongWait()
+	}
+	switch {
 	case m.Kind == wire.Kind_NUDGE || m.Kind == wire.Kind_PROBED:
 		// A confirmation that ends is answered, to a client that was waiting when it sent that.
 		// So is the word that a grant on a cycle is kept.
@@ -273,7 +278,8 @@ func (r *run) checkHold(h *hold) {
 	if h.coarse.exclusive != 0 && h.coarse.exclusive != h.coarse.written {
 		budget = max(budget, 2) // a range for each writing mode is the least that they can be coarsened to
 	}
-	if !sharded && (all > limits.ExactLimit+2 || written > budget+2) {
+	// The keys of a sharded table are summed over its shards in checkStanding. Beside them, LockTable leaves a range for each mode.
+	if sharded && h.ranges > keyspace.NumModes || !sharded && (all > limits.ExactLimit+2 || written > budget+2) {
 		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", t, all, h.table, written, limits)
 	}
 	extra := h.unexplained() | h.coarse.beyond(t.mayCover(h.table))

@@ -207,16 +207,18 @@ func (r *run) dueYield(t *txn) *ask {
 	if !t.MayYield || t.Priority > 0 || t.announced >= mostYields || r.disturbed(time.Duration(t.Born), world.Everyone) && t.Born != int64(t.began) {
 		return nil
 	}
-	queues := func(e edge) bool {
-		return r.views[e.shard].served() && !e.ask.aside && !e.ask.outside && e.ask.wanted()
-	}
-	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && !e.soft && queues(e) }) {
+	if !slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t && !e.soft && r.queues(e) }) {
 		return nil
 	}
 	for _, e := range r.graph.edges {
-		if e.ask.txn == t && queues(e) && len(e.holder.calls) == 0 {
+		if e.ask.txn == t && r.queues(e) && len(e.holder.calls) == 0 {
 			return e.ask
 		}
 	}
 	return nil
+}
+
+// queues reports whether the call that e leads from stands in a line that can move, and is still wanted.
+func (r *run) queues(e edge) bool {
+	return r.views[e.shard].served() && !e.ask.aside && !e.ask.outside && e.ask.wanted()
 }
