@@ -143,6 +143,8 @@ type mcall struct {
 	passed        int      // how often it has surely been passed as the oldest at a key
 	upgraded      bool     // it asked for more of a key, and what its transaction had would stop that of another
 	passedOutside int      // likewise, as the oldest outside
+	metSlow       bool     // see noteObstacles
+	metRange      bool     // likewise
 	mayReenter    bool     // see noteCrowd
 	stamp         uint32   // see noteEntry
 	longHolder    TxnID    // the last that it was seen stuck behind

@@ -149,6 +149,22 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 	}
 }
 
+// noteObstacles follows each step and each answer. A call can be stuck, and cease to be, between two checks. But some transaction
+// is then slow meanwhile, or Work has yet to look at a call ahead that was stuck. And a call stays shut after its range has gone.
+func (w *world) noteObstacles() {
+	slow := slices.ContainsFunc(w.txns, (*mtxn).slow) || !w.quiet && slices.ContainsFunc(w.waiting, func(o *mcall) bool { return o.metSlow })
+	for _, c := range w.waiting {
+		c.metSlow = c.metSlow || slow
+		c.metRange = c.metRange || slices.ContainsFunc(w.txns, func(t *mtxn) bool { return t != c.txn && t.hasRange() })
+	}
+}
+
+// hasRange reports whether t holds one or waits for one.
+func (t *mtxn) hasRange() bool {
+	return slices.ContainsFunc(t.held, func(l mlock) bool { return l.kind != exactKeys }) ||
+		slices.ContainsFunc(t.calls, func(c *mcall) bool { return c.seen != nil && !onlyKeys(c.seen.need) })
+}
+
 // checkStuck: a call is stuck if, and only if, what it stands at is slow. Its owner, and a holder that would yield, know.
 func (w *world) checkStuck(c *mcall) {
 	real, need := c.real(), w.verdict(c).need
@@ -156,7 +172,7 @@ func (w *world) checkStuck(c *mcall) {
 	if c.told != nil && (c.told.Stuck != q.Stuck || c.told.Deep != q.Deep || q.Stuck && c.told.Holder != q.Holder) {
 		w.Fatalf("the owner of call %d was told %+v, and now it is %+v", c.id, *c.told, q)
 	}
-	if q.Stuck && !real.wasStuck || real.wasStuck && !w.anyWasSlow {
+	if q.Stuck && !real.wasStuck || real.wasStuck && !c.metSlow {
 		w.Fatalf("call %d is %+v, and remembers being stuck: %v", c.id, q, real.wasStuck)
 	}
 	if ahead := real.behind; ahead != nil {
@@ -190,8 +206,8 @@ func (w *world) checkReservation(c *mcall) {
 	switch {
 	case real.window.inRange():
 	case real.window.shut:
-		if !real.stuck() || !c.txn.holder || len(reserved) > 0 {
-			w.Fatalf("call %d is shut, and reserves %v", c.id, reserved)
+		if !real.stuck() || !c.txn.holder || !c.metRange || len(reserved) > 0 {
+			w.Fatalf("call %d is shut, and reserves %v; it has met a range: %v", c.id, reserved, c.metRange)
 		}
 	case real.stuck() && patient:
 		stoppers := w.heldByOthers(c.txn)

@@ -37,9 +37,7 @@ type world struct {
 
 	begun  uint64
 	grants int
-
-	anyWasSlow bool
-	ledger     ledger
+	ledger ledger
 }
 
 // universe returns n keys or so, among them the smallest, the largest, and long ones that share a prefix.
@@ -196,11 +194,13 @@ func (w *world) run() {
 			w.idle()
 		}
 		w.noteCrowd()
+		w.noteObstacles()
 		if w.quiet = false; w.shard.HasHerd() && !w.oneIn(4) {
 			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
 			}
 		} else if !w.oneIn(5) {
 			w.work()
+			w.noteObstacles()
 			w.checkQueue()
 			w.checkOutside()
 			w.checkEdges()
@@ -222,7 +222,6 @@ func (w *world) run() {
 
 func (w *world) setState(t *mtxn, st State) {
 	w.Logf("txn %d is %v (%d)", t.name, st, st)
-	w.anyWasSlow = w.anyWasSlow || st.Slow()
 	if !t.coarsened && st != t.state {
 		t.state, t.wanted = st, false
 	}
@@ -388,6 +387,7 @@ func (w *world) answered(c *mcall, r Result) {
 		w.checkCover(append(slices.Clone(c.txn.held), c.asked...), v.after, cover)
 		w.noteGrant(c, v)
 		c.txn.held, c.txn.owed = v.after, append(c.txn.owed, c.asked...)
+		w.noteObstacles()
 	default:
 		w.Fatalf("the model expects %+v", v)
 	}
@@ -406,7 +406,6 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 		w.ledger.earn(-1)
 	}
 	if v.coarsens && !t.coarsened {
-		w.anyWasSlow = true
 		t.coarsened, t.state, t.wanted = true, Long, t.wanted && t.state == Long
 	}
 	t.held = v.after
