@@ -145,7 +145,7 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 				t.Run(fmt.Sprintf("clients=%d/later=%t/factor=%v", clients, later, factor), func(t *testing.T) {
 					o := newOverload(clients, factor, later)
 					if o.aborted > 0 || o.dialled > 0 || o.openRings > 0 || len(o.rings) < 10 || slices.Max(o.rings) > 2*time.Second || o.share() < 0.8 ||
-						o.slowest > 3*time.Second {
+						o.slowest > 3*time.Second || o.refused == 0 {
 						t.Fail()
 					}
 					t.Logf("%.2f of its capacity done, the slowest in %v; %v", o.share(), o.slowest, o)

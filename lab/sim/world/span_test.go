@@ -158,6 +158,30 @@ func TestACycleIsFoundAfterAJamOfBlockers(t *testing.T) {
 	o.wantCycleAheadBroken(t)
 }
 
+// Wave after wave of wide calls block a writer, and are released while they wait.
+func TestACycleIsFoundAfterWavesOfReleases(t *testing.T) {
+	o, _ := newJam(1, 0)
+	o.makeOwnersFast()
+	keys := keysOfOneOwner()
+	for range 4 {
+		var all []*txn
+		for range 600 {
+			x := o.begin(o.Clients[0])
+			x.lock(o.other, keyspace.Shared, 0, func(error) { x.lockSpread(keyspace.Shared, func(error) {}, keys...) })
+			all = append(all, x)
+		}
+		o.run(100 * time.Millisecond)
+		writer := o.begin(o.Clients[0])
+		writer.lock(o.other, keyspace.Exclusive, 0, func(error) {})
+		o.run(2 * time.Second)
+		for _, x := range append(all, writer) {
+			x.release()
+		}
+		o.run(500 * time.Millisecond)
+	}
+	o.wantCycleAheadBroken(t)
+}
+
 // plantCycleAhead has two transactions wait in the first shard, each to ask for the other's key in the last, after the others given.
 func (o *overload) plantCycleAhead(others ...keyspace.Key) (broken func() bool) {
 	a, b := o.prepareCycleAhead()
