@@ -192,7 +192,7 @@ func (t *txn) noteRanges(table keyspace.Table, ranges heldRanges) {
 			t.conflict(n.holder, row{table, n.Lo})
 		}
 	}
-	t.forgetRows(func(r row) bool { return r.table == table && ranges.absorb(r.key, keyspace.NoKeyUpdate) })
+	t.forgetRows(func(r row) bool { return r.table == table && ranges.absorb(r.key, keyspace.Exclusive) })
 	for i := range t.checker.buckets {
 		b := &t.checker.buckets[i]
 		b.Lock()

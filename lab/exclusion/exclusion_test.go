@@ -53,6 +53,7 @@ func TestWhatCountsAsAViolation(t *testing.T) {
 		"ranges that touch":        {true, []step{lock(A, 1, x, 1, 9), lock(B, 1, x, 9, 20)}},
 		"a reader in an update":    {true, []step{lock(A, 1, n, 1, 9), lock(B, 1, s, 5)}},
 		"a check on a deleted row": {true, []step{lock(A, 1, n, 1, 9), lock(A, 1, x, 5), lock(B, 1, k, 5)}},
+		"one deleted beforehand":   {true, []step{lock(A, 1, x, 5), lock(A, 1, n, 1, 9), lock(B, 1, k, 5)}},
 		"checks in an update":      {false, []step{lock(B, 1, k, 4), lock(A, 1, n, 1, 9), lock(B, 1, k, 5)}},
 		"two readers":              {false, []step{lock(A, 1, s, 5), lock(B, 1, s, 5)}},
 		"two tables":               {false, []step{lock(A, 1, x, 1, 9), lock(A, 1, x, 10), lock(B, 2, x, 5), lock(B, 2, x, 10)}},
