@@ -84,12 +84,19 @@ func (s *Shard) cover(h *holding, a *ask, most int, modes ...keyspace.Mode) (c c
 	return c
 }
 
-// fold replaces the keys of a with their cover.
+// fold replaces the keys of a with their cover, all but the first and the last. Its transaction may come to hold them all,
+// through other calls, as one range and one key beside it. That can fit where a second range does not, so a must be able to tell.
 func (s *Shard) fold(h *holding, a *ask, limits Limits) {
+	last := len(a.keys) - 1
+	if last < 2 {
+		return
+	}
+	ends := []keyspace.Key{a.keys[0], a.keys[last]}
+	a.keys = a.keys[1:last]
 	_, fresh := s.alreadyHeld(h, a, a.keys)
 	o := newOutline(a.mode, limits.coverSize(limits.Budget))
 	o.addAsk(a)
-	a.folded, a.keys, a.locked = o.close(h), nil, a.locked+int64(fresh.all())
+	a.folded, a.keys, a.locked = o.close(h), ends, a.locked+int64(fresh.all())
 }
 
 // An outline collects what a replacement must cover. For a single range the bounds are enough.

@@ -136,9 +136,8 @@ func (s *Shard) stage(c *call, part []keyspace.Key) Result {
 	if c.mustFold(h.table.id, limits) {
 		s.fold(h, &c.ask, limits)
 		bytes = c.cost()
-	}
-	// Keys within the holding's bounds may yet prove to be upgrades, or fall into a replacement.
-	if from, to := within(c.keys, h.bounds); len(c.keys)-(to-from) > limits.exact() {
+	} else if from, to := within(c.keys, h.bounds); len(c.keys)-(to-from) > limits.exact() {
+		// Keys within the holding's bounds may yet prove to be upgrades, or fall into a replacement.
 		s.withdraw(c)
 		return h.overLimit(limits.exact())
 	}

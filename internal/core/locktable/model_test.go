@@ -50,6 +50,10 @@ func (ls mlocks) where(keep func(mlock) bool) mlocks {
 	return slices.DeleteFunc(slices.Clone(ls), func(l mlock) bool { return !keep(l) })
 }
 
+func (ls mlocks) unsatisfiedBy(held mlocks) mlocks {
+	return ls.where(func(l mlock) bool { return !held.satisfy(l) })
+}
+
 func (ls mlocks) writing() mlocks {
 	return ls.where(func(l mlock) bool { return l.mode == keyspace.NoKeyUpdate || l.mode == keyspace.Exclusive })
 }
@@ -169,18 +173,19 @@ func (c *mcall) judge(limits Limits, sharded bool, cover mlocks) (v verdict) {
 	if c.folded != nil {
 		asked = c.folded
 	}
-	v.need = asked.where(func(l mlock) bool { return !held.satisfy(l) })
-	// Keys that were folded may have come to be held without all that they were folded into.
-	if len(v.need) == 0 && (c.folded == nil || cover == nil) {
+	v.need = asked.unsatisfiedBy(held)
+	// Keys that were folded may have come to be held without all that they were folded into. The first and last are remembered.
+	folded := c.folded != nil && (len(v.need) > limits.Budget || len(asked) > 2 && (cover != nil || len(asked[1:len(asked)-1].unsatisfiedBy(held)) > 0))
+	if len(v.need) == 0 && !folded {
 		return verdict{after: held}
 	}
 	v.after = append(held.where(func(l mlock) bool { return !v.need.ranges().satisfy(l) }), v.need...)
-	if v.coarsens = !sharded && len(v.after.writing()) > 0 && (!v.after.fit(limits) || c.folded != nil); !v.coarsens {
+	if v.coarsens = !sharded && len(v.after.writing()) > 0 && (!v.after.fit(limits) || folded); !v.coarsens {
 		v.overLimit = v.after.counted() > limits.exact()
 		return v
 	}
 	larger, exclusive := keyspace.NoKeyUpdate, v.after.in(keyspace.Exclusive).entries()
-	if c.folded != nil {
+	if folded {
 		larger = c.folded[0].mode
 	} else if exclusive > v.after.writing().entries()-exclusive {
 		larger = keyspace.Exclusive

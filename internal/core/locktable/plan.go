@@ -10,7 +10,7 @@ import (
 // An ask is what a call asked for, less what its transaction turned out to hold already.
 type ask struct {
 	keys    []keyspace.Key
-	folded  []keyspace.Range // in place of keys that were too many to stay exact
+	folded  []keyspace.Range // in place of keys that were too many to stay exact; see fold
 	span    keyspace.Range
 	locked  int64  // how many keys were folded, or lay in a range already held
 	part    uint64 // its id, if it is to be granted provisionally

@@ -193,3 +193,26 @@ func BenchmarkGaps(b *testing.B) {
 		}
 	}
 }
+
+// The waiting call has too many keys to remember, and a range around them would no longer fit.
+func TestAFoldedCallIsNotRefusedOnceAllItsKeysAreHeld(t *testing.T) {
+	for _, keepGaps := range []bool{false, true} {
+		r := newRig(t, 4, 1<<30)
+		r.limits.KeepGaps = keepGaps
+		ints := func(numbers ...int64) (keys []keyspace.Key) {
+			for _, n := range numbers {
+				keys = append(keys, keyspace.Int(n))
+			}
+			return keys
+		}
+		blocker, txn := r.open(Granted, ints(3, 9)...), r.Begin()
+		r.want(Granted, r.lock(txn, keyspace.Shared, ints(20, 21, 22)...))
+		r.want(Waiting, r.lock(txn, keyspace.NoKeyUpdate, ints(9)...))
+		r.want(Waiting, r.lock(txn, keyspace.Exclusive, ints(1, 2, 3, 4, 5)...))
+		r.want(Waiting, r.lock(txn, keyspace.NoKeyUpdate, ints(2, 3, 4, 5, 9)...))
+		r.config.Done = func(_ *Txn, _ uint64, res Result) { r.want(Granted, res) }
+		if r.finish(blocker); len(txn.calls) > 0 || txn.Entries(1) != 6 {
+			t.Errorf("%d calls still wait, and %d entries are retained", len(txn.calls), txn.Entries(1))
+		}
+	}
+}

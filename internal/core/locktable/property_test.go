@@ -322,11 +322,12 @@ func (w *world) lock(t *mtxn) {
 }
 
 func (w *world) noteFolded(c *mcall) {
-	fresh := c.asked.where(func(l mlock) bool { return !c.txn.held.satisfy(l) })
+	fresh := c.asked.unsatisfiedBy(c.txn.held)
 	if len(fresh) > w.limits.Budget && len(fresh.writing()) > 0 && !w.table.IsSharded() {
-		if c.folded = fresh; !w.limits.KeepGaps {
-			c.folded = mlocks{fresh.hull()}
-			c.folded[0].level, c.folded[0].kind = c.level, explicitRange
+		if c.folded = fresh; !w.limits.KeepGaps && len(fresh) > 2 {
+			inner := fresh[1 : len(fresh)-1].hull()
+			inner.level, inner.kind = c.level, explicitRange
+			c.folded = mlocks{fresh[0], inner, fresh[len(fresh)-1]}
 		}
 	}
 }
@@ -380,6 +381,8 @@ func (w *world) answered(c *mcall, r Result) {
 	}
 	v := c.judge(w.limits, w.table.IsSharded(), cover)
 	switch {
+	case r.Status == OverLimit && len(c.asked.unsatisfiedBy(c.txn.held)) == 0:
+		w.Fatal("it is refused what its transaction holds")
 	case r.Status == OverLimit && (v.overLimit || w.limits.KeepGaps && v.coarsens):
 	case r.Status == Conflict && (!w.quiet || w.justified(c, v.need) || w.limits.KeepGaps && v.overLimit):
 	case r.Status == Granted && !v.overLimit && r.Coarsened == v.coarsens && r.Entries == v.after.entries():

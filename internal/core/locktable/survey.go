@@ -113,10 +113,7 @@ func (t *Txn) Outside(call uint64) (at Stop, waits bool) {
 		return Stop{}, false
 	}
 	at = Stop{c.holding.table.id, c.mode, c.span}
-	switch {
-	case len(c.folded) > 0:
-		at.Keys = hull(c.folded[0], c.folded[len(c.folded)-1])
-	case len(c.keys) > 0:
+	if len(c.keys) > 0 { // its transaction holds nothing, so even a folded call has its first and last
 		at.Keys = hull(only(c.keys[0]), only(c.keys[len(c.keys)-1]))
 	}
 	return at, true
