@@ -34,6 +34,16 @@ func (t *Txn) findProvision(id uint64) (at int, found bool) {
 	return slices.BinarySearchFunc(t.provisions, id, func(p provision, id uint64) int { return cmp.Compare(p.id, id) })
 }
 
+// UsesElsewhere reports whether id names a call or a provisional grant in another table.
+// A request with that id must be refused: a grant in two tables could be neither taken back nor imported.
+func (t *Txn) UsesElsewhere(id uint64, table keyspace.Table) bool {
+	if c := t.call(id); c != nil && c.holding.table.id != table {
+		return true
+	}
+	i, found := t.findProvision(id)
+	return found && t.provisions[i].holding.table.id != table
+}
+
 // provisional reports whether a held claim may yet be given back.
 func (c *claim) provisional() bool {
 	if c.part == 0 {

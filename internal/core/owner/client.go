@@ -23,7 +23,7 @@ type Conn interface {
 type Link struct {
 	MostCredit int // unless 0, it never gets more; the simulator narrows it
 
-	conn   Conn
+	conn   Conn    // nil once closed
 	client *client // nil until HELLO
 	closed bool
 	echo   int64         // the client's clock in its latest request
@@ -120,6 +120,7 @@ func (o *Owner) Disconnect(l *Link) {
 	}
 	l.closed = true
 	l.conn.Close()
+	l.conn = nil // waiting calls and watches still point to l, and nobody pays for the buffers any more
 	if l.client != nil {
 		l.client.link = nil
 	}

@@ -1,11 +1,14 @@
 package owner
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
@@ -100,4 +103,102 @@ func FuzzProgress(f *testing.F) {
 			t.Fatalf("left behind: %+v", stats)
 		}
 	})
+}
+
+// A connection has tens of kilobytes of buffers, which are charged only while it is open.
+func TestWhatAClientLeavesBehindDoesNotKeepItsConnection(t *testing.T) {
+	for _, leave := range []*wire.Request{lockKey(1, 1), watchFor(1, 1)} {
+		o := serving(t, time.Hour)
+		holder, _ := connect(o, 1, at(0))
+		o.Receive(holder, lockKey(1, 1), at(0))
+		l, in := connect(o, 2, at(0))
+		conn := weak.Make(in)
+		o.Receive(l, leave, at(0))
+		o.Disconnect(l)
+		if runtime.GC(); conn.Value() != nil {
+			t.Errorf("a %v keeps a closed connection in memory", leave.Op)
+		}
+		runtime.KeepAlive(o)
+	}
+}
+
+func TestTheWatchesOfClosedLinksTakeNoMemoryAndDelayNobody(t *testing.T) {
+	o := serving(t, time.Hour)
+	bystander, in := connect(o, 1, at(0))
+	o.Receive(bystander, lockKey(1, 1), at(0))
+	before := o.config.Memory.Used()
+	for client := range byte(100) {
+		l, _ := connect(o, 2+client, at(0))
+		o.Receive(l, watchFor(1, 1), at(0))
+		for txn := range uint64(mostReturning) {
+			o.Receive(l, watchFor(0, txn), at(0))
+		}
+		o.Disconnect(l)
+	}
+	o.Receive(bystander, watchFor(0, 1), at(0))
+	for now := time.Duration(0); now < 50*time.Millisecond; now += time.Millisecond {
+		o.Tick(at(now))
+	}
+	if in.last().Kind != wire.Kind_GONE {
+		t.Error("the bystander's retries are still held back")
+	}
+	if taken := o.config.Memory.Used() - before; taken > watchBytes {
+		t.Errorf("the watches take %d bytes", taken)
+	}
+}
+
+func TestWatchesLeaveRoomForLinks(t *testing.T) {
+	o := serving(t, time.Hour)
+	l, in := connect(o, 1, at(0))
+	o.Receive(l, lockKey(1, 1), at(0))
+	for o.config.Memory.Admits(watchBytes) {
+		o.config.Memory.Reserve(watchBytes)
+	}
+	if o.Receive(l, watchFor(1, 1), at(0)); in.last().Kind != wire.Kind_GONE {
+		t.Error("a watch was given memory that no transaction could have")
+	}
+}
+
+// These requests take no lock memory, and come faster than the owner gets round to what they ask for.
+func TestRepeatingARequestDoesNotPileUpWork(t *testing.T) {
+	wait := lockKey(1, 1)
+	fork, withdraw := &wire.Request{Op: wire.Op_FORK, Txn: 1, Epoch: 1}, &wire.Request{Op: wire.Op_WITHDRAW, Txn: 1, Id: 1, Epoch: 1}
+	for _, requests := range [][]*wire.Request{{wait, fork}, {wait, wait, withdraw}} {
+		o := serving(t, time.Hour)
+		holder, _ := connect(o, 1, at(0))
+		o.Receive(holder, lockKey(1, 1), at(0))
+		l, in := connect(o, 2, at(0))
+		for range 100_000 {
+			for _, r := range requests {
+				o.Receive(l, r, at(0))
+			}
+			in.replies = nil
+		}
+		if max(len(o.newWaits), len(o.untold)) > 70_000 {
+			t.Errorf("one call has left %d waits to probe, and %d to tell of", len(o.newWaits), len(o.untold))
+		}
+	}
+}
+
+// A shard that cannot be moved loses everybody's locks when its node stops.
+func TestAnIDThatIsUsedInTwoTablesDoesNotKeepAShardFromMoving(t *testing.T) {
+	for _, key := range []int64{1, 2} { // the first part waits, or is granted
+		from, to := serving(t, time.Hour), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
+		holder, _ := connect(from, 1, at(0))
+		from.Receive(holder, lockKey(1, 1), at(0))
+		l, _ := connect(from, 2, at(0))
+		first, second := lockKey(key, 1), lockKey(key, 1)
+		first.Provisional, second.Provisional = true, true
+		second.Op, second.Table, second.Limit = wire.Op_LOCK_AVAILABLE, 7, 1
+		from.Receive(l, first, at(0))
+		from.Receive(l, second, at(0))
+		from.Receive(holder, &wire.Request{Op: wire.Op_RELEASE, Id: 2, Txn: 1, Epoch: 1}, at(0))
+		snapshot, err := from.Freeze(0, at(0))
+		if err == nil {
+			err = to.Stage(snapshot, at(0))
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
 }

@@ -23,6 +23,16 @@ func (w newWait) stands() bool {
 	return w.call == 0 && len(w.record.waiting) > 0 || w.record.waitingCall(w.call) != nil
 }
 
+// mostNewWaits bounds a list that a client can lengthen for nothing, by asking again. It is far more than probes could serve in time.
+const mostNewWaits = 1 << 16
+
+// noteNewWait has a call's blockers nudged soon, or else leaves its cycles to a sweep.
+func (o *Owner) noteNewWait(rec *record, call uint64) {
+	if o.afford(len(o.newWaits) < mostNewWaits) {
+		o.newWaits = append(o.newWaits, newWait{rec, call, o.now})
+	}
+}
+
 // nudgeForNewWaits does one slice. When very many calls begin to wait at once, Tick is due again straight away.
 func (o *Owner) nudgeForNewWaits() {
 	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
@@ -161,7 +171,7 @@ func (o *Owner) pass(rec *record, call uint64) {
 	rec.shard.locks.Pass(rec.locks, call)
 	o.counts.Passes++
 	// If it has to wait all the same, that can be on another cycle.
-	o.newWaits = append(o.newWaits, newWait{rec, call, o.now})
+	o.noteNewWait(rec, call)
 }
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.

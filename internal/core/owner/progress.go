@@ -133,12 +133,21 @@ func (o *Owner) tellAgain(rec *record, w *waitingCall) {
 	}
 }
 
+// mostUntold is where pacing ends. A call that has been withdrawn keeps its place in that list, and no longer pays for it.
+const mostUntold = 1 << 16
+
 func (o *Owner) tellUntold() {
-	for effort := o.config.Slice; effort > 0 && len(o.untold) > 0 && o.notices.Allows(o.now); effort-- {
+	for effort := o.config.Slice; effort > 0 && len(o.untold) > 0; effort-- {
+		allowed := o.notices.Allows(o.now)
+		if !allowed && len(o.untold) <= mostUntold {
+			return
+		}
 		next := o.untold[0]
 		o.untold = o.untold[1:]
 		if w := next.record.waitingCall(next.call); w != nil && w.untold {
-			o.notices.Spend(noticeCost*o.probeCost(), o.now)
+			if allowed {
+				o.notices.Spend(noticeCost*o.probeCost(), o.now)
+			}
 			o.tellQueued(next.record, w)
 		}
 	}

@@ -188,7 +188,7 @@ func (o *Owner) fork(rec *record, r *wire.Request) {
 	}
 	// A lock that it has gained elsewhere can close a cycle through a call that has been waiting here.
 	if len(rec.waiting) > 0 {
-		o.newWaits = append(o.newWaits, newWait{rec, 0, o.now})
+		o.noteNewWait(rec, 0)
 	}
 }
 

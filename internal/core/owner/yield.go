@@ -87,8 +87,11 @@ func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 		*old = w
 		return
 	}
+	if rec != nil {
+		o.dropClosedWatches(rec)
+	}
 	switch {
-	case !o.config.Memory.Reserve(watchBytes):
+	case !o.config.Memory.Admits(watchBytes) || !o.config.Memory.Reserve(watchBytes):
 		o.tellGone(w) // they come back too soon, and wait in the queue
 	case rec != nil:
 		rec.watches, s.watches = append(rec.watches, w), s.watches+1
@@ -96,6 +99,15 @@ func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 		o.queueReturn(w)
 		o.letReturn()
 	}
+}
+
+// dropClosedWatches keeps clients that come and go from piling up on a long holder. One that comes back sends its watches again.
+func (o *Owner) dropClosedWatches(rec *record) {
+	before := len(rec.watches)
+	rec.watches = slices.DeleteFunc(rec.watches, func(w watch) bool { return w.link.closed })
+	dropped := before - len(rec.watches)
+	rec.shard.watches -= dropped
+	o.config.Memory.Free(watchBytes * int64(dropped))
 }
 
 // watchOf returns the watch that the client of l has on rec, which may be nil.
@@ -156,7 +168,9 @@ func (o *Owner) letReturn() {
 		w := o.returning[0]
 		o.returning[0], o.returning = watch{}, o.returning[1:]
 		w.link.returning--
-		o.config.Memory.Free(watchBytes)
+		if o.config.Memory.Free(watchBytes); w.link.closed {
+			continue // nobody comes back, so it takes no turn
+		}
 		gap := max(longestWakeGap, o.leastGap())
 		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
 		o.tellGone(w)
