@@ -38,9 +38,10 @@ type holding struct {
 	tally       tally
 	records     int // the entries of all claims
 	locked      int64
-	owesCredit  bool  // to its gate
-	keepsCredit bool  // it has joined a convoy, and brings back only the one that it took
-	counted     State // as it counts in its table: Long for not at all
+	topLevel    uint32 // no claim is of a later one
+	owesCredit  bool   // to its gate
+	keepsCredit bool   // it has joined a convoy, and brings back only the one that it took
+	counted     State  // as it counts in its table: Long for not at all
 }
 
 var (
@@ -148,7 +149,7 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o 
 // hold gives h a new claim.
 func (s *Shard) hold(h *holding, p *piece, o origin) *claim {
 	c := s.newClaim(&h.table.held, h, p, cmp.Or(o.since, s.tick()))
-	c.level, c.part = o.level, o.part
+	c.level, c.part, h.topLevel = o.level, o.part, max(h.topLevel, o.level)
 	if len(h.claims) == 0 {
 		h.bounds = p.span
 	}

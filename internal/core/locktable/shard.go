@@ -177,6 +177,10 @@ func (s *Shard) Rollback(t *Txn, level uint32) {
 	}
 	later := cut{mode: keyspace.Exclusive, level: level + 1, everywhere: true}
 	for _, h := range t.holdings {
+		if h.topLevel <= level {
+			continue
+		}
+		h.topLevel = level
 		if lost := later.lost(nil, h); len(lost) > 0 {
 			h.tally = later.tally(h, lost)
 			s.apply(&later, h, lost)

@@ -15,6 +15,7 @@ import (
 	"rowlock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
@@ -295,4 +296,23 @@ func TestAskingForLongListsStaysWithinLockMemory(t *testing.T) {
 			t.Fatalf("the heap grew by %d bytes", grown)
 		}
 	}
+}
+
+// A short request can take long, as the rollback of a million locks does. Here the table's limits are slow to look up.
+func TestARunOfSlowRequestsCostsNobodyTheirLocks(t *testing.T) {
+	r := newRig(t)
+	r.server.SetLimits(func(table keyspace.Table) locktable.Limits {
+		if table == 7 {
+			time.Sleep(40 * time.Millisecond)
+		}
+		return locktable.Limits{Budget: 100, ExactLimit: 100}
+	})
+	l := r.hello(1)
+	for id := range uint64(maxBatch) {
+		request := lockRequest(1, 1+id, keyspace.Int(int64(id)))
+		request.Table = 7
+		l.conn.Queue(request)
+	}
+	l.settle()
+	r.must(r.txn.Err())
 }

@@ -22,6 +22,13 @@ const congestedBytes = 64 << 10
 // maxBatch bounds how long one connection holds a mutex, and how long its replies wait to be written.
 const maxBatch = 64
 
+// Size says little of what some requests take: twenty bytes can ask for a look at thousands of locks. So a batch also ends
+// once it has taken longBatch, and then counts by its time. The clock is read after so many requests, or after each if the last batch was long.
+const (
+	longBatch  = 500 * time.Microsecond
+	clockEvery = 8
+)
+
 // A link is a dispatch.Link on a real connection.
 type link struct {
 	server  *Server
@@ -41,7 +48,9 @@ type link struct {
 	held    *worker // the one whose mutex it has, if any
 	dirty   []*link // those that need a flush at the end
 	leaving bool
-	visits  int // to workers, for the request in hand: a short one can concern them all
+	waited  time.Duration // for mutexes, in this batch
+	wasLong bool          // the last batch
+	visits  int           // to workers, for the request in hand: a short one can concern them all
 
 	// These belong to whoever reads it.
 	work   int    // done since it last had nothing to read
@@ -77,10 +86,12 @@ func (l *link) Owner(i int) (*owner.Owner, clock.Time) {
 		if l.held != nil {
 			l.dirty = l.held.release(l.dirty)
 		}
-		if l.held, l.now = w, w.lockSoon(l.now); w.owner.Stalled(l.now) && !l.leaving {
+		now, waited := w.lockSoon(l.now)
+		if l.held, l.now, l.waited = w, now, l.waited+waited; w.owner.Stalled(l.now) && !l.leaving {
 			l.flushAll()
 			time.Sleep(time.Millisecond)
 			l.now = clock.Now()
+			l.waited += l.now.Sub(now)
 		} else {
 			w.owner.NoteIdle(l.server.poller.Idle(l.now), l.now)
 		}
@@ -260,7 +271,13 @@ func (l *link) giveWayAndHandle(message []byte) error {
 func (l *link) handle(message []byte) error {
 	l.begin()
 	request, share, began, n := &l.request, l.caller.Share(), l.now, 0
+	l.waited = 0
+	busy := func() time.Duration { return clock.Now().Sub(began) - l.waited }
 	defer func() {
+		took := busy()
+		if l.wasLong = took > longBatch; l.wasLong {
+			l.work += int(took.Microseconds())
+		}
 		l.end()
 		l.server.timing.note(clock.Now().Sub(began), n)
 	}()
@@ -278,6 +295,8 @@ func (l *link) handle(message []byte) error {
 			l.work += l.server.config.Shards
 			break
 		} else if n == maxBatch || l.work >= share && l.putOff == nil {
+			break
+		} else if (n%clockEvery == 0 || l.wasLong) && busy() > longBatch {
 			break
 		}
 		if message, more = l.conn.Next(); !more && l.putOff == nil {

@@ -267,6 +267,25 @@ func TestLargeVictimHasManyCalls(t *testing.T) {
 	})
 }
 
+// A rollback that frees little must not look at all the rest, since a client can ask for it again and again.
+func TestLargeTransactionRollsBackLittle(t *testing.T) {
+	runLarge(t, 2, 1, 10_000, func(l *large) {
+		w := l.begin(l.Clients[0])
+		for range 1000 {
+			w.Savepoint()
+			var calls []*outcome
+			for table := range keyspace.Table(50) {
+				calls = append(calls, l.lock(w, 2*table, keyspace.Shared, l.scattered(1)...))
+			}
+			l.await(nil, calls...)
+		}
+		rollback := new(holder.Call)
+		rollback.SetRollback(w.Savepoint())
+		l.await(nil, l.lock(w, 0, keyspace.Shared, l.scattered(1)...))
+		l.await(nil, l.start(w, rollback, nil))
+	})
+}
+
 func TestLargeClientDies(t *testing.T) {
 	runLarge(t, 2, 2, 10_000, func(l *large) {
 		first := l.scattered(1)
