@@ -109,7 +109,8 @@ func (h *holding) save() savedHolding {
 	var keys []keyspace.Key
 	for _, m := range h.claims {
 		c := m.value
-		if keys = sorted(c.appendKeys(keys[:0])); c.kind != exactKeys {
+		// A key that a part and another call were both granted is in one claim twice, once it has moved.
+		if keys = slices.Compact(sorted(c.appendKeys(keys[:0]))); c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
 		}
 		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Keys: keyspace.Pack(nil, keys)}

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"testing"
@@ -199,6 +200,24 @@ func TestAnIDThatIsUsedInTwoTablesDoesNotKeepAShardFromMoving(t *testing.T) {
 		}
 		if err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// Two calls of an honest transaction can do this too.
+func TestAKeyThatWasGrantedTwiceMovesAgainAndAgain(t *testing.T) {
+	o := serving(t, time.Hour)
+	l, _ := connect(o, 1, at(0))
+	part, other := lockKey(1, 1), lockKey(1, 1)
+	part.Provisional, other.Id = true, 2
+	for _, r := range []*wire.Request{part, other, {Op: wire.Op_KEEP, Txn: 1, Epoch: 1, Kept: []uint64{part.Id}}} {
+		o.Receive(l, r, at(0))
+	}
+	for epoch := uint64(2); epoch <= 4; epoch++ {
+		snapshot, err := o.Freeze(0, at(0))
+		o.Drop(0, at(0))
+		if err = errors.Join(err, o.Stage(snapshot, at(0)), o.Open(0, epoch, true, at(0))); err != nil {
+			t.Fatalf("the move to epoch %d failed: %v", epoch, err)
 		}
 	}
 }
