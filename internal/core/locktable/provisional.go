@@ -34,32 +34,25 @@ func (t *Txn) findProvision(id uint64) (at int, found bool) {
 	return slices.BinarySearchFunc(t.provisions, id, func(p provision, id uint64) int { return cmp.Compare(p.id, id) })
 }
 
-// UsesElsewhere reports whether id names a call or a provisional grant in another table.
-// A request with that id must be refused: a grant in two tables could be neither taken back nor imported.
-func (t *Txn) UsesElsewhere(id uint64, table keyspace.Table) bool {
-	if c := t.call(id); c != nil && c.holding.table.id != table {
-		return true
+// provision returns the grant with which a held claim may yet be given back, or nil. A grant is in one table:
+// what a faulty client gets in another under the same id is final, or the shard's snapshot could not be imported.
+func (c *claim) provision() *provision {
+	if c.part == 0 {
+		return nil
 	}
-	i, found := t.findProvision(id)
-	return found && t.provisions[i].holding.table.id != table
+	t := c.holding.txn
+	if i, found := t.findProvision(c.part); found && t.provisions[i].holding == c.holding {
+		return &t.provisions[i]
+	}
+	return nil
 }
 
-// provisional reports whether a held claim may yet be given back.
-func (c *claim) provisional() bool {
-	if c.part == 0 {
-		return false
-	}
-	_, found := c.holding.txn.findProvision(c.part)
-	return found
-}
+func (c *claim) provisional() bool { return c.provision() != nil }
 
 // soft reports whether an edge to a held claim is.
 func (c *claim) soft() bool {
-	if c.part == 0 {
-		return false
-	}
-	i, found := c.holding.txn.findProvision(c.part)
-	return found && !c.holding.txn.provisions[i].pinned
+	p := c.provision()
+	return p != nil && !p.pinned
 }
 
 func (h *holding) pin() {

@@ -12,9 +12,6 @@ import (
 // call handles the requests that name keys.
 func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	req, problem := o.parse(s, r)
-	if problem == "" && rec != nil && rec.locks.UsesElsewhere(req.ID, req.Table) {
-		problem = "the id is that of a call in another table"
-	}
 	if problem != "" {
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_INVALID)
 		reply.Text = problem

@@ -183,7 +183,7 @@ func TestRepeatingARequestDoesNotPileUpWork(t *testing.T) {
 
 // A shard that cannot be moved loses everybody's locks when its node stops.
 func TestAnIDThatIsUsedInTwoTablesDoesNotKeepAShardFromMoving(t *testing.T) {
-	for _, key := range []int64{1, 2} { // the first part waits, or is granted
+	for _, key := range []int64{1, 2, 3} { // the first part waits, is granted, or is granted and kept
 		from, to := serving(t, time.Hour), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
 		holder, _ := connect(from, 1, at(0))
 		from.Receive(holder, lockKey(1, 1), at(0))
@@ -191,6 +191,9 @@ func TestAnIDThatIsUsedInTwoTablesDoesNotKeepAShardFromMoving(t *testing.T) {
 		first, second := lockKey(key, 1), lockKey(key, 1)
 		first.Provisional, second.Provisional = true, true
 		second.Op, second.Table, second.Limit = wire.Op_LOCK_AVAILABLE, 7, 1
+		if key == 3 {
+			second.Kept = []uint64{first.Id}
+		}
 		from.Receive(l, first, at(0))
 		from.Receive(l, second, at(0))
 		from.Receive(holder, &wire.Request{Op: wire.Op_RELEASE, Id: 2, Txn: 1, Epoch: 1}, at(0))
