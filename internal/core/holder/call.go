@@ -140,9 +140,15 @@ func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noW
 	return err
 }
 
+// Some steps take time in proportion to the square of a call's requests or parts, and while the Holder works it renews no lease.
+const maxRequests, maxParts = 1024, 2 * keyspace.MaxShards
+
 // SetLockAll makes c lock the keys of all the requests.
 func (c *Call) SetLockAll(shards int, requests []Request) error {
-	c.reset(wire.Op_LOCK)
+	if c.reset(wire.Op_LOCK); len(requests) > maxRequests {
+		return fmt.Errorf("%w: a call may have %d requests, and this has %d; put a table's keys into one request, or make several calls",
+			ErrLimit, maxRequests, len(requests))
+	}
 	for _, r := range requests {
 		if err := checkKeys(r.Mode, r.Keys...); err != nil {
 			return err
@@ -160,7 +166,10 @@ func (c *Call) SetLockAll(shards int, requests []Request) error {
 		}
 		c.asks = append(c.asks, ask{table: r.Table, mode: r.Mode, from: from, to: len(c.chunks)})
 	}
-	c.divide()
+	if c.divide(); len(c.parts) > maxParts {
+		return fmt.Errorf("%w: a call may have %d parts, one for each request and shard, and this has %d; make several calls",
+			ErrLimit, maxParts, len(c.parts))
+	}
 	return nil
 }
 
