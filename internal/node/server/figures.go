@@ -51,7 +51,12 @@ func (s *Server) Yields() (recent []owner.Yield) {
 }
 
 // Complaints is owner.Owner.Complaints.
-func (s *Server) Complaints() (counts map[string]uint64) {
-	s.workers[0].with(func(o *owner.Owner, _ clock.Time) { counts = o.Complaints() }) // it answers every LOOKUP
+func (s *Server) Complaints() map[string]uint64 {
+	counts := map[string]uint64{}
+	s.Each(func(o *owner.Owner, _ clock.Time) {
+		for addr, n := range o.Complaints() {
+			counts[addr] += n
+		}
+	})
 	return counts
 }

@@ -2,14 +2,17 @@ package server
 
 import (
 	"errors"
+	"net"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers/callerstest"
 )
 
 func TestSeveralWorkersAreOneNode(t *testing.T) {
@@ -55,4 +58,27 @@ func TestSeveralWorkersAreOneNode(t *testing.T) {
 	time.Sleep(2 * time.Second) // more than a lease
 	r.must(txn.Validate(t.Context()))
 	r.must(txn.Release(t.Context()))
+}
+
+// A LOOKUP names no shard, so it goes to the worker of shard 0, which need not be the first.
+func TestComplaintsCountWhicheverWorkerHearsThem(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	const memory = 64 << 20
+	r := &rig{T: t, server: New(Config{Shards: 3, LockMemory: memory})}
+	t.Cleanup(r.server.Close)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	callerstest.ServeLinks(t, listener, memory, r.server.Serve)
+	r.addr = listener.Addr().String()
+	r.server.SetLease(clock.Now().Add(time.Hour))
+	r.server.SetRoutes([]Route{{Shard: 2, Epoch: 1, Addr: "elsewhere"}})
+	r.must(r.server.Open(1, 1, false))
+	r.must(r.server.Open(0, 1, false))
+
+	l := r.hello(1)
+	l.send(&wire.Request{Op: wire.Op_LOOKUP, Shards: []uint32{2}})
+	l.await(wire.Kind_ROUTES)
+	if counts := r.server.Complaints(); counts["elsewhere"] != 1 {
+		t.Errorf("after one complaint, the counts are %v", counts)
+	}
 }
