@@ -140,7 +140,7 @@ func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noW
 	return err
 }
 
-// Some steps take time in proportion to the square of a call's requests or parts, and while the Holder works it renews no lease.
+// One step goes through all the requests and parts of a call, and while the Holder works it renews no lease.
 const maxRequests, maxParts = 1024, 2 * keyspace.MaxShards
 
 // SetLockAll makes c lock the keys of all the requests.

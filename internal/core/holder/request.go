@@ -255,8 +255,10 @@ func (r *request) remove() {
 	if i, found := r.stake.findRequest(r.id); found {
 		r.stake.requests = fifo.Delete(r.stake.requests, i)
 	}
-	if r.call != nil {
-		r.call.requests = slices.DeleteFunc(r.call.requests, func(o *request) bool { return o == r })
+	if c := r.call; c != nil {
+		if i := slices.Index(c.requests, r); i >= 0 {
+			c.requests = slices.Delete(c.requests, i, i+1)
+		}
 	}
 }
 

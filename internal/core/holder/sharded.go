@@ -36,18 +36,23 @@ func (t *Txn) callsIfSharded() []*Call {
 	return t.calls
 }
 
-// mostIn returns how many keys of a table c may yet be granted.
-func (c *Call) mostIn(table keyspace.Table) (keys int) {
-	if c.pending == 0 || c.failure != nil {
-		return 0
+// mostFor returns how many keys c may yet be granted for one of its asks.
+func (c *Call) mostFor(a *ask) int {
+	switch {
+	case c.pending == 0 || c.failure != nil:
+	case c.op == wire.Op_LOCK_AVAILABLE:
+		return min(len(c.candidates), c.missing())
+	case c.op == wire.Op_LOCK:
+		return a.keys
 	}
+	return 0
+}
+
+// mostIn is that for all its asks of a table.
+func (c *Call) mostIn(table keyspace.Table) (keys int) {
 	for i := range c.asks {
-		switch a := &c.asks[i]; {
-		case a.table != table:
-		case c.op == wire.Op_LOCK_AVAILABLE:
-			return min(len(c.candidates), c.missing())
-		case c.op == wire.Op_LOCK:
-			keys += a.keys
+		if a := &c.asks[i]; a.table == table {
+			keys += c.mostFor(a)
 		}
 	}
 	return keys
@@ -55,30 +60,50 @@ func (c *Call) mostIn(table keyspace.Table) (keys int) {
 
 // admit reserves room for c, and notes the sums that it has not got yet.
 func (c *Call) admit() {
-	c.admitted = true
+	if c.admitted = true; !c.txn.sharded || c.peeking {
+		return
+	}
+	guesses := map[keyspace.Table]int{}
 	for i := range c.asks {
-		if a := &c.asks[i]; a.table.IsSharded() && !a.sum.known && c.mostIn(a.table) > 0 && !c.peeking {
-			a.sum = sum{total: c.txn.guess(a.table), known: true}
+		if a := &c.asks[i]; a.table.IsSharded() && !a.sum.known && c.mostFor(a) > 0 {
+			guesses[a.table] = 0
+		}
+	}
+	if len(guesses) == 0 {
+		return
+	}
+	c.txn.guess(guesses)
+	for i := range c.asks {
+		a := &c.asks[i]
+		if total, guessed := guesses[a.table]; guessed && !a.sum.known {
+			a.sum = sum{total: total, known: true}
 		}
 	}
 }
 
-// guess returns the most that t can come to retain in a table by what it has asked so far.
-func (t *Txn) guess(table keyspace.Table) int {
-	entries := t.entries(table)
+// guess fills in, for each of the tables, the most that t can come to retain there by what it has asked so far.
+// It takes one pass for them all, since a transaction can have many calls out, each for many tables.
+func (t *Txn) guess(tables map[keyspace.Table]int) {
+	add := func(table keyspace.Table, keys int) {
+		if total, wanted := tables[table]; wanted {
+			tables[table] = total + keys
+		}
+	}
+	for table := range tables {
+		tables[table] = t.entries(table)
+	}
 	for _, c := range t.calls {
-		if c.admitted {
-			entries += c.mostIn(table)
+		for i := 0; c.admitted && i < len(c.asks); i++ {
+			add(c.asks[i].table, c.mostFor(&c.asks[i]))
 		}
 	}
 	for _, st := range t.stakes {
 		for _, r := range st.requests {
-			if r.op == wire.Op_WITHDRAW && r.reserve.table == table {
-				entries += r.reserve.keys // it may be granted first
+			if r.op == wire.Op_WITHDRAW {
+				add(r.reserve.table, r.reserve.keys) // it may be granted first
 			}
 		}
 	}
-	return entries
 }
 
 // entries returns what t retains in a table over all shards, as they last said.

@@ -85,24 +85,32 @@ func TestLockAllAndLockTable(t *testing.T) {
 // It is not parallel: it keeps this process busy, and on a small machine the tests beside it would run out of time.
 // All callers' calls go through one client, which renews no lease while it works on one of them.
 func TestAHugeLockAllCostsNobodyElseALock(t *testing.T) {
-	t.Parallel()
 	locks := sharedLocks(t)
 	bystander := begin(t, locks, 60_000)
 	must(locks.Lock(soon(t), exclusive(bystander, newTable(), 1)))(t)
 
+	txn := begin(t, locks, 60_000)
+	lockAll := func(tables int, keys []*pb.Key) error {
+		r := &pb.LockAllRequest{Txn: txn}
+		for range tables {
+			r.Requests = append(r.Requests, &pb.TableKeys{Table: newTable(), Sharded: true, Mode: pb.Mode_EXCLUSIVE, Keys: keys})
+		}
+		return second(locks.LockAll(soon(t), r))
+	}
 	scattered := make([]int64, 100)
 	for i := range scattered {
 		scattered[i] = int64(i)
 	}
-	for requests, keys := range map[int][]*pb.Key{30_000: keys(1), 1000: keys(scattered...)} {
-		r := &pb.LockAllRequest{Txn: begin(t, locks, 60_000)}
-		for range requests {
-			r.Requests = append(r.Requests, &pb.TableKeys{Table: newTable(), Sharded: true, Mode: pb.Mode_EXCLUSIVE, Keys: keys})
-		}
-		err := second(locks.LockAll(soon(t), r))
-		must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: bystander}))(t)
-		wantCode(t, err, connect.CodeResourceExhausted)
+	wantCode(t, lockAll(30_000, keys(1)), connect.CodeResourceExhausted)
+	wantCode(t, lockAll(1000, keys(scattered...)), connect.CodeResourceExhausted)
+
+	var calls sync.WaitGroup
+	for range 50 {
+		calls.Go(func() { _ = lockAll(1000, keys(1)) }) // an overload may refuse some
 	}
+	calls.Wait()
+	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: bystander}))(t)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: bystander}))(t)
 }
 
