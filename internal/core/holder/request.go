@@ -254,6 +254,7 @@ func (r *request) remove() {
 	r.setGranted(false)
 	if i, found := r.stake.findRequest(r.id); found {
 		r.stake.requests = fifo.Delete(r.stake.requests, i)
+		r.countWithdrawal(-1)
 	}
 	if c := r.call; c != nil {
 		if i := slices.Index(c.requests, r); i >= 0 {
@@ -294,6 +295,7 @@ func (h *Holder) withdraw(r *request) {
 	if r.op != wire.Op_WITHDRAW {
 		r.setGranted(false)
 		r.op = wire.Op_WITHDRAW
+		r.countWithdrawal(+1)
 		h.transmit(r)
 	}
 }

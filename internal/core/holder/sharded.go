@@ -84,26 +84,28 @@ func (c *Call) admit() {
 // guess fills in, for each of the tables, the most that t can come to retain there by what it has asked so far.
 // It takes one pass for them all, since a transaction can have many calls out, each for many tables.
 func (t *Txn) guess(tables map[keyspace.Table]int) {
-	add := func(table keyspace.Table, keys int) {
-		if total, wanted := tables[table]; wanted {
-			tables[table] = total + keys
-		}
-	}
 	for table := range tables {
-		tables[table] = t.entries(table)
+		tables[table] = t.entries(table) + t.withdrawing[table]
 	}
 	for _, c := range t.calls {
 		for i := 0; c.admitted && i < len(c.asks); i++ {
-			add(c.asks[i].table, c.mostFor(&c.asks[i]))
-		}
-	}
-	for _, st := range t.stakes {
-		for _, r := range st.requests {
-			if r.op == wire.Op_WITHDRAW {
-				add(r.reserve.table, r.reserve.keys) // it may be granted first
+			a := &c.asks[i]
+			if total, wanted := tables[a.table]; wanted {
+				tables[a.table] = total + c.mostFor(a)
 			}
 		}
 	}
+}
+
+// countWithdrawal adds the keys of r to those that are being withdrawn, or with a sign of -1 takes them off.
+func (r *request) countWithdrawal(sign int) {
+	t := r.stake.txn
+	if r.op != wire.Op_WITHDRAW || r.reserve.keys == 0 {
+		return
+	} else if t.withdrawing == nil {
+		t.withdrawing = map[keyspace.Table]int{}
+	}
+	t.withdrawing[r.reserve.table] += sign * r.reserve.keys
 }
 
 // entries returns what t retains in a table over all shards, as they last said.

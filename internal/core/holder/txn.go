@@ -36,6 +36,8 @@ type Txn struct {
 	releasing bool
 	lostLocks bool
 
+	withdrawing map[keyspace.Table]int // keys of sharded tables that may be granted before their withdrawal arrives
+
 	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
 
 	sharded   bool // it has called on a sharded table, so some call may have a census
