@@ -115,6 +115,23 @@ When a call began to ask all its shards at once, only its first part came to a g
 
 Giving each of the 64 gates a credit of 16 in place of 256 halved the knot after a burst of 10,000 callers, from 2.2 s to 1 s. We left it, since a calm shard can see bursts of that size.
 
+## Sixty-four gates are too many for a small table
+
+An independent check sent a burst of 2,000 transactions at sharded tables of 300 keys. They were still jammed 100 s later, and so was a third sharded table that had no conflicts at all.
+Each shard's gate closed at two deep waits, so together they kept about 200 transactions inside, and 50 are enough for a knot there. Single runs in simulated time, after a burst of 4,000:
+
+| a sharded gate | the burst | the other table, of 250 a second | `deep --sharded`, 10,000 callers |
+| --- | --- | --- | --- |
+| as it was | never clears | 1 to 250, up to 10 s late | 14,400 a second |
+| loses credit for each holder that was in a deep wait | never clears | 2 to 300 | not run |
+| sends back out a newcomer that has waited inside | never clears | 25 to 250 | not run |
+| both | clears in 3 s | 41 to 121 meanwhile | 15,400 |
+| both, with a gate for each table | clears in 5 s | unharmed | **600** |
+| **both, and a table in which nobody waits walks past the gate** | clears in 6 s | unharmed | 16,500 |
+
+A gate for each table looked like the simple answer again, and failed for the old reason: 512 gates cannot hold the number inside down.
+At first any deep wait cost credit, and calm `skewed` had a p99 of 59 ms in place of 9. So it counts only while calls wait outside. A penalty of 2 took 9 s to clear the burst, and one of 4 cost `skewed` a fifth of its rate.
+
 ## Smaller choices
 
 - **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.

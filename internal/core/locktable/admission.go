@@ -23,7 +23,14 @@ import (
 //
 // A gate that nobody leaves is opened by the owner's clock: see tick.
 
-// A gate admits newcomers to one whole table, or to all the sharded tables in a shard: each of those has too few holders there to judge.
+// Sharded tables share a gate in each shard, since each has too few holders there to judge. Even so, 64 gates that
+// each let in two or three at a time can keep a small table in a knot. So these gates can go lower:
+//
+//  3. While calls wait outside, a holder that has been in a deep wait takes more credit away when it finishes. The gate can
+//     fall into debt, which its clock pays off. And a newcomer that has had to wait inside must pass it again.
+//  4. A sharded table in which nobody waits, in this shard, is no part of the jam. Its newcomers walk past the gate.
+
+// A gate admits newcomers to one whole table, or to all the sharded tables in a shard.
 type gate struct {
 	holders  [Long]int // by state
 	queued   int       // calls that wait inside, and not for something long
@@ -54,6 +61,8 @@ const (
 	mostCredit = 256
 	// One at a time would never fill a table again.
 	trialCredit = 2
+	// The credit holds steady when one holder in five has been in a deep wait. A debt lasts for so many ticks at most.
+	deepPenalty, mostDebt = 3, 16
 	// In ticks. A conflict is remembered for as long as a holder counts as running, and trials come at least every 5 s.
 	conflictTicks, longestRest = 10, 500
 )
@@ -77,7 +86,14 @@ func (g *gate) jammed() bool {
 
 func (g *gate) credit() int { return g.mostCredit - g.spent }
 
-func (g *gate) earn(n int) { g.spent = min(max(g.spent-n, min(g.spent, 0)), g.mostCredit) }
+func (g *gate) earn(n int) {
+	g.spent = min(max(g.spent-n, min(g.spent, 0)), max(g.spent, g.mostCredit))
+}
+
+func (g *gate) penalize() {
+	g.limitCredit(g.few)
+	g.spent = min(g.spent+deepPenalty, g.mostCredit+mostDebt)
+}
 
 func (g *gate) limitCredit(most int) { g.spent = max(g.spent, g.mostCredit-most) }
 
@@ -86,10 +102,19 @@ func (g *gate) admits() bool { return g.credit() > 0 && !g.jammed() }
 // closed reports whether a newcomer must stay outside: it may not pass those who already are.
 func (g *gate) closed() bool { return g.keptOut > 0 || !g.admits() }
 
+// keepsOut reports whether a newcomer that has just come must wait outside.
+func (h *holding) keepsOut() bool {
+	tb := h.table
+	h.pastGate = tb.gate.closed() && tb.gate.sharded && tb.waiters == 0 && tb.waitingHolders == 0
+	return tb.gate.closed() && !h.pastGate
+}
+
 // admitted must come before the first grant to a newcomer.
 func (h *holding) admitted() {
-	h.owesCredit = true
-	h.table.gate.earn(-1)
+	if !h.pastGate {
+		h.owesCredit = true
+		h.table.gate.earn(-1)
+	}
 }
 
 // recount must follow a grant to h, a rollback, and a change of its transaction's state.
@@ -106,6 +131,8 @@ func (s *Shard) recount(h *holding) {
 	h.counted = st
 	switch {
 	case !h.owesCredit:
+	case st == BlockedDeep && g.sharded:
+		h.wasDeep, g.conflict = true, conflictTicks
 	case st == Yielding || st == Stuck:
 		h.owesCredit = false
 		g.earn(1)
@@ -121,9 +148,13 @@ func (s *Shard) recount(h *holding) {
 // uncount must come before h is freed.
 func (s *Shard) uncount(h *holding) {
 	g := h.table.gate
-	if h.count(-1); h.owesCredit {
+	h.count(-1)
+	switch {
+	case h.owesCredit && h.wasDeep && g.keptOut > 0:
+		g.penalize()
+	case h.owesCredit:
 		g.earn(2)
-	} else if h.keepsCredit {
+	case h.keepsCredit:
 		g.earn(1)
 	}
 	if g.credit() >= g.few {
@@ -136,6 +167,9 @@ func (h *holding) count(n int) {
 	g := h.table.gate
 	if h.counted != Long {
 		g.holders[h.counted] += n
+	}
+	if h.counted.waits() {
+		h.table.waitingHolders += n
 	}
 	if h.counted.Active() && h.owesCredit {
 		g.expected += n
@@ -223,8 +257,13 @@ func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 // goesBackOut reports whether c, which has just found o, must pass the gate again. Newcomers pile up behind
 // something long without taking credit, and all of them together would jam the table when it has gone.
 func (c *call) goesBackOut(o obstacle) bool {
+	h, g := c.holding, c.holding.table.gate
+	if h.txn.holder || c.overdue() || c.outOfPatience() {
+		return false
+	}
 	freed := c.stuck() && o.cause().age == 0
-	return freed && !c.holding.txn.holder && !c.overdue() && !c.outOfPatience() && c.holding.table.gate.closed()
+	itsTurn := o.claim == nil && c.side == inside
+	return freed && g.closed() || itsTurn && g.sharded && !h.pastGate && !g.admits()
 }
 
 // countPassOutside lets in the oldest newcomer once it has been passed often enough.
@@ -249,10 +288,17 @@ func (g *gate) tick() {
 			g.spent -= trialCredit + g.holders[Running]/8 // it is spent at once, so it may be more than can be saved up
 		}
 	}
-	if g.credit() == 0 && g.expected == 0 && (g.rested > g.rest || !inConvoy) {
-		g.earn(trialCredit) // in a convoy each trial that fails makes it worse, so they grow rare
+	if g.credit() <= 0 && g.expected == 0 && (g.rested > g.rest || !inConvoy) {
+		g.earn(g.trial()) // in a convoy each trial that fails makes it worse, so they grow rare
 		g.rested = 0
 	}
+}
+
+func (g *gate) trial() int {
+	if g.sharded {
+		return 1
+	}
+	return trialCredit
 }
 
 // Admit is the clock of the gates. The owner calls it every 10 ms while KeptOut is not 0. Work must follow.

@@ -42,7 +42,15 @@ func (w *world) jammed() bool {
 }
 
 func (w *world) closed() bool {
-	return w.jammed() || w.credit() == 0 || slices.ContainsFunc(w.waiting, (*mcall).outside)
+	return w.jammed() || w.credit() <= 0 || slices.ContainsFunc(w.waiting, (*mcall).outside)
+}
+
+// keepsOut: the newcomers of a sharded table in which nobody waits walk past the gate.
+func (w *world) keepsOut(t *mtxn) bool {
+	n := w.holders()
+	n[Running] = 0
+	t.pastGate = w.closed() && w.table.IsSharded() && len(w.waiting)+len(w.asides) == 0 && n == [Long]int{}
+	return w.closed() && !t.pastGate
 }
 
 // A ledger follows the gate's credit through one step.
@@ -51,7 +59,9 @@ type ledger struct {
 	capped       bool // the gate may have had a reason to give some up
 }
 
-func (l *ledger) earn(n int) { l.credit = min(max(l.credit+n, 0), max(l.most, l.credit)) }
+func (l *ledger) earn(n int) {
+	l.credit = min(max(l.credit+n, min(l.credit, 0)), max(l.most, l.credit))
+}
 
 func (w *world) openLedger() {
 	w.ledger = ledger{credit: w.credit(), most: w.config.Bounds.Credit, capped: w.contended()}
@@ -62,6 +72,7 @@ func (w *world) contended() bool { return w.jammed() || len(w.waiting) >= w.conf
 // noteState: a holder that is stuck returns its credit, unless it has joined a convoy.
 func (w *world) noteState(t *mtxn) {
 	w.ledger.capped = w.ledger.capped || w.contended() || t.state == StuckDeep
+	t.wasDeep = t.wasDeep || t.owesCredit && len(t.held) > 0 && t.state == BlockedDeep && w.table.IsSharded()
 	if t.owesCredit && len(t.held) > 0 && !t.state.Active() && t.state != Long {
 		if t.owesCredit = false; t.state != StuckDeep {
 			w.ledger.earn(1)

@@ -20,9 +20,10 @@ type table struct {
 	slot     slot       // in Shard.contended
 	inBand   [bands]int // waiters
 
-	gate    *gate // its own, unless it is sharded
-	ownGate gate
-	keptOut int // waiters
+	gate           *gate // its own, unless it is sharded
+	ownGate        gate
+	keptOut        int // waiters
+	waitingHolders int // its holders that wait, anywhere
 
 	// A table that keeps gaps looks for hundreds of ranges at once, and cannot read a hash table for each.
 	treeOnly bool
@@ -41,6 +42,8 @@ type holding struct {
 	topLevel    uint32 // no claim is of a later one
 	owesCredit  bool   // to its gate
 	keepsCredit bool   // it has joined a convoy, and brings back only the one that it took
+	wasDeep     bool   // it has been in a deep wait, behind a sharded gate
+	pastGate    bool   // see keepsOut
 	counted     State  // as it counts in its table: Long for not at all
 }
 

@@ -158,7 +158,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if r.Aside {
 		return s.tryAside(h, a, p, r.ID)
 	}
-	if !r.NoWait && !h.txn.holder && h.table.gate.closed() {
+	if !r.NoWait && !h.txn.holder && h.keepsOut() {
 		return s.tryOutside(h, a, p, r.ID)
 	}
 	arrival := s.arrival(h)

@@ -125,6 +125,7 @@ type mtxn struct {
 	state             State
 	keepsCredit       bool
 	owesCredit        bool
+	wasDeep, pastGate bool // of a sharded gate
 	firstGrant        int  // its number, in world.grants
 	wanted            bool // Config.Wanted has been told, since its state last changed
 }

@@ -293,7 +293,7 @@ func (w *world) lock(t *mtxn) {
 	}
 	w.noteFolded(c)
 	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode < r.Mode }))
-	keptOut := !t.holder && !r.NoWait && w.closed()
+	keptOut := !t.holder && !r.NoWait && !w.verdict(c).overLimit && w.keepsOut(t)
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
 		n := len(keys)
@@ -405,8 +405,9 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 		t.firstGrant = w.grants
 	}
 	if !t.holder {
-		t.holder, t.owesCredit = true, true
-		w.ledger.earn(-1)
+		if t.holder, t.owesCredit = true, !t.pastGate; t.owesCredit {
+			w.ledger.earn(-1)
+		}
 	}
 	if v.coarsens && !t.coarsened {
 		t.coarsened, t.state, t.wanted = true, Long, t.wanted && t.state == Long
@@ -475,7 +476,9 @@ func (w *world) release(t *mtxn) {
 		w.shard.Gather(t.real, t.name%2 == 0)
 	}
 	w.shard.Release(t.real)
-	if t.held = nil; t.owesCredit {
+	if t.held = nil; t.owesCredit && t.wasDeep && slices.ContainsFunc(w.waiting, (*mcall).outside) {
+		w.ledger.credit = max(min(w.ledger.credit, w.config.Bounds.Few)-deepPenalty, -mostDebt)
+	} else if t.owesCredit {
 		w.ledger.earn(2)
 	} else if t.keepsCredit {
 		w.ledger.earn(1)
@@ -509,6 +512,7 @@ func (w *world) move() {
 	for i, t := range txns {
 		t.Data = old[i].Data
 		m := t.Data.(*mtxn)
+		m.pastGate = false
 		m.real, m.owesCredit, m.keepsCredit, m.wanted = t, false, false, true // a new owner asks who waits
 	}
 	shard.crowd = w.shard.crowd

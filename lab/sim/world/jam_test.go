@@ -297,3 +297,32 @@ func TestAJamOnShardedTablesClears(t *testing.T) {
 		t.Errorf("4 s after the stall, %.0f a second are served", rate)
 	}
 }
+
+// If each of the 64 gates let in only two or three at a time, tables of 300 keys would stay in a knot for good.
+func TestABurstOnSmallShardedTablesClearsAndSparesTheOthers(t *testing.T) {
+	t.Parallel()
+	l := newLedger("deep", 500*time.Microsecond)
+	others := &ledger{bed: l.bed, sharded: true}
+	l.sharded, l.draw = true, func() (all []statement) {
+		table := l.Rand.IntN(2)
+		for range 3 {
+			all = append(all, l.statement(table, 1+l.Rand.IntN(2), func() int64 { return l.Rand.Int64N(300) }))
+		}
+		return all
+	}
+	others.draw = func() []statement {
+		return []statement{others.statement(5, 1+l.Rand.IntN(6), func() int64 { return l.Rand.Int64N(20_000) })}
+	}
+	l.arrive(800)
+	others.arrive(250)
+	for range 4000 {
+		l.After(l.Between(0, 20*time.Millisecond), func() { l.transact(func() {}) })
+	}
+	if rate, p99 := others.measure(3 * time.Second); rate < 220 || p99 > 10*time.Millisecond {
+		t.Errorf("in another table, %.0f of 250 a second were served, with a p99 of %v", rate, p99)
+	}
+	l.run(7 * time.Second)
+	if _, p99 := l.measure(time.Second); p99 > 50*time.Millisecond {
+		t.Errorf("10 s after the burst, the p99 is %v", p99)
+	}
+}
