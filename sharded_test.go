@@ -255,3 +255,32 @@ func TestLockAvailableBesideAnotherCallGetsAllThatFits(t *testing.T) {
 		release(t, txn)
 	}
 }
+
+func TestOnlyTheFirstTableLockIsFreeOfTheExactLimit(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newShardedTable()
+	txn := c.Begin()
+	lockTable := func(mode rowlock.Mode, want error) {
+		t.Helper()
+		_, err := txn.LockTable(soon(t), table, mode)
+		wantErr(t, err, want)
+	}
+	lock(t, txn, table, rowlock.Exclusive, 1)
+	one := txn.Savepoint()
+	lock(t, txn, table, rowlock.Exclusive, 2, 3)
+	lockTable(rowlock.KeyShare, nil)
+	lockTable(rowlock.KeyShare, nil)
+	lockTable(rowlock.Shared, rowlock.ErrLimit)
+	other := c.Begin()
+	tryLock(t, other, table, rowlock.NoKeyUpdate, nil, 7, 8, 9) // the refused call left nothing
+	release(t, other)
+
+	rollBack(t, txn, one)
+	lockTable(rowlock.KeyShare, nil)
+	lockTable(rowlock.Shared, nil)
+	tryLock(t, txn, table, rowlock.Exclusive, rowlock.ErrLimit, 2)
+	wantRetained(t, lock(t, txn, table, rowlock.Shared, 2, 3, 4, 5, 6), 1) // it holds these already
+
+	rollBack(t, txn, one)
+	wantRetained(t, lock(t, txn, table, rowlock.Exclusive, 2, 3), 3)
+}

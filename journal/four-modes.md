@@ -23,8 +23,9 @@ These were weighed by counterexample. Only the last was built.
 | the weaker first | A job that deletes 10,000 neighbouring rows and updates two distant ones stops all writers between those two. |
 | the one with the more entries | A mode is widened only if it has about half the writing entries, or if widening the other was not enough. |
 
-Two ranges take four entries. Under a budget of 1 with a higher exact limit, a transaction may therefore retain one more than the budget and two endpoints.
-Refusing it was tried first, and the simulator rightly called that unjustified: the contract refuses only at the exact limit.
+Two ranges take four entries. Under a budget of 1 that is one more than the budget and two endpoints, so the second range is refused with `ErrLimit`, even under a higher exact limit.
+For a while it was granted, because the simulator knew of no refusal below the exact limit, and the simulator's bound was loosened to match. That was the wrong
+way round: the bound is the promise. With it restored, 148 of 4,000 seeds failed for this, and 5 because `LockTable` on a sharded table counted against nothing.
 
 ## A delete that waits for a settlement
 

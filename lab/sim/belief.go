@@ -194,18 +194,26 @@ func (r *run) judgeFailure(c *call) {
 
 // mayBeOver reports whether c could have been refused for a reason. In a sharded table a key counts once,
 // however many calls name it, and those of other calls that were refused do not count at all.
-// One of several requests does: its call had room until it was refused for another.
+// One of several requests does: its call had room until it was refused for another. Each table lock but the first counts as two.
 func (r *run) mayBeOver(c *request) bool {
 	t, table := c.txn, c.table
 	entries := t.entries[table]
 	if r.tables[table].id.IsSharded() {
 		var named keySet
+		ranges := 0
 		for _, o := range t.made {
-			if o.table == table && !o.isRange() && (o.call == c.call || len(o.requests) > 1 || !errors.Is(o.Err, holder.ErrLimit)) {
+			switch {
+			case o.table != table || o.call != c.call && len(o.requests) == 1 && errors.Is(o.Err, holder.ErrLimit):
+			case o.isRange():
+				ranges++
+			default:
 				named |= o.keys
 			}
 		}
-		entries = named.len()
+		entries = named.len() + 2*max(ranges-1, 0)
+	} else if asked := t.asked[table]; r.tables[table].limits.Budget == 1 && entries > 2 &&
+		asked[keyspace.NoKeyUpdate.Index()] != 0 && asked[keyspace.Exclusive.Index()] != 0 {
+		return true // it may need a range in each writing mode, and the second counts against the budget
 	}
 	return entries > r.tables[table].limits.ExactLimit || r.Memory < ampleMemory
 }

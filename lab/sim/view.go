@@ -274,12 +274,8 @@ func (r *run) checkHold(h *hold) {
 	all := h.exact.all.len() + 2*h.ranges
 	written := h.exact.written.len() + 2*h.writingRanges
 	sharded := r.tables[h.table].id.IsSharded()
-	budget := limits.Budget
-	if h.coarse.exclusive != 0 && h.coarse.exclusive != h.coarse.written {
-		budget = max(budget, 2) // a range for each writing mode is the least that they can be coarsened to
-	}
 	// The keys of a sharded table are summed over its shards in checkStanding. Beside them, LockTable leaves a range for each mode.
-	if sharded && h.ranges > keyspace.NumModes || !sharded && (all > limits.ExactLimit+2 || written > budget+2) {
+	if all > limits.ExactLimit+2 || sharded && h.ranges > keyspace.NumModes || !sharded && written > limits.Budget+2 {
 		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", t, all, h.table, written, limits)
 	}
 	extra := h.unexplained() | h.coarse.beyond(t.mayCover(h.table))

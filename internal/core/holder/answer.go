@@ -222,7 +222,9 @@ func (c *Call) take() {
 	}
 	for i := range c.asks {
 		if a := &c.asks[i]; a.table.IsSharded() {
-			a.Entries = c.txn.entries(a.table)
+			if a.Entries = c.txn.entries(a.table); c.locksAnew(a.table) {
+				c.txn.tableLocks = append(c.txn.tableLocks, tableLock{a.table, a.mode, c.level})
+			}
 		}
 	}
 	c.txn.noteSafety()

@@ -40,6 +40,7 @@ type Call struct {
 	txn      *Txn // nil once finished
 	requests []*request
 	admitted bool // it has begun to ask, and takes room under exact limits
+	repeats  bool // it is for a table lock that its transaction had by then
 	pending  int  // parts that have yet to be granted
 	answered bool // it has succeeded, and only doubt can hold it up
 	queuing

@@ -21,10 +21,15 @@ type census struct {
 	keys   merge // those not yet asked about
 	unsure []int // other shards, whose entries the client cannot vouch for
 
+	// A key costs nothing under a table lock that does for all the calls: for the strongest mode, and from the earliest level.
+	mode  keyspace.Mode
+	level uint32
+
 	question []byte // the packed keys that are out
 	shard    int    // where the last answer came from, or -1
 	entries  int    // as that gave them
 	missing  int
+	ranges   int // the entries of table locks
 	total    int
 }
 
@@ -52,7 +57,7 @@ func (h *Holder) mayFit(r *request, limit int) bool {
 // cannotFit reports whether the keys of an ask pass the limit by themselves, so that no count could help it.
 // If the limit has been lowered the transaction may have them all already, but not if they are more than all else in the guess.
 func (c *Call) cannotFit(a *ask, limit int) bool {
-	return c.op == wire.Op_LOCK && a.keys > limit && a.keys > a.sum.total-a.keys
+	return c.op == wire.Op_LOCK && a.keys > limit && a.keys > a.sum.total-a.keys && !c.holdsAll(a)
 }
 
 func (t *Txn) spoilCensuses() {
@@ -82,7 +87,7 @@ func (h *Holder) startCensus(t *Txn) {
 // earlier returns the calls on the table of c's census that began before it and are still out.
 func (c *Call) earlier() []*Call {
 	calls := slices.Clone(c.txn.calls[:slices.Index(c.txn.calls, c)])
-	return slices.DeleteFunc(calls, func(o *Call) bool { return o.mostIn(c.census.table) == 0 })
+	return slices.DeleteFunc(calls, func(o *Call) bool { return o.mostIn(c.census.table) == 0 && !o.mayAddRange(c.census.table) })
 }
 
 // undecided reports whether it is too soon to say what room c needs in a table. That never takes a wait for a lock.
@@ -93,9 +98,18 @@ func (c *Call) undecided(table keyspace.Table) bool {
 }
 
 func (h *Holder) planCensus(c *Call) {
-	n := c.census
-	for _, o := range append(c.earlier(), c) {
+	n, calls := c.census, append(c.earlier(), c)
+	n.ranges, n.mode, n.level = c.txn.rangeEntries(calls)[n.table], keyspace.KeyShare, c.level
+	for _, o := range calls {
+		if o.op == wire.Op_LOCK_RANGE {
+			continue
+		}
 		n.keys.add(o, n.table)
+		for i := range o.asks {
+			if a := &o.asks[i]; a.table == n.table {
+				n.mode, n.level = max(n.mode, a.mode), min(n.level, o.level)
+			}
+		}
 	}
 	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == n.table }
 	for _, st := range c.txn.stakes {
@@ -133,7 +147,7 @@ func (h *Holder) nextQuestion(c *Call) {
 		}
 		return
 	}
-	if n.total += n.missing; n.missing == 0 {
+	if n.total += n.missing + n.ranges; n.missing == 0 && (c.op != wire.Op_LOCK_RANGE || n.ranges == 0) {
 		n.total = 0 // the call needs no room of its own
 	}
 	for i := range c.asks {

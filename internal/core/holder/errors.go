@@ -33,12 +33,13 @@ func failure(table keyspace.Table, r *wire.Reply) error {
 	case wire.Status_CONFLICT:
 		return fmt.Errorf("%w: another transaction holds or awaits one of the keys in table %s", ErrConflict, table)
 	case wire.Status_OVER_LIMIT:
-		advice := "lock a shared range instead of shared keys"
+		advice := "lock a shared range instead of shared keys, or raise the table's exact limit"
 		if table.IsSharded() {
-			advice = "use a whole table, where keys can be coarsened and ranges locked"
+			advice = "use a whole table, where keys can be coarsened and ranges locked, or raise the table's exact limit"
+		} else if r.Entries == 1 {
+			advice = "lock a shared range instead of shared keys and keep to one writing mode, or raise the table's budget"
 		}
-		return fmt.Errorf("%w: a transaction may retain %d exact keys in table %s; %s, or raise the table's exact limit",
-			ErrLimit, r.Entries, table, advice)
+		return fmt.Errorf("%w: a transaction may retain %d exact keys in table %s; %s", ErrLimit, r.Entries, table, advice)
 	case wire.Status_OVER_MEMORY:
 		if r.Text != "" {
 			return fmt.Errorf("%w: %s", ErrLimit, r.Text)

@@ -6,7 +6,6 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/fifo"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -49,6 +48,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
+		t.tableLocks = slices.DeleteFunc(t.tableLocks, func(l tableLock) bool { return l.level > c.level })
 		t.spoilCensuses()
 	}
 	// A backlog takes a holder only with its one call. That must leave after c is counted, or it would go straight back.
@@ -202,7 +202,7 @@ func (h *Holder) sendRequest(r *request) {
 	out.Id, out.Level = r.id, r.level
 	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
 		if p := r.part; p == nil {
-			out.Table, out.Mode, out.Keys = uint64(c.census.table), uint32(keyspace.Shared), c.census.question
+			out.Table, out.Mode, out.Level, out.Keys = uint64(c.census.table), uint32(c.census.mode), c.census.level, c.census.question
 		} else {
 			out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
 			out.Part, out.More, out.Total, p.ask.sum.sent = uint32(p.next-p.from), p.next+1 < p.to, uint32(p.ask.sum.total), true

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"slices"
+
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -13,6 +15,52 @@ import (
 // Only if the guess is refused is the true sum worth finding (see census), and the call tries once more.
 //
 // LockAvailable cannot know how many keys it will get, so each of its rounds is admitted by itself.
+//
+// LockTable leaves a range in every shard, and counts as one range. The bound has room for one beside the limit,
+// and each further one, such as an upgrade, takes two entries of the sum.
+
+// A tableLock is a LockTable that has been granted, and not rolled back.
+type tableLock struct {
+	table keyspace.Table
+	mode  keyspace.Mode
+	level uint32
+}
+
+// locksAnew reports whether c is a LockTable on a sharded table that adds a range there, unless it fails.
+func (c *Call) locksAnew(table keyspace.Table) bool {
+	return c.op == wire.Op_LOCK_RANGE && c.asks[0].table == table && !c.repeats && c.failure == nil
+}
+
+// mayAddRange is locksAnew for a call that has yet to be granted.
+func (c *Call) mayAddRange(table keyspace.Table) bool { return c.pending > 0 && c.locksAnew(table) }
+
+// holdsAll reports whether the transaction of c has a table lock that does for a.
+func (c *Call) holdsAll(a *ask) bool {
+	return slices.ContainsFunc(c.txn.tableLocks, func(l tableLock) bool { return l.table == a.table && l.mode >= a.mode && l.level <= c.level })
+}
+
+// rangeEntries returns what the table locks of t would add to each table's sum, if those of calls that are admitted were granted.
+func (t *Txn) rangeEntries(calls []*Call) (entries map[keyspace.Table]int) {
+	add := func(table keyspace.Table) {
+		if entries == nil {
+			entries = map[keyspace.Table]int{}
+		}
+		if n, again := entries[table]; again {
+			entries[table] = n + 2
+		} else {
+			entries[table] = 0
+		}
+	}
+	for _, l := range t.tableLocks {
+		add(l.table)
+	}
+	for _, c := range calls {
+		if c.admitted && c.op == wire.Op_LOCK_RANGE && c.mayAddRange(c.asks[0].table) {
+			add(c.asks[0].table)
+		}
+	}
+	return entries
+}
 
 type tally struct {
 	table keyspace.Table
@@ -60,12 +108,15 @@ func (c *Call) mostIn(table keyspace.Table) (keys int) {
 
 // admit reserves room for c, and notes the sums that it has not got yet.
 func (c *Call) admit() {
-	if c.admitted = true; !c.txn.sharded || c.peeking {
+	if !c.admitted {
+		c.admitted, c.repeats = true, c.op == wire.Op_LOCK_RANGE && c.holdsAll(&c.asks[0])
+	}
+	if !c.txn.sharded || c.peeking {
 		return
 	}
 	guesses := map[keyspace.Table]int{}
 	for i := range c.asks {
-		if a := &c.asks[i]; a.table.IsSharded() && !a.sum.known && c.mostFor(a) > 0 {
+		if a := &c.asks[i]; a.table.IsSharded() && !a.sum.known && c.needsRoom(a) {
 			guesses[a.table] = 0
 		}
 	}
@@ -81,11 +132,16 @@ func (c *Call) admit() {
 	}
 }
 
+func (c *Call) needsRoom(a *ask) bool {
+	return c.mostFor(a) > 0 || c.mayAddRange(a.table) && c.txn.rangeEntries(c.txn.calls)[a.table] > 0
+}
+
 // guess fills in, for each of the tables, the most that t can come to retain there by what it has asked so far.
 // It takes one pass for them all, since a transaction can have many calls out, each for many tables.
 func (t *Txn) guess(tables map[keyspace.Table]int) {
+	ranges := t.rangeEntries(t.calls)
 	for table := range tables {
-		tables[table] = t.entries(table) + t.withdrawing[table]
+		tables[table] = t.entries(table) + t.withdrawing[table] + ranges[table]
 	}
 	for _, c := range t.calls {
 		for i := 0; c.admitted && i < len(c.asks); i++ {

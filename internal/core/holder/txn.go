@@ -40,6 +40,8 @@ type Txn struct {
 
 	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
 
+	tableLocks []tableLock // on sharded tables
+
 	sharded   bool // it has called on a sharded table, so some call may have a census
 	waits     waits
 	said      wire.Progress // as last reported

@@ -74,7 +74,7 @@ func (h *holding) result(status Status) Result {
 	return Result{Status: status, Entries: h.entries(), Locked: h.txn.locked}
 }
 
-// entries is what h counts towards the limit. In a sharded table a lock on every key has a range in each shard, which does not.
+// entries is what h counts towards the limit. In a sharded table a lock on every key has a range in each shard, so its client counts that.
 func (h *holding) entries() int {
 	if h.table.id.IsSharded() {
 		return h.tally.keys.all()

@@ -280,12 +280,12 @@ func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked
 	return picked
 }
 
-// Missing returns how many of keys, which are ascending and distinct, t does not hold exact in any mode.
-func (s *Shard) Missing(t *Txn, table keyspace.Table, keys []keyspace.Key) int {
-	h := t.find(table)
+// Missing returns how many entries the keys of r would add: those that t neither holds exact, in any mode, nor has in a range that does for r.
+func (s *Shard) Missing(t *Txn, r *Request) int {
+	h, a := t.find(r.Table), r.ask()
 	if h == nil {
-		return len(keys)
+		return len(r.Keys)
 	}
-	missing := s.notExact(h, keys)
+	_, missing := s.alreadyHeld(h, &a, r.Keys)
 	return missing.all()
 }

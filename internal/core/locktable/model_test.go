@@ -210,6 +210,6 @@ func (c *mcall) judge(limits Limits, sharded bool, cover mlocks) (v verdict) {
 func (v verdict) with(cover mlocks, limits Limits) verdict {
 	outside := func(l mlock) bool { return !cover.satisfy(l) }
 	v.after, v.need = append(v.after.where(outside), cover...), append(v.need.where(outside), cover...)
-	v.overLimit = v.after.counted() > limits.exact()
+	v.overLimit = !v.after.fit(limits)
 	return v
 }

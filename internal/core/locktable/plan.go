@@ -155,13 +155,16 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 
 	limits := s.config.Limits(h.table.id)
 	h.table.treeOnly = limits.KeepGaps
-	over := h.table.id.IsSharded() && p.tally.keys.all() > limits.exact() // its client sees to the sum over all shards
+	over := h.table.id.IsSharded() && p.tally.keys.all()+p.tally.laterRanges() > limits.exact() // its client sees to the sum over all shards
 	if !h.table.id.IsSharded() && (!p.tally.fits(limits) || len(a.folded) > 0) {
 		s.coarsen(p, h, a, limits)
-		over = p.tally.counted() > limits.exact()
+		over = !p.tally.fits(limits)
 	}
 	if over && (p.tally.entries() > h.tally.entries() || len(p.cut.cover) > 0) {
 		p.limit, p.keys = limits.exact(), nil
+		if !h.table.id.IsSharded() && p.tally.counted() <= p.limit {
+			p.limit = limits.Budget // a budget of 1 has no room for a range in each writing mode
+		}
 		return p
 	}
 	p.listNeed(a)

@@ -216,3 +216,13 @@ func TestAFoldedCallIsNotRefusedOnceAllItsKeysAreHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestABudgetOfOneHasNoRoomForASecondRange(t *testing.T) {
+	r := newRig(t, 1, 1<<30)
+	r.limits.ExactLimit = 30
+	txn := r.open(Granted, keyspace.Int(1), keyspace.Int(2))
+	r.want(Granted, r.lock(txn, keyspace.NoKeyUpdate, keyspace.Int(8)))
+	if res := r.lock(txn, keyspace.NoKeyUpdate, keyspace.Int(9)); res.Status != OverLimit || res.Limit != 1 || res.Entries != 3 {
+		t.Errorf("got %+v", res)
+	}
+}

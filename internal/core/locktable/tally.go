@@ -50,6 +50,9 @@ func (t *tally) sharing() int { return t.entriesIn(keyspace.KeyShare) + t.entrie
 // counted is the entries that count against the limit: the bound leaves room for two endpoints more.
 func (t *tally) counted() int { return t.entries() - 2*int(min(t.coarse, 1)) }
 
+// laterRanges is the entries of all ranges but one. In a sharded table, where nothing is coarsened, the two endpoints are the first LockTable's.
+func (t *tally) laterRanges() int { return max(t.entries()-t.keys.all()-2, 0) }
+
 // fits reports whether a whole table may stay as it is: the writing modes are within the budget, and all within the limit.
 func (t *tally) fits(l Limits) bool {
 	counted := t.counted()

@@ -49,7 +49,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	switch r.Op {
 	case wire.Op_COUNT:
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
-		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req.Table, req.Keys)), retainedIn(rec, req.Table)
+		reply.Entries, reply.Retained = uint64(s.locks.Missing(rec.locks, req)), retainedIn(rec, req.Table)
 		o.send(l, reply)
 	case wire.Op_LOCK_AVAILABLE:
 		o.lockAvailable(l, rec, req, int(r.Limit))
