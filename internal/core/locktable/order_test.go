@@ -149,13 +149,14 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 	}
 }
 
-// noteObstacles follows each step and each answer. A call can be stuck, and cease to be, between two checks. But some transaction
-// is then slow meanwhile, or Work has yet to look at a call ahead that was stuck. And a call stays shut after its range has gone.
+// noteObstacles follows each step and each answer. A call can be stuck and cease to be between two checks, and it stays shut
+// after its range has gone. But the slow holder or the range was there while it waited, or Work had yet to look at a call that had met one.
 func (w *world) noteObstacles() {
 	slow := slices.ContainsFunc(w.txns, (*mtxn).slow) || !w.quiet && slices.ContainsFunc(w.waiting, func(o *mcall) bool { return o.metSlow })
+	confined := !w.quiet && slices.ContainsFunc(w.waiting, func(o *mcall) bool { return o.metRange })
 	for _, c := range w.waiting {
 		c.metSlow = c.metSlow || slow
-		c.metRange = c.metRange || slices.ContainsFunc(w.txns, func(t *mtxn) bool { return t != c.txn && t.hasRange() })
+		c.metRange = c.metRange || confined || slices.ContainsFunc(w.txns, func(t *mtxn) bool { return t != c.txn && t.hasRange() })
 	}
 }
 
