@@ -192,6 +192,7 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 		return false
 	}
 	c.take()
+	c.lead, c.aloof = nil, false // doubt may hold the call up yet, but it awaits no part and so cannot yield
 	if h.setQueuing(t, c, queuing{}); t.reported {
 		h.progressChanged(t) // to these shards too, if another call still waits
 	}

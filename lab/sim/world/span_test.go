@@ -393,3 +393,29 @@ func TestAWideCallAmongHotKeysDoesNotStarve(t *testing.T) {
 		t.Error("it has not been granted")
 	}
 }
+
+// The call has all its parts for good, and only doubt about another shard keeps it from returning. It waits for no lock,
+// and if it yielded it would leave its keys behind.
+func TestACallThatIsHeldUpOnlyByDoubtDoesNotYield(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	x, blocker, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	x.MayYield = true
+	earlier, first, lead := keyIn(0, 0), keyIn(1, 0), keyIn(2, 0)
+	x.lockSpread(keyspace.Exclusive, ignore, earlier)
+	d.run(10 * time.Millisecond)
+	d.Partition(x.client.Host, d.Nodes[0].Host, 900*time.Millisecond)
+	d.run(550 * time.Millisecond)
+	blocker.lockSpread(keyspace.Exclusive, ignore, lead)
+	d.run(5 * time.Millisecond)
+	returned, outcome := false, error(nil)
+	x.lockSpread(keyspace.Exclusive, func(err error) { returned, outcome = true, err }, first, lead)
+	d.run(5 * time.Millisecond)
+	blocker.release()
+	if d.run(20 * time.Millisecond); returned {
+		t.Fatalf("it returned in doubt: %v", outcome)
+	}
+	rival.lockSpread(keyspace.Exclusive, ignore, first)
+	if d.run(2 * time.Second); !returned || outcome != nil {
+		t.Errorf("returned %v, with %v", returned, outcome)
+	}
+}
