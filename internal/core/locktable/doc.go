@@ -49,6 +49,7 @@
 //     check that passes a settlement also passes the deletes that wait for it.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
 //     parked on is stuck. Its window is then the one key that stops it, until three slow holders have followed one another.
+//     If an awaited range was in its way too, rule 6 may forbid that key, and it reserves nothing while that holder stays.
 //     Afterwards, until it is overdue, it is looked at after the others that are woken with it. If it is for a range in
 //     a sharing mode, it also gives way to holders' calls as a newcomer does under rule 4.
 //  8. A newcomer first passes the table's gate, which keeps it outside while the table is jammed (admission.go).
