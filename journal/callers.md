@@ -56,6 +56,30 @@ In no run did one of them fail or lose a lock, and every scrape was answered. Th
 
 We did not find out why more lock memory is worse. A likely cause is that a larger pool takes in more stalled requests before anyone is slowed, and the collector must scan them all.
 
+## An independent test
+
+Someone who had not written this played a hostile client with a certificate of its own, and a stranger, against `rowlock up` on loopback. A bystander held eight locks and ran
+about 400 transactions a second. Most runs had a node on four cores with 64 MiB of lock memory, and took 4 to 25 s. Each figure is from one run on a busy machine,
+where the p99 before an offence was 2 to 4 ms, so small ratios mean nothing. The programs are not in the repository, but each defect has a test that failed first.
+
+The six cases held, and so did version agreement and the roles: a client got to no route of the nodes', however it spelt the path. Random requests with every operation and flag crashed
+nothing and freed nobody's lock: some millions on links, and 37 million straight into two owners, with moves between them. These defects were found, and fixed:
+
+| a client | before | after |
+| --- | --- | --- |
+| repeats a rollback that frees nothing, with 1.6 million locks and 1 GiB | a batch of 64 held the owner for seconds, and **all eight locks were lost** | none is. A batch ends and counts by its time, and a rollback skips tables with nothing to free |
+| uses one id for provisional grants in two tables | no node could import the shard, and at SIGTERM **three of eight locks were lost** | none is |
+| is granted a key both as a part and by another call, as an honest one can be | the shard's second move failed in the same way | it moves |
+| connects, leaves a watch or a waiting call, and hangs up | each kept its connection's buffers, uncharged: with watches, 588 MiB after 25 s | 61 MiB |
+| repeats `FORK`, or asks again and withdraws | two lists grew without bound: 675 MiB after 25 s, where 608 are allowed | 176 MiB |
+
+Watches could also take the lock memory that is kept for links, and those of closed links kept their turns. The first fix for one of the lists weeded it in one go,
+and the simulator's meter caught that as too long a step.
+
+What is still missed is in [trust.md](../docs/trust.md#what-is-not-prevented). The others' p99 was 8 to 130 ms under most floods on links, 214 ms when 200 links claimed that they were short of credit,
+and 410 to 640 ms under costly requests, with 35 to 55% of their transactions refused. The likely cause is that one caller may have 131 ms of each round,
+and that the time which it takes without spending credit shrinks everyone's. Credit by certificate would be the thing to try.
+
 ## What it costs
 
     rowlock bench night --public-api --rate 8000 --rows 2000000,800000 --no-day --duration 8s

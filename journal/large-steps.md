@@ -72,6 +72,7 @@ and a `Close` that spun for ever on a transaction whose calls were only partly f
 
 ## The steps that are still long
 
+- **A rollback** goes through all that its transaction holds in the tables where it has something to free: [0.7 s](callers.md#an-independent-test) for 5.2 million locks, each under a savepoint of its own.
 - **A call's own keys are checked and granted in one step.** A check that is spread over steps could go stale. The budget bounds this step, so raising the budget raises it.
   At 20,000 unrelated calls a second in `exact-keys`, the longest wait was 29 ms with calls of 10,000 keys and 77 ms with calls of 100,000 (one run each).
 - **The first range in a table of very many exact keys** reads the whole hash table, if it meets no holder: 10 ms for 1.5M keys. So do later ones, less and less, until the keys have been moved to the tree.
