@@ -128,21 +128,22 @@ func (d *disturbance) sampleWaiting(ctx context.Context) {
 	d.Server, d.Client = samples.Server, samples.Client
 }
 
+// holdHottestKeys has a transaction for each table, so that neither can be on a cycle. One can still wait for those
+// that are stuck behind the other, so each lets go on time whatever has become of the other.
 func (d *disturbance) holdHottestKeys(ctx context.Context) error {
-	var holders []workload.Txn
-	var errs error
-	for number := range min(2, d.Tables) { // a transaction for each table, so that neither can be on a cycle
-		table, keys := d.short().Hottest(number)
-		holders = append(holders, d.env.Clients[0].Begin(workload.Options{}))
-		_, err := holders[number].Lock(ctx, table, keyspace.Exclusive, keys)
-		errs = errors.Join(errs, err)
+	errs := make([]error, min(2, d.Tables))
+	var holders sync.WaitGroup
+	for number := range errs {
+		holders.Go(func() {
+			table, keys := d.short().Hottest(number)
+			holder := d.env.Clients[0].Begin(workload.Options{})
+			_, err := holder.Lock(ctx, table, keyspace.Exclusive, keys)
+			d.sleepUntil(ctx, d.End)
+			errs[number] = errors.Join(err, holder.Release(ctx))
+		})
 	}
-	d.sleepUntil(ctx, d.elapsed()+d.StallFor)
-	d.End = d.elapsed()
-	for _, txn := range holders {
-		errs = errors.Join(errs, txn.Release(ctx))
-	}
-	return errs
+	holders.Wait()
+	return errors.Join(errs...)
 }
 
 func (d *disturbance) prepareObstacle(ctx context.Context, checker *exclusion.Checker) error {
