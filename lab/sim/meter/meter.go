@@ -38,6 +38,9 @@ func Add(n int) {
 	if step.Work += n; step.Work > Bound && step.Stack == nil {
 		step.Stack = debug.Stack()
 	}
+	if step.Work > 1000*Bound {
+		End() // one that was left to finish took four minutes and 30 GB
+	}
 }
 
 // Each counts the elements of a slice that a library function is about to go through.
