@@ -28,7 +28,7 @@ import (
 )
 
 // previousRelease is the commit that this tree must work beside. CONTRIBUTING.md says when to move it.
-const previousRelease = ""
+const previousRelease = "c8fe30e"
 
 var upgradeFrom = flag.String("upgrade-from", previousRelease, "the commit to upgrade from, and to go back to")
 
@@ -66,8 +66,8 @@ func buildCommit(t *testing.T, commit string) string {
 // One node after another changes its binary, under a client of each release. Those two share their keys, and run all
 // that "rowlock chaos" does: settlements, deadlocks, yields, ranges and sharded tables. One checker judges both histories.
 func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
-	if *upgradeFrom == "" {
-		t.Skip("no release has been made yet; -upgrade-from names a commit")
+	if shallow, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output(); string(shallow) != "false\n" {
+		t.Skip("this copy has no history to build an earlier commit from")
 	}
 	t.Parallel()
 	earlier, present := buildCommit(t, *upgradeFrom), localtest.Binary(t)
