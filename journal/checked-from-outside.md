@@ -60,5 +60,32 @@ The jams came from the short ranges in this load: [jams.md](jams.md#a-few-ranges
     **Five failovers were too slow.** Two paused owners took 2.03 and 2.51 s and one that reached only clients 2.08 s, against 1 s. We suppose that earlier faults had lengthened their leases, but did not trace it.
     An owner that heard nothing took 2.59 s, and a settlement's paused owner 2.07 s. The worst half second of those who needed no lost shard had a p99 of up to 1.1 s. The run on eight machines was not repeated.
 
-At that commit, the simulator's seeds 5,000,000 to 5,099,999 broke no promise of safety. Three broke promises about yields, and are open:
-in 5002327 and 5040761 a call is told that it is stuck behind a holder that is not long, and in 5034050 a yield does not come.
+At that commit, the simulator's seeds 5,000,000 to 5,099,999 broke no promise of safety. Three seemed to break promises about yields.
+All three were the oracle's mistakes (`7d13176`): it missed a rollback and a stalled connection, and expected a yield of a dead client.
+
+## A second check, after credit, four modes and calls that span shards
+
+Another load and checker were written from the contract alone. A run has 7 nodes and 5 to 7 client processes on one machine, and 27 faults and surges in four minutes.
+It caught all eight bugs that were planted for it.
+
+| | `28f02d1` | `c8fe30e` |
+| --- | --- | --- |
+| transactions | 3.4 million | 4.2 million |
+| holds checked for exclusion, gaps included, and for unreported loss | 15.2 million | 19.3 million |
+| pairs of fences | 18.2 million | 22.6 million |
+| victims, each on a real cycle | 16,949 | 17,030 |
+| the slowest of about 14,000 planted rings | 533 ms | 408 ms |
+| transactions of one call, none of them a victim | 1.1 million | 1.8 million |
+| checks that held, of 20 | 20 | 19 |
+
+The one that did not hold flagged 51 yields. All were to the shards of a killed node that held a settlement, within its longer lease of 1.2 s, where the checker allowed 1 s. That limit was left as it was.
+
+- **It found a jam on sharded tables that never cleared**, after a burst and once after a plain kill. [That is mended](jams.md#sixty-four-gates-are-too-many-for-a-small-table). The burst now clears within 2 s on 16 cores, and in 5 to 6 s on six.
+- **It found a call that yielded and kept its keys**, 8 times in 24,000 yields. `0f7aa16` mends the case that a simulation reproduced. It has not been seen since, in too few runs to be sure.
+- Two victims of 7,475 were on a cycle through a call that had timed out at a client that was cut off, and whose withdrawal had not arrived. The guarantees now say so.
+- On a machine with a load of up to 147, before the first fix, whole tables jammed too, 28 transactions lost their leases and were told, and two yields did not come.
+
+The slowest transaction after a kill took 0.40 to 0.50 s, and 1.2 s if the node held the settlement. After a pause or with dead ports it took 0.68 to 0.75 s, and 1.44 s twice in earlier runs.
+Other shards saw 61 ms at worst, and every p99 was back within 1.8 s.
+
+It did not check lock memory, TLS, the public API, concurrent calls, the bound on passing, `recover`, an external etcd, clocks, delay, or separate machines.
