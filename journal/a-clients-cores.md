@@ -42,7 +42,28 @@ A 32-core AMD EPYC virtual machine, with four nodes sharing four cores and the g
 
 **So four clients had become slower.** Their p99 inside the owner was 1 to 5 ms, which is what preempted threads look like. We suspect that each was just over 60% busy and took a second driver.
 That halves what shares a packet, and eight links make a node add threads, on cores that it shares. So the pool now grows at 80%.
-**That has not been measured on that machine,** so the cause is not proved. On the Xeon the two settings could not be told apart.
+On the Xeon the two settings could not be told apart.
+
+## Four clients are still slower
+
+By 10 to 17% in the two largest sittings on the EPYC, and the pool is not the cause now. Thousands of transactions a second: medians, with their range.
+
+    rowlock bench uniform --callers 2048 --server-cores 0-3 --generator-cores 4-19 --keep-awake --duration 1s --warmup 500ms
+
+| | 8 runs of 2 s, in a fixed order | 30 runs, shuffled | 18 runs, shuffled |
+| --- | --- | --- | --- |
+| before (`7d13176`) | 270 (188 to 304) | 258 (211 to 305) | 282 (214 to 327) |
+| credit, and the pool at 60% (`bd37db1`) | | 226 (204 to 277) | |
+| after (`eee9b39`) | 203 (165 to 293) | 215 (178 to 266) | 254 (216 to 283) |
+| with one owner a node | 212 (204 to 316) | 239 (198 to 264) | |
+| with four | 206 (156 to 291) | | |
+| with one driver | | | 236 (189 to 278) |
+| with credit for 9,999 calls on every link | | | 251 (218 to 304) |
+| with one owner, one driver and that credit | | | 258 (225 to 285) |
+
+The variants change one number each (`mostWorkers`, `maxDrivers`, the least credit in `giveCredit`), and were not kept.
+A node with four links reads them on one thread, so its 16 owners gain it nothing here. They cost between 2 and 10%, which we accept for what they give [a node with many links](a-nodes-cores.md).
+**The other 7 or 8% is not explained.** On the Xeon, no function's share of the generator's profile has grown by more than 1.5 points, and over a quarter of that profile is the benchmark's own checking and drawing of keys.
 
 ## One polling thread in the client: not kept
 

@@ -58,7 +58,7 @@ The generator had eight cores and filled them, so the last figure is a lower bou
 a cost of a few percent would not show in that.
 
 On the quiet EPYC machine, with 16 cores for the generator, it was 31, 44 and 58 on one core and 146, 91 and 140 on four (`999f1c2`), against 41, 51 and 73 and 79, 51 and 66 before (`7d13176`).
-So one core has lost a fifth to all the changes between those two together. In the second of its runs 3,423 transactions failed, and the cause was not recorded.
+So one core seemed to have lost a fifth, which [later runs](#did-one-core-or-night-get-slower) did not bear out. In the second of its runs 3,423 transactions failed, and the cause was not recorded.
 There `night` had a p99 of 3.5, 3.7 and 3.6 ms against 3.2, 3.6 and 3.3, for 83 µs a transaction against 81.
 
 On the Xeon a transaction takes 14 to 19 µs on four cores and 10 to 11 on one. In a profile on four, 55% was in the owners, 16% in system calls and 10% in taking mutexes.
@@ -67,3 +67,21 @@ Handing each request to a thread that keeps its owner would save that, for a han
 
 At 40,000 a second the owners changed nothing that we could measure there. In one binary, `night` had a p99 of 1.4, 1.1 and 1.2 ms with one owner a node and 1.6, 1.1 and 1.3 with 16, for 66, 68 and 67 µs a transaction against 68, 66 and 68.
 In `rough-night`, those who needed no lost shard had 1.5, 1.7 and 2.2 ms against 1.5, 1.6 and 2.3.
+
+## Did one core, or `night`, get slower?
+
+Not that we can show. These are from the EPYC, with the generator on 16 cores and `--keep-awake --duration 2s --warmup 700ms`. Each row is one sitting: medians, with their range.
+
+    rowlock bench uniform --nodes 1 --clients 200 --callers 3200 --server-cores 0
+    rowlock bench night --no-day --rows 1200000,500000 --server-cores 0-3
+
+| | before (`7d13176`) | after (`eee9b39`, or as noted) | after, with one owner a node |
+| --- | --- | --- | --- |
+| one core, thousand txn/s: 4 runs each, at `dbc30c7` | 55, 41, 45, 59 | 49, 61, 40, 71 | |
+| `night`'s p99 in ms: 4 runs in a fixed order, at `dbc30c7` | 3.5 (3.0 to 3.7) | 4.3 (3.9 to 4.5) | 4.4 (3.2 to 7.4) |
+| 8 runs in a fixed order | 3.3 (2.8 to 4.7) | 3.7 (3.2 to 4.6) | 3.4 (2.6 to 4.0) |
+| 18 runs in a shuffled order | 3.0 (2.3 to 4.2) | 2.8 (2.2 to 4.6) | 3.4 (2.5 to 4.4) |
+
+One binary's runs differ by a factor of up to two there, so three rounds cannot show a change of a tenth.
+Sixteen owners wake for their timers about 100 times a second in `night`, where one does 12 to 55 times. Putting those wake-ups together every 250 ms gave 3.5 (3.0 to 4.6) in the sitting of eight, so that was dropped.
+Four clients at full speed [did get slower](a-clients-cores.md#four-clients-are-still-slower).
