@@ -132,6 +132,18 @@ Each shard's gate closed at two deep waits, so together they kept about 200 tran
 A gate for each table looked like the simple answer again, and failed for the old reason: 512 gates cannot hold the number inside down.
 At first any deep wait cost credit, and calm `skewed` had a p99 of 59 ms in place of 9. So it counts only while calls wait outside. A penalty of 2 took 9 s to clear the burst, and one of 4 cost `skewed` a fifth of its rate.
 
+**Walking past the gate has a price that the simulation hid.** At the start of a burst nobody waits in any table yet, so the whole burst walks past. On real processes, three runs each:
+
+| | the knot of `deep --sharded --callers 3000` | the other table's p99 in the simulated burst |
+| --- | --- | --- |
+| before these changes | 2 to 3 s | seconds |
+| nobody walks past | 1 to 3 s | seconds |
+| **as chosen** | 6 to 7 s | under 10 ms |
+| only past a gate that has deep waits or a debt, with a credit of 16 | 1 s or less | 368 ms |
+| only past a gate that has been closed for 20 ms, not counting calls outside as waiting, with a credit of 16 | 1 to 3 s | 13 ms |
+
+We kept the rule that spares the other table entirely. The last row is nearly as good there and much quicker, and deserves a proper trial. None of these losers was committed.
+
 ## Smaller choices
 
 - **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.
@@ -146,7 +158,7 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 
 ## What is left
 
-- A knot comes apart one cycle at a time. After a burst of 10,000 callers on sharded tables or far away, of 100,000 anywhere, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
+- A knot comes apart one cycle at a time. After a burst of 10,000 callers on sharded tables or far away, of 100,000 anywhere, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores, and on sharded tables, it has been over 6 s.
 - With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.
