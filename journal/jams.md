@@ -4,7 +4,7 @@
 **Options.** Let holders go first, with bounded passing; or that and admission, which costs messages and can keep out a newcomer whose keys are free.
 **Choice.** Both. A table keeps newcomers out while its holders wait for holders that wait, and lets them in by credit.
 **Deciding number.** `deep` from 1,000 callers: 11,100 to 13,000 a second with admission, and 480 to 585 without.
-**Status.** It stands. It recovers slowly on sharded tables, and after a burst of 100,000 callers: see the end.
+**Status.** It stands. Three jams that it did not clear were found and mended later, as told below. A burst still takes seconds: see the end.
 
 ## What a jam is
 
