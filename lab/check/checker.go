@@ -41,6 +41,9 @@ type Config struct {
 	history.Settings
 	// Stalls is added to the 2 s that a cycle may stand, for faults that the history does not record.
 	Stalls time.Duration
+	// Moves is set if shards were handed over meanwhile. That is no fault, and excuses no wait. But a shard that moves is
+	// away for a moment, which is a reason to yield.
+	Moves bool
 	// From is set if the events begin only RunUp before it. Earlier violations are then not counted.
 	From clock.Time
 	// List, if set, is given a line on each violation and each excused cycle, as it is found. Run calls it from two goroutines.

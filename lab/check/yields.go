@@ -94,7 +94,7 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 
 // wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.
 func (c *Checker) wasStuck(k *call, wait period) bool {
-	named, away := k.answer.Terms.Obstacle, c.faultNear(wait, outage)
+	named, away := k.answer.Terms.Obstacle, c.config.Moves || c.faultNear(wait, outage)
 	if named == (history.TxnID{}) {
 		return away || wait.to.Sub(wait.from) >= longAfter
 	}

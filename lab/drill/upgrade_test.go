@@ -109,7 +109,7 @@ func roll(t *testing.T, from, to string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := check.Run(t.Context(), merge, check.Config{})
+	report, err := check.Run(t.Context(), merge, check.Config{Moves: true})
 	if t.Log(report); err != nil || !report.Held() || report.Verdicts[check.RealVictim].Evidence == 0 {
 		t.Error("the promises did not hold, or were not tested", err)
 	}
