@@ -46,7 +46,7 @@ What must stay the node's is shared: lock memory, the pool of credit, the allowa
 
 ## Where it stands
 
-On 12 cores of an Intel Xeon virtual machine whose other cores were busy, in three alternating rounds. `go run ./cmd/yardstick cores` runs the same comparisons.
+On 12 cores of an Intel Xeon virtual machine whose other cores were busy, in three alternating rounds. `go run ./cmd/rowlock-lab compare cores` runs the same comparisons.
 
 | | before (`f1a230e`) | after (`3ff6432`, with credit and all else since) |
 | --- | --- | --- |

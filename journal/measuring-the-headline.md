@@ -39,7 +39,7 @@ Spinning hides that from the pacer, but not from the goroutines that it starts, 
 that a one-core generator does not have. `--keep-awake` instead runs a spinner at idle priority on each core in use, as
 `idle=poll` would. It matters far beyond the pacer. The same closed loop on Redis, alternating, gave 19,400 and 17,000
 txn/s without it, and 43,300 and 47,700 with it. It is off by default, because it burns the cores, and on in
-`cmd/yardstick`, for every system alike. It cannot help when the host itself is short of cores, and then slows
+`rowlock-lab compare`, for every system alike. It cannot help when the host itself is short of cores, and then slows
 everything else on the machine. So each run also prints
 `stolen_cores`. **Distrust a run that has more than about half a core stolen.**
 

@@ -1,4 +1,4 @@
-// Command rowlock runs lock nodes, and the tools that operate, measure and test them.
+// Command rowlock runs lock nodes, and the tools that operate and measure them. The tools that test them are in rowlock-lab.
 package main
 
 import (
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -22,7 +23,27 @@ var root = &cobra.Command{
 	DisableSuggestions: true,
 }
 
+// groups are the headings of the help, each with its commands.
+var groups = []struct{ title, commands string }{
+	{"Try it on this machine:", "demo up shell bench"},
+	{"Run a cluster:", "node init certs table lease drain"},
+	{"See what it is doing:", "status owner locks waits deadlocks top"},
+	{"Repair it:", "kill move-coordinator recover backup restore"},
+}
+
+func groupCommands() {
+	for _, g := range groups {
+		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title})
+		for _, cmd := range root.Commands() {
+			if slices.Contains(strings.Fields(g.commands), cmd.Name()) {
+				cmd.GroupID = g.title
+			}
+		}
+	}
+}
+
 func main() {
+	groupCommands()
 	// The first signal ends the command's context; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

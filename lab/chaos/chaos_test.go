@@ -24,6 +24,7 @@ import (
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/traffic"
 	"rowlock/lab/workload"
 )
 
@@ -32,7 +33,7 @@ var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packe
 
 func TestPromisesHoldUnderQuietFaults(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: quietKinds,
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: quietKinds,
 		Nodes: 4, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)
@@ -45,7 +46,7 @@ func TestPromisesHoldUnderQuietFaults(t *testing.T) {
 // Other packages' tests run beside this one, on as few as two cores, and stall it more than its history shows.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard,
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard,
 		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) }),
 		Nodes: 5, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
@@ -65,7 +66,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // The last fault of this plan pauses a client for 2.2 s, so its locks go to the other while it still has them in hand.
 func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
 		Nodes: 3, Clients: 2, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +80,7 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 // This seed gives its clients leases of 0.5, 1.5 and 1.7 s, and pauses the last for 2.4 s.
 func TestPromisesHoldWithOptionsDrawnAtRandom(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
 		Nodes: 3, Clients: 3, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second, Varied: true})
 	if err != nil {
 		t.Fatal(err)
@@ -119,28 +120,28 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 	defer server.Close()
 	go history.ServeTime(server)
 	dir := t.TempDir()
-	var parts []Traffic
+	var parts []traffic.Client
 	for part, cluster := range []*local.Cluster{localtest.Start(t, local.Config{Shards: 4}), localtest.Start(t, local.Config{Shards: 4})} {
 		conn, err := net.Dial("udp", server.LocalAddr().String())
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		traffic := Traffic{Seeds: cluster.Seeds(), Part: part, Parts: 2, Rate: 100, Duration: 2 * time.Second,
+		share := traffic.Client{Seeds: cluster.Seeds(), Part: part, Parts: 2, Rate: 100, Duration: 2 * time.Second,
 			Path: filepath.Join(dir, fmt.Sprint(part, history.Suffix))}
-		if traffic.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
+		if share.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
 			t.Fatal(err)
 		}
-		if err := Prepare(t.Context(), api.Client{}, traffic.Seeds[0]); err != nil {
+		if err := traffic.Prepare(t.Context(), api.Client{}, share.Seeds[0]); err != nil {
 			t.Fatal(err)
 		}
-		parts = append(parts, traffic)
+		parts = append(parts, share)
 	}
 	// Only now, so that a cluster that is slow to prepare does not miss the other's two seconds.
 	var recorders sync.WaitGroup
-	for _, traffic := range parts {
+	for _, share := range parts {
 		recorders.Go(func() {
-			if err := traffic.Record(t.Context(), io.Discard); err != nil {
+			if err := share.Record(t.Context(), io.Discard); err != nil {
 				t.Error(err)
 			}
 		})
@@ -171,9 +172,9 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 			cluster, dir := localtest.Start(t, local.Config{Nodes: 3, Shards: 3}), t.TempDir()
 			owner, err := api.Client{}.Owner(ctx, cluster.Seeds()[0], "2")
 			must(err)
-			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), settings(10_000), history.ThisMachine())
+			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), traffic.Settings(10_000, 0), history.ThisMachine())
 			must(err)
-			client, err := dial(ctx, cluster.Seeds(), 0)
+			client, err := rowlock.Dial(ctx, cluster.Seeds())
 			must(err)
 			recorder := history.NewRecorder(client, out)
 			lock := func() workload.Txn {
@@ -213,11 +214,11 @@ func TestALockLostUnderALongerLeaseIsReportedAndTheHistoryShowsIt(t *testing.T) 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cluster, dir := localtest.Start(t, local.Config{Shards: 1}), t.TempDir()
-	out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), settings(10_000), history.ThisMachine())
+	out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), traffic.Settings(10_000, 0), history.ThisMachine())
 	must(err)
 	var recorders []*history.Recorder
 	lock := func(options ...rowlock.Option) workload.Txn {
-		client, err := dial(ctx, cluster.Seeds(), 0, options...)
+		client, err := rowlock.Dial(ctx, cluster.Seeds(), options...)
 		must(err)
 		recorders = append(recorders, history.NewRecorder(client, out))
 		txn := recorders[len(recorders)-1].Begin(workload.Options{})

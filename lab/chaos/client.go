@@ -13,13 +13,14 @@ import (
 
 	"rowlock/lab/history"
 	"rowlock/lab/local"
+	"rowlock/lab/traffic"
 )
 
-// A client is a process that runs `rowlock chaos record`, and those that take its place when it is killed.
+// A client is a process that runs `rowlock-lab chaos record`, and those that take its place when it is killed.
 type client struct {
 	name    string
 	part    int
-	options ClientOptions
+	options traffic.ClientOptions
 
 	mu      sync.Mutex
 	process *os.Process
@@ -32,11 +33,11 @@ func (r *run) startClient(c *client) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	path := filepath.Join(r.historyDir(), fmt.Sprintf("%s.%d%s", c.name, c.starts, history.Suffix))
-	cmd := exec.Command(r.Binary, "chaos", "record", "--prepared", "--out", path, "--addr", strings.Join(r.cluster.Seeds(), ","),
+	cmd := exec.Command(r.Lab, "chaos", "record", "--prepared", "--out", path, "--addr", strings.Join(r.cluster.Seeds(), ","),
 		fmt.Sprint("--seed=", r.Seed+c.starts), fmt.Sprint("--part=", c.part), fmt.Sprint("--parts=", r.Clients),
 		fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--budget=", r.Budget), fmt.Sprint("--shards=", r.trafficShards()),
 		fmt.Sprint("--duration=", time.Until(r.end)), fmt.Sprint("--varied=", r.Varied), fmt.Sprint("--run=", r.Retry))
-	cmd.Args = append(cmd.Args, c.options.flags()...)
+	cmd.Args = append(cmd.Args, c.options.Flags()...)
 	stderr := new(bytes.Buffer)
 	cmd.Stdout, cmd.Stderr, cmd.Env = &progressReader{run: r, client: c.name}, stderr, append(os.Environ(), r.Env...)
 	started, ended := make(chan error), make(chan struct{})
@@ -91,7 +92,7 @@ func (p *progressReader) Write(b []byte) (int, error) {
 		if !whole {
 			return len(b), nil
 		}
-		var progress Progress
+		var progress traffic.Progress
 		if err := json.Unmarshal(line, &progress); err != nil {
 			return 0, err
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"rowlock/lab/proxy"
+	"rowlock/lab/workload"
 )
 
 // hold keeps faults in force for the length of the step.
@@ -14,7 +15,7 @@ func (r *run) hold(s step, what string, faults ...proxy.Fault) error {
 	for _, f := range faults {
 		defer r.network.Add(f)()
 	}
-	sleep(r.ctx, s.length)
+	workload.Sleep(r.ctx, s.length)
 	return nil
 }
 
@@ -58,7 +59,7 @@ func (r *run) oneWay(s step) error {
 }
 
 func (r *run) delay(s step) error {
-	d := between(s.dice, 2*ms, 200*ms).Round(ms)
+	d := workload.Between(s.dice, 2*ms, 200*ms).Round(ms)
 	return r.hold(s, fmt.Sprint(nodeName(s.node), "+", d),
 		proxy.Fault{From: s.host(), To: r.everyone(), Delay: d}, proxy.Fault{From: r.everyone(), To: s.host(), Delay: d})
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"rowlock/lab/workload"
 )
 
 // A target is what a kind of fault is aimed at.
@@ -97,7 +99,7 @@ func (c Config) plan() ([]step, error) {
 			r.Shuffle(len(deck), func(a, b int) { deck[a], deck[b] = deck[b], deck[a] })
 		}
 		k := deck[i%len(deck)]
-		s := step{kind: k, number: i + 1, at: at, length: between(r, k.least, k.most), dice: rand.New(rand.NewPCG(r.Uint64(), 0))}
+		s := step{kind: k, number: i + 1, at: at, length: workload.Between(r, k.least, k.most), dice: rand.New(rand.NewPCG(r.Uint64(), 0))}
 		s.node, s.client = r.IntN(c.Nodes), r.IntN(c.Clients)
 		if k.aim == mortalNode {
 			s.node = r.IntN(c.Nodes - 1)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock/internal/node/api"
+	"rowlock/lab/workload"
 )
 
 // recovery is how long the cluster may take over something that must happen by itself, other faults notwithstanding.
@@ -38,7 +39,7 @@ func (r *run) restart(s step, tamper func(dir string) error) error {
 	if err := errors.Join(r.cluster.Kill(s.node), tamper(r.cluster.Nodes()[s.node].Dir)); err != nil {
 		return err
 	}
-	sleep(r.ctx, s.length)
+	workload.Sleep(r.ctx, s.length)
 	return r.cluster.StartNode(s.node)
 }
 
@@ -52,7 +53,7 @@ func (r *run) oldDisk(s step) error {
 		if err := r.kill(first); err != nil {
 			return err
 		}
-		sleep(r.ctx, 2*time.Second)
+		workload.Sleep(r.ctx, 2*time.Second)
 	}
 	return r.loseDisk(s, func(dir string) error {
 		if _, err := os.Stat(dir + ".old"); err != nil {
@@ -66,7 +67,7 @@ func (r *run) oldDisk(s step) error {
 func (r *run) loseDisk(s step, tamper func(dir string) error) error {
 	defer r.own("disks")()
 	for len(r.voters()) < 3 {
-		if !sleep(r.ctx, 100*ms) || time.Until(r.end) < 0 {
+		if !workload.Sleep(r.ctx, 100*ms) || time.Until(r.end) < 0 {
 			return nil
 		}
 	}
@@ -77,7 +78,7 @@ func (r *run) loseDisk(s step, tamper func(dir string) error) error {
 	defer cancel()
 	for {
 		err := r.admin.Ready(ctx, r.cluster.Nodes()[s.node].Listen.Addr)
-		if err == nil || !sleep(ctx, 100*ms) {
+		if err == nil || !workload.Sleep(ctx, 100*ms) {
 			return err
 		}
 	}
@@ -96,7 +97,7 @@ func (r *run) terminate(s step) error {
 	case <-time.After(recovery):
 		return fmt.Errorf("it was still running %v after SIGTERM", recovery)
 	}
-	sleep(r.ctx, s.length)
+	workload.Sleep(r.ctx, s.length)
 	return r.cluster.StartNode(s.node)
 }
 
@@ -110,9 +111,9 @@ func (r *run) drain(s step) error {
 		return r.admin.Drain(ctx, r.cluster.Nodes()[s.node].Listen.Addr, d)
 	}
 	_ = ask(api.Drain{}) // another fault may get in its way
-	sleep(r.ctx, s.length)
+	workload.Sleep(r.ctx, s.length)
 	for start := time.Now(); ; {
-		if err := ask(api.Drain{Undo: true}); err == nil || time.Since(start) > recovery || !sleep(r.ctx, 100*ms) {
+		if err := ask(api.Drain{Undo: true}); err == nil || time.Since(start) > recovery || !workload.Sleep(r.ctx, 100*ms) {
 			return err
 		}
 	}
@@ -128,7 +129,7 @@ func (r *run) suspend(s step, signal func(os.Signal) error) error {
 	if err := signal(syscall.SIGSTOP); err != nil {
 		return err
 	}
-	sleep(r.ctx, s.length)
+	workload.Sleep(r.ctx, s.length)
 	return signal(syscall.SIGCONT)
 }
 
@@ -148,6 +149,6 @@ func (r *run) killClient(s step) error {
 	defer r.own(c.name)()
 	defer r.begin(s, c.name)()
 	c.kill()
-	sleep(r.ctx, s.length)
+	workload.Sleep(r.ctx, s.length)
 	return r.startClient(c)
 }

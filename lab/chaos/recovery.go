@@ -9,6 +9,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/node/api"
+	"rowlock/lab/workload"
 )
 
 // survey asks every node at once, behind the proxies. One that does not answer gets zero Stats.
@@ -40,7 +41,7 @@ func (r *run) voters() (nodes []int) {
 
 // watch writes the timeline, and notices nodes that end with no fault to blame.
 func (r *run) watch(ctx context.Context) {
-	for second := 1; sleep(ctx, time.Until(r.start.Add(time.Duration(second)*time.Second))); second++ {
+	for second := 1; workload.Sleep(ctx, time.Until(r.start.Add(time.Duration(second)*time.Second))); second++ {
 		r.endSecond(second)
 		for i, n := range r.cluster.Nodes() {
 			if mu := r.owner(n.Name); mu.TryLock() {
@@ -70,7 +71,7 @@ func (r *run) checkRecovery() {
 	for {
 		r.result.After = r.survey(r.admin.StatsAfterGC)
 		left := leftovers(r.result.Before, r.result.After)
-		if len(left) == 0 || !sleep(ctx, 500*ms) {
+		if len(left) == 0 || !workload.Sleep(ctx, 500*ms) {
 			for _, what := range left {
 				r.problem("%s", what)
 			}

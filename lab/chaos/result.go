@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/node/api"
 	"rowlock/lab/check"
+	"rowlock/lab/traffic"
 )
 
 // A Result is what a run did and found.
@@ -20,8 +21,8 @@ type Result struct {
 	Failed    map[string]int // bystanders, by error
 	Settled   int
 
-	Before, After []api.Stats // of each node, idle
-	Client        Progress    // the last word of the client that is never killed
+	Before, After []api.Stats      // of each node, idle
+	Client        traffic.Progress // the last word of the client that is never killed
 
 	Problems []string // what went wrong that no history shows: crashes, leaks, and failures to recover
 	Report   *check.Report
@@ -36,7 +37,7 @@ type Second struct {
 // Held reports whether all was well.
 func (r *Result) Held() bool { return len(r.Problems) == 0 && r.Report.Held() }
 
-func (r *run) noteProgress(client string, p Progress) {
+func (r *run) noteProgress(client string, p traffic.Progress) {
 	const idleGoroutines, idleHeap = 200, 64 << 20
 	if p.Idle && (p.Goroutines > idleGoroutines+8*r.Nodes || p.LiveHeap > idleHeap) {
 		r.problem("client %s is left with %d goroutines and %d MiB of heap", client, p.Goroutines, p.LiveHeap>>20)

@@ -21,11 +21,14 @@ import (
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/proxy"
+	"rowlock/lab/traffic"
+	"rowlock/lab/workload"
 )
 
 // Config describes a run. The same Config gives the same faults at the same times.
 type Config struct {
-	Binary string   // of rowlock
+	Binary string   // rowlock, which the nodes run
+	Lab    string   // rowlock-lab, which the clients and the checker run
 	Dir    string   // empty; gets the nodes' folders and logs, and the history
 	Env    []string // added to each process's environment
 	Seed   uint64
@@ -33,8 +36,8 @@ type Config struct {
 	Nodes, Clients, Shards, Budget int
 	Rate                           float64
 	Sharded                        bool // adds traffic on sharded tables
-	Retry                          bool // as in Traffic
-	Varied                         bool // the seed also draws each client's lease and dialer, and whether there is TLS; see also Traffic.Varied
+	Retry                          bool // as in traffic.Client
+	Varied                         bool // the seed also draws each client's lease and dialer, and whether there is TLS; see also traffic.Client.Varied
 
 	Faults int
 	Gap    time.Duration // the mean time between faults
@@ -68,7 +71,7 @@ type run struct {
 
 func nodeName(i int) string { return "n" + strconv.Itoa(i) }
 
-// trafficShards is each client's Traffic.Shards.
+// trafficShards is each client's traffic.Client.Shards.
 func (c Config) trafficShards() int {
 	if !c.Sharded {
 		return 0
@@ -99,7 +102,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	defer r.cluster.Stop()
 	r.result.Before = r.survey(r.admin.StatsAfterGC)
 
-	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), shardedSettings(r.Budget, r.trafficShards()), history.ThisMachine()); err != nil {
+	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), traffic.Settings(r.Budget, r.trafficShards()), history.ThisMachine()); err != nil {
 		return nil, err
 	}
 	verdict, err := r.startChecker()
@@ -120,9 +123,9 @@ func (r *run) startCluster() error {
 	for i := range r.Nodes {
 		r.nodeNames = append(r.nodeNames, nodeName(i))
 	}
-	options, secure := make([]ClientOptions, r.Clients), false
+	options, secure := make([]traffic.ClientOptions, r.Clients), false
 	if dice := rand.New(rand.NewPCG(r.Seed, 1)); r.Varied {
-		options, secure = drawOptions(dice, r.Clients), dice.IntN(3) == 0
+		options, secure = traffic.DrawOptions(dice, r.Clients), dice.IntN(3) == 0
 		fmt.Fprintf(r.Live, "TLS: %t; the clients' options: %+v\n", secure, options)
 	}
 	for i := range r.Clients {
@@ -150,7 +153,7 @@ func (r *run) startCluster() error {
 		c.options.Certs = r.cluster.Certs("client")
 	}
 	if r.admin, err = api.NewClient(r.cluster.Certs("admin")); err == nil {
-		err = Prepare(ctx, r.admin, r.cluster.Seeds()[0])
+		err = traffic.Prepare(ctx, r.admin, r.cluster.Seeds()[0])
 	}
 	if err != nil {
 		r.cluster.Stop()
@@ -186,7 +189,7 @@ func (r *run) drive(steps []step) error {
 	defer watching.Wait()
 	defer stop()
 	for _, s := range steps {
-		if sleep(ctx, time.Until(r.start.Add(s.at))) {
+		if workload.Sleep(ctx, time.Until(r.start.Add(s.at))) {
 			injecting.Go(func() { r.inject(s) })
 		}
 	}
@@ -197,7 +200,7 @@ func (r *run) drive(steps []step) error {
 		case <-ended:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(max(time.Until(r.end), 0) + patience + recovery):
+		case <-time.After(max(time.Until(r.end), 0) + traffic.Patience + recovery):
 			r.problem("client %s did not end, though all its calls had timed out", c.name)
 		}
 	}

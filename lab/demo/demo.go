@@ -19,10 +19,10 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/bench"
-	"rowlock/lab/chaos"
 	"rowlock/lab/check"
 	"rowlock/lab/history"
 	"rowlock/lab/local"
+	"rowlock/lab/traffic"
 	"rowlock/lab/workload"
 )
 
@@ -113,7 +113,7 @@ func (d Demo) record(ctx context.Context, out io.Writer, dir, path string) (miss
 	if err := n.chooseDoomed(startCtx); err != nil {
 		return nil, err
 	}
-	chaos.PlantQueues(ctx, n.env) // the night has such waits only by chance, and the checker needs some
+	traffic.PlantQueues(ctx, n.env) // the night has such waits only by chance, and the checker needs some
 	return d.run(ctx, n), nil
 }
 

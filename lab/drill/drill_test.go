@@ -12,7 +12,7 @@ func config(t *testing.T, nodes int) Config {
 	return Config{Config: local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Nodes: nodes, Shards: 16}, Rate: 300, Seed: 1}
 }
 
-// The limits on time are tripled, for a machine that is busy with other tests. `rowlock chaos failover` has no slack.
+// The limits on time are tripled, for a machine that is busy with other tests. `rowlock-lab chaos failover` has no slack.
 func TestFailoverSparesBystanders(t *testing.T) {
 	for name, f := range map[string]Failover{"owner killed": {}, "leader paused": {Pause: true, Leader: true}} {
 		t.Run(name, func(t *testing.T) {

@@ -20,11 +20,11 @@ import (
 	"rowlock"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
-	"rowlock/lab/chaos"
 	"rowlock/lab/check"
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/traffic"
 )
 
 // previousRelease is the commit that this tree must work beside. CONTRIBUTING.md says when to move it.
@@ -46,8 +46,11 @@ func output(t *testing.T, dir string, argv ...string) []byte {
 	return out
 }
 
-// buildCommit returns the binary of a commit. It builds in the same folder each time, so that Go's cache serves the next.
-func buildCommit(t *testing.T, commit string) string {
+// A release is the binaries of one commit: that of its nodes, and that which has its recorded client.
+type release struct{ node, client string }
+
+// buildCommit returns the binaries of a commit. It builds in the same folder each time, so that Go's cache serves the next.
+func buildCommit(t *testing.T, commit string) release {
 	id, err := exec.Command("git", "rev-parse", "--verify", commit+"^{commit}").Output()
 	if err != nil {
 		localtest.Missing(t, "this test needs a full clone, with commit "+commit)
@@ -56,21 +59,25 @@ func buildCommit(t *testing.T, commit string) string {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	archive, binary := filepath.Join(t.TempDir(), "source.tar"), filepath.Join(t.TempDir(), "rowlock")
+	archive, bin := filepath.Join(t.TempDir(), "source.tar"), t.TempDir()
 	output(t, tree, "git", "archive", "-o", archive, commit)
 	output(t, dir, "tar", "-xf", archive)
-	output(t, dir, "go", "build", "-buildvcs=false", "-o", binary, "./cmd/rowlock")
-	return binary
+	output(t, dir, "go", "build", "-buildvcs=false", "-o", bin, "./cmd/rowlock...")
+	r := release{filepath.Join(bin, "rowlock"), filepath.Join(bin, "rowlock-lab")}
+	if _, err := os.Stat(r.client); err != nil {
+		r.client = r.node // the commit is from before the lab had a binary of its own
+	}
+	return r
 }
 
 // One node after another changes its binary, under a client of each release. Those two share their keys, and run all
-// that "rowlock chaos" does: settlements, deadlocks, yields, ranges and sharded tables. One checker judges both histories.
+// that "rowlock-lab chaos" does: settlements, deadlocks, yields, ranges and sharded tables. One checker judges both histories.
 func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 	if shallow, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output(); string(shallow) != "false\n" {
 		t.Skip("this copy has no history to build an earlier commit from")
 	}
 	t.Parallel()
-	earlier, present := buildCommit(t, *upgradeFrom), localtest.Binary(t)
+	earlier, present := buildCommit(t, *upgradeFrom), release{localtest.Binary(t), localtest.Lab(t)}
 	t.Run("upgrade", func(t *testing.T) { roll(t, earlier, present) })
 	t.Run("reversal", func(t *testing.T) { roll(t, present, earlier) })
 }
@@ -78,24 +85,24 @@ func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 // eachMix is how long the clients run on each mix of the two releases.
 const eachMix = 2500 * time.Millisecond
 
-func roll(t *testing.T, from, to string) {
-	cfg, binary := config(t, 4).Config, from
+func roll(t *testing.T, from, to release) {
+	cfg, binary := config(t, 4).Config, from.node
 	cfg.Wrap = func(_ int, argv []string) []string { return append([]string{binary}, argv[1:]...) }
 	cluster, histories := localtest.Start(t, cfg), t.TempDir()
-	if err := chaos.Prepare(t.Context(), api.Client{}, cluster.Seeds()[0]); err != nil {
+	if err := traffic.Prepare(t.Context(), api.Client{}, cluster.Seeds()[0]); err != nil {
 		t.Fatal(err)
 	}
 	wantKept := lockEveryShard(t, cluster)
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	ends := time.Now().Add(time.Duration(cfg.Nodes+2) * eachMix)
-	for part, binary := range []string{from, to} {
+	for part, binary := range []string{from.client, to.client} {
 		clients.Go(func() {
 			record(t, binary, "--addr", strings.Join(cluster.Seeds(), ","), "--out", filepath.Join(histories, fmt.Sprint(part, history.Suffix)),
 				"--part", fmt.Sprint(part), "--parts", "2", "--shards", fmt.Sprint(cfg.Shards), "--duration", time.Until(ends).String())
 		})
 	}
-	binary = to
+	binary = to.node
 	for i := range cfg.Nodes {
 		time.Sleep(min(eachMix, time.Until(ends)/time.Duration(cfg.Nodes+1-i)))
 		if err := (stage{Cluster: cluster}).restart(t.Context(), i); err != nil {
@@ -122,7 +129,7 @@ func record(t *testing.T, binary string, args ...string) {
 	out, err := cmd.Output()
 	committed, failed := 0, map[string]int{}
 	for line := range bytes.Lines(out) {
-		var p chaos.Progress
+		var p traffic.Progress
 		err = errors.Join(err, json.Unmarshal(line, &p))
 		committed += p.Committed
 		for cause, n := range p.Failed {

@@ -12,7 +12,7 @@ var seeds = flag.Int("seeds", 300, "how many seeds to try")
 func sweep(t *testing.T, first uint64, seeds int) Counts {
 	counts, violations := Sweep(t.Context(), first, seeds, runtime.GOMAXPROCS(0))
 	for _, v := range violations {
-		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock-lab sim --seed %d", v, v.Seed)
 	}
 	t.Log(counts)
 	return counts
@@ -46,14 +46,14 @@ func TestEveryPromiseHoldsWhenSweepsRaceProbes(t *testing.T) {
 func TestEveryPromiseHoldsWhenCallsAreHeldBack(t *testing.T) {
 	_, violations := Sweep(t.Context(), firstNarrowSeed, *seeds/4, runtime.GOMAXPROCS(0))
 	for _, v := range violations {
-		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock-lab sim --seed %d", v, v.Seed)
 	}
 }
 
 func TestEveryPromiseHoldsWhenOwnersAreNeverIdle(t *testing.T) {
 	_, violations := Sweep(t.Context(), firstRestlessSeed, *seeds/4, runtime.GOMAXPROCS(0))
 	for _, v := range violations {
-		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock sim --seed %d", v, v.Seed)
+		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock-lab sim --seed %d", v, v.Seed)
 	}
 }
 

@@ -64,7 +64,7 @@ func (e *Env) openLoop(ctx context.Context, class Class, rate float64, run job) 
 // closedLoop has each caller run one job after another. Caller i runs those with n % callers == i.
 func (e *Env) closedLoop(ctx context.Context, callers int, run job) {
 	var wg sync.WaitGroup
-	sleep(ctx, e.Start.Sub(clock.Now()))
+	Sleep(ctx, e.Start.Sub(clock.Now()))
 	for i := range callers {
 		wg.Go(func() {
 			ctx, cancel := context.WithCancel(ctx)

@@ -71,7 +71,7 @@ func Retry(ctx context.Context, c Client, o Options, attempt func(Txn) error) er
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, 100*time.Millisecond) {
 		txn := c.Begin(o)
 		err := cmp.Or(attempt(txn), txn.Release(ctx))
-		if !errors.Is(err, rowlock.ErrDeadlock) || !sleep(ctx, rand.N(backoff)) {
+		if !errors.Is(err, rowlock.ErrDeadlock) || !Sleep(ctx, rand.N(backoff)) {
 			return err
 		}
 	}

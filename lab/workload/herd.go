@@ -22,7 +22,7 @@ func (h Herd) Run(ctx context.Context, env *Env) {
 		return
 	}
 	until := func(share float64) {
-		sleep(ctx, env.Start.Add(time.Duration(share*float64(env.End-env.Start))).Sub(clock.Now()))
+		Sleep(ctx, env.Start.Add(time.Duration(share*float64(env.End-env.Start))).Sub(clock.Now()))
 	}
 	s := Settlement{Rows: int64(h.Waiters), CallSize: h.Waiters, Shape: Dense}
 	rows := s.AppendRows(nil, 0)

@@ -124,7 +124,7 @@ func (o *Obstacle) startLink(ctx context.Context, env *Env, link int, chain *syn
 // validatePatiently lets a client that has been silent find out whether its locks were kept.
 func validatePatiently(ctx context.Context, txn Txn) error {
 	err := txn.Validate(ctx)
-	for errors.Is(err, rowlock.ErrUnavailable) && sleep(ctx, 10*time.Millisecond) {
+	for errors.Is(err, rowlock.ErrUnavailable) && Sleep(ctx, 10*time.Millisecond) {
 		err = txn.Validate(ctx)
 	}
 	return err

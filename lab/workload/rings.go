@@ -77,13 +77,13 @@ func (g *ring) plant(ctx context.Context, env *Env) Outcome {
 
 func (g *ring) member(ctx context.Context, txn Txn, i int) {
 	err := g.lock(ctx, txn, i)
-	for g.insist && errors.Is(err, rowlock.ErrUnavailable) && txn.Err() == nil && sleep(ctx, 10*time.Millisecond) {
+	for g.insist && errors.Is(err, rowlock.ErrUnavailable) && txn.Err() == nil && Sleep(ctx, 10*time.Millisecond) {
 		err = g.lock(ctx, txn, i)
 	}
 	g.holding.Done()
 	g.holding.Wait()
 	if i == g.size-1 {
-		sleep(ctx, g.stagger)
+		Sleep(ctx, g.stagger)
 	}
 	asked := clock.Now()
 	if err == nil {

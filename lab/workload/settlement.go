@@ -111,7 +111,7 @@ func (s Settlement) Run(ctx context.Context, env *Env) {
 	if part != env.Part {
 		return
 	}
-	for wait := env.Start.Sub(clock.Now()); sleep(ctx, wait) && clock.Now() < env.End; wait = 100 * time.Millisecond {
+	for wait := env.Start.Sub(clock.Now()); Sleep(ctx, wait) && clock.Now() < env.End; wait = 100 * time.Millisecond {
 		if s.attempt(ctx, env) == nil {
 			return
 		}
@@ -125,7 +125,7 @@ func (s Settlement) attempt(ctx context.Context, env *Env) error {
 	for i := int64(0); i < s.Rows && whole.Err == nil; i += int64(s.CallSize) {
 		keys = s.AppendRows(keys[:0], i)
 		due := env.Start + clock.Time(float64(i)/s.rowsPerNanosecond(env))
-		sleep(ctx, due.Sub(clock.Now()))
+		Sleep(ctx, due.Sub(clock.Now()))
 		begun := clock.Now()
 		grant, err := txn.Lock(ctx, s.Table, cmp.Or(s.Mode, keyspace.Exclusive), keys)
 		whole.Acquired, whole.Err, whole.Entries = clock.Now(), err, max(whole.Entries, grant.Entries)

@@ -7,6 +7,7 @@ package workload
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -117,8 +118,8 @@ func (e *Env) report(o Outcome) {
 	}
 }
 
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	if d <= 10*time.Millisecond { // too short to be worth a timer and a select
 		time.Sleep(d)
 		return ctx.Err() == nil
@@ -129,4 +130,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// Between draws a duration whose logarithm is uniform, so that short ones are common and long ones still occur.
+func Between(r *rand.Rand, least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), r.Float64()))
 }

@@ -22,18 +22,28 @@ import (
 )
 
 // Binary returns the path of a rowlock binary built from the tree under test.
-func Binary(t testing.TB) string {
-	t.Helper()
-	path, err := Build()
+func Binary(t testing.TB) string { return built(t, Build) }
+
+// Lab returns the path of a rowlock-lab binary built from the tree under test.
+func Lab(t testing.TB) string { return built(t, buildLab) }
+
+func built(t testing.TB, build func() (string, error)) string {
+	path, err := build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-// Build is Binary for a TestMain. It keeps one binary for each source tree, so that the tests of many packages link it once:
+var (
+	// Build is Binary for a TestMain.
+	Build    = sync.OnceValues(func() (string, error) { return build("rowlock") })
+	buildLab = sync.OnceValues(func() (string, error) { return build("rowlock-lab") })
+)
+
+// build keeps one binary of a command for each source tree, so that the tests of many packages link it once:
 // go build leaves alone a binary that is up to date.
-var Build = sync.OnceValues(func() (string, error) {
+func build(command string) (string, error) {
 	mod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
@@ -52,18 +62,18 @@ var Build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	path := filepath.Join(dir, "rowlock")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/rowlock")
+	path := filepath.Join(dir, command)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/"+command)
 	cmd.Dir = tree
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, out)
 	}
 	// go test reuses a result until a folder that the test has read changes, so read the binary's sources.
-	for _, top := range []string{"cmd", "internal"} {
+	for _, top := range []string{"cmd", "internal", "lab"} {
 		filepath.WalkDir(filepath.Join(tree, top), func(string, os.DirEntry, error) error { return nil })
 	}
 	return path, nil
-})
+}
 
 // Start runs a cluster until the test ends. Binary, Dir and Nodes (1) have defaults.
 // If the test fails, the end of each node's log is shown.

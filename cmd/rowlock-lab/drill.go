@@ -28,7 +28,10 @@ func rollingCommand() *cobra.Command {
 func drillCommand(cfg *drill.Config, run func(context.Context) (verdict, error)) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-		return inScratch(cmd, &cfg.Dir, asJSON, func() (verdict, error) { return run(cmd.Context()) })
+		return inScratch(cmd, &cfg.Dir, asJSON, func(rowlock string) (verdict, error) {
+			cfg.Binary = rowlock
+			return run(cmd.Context())
+		})
 	}}
 	f := cmd.Flags()
 	f.IntVar(&cfg.Nodes, "nodes", 8, "node processes")
@@ -36,5 +39,6 @@ func drillCommand(cfg *drill.Config, run func(context.Context) (verdict, error))
 	f.Uint64Var(&cfg.Seed, "seed", 1, "of the traffic")
 	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
+	rowlockFlag(cmd)
 	return cmd
 }

@@ -1,9 +1,9 @@
-// Package yardstick runs rowlock and its peers in turn, on the same cores and the same work, and
+// Package compare runs rowlock and its peers in turn, on the same cores and the same work, and
 // compares them with the targets.
 //
 // Each run is a fresh process of a bench command, which starts its own servers. Machines drift, so
 // the systems take turns within a round, share the round's seed, and are compared only within it.
-package yardstick
+package compare
 
 import (
 	"cmp"

@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/chaos"
 	"rowlock/lab/history"
+	"rowlock/lab/traffic"
 )
 
 const runUsage = "put the short transactions through Run, which yields and retries"
@@ -29,16 +30,14 @@ func init() {
 			"checks the clients' history as it grows. Exits 0 only if every promise held and the cluster recovered with\n" +
 			"nothing left over. A failed run keeps its folder. The history takes about 7 MB for each 40,000 transactions.\n\n" +
 			"Faults: " + strings.Join(chaos.Kinds(), ", ") + ".",
-		Example: "  rowlock chaos\n  rowlock chaos --faults 1000 --gap 1500ms    # a soak of half an hour",
+		Example: "  rowlock-lab chaos\n  rowlock-lab chaos --faults 1000 --gap 1500ms    # a soak of half an hour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg.Seed, cfg.Live = cmp.Or(cfg.Seed, uint64(rand.Uint32())), cmd.ErrOrStderr()
 			cfg.Clients = cmp.Or(cfg.Clients, max(3, int(cfg.Rate/10_000)))
 			fmt.Fprintln(cfg.Live, "seed", cfg.Seed)
-			return inScratch(cmd, &cfg.Dir, asJSON, func() (_ verdict, err error) {
-				if cfg.Binary, err = os.Executable(); err != nil {
-					return nil, err
-				}
+			return inScratch(cmd, &cfg.Dir, asJSON, func(rowlock string) (verdict, error) {
+				cfg.Binary, cfg.Lab = rowlock, self
 				return chaos.Run(cmd.Context(), cfg)
 			})
 		},
@@ -59,19 +58,25 @@ func init() {
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
 	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
+	rowlockFlag(cmd)
 	cmd.AddCommand(recordCommand(), clockCommand(), failoverCommand(), rollingCommand())
 	root.AddCommand(cmd)
 }
 
 // inScratch prints run's verdict. Unless the user named a folder, run gets one that is kept only if it has a tale to tell.
-func inScratch(cmd *cobra.Command, dir *string, asJSON bool, run func() (verdict, error)) (err error) {
+func inScratch(cmd *cobra.Command, dir *string, asJSON bool, run func(rowlock string) (verdict, error)) error {
+	rowlock, remove, err := findRowlock(cmd)
+	if err != nil {
+		return err
+	}
+	defer remove()
 	scratch := *dir == ""
 	if scratch {
 		if *dir, err = os.MkdirTemp("", "rowlock-chaos-"); err != nil {
 			return err
 		}
 	}
-	v, err := run()
+	v, err := run(rowlock)
 	if err == nil {
 		err = printVerdict(cmd, asJSON, v)
 	}
@@ -85,15 +90,15 @@ func inScratch(cmd *cobra.Command, dir *string, asJSON bool, run func() (verdict
 }
 
 func recordCommand() *cobra.Command {
-	var t chaos.Traffic
+	var t traffic.Client
 	var clockAddr string
 	var prepared bool
 	cmd := &cobra.Command{
 		Use:   "record --addr ADDR --out FILE" + history.Suffix,
 		Short: "Run one client's share of the traffic against a running cluster, and record it",
-		Long: "For a cluster whose faults come from outside. Start `rowlock chaos clock` on a machine that stays up, and this\n" +
+		Long: "For a cluster whose faults come from outside. Start `rowlock-lab chaos clock` on a machine that stays up, and this\n" +
 			"on each client machine, with the same --seed, --parts, --rate and --clock. Then gather the files and run\n" +
-			"`rowlock check`. Nobody else may use the cluster meanwhile. It sets a small budget on 16 tables from 1048576 up.",
+			"`rowlock-lab check`. Nobody else may use the cluster meanwhile. It sets a small budget on 16 tables from 1048576 up.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if t.Part < 0 || t.Part >= t.Parts || !strings.HasSuffix(t.Path, history.Suffix) {
@@ -110,7 +115,7 @@ func recordCommand() *cobra.Command {
 				}
 			}
 			if !prepared {
-				if err := chaos.Prepare(cmd.Context(), api.Client{}, t.Seeds[0]); err != nil {
+				if err := traffic.Prepare(cmd.Context(), api.Client{}, t.Seeds[0]); err != nil {
 					return err
 				}
 			}

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -99,7 +100,9 @@ type verdict interface{ Held() bool }
 
 func printVerdict(cmd *cobra.Command, asJSON bool, v verdict) (err error) {
 	if asJSON {
-		err = printJSON(cmd, v)
+		enc := json.NewEncoder(cmd.OutOrStdout())
+		enc.SetIndent("", "  ")
+		err = enc.Encode(v)
 	} else {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), v)
 	}

@@ -16,7 +16,7 @@ func serveEchoCommand() *cobra.Command {
 	var listen string
 	cmd := &cobra.Command{
 		Use:   "serve-echo",
-		Short: `Be one bare echo, for "yardstick echo --addr" on other machines`,
+		Short: `Be one bare echo, for "compare echo --addr" on other machines`,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			l, err := net.Listen("tcp", listen)

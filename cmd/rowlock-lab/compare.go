@@ -1,4 +1,3 @@
-// Command yardstick measures rowlock against a bare echo, Redis, PostgreSQL's advisory and row locks, and an earlier rowlock.
 package main
 
 import (
@@ -8,75 +7,63 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"rowlock/lab/bench"
+	"rowlock/lab/compare"
 	"rowlock/lab/cores"
 	"rowlock/lab/peer"
-	"rowlock/lab/yardstick"
 )
 
-var self, _ = os.Executable() // if it is unknown, running it fails
-
-var peers = map[string]bench.Starter{"echo": peer.Echo(self, "serve-echo"), "redis": peer.Redis,
+var peers = map[string]bench.Starter{"echo": peer.Echo(self, "compare", "serve-echo"), "redis": peer.Redis,
 	"postgres-advisory": peer.PostgresAdvisory, "postgres-rows": peer.PostgresRows}
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	root := compareCommand()
-	root.AddCommand(serveEchoCommand(), reportCommand())
+func init() {
+	cmd := compareCommand()
+	cmd.AddCommand(serveEchoCommand(), reportCommand())
 	for name, start := range peers {
-		cmd := bench.Command(start)
-		cmd.Use, cmd.Short = name+" WORKLOAD", "Run one workload of rowlock bench on "+name
-		root.AddCommand(cmd)
+		one := bench.Command(start)
+		one.Use, one.Short = name+" WORKLOAD", "Run one workload of rowlock bench on "+name
+		cmd.AddCommand(one)
 	}
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "yardstick:", err)
-		os.Exit(1)
-	}
+	root.AddCommand(cmd)
 }
 
 func compareCommand() *cobra.Command {
 	var names []string
-	for _, s := range yardstick.Suites {
+	for _, s := range compare.Suites {
 		names = append(names, s.Name)
 	}
-	var rowlock, baseline string
+	var baseline string
 	var skip []string
-	c := yardstick.Comparison{Progress: os.Stderr}
+	c := compare.Comparison{Progress: os.Stderr}
 	cmd := &cobra.Command{
-		Use:   "yardstick [SUITE...]",
+		Use:   "compare [SUITE...]",
 		Short: "Run rowlock and its peers in turn, and compare them with the targets",
 		Long: "Run rowlock and its peers in turn, and compare them with the targets. It fails on a wrong answer, not on a missed target.\n" +
-			"Suites run by default: " + strings.Join(names[:yardstick.Standard], " ") + "\nOthers: " + strings.Join(names[yardstick.Standard:], " "),
-		ValidArgs: names, Args: cobra.OnlyValidArgs, SilenceErrors: true, SilenceUsage: true,
+			"Suites run by default: " + strings.Join(names[:compare.Standard], " ") + "\nOthers: " + strings.Join(names[compare.Standard:], " "),
+		ValidArgs: names, Args: cobra.OnlyValidArgs,
 		RunE: func(cmd *cobra.Command, chosen []string) error {
 			if len(chosen) == 0 {
-				chosen = names[:yardstick.Standard]
+				chosen = names[:compare.Standard]
 			}
-			if rowlock == "" {
-				rowlock = filepath.Join(os.TempDir(), fmt.Sprint("rowlock-yardstick-", os.Getpid()))
-				defer os.Remove(rowlock)
-				if out, err := exec.CommandContext(cmd.Context(), "go", "build", "-o", rowlock, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
-					return fmt.Errorf("building rowlock (or give --rowlock): %w: %s", err, out)
-				}
+			rowlock, remove, err := findRowlock(cmd)
+			if err != nil {
+				return err
 			}
+			defer remove()
 			c.Commands = commands(rowlock, baseline, skip)
-			return compare(cmd.Context(), &c, chosen)
+			return runSuites(cmd.Context(), &c, chosen)
 		},
 	}
 	servers, generator := splitCores(cores.Allowed())
 	f := cmd.Flags()
-	f.StringVar(&rowlock, "rowlock", "", "the `binary` to measure (default: build it from this source tree)")
+	rowlockFlag(cmd)
 	f.StringVar(&baseline, "baseline", "", "an earlier rowlock `binary` to run beside it")
 	f.StringSliceVar(&skip, "skip", nil, "`systems` to leave out, such as postgres-advisory")
 	f.IntVar(&c.Rounds, "rounds", 3, "runs of each system")
@@ -85,7 +72,7 @@ func compareCommand() *cobra.Command {
 	f.StringVar(&c.GeneratorCores, "generator-cores", generator, "as for rowlock bench")
 	f.BoolVar(&c.KeepAwake, "keep-awake", servers != "", "as for rowlock bench")
 	f.StringArrayVar(&c.Extra, "with", nil, "one more `flag` for every run, such as --with=--nodes=1")
-	f.StringVar(&c.Dir, "out", "yardstick-results", "`folder` for each run's raw result and each suite's figures")
+	f.StringVar(&c.Dir, "out", "compare-results", "`folder` for each run's raw result and each suite's figures")
 	return cmd
 }
 
@@ -95,7 +82,7 @@ func commands(rowlock, baseline string, skip []string) map[string][]string {
 		all["baseline"] = []string{baseline, "bench"}
 	}
 	for name := range peers {
-		all[name] = []string{self, name}
+		all[name] = []string{self, "compare", name}
 	}
 	for _, name := range skip {
 		delete(all, name)
@@ -103,14 +90,14 @@ func commands(rowlock, baseline string, skip []string) map[string][]string {
 	return all
 }
 
-func compare(ctx context.Context, c *yardstick.Comparison, chosen []string) (failures error) {
+func runSuites(ctx context.Context, c *compare.Comparison, chosen []string) (failures error) {
 	if c.Rounds < 1 {
 		return errors.New("--rounds must be positive")
 	}
 	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
 		return err
 	}
-	for _, s := range yardstick.Suites {
+	for _, s := range compare.Suites {
 		if slices.Contains(chosen, s.Name) && ctx.Err() == nil {
 			rounds, err := c.Run(ctx, s)
 			fmt.Printf("\n== %s: %d rounds of %v, servers on cores %s, generator on %s, kept awake: %v\n",
@@ -127,12 +114,12 @@ func reportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "report FOLDER", Short: "Compare saved figures, such as docs/figures, with the targets", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			for _, s := range yardstick.Suites {
+			for _, s := range compare.Suites {
 				saved, err := os.ReadFile(filepath.Join(args[0], s.Name+".csv"))
 				if errors.Is(err, os.ErrNotExist) {
 					continue
 				}
-				rounds, errLoad := yardstick.Load(bytes.NewReader(saved))
+				rounds, errLoad := compare.Load(bytes.NewReader(saved))
 				if err = cmp.Or(err, errLoad); err != nil {
 					return fmt.Errorf("%s: %w", s.Name, err)
 				}

@@ -1,4 +1,4 @@
-package chaos
+package traffic
 
 import (
 	"context"
@@ -25,11 +25,11 @@ type ClientOptions struct {
 // longestLease outlasts every fault. The checker forgets a dead client's transactions after 20 s, so it cannot be an hour.
 const longestLease = 6 * time.Second
 
-// drawOptions deals the leases like cards, so that any three clients have a longer one, the default and a shorter one.
-func drawOptions(r *rand.Rand, clients int) []ClientOptions {
+// DrawOptions deals the leases like cards, so that any three clients have a longer one, the default and a shorter one.
+func DrawOptions(r *rand.Rand, clients int) []ClientOptions {
 	all := make([]ClientOptions, clients)
 	for card, i := range r.Perm(clients) {
-		leases := [...]time.Duration{between(r, holder.DefaultLease, longestLease), holder.DefaultLease, between(r, wire.MinLease, holder.DefaultLease)}
+		leases := [...]time.Duration{workload.Between(r, holder.DefaultLease, longestLease), holder.DefaultLease, workload.Between(r, wire.MinLease, holder.DefaultLease)}
 		all[i] = ClientOptions{Lease: leases[card%len(leases)].Round(ms), Dialer: r.IntN(3) == 0}
 	}
 	return all
@@ -58,7 +58,8 @@ type sampler struct{}
 func (sampler) Traces(context.Context) bool              { return rand.IntN(8) == 0 }
 func (sampler) Waited(context.Context, rowlock.LockWait) {}
 
-func (o ClientOptions) flags() []string {
+// Flags are how `rowlock-lab chaos record` is given the options.
+func (o ClientOptions) Flags() []string {
 	return []string{fmt.Sprint("--lease=", o.Lease), fmt.Sprint("--dialer=", o.Dialer), "--certs=" + o.Certs}
 }
 

@@ -1,4 +1,6 @@
-package chaos
+// Package traffic is what a recorded client runs while faults are injected: the ledger's ordinary work, and beside it
+// small workloads that make sure that each promise is put to the test.
+package traffic
 
 import (
 	"context"
@@ -20,13 +22,14 @@ import (
 )
 
 const (
+	ms          = time.Millisecond
 	nightLength = 30 * time.Second
-	// patience is how long after its night a transaction may still be open.
-	patience = 15 * time.Second
+	// Patience is how long after its night a transaction may still be open.
+	Patience = 15 * time.Second
 )
 
-// Traffic is one client process's share of the load.
-type Traffic struct {
+// A Client is one client process's share of the load.
+type Client struct {
 	Seeds       []string
 	Seed        uint64
 	Part, Parts int
@@ -58,14 +61,14 @@ type Progress struct {
 // Prepare gives the tables that the traffic crowds their small budget.
 func Prepare(ctx context.Context, admin api.Client, addr string) error {
 	budget := tangledBudget
-	for table := range settings(0).Tables {
+	for table := range Settings(0, 0).Tables {
 		change := api.TableChange{Table: table.String(), Budget: &budget, ExactLimit: &budget}
 		for try := 1; ; try++ {
 			_, err := admin.SetTable(ctx, addr, change)
 			if err == nil {
 				break
 			}
-			if try == 3 || !sleep(ctx, time.Second) {
+			if try == 3 || !workload.Sleep(ctx, time.Second) {
 				return fmt.Errorf("setting the budget of table %v: %w", table, err)
 			}
 		}
@@ -74,24 +77,19 @@ func Prepare(ctx context.Context, admin api.Client, addr string) error {
 	return nil
 }
 
-func settings(budget int) history.Settings {
-	s := history.Settings{Default: history.Limits{Budget: budget}, Tables: map[keyspace.Table]history.Limits{}}
+// Settings are those of a cluster that Prepare has prepared. shards is as in Client.
+func Settings(budget, shards int) history.Settings {
+	s := history.Settings{Shards: shards, Default: history.Limits{Budget: budget}, Tables: map[keyspace.Table]history.Limits{}}
 	for i := range keyspace.Table(tangledTables + mixedTables) {
 		s.Tables[firstTangled+i] = history.Limits{Budget: tangledBudget, ExactLimit: tangledBudget}
 	}
 	return s
 }
 
-func shardedSettings(budget, shards int) history.Settings {
-	s := settings(budget)
-	s.Shards = shards
-	return s
-}
-
 // Record runs the traffic, writes its history, and prints a Progress as a line of JSON each second.
-func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
+func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 	end := clock.Now().Add(t.Duration)
-	out, err := history.Create(t.Path, shardedSettings(t.Budget, t.Shards), t.Reference)
+	out, err := history.Create(t.Path, Settings(t.Budget, t.Shards), t.Reference)
 	if err != nil {
 		return err
 	}
@@ -101,7 +99,7 @@ func (t Traffic) Record(ctx context.Context, progress io.Writer) (err error) {
 	env := workload.Env{Seed: t.Seed, Part: t.Part, Parts: t.Parts, Report: tally.add}
 	var shards int
 	for range 2 { // so that a ring spans clients
-		client, err := dial(ctx, t.Seeds, end.Add(patience), t.Options.list()...)
+		client, err := dial(ctx, t.Seeds, end.Add(Patience), t.Options.list()...)
 		if err != nil {
 			return err
 		}
@@ -151,23 +149,23 @@ func dial(ctx context.Context, seeds []string, until clock.Time, options ...rowl
 }
 
 // nights starts each night on time, while the last transactions of the one before finish.
-func (t Traffic) nights(ctx context.Context, env workload.Env, end clock.Time, shards int) {
+func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, shards int) {
 	var all sync.WaitGroup
 	for start := clock.Now(); start < end && ctx.Err() == nil; start = start.Add(nightLength) {
 		env.Start, env.End, env.Seed = start, min(start.Add(nightLength), end), keyspace.Mix(env.Seed)
 		night := env
 		load := t.load(night.End.Sub(start), shards)
 		all.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, night.End.Sub(clock.Now())+patience)
+			ctx, cancel := context.WithTimeout(ctx, night.End.Sub(clock.Now())+Patience)
 			defer cancel()
 			load.Run(ctx, &night)
 		})
-		sleep(ctx, night.End.Sub(clock.Now()))
+		workload.Sleep(ctx, night.End.Sub(clock.Now()))
 	}
 	all.Wait()
 }
 
-func (t Traffic) load(length time.Duration, shards int) workload.Workload {
+func (t Client) load(length time.Duration, shards int) workload.Workload {
 	// At 40,000 a second, a whole night settles 4 and 3 million rows.
 	shorts := t.Rate * length.Seconds()
 	settlements := workload.Settlements(1+int64(shorts/0.3), 1+int64(shorts/0.4))
@@ -227,13 +225,4 @@ func (t *tally) print(idle bool) {
 	metrics.Read(heap)
 	p.Goroutines, p.LiveHeap, p.Idle = runtime.NumGoroutine(), int64(heap[0].Value.Uint64()), idle
 	_ = t.out.Encode(p) // the history is what counts
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

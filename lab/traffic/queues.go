@@ -1,4 +1,4 @@
-package chaos
+package traffic
 
 import (
 	"context"
@@ -128,7 +128,7 @@ func (queues) Run(ctx context.Context, env *workload.Env) {
 	var last sync.WaitGroup
 	defer last.Wait()
 	last.Go(func() {
-		if sleep(ctx, env.End.Sub(clock.Now())-time.Second) {
+		if workload.Sleep(ctx, env.End.Sub(clock.Now())-time.Second) {
 			newPlot(ctx, env).convoy(1, history.Options{Yield: true}, 2500*ms, 5*time.Second)
 		}
 	})
@@ -137,10 +137,10 @@ func (queues) Run(ctx context.Context, env *workload.Env) {
 		p := newPlot(ctx, env)
 		if lane == 0 {
 			p.overtake()
-			sleep(ctx, time.Second)
+			workload.Sleep(ctx, time.Second)
 			return
 		}
 		options := history.Options{Yield: r.IntN(8) > 0, Priority: r.IntN(16) / 15, RetryOf: yielded[lane]}
-		yielded[lane] = p.convoy(r.IntN(2), options, between(r, 50*ms, 2*time.Second), between(r, 500*ms, 4*time.Second))
+		yielded[lane] = p.convoy(r.IntN(2), options, workload.Between(r, 50*ms, 2*time.Second), workload.Between(r, 500*ms, 4*time.Second))
 	})
 }

@@ -1,4 +1,4 @@
-package chaos
+package traffic
 
 import (
 	"context"
@@ -30,7 +30,7 @@ func (w relay) Run(ctx context.Context, env *workload.Env) {
 		if _, err := txn.Lock(ctx, keyspace.Table(lane), keyspace.Exclusive, []keyspace.Key{keyspace.Int(math.MinInt64)}); err != nil {
 			return
 		}
-		until := min(clock.Now().Add(between(r, 20*time.Millisecond, 3*time.Second)), env.End)
+		until := min(clock.Now().Add(workload.Between(r, 20*time.Millisecond, 3*time.Second)), env.End)
 		if w.hasty && r.IntN(2) == 0 {
 			time.Sleep(until.Sub(clock.Now()))
 			return
@@ -68,7 +68,7 @@ func (w handover) Run(ctx context.Context, env *workload.Env) {
 				_ = txn.Release(ctx)
 			})
 		}
-		time.Sleep(between(r, 20*time.Millisecond, time.Second))
+		time.Sleep(workload.Between(r, 20*time.Millisecond, time.Second))
 		_ = first.Release(ctx)
 		members.Wait()
 	})
@@ -136,7 +136,7 @@ func (w mixedTangle) Run(ctx context.Context, env *workload.Env) {
 				_ = txn.Unlock(ctx, savepoints[r.IntN(len(savepoints))], table, keys)
 			}
 			savepoints = append(savepoints, txn.Savepoint())
-			time.Sleep(between(r, time.Millisecond, 30*time.Millisecond))
+			time.Sleep(workload.Between(r, time.Millisecond, 30*time.Millisecond))
 		}
 		_ = txn.Validate(ctx)
 	})
@@ -157,14 +157,14 @@ func tangledTxn(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]k
 			calls.Go(func() { tangledCall(ctx, own, txn, tables[own.IntN(4)/3], near, mostlyExclusive) })
 		}
 		calls.Wait()
-		time.Sleep(between(r, time.Millisecond, longestHold))
+		time.Sleep(workload.Between(r, time.Millisecond, longestHold))
 	}
 	_ = txn.Validate(ctx)
 }
 
 // tangledLockAll may name a table twice, and may give up.
 func tangledLockAll(ctx context.Context, r *rand.Rand, txn *history.Txn, tables [2]keyspace.Table, near int64) {
-	ctx, cancel := context.WithTimeout(ctx, between(r, time.Millisecond, 5*time.Second))
+	ctx, cancel := context.WithTimeout(ctx, workload.Between(r, time.Millisecond, 5*time.Second))
 	defer cancel()
 	requests := make([]rowlock.Request, 2+r.IntN(4)/3)
 	for i := range requests {
@@ -178,7 +178,7 @@ func tangledLockAll(ctx context.Context, r *rand.Rand, txn *history.Txn, tables 
 }
 
 func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keyspace.Table, near int64, modes []keyspace.Mode) {
-	patience := between(r, 100*time.Microsecond, 20*time.Millisecond)
+	patience := workload.Between(r, 100*time.Microsecond, 20*time.Millisecond)
 	if r.IntN(4) > 0 {
 		patience = 5 * time.Second
 	}
@@ -215,9 +215,4 @@ func repeat(ctx context.Context, env *workload.Env, lanes int, run func(lane int
 		})
 	}
 	all.Wait()
-}
-
-// between draws a duration whose logarithm is uniform, so that short ones are common and long ones still occur.
-func between(r *rand.Rand, least, most time.Duration) time.Duration {
-	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), r.Float64()))
 }

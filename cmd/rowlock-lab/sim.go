@@ -23,7 +23,7 @@ func init() {
 		Long: "Runs the production owners and clients in virtual time, under faults chosen by each seed, while an oracle\n" +
 			"checks every step. With --seed it replays one seed and prints all that happens in it.\n" +
 			"Exits 0 only if no promise was broken.",
-		Example: "  rowlock sim --seeds 100000\n  rowlock sim --seed 42 | less",
+		Example: "  rowlock-lab sim --seeds 100000\n  rowlock-lab sim --seed 42 | less",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("seed") {
@@ -41,7 +41,7 @@ func init() {
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n%d violations, in %v\n", counts, len(violations), time.Since(began).Round(time.Millisecond))
 			if len(violations) > 0 {
-				return fmt.Errorf("%w; to see how, run rowlock sim --seed %d", errBroken, violations[0].Seed)
+				return fmt.Errorf("%w; to see how, run rowlock-lab sim --seed %d", errBroken, violations[0].Seed)
 			}
 			return cmd.Context().Err()
 		},
