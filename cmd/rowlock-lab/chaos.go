@@ -141,6 +141,7 @@ func recordCommand() *cobra.Command {
 	f.StringVar(&t.Options.Certs, "certs", "", "the folder of a client's certificate; it needs --prepared")
 	f.BoolVar(&t.Varied, "varied", false, "draw each transaction's options")
 	f.BoolVar(&t.Retry, "run", false, runUsage)
+	f.BoolVar(&t.Rough, "rough", false, "lock as rough-night does: tables in any order, and one transaction in 1,000 waits for a settlement while it holds daytime keys")
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
 	return cmd

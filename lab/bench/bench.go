@@ -114,7 +114,17 @@ func (r runner) drive(ctx context.Context, w workload.Workload, env *workload.En
 	ctx, cancel := context.WithTimeout(ctx, env.End.Sub(clock.Now())+grace)
 	defer cancel()
 	env.Part, env.Parts = r.Generator, r.Of
+	if r.Partitions > 0 {
+		env.Clients = partitioned(env.Clients, r.Partitions) // outside the checker, which must see the tables that are locked
+	}
 	w.Run(ctx, env)
+}
+
+func partitioned(clients []workload.Client, partitions int) (all []workload.Client) {
+	for _, c := range clients {
+		all = append(all, workload.Partitioned{Client: c, Partitions: partitions})
+	}
+	return all
 }
 
 func (r runner) newResult(start clock.Time) *Result {

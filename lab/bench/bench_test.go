@@ -43,6 +43,7 @@ func TestWorkloadsOnACluster(t *testing.T) {
 	}{
 		{"night --rate 1000 --rows 80000,30000 --inside 0.05", map[string][2]bench.Number{
 			"rows_settled": {110_000, 110_000}, "entries_retained": {2, 502}, "blocked_by_gap_percent": {0.1, 5}, "day_failed": {0, 0}}},
+		{"night --partitions 4 --lock-all --rate 300 --rows 20000 --no-day", map[string][2]bench.Number{"rows_settled": {20_000, 20_000}, "entries_retained": {2, 502}}},
 		{"night --public-api --rate 200 --rows 5000 --no-day", map[string][2]bench.Number{"rows_settled": {5000, 5000}}},
 		{"rings --rate 500 --ring-size 2-40", map[string][2]bench.Number{"rings_with_one_victim": {5, 40}}},
 		// On a fast machine transfers deadlock only if two queue behind a third. This seed has five such bursts, and seed 1 only one.
@@ -132,8 +133,9 @@ func TestAServerThatLocksNothingIsCaught(t *testing.T) {
 		"day --rate 1 --nope": "unknown flag",
 		"day --generator 2/2": "from 0 to N-1",
 
-		"skewed --callers 200": "exclusion was broken",
-		"deep --callers 200":   "exclusion was broken",
+		"hot --hold 5ms --partitions 4": "exclusion was broken",
+		"skewed --callers 200":          "exclusion was broken",
+		"deep --callers 200":            "exclusion was broken",
 		"rough-night --fault= --callers 200 --tables 1 --rows 1000 --hold 20ms": "exclusion was broken",
 		"rough-night --duration 2s": "only an owner of rowlock",
 		"convoy --stall 1m":         "must outlast",

@@ -139,6 +139,8 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Callers, "callers", c.Callers, "with no --rate, a closed loop of this many callers in each generator")
 	f.IntVar(&c.Tables, "tables", c.Tables, "tables of the short transactions")
 	f.IntVar(&c.Keys, "keys", 0, "the most keys in one short transaction (default 30)")
+	f.Float64Var(&c.KeySkew, "key-skew", c.KeySkew, "the exponent of the Zipf distribution of their keys; with 0 no key is hot")
+	f.IntVar(&c.Partitions, "partitions", 0, "lock each table as this many range partitions, which are tables of their own")
 	f.BoolVar(&c.Sharded, "sharded", false, "make those tables sharded")
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", c.LockTimeout, "fail a short transaction's call after this long")

@@ -44,6 +44,7 @@ type Client struct {
 	Options    ClientOptions
 	Varied     bool // transactions draw their options, and some release without asking whether they still have their locks
 	Retry      bool // short transactions and transfers go through Run, and not by Begin
+	Rough      bool // as in the benchmark rough-night: tables in any order, and waiters that hold daytime keys
 	Path       string
 	Reference  *history.Reference
 }
@@ -174,6 +175,9 @@ func (t Client) load(length time.Duration, shards int) workload.Workload {
 	}
 	night := workload.Night(t.Rate, t.Tables)
 	night.Retry = t.Retry
+	if t.Rough {
+		night.AnyOrder, night.Inside, night.OneIn, night.RetryWaiters = true, 0, 1000, t.Retry
+	}
 	load := workload.Together{
 		night.With(settlements...),
 		workload.Rings{Rate: 10 + t.Rate/1000, MinSize: 2, MaxSize: 8, Stagger: 100 * time.Millisecond},
