@@ -1,7 +1,7 @@
 # Planned moves: freeze, stage, swap
 
 **Problem.** Joining, draining and SIGTERM must move a shard with its holders and waiters and abort nobody. While a shard is frozen its clients' leases
-(1.5 s) are not renewed, so a move has about a second, whatever goes wrong in it. The steps are at the top of `internal/node/move.go`.
+(1.5 s) are not renewed, so a move has about a second, whatever goes wrong in it. The steps are in `go doc ./internal/node/shards`.
 
 ## Options
 

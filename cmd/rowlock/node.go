@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/owner"
 	"rowlock/internal/node"
+	"rowlock/internal/node/gctune"
 )
 
 func init() {
@@ -45,7 +46,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 				cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			}
 			cfg.Version = root.Version
-			node.TuneGC(cfg.LockMemory)
+			gctune.Start(cfg.LockMemory)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/core/keyspace"
 )
 
 // DefaultLockMemory applies if a Config leaves that out.
@@ -58,17 +58,21 @@ type Config struct {
 }
 
 // founds reports whether the node founds a cluster, if it finds none, without "rowlock init".
-func (c *Config) founds() bool { return c.Single || len(c.Etcd) > 0 }
+func (c *Config) founds() bool { return c.Single || c.external() }
+
+// external reports whether the cluster has an external etcd, and so no coordinators.
+func (c *Config) external() bool { return len(c.Etcd) > 0 }
 
 // complete fills in the defaults, and says what is wrong.
 func (c *Config) complete() error {
 	c.LockMemory = cmp.Or(c.LockMemory, DefaultLockMemory)
 	c.Log = cmp.Or(c.Log, slog.Default())
+	if _, err := record.Empty(c.Shards, c.Defaults); err != nil {
+		return err
+	}
 	switch {
 	case c.Dir == "":
 		return errors.New("a node needs a data folder (--dir)")
-	case c.Shards < 0 || c.Shards > keyspace.MaxShards:
-		return fmt.Errorf("a cluster has 1 to %d shards, not %d", keyspace.MaxShards, c.Shards)
 	case !(c.Capacity >= 0 && c.Capacity <= 1e6):
 		return fmt.Errorf("a capacity is from 0 to a million, not %v", c.Capacity)
 	case c.IdleLimit != 0 && c.IdleLimit < time.Second:
@@ -84,7 +88,7 @@ func (c *Config) complete() error {
 	case !c.founds() && (c.Shards != 0 || c.Defaults != record.Settings{}):
 		return errors.New(`a cluster's shards, budget and exact limit are given to "rowlock init", not to its nodes`)
 	}
-	for _, addr := range append(c.Join[:len(c.Join):len(c.Join)], c.Etcd...) {
+	for _, addr := range slices.Concat(c.Join, c.Etcd) {
 		if _, _, err := split(addr); err != nil {
 			return err
 		}
@@ -93,7 +97,7 @@ func (c *Config) complete() error {
 		return err
 	}
 	c.Name = cmp.Or(c.Name, c.Advertise.Addr)
-	return c.Defaults.Check()
+	return nil
 }
 
 func (c *Config) completePorts() error {

@@ -42,9 +42,9 @@ func readDisk(cfg Config) (membership.Disk, error) {
 	case d.Cluster.ID == "":
 	case d.Cluster.Name() != cfg.Cluster:
 		return d.Disk, fmt.Errorf("%s is the data folder of another cluster (%s, and this node is for %q)", cfg.Dir, d.Cluster.ID, cfg.Cluster)
-	case (len(listed) == 0) != (len(cfg.Etcd) > 0):
+	case (len(listed) == 0) != cfg.external():
 		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s an external etcd, and that changes only by a backup and a restore", cfg.Dir, with(len(listed) == 0))
-	case len(cfg.Etcd) == 0 && d.TLS != (cfg.Certs != ""):
+	case !cfg.external() && d.TLS != (cfg.Certs != ""):
 		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s TLS, and that changes only by a backup and a restore", cfg.Dir, with(d.TLS))
 	case cfg.Single && !d.Coordinators.Has(self.Addr):
 		return d.Disk, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
@@ -60,7 +60,7 @@ func (n *node) save(d membership.Disk) error {
 		return err
 	}
 	n.stopPromising(n.keeper.Disk(), d)
-	n.point(d)
+	n.setEtcdMembers(d)
 	if old := n.id(); old != "" && old != d.Cluster.ID {
 		n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", old, "new", d.Cluster.ID)
 		n.restart(errRecovered)
@@ -72,8 +72,8 @@ func (n *node) save(d membership.Disk) error {
 	return nil
 }
 
-// point tells the store where etcd is.
-func (n *node) point(d membership.Disk) {
+// setEtcdMembers tells the store where etcd is.
+func (n *node) setEtcdMembers(d membership.Disk) {
 	endpoints := n.cfg.Etcd
 	for _, coordinator := range d.Coordinators.All() {
 		endpoints = append(endpoints, coordinator.Etcd)
@@ -95,7 +95,7 @@ func Restore(dir string, b record.Backup) error {
 }
 
 // readBackup returns what Restore left, or nil.
-func readBackup(dir string) (b *record.Backup, err error) {
-	_, err = folder.Read(filepath.Join(dir, restoreFile), &b)
+func (n *node) readBackup() (b *record.Backup, err error) {
+	_, err = folder.Read(filepath.Join(n.cfg.Dir, restoreFile), &b)
 	return b, err
 }

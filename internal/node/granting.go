@@ -20,11 +20,11 @@ type grantor struct {
 
 // grantLeases grants leases and replaces owners whenever this node is on the list of those that do, until the incarnation ends.
 func (n *node) grantLeases(in *placement.Incarnation) {
-	cfg := granting.Config{In: in, Addr: n.self.Addr, Peers: n.network.peers, InTouch: n.asker.inTouch, Unanimous: n.asker.unanimous}
+	cfg := granting.Config{In: in, Addr: n.self.Addr, Peers: n.network.peers, InTouch: n.lease.InTouch, Unanimous: n.lease.Unanimous}
 	if old := n.grantor.Load(); old != nil {
 		old.Retire() // it follows the view of an earlier incarnation, and this one may be about to say that the node has seen a later list
 	}
-	if len(n.cfg.Etcd) > 0 {
+	if n.cfg.external() {
 		n.tasks.Go(func() { granting.Choose(cfg, n.service, n.log) })
 	}
 	for ctx := in.Context(); ctx.Err() == nil; {

@@ -14,50 +14,66 @@ import (
 	"rowlock/internal/node/api"
 )
 
-// stall is how long a node that is draining waits for the next sign of progress.
-const stall = 8 * time.Second
+const (
+	// progressWithin is how long a draining node waits for the next sign of progress. That outlasts a failed move, the
+	// controller's back-off from its receiver, and a second attempt.
+	progressWithin = 8 * time.Second
+	// drainPollEvery is half the controller's round, so no step of a drain goes unnoticed for long.
+	drainPollEvery = 50 * time.Millisecond
+)
 
 var errAlone = errors.New("no other node can take its shards")
 
 // leave hands over this node's shards, and waits until etcd's quorum can spare it, for as long as that gets anywhere.
 func (n *node) leave(ctx context.Context) {
 	n.stopping.Store(true)
-	a := n.agent.Load()
-	if a == nil {
+	in := n.incarnation()
+	if in == nil {
 		return
 	}
 	n.log.Info("stopping: handing over")
-	a.in.Hurry()
+	in.Hurry()
 	n.keeper.StepDown(ctx)
-	err := n.awaitEmpty(ctx, a.in)
-	for began := time.Now(); err == nil && time.Since(began) < stall && !n.spare(ctx, a.in); {
-		if err = n.othersStay(ctx, a.in); err == nil {
-			err = clock.Sleep(ctx, rand.N(100*time.Millisecond)) // two that ask at once both back off
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
+	err := n.awaitEmpty(ctx, in)
 	if err == nil {
+		err = n.awaitUnneeded(ctx, in)
+	}
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, time.Second) // it holds nothing, so failing to resign costs nobody a lock
+		defer cancel()
 		n.keeper.StepDown(ctx)
-		err = a.in.Resign(ctx)
+		err = in.Resign(ctx)
 	}
 	if err != nil {
 		n.log.Warn("stopping without a full hand-over", "why", err)
 	}
 }
 
-// spare reports whether the cluster can do without this node. With an external etcd, another first takes its place as a grantor,
-// and it stays for as long as it may be needed as a witness of that.
-func (n *node) spare(ctx context.Context, in *placement.Incarnation) bool {
-	m, _ := in.View.Map()
-	return !m.Chosen.Has(n.self.Addr) && !m.Chosen.IsWitness(n.self.Addr) && n.keeper.Spare(ctx)
+// awaitUnneeded waits until the cluster can do without this node, or for progressWithin. With an external etcd, another
+// first takes its place as a grantor, and it stays for as long as it may be needed as a witness of that.
+func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) error {
+	for began := time.Now(); time.Since(began) < progressWithin; {
+		m, _ := in.View.Map()
+		if !m.Chosen.Has(n.self.Addr) && !m.Chosen.IsWitness(n.self.Addr) {
+			if granted := n.keeper.AskToStop(ctx); granted {
+				return nil
+			}
+		}
+		if err := n.awaitOtherNode(ctx, in); err != nil {
+			return err
+		}
+		if err := clock.Sleep(ctx, rand.N(2*drainPollEvery)); err != nil { // two that ask at once both back off
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitEmpty returns nil once a draining incarnation owns nothing and is being offered nothing.
 func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error {
 	fewest, progress := -1, time.Now()
 	for {
-		if err := n.othersStay(ctx, in); err != nil {
+		if err := n.awaitOtherNode(ctx, in); err != nil {
 			return err
 		}
 		m, _ := in.View.Map()
@@ -67,32 +83,34 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 		}
 		if fewest < 0 || owned < fewest {
 			fewest, progress = owned, time.Now()
-		} else if time.Since(progress) > stall {
-			return fmt.Errorf("%d shards have not moved in %v; the node keeps trying, and its log says why", owned, stall)
+		} else if time.Since(progress) > progressWithin {
+			return fmt.Errorf("%d shards have not moved in %v; the node keeps trying, and its log says why", owned, progressWithin)
 		}
-		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {
+		if err := clock.Sleep(ctx, drainPollEvery); err != nil {
 			return err
 		}
 	}
 }
 
-// othersStay returns nil if there is a quorum, and a node that is not leaving. In a hasty rolling
-// restart that node may be only just starting, so it is given a moment to join.
-func (n *node) othersStay(ctx context.Context, in *placement.Incarnation) error {
-	for began := time.Now(); time.Since(began) < stall; {
-		read, cancel := context.WithTimeout(ctx, 2*time.Second)
+// awaitOtherNode returns nil if there is a quorum, and a member that can take over from this one. In a hasty rolling restart
+// that node may be only just starting. So it is given a second to open its port, and then for as long as it answers, time to join.
+func (n *node) awaitOtherNode(ctx context.Context, in *placement.Incarnation) error {
+	canTakeOver := func(m record.Member) bool {
+		return m.Addr != n.self.Addr && !m.Draining && (m.Capacity > 0 || n.cfg.Capacity == 0)
+	}
+	stays := func(h api.Hello) bool { return !h.Leaving }
+	for began := time.Now(); time.Since(began) < progressWithin; {
+		read, cancel := context.WithTimeout(ctx, placement.QuorumLasts)
 		census, err := placement.ReadCensus(read, in.Store())
 		cancel()
-		if err != nil || slices.ContainsFunc(census.Members, func(m record.Member) bool {
-			return m.Addr != n.self.Addr && !m.Draining && (m.Capacity > 0 || n.cfg.Capacity == 0)
-		}) {
+		if err != nil || slices.ContainsFunc(census.Members, canTakeOver) {
 			return err
 		}
-		answers, _ := n.greet(ctx, n.known())
-		if time.Since(began) > time.Second && !slices.ContainsFunc(answers, func(h api.Hello) bool { return !h.Leaving }) {
+		answers, _ := n.greeter.Greet(ctx, n.greeter.Known())
+		if time.Since(began) > time.Second && !slices.ContainsFunc(answers, stays) {
 			break
 		}
-		if err := clock.Sleep(ctx, 50*time.Millisecond); err != nil {
+		if err := clock.Sleep(ctx, drainPollEvery); err != nil {
 			return err
 		}
 	}

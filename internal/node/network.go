@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
+	"rowlock/internal/node/shards"
 )
 
 // A network is every way in which a node listens or dials.
@@ -34,9 +35,9 @@ func openNetwork(cfg Config) (_ *network, err error) {
 		n.etcdDial = freshCredentials{credentials.NewTLS(nil), n.certs}
 	}
 	dialer := &net.Dialer{Timeout: 5 * time.Second} // a dial outlives the request that began it
-	n.peers = api.Over(&http.Transport{DialContext: dialer.DialContext, IdleConnTimeout: 5 * time.Second, MaxIdleConnsPerHost: movesAtOnce}, n.certs)
+	n.peers = api.Over(&http.Transport{DialContext: dialer.DialContext, IdleConnTimeout: 5 * time.Second, MaxIdleConnsPerHost: shards.MovesAtOnce}, n.certs)
 	listeners := []*net.Listener{&n.addr, &n.http, &n.etcd, &n.peer}
-	if len(cfg.Etcd) > 0 {
+	if cfg.external() {
 		listeners = listeners[:2]
 	}
 	for i, l := range listeners {

@@ -1,36 +1,47 @@
-// Package node is one rowlock process, wired together: a lock server, its incarnation and its lease,
-// perhaps a coordinator's etcd member, grantor and controller, and the admin interface.
+// Package node is one rowlock process. It wires the packages below it together, and starts and stops them in order.
+//
+//	ports ── callers ─┬─ clients' links ──────────────────────► server ◄── shards ◄── the shard map, in etcd
+//	                  ├─ access ─┬─ gateway (the public API) ──►  ▲
+//	                  │          └─ routes.go (admin, peers)      └── renewal ◄── the coordinators' promises
+//	                  └─ a coordinator's member of etcd
+//
+// # Three lifetimes
+//
+//  1. The process holds the data folder (Run).
+//  2. A node lasts for as long as its cluster keeps its ID (runOnce). It has the ports, the lock server and the lease.
+//     "rowlock recover" makes a new ID, and nothing that knew the old one is kept, clients' connections least of all.
+//  3. An incarnation is one unbroken membership of the cluster (join.go). It owns shards, and may grant leases. When the
+//     coordinators find it overdue, or start etcd afresh, the node drops every shard and joins again as the next.
+//
+// So a node opens its ports, finds its cluster, waits for a quorum, starts its lock server and joins, in that order.
+// It answers "rowlock status" from the first step on. To stop, it first hands its shards over (leave.go).
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rowlock"
-	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/folder"
-	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
+	"rowlock/internal/node/discovery"
 	"rowlock/internal/node/gateway"
+	"rowlock/internal/node/renewal"
 	"rowlock/internal/node/server"
+	"rowlock/internal/node/shards"
+	"rowlock/internal/node/sweeper"
 )
 
-var (
-	errRecovered = errors.New("its cluster has been recovered under a new ID")
-	errNewGroup  = errors.New("the coordinators have started etcd afresh")
-)
+var errRecovered = errors.New("its cluster has been recovered under a new ID")
 
 type node struct {
 	cfg     Config
@@ -40,23 +51,20 @@ type node struct {
 	callers *callers.Frontend
 	store   *store.Store
 	keeper  *coordinator.Keeper
-	asker   *asker
+	greeter *discovery.Greeter
+	lease   *renewal.Renewer
+	sweeper *sweeper.Sweeper
 	tasks   sync.WaitGroup
 	restart context.CancelCauseFunc
 
-	sweepAsked   chan struct{}
-	silentOwners sync.Map // the addresses of those that missed their last step of a sweep
-
-	caller  atomic.Pointer[string]        // the address of the last node to greet this one
 	server  atomic.Pointer[server.Server] // nil until the cluster is known
-	agent   atomic.Pointer[agent]         // the latest incarnation's; nil before the first
+	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first
 	grantor atomic.Pointer[grantor]       // the latest, which may have ended
 
 	drained  atomic.Bool // by an operator
 	stopping atomic.Bool
-	floor    atomic.Uint64
-	loads    atomic.Pointer[map[uint32]float64]
-	moves    moveStats
+	floor    atomic.Uint64 // record.Member.Floor
+	moves    shards.MoveStats
 }
 
 // Run runs a node until ctx ends, and then hands over what it can before it returns.
@@ -70,7 +78,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer release()
 	for {
-		// Nothing that knew the old ID is kept, clients' connections least of all.
 		if err := runOnce(ctx, cfg); !errors.Is(err, errRecovered) {
 			return err
 		}
@@ -83,17 +90,21 @@ func runOnce(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), asker: newAsker(), sweepAsked: make(chan struct{}, 1)}
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New()}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return err
 	}
 	defer n.network.close()
+	n.network.peers.Cluster = n.id
 	n.store = store.New(n.network.etcdDial)
 	defer n.store.Close()
-	n.point(disk)
+	n.setEtcdMembers(disk)
+	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
+		Draining: n.draining, Backup: n.readBackup}
 	n.keeper = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
-		Store: n.store, Disk: disk, Save: n.save, Survey: n.survey, Log: n.log})
-	n.network.peers.Cluster = n.id
+		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Log: n.log})
+	n.greeter.Keeper = n.keeper
+	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
 	n.restart = end
@@ -122,15 +133,17 @@ func (n *node) run(ctx context.Context) error {
 
 	n.tasks.Go(func() {
 		// Coordinators that were given up, and all return, would start their old cluster. Only another node can tell them of its successor.
-		if len(n.cfg.Etcd) == 0 {
-			n.greet(ctx, n.cfg.Join)
+		if !n.cfg.external() {
+			n.greeter.Greet(ctx, n.cfg.Join)
 		}
 		n.keeper.Run(ctx)
 	})
 	if err := n.discover(ctx); err != nil {
 		return err
 	}
-	n.tasks.Go(func() { n.keepInTouch(ctx) })
+	if !n.cfg.external() {
+		n.tasks.Go(func() { n.rediscover(ctx) })
+	}
 	cluster, err := n.connect(ctx)
 	if err != nil {
 		return err
@@ -139,17 +152,18 @@ func (n *node) run(ctx context.Context) error {
 		MaxTxns: n.cfg.MaxTxns, IdleLimit: n.cfg.IdleLimit, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)
-	n.tasks.Go(func() { n.asker.tellServer(ctx, srv, n.log) })
+	n.tasks.Go(func() { n.lease.TellServer(ctx, srv, n.log) })
 	n.tasks.Go(func() { n.measureLoads(ctx, srv) })
-	n.tasks.Go(func() { n.askForSweeps(ctx, srv) })
-	n.tasks.Go(func() { n.sweepWhenAsked(ctx) })
+	n.tasks.Go(func() { n.sweeper.Run(ctx) })
 
-	for err == nil {
-		if err = n.incarnate(ctx, srv, cluster); err == nil {
-			cluster, err = n.connect(ctx)
+	for {
+		if err := n.runIncarnation(ctx, srv, cluster); err != nil {
+			return err
+		}
+		if cluster, err = n.connect(ctx); err != nil {
+			return err
 		}
 	}
-	return err
 }
 
 // finishRequests cuts requests off, but lets the answer to "rowlock recover" out before the node starts again.
@@ -163,154 +177,25 @@ func (n *node) finishRequests(ctx context.Context) {
 	}
 }
 
-// discover returns once the node belongs to a cluster.
-func (n *node) discover(ctx context.Context) error {
-	if n.id() == "" && n.cfg.founds() {
-		return n.foundAlone(ctx)
-	}
-	remind := time.Now().Add(2 * time.Second)
-	for pause := 10 * time.Millisecond; n.id() == ""; pause = min(pause*5/4, greetEvery) {
-		hellos, refusal := n.greet(ctx, n.known())
-		if refusal != nil && len(hellos) == 0 && !errors.Is(refusal, errStranger) {
-			return refusal // its certificate or its version is wrong, and waiting will not mend that
-		}
-		if time.Now().After(remind) {
-			n.log.Warn("waiting for a cluster", "why", n.whyNoQuorum(ctx))
-			remind = time.Now().Add(30 * time.Second)
-		}
-		if err := clock.Sleep(ctx, pause); err != nil {
-			return err
-		}
+// id returns the ID of the node's cluster, or nothing while it belongs to none.
+func (n *node) id() string { return n.keeper.Disk().Cluster.ID }
+
+// incarnation returns the latest, which may have ended, or nil before the first.
+func (n *node) incarnation() *placement.Incarnation {
+	if a := n.agent.Load(); a != nil {
+		return a.In
 	}
 	return nil
 }
 
-// connect waits for a quorum of an etcd that holds this node's cluster.
-func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
-	err = n.insist(ctx, func(ctx context.Context) error {
-		c, err := n.keeper.Refresh(ctx)
-		if cluster = c.Cluster; errors.Is(err, coordinator.ErrDisk) {
-			n.log.Error("cannot save a checkpoint", "err", err) // an owner needs no disk
-			return nil
-		}
-		return err
-	})
-	if err == nil && n.cfg.Shards != 0 && n.cfg.Shards != cluster.Shards {
-		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, n.cfg.Shards)
+// owners lists the addresses of the nodes that have shards, in an order that all agree on.
+func (n *node) owners() []string {
+	in := n.incarnation()
+	if in == nil {
+		return nil
 	}
-	return cluster, err
-}
-
-// insist repeats a call to etcd until a quorum answers it.
-func (n *node) insist(ctx context.Context, call func(context.Context) error) error {
-	for try := 0; ; try++ {
-		attempt, cancel := context.WithTimeout(ctx, placement.CallLimit)
-		err := call(attempt)
-		cancel()
-		if !errors.Is(err, store.ErrNoQuorum) || ctx.Err() != nil {
-			return cmp.Or(ctx.Err(), err)
-		}
-		if try%10 == 0 {
-			n.log.Warn("waiting for etcd", "why", err, "because", n.whyNoQuorum(ctx))
-		}
-	}
-}
-
-// incarnate serves as one incarnation. It returns nil if the node should begin another.
-func (n *node) incarnate(ctx context.Context, srv *server.Server, cluster record.Cluster) error {
-	life, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	go n.followGroup(life, cluster, end)
-	if n.agent.Load() == nil {
-		if err := n.checkVersions(life, cluster); err != nil {
-			return err
-		}
-	}
-	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member})
-	if err != nil {
-		return ctx.Err() // it fails only when life ends
-	}
-	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
-	a := newAgent(n, srv, in, cluster.Shards)
-	a.latest()
-	n.agent.Store(a)
-	n.tasks.Go(func() { n.askForLeases(in) })
-	n.tasks.Go(func() { n.grantLeases(in) })
-	n.tasks.Go(func() { n.saveCheckpoints(in) })
-	a.run()
-	why := in.Wait()
-	if n.stopping.Load() || ctx.Err() != nil {
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	// If several disks have gone back in time, this node may be the only one to remember these epochs.
 	m, _ := in.View.Map()
-	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
-	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
-	return nil
-}
-
-// followGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
-func (n *node) followGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
-	for clock.Sleep(ctx, greetEvery) == nil {
-		if n.hasQuorum() {
-			continue
-		}
-		read, cancel := context.WithTimeout(ctx, placement.CallLimit)
-		live, err := placement.ReadCluster(read, n.store, joined.ID)
-		if cancel(); err == nil && live.Group != joined.Group {
-			end(errNewGroup)
-		}
-	}
-}
-
-// hasQuorum reports whether the node has an incarnation that etcd has lately answered.
-func (n *node) hasQuorum() bool {
-	a := n.agent.Load()
-	return a != nil && a.in.HasQuorum()
-}
-
-// saveCheckpoints keeps the data folder up with the map, until the incarnation ends.
-func (n *node) saveCheckpoints(in *placement.Incarnation) {
-	for ctx := in.Context(); ctx.Err() == nil; {
-		m, changed := in.View.Map()
-		err := n.keeper.Learn(m.Checkpoint(in.Cluster()))
-		if err == nil && n.keeper.Disk().Cluster.Group != in.Cluster().Group {
-			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
-			_, err = n.keeper.Refresh(ctx)
-		}
-		if err != nil && ctx.Err() == nil {
-			n.log.Error("cannot save a checkpoint", "err", err)
-			clock.Sleep(ctx, time.Second)
-			continue
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
+	return m.OwnerAddrs()
 }
 
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }
-
-func (n *node) member() record.Member {
-	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
-		Returns: n.asker.returns(), Versions: wire.Spoken}
-}
-
-const greetEvery = 400 * time.Millisecond
-
-// keepInTouch asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
-func (n *node) keepInTouch(ctx context.Context) {
-	for len(n.cfg.Etcd) == 0 && clock.Sleep(ctx, 3*greetEvery) == nil {
-		if n.hasQuorum() {
-			continue
-		}
-		known := n.known()
-		addrs := []string{known[rand.N(len(known))]}
-		if owners := n.owners(); len(owners) > 0 {
-			addrs = append(addrs, owners[rand.N(len(owners))])
-		}
-		n.greet(ctx, addrs)
-	}
-}

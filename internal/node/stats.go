@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"net/http"
-	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,8 +15,13 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/gctune"
+	"rowlock/internal/node/metrics"
+	"rowlock/internal/node/renewal"
 	"rowlock/internal/node/server"
 )
+
+// What a node says of itself.
 
 func (n *node) getStats(r *http.Request) (api.Stats, error) {
 	if r.FormValue("gc") != "" {
@@ -30,20 +33,20 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 func (n *node) stats() api.Stats {
 	s := api.Stats{Node: n.self.Name, Version: n.cfg.Version, Protocol: wire.Spoken.String(),
 		Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
-		LiveHeap: liveHeap(), Goroutines: runtime.NumGoroutine()}
-	moves, longest := n.moves.read()
+		LiveHeap: gctune.LiveHeap(), Goroutines: runtime.NumGoroutine()}
+	moves, longest := n.moves.Read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
 	if service := n.service(); service != nil {
 		s.Controller = service.Controls()
 	}
 	if a := n.agent.Load(); a != nil {
-		s.Incarnation, s.LeaseMs = a.in.ID, n.asker.left().Milliseconds()
-		from := a.server.Stats()
+		s.Incarnation, s.LeaseMs = a.In.ID, n.lease.Left().Milliseconds()
+		from := a.Server.Stats()
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
-		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.server.RequestTimes()
-		jams := a.server.Jams()
+		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.Server.RequestTimes()
+		jams := a.Server.Jams()
 		for _, j := range jams[:min(len(jams), api.MaxJams)] {
 			s.Jams = append(s.Jams, api.Jam{Node: n.self.Name, Shard: j.Shard, Table: j.Table.String(), LastedMs: j.Lasted.Seconds() * 1000,
 				Outside: j.Outside, OldestMs: j.Oldest.Seconds() * 1000, Holders: j.Holders, Waiting: j.Waiting})
@@ -65,55 +68,60 @@ func (n *node) stats() api.Stats {
 	return s
 }
 
-// measureLoads keeps the shards' call rates, which each request for a lease carries to the controller.
+// measureLoads tells the controller, through the lease's requests, each shard's calls a second, and the garbage collector how busy the node is.
 func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
 	for clock.Sleep(ctx, time.Second) == nil {
 		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
-		overloaded.Store(stats.Overloaded)
-		limiting.Store(n.callers.Limiting())
+		gctune.SetPressure(stats.Overloaded, n.callers.Limiting())
 		for _, s := range stats.Shards {
 			after[s.Shard] = s
 			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
 				loads[uint32(s.Shard)] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
 			}
 		}
-		n.loads.Store(&loads)
+		n.lease.SetLoads(loads)
 		before, then = after, now
 	}
 }
 
-func liveHeap() int64 {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	return int64(sample[0].Value.Uint64())
+// ready says why this node should not be counted on just now.
+func (n *node) ready() error {
+	a := n.agent.Load()
+	if a == nil {
+		return api.ErrNotJoined
+	}
+	m, _ := a.In.View.Map()
+	switch owned, served := len(m.Owned(a.In.ID)), len(a.Server.Stats().Shards); {
+	case n.lease.Left() == 0:
+		return renewal.ErrNoLease
+	case n.stopping.Load():
+		return errors.New("it is stopping")
+	case m.Coordinators.Has(n.self.Addr) && !n.keeper.Votes():
+		return errors.New("it is catching up as a coordinator")
+	case served < owned:
+		return fmt.Errorf("it serves %d of its %d shards", served, owned)
+	}
+	return nil
 }
 
-// TuneGC suits this process's garbage collector to a node, unless GOGC or GOMEMLIMIT says otherwise.
-// Go's default lets the heap double: a small one is then collected too often, and a large one wastes gigabytes.
-func TuneGC(lockMemory int64) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(lockMemory + lockMemory/4 + 512<<20)
+func (n *node) metrics() metrics.Node {
+	out := metrics.Node{
+		Name: n.self.Name, Version: n.cfg.Version, Server: n.server.Load(), LockMemory: n.cfg.LockMemory,
+		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(),
 	}
-	if os.Getenv("GOGC") == "" {
-		retune(0)
+	if n.network.certs != nil {
+		out.CertExpires = n.network.certs.Leaf().NotAfter
 	}
-}
-
-// These are, like the collector, the whole process's.
-var overloaded, limiting atomic.Bool
-
-// retune runs after each collection. It allows 16 MiB of garbage, or 40% of the heap if that is more.
-// An overloaded node allows far more: while it collects, it gets through half as many requests, and leases are at stake.
-// So does one that is limiting a caller, whose garbage would otherwise put a collection into every bystander's p99.
-func retune(int) {
-	garbage, live := int64(16<<20), max(liveHeap(), 1)
-	if overloaded.Load() && live > 32<<20 { // a smaller heap is soon collected
-		garbage = 256 << 20
-	} else if limiting.Load() {
-		garbage = max(garbage, 256<<20-live) // an offender that has grown the heap already must not double it
+	out.Offenders = n.callers.Offenders()
+	out.HTTPMemory, out.HTTPMemoryLimit = n.callers.HTTPMemory()
+	out.Moves, _ = n.moves.Read()
+	if in := n.incarnation(); in != nil {
+		m, _ := in.View.Map()
+		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(in.ID)), len(m.Coordinators.Nodes)
+		out.HighestEpoch = m.HighestEpoch()
+		out.LeaseLeft, out.Quorum = n.lease.Left(), in.HasQuorum()
 	}
-	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))
-	runtime.AddCleanup(new([32]byte), retune, 0)
+	return out
 }

@@ -37,7 +37,7 @@ func commonVersion(next http.Handler) http.HandlerFunc {
 // A record is not enough to stay out, since it outlives its node if the whole cluster was stopped for an upgrade.
 func (n *node) checkVersions(ctx context.Context, cluster record.Cluster) error {
 	var census placement.Census
-	err := n.insist(ctx, func(ctx context.Context) (err error) {
+	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
 		census, err = placement.ReadCensus(ctx, n.store.In(cluster.Group))
 		return err
 	})
@@ -50,9 +50,9 @@ func (n *node) checkVersions(ctx context.Context, cluster record.Cluster) error 
 			others = append(others, m.Addr)
 		}
 	}
-	for a := range n.ask(ctx, others) {
-		if refusal, ok := errors.AsType[*api.Error](a.err); ok && refusal.Status == http.StatusUpgradeRequired {
-			return fmt.Errorf("%s refuses this node: %w", a.addr, refusal)
+	for a := range n.greeter.Ask(ctx, others) {
+		if refusal, ok := errors.AsType[*api.Error](a.Err); ok && refusal.Status == http.StatusUpgradeRequired {
+			return fmt.Errorf("%s refuses this node: %w", a.Addr, refusal)
 		}
 	}
 	return nil

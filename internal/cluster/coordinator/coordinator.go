@@ -233,6 +233,12 @@ func (k *Keeper) act(ctx context.Context, d membership.Decision) error {
 	return nil
 }
 
+// A node that waits for its cluster says so in the log once that is longer than any election, and then now and again.
+const (
+	WarnAfter = 2 * time.Second
+	WarnEvery = 30 * time.Second
+)
+
 // explain keeps the reason for a wait where the status finds it, and logs one that lasts.
 func (k *Keeper) explain(d membership.Decision) {
 	now := clock.Now()
@@ -246,11 +252,11 @@ func (k *Keeper) explain(d membership.Decision) {
 		return
 	}
 	if old := k.waiting.Swap(&d.Why); *old != d.Why {
-		k.remindAt = min(k.remindAt, now.Add(2*time.Second))
+		k.remindAt = min(k.remindAt, now.Add(WarnAfter))
 	}
-	if now.Sub(k.unsettled) > 2*time.Second && now >= k.remindAt {
+	if now.Sub(k.unsettled) > WarnAfter && now >= k.remindAt {
 		k.cfg.Log.Warn("this coordinator is waiting", "for", now.Sub(k.unsettled).Round(time.Second), "why", d.Why)
-		k.remindAt = now.Add(30 * time.Second)
+		k.remindAt = now.Add(WarnEvery)
 	}
 }
 

@@ -349,19 +349,19 @@ func TestOnlyOneMemberAtATimeMayStop(t *testing.T) {
 		return []membership.Report{rigs[0].Report(), first.Report()}
 	}
 	first.cfg.Survey = func(ctx context.Context) []membership.Report {
-		if first.Report().Stopping && second.Spare(ctx) {
+		if first.Report().Stopping && second.AskToStop(ctx) {
 			t.Fatal("the second may stop while the first is asking")
 		}
 		return []membership.Report{rigs[0].Report(), second.Report()}
 	}
-	stepUntil(t, "the first may stop", func() bool { return first.Spare(t.Context()) })
-	if second.Spare(t.Context()) {
+	stepUntil(t, "the first may stop", func() bool { return first.AskToStop(t.Context()) })
+	if second.AskToStop(t.Context()) {
 		t.Fatal("the second may stop while the first is about to")
 	}
 	first.stop()
-	if second.Spare(t.Context()) {
+	if second.AskToStop(t.Context()) {
 		t.Fatal("the second may stop while the first is away")
 	}
 	seat(t, first)
-	stepUntil(t, "the second may stop", func() bool { return second.Spare(t.Context()) })
+	stepUntil(t, "the second may stop", func() bool { return second.AskToStop(t.Context()) })
 }

@@ -25,10 +25,10 @@ func (k *Keeper) StepDown(ctx context.Context) {
 	}
 }
 
-// Spare reports whether the quorum can do without this node's member, and if so tells the others that it is about to.
+// AskToStop reports whether the quorum can do without this node's member, and if so tells the others that it is about to.
 // Two must not each count on the other, so each says that it means to stop before it asks.
 // A single coordinator has nobody to wait for.
-func (k *Keeper) Spare(ctx context.Context) bool {
+func (k *Keeper) AskToStop(ctx context.Context) bool {
 	self := k.Report()
 	if self.Phase == membership.Idle || len(self.Disk.Coordinators.All()) == 1 {
 		return true
@@ -62,7 +62,7 @@ func (k *Keeper) followBundle(ctx context.Context) {
 	}
 	now := clock.Now()
 	m.outdated = cmp.Or(m.outdated, now)
-	if now.Sub(m.outdated) < time.Duration(slices.Index(list, k.cfg.Self))*turn || now.Sub(k.since) < cutOff && !k.Spare(ctx) {
+	if now.Sub(m.outdated) < time.Duration(slices.Index(list, k.cfg.Self))*turn || now.Sub(k.since) < cutOff && !k.AskToStop(ctx) {
 		return
 	}
 	k.cfg.Log.Info("the CA bundle has changed: renewing this node's etcd member")

@@ -19,8 +19,8 @@ const (
 	CallLimit = 3 * time.Second
 	// checkEvery is how often an incarnation reads its own record. No lease depends on that.
 	checkEvery = 500 * time.Millisecond
-	// quorumLasts is how long ago a check may have been answered for the node to say that etcd has a quorum. It outlasts an election.
-	quorumLasts = 2 * time.Second
+	// QuorumLasts is how long ago a check may have been answered for the node to say that etcd has a quorum. It outlasts an election.
+	QuorumLasts = 2 * time.Second
 )
 
 // The reasons for which an incarnation ends.
@@ -206,7 +206,7 @@ func (in *Incarnation) Check(ctx context.Context) error {
 // HasQuorum reports whether a quorum of etcd has lately answered it.
 func (in *Incarnation) HasQuorum() bool {
 	last, _ := in.lastCheck()
-	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < quorumLasts
+	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < QuorumLasts
 }
 
 // Context ends when the incarnation does, with the reason as its cause.

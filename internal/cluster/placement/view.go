@@ -53,6 +53,17 @@ func (m *Map) Owned(id string) (shards []int) {
 	return shards
 }
 
+// OwnerAddrs lists the addresses of the nodes that have shards, sorted.
+func (m *Map) OwnerAddrs() (addrs []string) {
+	for _, s := range m.Shards {
+		if s.Owner.Addr != "" {
+			addrs = append(addrs, s.Owner.Addr)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
 // A View follows the map. It may lag, but it never goes back.
 type View struct {
 	store *store.Store

@@ -20,11 +20,7 @@ type Coordinators struct {
 
 // Replace returns the list that follows c, with an external etcd.
 func (c Coordinators) Replace(nodes []Node) Coordinators {
-	var replaced []string
-	for _, n := range c.Nodes {
-		replaced = append(replaced, n.Addr)
-	}
-	return Coordinators{Version: c.Version + 1, Nodes: nodes, Succession: c.Next(replaced)}
+	return Coordinators{Version: c.Version + 1, Nodes: nodes, Succession: c.Next(Addrs(c.Nodes))}
 }
 
 // A Move is the replacement of one coordinator by a node at another address, while it is under way.
@@ -43,6 +39,14 @@ func CheckCoordinators(addrs []string) error {
 		return errors.New("a coordinator is named twice")
 	}
 	return nil
+}
+
+// Addrs lists the nodes' addresses.
+func Addrs(nodes []Node) (addrs []string) {
+	for _, n := range nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
 }
 
 // Among reports whether one of nodes is at addr.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -96,6 +97,14 @@ type Backup struct {
 	Shards int    `json:"shards"`
 	Epoch  uint64 `json:"epoch"` // the highest of any shard
 	Tables Tables `json:"tables"`
+}
+
+// Empty returns what a cluster that is restored from nothing starts with. Zero shards means the default.
+func Empty(shards int, defaults Settings) (Backup, error) {
+	if shards < 0 || shards > keyspace.MaxShards {
+		return Backup{}, fmt.Errorf("a cluster has 1 to %d shards, not %d", keyspace.MaxShards, shards)
+	}
+	return Backup{Shards: cmp.Or(shards, keyspace.DefaultShards), Tables: Tables{Default: defaults}}, defaults.Check()
 }
 
 // Skip returns b as a cluster restored from it should start: past the given number of

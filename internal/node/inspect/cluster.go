@@ -38,7 +38,7 @@ func (in *Inspector) Deadlocks(ctx context.Context, q api.Query) (api.Deadlocks,
 	if _, err := filterOf(q); err != nil {
 		return api.Deadlocks{}, err
 	}
-	nodes, _, err := in.config.Members(ctx)
+	nodes, _, err := in.members(ctx)
 	if err != nil {
 		return api.Deadlocks{}, err
 	}
@@ -61,18 +61,15 @@ const (
 )
 
 // Overview is shared by all who ask at about the same time, so that ten consoles cost the cluster what one does.
-func (in *Inspector) Overview(ctx context.Context) (api.Overview, error) {
+func (in *Inspector) Overview(ctx context.Context) api.Overview {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if time.Since(in.madeAt) < overviewLife {
-		return in.overview, nil
+		return in.overview
 	}
 	ctx = context.WithoutCancel(ctx) // others will read it, and every step has a time limit
 	asked := time.Now()              // which is when the counters are read, however long a silent node keeps the answer back
-	status, err := in.config.Status(ctx)
-	if err != nil {
-		return api.Overview{}, err
-	}
+	status := in.Status(ctx)
 	o := api.Overview{AtMs: asked.UnixMilli(), Status: status, WaitCounts: map[string][]uint64{}}
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(n api.NodeStatus) bool {
 		return n.Stats == nil || len(n.Shards) == 0 && n.Stats.Deadlocks == 0
@@ -88,5 +85,5 @@ func (in *Inspector) Overview(ctx context.Context) (api.Overview, error) {
 		o.WaitBounds = append(o.WaitBounds, millis(owner.WaitBound(i)))
 	}
 	in.overview, in.madeAt = o, time.Now()
-	return o, nil
+	return o
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/owner"
@@ -21,13 +23,13 @@ import (
 
 // Config is what an Inspector needs from its node.
 type Config struct {
-	Name   string
-	Server func() *server.Server // nil until the node has joined
-	// Members lists the nodes with their shards, and says how many shards there are.
-	Members func(context.Context) (nodes []api.NodeStatus, shards int, err error)
-	Status  func(context.Context) (api.Status, error)
-	Peers   api.Client
-	Log     *slog.Logger
+	Self        record.Node
+	Server      func() *server.Server         // nil until the node has joined
+	Incarnation func() *placement.Incarnation // likewise
+	Checkpoint  func() record.Checkpoint      // what is in its data folder
+	WhyNoQuorum func(context.Context) string
+	Peers       api.Client
+	Log         *slog.Logger
 }
 
 // An Inspector is safe for concurrent use.
@@ -43,13 +45,13 @@ type Inspector struct {
 func New(config Config) *Inspector { return &Inspector{config: config} }
 
 const (
-	surveyTime  = 1500 * time.Millisecond  // after which a node reports what it has seen
-	patience    = surveyTime + time.Second // with one node
-	askedAtOnce = 256
+	surveyTime   = 1500 * time.Millisecond  // after which a node reports what it has seen
+	reportWithin = surveyTime + time.Second // and has this long to answer
+	askedAtOnce  = 256                      // all of a usual cluster, yet well within the limit on open files
 )
 
 // askAll calls ask for all nodes at once. It returns the answers, those who gave them, and the names of the rest.
-func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, unanswered []string) {
+func askAll[T any](ctx context.Context, nodes []api.NodeStatus, within time.Duration, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, unanswered []string) {
 	all, errs := make([]T, len(nodes)), make([]error, len(nodes))
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, askedAtOnce)
@@ -57,7 +59,7 @@ func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context
 		slots <- struct{}{}
 		wg.Go(func() {
 			defer func() { <-slots }()
-			ctx, cancel := context.WithTimeout(ctx, patience)
+			ctx, cancel := context.WithTimeout(ctx, within)
 			defer cancel()
 			all[i], errs[i] = ask(ctx, n.Addr)
 		})
@@ -75,7 +77,7 @@ func askAll[T any](ctx context.Context, nodes []api.NodeStatus, ask func(context
 }
 
 func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts api.Parts, q api.Query) ([]api.Report, []api.NodeStatus, api.Coverage) {
-	reports, from, unanswered := askAll(ctx, nodes, func(ctx context.Context, addr string) (api.Report, error) {
+	reports, from, unanswered := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (api.Report, error) {
 		return in.config.Peers.Report(ctx, addr, parts, q)
 	})
 	c := api.Coverage{Unanswered: unanswered, Unfinished: []string{}}
@@ -93,7 +95,7 @@ func (in *Inspector) owners(ctx context.Context, q api.Query) ([]api.NodeStatus,
 	if err != nil {
 		return nil, err
 	}
-	nodes, shards, err := in.config.Members(ctx)
+	nodes, shards, err := in.members(ctx)
 	return slices.DeleteFunc(nodes, func(n api.NodeStatus) bool {
 		return len(n.Shards) == 0 || f.Table != nil && !f.Table.IsSharded() && !slices.Contains(n.Shards, f.Table.Shard(shards))
 	}), err

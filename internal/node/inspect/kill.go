@@ -31,7 +31,7 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 			return result, err
 		}
 		nodes = slices.DeleteFunc(nodes, func(n api.NodeStatus) bool { return slices.Contains(result.Unanswered, n.Name) })
-		has, from, unanswered := askAll(ctx, nodes, func(ctx context.Context, addr string) (bool, error) {
+		has, from, unanswered := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (bool, error) {
 			return in.config.Peers.KillHere(ctx, addr, k)
 		})
 		result.Unanswered, result.Remaining = union(result.Unanswered, unanswered), []string{}

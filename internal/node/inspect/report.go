@@ -217,7 +217,7 @@ func (in *Inspector) ownDeadlocks(srv *server.Server, f owner.Filter, limit int)
 	selected := func(w deadlock.Wait) bool { return selects(f, w) }
 	for _, d := range slices.Backward(srv.Deadlocks()) {
 		if ago := clock.Now().Sub(d.At); len(list) < limit && slices.ContainsFunc(d.Cycle, selected) {
-			list = append(list, api.Deadlock{At: time.Now().Add(-ago), AgoMs: millis(ago), Node: in.config.Name, Length: d.Length, Cycle: convert(d.Cycle, stepOf)})
+			list = append(list, api.Deadlock{At: time.Now().Add(-ago), AgoMs: millis(ago), Node: in.config.Self.Name, Length: d.Length, Cycle: convert(d.Cycle, stepOf)})
 		}
 	}
 	return list

@@ -137,7 +137,7 @@ func (l *topList) write(in *Inspector, r *api.Report) {
 		keys.add(p)
 	}
 	r.Top.Keys = convert(keys.list(), func(p place) api.HotKey {
-		return api.HotKey{Node: in.config.Name, Table: p.table.String(), Keys: rangeOf(l.keys[p].keys), Waiting: l.keys[p].waiting, Recent: l.keys[p].recent}
+		return api.HotKey{Node: in.config.Self.Name, Table: p.table.String(), Keys: rangeOf(l.keys[p].keys), Waiting: l.keys[p].waiting, Recent: l.keys[p].recent}
 	})
 	txns := ranking[*bulk]{most: l.limit, order: func(a, b *bulk) int {
 		return cmp.Or(cmp.Compare(size(b.locked, b.entries), size(a.locked, a.entries)), a.txn.ID.Compare(b.txn.ID))

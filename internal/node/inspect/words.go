@@ -34,7 +34,7 @@ func txnOf(s owner.Sighting) api.Txn {
 func (in *Inspector) holdingOf(h owner.Held) api.Holding {
 	keyspace.Sort(h.Sample)
 	return api.Holding{
-		Txn: txnOf(h.Txn), Node: in.config.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
+		Txn: txnOf(h.Txn), Node: in.config.Self.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
 		KeyShare: h.Keys[keyspace.KeyShare.Index()], Shared: h.Keys[keyspace.Shared.Index()],
 		NoKeyUpdate: h.Keys[keyspace.NoKeyUpdate.Index()], Exclusive: h.Keys[keyspace.Exclusive.Index()],
 		Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
@@ -47,7 +47,7 @@ func (in *Inspector) holdingOf(h owner.Held) api.Holding {
 
 func (in *Inspector) waitOf(w owner.Waiting) api.Wait {
 	wait := api.Wait{
-		Waiter: txnOf(w.Waiter), Node: in.config.Name, Table: w.Table.String(),
+		Waiter: txnOf(w.Waiter), Node: in.config.Self.Name, Table: w.Table.String(),
 		Mode: w.Mode.String(), Keys: rangeOf(w.Keys), WaitedMs: millis(w.Waited), Gap: w.Gap, Queued: w.Queued, Outside: w.Outside,
 	}
 	if !w.Outside {

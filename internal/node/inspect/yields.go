@@ -48,7 +48,7 @@ func (in *Inspector) ownYields(srv *server.Server, f owner.Filter, limit int) (l
 		if y.Stuck.Holder == (deadlock.TxnID{}) {
 			stuck.Holder, stuck.Keys = "", api.Range{}
 		}
-		list = append(list, api.Yield{At: time.Now().Add(-ago), AgoMs: millis(ago), Node: in.config.Name, HeldUp: stepOf(y.HeldUp), Stuck: stuck, Shard: y.Shard})
+		list = append(list, api.Yield{At: time.Now().Add(-ago), AgoMs: millis(ago), Node: in.config.Self.Name, HeldUp: stepOf(y.HeldUp), Stuck: stuck, Shard: y.Shard})
 	}
 	return list
 }

@@ -1,4 +1,4 @@
-package node
+package sweeper
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
 )
 
 func TestAStepOfASweepThatIsLostIsSentAgain(t *testing.T) {
@@ -24,11 +25,10 @@ func TestAStepOfASweepThatIsLostIsSentAgain(t *testing.T) {
 	}))
 	defer owner.Close()
 	defer close(over)
-	n := &node{network: new(network)}
-	n.network.peers.HTTP = owner.Client()
+	s := New(Config{Peers: api.Client{HTTP: owner.Client()}})
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	reply, err := n.hedge(ctx, owner.Listener.Addr().String(), &wire.SweepRequest{Gather: true})
+	reply, err := s.hedge(ctx, owner.Listener.Addr().String(), &wire.SweepRequest{Gather: true})
 	if err != nil || len(reply.Waiters) != 1 {
 		t.Fatalf("got %v, %v", reply, err)
 	}

@@ -1,0 +1,234 @@
+// Package bootstrap carries out the three commands by which an operator names the coordinators: "rowlock init",
+// "rowlock recover" and "rowlock move-coordinator". Any node can. Package membership does the rest, and has the proof.
+//
+//	rowlock init a b c ──► any node ── are you free? ─────────► a, b, c
+//	                                ── the first checkpoint ──► a, then b, then c, which start etcd from it
+//
+// # Rules
+//
+//  1. Every node that is named must answer.
+//  2. The first checkpoint is handed out in the order of the nodes' names, so of two commands at once, the second fails at the first node.
+//  3. A cluster is recovered only while no node in reach sees a quorum, and only if the operator says of each old coordinator
+//     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
+package bootstrap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/discovery"
+)
+
+const (
+	// handOutWithin allows each of five coordinators a second to stop its member of etcd and write its folder.
+	handOutWithin = 5 * time.Second
+	// pollEvery is too short for an operator to notice.
+	pollEvery = 50 * time.Millisecond
+)
+
+// Commands are carried out by the Greeter's node.
+type Commands struct {
+	*discovery.Greeter
+	Floor func() uint64 // the node's record.Member.Floor
+	Log   *slog.Logger
+}
+
+// Init founds a cluster, provided that none of its coordinators has one.
+func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
+	named, err := c.candidates(ctx, r.Coordinators)
+	if err != nil {
+		return api.Founded{}, err
+	}
+	from, err := record.Empty(r.Shards, r.Defaults)
+	if err != nil {
+		return api.Founded{}, api.Invalid(err)
+	}
+	for _, h := range named {
+		if id := h.Disk.Cluster.ID; id != "" {
+			return api.Founded{}, api.Invalid(fmt.Errorf("%s already belongs to the cluster %s, and a cluster is founded only once", h.Node.Name, id))
+		}
+		if h.Backup != nil && h.Backup.Epoch >= from.Epoch {
+			from = *h.Backup
+		}
+	}
+	first := from.First(c.Cluster, nodesOf(named))
+	first.Cluster.Expect = cmp.Or(r.Expect, len(named))
+	c.Log.Info("founding a cluster", "cluster", first.Cluster.ID, "coordinators", r.Coordinators)
+	return c.handOut(ctx, first, first.Coordinators.Nodes)
+}
+
+// Recover replaces a cluster that cannot start with one that has a new ID, from the latest checkpoint in reach.
+func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, error) {
+	named, err := c.candidates(ctx, r.Coordinators)
+	if err != nil {
+		return api.Founded{}, err
+	}
+	c.Greet(ctx, slices.Concat(c.Known(), r.Coordinators)) // this node may have an empty folder
+	latest := c.Keeper.Disk()
+	if latest.Cluster.ID == "" {
+		return api.Founded{}, api.Invalid(errors.New(`no node in reach has the cluster in its data folder: use "rowlock restore" and "rowlock init"`))
+	}
+	for _, h := range named {
+		if id := h.Disk.Cluster.ID; id != "" && id != latest.Cluster.ID && !latest.Cluster.Replaces(id) {
+			return api.Founded{}, api.Invalid(fmt.Errorf("%s %w (%s)", h.Node.Name, discovery.ErrOtherCluster, id))
+		}
+	}
+	reached, _ := c.Greet(ctx, slices.Concat(c.Known(), r.Coordinators))
+	reached = append(reached, api.Hello{Report: c.Keeper.Report()})
+	for _, h := range reached {
+		if h.Serves() {
+			return api.Founded{}, api.Invalid(fmt.Errorf("the cluster has a quorum, as %s sees it, and needs no recovery", h.Node.Name))
+		}
+		latest = latest.Learn(h.Disk.Checkpoint)
+		latest.Epoch = max(latest.Epoch, h.Disk.Epoch, c.Floor())
+	}
+	old := latest.Coordinators.All()
+	if err := checkGivenUp(old, nodesOf(named), nodesOf(slices.Concat(reached, named)), r.Stopped); err != nil {
+		return api.Founded{}, api.Invalid(err)
+	}
+	first, err := latest.Recovered(nodesOf(named), r.SkipEpochs, r.AboveFence)
+	if err != nil {
+		return api.Founded{}, api.Invalid(err)
+	}
+	c.Log.Warn("recovering the cluster on an operator's word", "old", latest.Cluster.ID, "new", first.Cluster.ID, "stopped", r.Stopped)
+	// An old coordinator that is not named again must not keep a member either.
+	retired := slices.DeleteFunc(nodesOf(reached), func(n record.Node) bool {
+		return first.Coordinators.Has(n.Addr) || !record.Among(old, n.Addr)
+	})
+	return c.handOut(ctx, first, slices.Concat(retired, first.Coordinators.Nodes))
+}
+
+// checkGivenUp says why the old coordinators could still start their cluster beside that of the named ones (rule 3).
+func checkGivenUp(old, named, answering []record.Node, stopped []string) error {
+	for _, n := range old {
+		answers := record.Among(answering, n.Addr)
+		switch {
+		case !answers && !slices.Contains(stopped, n.Name) && !slices.Contains(stopped, n.Addr):
+			return fmt.Errorf("the coordinator %s does not answer, and may still serve out of reach: make sure that it has stopped for good, "+
+				"and then name it with --stopped", n.Name)
+		case answers && len(old) == 1 && !slices.Equal(record.Addrs(old), record.Addrs(named)):
+			return fmt.Errorf("%s is the only coordinator, and an old copy of its folder could start a second cluster beside any other: "+
+				"name it alone, or stop it for good and name it with --stopped", n.Name)
+		}
+	}
+	return nil
+}
+
+// candidates returns the answers of the nodes that an operator has named as coordinators, in the order of their names.
+func (c Commands) candidates(ctx context.Context, addrs []string) (hellos []api.Hello, err error) {
+	if c.External {
+		return nil, api.Invalid(errors.New("this cluster has an external etcd, and no coordinators of its own"))
+	}
+	for a := range c.Ask(ctx, addrs) {
+		if a.Err != nil {
+			return nil, a.Err
+		} else if a.Name != c.Cluster {
+			return nil, api.Invalid(fmt.Errorf("the node at %s is for the cluster %q, not %q", a.Addr, a.Name, c.Cluster))
+		}
+		hellos = append(hellos, a.Hello)
+	}
+	slices.SortFunc(hellos, func(a, b api.Hello) int { return record.CompareNames(a.Node.Name, b.Node.Name) })
+	// The second check is for one node that was named by two addresses.
+	return hellos, api.Invalid(cmp.Or(record.CheckCoordinators(addrs), record.CheckCoordinators(record.Addrs(nodesOf(hellos)))))
+}
+
+func nodesOf(hellos []api.Hello) (nodes []record.Node) {
+	for _, h := range hellos {
+		nodes = append(nodes, h.Node)
+	}
+	return nodes
+}
+
+// handOut gives a cluster's first checkpoint to one node after another. It outlives the request, which ends when this node takes a new ID.
+func (c Commands) handOut(ctx context.Context, first record.Checkpoint, to []record.Node) (api.Founded, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOutWithin)
+	defer cancel()
+	for _, n := range to {
+		if err := c.handTo(ctx, n.Addr, first); err != nil {
+			return api.Founded{}, fmt.Errorf("%s did not take the cluster %s: %w", n.Name, first.Cluster.ID, err)
+		}
+	}
+	return api.Founded{Cluster: first.Cluster.ID, Epoch: first.Epoch}, nil
+}
+
+// handTo asks until the node answers: one that has heard of the new ID from another is away for a moment.
+func (c Commands) handTo(ctx context.Context, addr string, first record.Checkpoint) (err error) {
+	for {
+		if addr == c.Self.Addr {
+			err = c.Adopt(ctx, first)
+		} else {
+			err = c.Peers.Adopt(ctx, addr, first)
+		}
+		if _, refused := errors.AsType[*api.Error](err); err == nil || refused {
+			return err
+		}
+		if clock.Sleep(ctx, pollEvery) != nil {
+			return err
+		}
+	}
+}
+
+// Adopt takes a cluster's first checkpoint. It returns only once no member of the cluster that this replaces runs here.
+func (c Commands) Adopt(ctx context.Context, first record.Checkpoint) error {
+	if first.Cluster.Name() != c.Cluster || c.External {
+		return api.Invalid(fmt.Errorf("%s %w", c.Self.Name, discovery.ErrOtherCluster))
+	}
+	if err := c.Keeper.Init(first); err != nil {
+		return api.Invalid(err)
+	}
+	for {
+		if group := c.Keeper.Report().Group; group == "" || strings.HasPrefix(group, first.Cluster.ID) {
+			return nil
+		}
+		// Sooner than pollEvery, since a node that has a new ID is about to close its connections.
+		if err := clock.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// MoveCoordinator begins a move, and waits while the new coordinator carries it out. Asked again, it only waits.
+// readMap returns the node's incarnation, and the map as a quorum has it.
+func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator,
+	readMap func(context.Context) (*placement.Incarnation, *placement.Map, error)) (record.Coordinators, error) {
+	hellos, err := c.candidates(ctx, []string{r.To})
+	if err != nil {
+		return record.Coordinators{}, err
+	}
+	to := hellos[0].Node
+	if id := c.Keeper.Disk().Cluster.ID; hellos[0].Disk.Cluster.ID != id {
+		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s has not joined the cluster %s", to.Name, id))
+	}
+	for begun := false; ; begun = true {
+		in, m, err := readMap(ctx)
+		if err != nil {
+			return record.Coordinators{}, err
+		}
+		switch list := m.Coordinators; {
+		case list.Move.To == to: // it is under way
+		case begun && list.Has(to.Addr):
+			return list, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
+		default:
+			next, err := list.Begin(r.From, to)
+			if err != nil {
+				return list, api.Invalid(err)
+			}
+			if err := placement.ChangeCoordinators(ctx, in.Store(), list, next); err != nil {
+				return list, err
+			}
+		}
+		if err := clock.Sleep(ctx, pollEvery); err != nil {
+			return m.Coordinators, err
+		}
+	}
+}

@@ -1,0 +1,204 @@
+// Package discovery is how nodes find their cluster, and the coordinators one another, while etcd has no quorum.
+// A node greets the addresses that it knows, and each answers with what is in its data folder.
+//
+//	new node ── Greeting ──► a seed from --join
+//	         ◄─── Hello ──── the cluster's checkpoint, which names the coordinators and so says where etcd is
+//
+// # Rules
+//
+//  1. A greeting only asks. A node learns from the answers to its own, and from a greeting no more than one address to try.
+//  2. A node with an empty folder takes the first cluster that it meets with the name that it was started for.
+//     From then on it believes only nodes of that ID, or of one that "rowlock recover" has put in its place.
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/api"
+)
+
+// greetWithin is how long a silent node holds up a round of greetings. It allows a TLS handshake across a continent.
+const greetWithin = 500 * time.Millisecond
+
+// ErrOtherCluster is the error of a node, or an etcd, that rule 2 does not believe.
+var ErrOtherCluster = errors.New("belongs to another cluster")
+
+// A Greeter greets for one node, and answers greetings. Its fields do not change once it is in use.
+type Greeter struct {
+	Self     record.Node
+	Cluster  string   // the name of the only cluster that the node may belong to
+	Seeds    []string // from --join
+	External bool     // the cluster has an external etcd, and so no coordinators
+	Keeper   *coordinator.Keeper
+	Peers    api.Client
+	Draining func() bool
+	Backup   func() (*record.Backup, error) // what "rowlock restore" has left, or nil
+
+	lastCaller atomic.Pointer[string]
+}
+
+// Hello answers a greeting.
+func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err error) {
+	// A node with an empty folder may have no seed that is up, or none at all.
+	if from.Addr != "" && from.Name == g.Cluster {
+		g.lastCaller.Store(&from.Addr)
+	}
+	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Keeper.Report()}
+	if h.Disk.Cluster.ID == "" {
+		h.Backup, err = g.Backup()
+	}
+	return h, err
+}
+
+// Known lists the nodes most likely to know where etcd is.
+func (g *Greeter) Known() []string {
+	addrs := slices.Concat(g.Seeds, g.coordinators())
+	if caller := g.lastCaller.Load(); caller != nil {
+		addrs = append(addrs, *caller)
+	}
+	return addrs
+}
+
+func (g *Greeter) coordinators() []string { return record.Addrs(g.Keeper.Disk().Coordinators.All()) }
+
+// An Answer is what came of greeting one address.
+type Answer struct {
+	api.Hello
+	Addr string
+	Err  error
+}
+
+// Ask greets several nodes at once. It yields the answers as they come, and believes none of them.
+func (g *Greeter) Ask(ctx context.Context, addrs []string) iter.Seq[Answer] {
+	return func(yield func(Answer) bool) {
+		ctx, cancel := context.WithTimeout(ctx, greetWithin)
+		defer cancel()
+		addrs := slices.Compact(slices.Sorted(slices.Values(addrs)))
+		answers := make(chan Answer, len(addrs))
+		for _, addr := range addrs {
+			go func() {
+				a := Answer{Addr: addr}
+				if addr == g.Self.Addr {
+					a.Hello, a.Err = g.Hello(ctx, api.Greeting{})
+				} else {
+					a.Hello, a.Err = g.Peers.Hello(ctx, addr, api.Greeting{Name: g.Cluster, Addr: g.Self.Addr})
+				}
+				answers <- a
+			}()
+		}
+		for range addrs {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
+}
+
+// Greet learns from the nodes at addrs, and returns the reports of the others that are of its own cluster.
+// The refusal says why one of the rest would have nothing to do with this node. Silence is none.
+func (g *Greeter) Greet(ctx context.Context, addrs []string) (hellos []api.Hello, refusal error) {
+	for a := range g.Ask(ctx, addrs) {
+		err := a.Err
+		if err == nil {
+			if a.Node.Addr == g.Self.Addr || a.Disk.Cluster.ID == "" {
+				continue
+			}
+			err = g.learn(a)
+		}
+		switch answered, ok := errors.AsType[*api.Error](err); {
+		case err == nil:
+			hellos = append(hellos, a.Hello)
+		case ok && answered.Status != http.StatusServiceUnavailable:
+			refusal = fmt.Errorf("%s refuses this node: %w", a.Addr, answered)
+		case certs.Refused(err) || errors.Is(err, ErrOtherCluster):
+			refusal = err
+		}
+	}
+	return hellos, refusal
+}
+
+// learn is rule 2.
+func (g *Greeter) learn(a Answer) error {
+	theirs := a.Disk.Cluster
+	if theirs.Name() != g.Cluster {
+		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, g.Cluster)
+	}
+	if err := g.Keeper.Learn(a.Disk.Checkpoint); err != nil {
+		return err
+	}
+	if own := g.Keeper.Disk().Cluster.ID; own != theirs.ID {
+		return fmt.Errorf("%s %w (%s, not %s)", a.Addr, ErrOtherCluster, theirs.ID, own)
+	}
+	return nil
+}
+
+// CoordinatorReports returns those of the other coordinators that answer.
+func (g *Greeter) CoordinatorReports(ctx context.Context) (reports []membership.Report) {
+	hellos, _ := g.Greet(ctx, g.coordinators())
+	for _, h := range hellos {
+		reports = append(reports, h.Report)
+	}
+	return reports
+}
+
+// AwaitSaved returns nil once nothing up to the checkpoint can be lost with one bad disk.
+func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
+	if g.External {
+		return nil // that etcd has disks of its own
+	}
+	// The first pause is a fast disk's sync, and the longest a slow one's.
+	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		var states []membership.State
+		for a := range g.Ask(ctx, record.Addrs(c.Coordinators.Nodes)) {
+			states = append(states, a.State)
+			if membership.Saved(c, states) {
+				return nil
+			}
+		}
+		if clock.Sleep(ctx, pause) != nil {
+			return errors.New("a majority of the coordinators have not saved the change to their disks: it may be in force, but may not outlive them")
+		}
+	}
+}
+
+// WhyNoQuorum says for whom the cluster waits, and what an operator can do.
+func (g *Greeter) WhyNoQuorum(ctx context.Context) string {
+	hellos, refusal := g.Greet(ctx, g.Known())
+	disk, why := g.Keeper.Disk(), ""
+	for _, h := range append(hellos, api.Hello{Report: g.Keeper.Report()}) {
+		why = cmp.Or(h.Waiting, why)
+	}
+	switch {
+	case why != "": // a coordinator knows best
+	case g.External:
+		why = fmt.Sprintf("leases last %v without an external etcd that answers, and holds this cluster, or %v while three nodes that grant them all run",
+			lease.Mandate, lease.Outage)
+	case disk.Cluster.ID == "":
+		why = fmt.Sprintf("no node in reach belongs to the cluster %q: if it exists, start its coordinators or check --join, "+
+			"and only if it is new, run \"rowlock init\"", g.Cluster)
+	case len(hellos) == 0 && !disk.Coordinators.Has(g.Self.Addr):
+		why = fmt.Sprintf("no coordinator answers: start those at %s, or if they have stopped for good, run \"rowlock recover\"",
+			strings.Join(g.coordinators(), ", "))
+	default:
+		why = "the coordinators report no trouble, so this node is about to join, or cannot reach their etcd ports"
+	}
+	if refusal != nil {
+		why += "; " + refusal.Error()
+	}
+	return why
+}

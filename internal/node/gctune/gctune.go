@@ -1,0 +1,60 @@
+// Package gctune suits Go's garbage collector to a node. Go's default lets the heap double: a small one is then
+// collected too often, and a large one wastes gigabytes.
+//
+// After each collection it allows 16 MiB of garbage, or 40% of the heap if that is more. A node under pressure allows
+// up to 256 MiB. GOGC and GOMEMLIMIT, if they are set, override all this.
+package gctune
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+)
+
+const (
+	usualGarbage    = 16 << 20
+	pressureGarbage = 256 << 20
+	// smallHeap is collected so soon that doing it less often would gain nothing.
+	smallHeap = 32 << 20
+)
+
+// These are, like the collector, the whole process's.
+var overloaded, limiting atomic.Bool
+
+// Start tunes the collector for as long as the process lasts.
+func Start(lockMemory int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(lockMemory + lockMemory/4 + 512<<20) // with the locks' garbage, and all else that a node has
+	}
+	if os.Getenv("GOGC") == "" {
+		retune(0)
+	}
+}
+
+// SetPressure says whether the node is overloaded: while it collects, it gets through half as many requests, and its leases are at risk.
+// And whether it is limiting a caller, whose garbage would otherwise put a collection into every bystander's p99.
+func SetPressure(isOverloaded, isLimiting bool) {
+	overloaded.Store(isOverloaded)
+	limiting.Store(isLimiting)
+}
+
+// LiveHeap returns the bytes that the last collection kept.
+func LiveHeap() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+// retune runs after each collection.
+func retune(int) {
+	garbage, live := int64(usualGarbage), max(LiveHeap(), 1)
+	if overloaded.Load() && live > smallHeap {
+		garbage = pressureGarbage
+	} else if limiting.Load() {
+		garbage = max(garbage, pressureGarbage-live) // an offender that has grown the heap already must not double it
+	}
+	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))
+	runtime.AddCleanup(new([32]byte), retune, 0)
+}

@@ -1,0 +1,166 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
+)
+
+const (
+	// A status says whether there is a quorum, so it waits out an election. Other answers need only a list of nodes, and the last map has one.
+	statusQuorumWithin  = 1500 * time.Millisecond
+	membersQuorumWithin = 300 * time.Millisecond
+	// statsWithin is short of reportWithin, because a node has its Stats at hand.
+	statsWithin = time.Second
+)
+
+// Status describes the cluster's nodes and shards, and says what keeps it from being ready.
+func (in *Inspector) Status(ctx context.Context) api.Status {
+	disk := in.config.Checkpoint()
+	m, census, err := in.readCluster(ctx, statusQuorumWithin)
+	if m == nil {
+		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators}
+	}
+	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
+		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Nodes: in.listNodes(m, census), Jams: []api.Jam{}}
+	in.addStats(ctx, &s)
+	problems := judge(&s, m, census)
+	if err != nil {
+		problems = []string{err.Error(), in.config.WhyNoQuorum(ctx)}
+	}
+	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
+	return s
+}
+
+// readCluster returns the members, and a map that is no older. If no quorum answers, it returns the last map with the error.
+// The map is nil only if the node has not joined.
+func (in *Inspector) readCluster(ctx context.Context, within time.Duration) (*placement.Map, placement.Census, error) {
+	joined := in.config.Incarnation()
+	if joined == nil {
+		return nil, placement.Census{}, api.ErrNotJoined
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	census, err := placement.ReadCensus(ctx, joined.Store())
+	m, _ := joined.View.Map()
+	if err == nil && m.Version < census.Version {
+		m, err = joined.View.Refresh(ctx)
+	}
+	return m, census, err
+}
+
+// members lists the nodes with their shards, and says how many shards there are. It needs no quorum.
+func (in *Inspector) members(ctx context.Context) (nodes []api.NodeStatus, shards int, err error) {
+	m, census, err := in.readCluster(ctx, membersQuorumWithin)
+	if m == nil {
+		return nil, 0, err
+	}
+	return in.listNodes(m, census), len(m.Shards), nil
+}
+
+// listNodes lists the members, and those that the map names although they are not, or not known to be.
+func (in *Inspector) listNodes(m *placement.Map, census placement.Census) []api.NodeStatus {
+	byAddr := map[string]*api.NodeStatus{}
+	add := func(n record.Node) *api.NodeStatus {
+		if byAddr[n.Addr] == nil {
+			byAddr[n.Addr] = &api.NodeStatus{Name: n.Name, Addr: n.Addr, HTTP: n.HTTP, Shards: []int{}}
+		}
+		return byAddr[n.Addr]
+	}
+	slices.SortFunc(census.Members, func(a, b record.Member) int { return cmp.Compare(a.Joined, b.Joined) })
+	for _, member := range census.Members {
+		s := add(member.Node)
+		s.Capacity, s.Draining = member.Capacity, member.Draining
+	}
+	for _, coordinator := range m.Coordinators.All() {
+		add(coordinator)
+	}
+	add(in.config.Self)
+	for i, shard := range m.Shards {
+		if shard.Epoch > 0 {
+			s := add(record.Node{Name: shard.Owner.Name, Addr: shard.Owner.Addr})
+			s.Shards = append(s.Shards, i)
+		}
+	}
+	var nodes []api.NodeStatus
+	for _, s := range byAddr {
+		nodes = append(nodes, *s)
+	}
+	slices.SortFunc(nodes, func(a, b api.NodeStatus) int { return record.CompareNames(a.Name, b.Name) })
+	return nodes
+}
+
+// addStats fills in what each node says of itself.
+func (in *Inspector) addStats(ctx context.Context, s *api.Status) {
+	answers, from, unanswered := askAll(ctx, s.Nodes, statsWithin, in.config.Peers.Stats)
+	byAddr := map[string]*api.Stats{}
+	for i := range answers {
+		byAddr[from[i].Addr] = &answers[i]
+		s.Jams = append(s.Jams, answers[i].Jams...)
+	}
+	for i := range s.Nodes {
+		if n, stats := &s.Nodes[i], byAddr[s.Nodes[i].Addr]; stats != nil {
+			n.Stats, n.Coordinator, n.Leader, n.Controller = stats, stats.Coordinator, stats.Leader, stats.Controller
+		}
+	}
+	s.Unanswered = unanswered
+	slices.SortStableFunc(s.Jams, func(a, b api.Jam) int { return cmp.Compare(b.LastedMs, a.LastedMs) })
+}
+
+// judge counts what serves, by its owner's own word, and lists what keeps the cluster from being ready.
+func judge(s *api.Status, m *placement.Map, census placement.Census) (problems []string) {
+	var floor uint64
+	alive := map[string]bool{}
+	for _, member := range census.Members {
+		floor, alive[member.ID] = max(floor, member.Floor), true
+	}
+	var notVoting, notJoined []string
+	for i, n := range s.Nodes {
+		// A member that etcd has removed can be the last to hear of it.
+		if s.Quorum && !record.Among(m.Coordinators.All(), n.Addr) {
+			s.Nodes[i].Coordinator, s.Nodes[i].Leader = false, false
+		}
+		if m.Coordinators.Has(n.Addr) && !n.Coordinator {
+			notVoting = append(notVoting, n.Name)
+		}
+		if n.Stats == nil {
+			continue
+		}
+		if !alive[n.Stats.Incarnation] {
+			notJoined = append(notJoined, n.Name)
+		}
+		for _, served := range n.Stats.Shards {
+			current := served.Shard < len(m.Shards) && m.Shards[served.Shard].Epoch == served.Epoch
+			if current && n.Stats.LeaseMs > 0 {
+				s.Serving++
+			}
+		}
+	}
+	for _, shard := range m.Shards {
+		if shard.Next.ID != "" {
+			s.Moving++
+		}
+	}
+	lostForGood := slices.IndexFunc(m.Shards, func(s record.Shard) bool { return !alive[s.Owner.ID] && s.OutOfEpochs(floor) })
+
+	note := func(bad bool, format string, args ...any) {
+		if bad {
+			problems = append(problems, fmt.Sprintf(format, args...))
+		}
+	}
+	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
+	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
+	note(s.Moving > 0, "%d shards are moving", s.Moving)
+	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
+	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
+	note(len(notVoting) > 0, "coordinators that do not vote: %s", strings.Join(notVoting, ", "))
+	note(m.Coordinators.Moving(), "%s is taking the place of the coordinator %s", m.Coordinators.Move.To.Name, m.Coordinators.Move.From.Name)
+	return problems
+}

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/discovery"
+	"rowlock/internal/node/server"
+	"rowlock/internal/node/shards"
+)
+
+// searchEvery is how often a node without a quorum looks for one. It is about as long as an election takes.
+const searchEvery = 400 * time.Millisecond
+
+var errNewGroup = errors.New("the coordinators have started etcd afresh")
+
+// discover returns once the node belongs to a cluster.
+func (n *node) discover(ctx context.Context) error {
+	if n.id() == "" && n.cfg.founds() {
+		return n.foundAlone(ctx)
+	}
+	remind := time.Now().Add(coordinator.WarnAfter)
+	// Nodes that start together find their cluster within milliseconds, so the pauses begin short.
+	for pause := 10 * time.Millisecond; n.id() == ""; pause = min(pause*5/4, searchEvery) {
+		hellos, refusal := n.greeter.Greet(ctx, n.greeter.Known())
+		if refusal != nil && len(hellos) == 0 && !errors.Is(refusal, discovery.ErrOtherCluster) {
+			return refusal // its certificate or its version is wrong, and waiting will not mend that
+		}
+		if time.Now().After(remind) {
+			n.log.Warn("waiting for a cluster", "why", n.greeter.WhyNoQuorum(ctx))
+			remind = time.Now().Add(coordinator.WarnEvery)
+		}
+		if err := clock.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// foundAlone is for the two kinds of node that need no "rowlock init". In an external etcd that holds a cluster already, it joins that.
+func (n *node) foundAlone(ctx context.Context) error {
+	from, err := record.Empty(n.cfg.Shards, n.cfg.Defaults)
+	backup, unreadable := n.readBackup()
+	if err := errors.Join(err, unreadable); err != nil {
+		return err
+	} else if backup != nil {
+		from = *backup
+	}
+	if n.cfg.Single {
+		return n.keeper.Init(from.First(n.cfg.Cluster, []record.Node{n.self}))
+	}
+	first := from.First(n.cfg.Cluster, nil)
+	first.Cluster.Group, first.Cluster.Floor = first.Cluster.ID, from.Epoch
+	return n.retryUntilQuorum(ctx, func(ctx context.Context) error {
+		if err := placement.Found(ctx, n.store, first); err != nil {
+			return err
+		}
+		c, err := placement.ReadCheckpoint(ctx, n.store, "")
+		if err != nil {
+			return err
+		} else if c.Cluster.Name() != n.cfg.Cluster || len(c.Coordinators.Nodes) > 0 {
+			return fmt.Errorf("the etcd at %s %w (%s)", n.cfg.Etcd[0], discovery.ErrOtherCluster, c.Cluster.ID)
+		}
+		return n.keeper.Learn(c)
+	})
+}
+
+// rediscover asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
+// Every node does so at once, so each asks only two others, and seldom.
+func (n *node) rediscover(ctx context.Context) {
+	for clock.Sleep(ctx, 3*searchEvery) == nil {
+		if n.hasQuorum() {
+			continue
+		}
+		known := n.greeter.Known()
+		addrs := []string{known[rand.N(len(known))]}
+		if owners := n.owners(); len(owners) > 0 {
+			addrs = append(addrs, owners[rand.N(len(owners))])
+		}
+		n.greeter.Greet(ctx, addrs)
+	}
+}
+
+// hasQuorum reports whether the node has an incarnation that etcd has lately answered.
+func (n *node) hasQuorum() bool {
+	in := n.incarnation()
+	return in != nil && in.HasQuorum()
+}
+
+// connect waits for a quorum of an etcd that holds this node's cluster.
+func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
+	err = n.retryUntilQuorum(ctx, func(ctx context.Context) error {
+		c, err := n.keeper.Refresh(ctx)
+		cluster = c.Cluster
+		if errors.Is(err, coordinator.ErrDisk) {
+			n.log.Error("cannot save a checkpoint", "err", err) // an owner needs no disk
+			return nil
+		}
+		return err
+	})
+	if err == nil && n.cfg.Shards != 0 && n.cfg.Shards != cluster.Shards {
+		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, n.cfg.Shards)
+	}
+	return cluster, err
+}
+
+func (n *node) retryUntilQuorum(ctx context.Context, call func(context.Context) error) error {
+	const triesPerWarning = int(coordinator.WarnEvery / placement.CallLimit)
+	for try := 0; ; try++ {
+		attempt, cancel := context.WithTimeout(ctx, placement.CallLimit)
+		err := call(attempt)
+		cancel()
+		if !errors.Is(err, store.ErrNoQuorum) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		if try%triesPerWarning == 0 {
+			n.log.Warn("waiting for etcd", "why", err, "because", n.greeter.WhyNoQuorum(ctx))
+		}
+	}
+}
+
+// runIncarnation joins the cluster, and serves until that membership ends. It returns nil if the node should join again.
+func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster record.Cluster) error {
+	life, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go n.endOnNewGroup(life, cluster, end)
+	if n.incarnation() == nil {
+		if err := n.checkVersions(life, cluster); err != nil {
+			return err
+		}
+	}
+	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member})
+	if err != nil {
+		return ctx.Err() // it fails only when life ends
+	}
+	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
+	agent := shards.New(shards.Config{In: in, Server: srv, Lease: n.lease, Peers: n.network.peers, Moves: &n.moves, Log: n.log,
+		AwaitSaved: n.greeter.AwaitSaved, Draining: n.draining, Stopping: n.stopping.Load})
+	n.agent.Store(agent)
+	n.tasks.Go(func() { n.lease.Run(in) })
+	n.tasks.Go(func() { n.grantLeases(in) })
+	n.tasks.Go(func() { n.saveCheckpoints(in) })
+	agent.Run()
+	why := in.Wait()
+	if n.stopping.Load() || ctx.Err() != nil {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	// If several disks have gone back in time, this node may be the only one to remember these epochs.
+	m, _ := in.View.Map()
+	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
+	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
+	return nil
+}
+
+func (n *node) member() record.Member {
+	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
+		Returns: n.lease.Returns(), Versions: wire.Spoken}
+}
+
+// endOnNewGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
+func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
+	for clock.Sleep(ctx, searchEvery) == nil {
+		if n.hasQuorum() {
+			continue
+		}
+		read, cancel := context.WithTimeout(ctx, placement.CallLimit)
+		live, err := placement.ReadCluster(read, n.store, joined.ID)
+		cancel()
+		if err == nil && live.Group != joined.Group {
+			end(errNewGroup)
+		}
+	}
+}
+
+// saveCheckpoints keeps the data folder up with the map, until the incarnation ends.
+func (n *node) saveCheckpoints(in *placement.Incarnation) {
+	for ctx := in.Context(); ctx.Err() == nil; {
+		m, changed := in.View.Map()
+		err := n.keeper.Learn(m.Checkpoint(in.Cluster()))
+		if err == nil && n.keeper.Disk().Cluster.Group != in.Cluster().Group {
+			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
+			_, err = n.keeper.Refresh(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			n.log.Error("cannot save a checkpoint", "err", err)
+			clock.Sleep(ctx, time.Second) // a full disk must not fill the log too
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

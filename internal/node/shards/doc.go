@@ -1,0 +1,22 @@
+// Package shards makes a node's lock server hold what the shard map says that the node owns. It opens shards, drops them,
+// and moves them to other nodes with their locks.
+//
+// # Rules
+//
+//  1. The agent acts on the map's state, never on its events. So a step that fails is simply taken again.
+//  2. A shard is opened only once the node's lease covers it, and once no later raft group could issue its epoch again
+//     (rule 5 of package membership).
+//  3. A shard keeps its locks only from one epoch to the very next, and only if its record says so.
+//  4. A shard that has been frozen is never served under the same epoch again, because its receiver may have the state.
+//
+// # A planned move, from A to B
+//
+//	controller  names B as Next in the shard's record
+//	A           offers the shard; if B does not accept, withdraws Next and has frozen nothing
+//	A           freezes it, and sends B the snapshot
+//	B           stages it, and answers
+//	A           swaps the record to (B, epoch+1, inherit), or to (A, epoch+1, inherit) if B did not answer
+//	A or B      whichever the record then names asks for its lease, which waits for nothing, and opens the shard; the other drops it
+//
+// Both swaps are conditional on the same revision, so at most one happens.
+package shards

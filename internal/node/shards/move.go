@@ -1,0 +1,140 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/renewal"
+)
+
+const (
+	// MovesAtOnce limits the shards of one node that are frozen together, since their snapshots share its network and its cores.
+	MovesAtOnce = 8
+	// stageWithin bounds the wait for the receiver, at a third of a client's lease. That is not renewed during a
+	// freeze, and the swap and the opening must fit in what is left of it.
+	stageWithin = 500 * time.Millisecond
+	// maxMovable is the most lock memory that moves in that time on a busy machine. Coarsening keeps shards
+	// far below it. A larger one waits until it is smaller, unless its node is stopping.
+	maxMovable = 8 << 20
+)
+
+// handOver is the sender's half of a move.
+func (a *Agent) handOver(shard int, s record.Shard) error {
+	select {
+	case a.moving <- struct{}{}:
+		defer func() { <-a.moving }()
+	case <-a.ctx.Done():
+		return a.ctx.Err()
+	}
+	var snapshot []byte
+	err := a.offer(shard, s)
+	began := time.Now()
+	if err == nil {
+		snapshot, err = a.Server.Freeze(shard)
+	}
+	if err != nil {
+		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
+		return a.apply(placement.Propose(shard, s, record.Owner{}))
+	}
+	a.slots[shard].phase = frozen
+	a.Lease.Forget(shard)
+	if err := a.send(shard, s, snapshot); err != nil {
+		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "bytes", len(snapshot), "why", err)
+		return nil
+	}
+	if err := a.apply(placement.HandOver(shard, s, s.Next)); err != nil {
+		return err
+	}
+	a.Moves.note(time.Since(began))
+	return nil
+}
+
+// offer returns nil if the move is likely to succeed, and so worth a freeze.
+func (a *Agent) offer(shard int, s record.Shard) error {
+	for _, stats := range a.Server.Stats().Shards {
+		if stats.Shard == shard && stats.Memory > maxMovable && !a.Stopping() {
+			return fmt.Errorf("its %d MiB of locks cannot move without aborting their holders", stats.Memory>>20)
+		}
+	}
+	if err := a.checkConnected(a.ctx); err != nil {
+		return err
+	}
+	return a.send(shard, s, nil)
+}
+
+func (a *Agent) send(shard int, s record.Shard, snapshot []byte) error {
+	within := stageWithin
+	if len(snapshot) > maxMovable/2 && a.Stopping() {
+		within = placement.CallLimit // keeping it would only lose it
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, within)
+	defer cancel()
+	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, snapshot)
+}
+
+// checkConnected returns nil if the node has a lease, and a call to etcd that is made now is answered soon. Both sides of a move need that.
+func (a *Agent) checkConnected(ctx context.Context) error {
+	if !a.Lease.InTouch() {
+		return renewal.ErrNoLease
+	}
+	ctx, cancel := context.WithTimeout(ctx, stageWithin)
+	defer cancel()
+	return a.In.Check(ctx)
+}
+
+// Receive is the receiver's half. With no snapshot, it answers an offer.
+func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot []byte) error {
+	unlock, err := a.lock(ctx, shard)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	proposed := func() bool {
+		m, _ := a.latest()
+		return m.Shards[shard].Epoch == epoch && m.Shards[shard].Next.ID == a.In.ID
+	}
+	if !proposed() {
+		if _, err := a.In.View.Refresh(ctx); err != nil {
+			return err
+		} else if !proposed() {
+			return errors.New("no such move is planned")
+		}
+	}
+	if snapshot == nil {
+		if a.Draining() {
+			return errors.New("this node is draining")
+		}
+		return a.checkConnected(ctx)
+	}
+	a.drop(shard)
+	if err := a.Server.Stage(snapshot); err != nil {
+		return err
+	}
+	a.slots[shard].phase, a.slots[shard].epoch = staged, epoch
+	return nil
+}
+
+// MoveStats counts the shards that a node has handed over, in all its incarnations.
+type MoveStats struct {
+	mu      sync.Mutex
+	count   uint64
+	longest time.Duration
+}
+
+func (m *MoveStats) note(freeze time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.count, m.longest = m.count+1, max(m.longest, freeze)
+}
+
+// Read also returns the longest that one of them was frozen.
+func (m *MoveStats) Read() (count uint64, longest time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.count, m.longest
+}
