@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"rowlock/lab/suite"
 )
 
 func nodesOf(capacities ...float64) (nodes []Node) {
@@ -129,7 +131,7 @@ func TestTheBusiestShardsEndOnTheLargestNodes(t *testing.T) {
 }
 
 func TestMovesComeToAnEndAndNeverRaiseThePeak(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, 1, func(t *rapid.T) {
 		nodes := nodesOf(rapid.SliceOfN(rapid.SampledFrom([]float64{1, 1, 2, 4}), 1, 12).Draw(t, "capacities")...)
 		shards := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Shard {
 			return Shard{Owner: rapid.IntRange(0, len(nodes)-1).Draw(t, "owner"), Load: float64(rapid.IntRange(0, 20_000).Draw(t, "load"))}

@@ -7,9 +7,10 @@ import (
 )
 
 func TestDeleteAgreesWithSlices(t *testing.T) {
-	list := rand.Perm(1000)
+	dice := rand.New(rand.NewPCG(1, 2))
+	list := dice.Perm(1000)
 	for want := slices.Clone(list); len(want) > 0; {
-		i := rand.N(len(want))
+		i := dice.IntN(len(want))
 		if list, want = Delete(list, i), slices.Delete(want, i, i+1); !slices.Equal(list, want) {
 			t.Fatalf("without element %d it is %v, want %v", i, list, want)
 		}

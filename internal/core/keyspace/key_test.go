@@ -7,13 +7,15 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"rowlock/lab/suite"
 )
 
 // Few distinct bytes and lengths around 8 make shared prefixes and zero padding common.
 var keyBytes = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 8, 255}), 0, 11)
 
 func TestKeysSortAsTheirBytes(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, 1, func(t *rapid.T) {
 		a := keyBytes.Draw(t, "a")
 		b := append(slices.Clone(a[:rapid.IntRange(0, len(a)).Draw(t, "shared")]), keyBytes.Draw(t, "b")...)
 		ka, kb, want := Bytes(a), Bytes(b), bytes.Compare(a, b)
@@ -27,7 +29,7 @@ func TestKeysSortAsTheirBytes(t *testing.T) {
 }
 
 func TestIntKeepsOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, 1, func(t *rapid.T) {
 		a, b := rapid.Int64().Draw(t, "a"), rapid.Int64().Draw(t, "b")
 		if n, ok := Int(a).Int(); !ok || n != a || Int(a).Compare(Int(b)) != cmp.Compare(a, b) {
 			t.Fatalf("Int(%d) and Int(%d) lost their value or order", a, b)

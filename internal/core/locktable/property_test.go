@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // A world drives a shard and the model side by side.
@@ -61,22 +62,18 @@ func TestAgreesWithTheModel(t *testing.T) {
 	for name, size := range map[string]struct{ keys, budget int }{"tiny": {6, 3}, "small": {20, 9}, "runs": {300, 200}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for i := 0; i <= 60/size.keys && !t.Failed(); i++ {
-				rapid.Check(t, func(t *rapid.T) { newWorld(t, size.keys, size.budget).run() })
-			}
+			suite.Check(t, 1+60/size.keys, func(t *rapid.T) { newWorld(t, size.keys, size.budget).run() })
 		})
 	}
 }
 
 func TestCallsThatStandAsideAndHerdsAgreeWithTheModel(t *testing.T) {
 	for _, table := range []keyspace.Table{7, keyspace.Sharded(7)} {
-		for range 3 {
-			rapid.Check(t, func(t *rapid.T) {
-				w := newWorld(t, 12, 8)
-				w.table, w.rare = table, true
-				w.run()
-			})
-		}
+		suite.Check(t, 3, func(t *rapid.T) {
+			w := newWorld(t, 12, 8)
+			w.table, w.rare = table, true
+			w.run()
+		})
 	}
 }
 
@@ -85,15 +82,13 @@ func TestQueuesAgreeWithTheModel(t *testing.T) {
 	for name, keys := range map[string]int{"hot": 3, "chains": 7} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for i := 0; i < 10 && !t.Failed(); i++ {
-				rapid.Check(t, func(t *rapid.T) {
-					w := newWorld(t, keys, 40)
-					for w.short = true; len(w.txns) < 10; {
-						w.addTxn()
-					}
-					w.run()
-				})
-			}
+			suite.Check(t, 10, func(t *rapid.T) {
+				w := newWorld(t, keys, 40)
+				for w.short = true; len(w.txns) < 10; {
+					w.addTxn()
+				}
+				w.run()
+			})
 		})
 	}
 }

@@ -8,10 +8,11 @@ import (
 	"pgregory.net/rapid"
 
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 func TestASurveyMissesNobodyWhoStays(t *testing.T) {
-	rapid.Check(t, func(rt *rapid.T) {
+	suite.Check(t, 1, func(rt *rapid.T) {
 		o := serving(t, time.Hour)
 		l, _ := connect(o, 1, at(0))
 		var open []uint64

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"rowlock/lab/suite"
 )
 
 // A bench is a pool whose connections only note that they were closed.
@@ -80,7 +82,7 @@ func TestOneCallerMayReserveNearlyAllAndOthersStillFindRoom(t *testing.T) {
 }
 
 func TestAPoolStaysWithinItsSizeAndLeaksNothing(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, 1, func(t *rapid.T) {
 		b, bytes := newBench(1000, 100), rapid.Int64Range(1, 300)
 		accounts := []*account{b.connect("a", "")}
 		requests, txns := []*Charge{accounts[0].request(1)}, []*Charge(nil)
