@@ -49,9 +49,10 @@ type gate struct {
 	conflict     int // for so many more ticks, it remembers that a call had to wait inside
 	rest, rested int // ticks between two trials, and since the last
 
-	sharded    bool
-	few        int // the least that counts as evidence
-	mostCredit int
+	ticks, pause int
+	sharded      bool
+	few          int // the least that counts as evidence
+	mostCredit   int
 }
 
 const (
@@ -68,20 +69,25 @@ const (
 )
 
 func (b Bounds) newGate(sharded bool) gate {
-	few := 8
+	few, most := 8, mostCredit
 	if sharded {
-		few = 4 // a sharded table has a gate in every shard, so each must make do with less
+		if Trial != "" {
+			most = 8
+		}
+		if few = 4; perTable {
+			few = 2
+		} // a sharded table has a gate in every shard, so each must make do with less
 	}
-	return gate{sharded: sharded, few: cmp.Or(b.Few, few), mostCredit: cmp.Or(b.Credit, mostCredit)}
+	return gate{sharded: sharded, few: cmp.Or(b.Few, few), mostCredit: cmp.Or(b.Credit, most)}
 }
 
 func (g *gate) jammed() bool {
 	deep := g.holders[BlockedDeep]
 	least := g.few
-	if g.sharded {
+	if g.sharded && !perTable {
 		least = (least + 1) / 2 // each such holder counts at the gates of all its shards
 	}
-	return deep >= least && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
+	return !noJam && deep >= least && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
 }
 
 func (g *gate) credit() int { return g.mostCredit - g.spent }
@@ -105,7 +111,8 @@ func (g *gate) closed() bool { return g.keptOut > 0 || !g.admits() }
 // keepsOut reports whether a newcomer that has just come must wait outside.
 func (h *holding) keepsOut() bool {
 	tb := h.table
-	h.pastGate = tb.gate.closed() && tb.gate.sharded && tb.waiters == 0 && tb.waitingHolders == 0
+	h.pastGate = tb.gate.closed() && tb.gate.sharded && tb.waiters == 0 && tb.waitingHolders == 0 &&
+		!perTable && (!afterTick || tb.gate.ticks > 0) && (!ownCredit || tb.spare > 0)
 	return tb.gate.closed() && !h.pastGate
 }
 
@@ -114,6 +121,8 @@ func (h *holding) admitted() {
 	if !h.pastGate {
 		h.owesCredit = true
 		h.table.gate.earn(-1)
+	} else {
+		h.table.spare--
 	}
 }
 
@@ -131,7 +140,7 @@ func (s *Shard) recount(h *holding) {
 	h.counted = st
 	switch {
 	case !h.owesCredit:
-	case st == BlockedDeep && g.sharded:
+	case st == BlockedDeep && (g.sharded || oneRule) && !noPenalty:
 		h.wasDeep, g.conflict = true, conflictTicks
 	case st == Yielding || st == Stuck:
 		h.owesCredit = false
@@ -150,6 +159,18 @@ func (s *Shard) uncount(h *holding) {
 	g := h.table.gate
 	h.count(-1)
 	switch {
+	case h.pastGate:
+		h.table.spare += 2
+	case perTable && h.owesCredit && h.wasDeep && g.keptOut > 0:
+		if g.spent = min(g.spent+1, g.mostCredit); g.credit() == 0 && g.expected == 0 {
+			g.pause, g.rested = min(2*g.pause+1, 64), 0
+		}
+	case h.owesCredit && g.pause > 0:
+		g.pause -= (g.pause + 3) / 4
+		if g.rested = 0; g.keptOut == 0 || g.pause == 0 {
+			g.pause = 0
+			g.earn(1)
+		}
 	case h.owesCredit && h.wasDeep && g.keptOut > 0:
 		g.penalize()
 	case h.owesCredit:
@@ -226,6 +247,7 @@ func (c *call) countSide(n int) {
 			s.closed.add(g, &g.slot)
 		} else {
 			s.closed.remove(&g.slot)
+			g.ticks = 0
 		}
 	}
 }
@@ -263,7 +285,7 @@ func (c *call) goesBackOut(o obstacle) bool {
 	}
 	freed := c.stuck() && o.cause().age == 0
 	itsTurn := o.claim == nil && c.side == inside
-	return freed && g.closed() || itsTurn && g.sharded && !h.pastGate && !g.admits()
+	return freed && g.closed() || itsTurn && (g.sharded || oneRule) && !noReturn && !h.pastGate && !g.admits()
 }
 
 // countPassOutside lets in the oldest newcomer once it has been passed often enough.
@@ -281,14 +303,14 @@ func (s *Shard) countPassOutside(g *gate) {
 func (g *gate) tick() {
 	g.conflict, g.rested = max(g.conflict-1, 0), g.rested+1
 	inConvoy := g.holders[StuckDeep] >= g.few
-	if g.holders[BlockedDeep] == 0 && !inConvoy {
+	if g.holders[BlockedDeep] == 0 && !inConvoy && g.pause == 0 {
 		// Nothing points to a jam, and any number of transactions may be open. Those that have met a conflict vouch for that.
 		// Those that run may only have been slow to meet theirs, so they count for little, and for nothing where others have.
 		if g.earn(g.holders[Blocked]); g.conflict == 0 {
 			g.spent -= trialCredit + g.holders[Running]/8 // it is spent at once, so it may be more than can be saved up
 		}
 	}
-	if g.credit() <= 0 && g.expected == 0 && (g.rested > g.rest || !inConvoy) {
+	if g.credit() <= 0 && g.expected == 0 && g.rested >= g.pause && (g.rested > g.rest || !inConvoy) {
 		g.earn(g.trial()) // in a convoy each trial that fails makes it worse, so they grow rare
 		g.rested = 0
 	}
@@ -308,6 +330,18 @@ func (s *Shard) Admit() {
 		s.nextClosed = (s.nextClosed + 1) % len(s.closed)
 		g := s.closed[s.nextClosed].value
 		g.tick()
+		if g.ticks++; g.sharded && afterTick {
+			var lone []*call
+			for at, n := g.outside.last(), 0; at.call != nil && n < 256; at, n = at.prev, n+1 {
+				if h := at.call.holding; h.table.waiters == 1 && h.table.waitingHolders == 0 {
+					lone = append(lone, at.call)
+				}
+			}
+			for _, c := range lone {
+				c.holding.pastGate = true
+				s.wake(c)
+			}
+		}
 		s.letIn(g)
 	}
 }

@@ -21,6 +21,7 @@ type table struct {
 	inBand   [bands]int // waiters
 
 	gate           *gate // its own, unless it is sharded
+	spare          int
 	ownGate        gate
 	keptOut        int // waiters
 	waitingHolders int // its holders that wait, anywhere
@@ -78,7 +79,9 @@ func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
 		tb = tables.Get().(*table)
 		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
 		if tb.ownGate, tb.gate = s.config.Bounds.newGate(false), &tb.ownGate; id.IsSharded() {
-			tb.gate = &s.shardedGate
+			if tb.gate, tb.spare = &s.shardedGate, 2; perTable {
+				tb.ownGate, tb.gate = s.config.Bounds.newGate(true), &tb.ownGate
+			}
 		}
 		s.mostTables = max(s.mostTables, len(s.tables))
 		s.used += tableBytes
