@@ -1,6 +1,8 @@
 # The journal
 
-One file for each key decision: the problem and how it was known, the options with their numbers, the choice, and the wrong guesses.
+One file for each key decision. Each opens with five lines: the problem, the options, the choice, the deciding number, and whether it still stands.
+Then it names the commits that have the code of what lost, or says that there is none, and goes on to every option's numbers and the wrong guesses.
+A file keeps the words and the paths of its day.
 Figures here are those that the decision was made on, often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Why several machines

@@ -1,6 +1,16 @@
 # A checker that keeps up, and excuses less
 
-**Problem.** Half an hour at 40,000 transactions a second is 72 million. The checker read 8,000 to 40,000 a second, and the fewest in a backlog, where it took 5 GB.
+- **Problem.** The history checker read 8,000 to 40,000 transactions a second, and half an hour of the main job is 72 million.
+- **Options.** Smaller structures and reading ahead; cutting the history by time; dividing it by table; or one checker for each side of key zero.
+- **Choice.** Smaller structures, reading ahead, and the two sides. A fault also excuses fewer late cycles than it did.
+- **Deciding number.** A soak of 30 minutes is checked in 24 minutes, where it took an hour. The aim was 10.
+- **Status.** It stands.
+
+*The code of what lost.* The cut by time is in 95a5948. Huge pages alone and `GOGC=200` were settings, and have no commit. The division by table was not built.
+
+## The problem
+
+Half an hour at 40,000 transactions a second is 72 million. The checker read 8,000 to 40,000 a second, and the fewest in a backlog, where it took 5 GB.
 We aimed for 15 times as fast with no sampling. **We got 2 to 3 times** at that rate: enough to follow a calm run live, and somewhat too slow while a backlog stands.
 [A second round](#two-sides-of-zero) about doubled that, and a soak is now checked in less time than it took.
 

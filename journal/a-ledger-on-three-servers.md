@@ -1,10 +1,12 @@
 # A ledger on three servers: fences as a package, and where PostgreSQL alone wins
 
-**Problem.** The example ran on one PostgreSQL, which has row locks of its own, so it showed no need for rowlock. And each user had to copy the fencing, and get it right.
-**Options.** For fences, a trigger on each row, or statements that a package writes. For the commit, a log of decisions apart, or a row on one of the servers.
-**Choice.** Package `pgfence` writes the statements. The decision is a row that commits with the first account's part.
-**Deciding number.** Three ways to lose money that the trigger let through are now refused, each with a test. In speed PostgreSQL alone wins by 3.5 to 3.8 times without contention.
-**Still stands.** Yes.
+- **Problem.** The example ran on one PostgreSQL, which has row locks of its own, so it showed no need for rowlock. And each user had to copy the fencing, and get it right.
+- **Options.** For fences, a trigger on each row, or statements that a package writes. For the commit, a log of decisions apart, or a row on one of the servers.
+- **Choice.** Package `pgfence` writes the statements. The decision is a row that commits with the first account's part.
+- **Deciding number.** Three ways to lose money that the trigger let through are now refused, each with a test. In speed PostgreSQL alone wins by 3.5 to 3.8 times without contention.
+- **Status.** It stands.
+
+*The code of what lost.* The trigger is in 3df8beb. The log apart was not built.
 
 ## Fences
 

@@ -1,6 +1,16 @@
 # A starved machine: what three failing tests were saying
 
-**Problem.** On two cores shared with much other work, a client lost its lease under big calls, a cluster behind proxies did not form, and a chain of 1,000
+- **Problem.** Three tests failed on two cores that were shared with much other work.
+- **Options.** Loosen the tests, or find what each failure says about the system.
+- **Choice.** The second. Each led to a defect, and no test's limit has changed.
+- **Deciding number.** Beside 32 busy loops, the two fault tests passed 1 run of 6 before, and 6 of 6 after.
+- **Status.** The choice stands. The client's pricing of probes is replaced by [sweeps-first](sweeps-first.md).
+
+*The code of what lost.* The loosened tests are in 8aa1a23. The trials in the table of the chain have no commit.
+
+## The problem
+
+On two cores shared with much other work, a client lost its lease under big calls, a cluster behind proxies did not form, and a chain of 1,000
 did not unwind in 10 s. The tests were first loosened (8aa1a23), and that was taken back. Each failure has now led to a defect. No test's limit has changed.
 
 All runs had two cores of a virtual machine whose load was mostly 30 to 100. A *hog* is a busy loop on the same cores. The same run can cost twice the CPU a minute later, so only large differences count.

@@ -1,8 +1,16 @@
 # Backlogs: a stall must not become a collapse
 
-Its window is **replaced** by [credit](credit.md). The rest stands.
+- **Problem.** Once a stall had let a backlog form, it never drained, and transactions lost their leases by the hundred thousand.
+- **Options.** A waiting call reserves all its keys, none, or only those that have stopped it. The owner refuses old requests, or the client bounds what it sends.
+- **Choice.** In a crowd, a call reserves only the keys that have stopped it. The client bounds the requests that the owner has not yet read.
+- **Deciding number.** At 75,000 a second, with a node paused for a second, 3,113 of 450,000 transactions failed, against 51,108 (one run each).
+- **Status.** The rule for reservations stands. The client's window is replaced by [credit](credit.md).
 
-**Problem.** On a busy machine the first `night` runs collapsed: once a stall had let a backlog form, it never drained, and transactions lost their leases by the hundred thousand.
+*The code of what lost.* Reserving everything is behind a switch in 9c83be4, oldest first is in 3179c3f, and the head start is in ef7d56b. The other options were not built.
+
+## The problem
+
+On a busy machine the first `night` runs collapsed: once a stall had let a backlog form, it never drained, and transactions lost their leases by the hundred thousand.
 Any failover makes such a backlog. There were four causes. Two were in deadlock detection ([tangles.md](tangles.md)) and the client's mutex ([running-a-node.md](running-a-node.md)). These are the others.
 
 ## A convoy of reservations

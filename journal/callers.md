@@ -4,7 +4,9 @@
 - **Options.** A quota for each address and each kind of thing, as before; the limits of `net/http` alone; or one pool in which whatever waits for a caller can be taken back.
 - **Choice.** The pool, charged to certificates, with fair turns on the cores. `go doc ./internal/node/callers` has the rule, and [trust.md](../docs/trust.md) its limits.
 - **Deciding number.** With answers left unread, a node grew to 2,006 MiB within seconds and every holder lost its lock. Now it stays at 142 MiB for a minute, and nobody loses one.
-- **Still stands.** Yes.
+- **Status.** It stands.
+
+*The code of what lost.* The quotas are in 3df8beb. The limits of `net/http` alone were not built.
 
 ## What was wrong
 

@@ -1,10 +1,14 @@
 # The promises, checked from outside while nodes fail
 
-**The problem.** Do the brief, the contract, the guarantees and the README hold for real clients, under load and faults?
-**The method.** A load and a checker were written apart from the project's own, against the public client and the command line.
-**The result.** No promise of safety broke in 16.7 million transactions. Recovery did break, and some failovers were too slow.
-**The deciding number.** On eight machines, 109,000 calls still waited 40 s after 12 s of packet loss had ended.
-**Whether it stands.** The jam is mended, and the check was repeated after the last fixes: see the end. The slow failovers remain.
+- **Problem.** Do the brief, the contract, the guarantees and the README hold for real clients, under load and faults?
+- **Options.** Trust the project's own checkers, or write a load and a checker apart from them. Only the second was tried.
+- **Choice.** A load and a checker of their own, against the public client and the command line. They are not kept in the repository.
+- **Deciding number.** No promise of safety broke in 16.7 million transactions. But on eight machines, 109,000 calls still waited 40 s after 12 s of packet loss had ended.
+- **Status.** That jam is mended, and the check was repeated after the last fixes: see the end. It leaves the slow failovers open.
+
+*The code of what lost.* No design lost here. Each run below names its commit.
+
+## The method
 
 Five client processes, with leases of 0.7, 1.5 and 5 s, recorded every call and answer by one monotonic clock. Seven nodes served them.
 Short transactions took uneven keys and ranges in any order, beside settlements of 14,000 keys under a budget of 500, planted rings and staged yields.

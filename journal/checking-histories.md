@@ -1,5 +1,13 @@
 # Judging the promises from the clients' side
 
+- **Problem.** Under faults, nearly everything that looks wrong is allowed, so a checker that sees only what clients saw must prove each violation.
+- **Options.** Order grants by clocks or by fences. Record through a buffer, a system call or a mapped file. Inject faults with a firewall or a proxy.
+- **Choice.** Fences, a mapped file and a proxy. Each hold has a certain and a possible interval.
+- **Deciding number.** No measurement decided it. Of eight bugs planted in the real binary, it caught seven, one of them only with a new workload and one in a run of three.
+- **Status.** It stands. [a-faster-checker](a-faster-checker.md), [checking-queues](checking-queues.md) and [missing-a-lost-lock](missing-a-lost-lock.md) extend it.
+
+*The code of what lost.* The other options were not built, so they have no commit. The first cure for calls on sharded tables is d81e532.
+
 ## The problem
 
 Under faults, nearly everything that looks wrong is allowed. A paused client "holds" a key that another was granted; a

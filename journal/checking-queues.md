@@ -1,10 +1,12 @@
 # Checking queues and yielding from the clients' side
 
-**Problem.** Both checkers of real processes assumed that a call waits only for a conflicting one, in order of arrival, and knew no `ErrYield`.
-**Options.** Excuse every first call's wait and every yield, or demand evidence for each from the record.
-**Choice.** Demand evidence: a crowd for a wait with free keys, and a waiter and a long obstacle for a yield.
-**Deciding number.** The evidence found two defects in the first few runs. The blanket excuses would have passed both.
-**Status.** It stands.
+- **Problem.** Both checkers of real processes assumed that a call waits only for a conflicting one, in order of arrival, and knew no `ErrYield`.
+- **Options.** Excuse every first call's wait and every yield, or demand evidence for each from the record.
+- **Choice.** Demand evidence: a crowd for a wait with free keys, and a waiter and a long obstacle for a yield.
+- **Deciding number.** The evidence found two defects in the first few runs. The blanket excuses would have passed both.
+- **Status.** It stands.
+
+*The code of what lost.* The blanket excuses were not built, so they have no commit.
 
 ## What proves what
 

@@ -1,6 +1,16 @@
 # An independent check of the promises
 
-**Problem.** The other checkers were written beside the code, and can share its blind spots. `lab/audit` was written from the customer's requirements, the contract and
+- **Problem.** The project's checkers were written beside the code, and can share its blind spots.
+- **Options.** Rely on those checkers, or have someone write another from the requirements and the documents alone. Only the second was tried.
+- **Choice.** An independent check, which used only the public client, the public API and the command line, and was repeated after each round of fixes.
+- **Deciding number.** It found the 16 bugs [listed below](#bugs), two of them double holds.
+- **Status.** It is a record of the runs up to 6cba69c. [checked-from-outside](checked-from-outside.md) has the later ones.
+
+*The code of what lost.* No design lost here. The check as this page describes it is in 3df8beb.
+
+## The problem
+
+The other checkers were written beside the code, and can share its blind spots. `lab/audit` was written from the customer's requirements, the contract and
 the documents, before reading the lock manager. It uses only the public client, the public API and the command line. After each round of fixes, someone who wrote none of them lists the promises again,
 runs it, and reads every change to a checker or a fault test. A run that fails is never repeated to get a pass.
 

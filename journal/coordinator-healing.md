@@ -1,8 +1,16 @@
 # A coordinator's identity lasts for one process
 
-**Replaced** by [named coordinators](named-coordinators.md). The code and the tests that this page names were last there at 92dde55.
+- **Problem.** Raft assumes that a member never forgets, and a coordinator can return with an old or an empty disk.
+- **Options.** Restart etcd from the disk; detect an old disk; or never trust the disk while a quorum can be joined.
+- **Choice.** The last. Without a quorum, the freshest disks started after a wait.
+- **Deciding number.** None decided it: the first two options are unsound. In 19 storms of about 5,200 faults no lock was wrong, but ten runs failed, most of them by not healing.
+- **Status.** It is replaced by [named-coordinators](named-coordinators.md).
 
-**Problem.** Raft assumes that a member never forgets a vote or an entry. A coordinator that returns with an old disk breaks that, and can help
+*The code of what lost.* This design, and the tests that this page names, are in 92dde55. The options that lost to it were not built, so they have no commit.
+
+## The problem
+
+Raft assumes that a member never forgets a vote or an entry. A coordinator that returns with an old disk breaks that, and can help
 elect a leader that lacks a committed change of owner. Then two nodes serve one epoch, or fences go back.
 
 ## Options

@@ -1,10 +1,12 @@
 # Flow control: credit from the owner
 
-**Problem.** Clients guessed how busy an owner was, with a window, a trend and means of round trips, and the owner guessed too, from their clocks and its machine's idle time. Calls were refused in four places, and a starved owner still lost leases.
-**Options.** Keep those windows; use a fixed one; or let the owner say in each reply how much may be sent.
-**Choice.** Credit. The owner sizes one pool from its own idle time and its own count of calls, and says when it is overloaded. One function refuses, and only on that word.
-**Deciding number.** 200 clients near the limit of one core: a p99 of 38 to 72 ms and none refused, against 138 to 713 ms and some refused in one run of three.
-**Status.** It stands. **The rate at twice the peak is no better than it was**, and far from the 0.9 that was the aim. **The flood with breaks still fails half its runs.**
+- **Problem.** Clients guessed how busy an owner was, with a window, a trend and means of round trips, and the owner guessed too, from their clocks and its machine's idle time. Calls were refused in four places, and a starved owner still lost leases.
+- **Options.** Keep those windows; use a fixed one; or let the owner say in each reply how much may be sent.
+- **Choice.** Credit. The owner sizes one pool from its own idle time and its own count of calls, and says when it is overloaded. One function refuses, and only on that word.
+- **Deciding number.** 200 clients near the limit of one core: a p99 of 38 to 72 ms and none refused, against 138 to 713 ms and some refused in one run of three.
+- **Status.** It stands. **The rate at twice the peak is no better than it was**, and far from the 0.9 that was the aim. **The flood with breaks still fails half its runs.**
+
+*The code of what lost.* The clients' windows are in f1a230e. The fixed window has no commit.
 
 `owner/credit.go` and `holder/credit.go` have the rules. The windows are at f1a230e, and [overload.md](overload.md) tells their story. Credit came in bd37db1.
 A fixed window is `owner.Link.MostCredit` with the pool ignored: one line in `giveCredit`, which was never committed.

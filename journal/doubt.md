@@ -1,10 +1,12 @@
 # Doubt: a release waits for the owner's answer
 
-**Problem.** Under a lease longer than the default, `Release` and `Run` returned nil for a transaction whose lock another had been granted.
-**Options.** Have the answer to a release say whether the locks were there, or hold the release back until the owner has answered the doubt.
-**Choice.** Hold it back, and abort a transaction that is still in doubt when its own lease ends.
-**Deciding number.** No measurement decided it, but a counterexample did: an answer that is lost cannot be given twice.
-**Status.** It stands.
+- **Problem.** Under a lease longer than the default, `Release` and `Run` returned nil for a transaction whose lock another had been granted.
+- **Options.** Have the answer to a release say whether the locks were there, or hold the release back until the owner has answered the doubt.
+- **Choice.** Hold it back, and abort a transaction that is still in doubt when its own lease ends.
+- **Deciding number.** No measurement decided it, but a counterexample did: an answer that is lost cannot be given twice.
+- **Status.** It stands.
+
+*The code of what lost.* The code with the bug is in 3df8beb. The other option was not built.
 
 ## How it happened
 

@@ -1,6 +1,16 @@
 # Exact keys: a hash table, an ordered tree, and sorted runs
 
-**Problem.** The lock table asks two questions. "Who holds this key?" comes 600,000 times a second in the main job.
+- **Problem.** The lock table must find who holds a key 600,000 times a second, and also who holds anything in a range.
+- **Options.** A B+ tree; one hash table; or a hash table in segments, whose keys move to a tree when ranges ask for them.
+- **Choice.** The last. The keys of a big call stay in one sorted array.
+- **Deciding number.** With 100,000 transactions open, a short one takes 12 µs, where the tree takes 70. A range takes 1.9 µs, where the hash table takes 1,400.
+- **Status.** It stands.
+
+*The code of what lost.* The tree alone is in 3efed12, and the single hash table in 57eaacb.
+
+## The problem
+
+The lock table asks two questions. "Who holds this key?" comes 600,000 times a second in the main job.
 "Who holds anything in this range?" comes with each coarsening and each explicit range. A hash table answers only the first.
 
 ## Options

@@ -1,8 +1,16 @@
 # Fences in SQL: stamp first, and let one trigger judge
 
-Stamping first still stands. The trigger has been replaced by package `pgfence`: see [a ledger on three servers](a-ledger-on-three-servers.md).
+- **Problem.** `Validate` cannot stop a process that is paused right after it, so the database must refuse that process's write.
+- **Options.** Check the fence nowhere; only on the write; by a stamp in the write's own transaction; or by a stamp that commits before the read.
+- **Choice.** The stamp before the read, enforced by a trigger.
+- **Deciding number.** After kills and pauses, no account was wrong with fences, and 5 were without (one run each).
+- **Status.** Stamping first stands. The trigger is replaced by package `pgfence`: see [a-ledger-on-three-servers](a-ledger-on-three-servers.md).
 
-**Problem.** `Validate` cannot stop a process that is paused right after it. The ledger had to show that the fence
+*The code of what lost.* The trigger, and the run without fences, are in 3df8beb. The two other options were not built.
+
+## The problem
+
+`Validate` cannot stop a process that is paused right after it. The ledger had to show that the fence
 stops it, and that nothing else is quietly doing the work.
 
 ## Options

@@ -1,10 +1,12 @@
 # Fewer frames: one release for a node, and no waiting for a ride
 
-**Problem.** A transaction in two tables cost eight frames, and twelve with `Validate`. Between machines, packets are what fills a node.
-**Options.** Send one `RELEASE` or `CHECK` to a node for all its shards, and answer it in one frame; or also keep a release's answer back for up to 4 ms, to ride in the next reply.
-**Choice.** One frame for a node. Answers do not wait.
-**Deciding number.** `uniform` on four one-core owners: 224, 212 and 222 thousand a second when answers go at once, and 209, 191 and 198 when they wait.
-**Status.** It stands. It saves little when there are as many nodes as shards, and there only `HeldUntil` and `LockAll` save round trips.
+- **Problem.** A transaction in two tables cost eight frames, and twelve with `Validate`. Between machines, packets are what fills a node.
+- **Options.** Send one `RELEASE` or `CHECK` to a node for all its shards, and answer it in one frame; or also keep a release's answer back for up to 4 ms, to ride in the next reply.
+- **Choice.** One frame for a node. Answers do not wait.
+- **Deciding number.** `uniform` on four one-core owners: 224, 212 and 222 thousand a second when answers go at once, and 209, 191 and 198 when they wait.
+- **Status.** It stands. It saves little when there are as many nodes as shards, and there only `HeldUntil` and `LockAll` save round trips.
+
+*The code of what lost.* Answers that wait are in 2072ea6.
 
 ## What a transaction costs
 

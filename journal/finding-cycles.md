@@ -1,9 +1,16 @@
 # Finding cycles: probes, not detectors
 
-This is why probes are the mechanism that is always there. Long rings and dense tangles have since been given to a sweep,
-which is a detector that runs only on demand: see [tangles.md](tangles.md). The figures here are of probes alone.
+- **Problem.** A cycle can span any owners and clients, and must end within 2 s under any partition, while 50,000 calls may wait behind one range.
+- **Options.** Probes that follow the edges of the wait-for graph, or detectors to which every owner sends its waits.
+- **Choice.** Probes. They use only the links that keep the cycle's locks alive.
+- **Deciding number.** With one owner cut off from the other nodes for 5 s, a ring of 4 ended in 14 ms with probes, and stood for the whole fault with detectors (simulated).
+- **Status.** It stands. Long rings and dense tangles now go to a sweep, which is a detector that runs on demand: see [tangles](tangles.md). The figures here are of probes alone.
 
-**Problem.** A cycle can span any owners and clients, must end within 2 s under any partition, and should end in milliseconds,
+*The code of what lost.* The detectors are in e26e961. The two other kinds of probe were not built.
+
+## The problem
+
+A cycle can span any owners and clients, must end within 2 s under any partition, and should end in milliseconds,
 since all who queue behind it stand still too. Meanwhile 50,000 calls may wait behind one settlement's range for minutes,
 and that must cost next to nothing.
 

@@ -1,10 +1,12 @@
 # Four modes, and which of them is coarsened
 
-**Problem.** With only `Shared` and `Exclusive`, a settlement that changes balances blocks every foreign-key check on its accounts, and two transactions that each insert a child and update its parent deadlock.
-**Options.** When a mix of writing modes passes the budget: coarsen both, the call's own, the weaker first, or the one with the more entries.
-**Choice.** PostgreSQL's four strengths, from one table. The writing mode with the more entries is coarsened, and both only if that is not enough.
-**Deciding number.** `KeyShare` calls on settled rows have a p99 of 0.75 to 0.86 ms beside `NoKeyUpdate` settlements, where bystanders have 0.80 to 0.93 ms. Beside `Exclusive` ones it is 5.4 s.
-**Status.** It stands.
+- **Problem.** With only `Shared` and `Exclusive`, a settlement that changes balances blocks every foreign-key check on its accounts, and two transactions that each insert a child and update its parent deadlock.
+- **Options.** When a mix of writing modes passes the budget: coarsen both, the call's own, the weaker first, or the one with the more entries.
+- **Choice.** PostgreSQL's four strengths, from one table. The writing mode with the more entries is coarsened, and both only if that is not enough.
+- **Deciding number.** `KeyShare` calls on settled rows have a p99 of 0.75 to 0.86 ms beside `NoKeyUpdate` settlements, where bystanders have 0.80 to 0.93 ms. Beside `Exclusive` ones it is 5.4 s.
+- **Status.** It stands.
+
+*The code of what lost.* The two modes alone are in a546106. The other ways to coarsen were not built.
 
 ## One table
 

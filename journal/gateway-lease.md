@@ -1,6 +1,16 @@
 # The public API: two times, not one
 
-**Problem.** A caller in another language holds locks through a node, which is one more thing that can die or pause.
+- **Problem.** A caller in another language holds locks through a node that can die, and must know by its own clock how long to trust them.
+- **Options.** A transaction that lasts as long as a stream; one lease; a victim that keeps its locks for its caller's lease; renewals passed through to the owners; or two times.
+- **Choice.** Two times: a lease after which the node releases, and a shorter trust for which the caller may rely on its locks.
+- **Deciding number.** Without any one of its five rules, a rival held a key that the caller still trusted, for 195 ms to 58 s. With all of them, never.
+- **Status.** It stands. Its quotas are replaced by [callers](callers.md), and [typescript-client](typescript-client.md) amends it.
+
+*The code of what lost.* The other options were not built, so they have no commit.
+
+## The problem
+
+A caller in another language holds locks through a node, which is one more thing that can die or pause.
 The caller must know on its own clock how long to trust its locks. A dead caller's cycle must still end in 2 s, and a
 victim must know before others get its locks, even if the answer that says so never arrives.
 

@@ -1,8 +1,16 @@
 # Coordinators agree beforehand who may replace them
 
-**Replaced** by [named coordinators](named-coordinators.md). The code and the tests that this page names were last there at 92dde55.
+- **Problem.** One old disk and one partition made two clusters, because a coordinator had been replaced by a node that the old disk did not know.
+- **Options.** Never start beside a silent voter; replace a voter only by hand; one heir for each voter; or up to two heirs, on which all coordinators agree beforehand.
+- **Choice.** The last.
+- **Deciding number.** None: a proof decided it. The two heuristics before it let a second cluster form in 3 runs of 3.
+- **Status.** It is replaced by [named-coordinators](named-coordinators.md), which is close to the second option.
 
-**Problem.** The independent check made two clusters from one old disk and one partition. Of voters A, B and C, C is cut off. A new node D joins and takes its seat. A comes back beside C with a disk from before that.
+*The code of what lost.* This design, and the tests that this page names, are in 92dde55. The heuristics are in e483cff. The other options were not built then.
+
+## The problem
+
+The independent check made two clusters from one old disk and one partition. Of voters A, B and C, C is cut off. A new node D joins and takes its seat. A comes back beside C with a disk from before that.
 A and C start as a bare majority of the voters that they remember, while B and D serve, and two clients hold one key. A and C see just what they would after a power cut that killed B, so no wait and no look at their logs can tell.
 [Two heuristics](coordinator-healing.md#an-old-disk-and-a-replaced-voter) narrowed it: at most four nodes, and logs that end together. `TestAnOldDiskAndALatecomerMakeNoSecondCluster` got past both in 3 runs of 3.
 

@@ -1,6 +1,16 @@
 # When a settlement ends: let its waiters go over a while
 
-**Problem.** Short transactions that want a row of a settlement wait until it ends, and pile up for as long as it runs. They were all granted at once. Then they, their next calls and their releases stood
+- **Problem.** When a settlement ended, all its waiters were granted at once, and stood in front of everybody else for a third of a second.
+- **Options.** Wake them all at once; less of the wake-up for each request; links of their own; one for each that is released; or a steady pace.
+- **Choice.** A steady pace, over a quarter of the time for which the settlement ran, and at most a second.
+- **Deciding number.** With one transaction in ten waiting for a settlement, the bystanders' p99 went from 137 and 216 ms to 1.1 and 1.8 ms.
+- **Status.** It stands.
+
+*The code of what lost.* All at once is in 379ff0b, and the smaller slices in 957fccb. The pace of 3 s was a change of one constant, and has no commit. The other two options were not built.
+
+## The problem
+
+Short transactions that want a row of a settlement wait until it ends, and pile up for as long as it runs. They were all granted at once. Then they, their next calls and their releases stood
 in front of everybody else, on every link and at every owner. We had known this as "the herd's stall" of 0.45 s, and taken it for a side show, since in `night` only one transaction in 1,000 runs into a settlement.
 With one in ten it *is* the headline: a stall of a third of a second is more than 1% of a short night.
 

@@ -1,8 +1,16 @@
 # Hot keys: who goes first
 
-**Replaced by [jams](jams.md).** This compared the orders only with tables locked in order, where no jam can form.
+- **Problem.** The order of a hot key's queue decides how long its holders keep their other locks.
+- **Options.** First come, first served; the oldest transaction first; or first whoever blocks the most others.
+- **Choice.** First come, first served.
+- **Deciding number.** The others gained at most 4%, in simulated time.
+- **Status.** It is replaced by [jams](jams.md). This page compared the orders only with tables locked in order, where no jam can form.
 
-**Problem.** When calls queue for a hot key, the order of the queue decides how long its holders keep their other locks.
+*The code of what lost.* All three orders are in 3179c3f.
+
+## The problem
+
+When calls queue for a hot key, the order of the queue decides how long its holders keep their other locks.
 InnoDB grants first to whoever blocks the most others, and others grant to the oldest transaction.
 
 ## Options

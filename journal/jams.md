@@ -1,10 +1,12 @@
 # Jams: holders go first, and newcomers are admitted by credit
 
-**Problem.** A short fault, or just a thousand callers, left a jam that never cleared: `deep` completed 14,690 transactions a second from 100 callers, 368 from 1,000 and 25 from 10,000.
-**Options.** Let holders go first, with bounded passing; or that and admission, which costs messages and can keep out a newcomer whose keys are free.
-**Choice.** Both. A table keeps newcomers out while its holders wait for holders that wait, and lets them in by credit.
-**Deciding number.** `deep` from 1,000 callers: 11,100 to 13,000 a second with admission, and 480 to 585 without.
-**Status.** It stands. Three jams that it did not clear were found and mended later, as told below. A burst still takes seconds: see the end.
+- **Problem.** A short fault, or just a thousand callers, left a jam that never cleared: `deep` completed 14,690 transactions a second from 100 callers, 368 from 1,000 and 25 from 10,000.
+- **Options.** Let holders go first, with bounded passing; or that and admission, which costs messages and can keep out a newcomer whose keys are free.
+- **Choice.** Both. A table keeps newcomers out while its holders wait for holders that wait, and lets them in by credit.
+- **Deciding number.** `deep` from 1,000 callers: 11,100 to 13,000 a second with admission, and 480 to 585 without.
+- **Status.** It stands. Three jams that it did not clear were found and mended later, as told below. A burst still takes seconds: see the end.
+
+*The code of what lost.* The variants that this page names (`no-admission`, `any-depth`, `late-queued`, `no-stops`) are behind a switch in d87e4bd, and keys that pass a range in 97898bc. The model's rules, the cures for a convoy, and the variants for spanning calls and sharded tables have no commit.
 
 ## What a jam is
 

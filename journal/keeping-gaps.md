@@ -1,6 +1,16 @@
 # Coarsening: one range, or several that keep the gaps
 
-**Problem.** One outlying key, such as a fee account, makes the smallest covering range nearly a table lock.
+- **Problem.** One outlying key makes the smallest covering range nearly a table lock.
+- **Options.** Coarsen into one range, or into up to 512 that leave the widest gaps open.
+- **Choice.** Both, chosen for each table. One range is the default.
+- **Deciding number.** Beside 100 clusters of rows, one range blocked 96% of the other transactions and keeping gaps blocked none, for 7 to 21 times the shard's time.
+- **Status.** It stands.
+
+*The code of what lost.* Neither lost: both are in the present code.
+
+## The problem
+
+One outlying key, such as a fee account, makes the smallest covering range nearly a table lock.
 
 ## Options
 

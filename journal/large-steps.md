@@ -6,6 +6,8 @@
 - **Deciding number.** Beside five ranges that wait for 100,000 holders, an unrelated call waited 3.9 s or failed. Now it waits 4 to 9 ms at the longest.
 - **Status.** It stands. The steps that are still long are listed at the end.
 
+*The code of what lost.* The long steps are in 496ee6d. The other ways to keep them short were not built.
+
 ## How we knew
 
 `rowlock bench large-step --case NAME` makes 1,000 unrelated calls a second, half of them from the client that makes the large request, and leaves two transactions idle.

@@ -1,10 +1,12 @@
 # Late verdicts, a stalled external etcd, and how long a lease should grow
 
-**Problem.** [Leases from memory](leases-from-memory.md) left two defects, and failovers of 2 to 3 s for a settlement's owner, a deaf one, and one that had just been late.
-**Options.** For a late verdict: a binding vote, or a write that the node can void. For an external etcd: a longer mandate, or grantors that vouch for each other. For the times: a shorter default, or less lengthening.
-**Choice.** The node voids the verdict, the grantors vouch unanimously, a long lease is 1.2 s and not 1.5, and only a second delay lengthens it further. The default stays at 0.5 s.
-**Deciding number.** The slowest transaction after a settlement's owner is killed takes 1.72 s where it took 2.03, and a deaf owner is replaced in 1.84 s where it took 2.6.
-**It stands.** The slowest transaction still misses its 0.6 s after a kill, and its 1 s after a pause by up to 0.07 s. The cause is known, and is below.
+- **Problem.** [Leases from memory](leases-from-memory.md) left two defects, and failovers of 2 to 3 s for a settlement's owner, a deaf one, and one that had just been late.
+- **Options.** For a late verdict: a binding vote, or a write that the node can void. For an external etcd: a longer mandate, or grantors that vouch for each other. For the times: a shorter default, or less lengthening.
+- **Choice.** The node voids the verdict, the grantors vouch unanimously, a long lease is 1.2 s and not 1.5, and only a second delay lengthens it further. The default stays at 0.5 s.
+- **Deciding number.** The slowest transaction after a settlement's owner is killed takes 1.72 s where it took 2.03, and a deaf owner is replaced in 1.84 s where it took 2.6.
+- **Status.** It stands. The slowest transaction still misses its 0.6 s after a kill, and its 1 s after a pause by up to 0.07 s. The cause is known, and is below.
+
+*The code of what lost.* The code before all three changes is in 8babbec. The binding vote and the longer mandates were not built, and the orders of the backlog have no commit.
 
 ## A verdict that arrives late
 

@@ -1,11 +1,12 @@
 # Leases come from the coordinators' memory
 
-**Problem.** A node's lease was a write to etcd, so it had to outlast an election: a failover took 3 s, and a stalled etcd aborted every transaction.
-**Options.** Keep the writes and shorten them; promises from memory with tokens, as in PaxosLease; promises from memory that refuse an epoch once a higher one is known.
-**Choice.** The last, with a lease of 0.5 s that an owner lengthens by itself when a short one would cost more than it saves.
-**Deciding number.** At 40,000 transactions a second a killed owner's shards are away for 0.55 s at most, and a silent one's for 0.79 s, where it was 3 s.
-**It stands.** It replaces [node-leases](node-leases.md), and the merged renewals of [many-nodes](many-nodes.md). `go doc ./internal/core/lease` has the rules and the proof.
-[leases-finished](leases-finished.md) mends the misses below, and has later figures.
+- **Problem.** A node's lease was a write to etcd, so it had to outlast an election: a failover took 3 s, and a stalled etcd aborted every transaction.
+- **Options.** Keep the writes and shorten them; promises from memory with tokens, as in PaxosLease; promises from memory that refuse an epoch once a higher one is known.
+- **Choice.** The last, with a lease of 0.5 s that an owner lengthens by itself when a short one would cost more than it saves.
+- **Deciding number.** At 40,000 transactions a second a killed owner's shards are away for 0.55 s at most, and a silent one's for 0.79 s, where it was 3 s.
+- **Status.** It stands. It replaces [node-leases](node-leases.md), and the merged renewals of [many-nodes](many-nodes.md). `go doc ./internal/core/lease` has the rules and the proof. [leases-finished](leases-finished.md) mends the misses below, and has later figures.
+
+*The code of what lost.* Leases as writes to etcd are in 3df8beb. The tokens were only modelled, and have no commit.
 
 ## What the plan had, and this has not
 

@@ -1,6 +1,16 @@
 # Leases on the link: every reply is a renewal
 
-**Problem.** A client must know, with no I/O, whether its locks are still safe, and must know before anyone else is given them. A connection that is
+- **Problem.** A client must know without I/O whether its locks are safe, and 1,000 clients with 1,000 owners must not pay for a million heartbeats.
+- **Options.** A stream of heartbeats beside the requests; a lease for each transaction; or one lease for each client and node, carried by every message.
+- **Choice.** The last. A heartbeat goes only after 200 ms without a reply, and only while something is held or awaited.
+- **Deciding number.** None decided it: the others lose on paper. It costs about 24 bytes on a round trip.
+- **Status.** It stands. [doubt](doubt.md) and [leases-from-memory](leases-from-memory.md) amend what happens when trust runs out.
+
+*The code of what lost.* The other options were not built, so they have no commit.
+
+## The problem
+
+A client must know, with no I/O, whether its locks are still safe, and must know before anyone else is given them. A connection that is
 back within a second must lose nothing. And 1,000 clients with 1,000 owners must not pay for a million heartbeats.
 
 ## Options

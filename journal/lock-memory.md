@@ -1,6 +1,16 @@
 # Lock memory: whom to refuse
 
-**Problem.** Coarsening bounds one transaction, not a node: thousands of transactions can each stay under the budget. The node must never
+- **Problem.** Coarsening bounds one transaction and not a node, which must keep to its lock memory and still serve short transactions.
+- **Options.** One limit for all; refuse the largest transaction; or a ceiling that is the lower, the larger the transaction.
+- **Choice.** The last, which needs only one shared counter.
+- **Deciding number.** None decided it. What is charged was 1.00 to 1.07 of the live heap, in nine shapes of load.
+- **Status.** It stands.
+
+*The code of what lost.* The other options were not built, so they have no commit.
+
+## The problem
+
+Coarsening bounds one transaction, not a node: thousands of transactions can each stay under the budget. The node must never
 pass its lock memory, and short transactions must still get through (rule 11).
 
 ## Options

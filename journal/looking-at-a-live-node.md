@@ -1,5 +1,15 @@
 # Looking at a live node
 
+- **Problem.** An operator asks who blocks whom just when a node is most crowded, and looking must not stall its locks.
+- **Options.** Look at everything under the mutex; look in short slices; or keep indexes up to date for operators.
+- **Choice.** Slices of 100 µs, with a sleep after every four.
+- **Deciding number.** With 100,000 transactions open, the longest stall was 4 to 16 ms, against 61 to 372 ms under the mutex.
+- **Status.** It stands.
+
+*The code of what lost.* The first two rows of the table were changes of constants, and have no commit. The indexes were not built.
+
+## The problem
+
 An operator asks who blocks whom just when a node is most crowded, and one mutex guards all its locks. The figures come
 from a 32-core virtual machine with a load average of 25 to 170, so they compare options and are not results.
 

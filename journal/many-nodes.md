@@ -1,8 +1,16 @@
 # A thousand nodes: renewals share a transaction
 
-**Partly replaced** by [leases-from-memory](leases-from-memory.md): there are no renewals in etcd to merge any more.
+- **Problem.** On a busy machine 1,000 nodes did not form a cluster in a minute, and at 200 a failover took up to 5.3 s.
+- **Options.** Renew less often; let standbys renew slowly; one record for all of a coordinator's nodes; or merge the renewals that reach a member of etcd together.
+- **Choice.** Merge them, and let a watch resume where it left off, so that nobody reads the whole map again.
+- **Deciding number.** 1,000 nodes formed in 10.2 and 10.8 s, against 18.7 and 21.8 s, with 165 raft entries a second in place of 2,530.
+- **Status.** The merging is replaced by [leases-from-memory](leases-from-memory.md), which has no renewals in etcd. The rest stands.
 
-**Problem.** On a busy machine 1,000 nodes did not form a cluster in a minute, and at 200 a failover took up to 5.3 s. We blamed the 2,500 writes a second that one etcd member takes until all have joined.
+*The code of what lost.* Unmerged renewals are in 67580e5, and merged ones in 2a2ee7d. The other options were not built.
+
+## The problem
+
+On a busy machine 1,000 nodes did not form a cluster in a minute, and at 200 a failover took up to 5.3 s. We blamed the 2,500 writes a second that one etcd member takes until all have joined.
 
 **That guess was mostly wrong.** On 32 quiet cores the same code formed 1,000 in 11 s, and at 200 failed over in 3.2 s (3.5 s for twenty). Confined to 8 cores it failed as before.
 In a profile of 200 nodes forming, 63% of all CPU was the kernel handing out memory that the virtual machine had not touched. So the cause is want of CPU, and the cure is to spend less, above all when it is short.

@@ -1,5 +1,15 @@
 # Measuring the headline
 
+- **Problem.** The headline p99 should be a fraction of a millisecond, and so are the errors that a load generator makes.
+- **Options.** Wait for each arrival with `time.Sleep`, with a timerfd, or by spinning.
+- **Choice.** An open loop on a timerfd, timed from when each transaction was due. The generator's own lateness is printed beside the result.
+- **Deciding number.** The generator's median lateness was 28 to 40 µs with the timerfd, and 357 to 372 µs with `time.Sleep`.
+- **Status.** It stands.
+
+*The code of what lost.* All three ways to wait are in `BenchmarkLateness`, at 3df8beb. The peers' first tries are the parents of 4672ee7 and 797fdfc.
+
+## The problem
+
 The headline is the p99 of the time that bystanders spend acquiring locks during `rowlock bench night`. It should be a
 fraction of a millisecond, and that is also the size of the errors that a load generator makes. This is how they were
 found and what was done about each. The figures come from a 32-core virtual machine that had other work on it, so they

@@ -6,6 +6,8 @@
 - **Deciding number.** With only the rule added, the simulator caught it in 5 seeds of 10,000. Now it does in 20 of 500.
 - **Status.** It stands.
 
+*The code of what lost.* The checkers that missed it are in 3df8beb. The version with only the rule added has no commit.
+
 ## What the bug needed
 
 1. A lease longer than the default, so that a transaction is put in doubt where it would otherwise be aborted.

@@ -6,6 +6,8 @@
 - **Deciding number.** Until a coordinator is moved, exclusion reads no disk at all. 300,000 seeded schedules, with a million raft groups, had no second group, no fence that fell and no setting lost.
 - **Status.** It stands. It replaces [coordinator-healing](coordinator-healing.md), [heirs](heirs.md) and [short-gaps](short-gaps.md).
 
+*The code of what lost.* The old design is in 92dde55. The restart from the freshest disks was not built.
+
 ## How we knew
 
 Each of these was seen at 3df8beb.

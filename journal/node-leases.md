@@ -1,8 +1,16 @@
 # A node's lease is a conditional write, not an etcd lease
 
-**Replaced** by [leases-from-memory](leases-from-memory.md): a lease is no longer a write to etcd.
+- **Problem.** A shard may go to a new owner only when nobody trusts the old one, and losing etcd's leader must cost the healthy nodes nothing.
+- **Options.** etcd's own leases; a patched etcd; leases from a controller's memory; or a conditional write for each renewal.
+- **Choice.** The conditional write.
+- **Deciding number.** After etcd's leader had been paused for 4 s, all 40 of etcd's own leases were revoked although they had just been renewed, in 4 trials of 12.
+- **Status.** It is replaced by [leases-from-memory](leases-from-memory.md).
 
-**Problem.** A shard may go to a new owner only when nobody trusts the old one, and losing a minority of etcd, its leader included,
+*The code of what lost.* The trial of etcd's own leases is in 794c5f0, and this design in 3df8beb. The other two options were not built then.
+
+## The problem
+
+A shard may go to a new owner only when nobody trusts the old one, and losing a minority of etcd, its leader included,
 must cost the healthy nodes nothing.
 
 **The plan** was one etcd lease a node, with each renewal counted only once a linearizable read in the same raft term had confirmed it.

@@ -1,10 +1,12 @@
 # One line for a shard that is away
 
-**Problem.** In `rough-night`, those who needed none of the lost shards were fine during the outage, and suffered when the shards came back. One run in three never recovered.
-**Options.** Pace only new transactions, as before; or put retries and waiting holders into the same backlog, and let lock waits slow it.
-**Choice.** One backlog for all three.
-**Deciding number.** Their p99 was 37 and 111 ms before, and 29 and 7 ms with one line, in turn on a busy machine.
-**Status.** It stands, but the pace is now fixed: see [credit](credit.md).
+- **Problem.** In `rough-night`, those who needed none of the lost shards were fine during the outage, and suffered when the shards came back. One run in three never recovered.
+- **Options.** Pace only new transactions, as before; or put retries and waiting holders into the same backlog, and let lock waits slow it.
+- **Choice.** One backlog for all three.
+- **Deciding number.** Their p99 was 37 and 111 ms before, and 29 and 7 ms with one line, in turn on a busy machine.
+- **Status.** It stands, but the pace is now fixed: see [credit](credit.md).
+
+*The code of what lost.* Pacing only new transactions is in b248ccf. The rows of the table of paces have no commits of their own.
 
 Three crowds came back to a recovered shard, each at its own pace. New transactions were [replayed from the backlog](replaying-a-backlog.md). Those that had yielded were let go by the owner.
 And those that held only cold keys had never had to yield, so they were all sent at once. Before yielding, the last two had been refused and were spread out by `Run`'s backoff, by accident.

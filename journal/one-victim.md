@@ -1,6 +1,16 @@
 # One victim, however late a verdict comes
 
-**Problem.** A victim is the member with the fewest keys, and a transaction with several calls out gains keys while it waits. So A can be chosen,
+- **Problem.** A transaction can gain keys between being chosen as a victim and hearing of it, and then one cycle got two victims.
+- **Options.** Put a second verdict off for longer; always choose the same victim; freeze the weight; or let the victim's client refuse a verdict that it has outgrown.
+- **Choice.** The last. Its proof has no time in it.
+- **Deciding number.** None: counterexamples decided it. A delay of 200 ms gave two victims in one seed, and one of 1.25 s let a cycle stand for over 2 s in another.
+- **Status.** It stands.
+
+*The code of what lost.* The delay of 200 ms is in 9528e6d, and that of 1.25 s in 53b8f07. The other two options were not built.
+
+## The problem
+
+A victim is the member with the fewest keys, and a transaction with several calls out gains keys while it waits. So A can be chosen,
 grow before it hears, and close the same cycle through another call; then B is chosen, and both are aborted. [The simulator](simulator.md) found that once in 20,000 seeds.
 Three patches had each covered a part of it: a probe's origin kept to its first choice, a different victim was put off for 200 ms, and sweeps left out
 every transaction with several calls out. Seed 388836 (at 9528e6d) held a verdict up for 223 ms, and had two victims again.

@@ -1,8 +1,16 @@
 # Overload: the owner says when it is behind
 
-**Replaced** by [credit](credit.md): the owner now says how much may be sent. The gate and the paced resends remain.
+- **Problem.** At twice its peak load a node should keep 80% of its rate and miss no deadlock, and rings stood for 2.8 to 6.4 s.
+- **Options.** The client judges by its own round trips; the owner measures each request's delay; or it does so only while it has had no rest.
+- **Choice.** The last. Clients narrowed their windows on the owner's word.
+- **Deciding number.** The slowest ring took 0.32 s. The rate was 0.51 to 0.66 of the peak, so the 80% was missed.
+- **Status.** It is replaced by [credit](credit.md).
 
-**Problem.** At twice its peak load a node should keep 80% of its rate, and miss no deadlock. The [first window](backlogs.md) let a round trip grow to 100 or 250 ms before it shrank, because
+*The code of what lost.* The first two options are in 1eb749f, the late narrowing in 1417408, and this design in 3df8beb. The fixed window and the other variants have no commit.
+
+## The problem
+
+At twice its peak load a node should keep 80% of its rate, and miss no deadlock. The [first window](backlogs.md) let a round trip grow to 100 or 250 ms before it shrank, because
 a client cannot tell the owner's delay from its own. Each hop of a probe paid that, and on one overloaded core rings stood for 2.8 to 6.4 s.
 
 ## Options

@@ -1,6 +1,16 @@
 # Placing shards: by count until load says otherwise
 
-**Problem.** Shards must start evenly spread, follow capacity, and part when they are busy, without moving for ever: each move is a short freeze. And nothing may
+- **Problem.** Shards must start evenly spread and part when they are busy, without moving for ever, and at no cost that is the square of the nodes.
+- **Options.** Every node hashes shards over the members; nodes race to claim shards; or one controller decides.
+- **Choice.** A controller, which places by count until load is high and clearly uneven.
+- **Deciding number.** None decided it. Deciding for 1,000 nodes and 1,024 shards takes 0.44 ms when nothing needs to move.
+- **Status.** The rules of balance stand. How the controller is chosen is replaced by [leases-from-memory](leases-from-memory.md).
+
+*The code of what lost.* The other options were not built, so they have no commit.
+
+## The problem
+
+Shards must start evenly spread, follow capacity, and part when they are busy, without moving for ever: each move is a short freeze. And nothing may
 cost the square of the nodes.
 
 ## Who decides

@@ -1,6 +1,16 @@
 # Planned moves: freeze, stage, swap
 
-**Problem.** Joining, draining and SIGTERM must move a shard with its holders and waiters and abort nobody. While a shard is frozen its clients' leases
+- **Problem.** A shard must move with its holders and waiters and abort nobody, which leaves it about a second.
+- **Options.** Wait for it to empty; copy it while it serves; or freeze it, send everything, and swap its record.
+- **Choice.** The last. A shard of over 8 MiB stays where it is, unless its node is stopping.
+- **Deciding number.** None decided it. On an overloaded machine, a shard of up to 100,000 exact keys was frozen for 41 to 192 ms.
+- **Status.** It stands.
+
+*The code of what lost.* The other options were not built, so they have no commit.
+
+## The problem
+
+Joining, draining and SIGTERM must move a shard with its holders and waiters and abort nobody. While a shard is frozen its clients' leases
 (1.5 s) are not renewed, so a move has about a second, whatever goes wrong in it. The steps are in `go doc ./internal/node/shards`.
 
 ## Options

@@ -1,10 +1,12 @@
 # Versions of the protocol: each side names a range
 
-**Problem.** Any change to the protocol meant stopping every node and client. There were three unrelated version checks, and a node with a used folder met none of them before it joined.
-**Options.** One version for the whole cluster, which an operator raises in etcd; or a range that each process names to each peer.
-**Choice.** Ranges, under one number for all that crosses between processes. A node checks the members before it joins.
-**Deciding number.** None: only the second was built. With it, four nodes changed binaries under 26,000 transactions of both releases, in either direction, and every promise held.
-**Still stands.** Yes, but no second version exists yet, so no code that keeps an old behaviour has ever run.
+- **Problem.** Any change to the protocol meant stopping every node and client. There were three unrelated version checks, and a node with a used folder met none of them before it joined.
+- **Options.** One version for the whole cluster, which an operator raises in etcd; or a range that each process names to each peer.
+- **Choice.** Ranges, under one number for all that crosses between processes. A node checks the members before it joins.
+- **Deciding number.** None: only the second was built. With it, four nodes changed binaries under 26,000 transactions of both releases, in either direction, and every promise held.
+- **Status.** It stands, but no second version exists yet, so no code that keeps an old behaviour has ever run.
+
+*The code of what lost.* A cluster version was not built, so it has no commit.
 
 ## Why not a cluster version
 

@@ -1,6 +1,16 @@
 # Queues: nobody starves, and a range blocks nothing outside itself
 
-**Problem.** Two promises pull apart. A call for many keys must reserve them, or hot keys starve it (rule 4). But a call that wants one
+- **Problem.** A call must reserve its keys or starve, but one that waits behind a settlement must not hold up those who want its other keys.
+- **Options.** No reservations; reserve everything; reserve nothing while a range blocks the call; or reserve only inside that range.
+- **Choice.** The last.
+- **Deciding number.** None: the first three break the contract. Handing on a hot key takes 7.6 µs with 10 waiting, and 8.3 µs with 10,000.
+- **Status.** It stands. [backlogs](backlogs.md) and [jams](jams.md) amend who goes first.
+
+*The code of what lost.* The other options were not built, so they have no commit.
+
+## The problem
+
+Two promises pull apart. A call for many keys must reserve them, or hot keys starve it (rule 4). But a call that wants one
 key inside a settlement's range waits for minutes, and if it reserved its other keys, all who want those would wait too, and then all who
 queue behind them. The range would become a table lock by contagion (rule 10).
 

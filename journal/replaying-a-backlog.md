@@ -1,8 +1,16 @@
 # After a failover: replay the backlog, do not release it
 
-Option 5 is **replaced** by option 4, at three times the rate: see [credit](credit.md).
+- **Problem.** After a failover, 60,000 calls that had piled up all went at once, and the bystanders' p99 rose a hundredfold.
+- **Options.** Send them all; trickle them beside new calls; refuse them; replay them in order at a fixed speed; or at a speed that follows how long other calls take.
+- **Choice.** The last, between 1.5 and 4 times as fast as they came.
+- **Deciding number.** The bystanders' p99 was 1.7 to 3.3 ms with a paced replay, against 115 to 169 ms with all at once.
+- **Status.** The replay stands. Its varying speed is replaced by a fixed one: see [credit](credit.md).
 
-**Problem.** From 2 s after an owner is lost, transactions that need none of its shards should see at most twice their usual p99. They saw 100 times. In `rowlock chaos failover`, 60,000 first calls
+*The code of what lost.* Sending them all is in 7d00d2f, and both kinds of replay are in a34806e. The other two options were not built.
+
+## The problem
+
+From 2 s after an owner is lost, transactions that need none of its shards should see at most twice their usual p99. They saw 100 times. In `rowlock chaos failover`, 60,000 first calls
 pile up for the busiest table in three seconds. They all went when its shard came back, filled every core, and queued up on the hot keys of other tables.
 While they waited, the client also walked all of them every 20 ms, and each reconnect shuffled them, so that some were passed over for 10 s.
 

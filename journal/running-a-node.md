@@ -1,6 +1,16 @@
 # Running a node: one polling thread, one mutex
 
-**Problem.** At the baseline, 40,000 transactions a second cost four nodes 145 µs of CPU each, of which the lock table was a few. A profile showed a third of the time
+- **Problem.** At the baseline a transaction cost the nodes 145 µs of CPU, of which the lock table was a few.
+- **Options.** A goroutine for each link; an event loop with a queue; one thread that polls all links; or that thread with a short spin before it sleeps.
+- **Choice.** One polling thread, which spins for 50 µs while messages come that close together.
+- **Deciding number.** A transaction of `night` costs the nodes 66 µs, against 147, and the bystanders' p99 is 2.5 ms, against 3.4.
+- **Status.** The polling thread stands. The single mutex is replaced by [a-nodes-cores](a-nodes-cores.md).
+
+*The code of what lost.* A goroutine for each link is behind a switch in ad333a7, the event loop and the writing threads in 4f66a31, and the client's six variants in 40af650.
+
+## The problem
+
+At the baseline, 40,000 transactions a second cost four nodes 145 µs of CPU each, of which the lock table was a few. A profile showed a third of the time
 in the kernel's task switches and wake-ups, and much of the rest in cache misses. With a goroutine for each link, a message wakes one thread to read it, which wakes another
 to look for more work, and the lock table follows them from core to core.
 

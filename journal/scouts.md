@@ -1,8 +1,16 @@
 # Deadlocks that a sharded call has not come to yet
 
-**Replaced by [spanning-calls](spanning-calls.md).** A call now asks all its shards at once.
+- **Problem.** A call on a sharded table asked its shards one after another, so a cycle through a shard that it had not reached was invisible.
+- **Options.** Document the limit; ask all shards at once; ask the rest after a long wait; let probes carry the keys; or send scouts, which wait and reserve nothing.
+- **Choice.** Scouts.
+- **Deciding number.** Such a cycle stood for 5.007 s, as long as a bystander held its key. With scouts it ended in 0.3 s.
+- **Status.** It is replaced by [spanning-calls](spanning-calls.md), which is the second option.
 
-**Problem.** A call on a sharded table asks its shards one after another, in the same order everywhere, so that two single calls never deadlock. But B can hold 32 and ask for {47, 44} while A holds 44 and asks for 32.
+*The code of what lost.* Scouts are in 3df8beb, and their earlier versions in 5222bfd, 73a801b and e483cff. The other options were not built then.
+
+## The problem
+
+A call on a sharded table asks its shards one after another, in the same order everywhere, so that two single calls never deadlock. But B can hold 32 and ask for {47, 44} while A holds 44 and asks for 32.
 If a bystander holds 47, whose shard comes first, no owner knows that B wants 44. The two are deadlocked all the same. On an idle node, with a bystander that held for 5 s, the victim came after 5.007 s.
 [The independent check](checking-the-promises.md) found it, since it judges by what callers see. The simulator reads waits off the owners, and so could not.
 

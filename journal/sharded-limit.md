@@ -1,6 +1,16 @@
 # The exact limit of a sharded table
 
-**Problem.** Rule 9 caps the sum over all shards, which no owner knows, and rule 3 lets calls run at once. The client kept room for every key of every
+- **Problem.** The exact limit of a sharded table caps a sum that no owner knows, and the client counted some keys twice.
+- **Options.** Leave out the keys that another call names; keep the set of keys in the client; allow one call at a time; or guess high, and count only when the guess is refused.
+- **Choice.** The last.
+- **Deciding number.** The simulator failed on 154 of 3,000 seeds before, and on none of 20,000 after.
+- **Status.** It stands.
+
+*The code of what lost.* The code that counted twice is in 947a557. The other options were not built.
+
+## The problem
+
+Rule 9 caps the sum over all shards, which no owner knows, and rule 3 lets calls run at once. The client kept room for every key of every
 call that was out, so a key that two calls named counted twice. So did a held key that a waiting call was upgrading, and a call that was about to be refused
 took room from one that fitted. Each gave `ErrLimit` to a call that rules 1 and 9 grant. It was known and documented, and three checkers excused it.
 With the excuse taken out, the simulator fails on 154 of its first 3,000 seeds.

@@ -1,8 +1,16 @@
 # Heal within a short gap between faults
 
-**Replaced** by [named coordinators](named-coordinators.md). The code and the tests that this page names were last there at 92dde55.
+- **Problem.** In a storm of faults the coordinators were all in touch for under 0.7 s at a time, and sometimes did not heal for a minute.
+- **Options.** A shorter election timeout; frequent elections while there is no leader; or an election only when a voter has come within reach.
+- **Choice.** The last, with five other waits cut.
+- **Deciding number.** After all three were killed, they voted again in 0.30 s at the median, against 1.50 s.
+- **Status.** It is replaced by [named-coordinators](named-coordinators.md).
 
-**Problem.** [This storm](coordinator-healing.md#storms) sometimes ended with "a minute without healing":
+*The code of what lost.* This design, and the tests that this page names, are in 92dde55. The other options were not built, so they have no commit.
+
+## The problem
+
+[This storm](coordinator-healing.md#storms) sometimes ended with "a minute without healing":
 
     rowlock chaos --rate 500 --gap 700ms --faults 300 --seed 3 --nodes 3 --kinds kill-node,kill-leader,empty-disk,old-disk,pause-node,pause-leader,isolate-node,isolate-leader,separate-node,split-cluster,partition-pair,one-way-node,lose-quorum
 

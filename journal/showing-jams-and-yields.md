@@ -6,6 +6,8 @@
 - **Deciding number.** With `deep` from 1,000 callers, the oldest call outside had waited only 110 ms when the gate had been closed for 3 s.
 - **Status.** It stands.
 
+*The code of what lost.* The other options were not built, so they have no commit.
+
 Only the choice was built. The gate's own rule (too many holders in a deep wait) was passed over because the gate exists to keep it false.
 
 Asked about ten times a second for 10 s, on three nodes that shared four cores with the load, `status` showed a jam in 0 of 88 answers during `night` at 20,000 a second,

@@ -1,6 +1,16 @@
 # The simulator, and what it found
 
-**Problem.** The worst mistakes need three things at once, such as a rollback, a later call, and a pause that ends within a few milliseconds
+- **Problem.** The worst mistakes need three rare things at once, and real processes meet few faults, and never the same one twice.
+- **Options.** Run the whole program on a fake clock, or run only the two halves of the protocol in a simulated world.
+- **Choice.** The two halves, through encoded messages, judged by an oracle that shares no code with them.
+- **Deciding number.** It found nine bugs that no other test had seen, the rarest in one seed of 164,000.
+- **Status.** It stands.
+
+*The code of what lost.* The whole program on a fake clock was not built, so it has no commit.
+
+## The problem
+
+The worst mistakes need three things at once, such as a rollback, a later call, and a pause that ends within a few milliseconds
 of a lease. Real processes meet a few faults a second at best, and never the same one twice.
 
     rowlock sim --seeds 100000                                       # two minutes on 9 cores of a busy VM

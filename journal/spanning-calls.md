@@ -1,10 +1,12 @@
 # A call that spans shards
 
-**Problem.** A call on a sharded table asked its shards one after another: 13 round trips for 15 keys. It held some keys while it waited for others, and needed [scouts](scouts.md) to show where it would go next. No call could span tables.
-**Options.** Ask all shards at once. When a part has to wait: fall back to one order and give back all after it; give back only what others want; let the oldest call win; or keep the order, and ask again just before the wait ends.
-**Choice.** The last. Every grant is provisional until the call returns, and only the client gives one back.
-**Deciding number.** `hot` with `LockAll` and 128 callers: 34,800 to 40,700 transactions a second, against 26,300 to 33,400 for the first two and about 2,000 when the oldest wins.
-**Status.** Stands. It does not cure the jam at the start of `deep --sharded`.
+- **Problem.** A call on a sharded table asked its shards one after another: 13 round trips for 15 keys. It held some keys while it waited for others, and needed [scouts](scouts.md) to show where it would go next. No call could span tables.
+- **Options.** Ask all shards at once. When a part has to wait: fall back to one order and give back all after it; give back only what others want; let the oldest call win; or keep the order, and ask again just before the wait ends.
+- **Choice.** The last. Every grant is provisional until the call returns, and only the client gives one back.
+- **Deciding number.** `hot` with `LockAll` and 128 callers: 34,800 to 40,700 transactions a second, against 26,300 to 33,400 for the first two and about 2,000 when the oldest wins.
+- **Status.** It stands. It does not cure the jam at the start of `deep --sharded`.
+
+*The code of what lost.* All four options are behind a switch in bd3a51b, and one shard after another is in 4858953.
 
 The rules are at the top of `internal/core/holder/span.go`, and the owner's side is in `internal/core/locktable/provisional.go`.
 An edge to a provisional grant is soft, as an edge of queue order is. So the code that reorders a queue to end a cycle also ends a cycle of parts, with no victim.

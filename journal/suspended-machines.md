@@ -6,6 +6,8 @@
 - **Deciding number.** A reading takes 57 ns, against 190 ns for the system call and 30 ns before. Throughput did not move; with the system call it fell by 6%.
 - **Status.** It stands.
 
+*The code of what lost.* Go's clock alone is in 3df8beb. The system call at every reading is only in `BenchmarkNow`, and has no commit of its own.
+
 ## How it was known
 
 By reading, not by a failure. `clock.Now` was `time.Since`, which is `CLOCK_MONOTONIC` on Linux. The guarantees admitted the gap for clients, and said nothing of owners,

@@ -1,8 +1,16 @@
 # Tangles and long rings: a sweep on demand, and a cap on probes
 
-The sweep stands. Most of the rationing of probes that this page describes has since gone: see [sweeps-first.md](sweeps-first.md).
+- **Problem.** Probes alone did not break a dense tangle or a long ring within 2 s, and their load cost leases.
+- **Options.** Ration probes harder; use detectors alone; or keep probes, and sweep all owners when those are too slow.
+- **Choice.** The last.
+- **Deciding number.** A tangle of 500 was not done in 10 s with probes alone, and took 33 to 578 ms with sweeps.
+- **Status.** The sweep stands. Most of the rationing is replaced by [sweeps-first](sweeps-first.md), and the excuses by [jams](jams.md).
 
-**Problem.** [Probes](finding-cycles.md) broke rule 12 in two ways.
+*The code of what lost.* Probes alone are in 43689b1, the harder rationing in the parent of 9d07fbe, and the detectors in e26e961.
+
+## The problem
+
+[Probes](finding-cycles.md) broke rule 12 in two ways.
 
 - *Tangles.* 500 transactions each hold 3 of 100 keys shared, and then want a fourth exclusive. Every probe multiplies at every waiter,
   so the cost is quadratic: after 10 s only 373 victims had been chosen. With 2,000 on 400 keys the probes buried the renewals, and leases were lost.

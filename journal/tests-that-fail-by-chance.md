@@ -1,6 +1,16 @@
 # Tests that fail by chance
 
-**Problem.** The suite passed here, and twice failed once elsewhere. The last time the machine was faster. Eight runs of the whole suite take 20 minutes, and show a test that fails one time in fifty only by luck.
+- **Problem.** The suite passed on one machine and twice failed on another, and whole runs find a test that fails once in fifty only by luck.
+- **Options.** Repeat the whole suite; log how near each assertion comes to its limit; or give each test the same time, so that short ones run often.
+- **Choice.** The last two.
+- **Deciding number.** They found four such tests. One had failed 6 runs of 247, and failed none of 322 with its cause mended.
+- **Status.** It stands.
+
+*The code of what lost.* These are ways to search, so none has a commit.
+
+## The problem
+
+The suite passed here, and twice failed once elsewhere. The last time the machine was faster. Eight runs of the whole suite take 20 minutes, and show a test that fails one time in fifty only by luck.
 
 Two things found more. One was to log, in a scratch copy, how near each assertion on a measured figure came to its limit: as usual, with `GOMAXPROCS=32`, under the race detector, and on an imitation of a fast machine.
 The other was to give each test about the same *time*, ten at once on six cores, so that short ones ran many times. Most of them only wait.

@@ -1,6 +1,16 @@
 # The link: frames on TCP, or a gRPC stream
 
-**Problem.** A lock costs a few microseconds in the table, and more than that on the way there. gRPC would give framing, flow control and TLS for nothing,
+- **Problem.** A lock costs more on its way than in the lock table, and gRPC would give framing, flow control and TLS for nothing.
+- **Options.** A length and a protobuf message on TCP, or one gRPC stream for each link.
+- **Choice.** Frames on TCP. Other languages use a node's gRPC API.
+- **Deciding number.** Frames carried 191,000 transactions a second against gRPC's 68,000, and each cost the server a third as much.
+- **Status.** It stands.
+
+*The code of what lost.* The gRPC stream is behind a switch in 3c71c5e. DRPC was not built.
+
+## The problem
+
+A lock costs a few microseconds in the table, and more than that on the way there. gRPC would give framing, flow control and TLS for nothing,
 and the public API speaks it anyway. Is a transport of our own worth its code?
 
 ## Options

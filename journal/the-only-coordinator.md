@@ -6,6 +6,8 @@
 - **Deciding number.** None: the first two options are unsound, and the third deletes a case.
 - **Status.** It stands. It amends [named-coordinators](named-coordinators.md).
 
+*The code of what lost.* The move of an only coordinator is in ef87f2d, and the wait for every known node in 92dde55. A new id for each move was not built.
+
 ## How we knew
 
 A review of the tests that went with the old design found one of safety that had no successor, `TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster`. The seeded schedules could not

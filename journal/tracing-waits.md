@@ -1,10 +1,12 @@
 # Tracing a wait: the owner names the blocker as the wait begins
 
-**Problem.** A slow request's trace showed a gap where it had waited for a lock, with nothing to say for whom. Only the owner knows that.
-**Options.** Name the blocker in the call's answer, or in a message of its own. Find the tracer in each call's context, or on the client.
-**Choice.** A message of its own, sent only for a traced call that waits. The tracer is an option of the client, and OpenTelemetry is in a package apart.
-**Deciding number.** Without a tracer, a short transaction took 4.7, 4.8 and 4.9 µs, against 4.7, 4.7 and 5.1 before, and the same one allocation of 512 bytes.
-**Still stands.** Yes.
+- **Problem.** A slow request's trace showed a gap where it had waited for a lock, with nothing to say for whom. Only the owner knows that.
+- **Options.** Name the blocker in the call's answer, or in a message of its own. Find the tracer in each call's context, or on the client.
+- **Choice.** A message of its own, sent only for a traced call that waits. The tracer is an option of the client, and OpenTelemetry is in a package apart.
+- **Deciding number.** Without a tracer, a short transaction took 4.7, 4.8 and 4.9 µs, against 4.7, 4.7 and 5.1 before, and the same one allocation of 512 bytes.
+- **Status.** It stands.
+
+*The code of what lost.* The other options were not built, so they have no commit.
 
 Those figures are of `go test -run xxx -bench ShortTransaction .` on 12 cores, old and new in turn. The other options were reasoned, and not built.
 

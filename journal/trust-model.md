@@ -1,8 +1,16 @@
 # Who is trusted with what
 
-The roles stand. The rooms, and what was left open, are replaced by [one rule for all callers](callers.md). [docs/trust.md](../docs/trust.md) has the model as it is now.
+- **Problem.** A node's ports can free any lock, and what one client sends for deadlock detection reaches others.
+- **Options.** A CA for each role, or the role in the certificate's name. A link known by its certificate, or by a token. etcd given the certificates, or its ports relayed.
+- **Choice.** The role is the common name, a link's owner is its token, routes are closed unless listed, and the node relays etcd's ports.
+- **Deciding number.** None decided it. In 460,000 fuzzed inputs, no forged id, epoch or probe freed a lock.
+- **Status.** The roles stand. The quotas of connections, and what was left open, are replaced by [callers](callers.md). [docs/trust.md](../docs/trust.md) has the model as it is now.
 
-**Problem.** A node's ports can free any lock: by a kill, a forged hand-over or a write to etcd. And clients are part of deadlock
+*The code of what lost.* The quotas are in 3df8beb. The other options were not built, so they have no commit.
+
+## The problem
+
+A node's ports can free any lock: by a kill, a forged hand-over or a write to etcd. And clients are part of deadlock
 detection, so what one sends reaches others.
 
 ## The model

@@ -1,10 +1,12 @@
 # A TypeScript client, and the stall that it found
 
-**Problem.** Every caller of the public API had to write keep-alives, trust deadlines and retries. The example did the first two and never ran under contention.
-**Options.** A library over the public API, or one that speaks the link to each owner as the Go client does.
-**Choice.** The public API. And the node now promises no trust to a transaction that has no lock yet.
-**Deciding number.** With that promise, six callers on eight keys took 5.5 to 5.7 s for their first 20 transfers a process. Without it, 2.0 s, which includes starting Node.
-**Still stands.** Yes.
+- **Problem.** Every caller of the public API had to write keep-alives, trust deadlines and retries. The example did the first two and never ran under contention.
+- **Options.** A library over the public API, or one that speaks the link to each owner as the Go client does.
+- **Choice.** The public API. And the node now promises no trust to a transaction that has no lock yet.
+- **Deciding number.** With that promise, six callers on eight keys took 5.5 to 5.7 s for their first 20 transfers a process. Without it, 2.0 s, which includes starting Node.
+- **Status.** It stands.
+
+*The code of what lost.* The promise before the first lock is in b352606. A client that speaks the link was not built.
 
 ## The two options
 

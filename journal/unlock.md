@@ -1,10 +1,12 @@
 # Unlock: taking single keys out of a claim
 
-**Problem.** READ COMMITTED gives back the rows that did not match, a few at a time, and a claim of up to 4,096 keys used to come and go whole.
-**Options.** Drop the claim and hold the rest anew, as a rollback does; or take the keys out in place.
-**Choice.** In place. Only the keys named are counted afresh, and a claim's array shrinks once it is three quarters empty.
-**Deciding number.** A scan that locks 1,000 keys at a time and gives back nine in ten takes 1.7 µs a key, and 23 bytes for each that it keeps (`BenchmarkScan`).
-**Status.** It stands. One weakness is left: see the end.
+- **Problem.** READ COMMITTED gives back the rows that did not match, a few at a time, and a claim of up to 4,096 keys used to come and go whole.
+- **Options.** Drop the claim and hold the rest anew, as a rollback does; or take the keys out in place.
+- **Choice.** In place. Only the keys named are counted afresh, and a claim's array shrinks once it is three quarters empty.
+- **Deciding number.** A scan that locks 1,000 keys at a time and gives back nine in ten takes 1.7 µs a key, and 23 bytes for each that it keeps (`BenchmarkScan`).
+- **Status.** It stands. One weakness is left: see the end.
+
+*The code of what lost.* Holding the rest anew is in 0bcfb76.
 
 ## Holding the rest anew
 

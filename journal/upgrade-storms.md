@@ -1,6 +1,16 @@
 # Upgrade storms: a victim stays away for longer than it queued
 
-**Problem.** Transfers read two accounts shared and then upgrade both. With one node of four paused for 1 s, `rowlock bench bank --rate 0`
+- **Problem.** After a pause of a second, transfers that read two accounts and then upgrade both did not recover while their load lasted.
+- **Options.** A victim's pause before its retry doubles; grows faster; follows the length of its attempt; or follows how long its calls waited.
+- **Choice.** It follows how long they waited, up to 2 s.
+- **Deciding number.** The median transfer took 1.2 to 1.8 ms, against 7.5 to 11.9 s.
+- **Status.** It stands.
+
+*The code of what lost.* The pause by length is in c07b6de, and the doubling alone in its parent. The other rows came from a benchmark that was not kept, and have no commit.
+
+## The problem
+
+Transfers read two accounts shared and then upgrade both. With one node of four paused for 1 s, `rowlock bench bank --rate 0`
 did not recover while its load lasted: the median transfer took 7 to 12 s, and some failed.
 
 ## What limits the commits

@@ -1,10 +1,12 @@
 # Yielding: a transaction that is stuck steps aside
 
-**Problem.** A transfer that held a busy account and waited for a settlement passed that wait on. With one such in 1,000, 9,214 bystanders timed out in 25 s, and their p99 was infinite against 1.6 ms.
-**Options.** Yield as soon as a transaction both waits and blocks, or only behind something that is known to be long.
-**Choice.** Only behind something long, and only once someone waits.
-**Deciding number.** Both cure the convoy alike. But with no settlement, the eager rule made 80 to 181 in 1,000 transactions of `bank` yield, and the chosen one none.
-**Status.** It stands.
+- **Problem.** A transfer that held a busy account and waited for a settlement passed that wait on. With one such in 1,000, 9,214 bystanders timed out in 25 s, and their p99 was infinite against 1.6 ms.
+- **Options.** Yield as soon as a transaction both waits and blocks, or only behind something that is known to be long.
+- **Choice.** Only behind something long, and only once someone waits.
+- **Deciding number.** Both cure the convoy alike. But with no settlement, the eager rule made 80 to 181 in 1,000 transactions of `bank` yield, and the chosen one none.
+- **Status.** It stands.
+
+*The code of what lost.* Eager and hasty yields are behind switches in d87e4bd. The model's rules have no commit.
 
 ## The trials before it was built
 
