@@ -124,10 +124,12 @@ func TestAPromiseHoldsForLocksGrantedAfterIt(t *testing.T) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		return &fading{Conn: conn, faded: &faded}, err
 	})}})
-	table, warm, txn := newTable(), begin(t, locks, minute), begin(t, locks, minute)
+	table, warm := newTable(), begin(t, locks, minute)
 	must(locks.Lock(soon(t), exclusive(warm, table, 1)))(t)
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: warm}))(t)
 
+	// If the grant comes too late to be believed, the call waits for the owner until this lease ends.
+	txn := begin(t, locks, 6000)
 	faded.Store(true)
 	outcome := make(chan error, 1)
 	go func() { outcome <- second(locks.Lock(t.Context(), exclusive(txn, table, 1))) }()
