@@ -18,6 +18,12 @@ const (
 	pressureGarbage = 256 << 20
 	// smallHeap is collected so soon that doing it less often would gain nothing.
 	smallHeap = 32 << 20
+
+	// allElse is what docs/operations.md tells operators to allow besides the locks.
+	allElse = 512 << 20
+	// uncounted is what a node can have beyond the limit that it gives Go: its binary, and what it allocates during
+	// a collection. Together they were 81 MiB at most, under a flood on a starved machine.
+	uncounted = 128 << 20
 )
 
 // These are, like the collector, the whole process's.
@@ -26,7 +32,7 @@ var overloaded, limiting atomic.Bool
 // Start tunes the collector for as long as the process lasts.
 func Start(lockMemory int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(lockMemory + lockMemory/4 + 512<<20) // with the locks' garbage, and all else that a node has
+		debug.SetMemoryLimit(lockMemory + lockMemory/4 + allElse - uncounted) // a quarter more, for the locks' garbage
 	}
 	if os.Getenv("GOGC") == "" {
 		retune(0)
