@@ -15,7 +15,12 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
-const maxKeepAlive = 10_000
+const (
+	maxKeepAlive = 10_000
+	// maxReasons is how many of the transactions in one KeepAlive are told why they have ended. A request is charged by its
+	// length, and a reason is up to a hundred times as long as a handle need be.
+	maxReasons = 100
+)
 
 // service is the Gateway as the generated handler sees it. locks.proto documents its methods.
 type service struct{ *Gateway }
@@ -204,6 +209,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		return nil, status(fmt.Errorf("%w: one KeepAlive takes at most %d transactions", rowlock.ErrInvalid, maxKeepAlive))
 	}
 	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns))}, arrivalOf(ctx).at
+	reasons := 0
 	for i, handle := range r.Txns {
 		renewal := &pb.Renewal{}
 		s, err := g.resume(ctx, handle)
@@ -211,8 +217,10 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 			renewal.TrustMs, _, err = s.promise(arrived)
 		}
 		if err != nil {
-			// Naming a victim 10,000 times must not cost 10,000 long cycles.
-			renewal.Ended = brief(err)
+			renewal.Ended = "ended"
+			if reasons++; reasons <= maxReasons {
+				renewal.Ended = brief(err)
+			}
 		}
 		reply.Renewals[i] = renewal
 	}

@@ -1592,6 +1592,7 @@ type Renewal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TrustMs uint32                 `protobuf:"varint,1,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
 	// If it is not empty the transaction is over, for this reason, and must not commit.
+	// Only the first 100 in one answer have their reasons. The rest say "ended", and Validate tells why.
 	Ended         string `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
