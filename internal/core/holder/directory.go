@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"slices"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 )
@@ -37,4 +39,28 @@ func (h *Holder) join(cluster string, shards int) {
 	for i := range h.shards {
 		h.shards[i].number = uint32(i)
 	}
+}
+
+// fewLinks can all be dialled in turn within a lease, so there is no need to forget any of them.
+const fewLinks = 32
+
+// pruneLinks forgets the addresses that have no connection, own no shard and are not seeds, whenever the list has doubled.
+// A client that has lost every connection dials them all in turn, and nodes may get a new address with every restart.
+func (h *Holder) pruneLinks() {
+	if len(h.roster) < max(h.pruneAt, fewLinks) {
+		return
+	}
+	needed := map[*Link]bool{}
+	for _, seed := range h.config.Seeds {
+		needed[h.links[seed]] = true
+	}
+	for i := range h.shards {
+		needed[h.shards[i].link] = true
+	}
+	h.roster = slices.DeleteFunc(h.roster, func(l *Link) bool { return l.conn == nil && !needed[l] })
+	clear(h.links)
+	for _, l := range h.roster {
+		h.links[l.addr] = l
+	}
+	h.pruneAt = 2 * len(h.roster)
 }

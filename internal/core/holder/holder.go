@@ -77,6 +77,7 @@ type Holder struct {
 	roster     []*Link // the same, in an order that a replay repeats
 	turn       int     // whom to ask next for routes
 	nextLookup clock.Time
+	pruneAt    int // see pruneLinks
 	generation uint64
 
 	txns     map[uint64]*Txn // those with stakes

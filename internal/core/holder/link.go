@@ -56,6 +56,7 @@ type Link struct {
 func (h *Holder) link(addr string) *Link {
 	l := h.links[addr]
 	if l == nil {
+		h.pruneLinks()
 		l = &Link{addr: addr, overload: overloadAt(addr)}
 		h.links[addr] = l
 		h.roster = append(h.roster, l)
