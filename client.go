@@ -86,7 +86,7 @@ func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
 	return t
 }
 
-// A failed attempt waits this long for its release. A shard that is away gets it in the background.
+// A failed attempt waits this long for its release, which is longer than a busy owner takes. A shard that is away gets it in the background.
 const releasePatience = 250 * time.Millisecond
 
 // Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted

@@ -196,10 +196,13 @@ func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...
 // Done returns a channel that is closed when the transaction is aborted or released.
 func (t *Txn) Done() <-chan struct{} {
 	t.driver.With(func(h *holder.Holder, now clock.Time) {
-		if _ = h.Err(&t.state, now); t.done == nil {
-			if t.done = make(chan struct{}); t.ended {
-				close(t.done)
-			}
+		_ = h.Err(&t.state, now) // which ends it, if its lease has run out
+		if t.done != nil {
+			return
+		}
+		t.done = make(chan struct{})
+		if t.ended {
+			close(t.done)
 		}
 	})
 	return t.done
@@ -207,7 +210,8 @@ func (t *Txn) Done() <-chan struct{} {
 
 func ended(state *holder.Txn) {
 	t := state.Data.(*Txn)
-	if t.ended = true; t.done != nil {
+	t.ended = true
+	if t.done != nil {
 		close(t.done)
 	}
 }

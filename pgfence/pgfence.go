@@ -98,7 +98,8 @@ type Stamp[ID any] struct {
 func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Grant, ids []ID, columns string, scan pgx.RowToFunc[Row]) ([]Row, Stamp[ID], error) {
 	s := Stamp[ID]{table: t, ids: slices.Clone(ids), fences: make([]int64, len(ids))}
 	for i, id := range ids {
-		if s.fences[i] = grant.FenceOf(t.LockKey(id)); s.fences[i] == 0 {
+		s.fences[i] = grant.FenceOf(t.LockKey(id))
+		if s.fences[i] == 0 {
 			return nil, Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
 		}
 	}
@@ -166,7 +167,8 @@ func Run(ctx context.Context, client *rowlock.Client, f func(context.Context, *r
 	committed := false
 	err := client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
 		err := f(ctx, txn)
-		if committed = err == nil; Stale(err) {
+		committed = err == nil
+		if Stale(err) {
 			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err)
 		}
 		return err

@@ -104,7 +104,8 @@ func (h *harness) audit(ctx context.Context, lasted time.Duration) (report, erro
 		if t.outcome == "" {
 			r.unknown++
 		} else if t.outcome == "moved" {
-			if r.moved++; t.to > h.Settled {
+			r.moved++
+			if t.to > h.Settled {
 				r.times = append(r.times, t.took)
 			}
 		}
@@ -126,7 +127,8 @@ func (h *harness) audit(ctx context.Context, lasted time.Duration) (report, erro
 			}
 			return nil
 		})
-		if seen += tag.RowsAffected(); err != nil {
+		seen += tag.RowsAffected()
+		if err != nil {
 			return r, err
 		}
 	}
@@ -141,7 +143,8 @@ func (h *harness) finalDecisions(ctx context.Context, r *report) (map[string]boo
 	committed := map[string]bool{}
 	for server, db := range h.servers {
 		completed, rolledBack, err := h.servers.Recover(ctx, server, 0)
-		if r.completed, r.rolledBack = r.completed+completed, r.rolledBack+rolledBack; err != nil {
+		r.completed, r.rolledBack = r.completed+completed, r.rolledBack+rolledBack
+		if err != nil {
 			return nil, err
 		}
 		var name string

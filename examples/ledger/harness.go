@@ -41,7 +41,8 @@ func run(ctx context.Context, s scenario, out io.Writer) (r report, err error) {
 	if err := h.work(ctx); err != nil {
 		fail(err)
 	}
-	if h.running.Wait(); ctx.Err() != nil {
+	h.running.Wait()
+	if ctx.Err() != nil {
 		return r, context.Cause(ctx)
 	}
 	if r, err = h.audit(ctx, time.Since(h.opened)); err == nil {

@@ -1,4 +1,15 @@
-// Package clock is the monotonic time that leases are counted in.
+// Package clock is the monotonic time that leases are counted in. Safety assumes only that two clocks run at nearly the same rate.
+//
+// # Rules
+//
+//  1. No process compares its Time with another's. It may echo another's, or bound it from below with a [Remote].
+//  2. Whoever grants a lease counts it in full, from when the request arrived. Whoever holds it counts its Discount,
+//     from when the request left. So the holder always stops first.
+//
+// For a lease of 0.5 s:
+//
+//	holder    asks at 10.000                  trusts until 10.000 + Discount(0.5 s) = 10.490
+//	grantor   hears that at its own 73.200    grants to nobody else until 73.700
 package clock
 
 import (

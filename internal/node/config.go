@@ -138,7 +138,8 @@ func (c *Config) completePorts() error {
 
 func split(addr string) (host string, port int, err error) {
 	host, digits, _ := net.SplitHostPort(addr)
-	if port, _ = strconv.Atoi(digits); port < 1 || port > 65535 {
+	port, _ = strconv.Atoi(digits)
+	if port < 1 || port > 65535 {
 		return "", 0, fmt.Errorf("%q is not an address: want host:port", addr)
 	}
 	return host, port, nil

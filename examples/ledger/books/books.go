@@ -59,7 +59,8 @@ func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64
 		if err != nil {
 			return err
 		}
-		if debit.balances[0] -= amount; debit.balances[0] < 0 {
+		debit.balances[0] -= amount
+		if debit.balances[0] < 0 {
 			return ErrFunds
 		}
 		credit, err := b.lockAndRead(ctx, txn, to)

@@ -54,7 +54,8 @@ func (s Servers) Do(ctx context.Context, work string, home int, f func(*Tx) erro
 	if err == nil {
 		err = tx.commitHome(ctx)
 	}
-	if tx.rollBack(ctx); err != nil && ctx.Err() != nil {
+	tx.rollBack(ctx)
+	if err != nil && ctx.Err() != nil {
 		return err // the decision may be unknown, so the prepared parts are left to Recover
 	}
 	for _, server := range prepared {

@@ -52,7 +52,8 @@ func describeGrant(grant rowlock.Grant) string {
 	}
 	text += fmt.Sprintf(": fence %d, entries %d", grant.Fence, grant.Entries)
 	for i, r := range grant.Ranges {
-		if text += ", range " + r.String(); grant.RangeModes[i] != rowlock.Exclusive {
+		text += ", range " + r.String()
+		if grant.RangeModes[i] != rowlock.Exclusive {
 			text += " " + grant.RangeModes[i].String()
 		}
 	}

@@ -1,4 +1,11 @@
-// Package shell lets a person take locks by hand, with one transaction at a time.
+// Package shell lets a person take locks by hand, with one transaction at a time. [Help] lists the commands.
+//
+//	rowlock> lock 1 42
+//	rowlock> lock 2 1..20000
+//	rowlock> release
+//
+// The first lock begins a transaction, and one that is aborted is released at once. The same lines work from a pipe.
+// It takes locks only through the public client, so it shows just what a program would see.
 package shell
 
 import (
@@ -59,14 +66,15 @@ func Run(ctx context.Context, client *rowlock.Client, in io.Reader, out io.Write
 	for {
 		line, more := s.await(ctx, t)
 		words := strings.Fields(line)
-		if !more || len(words) > 0 && (words[0] == "quit" || words[0] == "exit") {
+		if quits := len(words) > 0 && (words[0] == "quit" || words[0] == "exit"); quits || !more {
 			break
 		} else if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
 		command, done := t.interruptible(ctx)
 		err := s.do(command, words[0], words[1:])
-		if done(); err != nil {
+		done()
+		if err != nil {
 			failures++
 			s.report(ctx, err)
 		}

@@ -14,7 +14,8 @@ func parseAll(words []string) (call, error) {
 	var requests []rowlock.Request
 	for more := true; more; {
 		end := slices.Index(words, "and")
-		if more = end >= 0; !more {
+		more = end >= 0
+		if !more {
 			end = len(words)
 		}
 		r, keys, err := parseRequest(words[:end])

@@ -1,8 +1,15 @@
 // Package balance decides which node should own which shard. It does no I/O.
 //
-// Shards are spread by count, in proportion to capacity, except that no node gets a second shard
-// while another has none. Load overrides count where it is high and clearly uneven. No move raises
-// the busier of its two nodes, so under a steady load the moves come to an end.
+// # Rules
+//
+//  1. Shards are spread by count, in proportion to capacity, except that no node gets a second shard while another has none.
+//  2. Load overrides count where it is high and clearly uneven.
+//  3. No move raises the busier of its two nodes, so under a steady load the moves come to an end.
+//
+// With two equal nodes, and each shard's calls a second:
+//
+//	A: 9000 8000    B: 0 0    ByCount moves nothing, and ByLoad gives B one of A's
+//	A: 900 800      B: 0 0    nothing moves, for A is not Busy
 package balance
 
 import (
@@ -11,13 +18,15 @@ import (
 )
 
 const (
-	// Busy is the load on a node, in calls a second, below which no shard is moved for it.
+	// Busy is the load on a node, in calls a second, below which no shard is moved for it. That is a few percent of one core,
+	// so a move would cost more than it saves.
 	Busy = 2000
-	// idle is the load of a shard that weighs nothing.
+	// idle is the load of a shard that weighs nothing, so that noise does not decide where quiet shards go.
 	idle = 100
-	// A move for load must cut the pressure on the busier of its two nodes to this share,
+	// A move for load must cut the utilization on the busier of its two nodes to this share,
 	gain = 0.75
 	// or leave the node that it goes to with less than this share of the other's.
+	// Both are far enough below 1 that the noise in a measured load moves nothing back.
 	slack = 0.6
 )
 
@@ -25,7 +34,7 @@ const (
 type Node struct {
 	Capacity float64 // with 0 it is never given any
 	Leaving  bool    // it is to own none
-	Closed   bool    // it keeps what it has, and gets no more
+	Cordoned bool    // it keeps what it has, and gets no more
 }
 
 // A Shard has an index among the nodes as its Owner, or Nobody.
@@ -81,8 +90,8 @@ func (p *plan) share(node, more int) float64 {
 	return float64(len(p.owned[node])+more) / p.nodes[node].Capacity
 }
 
-// pressure is the load on a node for its capacity, were it given more (or less).
-func (p *plan) pressure(node int, more float64) float64 {
+// utilization is the load on a node for its capacity, were it given more (or less).
+func (p *plan) utilization(node int, more float64) float64 {
 	return (p.load[node] + more) / p.nodes[node].Capacity
 }
 
@@ -90,7 +99,7 @@ func (p *plan) pressure(node int, more float64) float64 {
 func (p *plan) best(load float64) int {
 	best := Nobody
 	for i, n := range p.nodes {
-		if n.Leaving || n.Closed || n.Capacity == 0 {
+		if n.Leaving || n.Cordoned || n.Capacity == 0 {
 			continue
 		}
 		if best == Nobody {
@@ -99,7 +108,7 @@ func (p *plan) best(load float64) int {
 		}
 		byLoad := 0
 		if load > 0 {
-			byLoad = cmp.Compare(p.pressure(i, load), p.pressure(best, load))
+			byLoad = cmp.Compare(p.utilization(i, load), p.utilization(best, load))
 		}
 		if cmp.Or(byLoad, cmp.Compare(p.share(i, 0), p.share(best, 0)), cmp.Compare(p.nodes[best].Capacity, n.Capacity)) < 0 {
 			best = i
@@ -122,7 +131,8 @@ func Place(nodes []Node, shards []Shard) []Move {
 	p := newPlan(nodes, shards)
 	for _, i := range p.busiestFirst() {
 		s := p.shards[i]
-		if s.Pinned || s.Owner != Nobody && !nodes[s.Owner].Leaving {
+		needsOwner := s.Owner == Nobody || nodes[s.Owner].Leaving
+		if s.Pinned || !needsOwner {
 			continue
 		}
 		if to := p.best(s.Load); to != Nobody {
@@ -132,14 +142,14 @@ func Place(nodes []Node, shards []Shard) []Move {
 	return p.moves
 }
 
-// Even returns the moves that even out the counts, as far as they can without making load less even.
-func Even(nodes []Node, shards []Shard) []Move {
+// ByCount returns the moves that even out the counts, as far as they can without making load less even.
+func ByCount(nodes []Node, shards []Shard) []Move {
 	p := newPlan(nodes, shards)
-	spent := make([]bool, len(nodes)) // it has nothing that it could give
+	exhausted := make([]bool, len(nodes)) // it has nothing that it could give
 	for {
 		from, to := Nobody, p.best(0)
 		for i := range nodes {
-			if !spent[i] && (from == Nobody || p.share(i, -1) > p.share(from, -1)) {
+			if !exhausted[i] && (from == Nobody || p.share(i, -1) > p.share(from, -1)) {
 				from = i
 			}
 		}
@@ -149,7 +159,7 @@ func Even(nodes []Node, shards []Shard) []Move {
 		if shard, ok := p.lightest(from); ok && p.harmless(shard, to) {
 			p.move(shard, to)
 		} else {
-			spent[from] = true
+			exhausted[from] = true
 		}
 	}
 }
@@ -165,11 +175,11 @@ func (p *plan) lightest(node int) (shard int, ok bool) {
 
 func (p *plan) harmless(shard, to int) bool {
 	s := p.shards[shard]
-	return s.Load == 0 || p.pressure(to, s.Load) <= p.pressure(s.Owner, 0)
+	return s.Load == 0 || p.utilization(to, s.Load) <= p.utilization(s.Owner, 0)
 }
 
-// Cool returns the moves that clearly relieve busy nodes.
-func Cool(nodes []Node, shards []Shard) []Move {
+// ByLoad returns the moves that clearly relieve busy nodes.
+func ByLoad(nodes []Node, shards []Shard) []Move {
 	p := newPlan(nodes, shards)
 	for _, i := range p.busiestFirst() {
 		s := p.shards[i]
@@ -180,8 +190,8 @@ func Cool(nodes []Node, shards []Shard) []Move {
 		if to == Nobody {
 			continue
 		}
-		here, there := p.pressure(s.Owner, 0), p.pressure(to, s.Load)
-		if max(there, p.pressure(s.Owner, -s.Load)) < gain*here || there < slack*here {
+		here, there := p.utilization(s.Owner, 0), p.utilization(to, s.Load)
+		if max(there, p.utilization(s.Owner, -s.Load)) < gain*here || there < slack*here {
 			p.move(i, to)
 		}
 	}

@@ -41,9 +41,9 @@ func counts(nodes []Node, shards []Shard) []int {
 // settle moves shards as the controller would until there is nothing to do, and counts the moves.
 func settle(t rapid.TB, nodes []Node, shards []Shard) (moves int) {
 	for range 100 {
-		n := apply(shards, Even(nodes, shards))
+		n := apply(shards, ByCount(nodes, shards))
 		if n == 0 {
-			n = apply(shards, Cool(nodes, shards))
+			n = apply(shards, ByLoad(nodes, shards))
 		}
 		if moves += n; n == 0 {
 			return moves
@@ -74,10 +74,10 @@ func TestANewNodeGetsItsShareWithTheFewestMoves(t *testing.T) {
 	}
 }
 
-func TestALeavingNodeGivesEverythingAndAClosedOneGetsNothing(t *testing.T) {
+func TestALeavingNodeGivesEverythingAndACordonedOneGetsNothing(t *testing.T) {
 	nodes := nodesOf(1, 1, 1)
 	shards := placed(nodes, 9)
-	nodes[0].Leaving, nodes[1].Closed = true, true
+	nodes[0].Leaving, nodes[1].Cordoned = true, true
 	apply(shards, Place(nodes, shards))
 	if got := counts(nodes, shards); !slices.Equal(got, []int{0, 3, 6}) {
 		t.Errorf("counts are %v", got)
@@ -139,7 +139,7 @@ func TestMovesComeToAnEndAndNeverRaiseThePeak(t *testing.T) {
 		peak := func() (peak float64) {
 			p := newPlan(nodes, shards)
 			for i := range nodes {
-				peak = max(peak, p.pressure(i, 0))
+				peak = max(peak, p.utilization(i, 0))
 			}
 			return peak
 		}
@@ -156,7 +156,7 @@ func BenchmarkRound(b *testing.B) {
 	shards := placed(nodes, 1024)
 	for b.Loop() {
 		Place(nodes, shards)
-		Even(nodes, shards)
-		Cool(nodes, shards)
+		ByCount(nodes, shards)
+		ByLoad(nodes, shards)
 	}
 }

@@ -1,7 +1,20 @@
-// Package controller replaces owners that are overdue, and places shards.
+// Package controller replaces owners that are overdue, and places shards. It is on no lock's path.
 //
-// Every coordinator runs it. Any of them fails over, so that none need be elected first, and only the first that is fit does the rest.
-// It is on no lock's path, and safety does not need it to be alone: each of its writes is conditional on what it had read.
+// It works in rounds. Each reads the members and the map, asks package balance, and makes one write to etcd.
+//
+// # Rules
+//
+//  1. Every coordinator runs it. Any of them fails over, so that none need be elected first, and only the first that is fit does the rest.
+//  2. Safety does not need it to be alone: each of its writes is conditional on what it had read.
+//  3. A round does only the most urgent kind of change: owners for the shards that have none or whose node is draining;
+//     else moves that even out counts; else moves that relieve busy nodes.
+//  4. A move that has failed may have frozen its shard, so neither the shard nor the receiver is tried again at once.
+//
+// For example, a node dies and returns:
+//
+//	it is overdue       one write ends its incarnation, and gives its shards, empty, to the nodes that have the fewest
+//	it joins again      nothing happens for a second, in case others are joining too
+//	then                the fullest nodes are asked to hand shards over to it, locks and all
 package controller
 
 import (
@@ -17,7 +30,7 @@ import (
 	"rowlock/internal/cluster/record"
 )
 
-// smoothing is the time constant of a shard's load.
+// smoothing is the time constant of a shard's load: a few of the nodes' reports, which come once a second.
 const smoothing = 5 * time.Second
 
 type controller struct {
@@ -26,22 +39,22 @@ type controller struct {
 	cluster record.Cluster
 	log     *slog.Logger
 
-	last    clock.Time // the round before
-	joined  int64      // the newest member's revision
-	quiet   clock.Time // when members last came or went
-	moved   clock.Time // when a shard last changed hands
-	shards  []history
-	shunned map[string]clock.Time // by ID: until when, after a move to it failed
+	lastRound      clock.Time // the round before
+	joined         int64      // the newest member's revision
+	membersChanged clock.Time // when one last came or went
+	moved          clock.Time // when a shard last changed hands
+	shards         []history
+	cordoned       map[string]clock.Time // by ID: until when, after a move to it failed
 }
 
-// roundEvery is how often the controller looks at the balance. A failover does not wait for that.
+// roundEvery is how often the controller looks at the balance. That is as often as the members are read. A failover does not wait for it.
 const roundEvery = 100 * time.Millisecond
 
 // Run does the controller's job until the service ends.
 func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger) {
 	now, cluster := clock.Now(), in.Cluster()
-	c := &controller{in: in, service: service, cluster: cluster, log: log, last: now, quiet: now, moved: now,
-		shards: make([]history, cluster.Shards), shunned: map[string]clock.Time{}}
+	c := &controller{in: in, service: service, cluster: cluster, log: log, lastRound: now, membersChanged: now, moved: now,
+		shards: make([]history, cluster.Shards), cordoned: map[string]clock.Time{}}
 	for ctx := service.Context(); ctx.Err() == nil; {
 		if err := c.round(ctx); err != nil {
 			log.Debug("a controller's round failed", "err", err)
@@ -57,13 +70,13 @@ func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger)
 // A round is what the controller knows for one decision.
 type round struct {
 	*placement.Map
-	now     clock.Time
-	overdue map[string]record.Member // by ID: those that this round ends
-	members []record.Member          // the rest
-	index   map[string]int           // by ID
-	fit     []bool                   // by index: it asks for its lease on time, and its node has no newer incarnation
-	nodes   int                      // how many are fit
-	floor   uint64
+	now      clock.Time
+	overdue  map[string]record.Member // by ID: those that this round ends
+	members  []record.Member          // the rest
+	index    map[string]int           // by ID
+	fit      []bool                   // by index: it asks for its lease on time, and its node has no newer incarnation
+	fitNodes int
+	floor    uint64
 }
 
 func (c *controller) round(ctx context.Context) error {
@@ -73,7 +86,8 @@ func (c *controller) round(ctx context.Context) error {
 	census := c.service.Census()
 	m, _ := c.in.View.Map()
 	// A map that is later than the census may name members that the census does not. A failover cannot wait for that to pass.
-	if len(overdue) == 0 && (!c.service.Controls() || m.Version != census.Version) {
+	mayBalance := c.service.Controls() && m.Version == census.Version
+	if len(overdue) == 0 && !mayBalance {
 		return nil
 	}
 	r := c.observe(census, m, overdue)
@@ -81,7 +95,7 @@ func (c *controller) round(ctx context.Context) error {
 	for _, lost := range overdue {
 		changes = append(changes, placement.End(lost))
 	}
-	if m.HighestEpoch() > 0 || r.nodes >= c.cluster.Expect {
+	if awaitsFounders := m.HighestEpoch() == 0 && r.fitNodes < c.cluster.Expect; !awaitsFounders {
 		changes = append(changes, c.place(r)...)
 	}
 	if len(changes) == 0 {
@@ -100,28 +114,29 @@ func (c *controller) observe(census placement.Census, m *placement.Map, overdue 
 	r := round{Map: m, now: clock.Now(), overdue: overdue, index: map[string]int{}, floor: c.cluster.Floor}
 	r.members = slices.DeleteFunc(slices.Clone(census.Members), func(m record.Member) bool { return overdue[m.ID].ID != "" })
 	if len(overdue) > 0 {
-		c.quiet = r.now
+		c.membersChanged = r.now
 	}
 	slices.SortFunc(r.members, func(a, b record.Member) int { return record.CompareNames(a.Name, b.Name) })
 	newest := map[string]int64{}
 	for i, m := range r.members {
 		r.index[m.ID], r.floor, newest[m.Addr] = i, max(r.floor, m.Floor), max(newest[m.Addr], m.Joined)
 		if m.Joined > c.joined {
-			c.joined, c.quiet = m.Joined, r.now
+			c.joined, c.membersChanged = m.Joined, r.now
 		}
 	}
 	for _, m := range r.members {
 		fit := c.service.Fit(m.ID) && m.Joined == newest[m.Addr]
-		if r.fit = append(r.fit, fit); fit {
-			r.nodes++
+		r.fit = append(r.fit, fit)
+		if fit {
+			r.fitNodes++
 		}
 	}
-	weight := 1 - math.Exp(-r.now.Sub(c.last).Seconds()/smoothing.Seconds())
+	weight := 1 - math.Exp(-r.now.Sub(c.lastRound).Seconds()/smoothing.Seconds())
 	for i, s := range m.Shards {
 		if _, ok := r.index[s.Owner.ID]; ok {
 			c.shards[i].load += weight * (c.service.Load(s.Owner.ID, i) - c.shards[i].load)
 		}
 	}
-	c.last = r.now
+	c.lastRound = r.now
 	return r
 }

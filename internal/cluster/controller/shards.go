@@ -12,9 +12,14 @@ import (
 )
 
 const (
-	settle = time.Second      // nodes often join together: wait for the rest before evening out
-	calm   = 10 * time.Second // loads are believed again this long after a move
-	shun   = 3 * time.Second  // a node to which a move failed gets none for this long
+	// joinWait is for nodes that are started together, so that shards are evened out once and not for each.
+	joinWait = time.Second
+	// loadWait is how long after a move the smoothed loads show its effect.
+	loadWait = 2 * smoothing
+	// cordonFor keeps shards from a node to which a move has failed, for as long as that may still be stuck in a call to etcd.
+	cordonFor = placement.CallLimit
+	// A shard whose move has failed stays put for a few rounds, and twice as long after each further failure, up to four minutes.
+	firstBackoff, maxDoublings = 250 * time.Millisecond, 10
 )
 
 // history is what the controller remembers of a shard.
@@ -22,12 +27,11 @@ type history struct {
 	load     float64
 	target   string // the ID to which a move was proposed
 	failures int
-	pinned   clock.Time
-	reported bool // as out of epochs
+	pinned   clock.Time // until when it stays put
+	reported bool       // as out of epochs
 }
 
-// place returns the most urgent changes: owners for orphans and for the shards of draining
-// nodes; else moves that even out counts; else moves that relieve busy nodes.
+// place is rule 3.
 func (c *controller) place(r round) []placement.Change {
 	c.reviewMoves(r)
 	c.reportOutOfEpochs(r)
@@ -36,29 +40,25 @@ func (c *controller) place(r round) []placement.Change {
 	if len(moves) == 0 && slices.ContainsFunc(shards, func(s balance.Shard) bool { return orphan(s) && !s.Pinned }) {
 		// A node that would rather not is better than none.
 		for i := range nodes {
-			nodes[i].Leaving, nodes[i].Closed = false, !r.fit[i]
+			nodes[i].Leaving, nodes[i].Cordoned = false, !r.fit[i]
 		}
 		moves = balance.Place(nodes, shards)
 	}
 	// An unfit node's shards will soon be orphans, and those fill the emptiest nodes without any move.
-	if len(moves) == 0 && r.nodes == len(nodes) && r.now.Sub(c.quiet) > settle {
-		moves = balance.Even(nodes, shards)
-		if len(moves) == 0 && r.now.Sub(c.moved) > calm {
-			moves = balance.Cool(nodes, shards)
+	if len(moves) == 0 && r.fitNodes == len(nodes) && r.now.Sub(c.membersChanged) > joinWait {
+		moves = balance.ByCount(nodes, shards)
+		if len(moves) == 0 && r.now.Sub(c.moved) > loadWait {
+			moves = balance.ByLoad(nodes, shards)
 		}
 	}
 	var changes []placement.Change
 	orphans := 0
 	for _, move := range moves {
 		old, to := r.Shards[move.Shard], r.members[move.To].Owner()
-		switch lost, ending := r.overdue[old.Owner.ID]; {
-		case ending:
+		if orphan(shards[move.Shard]) {
 			orphans++
-			changes = append(changes, placement.FailOver(move.Shard, old, lost, to, r.floor))
-		case orphan(shards[move.Shard]):
-			orphans++
-			changes = append(changes, placement.Assign(move.Shard, old, to, r.floor))
-		default:
+			changes = append(changes, placement.Assign(move.Shard, old, r.overdue[old.Owner.ID], to, r.floor))
+		} else {
 			c.shards[move.Shard].target = to.ID
 			changes = append(changes, placement.Propose(move.Shard, old, to))
 		}
@@ -72,9 +72,9 @@ func (c *controller) place(r round) []placement.Change {
 
 func orphan(s balance.Shard) bool { return s.Owner == balance.Nobody }
 
-// reviewMoves backs off from the moves that failed: each attempt may have frozen its shard.
+// reviewMoves is rule 4.
 func (c *controller) reviewMoves(r round) {
-	maps.DeleteFunc(c.shunned, func(_ string, until clock.Time) bool { return until < r.now })
+	maps.DeleteFunc(c.cordoned, func(_ string, until clock.Time) bool { return until < r.now })
 	for i, s := range r.Shards {
 		h := &c.shards[i]
 		if h.target == "" || s.Next.ID != "" {
@@ -83,9 +83,9 @@ func (c *controller) reviewMoves(r round) {
 		if s.Owner.ID == h.target {
 			h.failures = 0
 		} else {
-			h.pinned = r.now.Add(250 * time.Millisecond << min(h.failures, 10))
+			h.pinned = r.now.Add(firstBackoff << min(h.failures, maxDoublings))
 			h.failures++
-			c.shunned[h.target] = r.now.Add(shun)
+			c.cordoned[h.target] = r.now.Add(cordonFor)
 		}
 		h.target = ""
 	}
@@ -103,7 +103,7 @@ func (c *controller) reportOutOfEpochs(r round) {
 func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 	nodes := make([]balance.Node, len(r.members))
 	for i, m := range r.members {
-		nodes[i] = balance.Node{Capacity: m.Capacity, Leaving: m.Draining, Closed: !r.fit[i] || c.shunned[m.ID] != 0}
+		nodes[i] = balance.Node{Capacity: m.Capacity, Leaving: m.Draining, Cordoned: !r.fit[i] || c.cordoned[m.ID] != 0}
 	}
 	shards := make([]balance.Shard, len(r.Shards))
 	for i, s := range r.Shards {

@@ -38,7 +38,8 @@ func (k *Keeper) start(peers map[string][]url.URL, newGroup string) error {
 		k.stop()
 		return fmt.Errorf("cannot start etcd: %w", err)
 	}
-	if k.member.Store(m); k.cfg.Certs != nil {
+	k.member.Store(m)
+	if k.cfg.Certs != nil {
 		k.cfg.Log.Info("this node's etcd member has started with a CA bundle", "sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(m.bundle))))
 	}
 	return nil
@@ -130,7 +131,7 @@ func (k *Keeper) vote(ctx context.Context) (err error) {
 
 // announceAgain restarts a learner whose announcement went unheard. Its folder is safe: it has never voted, and this attempt wrote all of it.
 func (k *Keeper) announceAgain(m *member) error {
-	if k.state.Load().Phase != membership.Joining || !m.unheard() {
+	if k.state.Load().Phase != membership.Joining || !m.announcementLost() {
 		return errors.New("its etcd member is catching up")
 	}
 	k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
@@ -144,7 +145,7 @@ func (k *Keeper) announceAgain(m *member) error {
 	return nil
 }
 
-// finishMove is the newcomer's last step, once it votes.
+// finishMove is the incoming coordinator's last step, once it votes.
 func (k *Keeper) finishMove(ctx context.Context) error {
 	c, err := k.confirm(ctx, k.Disk().Coordinators)
 	if err != nil || !c.Coordinators.Moving() {

@@ -1,5 +1,16 @@
 // Package coordinator keeps a node's data folder, and runs a member of etcd inside the node while it is a coordinator.
-// Package membership makes the decisions, and says why they are safe. This one carries them out.
+// Package membership makes the decisions, and says why they are safe. This one carries them out, in a loop:
+//
+//	ask the other coordinators for their reports ──► membership.Decide ──► one action (actions.go) ──► again
+//
+// # Rules
+//
+//  1. Nobody sees a change of state before it is on disk.
+//  2. A member is stopped before the node says that it has none, and its folder is never read by another.
+//  3. A coordinator that stops by choice first makes sure that the quorum can do without it (leave.go).
+//
+// For example, one of three coordinators restarts. It is idle, and the others report a leader, so it removes the member that its
+// address had, joins as a learner, and is promoted once it has caught up.
 package coordinator
 
 import (
@@ -21,6 +32,7 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/net/certs"
+	"rowlock/internal/notify"
 )
 
 // Config describes a node that may become a coordinator.
@@ -40,7 +52,7 @@ type Config struct {
 // A Keeper holds a node's membership.State, and its member of etcd.
 type Keeper struct {
 	cfg     Config
-	changed chan struct{}
+	changed notify.Signal
 
 	updating sync.Mutex // held while the disk is written, which readers of state do not wait for
 	state    atomic.Pointer[membership.State]
@@ -56,7 +68,7 @@ type Keeper struct {
 
 // New starts nothing.
 func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, changed: make(chan struct{}, 1), since: clock.Now()}
+	k := &Keeper{cfg: cfg, changed: notify.New(), since: clock.Now()}
 	k.state.Store(new(membership.State{Node: cfg.Self, Disk: cfg.Disk}.Stop(newAttempt())))
 	k.waiting.Store(new(""))
 	return k
@@ -98,24 +110,19 @@ func (k *Keeper) update(change func(membership.State) membership.State) error {
 		if err := k.cfg.Save(next.Disk); err != nil {
 			return fmt.Errorf("%w: %w", ErrDisk, err)
 		}
-		defer k.wake()
+		defer k.changed.Send()
 	}
 	k.state.Store(&next)
 	return nil
 }
 
-func (k *Keeper) wake() {
-	select {
-	case k.changed <- struct{}{}:
-	default:
-	}
-}
-
 // Learn saves a checkpoint from any source, if it is news. A node that is no coordinator needs only to find them, so it skips the rest.
 func (k *Keeper) Learn(c record.Checkpoint) error {
 	return k.update(func(s membership.State) membership.State {
-		old, named := s.Disk, record.Among(c.Coordinators.All(), s.Node.Addr)
-		if named || c.Cluster.ID != old.Cluster.ID || c.Cluster.Group != old.Cluster.Group || c.Coordinators.Version != old.Coordinators.Version {
+		old := s.Disk
+		isCoordinator := record.Among(c.Coordinators.All(), s.Node.Addr)
+		etcdHasMoved := c.Cluster.ID != old.Cluster.ID || c.Cluster.Group != old.Cluster.Group || c.Coordinators.Version != old.Coordinators.Version
+		if isCoordinator || etcdHasMoved {
 			s.Disk = old.Learn(c)
 		}
 		return s
@@ -153,6 +160,9 @@ func (k *Keeper) Refresh(ctx context.Context) (record.Checkpoint, error) {
 	})
 }
 
+// pollEvery is how often a member is looked at. A lost leader is then noticed before an election could end.
+const pollEvery = electionTimeout / 2
+
 // Run keeps the member until ctx ends, and then stops it.
 func (k *Keeper) Run(ctx context.Context) {
 	if err := os.RemoveAll(k.cfg.Dir); err != nil {
@@ -164,11 +174,11 @@ func (k *Keeper) Run(ctx context.Context) {
 		var stopped <-chan struct{}
 		rests := k.step(ctx)
 		if m := k.member.Load(); m != nil {
-			again, stopped = time.After(100*time.Millisecond), m.Server.StopNotify()
+			again, stopped = time.After(pollEvery), m.Server.StopNotify()
 		}
 		if !rests {
 			// Most waits are over in a moment, and a long one should cost little.
-			again = time.After(min(10*time.Millisecond+clock.Now().Sub(k.since)/50, 100*time.Millisecond))
+			again = time.After(min(pollEvery/10+clock.Now().Sub(k.since)/50, pollEvery))
 		}
 		select {
 		case <-again:
@@ -205,7 +215,7 @@ func (k *Keeper) step(ctx context.Context) (rests bool) {
 	return d.Action == membership.Rest
 }
 
-// callLimit is how long a keeper waits for a quorum before it looks at the others again.
+// callLimit is how long a keeper waits for a quorum before it looks at the others again. That is time for a few elections.
 const callLimit = 1500 * time.Millisecond
 
 func (k *Keeper) act(ctx context.Context, d membership.Decision) error {
@@ -269,5 +279,5 @@ func (k *Keeper) stop() {
 	k.stopping.Store(false)
 	k.since = clock.Now()
 	_ = k.update(func(s membership.State) membership.State { return s.Stop(newAttempt()) }) // it writes nothing
-	k.wake()
+	k.changed.Send()
 }

@@ -105,12 +105,9 @@ func voters(t *testing.T, n int) (rigs []*rig) {
 	for _, r := range rigs {
 		must(t, r.Init(first))
 	}
-	seat(t, rigs...)
+	untilVoting(t, rigs...)
 	return rigs
 }
-
-// StartAlone returns the etcd address of a single coordinator.
-func StartAlone(t *testing.T) string { return voters(t, 1)[0].cfg.Self.Etcd }
 
 // stepUntil takes the rigs' steps in turn until something holds.
 func stepUntil(t *testing.T, what string, holds func() bool, rigs ...*rig) {
@@ -125,7 +122,7 @@ func stepUntil(t *testing.T, what string, holds func() bool, rigs ...*rig) {
 	}
 }
 
-func seat(t *testing.T, rigs ...*rig) {
+func untilVoting(t *testing.T, rigs ...*rig) {
 	t.Helper()
 	stepUntil(t, "they vote", func() bool { return !slices.ContainsFunc(rigs, func(r *rig) bool { return !r.Report().Serves() }) }, rigs...)
 }
@@ -188,7 +185,7 @@ func TestANewMemberNeverTakesTheIDOfAnOldOne(t *testing.T) {
 	if r.memberID() == old || send() {
 		t.Fatalf("member %x came back as %x, or took the old one's heartbeat", old, r.memberID())
 	}
-	seat(t, r)
+	untilVoting(t, r)
 }
 
 // A leader that was out of reach while the others started afresh remembers entries that they never had.
@@ -199,7 +196,7 @@ func TestANewGroupTakesNoMessageFromTheOld(t *testing.T) {
 	for _, r := range rigs {
 		r.stop()
 	}
-	seat(t, rigs...)
+	untilVoting(t, rigs...)
 	if rigs[1].Report().Group == old || send() {
 		t.Fatal("the group is the old one, or took its heartbeat")
 	}
@@ -239,7 +236,7 @@ func TestALearnerWhoseAnnouncementIsLostMakesItAgain(t *testing.T) {
 	if r.member.Load() == first {
 		t.Fatalf("it waited for etcd to repeat the announcement (lost: %v)", lost.Load())
 	}
-	seat(t, r)
+	untilVoting(t, r)
 }
 
 func remove(t *testing.T, by *rig, id uint64) {
@@ -252,7 +249,7 @@ func remove(t *testing.T, by *rig, id uint64) {
 }
 
 // etcd learns of its removal only from a peer. This member is never reached by one, and its own messages are lost.
-func TestANodeIsSeatedAgainAfterAMemberThatNobodyEverReached(t *testing.T) {
+func TestANodeVotesAgainAfterAMemberThatNobodyEverReached(t *testing.T) {
 	t.Parallel()
 	rigs := voters(t, 3)
 	r := rigs[2]
@@ -304,7 +301,7 @@ func cutOffMember(one *rig, all []*rig) (heal func()) {
 }
 
 // Only its peers tell a member that it was removed, and they may all have been replaced as well, in a group that lives on.
-func TestAVoterThatOutlivedItsPeersIsSeatedAgain(t *testing.T) {
+func TestAVoterThatOutlivedItsPeersVotesAgain(t *testing.T) {
 	t.Parallel()
 	rigs := voters(t, 5)
 	r, peers, old, group := rigs[4], rigs[:4], rigs[4].memberID(), rigs[4].Report().Group
@@ -320,7 +317,7 @@ func TestAVoterThatOutlivedItsPeersIsSeatedAgain(t *testing.T) {
 	remove(t, r, old)
 	for _, peer := range peers {
 		peer.stop()
-		seat(t, peers...)
+		untilVoting(t, peers...)
 	}
 	if stale := r.Report(); len(stale.Voters) != 5 || slices.ContainsFunc(peers, func(p *rig) bool { return slices.Contains(stale.Voters, p.Report().Party()) }) {
 		t.Fatalf("it has heard of the changes: %+v", stale.Voters)
@@ -332,7 +329,7 @@ func TestAVoterThatOutlivedItsPeersIsSeatedAgain(t *testing.T) {
 	}
 }
 
-func TestAVoterWhosePeersHaveAllRestartedIsSeatedAgain(t *testing.T) {
+func TestAVoterWhosePeersHaveAllRestartedVotesAgain(t *testing.T) {
 	t.Parallel()
 	rigs := voters(t, 3)
 	r, old := rigs[2], rigs[2].memberID()
@@ -362,6 +359,6 @@ func TestOnlyOneMemberAtATimeMayStop(t *testing.T) {
 	if second.AskToStop(t.Context()) {
 		t.Fatal("the second may stop while the first is away")
 	}
-	seat(t, first)
+	untilVoting(t, first)
 	stepUntil(t, "the second may stop", func() bool { return second.AskToStop(t.Context()) })
 }

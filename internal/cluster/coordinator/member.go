@@ -30,6 +30,9 @@ func init() {
 	wal.SegmentSizeBytes = 8 << 20 // etcd sets aside two of these; the whole state is far smaller
 }
 
+// An election takes one or two timeouts, and so is over before a leader's shards can be given to others. A needless one costs no lease.
+const electionTimeout = 200 * time.Millisecond
+
 // A member is an embedded etcd. It listens on no advertised port: the node does, and relays to DialEtcd and DialPeer.
 type member struct {
 	*embed.Etcd
@@ -79,11 +82,12 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 
 	// No later process reads what this member writes, so a failover need not wait for a disk.
 	cfg.UnsafeNoFsync = true
-	// An election takes 0.2 to 0.4 s, and so is over before a leader's shards can be given to others. A needless one costs no lease.
-	cfg.TickMs, cfg.ElectionMs = 20, 200
+	cfg.ElectionMs = uint(electionTimeout.Milliseconds())
+	cfg.TickMs = cfg.ElectionMs / 10
 	// The check wants every link five seconds old. Learners, and the rules for removal, do its job.
 	cfg.StrictReconfigCheck = false
 	cfg.MaxLearners = 16 // one that died must not keep out the others
+	// The state is small and nobody reads its history, so little of that is kept in memory.
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 5000, 2500
 	cfg.EnableGRPCGateway = false
@@ -168,22 +172,22 @@ func (m *member) ready() bool {
 	}
 }
 
-// unheard reports whether the announcement is overdue. It can come as part of a snapshot, or be lost with a leader, and etcd would
+// announcementLost reports whether the announcement is overdue. It can come as part of a snapshot, or be lost with a leader, and etcd would
 // repeat it only after 6 s. Each restart doubles the wait, or a slow cluster would never have the time to answer.
-func (m *member) unheard() bool {
+func (m *member) announcementLost() bool {
 	if !m.Server.IsMemberExist(m.Server.MemberID()) || m.Server.Lead() == 0 || m.Server.AppliedIndex() == 0 {
 		m.caughtUp = 0
 		return false
 	}
 	m.caughtUp = cmp.Or(m.caughtUp, clock.Now())
-	return clock.Now().Sub(m.caughtUp) > 100*time.Millisecond<<m.restarts
+	return clock.Now().Sub(m.caughtUp) > pollEvery<<m.restarts
 }
 
 // takeLeadFrom spares an election when the member at peer is about to be removed. If it fails, there is one.
 func (m *member) takeLeadFrom(ctx context.Context, peer string) {
 	isThere := func(u string) bool { return strings.HasSuffix(u, "//"+peer) }
 	if leader := m.Server.Cluster().Member(m.Server.Leader()); leader != nil && slices.ContainsFunc(leader.PeerURLs, isThere) {
-		ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond) // any longer, and the election would have been quicker
 		defer cancel()
 		_ = m.Server.MoveLeader(ctx, uint64(leader.ID), uint64(m.Server.MemberID()))
 	}

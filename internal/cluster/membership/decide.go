@@ -11,10 +11,10 @@ import (
 
 // Stopping is always safe, so these decide only how soon the coordinators try something else.
 const (
-	// acceptPatience is how long a party waits for the others to accept.
-	acceptPatience = 3 * time.Second
-	// stuck is longer than any election, and than the 6 s after which etcd repeats a new member's lost announcement.
-	stuck = 10 * time.Second
+	// acceptWithin is how long a party waits for the others to accept. Each must ask around and write its disk first.
+	acceptWithin = 3 * time.Second
+	// stuckAfter is longer than any election, and than the 6 s after which etcd repeats a new member's lost announcement.
+	stuckAfter = 10 * time.Second
 )
 
 // An Action is what a coordinator does next. Most have a method of State.
@@ -90,7 +90,8 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 func whileIdle(self State, states []State) Decision {
 	list := self.Disk.Coordinators
 	for _, n := range list.All() {
-		if n.Addr == self.Node.Addr && (n.Etcd != self.Node.Etcd || n.Peer != self.Node.Peer) {
+		samePorts := n.Etcd == self.Node.Etcd && n.Peer == self.Node.Peer
+		if n.Addr == self.Node.Addr && !samePorts {
 			return because(Wait, "the others know %s by etcd's ports at %s and %s: start it with those ports", describe(n), n.Etcd, n.Peer)
 		}
 	}
@@ -135,7 +136,8 @@ func plan(self State, states []State) Decision {
 			missing = append(missing, describe(n))
 			continue
 		}
-		if parties = append(parties, s); !s.Disk.CaughtUp {
+		parties = append(parties, s)
+		if !s.Disk.CaughtUp {
 			empty = append(empty, describe(n))
 		}
 		p.Parties = append(p.Parties, s.Party())
@@ -143,7 +145,7 @@ func plan(self State, states []State) Decision {
 		p.From.Epoch = max(p.From.Epoch, s.Disk.Epoch)
 	}
 	switch {
-	case len(missing) > spare(list):
+	case len(missing) > mayOmit(list):
 		return awaitSilent(list, states, missing)
 	case count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
 		return because(Wait, "too few coordinators have their data folders to be sure of the last epoch, for those of %s are empty: "+
@@ -158,8 +160,8 @@ func plan(self State, states []State) Decision {
 	return Decision{Action: Accept, Plan: p}
 }
 
-// spare is how many coordinators a plan may leave out: what is left over by one more than a majority.
-func spare(list record.Coordinators) int {
+// mayOmit is how many coordinators a plan may leave out: what is left over by one more than a majority.
+func mayOmit(list record.Coordinators) int {
 	if list.Moving() {
 		return 0
 	}
@@ -181,11 +183,11 @@ func awaitSilent(list record.Coordinators, states []State, busy []string) Decisi
 			silent = append(silent, describe(n))
 		}
 	}
-	if len(silent) <= spare(list) {
+	if len(silent) <= mayOmit(list) {
 		return because(Wait, "etcd has no leader yet: waiting for %s", strings.Join(busy, ", "))
 	}
 	whom := strings.Join(silent, ", ")
-	if spare(list) > 0 {
+	if mayOmit(list) > 0 {
 		whom = "all but one of " + whom
 	}
 	return because(Wait, "waiting for %s: start the node at each address, if need be with an empty folder, "+
@@ -202,13 +204,14 @@ func whileAccepted(self State, states []State, waited time.Duration) Decision {
 		case s.Group == self.Group:
 			accepted++
 		case slices.ContainsFunc(self.Plan.Parties, func(p Party) bool { return p.Peer == s.Node.Peer }):
-			refused = refused || s.Phase != Idle || !slices.Contains(self.Plan.Parties, s.Party())
+			canStillAccept := s.Phase == Idle && slices.Contains(self.Plan.Parties, s.Party())
+			refused = refused || !canStillAccept
 		}
 	}
 	switch {
 	case accepted == len(self.Plan.Parties):
 		return Decision{Action: Found}
-	case refused || waited > acceptPatience:
+	case refused || waited > acceptWithin:
 		return because(Stop, "not every coordinator has accepted the plan to start etcd afresh")
 	}
 	return because(Wait, "the coordinators are agreeing to start etcd afresh")
@@ -217,8 +220,9 @@ func whileAccepted(self State, states []State, waited time.Duration) Decision {
 // whileJoining does not ask the learner about its group: it keeps a dead leader for ever, and replays the voters of the past.
 func whileJoining(self State, states []State, waited time.Duration) Decision {
 	inGroup := func(s State) bool { return s.Group == self.Group && s.Phase != Joining }
-	allAnswer := len(states) >= len(self.Disk.Coordinators.All())-spare(self.Disk.Coordinators)
-	if waited > stuck || allAnswer && !slices.ContainsFunc(states, inGroup) {
+	allAnswer := len(states) >= len(self.Disk.Coordinators.All())-mayOmit(self.Disk.Coordinators)
+	groupIsGone := allAnswer && !slices.ContainsFunc(states, inGroup)
+	if waited > stuckAfter || groupIsGone {
 		return because(Stop, "its learner has not caught up")
 	}
 	return Decision{Action: Vote}
@@ -234,7 +238,7 @@ func whileLeaderless(self State, states []State, waited time.Duration) Decision 
 	switch {
 	case superseded || quorumIsDead(self, states):
 		return because(Stop, "its raft group has lost its quorum for good")
-	case waited > stuck && slices.ContainsFunc(states, differs):
+	case waited > stuckAfter && slices.ContainsFunc(states, differs):
 		return because(Stop, "it has no leader, and is not sure who votes")
 	}
 	return awaitSilent(self.Disk.Coordinators, states, []string{"an election"})

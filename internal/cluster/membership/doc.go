@@ -26,7 +26,7 @@
 //     begin record.EpochMargin above the highest that they have, and it places no shard for the length of a lease.
 //  5. A change counts as saved once a majority of the coordinators have it on disk while they vote. A table's setting is
 //     acknowledged only then, and an owner opens no epoch that is more than record.EpochMargin above a saved one.
-//  6. The newcomer of a move neither joins nor finishes the move until a majority of the old list have saved the new one.
+//  6. The incoming coordinator of a move neither joins nor finishes the move until a majority of the old list have saved the new one.
 //     The move is not finished while the group has a single voter.
 //  7. A cluster's only coordinator is never moved. It starts alone, and no disk of its own could tell it that it had been.
 //

@@ -11,7 +11,7 @@ type Disk struct {
 	record.Checkpoint
 	Promised uint64 `json:"promised,omitempty"` // the highest generation of a plan that it has accepted
 	// CaughtUp means that the folder has at some time been a coordinator's, and held all that was saved.
-	// Without it the checkpoint is only hearsay, and the folder counts as empty.
+	// Without it the checkpoint may lack a saved change, and the folder counts as empty.
 	CaughtUp bool `json:"caught_up,omitempty"`
 }
 
@@ -103,7 +103,8 @@ func (s State) Serves() bool { return s.Phase == Voting && s.HasLeader }
 
 // Init takes the first checkpoint of a cluster, from "rowlock init" or "rowlock recover". It reports false if the node belongs to another.
 func (s State) Init(c record.Checkpoint) (State, bool) {
-	if s.Disk = s.Disk.Learn(c); s.Disk.Cluster.ID != c.Cluster.ID {
+	s.Disk = s.Disk.Learn(c)
+	if s.Disk.Cluster.ID != c.Cluster.ID {
 		return s, false
 	}
 	if s.Disk.Cluster.Generation == 0 && c.Coordinators.Has(s.Node.Addr) {

@@ -11,7 +11,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A Change is one conditional write. Its outcome is learnt by reading, never from an error.
+// A Change is one conditional write.
 type Change struct {
 	when []clientv3.Cmp
 	then []clientv3.Op
@@ -25,15 +25,9 @@ func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
 	return Change{when: append(when, unchanged(shardKey(shard), old.Revision)), then: []clientv3.Op{put(shardKey(shard), s)}}
 }
 
-// Assign gives a shard, empty, to a live owner, provided that the old owner's incarnation has ended.
-// The new epoch is above floor.
-func Assign(shard int, old record.Shard, to record.Owner, floor uint64) Change {
-	return FailOver(shard, old, record.Member{}, to, floor)
-}
-
-// FailOver is Assign for a shard whose owner, lost, is given to End in the same write.
-// That owner may still have a lease: the new one waits for its own.
-func FailOver(shard int, old record.Shard, lost record.Member, to record.Owner, floor uint64) Change {
+// Assign gives a shard, empty, to a live owner, under an epoch above floor. The old owner's incarnation must have ended, and
+// then lost is zero; or lost is that owner, and is given to End in the same write. It may still have a lease: the new one waits for its own.
+func Assign(shard int, old record.Shard, lost record.Member, to record.Owner, floor uint64) Change {
 	return replace(shard, old, record.Shard{Owner: to, Epoch: max(old.Epoch, floor) + 1},
 		exists(memberPrefix+to.ID), notWrittenAfter(memberPrefix+old.Owner.ID, lost.Revision))
 }
@@ -61,7 +55,7 @@ func HandOver(shard int, old record.Shard, to record.Owner) Change {
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.
 // When it returns nil, the view shows what happened.
 func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {
-	for batch := range slices.Chunk(changes, 100) { // etcd takes 128 operations at once, with those of any one change
+	for batch := range slices.Chunk(changes, batchSize) {
 		ops := []clientv3.Op{clientv3.OpPut(versionKey, "")}
 		if slices.ContainsFunc(batch, Change.endsMembers) {
 			ops = append(ops, clientv3.OpPut(censusKey, ""))

@@ -23,7 +23,7 @@ func Found(ctx context.Context, s *store.Store, c record.Checkpoint) error {
 	// The cluster's own record comes last, so nobody joins before the tables are there.
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
 		put(coordinatorsKey, c.Coordinators), clientv3.OpPut(versionKey, "")}
-	for _, batch := range append(slices.Collect(slices.Chunk(writes, 100)), last) { // etcd takes 128 operations at once
+	for _, batch := range append(slices.Collect(slices.Chunk(writes, batchSize)), last) {
 		if _, err := s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, 0)}, batch); err != nil {
 			return err
 		}
@@ -34,14 +34,15 @@ func Found(ctx context.Context, s *store.Store, c record.Checkpoint) error {
 // ReadCluster returns the record of the cluster with the given ID, or of any if that is empty, from a quorum.
 // That is how a node learns which raft group is alive. An etcd that holds another cluster, or none, counts as silent.
 func ReadCluster(ctx context.Context, s *store.Store, id string) (record.Cluster, error) {
-	return store.Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (c record.Cluster, err error) {
+	return store.Hedge(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (c record.Cluster, err error) {
 		resp, err := store.KV(conn).Get(ctx, clusterKey)
 		if err != nil {
 			return c, err
 		} else if len(resp.Kvs) == 0 {
 			return c, errors.New("the etcd that answers holds no cluster")
 		}
-		if err = json.Unmarshal(resp.Kvs[0].Value, &c); err == nil && id != "" && c.ID != id {
+		err = json.Unmarshal(resp.Kvs[0].Value, &c)
+		if err == nil && id != "" && c.ID != id {
 			err = fmt.Errorf("the etcd that answers holds the cluster %s, not %s", c.ID, id)
 		}
 		return c, err
@@ -63,4 +64,31 @@ func ChangeCoordinators(ctx context.Context, s *store.Store, old, next record.Co
 	same := clientv3.Compare(clientv3.Value(coordinatorsKey), "=", string(put(coordinatorsKey, old).ValueBytes()))
 	_, err := s.Txn(ctx, []clientv3.Cmp{same}, []clientv3.Op{put(coordinatorsKey, next), clientv3.OpPut(versionKey, "")})
 	return err
+}
+
+// ChangeTable applies change, which must be harmless to repeat, to one table's settings.
+func ChangeTable(ctx context.Context, s *store.Store, table string, change func(*record.Settings) error) error {
+	key := tablePrefix + table
+	for {
+		resp, err := s.Do(ctx, clientv3.OpGet(key))
+		if err != nil {
+			return err
+		}
+		var settings record.Settings
+		var revision int64
+		for _, kv := range found(resp, 0) {
+			revision = kv.ModRevision
+			if err := json.Unmarshal(kv.Value, &settings); err != nil {
+				return err
+			}
+		}
+		before := settings
+		if err := change(&settings); err != nil || settings == before {
+			return err
+		}
+		resp, err = s.Txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, settings), clientv3.OpPut(versionKey, "")})
+		if err != nil || resp.Succeeded {
+			return err
+		}
+	}
 }

@@ -12,13 +12,15 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
+	"rowlock/internal/notify"
 )
 
 const (
-	// CallLimit is how long one call to etcd is waited for.
+	// CallLimit is how long one call to etcd is waited for: time to ask three slow members in turn.
 	CallLimit = 3 * time.Second
-	// checkEvery is how often an incarnation reads its own record. No lease depends on that.
-	checkEvery = 500 * time.Millisecond
+	// checkEvery is how often an incarnation reads its own record. No lease depends on that, so it is only often enough
+	// that a few checks can be lost within QuorumLasts.
+	checkEvery = QuorumLasts / 4
 	// QuorumLasts is how long ago a check may have been answered for the node to say that etcd has a quorum. It outlasts an election.
 	QuorumLasts = 2 * time.Second
 )
@@ -44,7 +46,7 @@ type Incarnation struct {
 	View *View
 
 	cfg   Config
-	hurry chan struct{}
+	hurry notify.Signal
 	ctx   context.Context
 	end   context.CancelCauseFunc
 	done  sync.WaitGroup
@@ -66,7 +68,7 @@ func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
 	cfg.Store = cfg.Store.In(cfg.Cluster.Group)
 	for ctx.Err() == nil {
 		in := &Incarnation{ID: rand.Text()[:16], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
-			hurry: make(chan struct{}, 1), checked: make(chan struct{})}
+			hurry: notify.New(), checked: make(chan struct{})}
 		in.ctx, in.end = context.WithCancelCause(ctx)
 		if err := in.register(); err != nil {
 			in.end(err)
@@ -178,12 +180,7 @@ func (in *Incarnation) lastCheck() (check, <-chan struct{}) {
 }
 
 // Hurry checks now. That publishes a change in the node's record, and moves the view off a member of etcd that has gone silent.
-func (in *Incarnation) Hurry() {
-	select {
-	case in.hurry <- struct{}{}:
-	default:
-	}
-}
+func (in *Incarnation) Hurry() { in.hurry.Send() }
 
 // Check returns nil once a check that began after the call has been answered.
 func (in *Incarnation) Check(ctx context.Context) error {

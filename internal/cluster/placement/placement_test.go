@@ -74,13 +74,13 @@ func (m *member) census() Census {
 func (m *member) failOver(s record.Shard) []Change {
 	members := m.census().Members
 	lost := members[slices.IndexFunc(members, func(o record.Member) bool { return o.ID == s.Owner.ID })]
-	return []Change{End(lost), FailOver(0, s, lost, m.owner(), 0)}
+	return []Change{End(lost), Assign(0, s, lost, m.owner(), 0)}
 }
 
 func TestALateFailoverSparesANodeThatHasComeBack(t *testing.T) {
 	etcd := newCluster(t)
 	a, b := join(t, etcd), join(t, etcd)
-	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
 	late := b.failOver(s)
 	a.returns.Add(1)
 	must(t, a.Check(t.Context()))
@@ -93,8 +93,8 @@ func TestALateFailoverSparesANodeThatHasComeBack(t *testing.T) {
 func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 	etcd := newCluster(t)
 	a, b := join(t, etcd), join(t, etcd)
-	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
-	if got := b.shard(Assign(0, s, b.owner(), 0)); got != s {
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
+	if got := b.shard(Assign(0, s, record.Member{}, b.owner(), 0)); got != s {
 		t.Fatalf("a live owner's shard became %+v", got)
 	}
 
@@ -116,7 +116,7 @@ func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 func TestAControllerWithOldNewsIssuesNoEpoch(t *testing.T) {
 	etcd := newCluster(t)
 	a, b, c := join(t, etcd), join(t, etcd), join(t, etcd)
-	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
 	slow := c.failOver(s)
 	first := b.shard(b.failOver(s)...)
 	if late := c.shard(slow...); late != first {
@@ -142,7 +142,7 @@ func TestAMemberWritesOnlyWhenItsRecordChanges(t *testing.T) {
 func TestOnlyOneOutcomeOfAMoveHappens(t *testing.T) {
 	etcd := newCluster(t)
 	a, b := join(t, etcd), join(t, etcd)
-	s := a.shard(Assign(0, record.Shard{}, a.owner(), 41))
+	s := a.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 41))
 	s = a.shard(Propose(0, s, b.owner()))
 	kept := a.shard(HandOver(0, s, a.owner()))
 	if late := a.shard(HandOver(0, s, b.owner())); late != kept || kept.Epoch != 43 || !kept.Inherit || kept.Next.ID != "" {
@@ -153,7 +153,7 @@ func TestOnlyOneOutcomeOfAMoveHappens(t *testing.T) {
 func TestAnOwnerCannotResignAndTheResignedOwnNothing(t *testing.T) {
 	etcd := newCluster(t)
 	a, b := join(t, etcd), join(t, etcd)
-	s := b.shard(Assign(0, record.Shard{}, a.owner(), 0))
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
 	if a.Resign(t.Context()) == nil {
 		t.Fatal("an owner resigned")
 	}
@@ -191,7 +191,7 @@ func TestASilentMemberStopsNeitherChecksNorTheView(t *testing.T) {
 	a.store.SetMembers([]string{silent.Addr().String()})
 	a.store.SetMembers([]string{silent.Addr().String(), etcd})
 
-	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, b.owner(), 0))
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	must(t, a.Check(ctx))
@@ -210,10 +210,10 @@ func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
 	view := NewView(own, 2)
 	_, err := view.Refresh(t.Context())
 	must(t, err)
-	s := b.shard(Assign(0, record.Shard{}, b.owner(), 0))
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, b.owner(), 0))
 	must(t, b.Check(t.Context()))
 	now := b.census().Revision
-	_, err = store.Race(t.Context(), b.store, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.CompactResponse, error) {
+	_, err = store.Hedge(t.Context(), b.store, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.CompactResponse, error) {
 		resp, err := store.KV(conn).Compact(ctx, now)
 		if errors.Is(err, rpctypes.ErrCompacted) {
 			err = nil // by a copy of this call

@@ -123,15 +123,18 @@ func (v *View) follow(ctx context.Context) {
 		})
 		cancel()
 		try, done := context.WithTimeout(ctx, CallLimit)
-		if errors.Is(err, store.ErrForgotten) {
+		if errors.Is(err, store.ErrCompacted) {
 			v.Refresh(try)
 		} else {
 			v.store.Do(try, clientv3.OpGet(versionKey)) // finds a member that answers
 		}
 		done()
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(10 * time.Millisecond) // a watch that fails at once must not spin
 	}
 }
+
+// watchLag is how much later than a read a watch may bring the same change, when etcd is well.
+const watchLag = 50 * time.Millisecond
 
 // expect says which version the map had at a revision. A watch that brings nothing of it soon is stuck.
 func (v *View) expect(version, revision int64) {
@@ -142,7 +145,7 @@ func (v *View) expect(version, revision int64) {
 		v.through = max(v.through, revision)
 		return
 	}
-	time.AfterFunc(v.store.Patience()+50*time.Millisecond, func() {
+	time.AfterFunc(v.store.HedgeDelay()+watchLag, func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		if v.current.Version == had {
@@ -155,7 +158,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old, m := v.current, *v.current
-	shared, tables := true, record.Tables{}
+	cloned, tables := false, record.Tables{}
 	for _, kv := range kvs {
 		if kv.ModRevision <= old.Version {
 			continue // the watch and a refresh can both bring a change
@@ -163,8 +166,8 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 		key := string(kv.Key)
 		if number, ok := strings.CutPrefix(key, shardPrefix); ok {
 			if i, err := strconv.Atoi(number); err == nil && i >= 0 && i < len(m.Shards) {
-				if shared {
-					m.Shards, shared = slices.Clone(m.Shards), false
+				if !cloned {
+					m.Shards, cloned = slices.Clone(m.Shards), true
 				}
 				m.Shards[i] = decode(kv, record.Shard{Revision: kv.ModRevision})
 			}

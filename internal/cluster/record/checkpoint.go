@@ -6,6 +6,7 @@ import (
 )
 
 // EpochMargin is how far an epoch in use may be ahead of the coordinators' disks, and so how many a new raft group skips.
+// It lets a shard fail over many times while every disk is stalled, and is a tiny part of wire.MaxEpoch.
 const EpochMargin = 100
 
 // A Checkpoint is all that must outlive etcd, as it was at one revision. It is what a data folder holds.

@@ -1,4 +1,10 @@
-// Package record defines what a cluster keeps in etcd. It does no I/O.
+// Package record defines what a cluster keeps in etcd, and in its nodes' data folders. It does no I/O.
+//
+//	Backup       shards, the highest epoch, table settings      outlives the cluster: "rowlock backup"
+//	Checkpoint   those, the Cluster and its Coordinators        outlives etcd: every coordinator's data folder
+//	etcd         those, each Member and each Shard's owner      lasts for as long as a quorum runs
+//
+// All of it is JSON that other releases read, so a field may be added, but never renamed or given another meaning.
 package record
 
 import (

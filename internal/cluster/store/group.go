@@ -20,7 +20,7 @@ var errForeign = errors.New("the etcd that answers does not hold this cluster")
 // Such an etcd is not written to, and its answers are not believed.
 func (s *Store) In(group string) *Store { return &Store{pool: s.pool, group: group} }
 
-// groupKey is how Race tells checkGroup which group a call is for.
+// groupKey is how Hedge tells checkGroup which group a call is for.
 type groupKey struct{}
 
 // checkGroup makes a transaction conditional on its group. Any other call must be answered by an etcd that has just passed that test.

@@ -2,8 +2,8 @@ package store
 
 import (
 	"context"
-	"errors"
 	"net/url"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -30,59 +30,47 @@ func members(list []*pb.Member) (ms []Member) {
 
 // Members lists etcd's members. An answer proves that a quorum of them is alive.
 func (s *Store) Members(ctx context.Context) ([]Member, error) {
-	resp, err := Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*pb.MemberListResponse, error) {
+	resp, err := Hedge(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	return members(resp.GetMembers()), err
 }
 
-// reconfigure is Race for a change of members, where a refusal is an answer.
-func reconfigure[T any](ctx context.Context, s *Store, try func(context.Context, pb.ClusterClient) (T, error)) (T, error) {
-	type answer struct {
-		value   T
-		refusal error
-	}
-	a, err := Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (answer, error) {
-		value, err := try(ctx, pb.NewClusterClient(conn))
-		switch refusal := rpctypes.Error(err); refusal {
+// reconfigure is Hedge for a change of members, where a refusal is an answer. Those in done mean that an earlier copy has made the change.
+func (s *Store) reconfigure(ctx context.Context, try func(context.Context, pb.ClusterClient) (any, error), done ...error) error {
+	refusal, err := Hedge(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (refusal, err error) {
+		_, err = try(ctx, pb.NewClusterClient(conn))
+		refusal = rpctypes.Error(err)
+		switch refusal {
 		case rpctypes.ErrMemberNotFound, rpctypes.ErrMemberNotLearner, rpctypes.ErrMemberLearnerNotReady, rpctypes.ErrTooManyLearners,
 			rpctypes.ErrPeerURLExist, rpctypes.ErrMemberExist:
-			return answer{value, refusal}, nil
+			return refusal, nil
 		}
-		return answer{value: value}, err
+		return nil, err
 	})
-	return a.value, errors.Join(err, a.refusal)
+	if err != nil || slices.Contains(done, refusal) {
+		return err
+	}
+	return refusal
 }
 
 // AddLearner adds a member that does not vote, unless one has those URLs already.
 func (s *Store) AddLearner(ctx context.Context, urls []url.URL) error {
-	_, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberAddResponse, error) {
+	return s.reconfigure(ctx, func(ctx context.Context, c pb.ClusterClient) (any, error) {
 		return c.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: types.URLs(urls).StringSlice(), IsLearner: true})
-	})
-	if errors.Is(err, rpctypes.ErrPeerURLExist) || errors.Is(err, rpctypes.ErrMemberExist) {
-		return nil
-	}
-	return err
+	}, rpctypes.ErrPeerURLExist, rpctypes.ErrMemberExist)
 }
 
 // Promote lets a learner vote. etcd refuses until the learner has caught up.
 func (s *Store) Promote(ctx context.Context, id uint64) error {
-	_, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberPromoteResponse, error) {
+	return s.reconfigure(ctx, func(ctx context.Context, c pb.ClusterClient) (any, error) {
 		return c.MemberPromote(ctx, &pb.MemberPromoteRequest{ID: id})
-	})
-	if errors.Is(err, rpctypes.ErrMemberNotLearner) {
-		return nil
-	}
-	return err
+	}, rpctypes.ErrMemberNotLearner)
 }
 
 // Remove takes a member out for good. etcd never accepts its ID again.
 func (s *Store) Remove(ctx context.Context, id uint64) error {
-	_, err := reconfigure(ctx, s, func(ctx context.Context, c pb.ClusterClient) (*pb.MemberRemoveResponse, error) {
+	return s.reconfigure(ctx, func(ctx context.Context, c pb.ClusterClient) (any, error) {
 		return c.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: id})
-	})
-	if errors.Is(err, rpctypes.ErrMemberNotFound) {
-		return nil
-	}
-	return err
+	}, rpctypes.ErrMemberNotFound)
 }

@@ -1,9 +1,17 @@
 // Package store talks to etcd without ever waiting on one member.
 //
-// etcd's own client balances over members and waits out a silent one, which takes longer than a
-// lease can spare. Here a call that is not answered soon is also sent to the next member, and the
-// first answer wins. So a call may take effect more than once, or late: every write must be
-// conditional, or harmless to repeat.
+// etcd's own client balances over members and waits out a silent one, which takes longer than a failover can spare.
+// Here every call is a hedged request:
+//
+//	0 ms     ask the preferred member, which is paused
+//	200 ms   ask the next member too
+//	202 ms   that one answers: the call returns, and it is preferred from now on
+//
+// # Rules
+//
+//  1. A call may take effect more than once, or late. So every write must be conditional, or harmless to repeat.
+//  2. A call through [Store.In] is conditional on its raft group. An etcd that serves another counts as silent.
+//  3. A call is repeated until its context ends. If no member has answered by then, its error is [ErrNoQuorum].
 package store
 
 import (
@@ -25,8 +33,8 @@ import (
 // ErrNoQuorum is the error of a call that no member answered.
 var ErrNoQuorum = errors.New("no quorum of coordinators answers")
 
-// ErrForgotten ends a watch whose next changes etcd no longer keeps.
-var ErrForgotten = errors.New("etcd has compacted the changes to watch")
+// ErrCompacted ends a watch whose next changes etcd no longer keeps.
+var ErrCompacted = errors.New("etcd has compacted the changes to watch")
 
 // A Store is a set of etcd members, one of which is preferred for as long as it answers.
 type Store struct {
@@ -42,7 +50,7 @@ type pool struct {
 	preferred *member
 	switched  chan struct{} // closed when another member is preferred
 	home      *member       // drawn at random, and tried again now and then, so that nodes stay spread
-	homesick  time.Time     // when
+	retryHome time.Time     // when
 	latency   time.Duration // of answers, smoothed
 }
 
@@ -74,10 +82,11 @@ func (s *Store) SetMembers(addrs []string) {
 		}
 		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(s.creds), grpc.WithNoProxy(),
 			grpc.WithUnaryInterceptor(checkGroup),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)), // the whole map comes in one reply
 			grpc.WithKeepaliveParams(keepAlive),
 			grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20), // or every reply costs a ping
 			grpc.WithConnectParams(grpc.ConnectParams{
+				// A member that returns is found within an election's time, and not after gRPC's two minutes.
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 				MinConnectTimeout: 2 * time.Second,
 			}))
@@ -86,10 +95,11 @@ func (s *Store) SetMembers(addrs []string) {
 		}
 	}
 	same := slices.Equal(s.members, members)
-	if s.members = members; same || len(members) == 0 {
+	s.members = members
+	if same || len(members) == 0 {
 		return
 	}
-	s.home, s.homesick = members[rand.N(len(members))], time.Now().Add(time.Second+rand.N(time.Second))
+	s.home, s.retryHome = members[rand.N(len(members))], time.Now().Add(time.Second+rand.N(time.Second)) // a new member needs a moment to vote
 	if !slices.Contains(members, s.preferred) {
 		s.prefer(s.home)
 	}
@@ -113,7 +123,7 @@ func KV(conn *grpc.ClientConn) clientv3.KV {
 
 // Txn runs a linearizable transaction. A false Succeeded may only mean that a copy of it got there first.
 func (s *Store) Txn(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op, otherwise ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	return Race(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.TxnResponse, error) {
+	return Hedge(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.TxnResponse, error) {
 		return KV(conn).Txn(ctx).If(when...).Then(then...).Else(otherwise...).Commit()
 	})
 }
@@ -160,7 +170,7 @@ func (s *Store) Watch(ctx context.Context, prefix string, after int64, changed f
 		} else if resp.GetHeader().GetClusterId() != etcd {
 			return errForeign
 		} else if resp.Canceled {
-			return ErrForgotten
+			return ErrCompacted
 		}
 		if len(resp.Events) > 0 {
 			changed(resp.Events)

@@ -56,7 +56,7 @@ type client struct {
 	generation uint64
 	lease      time.Duration
 	expires    clock.Time
-	itsClock   clock.Reckoning
+	itsClock   clock.Remote
 	tally      *tally
 	records    map[recordKey]*record
 	list       []*record // the same, in an order that a replay repeats

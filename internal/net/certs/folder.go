@@ -21,7 +21,7 @@ const (
 	KeyFile    = "tls.key"
 )
 
-// recheck is how often a Folder that is in use looks at its files.
+// recheck is how often a Folder that is in use looks at its files. A storm of handshakes then reads them only once.
 const recheck = time.Second
 
 // A Folder is one holder's certificate, key and CA bundle. It follows its files, and keeps
@@ -125,7 +125,8 @@ func (f *Folder) contents() *contents {
 		return f.current
 	}
 	var next *contents
-	if f.seen = found; err == nil {
+	f.seen = found
+	if err == nil {
 		next, err = found.parse(IdentityOf(f.current.pair.Leaf).Role)
 	}
 	if err != nil {

@@ -1,7 +1,13 @@
 // Package certs makes, loads and checks the certificates by which nodes, admins and clients know each other.
 //
-// A certificate's common name is its role, and its organizational unit says whose it is. Only a node's
-// may be used by a server, so that no TLS library takes a client for a node.
+//	Authority ── Issue ──► a Folder (ca.crt, tls.crt, tls.key) ── Listening, Dialling ──► a tls.Config for one connection
+//
+// # Rules
+//
+//  1. A certificate's common name is its role, and its organizational unit says whose it is: CN=rowlock-client, OU=ledger-7.
+//  2. Only a node's may be used by a server, so that no TLS library takes a client for a node.
+//  3. Each connection is checked against the files as they are then, so nothing restarts when they are renewed.
+//     Files that are no good, or that would lower the holder's role, are not taken up.
 package certs
 
 import (

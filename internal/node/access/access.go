@@ -1,5 +1,13 @@
 // Package access decides which HTTP requests a node looks at: by the caller's role, and by the web page
 // that may have made a browser send them.
+//
+// # Rules
+//
+//  1. A route is for nodes only, unless it is listed here for a lower role. So a new route starts closed.
+//  2. Without TLS nobody has a role, and every caller counts as a node.
+//  3. With or without TLS, a request that another site's page may have caused is refused.
+//
+// So with a client's certificate, GET /metrics is answered, and GET /v1/locks, which shows keys, is forbidden.
 package access
 
 import (
@@ -78,7 +86,9 @@ func (cfg Config) foreign(r *http.Request) (problem string) {
 	site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin")
 	_, originHost, _ := strings.Cut(origin, "://")
 	linkToConsole := r.Method == http.MethodGet && r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Dest") == "document"
-	if origin != "" && originHost != r.Host || site != "" && site != "same-origin" && site != "none" && !linkToConsole {
+	otherOrigin := origin != "" && originHost != r.Host
+	otherSite := site != "" && site != "same-origin" && site != "none"
+	if otherOrigin || otherSite && !linkToConsole {
 		return "a node takes no request from another web origin"
 	}
 	// A site that points its own name at the node is the same origin, but cannot hide that name.
@@ -88,7 +98,9 @@ func (cfg Config) foreign(r *http.Request) (problem string) {
 	if err != nil {
 		host = strings.Trim(r.Host, "[]")
 	}
-	if host = strings.ToLower(host); noBrowser || host == "" || host == "localhost" || net.ParseIP(host) != nil || cfg.Named(host) {
+	host = strings.ToLower(host)
+	noSitesName := host == "" || host == "localhost" || net.ParseIP(host) != nil
+	if noBrowser || noSitesName || cfg.Named(host) {
 		return ""
 	}
 	return fmt.Sprintf("this node does not go by the name %q: add it with --http-names", host)

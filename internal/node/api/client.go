@@ -1,5 +1,13 @@
 // Package api is the admin interface of a node: JSON over HTTP, on either of its ports.
-// It holds the messages and a client, and imports no server code.
+// It holds the messages and a client, and imports no server code. routes.go in package node lists the paths.
+//
+//	status, err := api.Client{}.Status(ctx, "127.0.0.1:7400")
+//
+// # Rules
+//
+//  1. An [*Error] is a node's refusal. Any other error means that no answer came, so the request may have taken effect.
+//  2. Any node answers for the whole cluster, and names the nodes that it could not reach.
+//  3. Other releases and scripts read these messages, so a field may be added, but never renamed.
 package api
 
 import (

@@ -59,16 +59,16 @@ func AcceptLease(w http.ResponseWriter) (*LeaseLink, error) {
 		conn.Close()
 		return nil, err
 	}
-	return &LeaseLink{conn, bufio.NewReader(impatient{conn, buffered}), conn}, nil
+	return &LeaseLink{conn, bufio.NewReader(withDeadline{conn, buffered}), conn}, nil
 }
 
-// impatient gives up on a coordinator that has been silent for far longer than any lease. One that lives dials again.
-type impatient struct {
+// withDeadline gives up on a coordinator that has been silent for far longer than any lease. One that lives dials again.
+type withDeadline struct {
 	conn net.Conn
 	r    io.Reader
 }
 
-func (i impatient) Read(b []byte) (int, error) {
+func (i withDeadline) Read(b []byte) (int, error) {
 	_ = i.conn.SetReadDeadline(time.Now().Add(10 * time.Second))
 	return i.r.Read(b)
 }

@@ -46,7 +46,8 @@ func (q Query) Encode() string {
 func DecodeQuery(v url.Values) (q Query, err error) {
 	q = Query{Table: v.Get("table"), Key: v.Get("key"), Txns: v["txn"], Label: v.Get("label"), Largest: v.Has("largest"), Limit: DefaultLimit}
 	if v.Has("limit") {
-		if q.Limit, _ = strconv.Atoi(v.Get("limit")); q.Limit < 1 || q.Limit > MaxLimit {
+		q.Limit, _ = strconv.Atoi(v.Get("limit"))
+		if q.Limit < 1 || q.Limit > MaxLimit {
 			return q, fmt.Errorf("a limit is from 1 to %d, not %s", MaxLimit, v.Get("limit"))
 		}
 	}

@@ -176,7 +176,8 @@ func (g graph) list(limit int, unsure func(root *vertex) bool) (links []api.Chai
 func (g graph) descend(links []api.ChainEntry, link api.ChainEntry, v *vertex, end int) []api.ChainEntry {
 	link.Txn, link.Behind, link.Yielded, link.Repeat = v.txn, v.behind, total(v.yielded), v.listed
 	at := len(links)
-	if links = append(links, link); v.listed {
+	links = append(links, link)
+	if v.listed {
 		return links
 	}
 	v.listed = true

@@ -1,8 +1,13 @@
 // Package inspect answers an operator's questions about the whole cluster, and ends transactions.
 //
-// The node that is asked asks the others at once. Each surveys itself in short slices, and boils what it saw
-// down to a report of bounded size. The reports are merged, and the nodes that gave none are named.
-// Nothing here needs a quorum.
+//	rowlock waits ──► any node ──► every owner: Report (report.go) ──► merged into chains (chains.go)
+//
+// # Rules
+//
+//  1. The node that is asked asks the others at once, and names those that gave no answer, or not a full one.
+//  2. Each looks at its own locks in short slices, with requests served in between. So an answer is of no single instant.
+//  3. A node's report is of bounded size, however much the node holds.
+//  4. Nothing here needs a quorum.
 package inspect
 
 import (
@@ -97,7 +102,10 @@ func (in *Inspector) owners(ctx context.Context, q api.Query) ([]api.NodeStatus,
 	}
 	nodes, shards, err := in.members(ctx)
 	return slices.DeleteFunc(nodes, func(n api.NodeStatus) bool {
-		return len(n.Shards) == 0 || f.Table != nil && !f.Table.IsSharded() && !slices.Contains(n.Shards, f.Table.Shard(shards))
+		if f.Table != nil && !f.Table.IsSharded() {
+			return !slices.Contains(n.Shards, f.Table.Shard(shards))
+		}
+		return len(n.Shards) == 0
 	}), err
 }
 
@@ -140,7 +148,8 @@ func (r *ranking[T]) add(item T) {
 	if !r.wants(item) {
 		return
 	}
-	if r.items = append(r.items, item); len(r.items) == 2*r.most {
+	r.items = append(r.items, item)
+	if len(r.items) == 2*r.most {
 		r.items, r.full = r.list(), true
 	}
 }

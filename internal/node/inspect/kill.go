@@ -70,7 +70,8 @@ func parseKill(k api.Kill) (id deadlock.TxnID, reason string, err error) {
 	if len(k.Reason) > 256 {
 		return id, "", api.Invalid(errors.New("a reason has at most 256 bytes"))
 	}
-	if reason = "killed by an operator"; k.Reason != "" {
+	reason = "killed by an operator"
+	if k.Reason != "" {
 		reason += ": " + k.Reason
 	}
 	return id, reason, nil

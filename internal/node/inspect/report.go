@@ -75,7 +75,7 @@ func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections [
 		isCall bool
 	}
 	seen, shard := map[item]bool{}, 0
-	isNew := func(of *owner.Sighting, number uint64, isCall bool) bool {
+	markSeen := func(of *owner.Sighting, number uint64, isCall bool) (isNew bool) {
 		if of.Shard != shard {
 			seen, shard = map[item]bool{}, of.Shard
 		}
@@ -85,26 +85,33 @@ func survey(ctx context.Context, srv *server.Server, v *owner.Survey, sections [
 	}
 	err := srv.Survey(ctx, v, func() {
 		obstacles.add(v.Obstacles)
-		held, waiting, fresh := v.Held, v.Waiting, false
+		held, waiting := v.Held, v.Waiting
+		callIsNew := false // a call's Extra findings follow its first
 		// Both lists go through the shards in order, so taking them in step leaves one shard's items to remember.
 		for len(held)+len(waiting) > 0 {
-			if len(held) > 0 && (len(waiting) == 0 || held[0].Txn.Shard <= waiting[0].Waiter.Shard) {
-				if h := &held[0]; isNew(&h.Txn, uint64(h.Table), false) {
+			if len(waiting) == 0 || len(held) > 0 && held[0].Txn.Shard <= waiting[0].Waiter.Shard {
+				h := &held[0]
+				held = held[1:]
+				if isNew := markSeen(&h.Txn, uint64(h.Table), false); isNew {
 					for _, s := range sections {
 						s.held(h)
 					}
 				}
-				held = held[1:]
 				continue
 			}
 			w := &waiting[0]
-			if waiting = waiting[1:]; !w.Extra {
-				if fresh = isNew(&w.Waiter, w.Call, true); fresh {
-					calls++
-				}
+			waiting = waiting[1:]
+			if !w.Extra {
+				callIsNew = markSeen(&w.Waiter, w.Call, true)
 			}
-			for i := 0; fresh && i < len(sections); i++ {
-				sections[i].waiting(w)
+			if !callIsNew {
+				continue
+			}
+			if !w.Extra {
+				calls++
+			}
+			for _, s := range sections {
+				s.waiting(w)
 			}
 		}
 	})

@@ -57,8 +57,8 @@ func combine(a, b api.Txn) api.Txn {
 
 type topList struct {
 	limit int
-	keys  map[place]heat
-	txns  map[deadlock.TxnID]*bulk
+	keys  map[place]contention
+	txns  map[deadlock.TxnID]*txnSize
 }
 
 // A place is a key, or all the ranges of one holder: a settlement's range is a new one every few calls.
@@ -68,12 +68,12 @@ type place struct {
 	holder deadlock.TxnID
 }
 
-type heat struct {
+type contention struct {
 	keys            keyspace.Range
 	waiting, recent int
 }
 
-type bulk struct {
+type txnSize struct {
 	txn                 owner.Sighting
 	table               keyspace.Table
 	most, locked, bytes int64
@@ -81,7 +81,7 @@ type bulk struct {
 }
 
 func newTopList(srv *server.Server, f owner.Filter, limit int) *topList {
-	l := &topList{limit: limit, keys: map[place]heat{}, txns: map[deadlock.TxnID]*bulk{}}
+	l := &topList{limit: limit, keys: map[place]contention{}, txns: map[deadlock.TxnID]*txnSize{}}
 	if f.Txns != nil || f.Label != "" || f.Older != 0 {
 		return l // a sample does not say whose wait it was
 	}
@@ -90,13 +90,13 @@ func newTopList(srv *server.Server, f owner.Filter, limit int) *topList {
 	since := clock.Now().Add(-owner.SampledFor)
 	for _, s := range samples {
 		if s.At > since && meets(f, s.Table, s.Claim) {
-			l.warm(s.Table, s.Blocker, heat{keys: s.Claim, recent: s.Calls})
+			l.addWaits(s.Table, s.Blocker, contention{keys: s.Claim, recent: s.Calls})
 		}
 	}
 	return l
 }
 
-func (l *topList) warm(table keyspace.Table, holder deadlock.TxnID, by heat) {
+func (l *topList) addWaits(table keyspace.Table, holder deadlock.TxnID, by contention) {
 	p := place{table: table, holder: holder}
 	if by.keys.Lo == by.keys.Hi {
 		p = place{table: table, key: by.keys.Lo}
@@ -111,14 +111,14 @@ func (l *topList) warm(table keyspace.Table, holder deadlock.TxnID, by heat) {
 
 func (l *topList) waiting(w *owner.Waiting) {
 	if !w.Extra && !w.Outside {
-		l.warm(w.Table, w.Blocker.ID, heat{keys: w.Claim, waiting: 1})
+		l.addWaits(w.Table, w.Blocker.ID, contention{keys: w.Claim, waiting: 1})
 	}
 }
 
 func (l *topList) held(h *owner.Held) {
 	b := l.txns[h.Txn.ID]
 	if b == nil {
-		b = &bulk{txn: h.Txn}
+		b = &txnSize{txn: h.Txn}
 		l.txns[h.Txn.ID] = b
 	}
 	b.txn.Age, b.txn.Idle = max(b.txn.Age, h.Txn.Age), min(b.txn.Idle, h.Txn.Idle)
@@ -139,13 +139,13 @@ func (l *topList) write(in *Inspector, r *api.Report) {
 	r.Top.Keys = convert(keys.list(), func(p place) api.HotKey {
 		return api.HotKey{Node: in.config.Self.Name, Table: p.table.String(), Keys: rangeOf(l.keys[p].keys), Waiting: l.keys[p].waiting, Recent: l.keys[p].recent}
 	})
-	txns := ranking[*bulk]{most: l.limit, order: func(a, b *bulk) int {
+	txns := ranking[*txnSize]{most: l.limit, order: func(a, b *txnSize) int {
 		return cmp.Or(cmp.Compare(size(b.locked, b.entries), size(a.locked, a.entries)), a.txn.ID.Compare(b.txn.ID))
 	}}
 	for _, b := range l.txns {
 		txns.add(b)
 	}
-	r.Top.Txns = convert(txns.list(), func(b *bulk) api.BigTxn {
+	r.Top.Txns = convert(txns.list(), func(b *txnSize) api.BigTxn {
 		return api.BigTxn{Txn: txnOf(b.txn), Table: b.table.String(), Locked: b.locked, Entries: b.entries, Bytes: b.bytes}
 	})
 }

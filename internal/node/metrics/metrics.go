@@ -1,8 +1,13 @@
 // Package metrics shows a node to Prometheus.
 //
-// Everything is read when it is scraped, so a lock pays nothing for it. The only labels with many values are the
-// shard, the owner and the caller. Tables and keys are unbounded, and are for the rowlock command to show, as are all transactions but the few
-// at the root of a convoy. Any client may read the metrics, so they never have a key or a transaction's label.
+//	rowlock_shard_calls_total{shard="7"} 120345
+//
+// # Rules
+//
+//  1. Everything is read when it is scraped, so a lock pays nothing for it.
+//  2. The only labels with many values are the shard, the owner and the caller. Tables and keys are unbounded, and are for
+//     the rowlock command to show, as are all transactions but the few at the root of a convoy.
+//  3. Any client may read the metrics, so they never have a key or a transaction's label.
 package metrics
 
 import (
@@ -148,7 +153,8 @@ func (out sink) waits(srv *server.Server) {
 	times := srv.WaitTimes()
 	buckets, total := map[float64]uint64{}, uint64(0)
 	for i, n := range times.Counts {
-		if total += n; i < owner.WaitBuckets {
+		total += n
+		if i < owner.WaitBuckets {
 			buckets[owner.WaitBound(i).Seconds()] = total
 		}
 	}

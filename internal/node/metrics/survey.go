@@ -36,7 +36,8 @@ type tally struct {
 func (t *tally) add(v *owner.Survey) {
 	for i := range v.Waiting {
 		w := &v.Waiting[i]
-		if t.longest = max(t.longest, w.Waited); !w.Outside && w.Waited >= namedAfter {
+		t.longest = max(t.longest, w.Waited)
+		if !w.Outside && w.Waited >= namedAfter {
 			t.blame(w.Blocker, 1, 0)
 		}
 	}

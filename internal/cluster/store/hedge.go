@@ -11,12 +11,21 @@ import (
 	"google.golang.org/grpc"
 )
 
-// Patience is how long a member has to answer before the next is asked too. It grows when answers
+const (
+	// minHedgeDelay is etcd's election timeout. Before that, the other members have no better answer.
+	minHedgeDelay = 200 * time.Millisecond
+	// maxHedgeDelay still lets three members be asked in the 3 s that a call is given.
+	maxHedgeDelay = time.Second
+	// retryHomeEvery is the least time between two tries of a home that has not answered. Each may cost a call one delay.
+	retryHomeEvery = 5 * time.Second
+)
+
+// HedgeDelay is how long a member has to answer before the next is asked too. It grows when answers
 // are slow, or an etcd that is short of CPU would be sent several copies of everything.
-func (s *Store) Patience() time.Duration {
+func (s *Store) HedgeDelay() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return min(max(200*time.Millisecond, 4*s.latency), time.Second)
+	return min(max(minHedgeDelay, 4*s.latency), maxHedgeDelay)
 }
 
 // after returns the member to ask after last, and how many there are.
@@ -30,8 +39,8 @@ func (s *Store) after(last *member) (*member, int) {
 	if i := slices.Index(s.members, last); i >= 0 {
 		return s.members[(i+1)%n], n
 	}
-	if now := time.Now(); s.preferred != s.home && now.After(s.homesick) {
-		s.homesick = now.Add(5*time.Second + rand.N(5*time.Second))
+	if now := time.Now(); s.preferred != s.home && now.After(s.retryHome) {
+		s.retryHome = now.Add(retryHomeEvery + rand.N(retryHomeEvery))
 		return s.home, n
 	}
 	return s.preferred, n
@@ -41,15 +50,15 @@ func (s *Store) answered(m *member, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// One answer that waited out an election says little.
-	s.latency += (min(took, 2*s.latency+100*time.Millisecond) - s.latency) / 4
+	s.latency += (min(took, 2*s.latency+minHedgeDelay/2) - s.latency) / 4
 	if slices.Contains(s.members, m) {
 		s.prefer(m)
 	}
 }
 
-// Race calls try on one member after another, without waiting for the earlier ones,
+// Hedge calls try on one member after another, without waiting for the earlier ones,
 // until one succeeds or ctx ends.
-func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+func Hedge[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	type answer struct {
 		from  *member
 		sent  time.Time
@@ -62,13 +71,14 @@ func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.
 	next := time.NewTimer(0)
 	defer next.Stop()
 	var last *member
-	cause, refusals, members, patience := "timed out", 0, 0, s.Patience()
+	cause, refusals, members, delay := "timed out", 0, 0, s.HedgeDelay()
 	for {
 		select {
 		case <-next.C:
-			next.Reset(patience)
+			next.Reset(delay)
 			// A member is asked again in the end: what it passed to a dying leader is lost without a word.
-			if last, members = s.after(last); last == nil || time.Since(asked[last]) < 2*patience {
+			last, members = s.after(last)
+			if last == nil || time.Since(asked[last]) < 2*delay {
 				continue
 			}
 			asked[last] = time.Now()
@@ -90,7 +100,9 @@ func Race[T any](ctx context.Context, s *Store, try func(context.Context, *grpc.
 			}
 			delete(asked, a.from)
 			// Move on at once from a member that refuses, but rest when all have.
-			if refusals++; a.from == last && members > 0 && refusals%members != 0 {
+			refusals++
+			allRefused := members == 0 || refusals%members == 0
+			if a.from == last && !allRefused {
 				next.Reset(0)
 			}
 		case <-ctx.Done():

@@ -1,0 +1,33 @@
+// Package placement keeps, in etcd, who is a member and who owns each shard. Leases are not here: see package lease.
+//
+//	/rowlock/cluster          record.Cluster, written once
+//	/rowlock/group            its Group, on which every other call is conditional
+//	/rowlock/members/ID       record.Member, for as long as that incarnation lasts
+//	/rowlock/census           written with every change to the members
+//	/rowlock/map/shards/N     record.Shard
+//	/rowlock/map/tables/T     record.Settings
+//	/rowlock/map/coordinators record.Coordinators
+//	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
+//	/rowlock/map/version      written with every change to the map
+//	/rowlock/heartbeats/ADDR  written by each of those nodes, and by any coordinator just before a failover
+//
+// Every node follows the map, which changes rarely, and only the coordinators follow the members.
+// While nothing changes, nothing is written to an etcd of the cluster's own.
+//
+// # Rules
+//
+//  1. A shard's record is only ever replaced by a compare-and-swap on its revision, and each new owner gets a higher epoch.
+//  2. A shard is given away empty only if its owner's incarnation has ended, or ends in the same write. Only the owner
+//     itself gives it away with its locks. Either way, the receiver must be a member.
+//  3. An incarnation that has ended changes no shard, and never comes back: its node joins again under a new ID.
+//  4. A write may be repeated or arrive late (see package store). So its outcome is learnt by reading, never from an error.
+//
+// # A failover
+//
+// Shard 7 is A's under epoch 4, and A, whose record was last written at revision 90, is overdue. One transaction of etcd does:
+//
+//	End(A)          if members/A is no newer than 90, delete it
+//	Assign(7, B)    if that is so, shards/7 is unchanged and B is a member, write {owner B, epoch 5}
+//
+// If A comes back first, it writes its record again, and the transaction does nothing however late it arrives.
+package placement
