@@ -16,7 +16,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Tables have been jammed for a minute, and keep calls outside. Run "rowlock status".
+          summary: Tables have been jammed for a minute, and keep calls awaiting admission. Run "rowlock status".
 
       - alert: RowlockSlowWaits
         # Over 1% of all calls, whether they had to wait or not, waited more than 102 ms.
@@ -86,7 +86,7 @@ groups:
 
       - alert: RowlockOwnerUnreachable
         # A client that cannot reach a shard asks other nodes about it several times a second. A failover ends that within seconds.
-        expr: sum(rate(rowlock_complaints_total[2m])) > 1
+        expr: sum(rate(rowlock_unreachable_reports_total[2m])) > 1
         for: 3m
         labels: {severity: page}
         annotations:

@@ -88,7 +88,7 @@ func awaited(w api.Wait) string {
 	case w.Queued:
 		text += " (queued)"
 	case w.Outside:
-		text += " (outside)"
+		text += " (awaiting admission)"
 	}
 	return text
 }

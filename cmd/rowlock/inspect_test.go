@@ -124,8 +124,8 @@ func TestAJamAndAYieldAreShown(t *testing.T) {
 
 	stop := localtest.Jam(t, client, 7)
 	await(`(?s)^[^\n]*: JAMMED: table 7 .*\nJAMMED TABLE.*\n7 +n1 +1 +[\d.]+s +[1-9]\d* +[1-9]\S+ +[1-9]\d* of \d+\n`, "status")
-	await(`crowd +n1 +waited \S+ to be admitted to table 7\ncalls outside: [1-9]`, "waits")
-	await(`crowd +\S+ +- +exclusive \d+ in table 7 \(outside\)`, "locks", "--limit", "1000")
+	await(`crowd +n1 +waited \S+ to be admitted to table 7\ncalls awaiting admission: [1-9]`, "waits")
+	await(`crowd +\S+ +- +exclusive \d+ in table 7 \(awaiting admission\)`, "locks", "--limit", "1000")
 	stop()
 	await(`^[^\n]*: ready\n`, "status")
 

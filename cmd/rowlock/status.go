@@ -74,14 +74,14 @@ func health(s api.Status) string {
 	}
 	if len(s.Jams) > 0 {
 		j := s.Jams[0]
-		troubles = append(troubles, fmt.Sprintf("JAMMED: table %s has kept calls outside for %s", j.Table, elapsed(j.LastedMs)))
+		troubles = append(troubles, fmt.Sprintf("JAMMED: table %s has kept calls awaiting admission for %s", j.Table, elapsed(j.LastedMs)))
 	}
 	return cmp.Or(strings.Join(troubles, "; "), "ready")
 }
 
 func printJams(w io.Writer, jams []api.Jam) {
 	if len(jams) > 0 {
-		fmt.Fprintln(w, "\nJAMMED TABLE\tNODE\tSHARD\tFOR\tCALLS OUTSIDE\tOLDEST\tHOLDERS THAT WAIT")
+		fmt.Fprintln(w, "\nJAMMED TABLE\tNODE\tSHARD\tFOR\tAWAITING ADMISSION\tOLDEST\tHOLDERS THAT WAIT")
 	}
 	for _, j := range jams[:min(len(jams), api.DefaultLimit)] {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%d\t%s\t%d of %d\n", j.Table, j.Node, j.Shard, elapsed(j.LastedMs), j.Outside, elapsed(j.OldestMs), j.Waiting, j.Holders)

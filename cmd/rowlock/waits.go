@@ -18,7 +18,7 @@ func init() {
 and so the one to look at, or to end with "rowlock kill". Filters choose waiting calls; their chains are
 followed to the root wherever they lead.
 
-Then come the calls that wait outside a table, to be admitted to it, and the transactions that have lately yielded.`,
+Then come the calls that wait to be admitted to a table, and the transactions that have lately yielded.`,
 		Example: `  rowlock waits --older 1s
   rowlock waits --label payments`,
 	}
@@ -59,11 +59,11 @@ func printOutside(w io.Writer, waits api.Waits) {
 	if waits.TotalOutside == 0 {
 		return
 	}
-	fmt.Fprintln(w, "\nOUTSIDE\tLABEL\tNODE\tSTATE")
+	fmt.Fprintln(w, "\nAWAITING ADMISSION\tLABEL\tNODE\tSTATE")
 	for _, c := range waits.Outside {
 		fmt.Fprintf(w, "%s\t%s\t%s\twaited %s to be admitted to table %s\n", c.Waiter.ID, label(c.Waiter.Label), c.Node, elapsed(c.WaitedMs), c.Table)
 	}
-	fmt.Fprintf(w, "calls outside: %d. They hold up nobody; \"rowlock status\" says whether a table is jammed\n", waits.TotalOutside)
+	fmt.Fprintf(w, "calls awaiting admission: %d. They hold up nobody; \"rowlock status\" says whether a table is jammed\n", waits.TotalOutside)
 }
 
 func printYields(w io.Writer, yields []api.Yield) {

@@ -126,7 +126,7 @@ func TestClientsThatCannotReachAnOwnerDeposeNobody(t *testing.T) {
 	c.must(err)
 	defer resp.Body.Close()
 	page, _ := io.ReadAll(resp.Body)
-	if want := `rowlock_owner_complaints_total{owner="` + c.addr(1) + `"}`; !strings.Contains(string(page), want) {
+	if want := `rowlock_owner_unreachable_reports_total{owner="` + c.addr(1) + `"}`; !strings.Contains(string(page), want) {
 		t.Errorf("another node's metrics do not have %s", want)
 	}
 }

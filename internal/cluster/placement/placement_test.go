@@ -232,7 +232,7 @@ func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
 	}
 }
 
-// Both strangers have the same cluster ID of etcd's own, as an etcd has that is emptied and started again.
+// Both foreign etcds have the same cluster ID of etcd's own, as an etcd has that is emptied and started again.
 func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 	own := newCluster(t)
 	empty, other := etcdtest.Start(t), etcdtest.Start(t)
@@ -242,10 +242,10 @@ func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 		must(t, err)
 	}
 	a := join(t, own)
-	for _, stranger := range []string{empty, other} {
-		before, err := etcdtest.Store(t, stranger).Do(t.Context())
+	for _, foreign := range []string{empty, other} {
+		before, err := etcdtest.Store(t, foreign).Do(t.Context())
 		must(t, err)
-		a.store.SetMembers([]string{stranger})
+		a.store.SetMembers([]string{foreign})
 		for what, call := range map[string]func(context.Context) error{
 			"a check":   a.Check,
 			"a refresh": func(ctx context.Context) error { _, err := a.View.Refresh(ctx); return err },
@@ -262,14 +262,14 @@ func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 			}
 			cancel()
 		}
-		after, err := etcdtest.Store(t, stranger).Do(t.Context())
+		after, err := etcdtest.Store(t, foreign).Do(t.Context())
 		if must(t, err); after.Header.Revision != before.Header.Revision {
-			t.Error("the stranger was written to")
+			t.Error("the foreign etcd was written to")
 		}
 	}
 	a.store.SetMembers([]string{own})
 	must(t, a.Check(t.Context()))
 	if m, _ := a.View.Map(); m.HighestEpoch() != 0 {
-		t.Errorf("the view has the stranger's shards: %+v", m.Shards)
+		t.Errorf("the view has the foreign etcd's shards: %+v", m.Shards)
 	}
 }

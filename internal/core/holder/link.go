@@ -337,7 +337,7 @@ func (h *Holder) welcome(r *wire.Reply) error {
 	case len(h.shards) == 0:
 		h.join(r.Cluster.Id, shards)
 	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.shards):
-		// Its epochs are higher, so this is a failover of every shard. Nodes that still have the old id are strangers from now on.
+		// Its epochs are higher, so this is a failover of every shard. Nodes that still have the old id count as another cluster from now on.
 		h.cluster = r.Cluster.Id
 		for _, l := range h.roster {
 			if l.welcomed {

@@ -58,11 +58,11 @@ type Owner struct {
 	settlements int        // records that are
 	slowUntil   clock.Time
 
-	shards     []*shard // by number; nil where the node has no state
-	herds      []*shard // those that are letting one go
-	closed     []*shard // those that keep calls out of a table
-	routes     []*wire.Route
-	complaints map[string]uint64 // by the address of an owner
+	shards      []*shard // by number; nil where the node has no state
+	herds       []*shard // those that are letting one go
+	closed      []*shard // those that keep calls out of a table
+	routes      []*wire.Route
+	unreachable map[string]uint64 // by the address of an owner
 
 	clients      map[uint64]*client
 	roster       []*client // the same, in an order that a replay repeats

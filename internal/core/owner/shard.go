@@ -123,19 +123,19 @@ func (o *Owner) SetRoutes(routes []*wire.Route, now clock.Time) {
 	o.announce(left...)
 }
 
-// noteComplaint counts a client's question about a shard. It was told all routes when it began, so it asks only about one that it cannot reach.
+// noteUnreachable counts a client's question about a shard. It was told all routes when it began, so it asks only about one that it cannot reach.
 // That replaces nobody: one rack that is cut off must not be able to end a settlement.
-func (o *Owner) noteComplaint(route *wire.Route) {
-	if o.complaints == nil {
-		o.complaints = map[string]uint64{}
+func (o *Owner) noteUnreachable(route *wire.Route) {
+	if o.unreachable == nil {
+		o.unreachable = map[string]uint64{}
 	}
 	if route != nil {
-		o.complaints[route.Addr]++
+		o.unreachable[route.Addr]++
 	}
 }
 
-// Complaints returns how often clients have told this node that they cannot reach a shard, by the address of its owner at the time.
-func (o *Owner) Complaints() map[string]uint64 { return maps.Clone(o.complaints) }
+// UnreachableReports returns how often clients have told this node that they cannot reach a shard, by the address of its owner at the time.
+func (o *Owner) UnreachableReports() map[string]uint64 { return maps.Clone(o.unreachable) }
 
 func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {
 	if len(shards) == 0 {
@@ -144,7 +144,7 @@ func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {
 	for _, number := range shards[:min(len(shards), len(o.routes))] {
 		if int(number) < len(o.routes) {
 			routes = append(routes, o.routes[number])
-			o.noteComplaint(o.routes[number])
+			o.noteUnreachable(o.routes[number])
 		}
 	}
 	return slices.DeleteFunc(routes, func(r *wire.Route) bool { return r == nil })

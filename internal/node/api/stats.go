@@ -48,7 +48,7 @@ type Stats struct {
 // MaxJams is how many jams a node reports.
 const MaxJams = 16
 
-// A Jam is a table that has kept transactions' first calls outside for a second or more, without a break.
+// A Jam is a table that has kept transactions' first calls awaiting admission for a second or more, without a break.
 type Jam struct {
 	Node     string  `json:"node"`
 	Shard    int     `json:"shard"`

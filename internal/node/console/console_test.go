@@ -194,10 +194,10 @@ func TestConsole(t *testing.T) {
 	}
 	stop := localtest.Jam(t, client, 6)
 	p.shows("#state", "jammed")
-	p.shows("#problem", "table 6 has kept calls outside")
+	p.shows("#problem", "table 6 has kept calls awaiting admission")
 	p.shows("section:not([hidden]) #jams td", "6")
 	p.shows(".shard.jammed", "0")
-	p.shows("#graph", "calls wait outside a table")
+	p.shows("#graph", "calls wait to be admitted to a table")
 	stop()
 	p.shows("#state", "ready")
 

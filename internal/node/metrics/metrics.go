@@ -102,7 +102,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 		out.state(stats)
 		out.counts(stats.Counts)
 		out.waits(n.Server)
-		out.complaints(n.Server)
+		out.unreachable(n.Server)
 		out.jams(n.Server.Jams())
 		out.survey(n.Server)
 	}
@@ -125,7 +125,7 @@ func (out sink) state(s server.Stats) {
 	out.gauge("lock_memory_peak_bytes", "The most lock memory that has been in use.", float64(s.PeakMemory))
 	out.gauge("transactions", "Open transactions, counted once in each shard that they use.", float64(s.Txns))
 	out.gauge("waiting_calls", "Calls that are waiting.", float64(s.Waiters))
-	out.gauge("outside_calls", "Of the waiting calls, those that have yet to be admitted to their table.", float64(s.Outside))
+	out.gauge("awaiting_admission_calls", "Of the waiting calls, those that have yet to be admitted to their table.", float64(s.Outside))
 	out.gauge("clients", "Clients that are connected, or still hold locks.", float64(s.Clients))
 	for _, shard := range s.Shards {
 		labels := prometheus.Labels{"shard": strconv.Itoa(shard.Shard)}
@@ -162,13 +162,13 @@ func (out sink) waits(srv *server.Server) {
 	out <- prometheus.MustNewConstHistogram(desc, total, times.Sum.Seconds(), buckets)
 }
 
-func (out sink) complaints(srv *server.Server) {
+func (out sink) unreachable(srv *server.Server) {
 	var total uint64
-	for addr, n := range srv.Complaints() {
+	for addr, n := range srv.UnreachableReports() {
 		total += n
-		out.add(prometheus.CounterValue, "owner_complaints_total", "The complaints, by the address of the shard's owner.", float64(n), prometheus.Labels{"owner": addr})
+		out.add(prometheus.CounterValue, "owner_unreachable_reports_total", "The same reports, by the address of the shard's owner.", float64(n), prometheus.Labels{"owner": addr})
 	}
-	out.counter("complaints_total", "Times that a client has asked this node about a shard that it cannot reach.", total)
+	out.counter("unreachable_reports_total", "Times that a client has asked this node about a shard that it cannot reach.", total)
 }
 
 func (out sink) jams(jams []owner.Jam) {
@@ -176,7 +176,7 @@ func (out sink) jams(jams []owner.Jam) {
 	if len(jams) > 0 {
 		longest = jams[0].Lasted
 	}
-	out.gauge("jammed_tables", "Tables that have kept calls outside for a second or more, without a break.", float64(len(jams)))
+	out.gauge("jammed_tables", "Tables that have kept calls awaiting admission for a second or more, without a break.", float64(len(jams)))
 	out.gauge("longest_jam_seconds", "How long the longest of those jams has lasted; 0 if there is none.", longest.Seconds())
 }
 

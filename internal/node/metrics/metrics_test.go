@@ -130,7 +130,7 @@ func TestAConvoyAYieldAndAJam(t *testing.T) {
 	stop := localtest.Jam(t, client, 2)
 	await("jammed_tables 1")
 	await(`longest_jam_seconds [1-9].*`)
-	await(`outside_calls [1-9]\d*`)
+	await(`awaiting_admission_calls [1-9]\d*`)
 	stop()
 	await("longest_jam_seconds 0")
 }

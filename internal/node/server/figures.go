@@ -50,11 +50,11 @@ func (s *Server) Yields() (recent []owner.Yield) {
 	return recent
 }
 
-// Complaints is owner.Owner.Complaints.
-func (s *Server) Complaints() map[string]uint64 {
+// UnreachableReports is owner.Owner.UnreachableReports.
+func (s *Server) UnreachableReports() map[string]uint64 {
 	counts := map[string]uint64{}
 	s.Each(func(o *owner.Owner, _ clock.Time) {
-		for addr, n := range o.Complaints() {
+		for addr, n := range o.UnreachableReports() {
 			counts[addr] += n
 		}
 	})

@@ -61,7 +61,7 @@ func TestSeveralWorkersAreOneNode(t *testing.T) {
 }
 
 // A LOOKUP names no shard, so it goes to the worker of shard 0, which need not be the first.
-func TestComplaintsCountWhicheverWorkerHearsThem(t *testing.T) {
+func TestUnreachableReportsCountWhicheverWorkerHearsThem(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	const memory = 64 << 20
 	r := &rig{T: t, server: New(Config{Shards: 3, LockMemory: memory})}
@@ -78,7 +78,7 @@ func TestComplaintsCountWhicheverWorkerHearsThem(t *testing.T) {
 	l := r.hello(1)
 	l.send(&wire.Request{Op: wire.Op_LOOKUP, Shards: []uint32{2}})
 	l.await(wire.Kind_ROUTES)
-	if counts := r.server.Complaints(); counts["elsewhere"] != 1 {
-		t.Errorf("after one complaint, the counts are %v", counts)
+	if counts := r.server.UnreachableReports(); counts["elsewhere"] != 1 {
+		t.Errorf("after one report, the counts are %v", counts)
 	}
 }

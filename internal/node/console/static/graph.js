@@ -54,7 +54,7 @@ function vertex({ link, x, y }) {
 }
 
 export function drawGraph(waits) {
-  const outside = waits.total_outside ? `${count(waits.total_outside)} calls wait outside a table, to be admitted to it.` : '';
+  const outside = waits.total_outside ? `${count(waits.total_outside)} calls wait to be admitted to a table.` : '';
   if (!waits.links.length) {
     byId('graph').replaceChildren(empty(outside || 'Nobody is waiting.'));
     return;

@@ -22,7 +22,7 @@ function drawHeader({ status, unanswered, unfinished }) {
   const silent = [...unanswered, ...unfinished].filter(node => !status.unanswered.includes(node));
   const serving = status.jams.length ? 'jammed' : silent.length ? 'incomplete' : 'ready';
   say(status.ready ? serving : status.quorum ? 'not ready' : 'no quorum',
-    [status.problem, status.jams.length && `table ${status.jams[0].table} has kept calls outside for ${duration(status.jams[0].lasted_ms)}`,
+    [status.problem, status.jams.length && `table ${status.jams[0].table} has kept calls awaiting admission for ${duration(status.jams[0].lasted_ms)}`,
       silent.length && `this page lacks locks and waits of ${silent.join(', ')}`].filter(Boolean).join('; '));
   byId('summary').textContent = `${status.nodes.length} nodes · ${status.serving} of ${status.shards} shards serve · ` +
     `budget ${count(status.defaults.budget)} · cluster ${status.cluster}, seen from ${status.from}`;
@@ -47,7 +47,7 @@ function drawTop(top) {
 function drawJams(jams) {
   byId('jams').parentElement.hidden = !jams.length;
   drawList('jams', jams.slice(0, 8), '', {
-    'table': j => j.table, 'node': j => `${j.node}, shard ${j.shard}`, 'jammed for': j => duration(j.lasted_ms), 'calls outside': j => count(j.outside),
+    'table': j => j.table, 'node': j => `${j.node}, shard ${j.shard}`, 'jammed for': j => duration(j.lasted_ms), 'awaiting admission': j => count(j.outside),
     'the oldest has waited': j => duration(j.oldest_ms), 'holders that wait': j => `${count(j.waiting)} of ${count(j.holders)}`,
   });
 }

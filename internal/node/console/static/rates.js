@@ -60,7 +60,7 @@ const tiles = [
   ['p99', 'p99 wait, of calls that wait', 'green', ms => (ms ? duration(ms) : 'none'),
     p => `${percent(p.waits, p.calls)} of calls wait` + (p.p50 ? `; median ${duration(p.p50)}` : '')],
   ['waiters', 'Waiting calls', 'amber', count,
-    p => (p.outside ? `${count(p.outside)} are outside their table` : `${percent(p.gapWaits, p.waits)} of waits are from coarsening`)],
+    p => (p.outside ? `${count(p.outside)} await admission to their table` : `${percent(p.gapWaits, p.waits)} of waits are from coarsening`)],
   ['yields', 'Yields a second', 'green', rate, p => `${count(p.yieldsEver)} so far`],
   ['deadlocks', 'Deadlocks a second', 'red', rate, p => `${count(p.deadlocksEver)} broken so far`],
   ['memory', 'Lock memory', 'violet', bytes, p => `${bytes(p.fullest)} on the fullest node`],

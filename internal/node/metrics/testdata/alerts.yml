@@ -51,7 +51,7 @@ tests:
   - name: bursts, yields and a short jam are normal, and a jam that lasts is not, even if it moves between nodes
     interval: 1m
     input_series:
-      - {series: 'rowlock_outside_calls{instance="a"}', values: 300x6}
+      - {series: 'rowlock_awaiting_admission_calls{instance="a"}', values: 300x6}
       - {series: 'rowlock_yields_total{instance="a"}', values: 0+1000x6}
       - {series: 'rowlock_jammed_tables{instance="a"}', values: 0 3 0 1 0 2 0}
       - {series: 'rowlock_jammed_tables{instance="b"}', values: 0 1 0 0 1 0 0}
@@ -62,10 +62,10 @@ tests:
         exp_samples: [{labels: 'ALERTS{alertname="RowlockTableJammed",alertstate="firing",severity="page"}', value: 1}]
       - {expr: ALERTS, eval_time: 6m, exp_samples: []}
 
-  - name: the complaints of a failover are normal, and those that go on are not
+  - name: the reports of an unreachable owner in a failover are normal, and those that go on are not
     interval: 1m
     input_series:
-      - {series: 'rowlock_complaints_total{instance="a"}', values: 0 0 9000x8 9000+300x6}
+      - {series: 'rowlock_unreachable_reports_total{instance="a"}', values: 0 0 9000x8 9000+300x6}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
       - expr: ALERTS

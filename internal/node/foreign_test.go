@@ -189,16 +189,16 @@ func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
 		if ps[0].run(flags...); len(flags) > 1 {
 			c.command("init", ps[0].addr)
 		}
-		stranger := ps[0].awaitReady(1)
+		other := ps[0].awaitReady(1)
 		// Nodes turn to another member of etcd only now and then, so this goes on for a while.
 		for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
 			_, err := c.admin.SetTable(t.Context(), ps[1].addr, api.TableChange{Table: "7", Budget: new(time.Now().Nanosecond() + 1)})
 			c.must(err)
 		}
-		if tables, err := c.admin.Tables(t.Context(), ps[0].addr); err != nil || tables["7"].Budget != 0 || ps[0].awaitReady(1).Cluster != stranger.Cluster {
-			t.Errorf("the stranger has the tables %v (%v)", tables, err)
+		if tables, err := c.admin.Tables(t.Context(), ps[0].addr); err != nil || tables["7"].Budget != 0 || ps[0].awaitReady(1).Cluster != other.Cluster {
+			t.Errorf("the other cluster has the tables %v (%v)", tables, err)
 		}
-		ps[1].await("the stranger counts as silent", func(s api.Status) bool { return len(s.Unanswered) == 1 && s.Serving == 3 })
+		ps[1].await("the other cluster counts as silent", func(s api.Status) bool { return len(s.Unanswered) == 1 && s.Serving == 3 })
 		c.fenceAt(ps[1].addr)
 	}
 	ps[0].kill()
@@ -209,14 +209,14 @@ func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
 	}
 }
 
-func TestANodeWithAWrongSeedJoinsNoStranger(t *testing.T) {
+func TestANodeWithAWrongSeedJoinsNoOtherCluster(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
 	p := c.newProcess().run("--cluster", "ledger", "--join", c.addr(0))
 	p.awaitComplaint("belongs to another cluster")
 	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(0)+" n1 "+p.addr, `is for the cluster "ledger"`)
 	if s := c.status(); len(s.Nodes) != 3 {
-		t.Errorf("the stranger's status is %+v", s)
+		t.Errorf("the other cluster's status is %+v", s)
 	}
 }
 
@@ -240,7 +240,7 @@ func TestAFolderStaysWithItsOwnCluster(t *testing.T) {
 	}
 }
 
-func TestAClientFollowsNoStranger(t *testing.T) {
+func TestAClientFollowsNoOtherCluster(t *testing.T) {
 	t.Parallel()
 	c := cluster{TB: t}
 	own, other := c.newProcess().run("--cluster", "ledger"), c.newProcess().run("--single")
@@ -248,7 +248,7 @@ func TestAClientFollowsNoStranger(t *testing.T) {
 	own.awaitReady(1)
 	other.awaitReady(1)
 	if _, err := rowlock.Dial(t.Context(), []string{other.addr}, rowlock.WithCluster("ledger")); !errors.Is(err, rowlock.ErrUnavailable) {
-		t.Errorf("dialling a stranger got %v", err)
+		t.Errorf("dialling another cluster got %v", err)
 	}
 	client, err := rowlock.Dial(t.Context(), []string{other.addr, own.addr}, rowlock.WithCluster("ledger"))
 	c.must(err)
