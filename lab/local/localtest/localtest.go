@@ -6,11 +6,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -103,6 +106,8 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 
 // Share is Start for a TestMain: it sets *shared for as long as the tests run. It exits unless they pass.
 func Share(m *testing.M, shared **local.Cluster, cfg local.Config) {
+	// Tests that share a cluster mostly sleep, so even two cores can carry six at once.
+	flag.Set("test.parallel", strconv.Itoa(max(6, runtime.GOMAXPROCS(0))))
 	if err := share(m, shared, cfg); err != nil {
 		log.Fatal(err)
 	}
