@@ -221,7 +221,8 @@ func TestTheIdleLimitEndsOnlyWhoIsIdleEverywhereAndInTheWay(t *testing.T) {
 
 	// Two in a row, so that the others have had twice the limit.
 	for key := range int64(2) {
-		idle, start := s.hold("idle", 2, key), time.Now()
+		start := time.Now() // the owner counts from when it saw the call, which is before that returns
+		idle := s.hold("idle", 2, key)
 		for granted := s.ask(s.client.Begin(), 2, key); len(granted) == 0; time.Sleep(20 * time.Millisecond) {
 			if s.must(<-s.ask(busy, 1, 0)); time.Since(start) > 30*time.Second {
 				t.Fatal("the idle transaction lives on")
