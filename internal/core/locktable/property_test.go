@@ -193,6 +193,7 @@ func (w *world) run() {
 		if w.quiet = false; w.shard.HasHerd() && !w.oneIn(4) {
 			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
 			}
+			w.noteObstacles()
 		} else if !w.oneIn(5) {
 			w.work()
 			w.noteObstacles()
