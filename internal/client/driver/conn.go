@@ -1,10 +1,7 @@
 package driver
 
 import (
-	"context"
-	"crypto/tls"
 	"fmt"
-	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -14,9 +11,6 @@ import (
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
-
-// dialTimeout ends one attempt. The holder starts others meanwhile.
-const dialTimeout = 3 * time.Second
 
 // A read that wakes this many callers marks its connection as busy.
 const busyBatch = 3
@@ -55,51 +49,6 @@ func (c *conn) flush(mayYield bool) {
 		}
 		c.stream.Flush()
 	}
-}
-
-// connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
-func (d *Driver) connect(addr string) {
-	defer signal(d.answer)
-	began := time.Now()
-	stream, err := d.open(addr)
-	c := &conn{driver: d, stream: stream}
-	d.With(func(h *holder.Holder, now clock.Time) {
-		if err != nil {
-			h.DialFailed(addr, err)
-		} else if d.ctx.Err() == nil {
-			c.link = h.Connected(addr, c, time.Since(began), now)
-		}
-	})
-	if c.link != nil {
-		err = c.read()
-		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
-	} else if err == nil {
-		stream.Close()
-	}
-}
-
-func (d *Driver) open(addr string) (_ *transport.Conn, err error) {
-	ctx, cancel := context.WithTimeout(d.ctx, dialTimeout)
-	defer cancel()
-	var raw net.Conn
-	if d.config.Dial != nil {
-		raw, err = d.config.Dial(ctx, addr)
-	} else {
-		// No keep-alives: a link that is in use has its lease, and one that is not should be silent.
-		raw, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
-	}
-	if err != nil {
-		return nil, err
-	}
-	var config *tls.Config
-	if d.config.TLS != nil {
-		config = d.config.TLS()
-	}
-	if config != nil && config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(addr)
-	}
-	return transport.Client(ctx, raw, config)
 }
 
 func (c *conn) read() error {

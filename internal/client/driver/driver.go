@@ -1,7 +1,7 @@
 // Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
 //
 // One goroutine at a time has the holder, and runs the others' steps along with its own (turn.go).
-// Each connection has a goroutine that reads its replies. A process that one holder cannot keep up with gets several (pool.go).
+// Each connection has a goroutine that makes it (dial.go) and reads its replies. A process that one holder cannot keep up with gets several (pool.go).
 package driver
 
 import (
@@ -41,6 +41,8 @@ type Driver struct {
 	kick    chan struct{}
 	busy    chan struct{} // the holder has put work off
 	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
+
+	attempts attempts
 
 	worked atomic.Int64 // how long its turns have taken since the pool last looked
 
@@ -155,7 +157,7 @@ func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.
 func (e *env) Ended(t *holder.Txn) { e.config.Ended(t) }
 
 func (e *env) Dial(addr string) {
-	if e.ctx.Err() == nil {
+	if e.ctx.Err() == nil && !e.attempts.inQueue(addr, clock.Now()) {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
 	}
 }

@@ -1,0 +1,67 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+)
+
+func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
+	const addr = "node:1"
+	accepted := make(chan net.Conn, 1)
+	d := newDriver(Config{Dial: func(context.Context, string) (net.Conn, error) {
+		client, node := net.Pipe()
+		accepted <- node
+		return client, nil
+	}})
+	defer d.cancel()
+	// queue makes an attempt, and returns once the node has its first byte.
+	queue := func() (node net.Conn, first []byte, outcome chan error) {
+		first, outcome = make([]byte, 1), make(chan error, 1)
+		go func() {
+			_, err := d.attempt(addr)
+			outcome <- err
+		}()
+		node = <-accepted
+		if _, err := node.Read(first); err != nil {
+			t.Fatal(err)
+		}
+		return node, first, outcome
+	}
+
+	began := clock.Now()
+	node, first, older := queue()
+	soon := began.Add(handshakePatience - time.Millisecond)
+	if !d.attempts.inQueue(addr, soon) {
+		t.Error("it would dial again while the node has yet to answer")
+	}
+	if d.attempts.inQueue(addr, clock.Now().Add(handshakePatience)) {
+		t.Error("it would never dial again, though the connection may be dead")
+	}
+	d.attempts.with(addr, func(t *target) { t.hurryEnd = soon + 1 })
+	if d.attempts.inQueue(addr, soon) {
+		t.Error("it would wait while a lease runs out")
+	}
+
+	_, _, newer := queue()
+	if _, err := transport.NewIncoming(node).Link(unread{node, io.MultiReader(bytes.NewReader(first), node)}); err != nil {
+		t.Fatal(err)
+	}
+	if older, newer := <-older, <-newer; older != nil || newer != errNeedless {
+		t.Errorf("the attempt that was answered returned %v, and the other %v", older, newer)
+	}
+}
+
+// unread is a connection that yields again what has been read from it.
+type unread struct {
+	net.Conn
+	all io.Reader
+}
+
+func (u unread) Read(b []byte) (int, error) { return u.all.Read(b) }
