@@ -27,7 +27,7 @@
 //
 // # CPU
 //
-// Handshakes take turns, by address, on a quarter of the cores. The links of one caller share a bounded part of each
+// Handshakes take turns, by address, on a quarter of the cores, or half of the only one. The links of one caller share a bounded part of each
 // round of the poller, and what they send beyond that is served aside, on one core.
 //
 // Requests to the public API take turns too, which go to the caller and the connection that have had the least.

@@ -42,7 +42,7 @@ type Frontend struct {
 	links, http *pool
 	// Those at etcd's ports are kept apart, so that a flood at the others cannot keep a coordinator out.
 	strangers, etcdStrangers *pool
-	handshakes               chan struct{} // holds one for each that is running
+	handshakes               *handshakeTurns
 	web                      *webServer
 }
 
@@ -59,7 +59,7 @@ func New(config Config) *Frontend {
 		http:          newPool("HTTP", max(config.LockMemory/4, minHTTPBytes), files/6, o),
 		strangers:     newPool("handshakes", 96<<20, files/4, o),
 		etcdStrangers: newPool("handshakes for etcd", 32<<20, files/12, o),
-		handshakes:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		handshakes:    newHandshakeTurns(runtime.GOMAXPROCS(0)),
 	}
 }
 

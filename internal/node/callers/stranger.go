@@ -12,6 +12,7 @@ import (
 	"os"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/transport"
 )
 
@@ -38,8 +39,8 @@ type stranger struct {
 	unread   []byte // what has been read to tell the protocols apart, and is yet to be passed on
 	left     int    // of strangerBytes
 
-	turns   chan struct{} // not nil during a handshake
-	hasTurn bool
+	turns     *handshakeTurns // not nil during a handshake
+	turnBegan clock.Time      // 0 unless it has a turn
 }
 
 func newStranger(conn net.Conn, strangers *pool) *stranger {
@@ -95,7 +96,7 @@ const wantsTLS = "HTTP/1.0 400 Bad Request\r\n\r\nthis node speaks TLS, and want
 // handshake computes only while it has one of the turns, and gives that up whenever it waits for the stranger's bytes.
 // Thousands that were ready to run would otherwise stand before every lease and lock in the scheduler's queue.
 // What it writes is far less than the kernel takes at once.
-func (s *stranger) handshake(config *tls.Config, turns chan struct{}) (*tls.Conn, error) {
+func (s *stranger) handshake(config *tls.Config, turns *handshakeTurns) (*tls.Conn, error) {
 	s.turns = turns
 	stream, err := tls.Server(s, config), s.takeTurn(true)
 	if err == nil {
@@ -112,6 +113,33 @@ func (s *stranger) handshake(config *tls.Config, turns chan struct{}) (*tls.Conn
 	return stream, err
 }
 
+// handshakeTurns keep handshakes to a quarter of the cores. A node with one core cannot set any aside, and Go would let
+// a chain of handshakes run for tens of milliseconds before it looked at the links. So there they have half of the time.
+type handshakeTurns struct {
+	running chan struct{} // holds one for each turn
+	rests   bool
+	worked  time.Duration // since the last rest; it belongs to whoever has the only turn
+}
+
+func newHandshakeTurns(cores int) *handshakeTurns {
+	return &handshakeTurns{running: make(chan struct{}, max(1, cores/4)), rests: cores == 1}
+}
+
+func (t *handshakeTurns) take() { t.running <- struct{}{} }
+
+// shift is how long handshakes work, and then rest. No sleep is shorter.
+const shift = time.Millisecond
+
+func (t *handshakeTurns) end(took time.Duration) {
+	if t.rests {
+		if t.worked += took; t.worked >= shift {
+			t.worked = 0
+			time.Sleep(shift)
+		}
+	}
+	<-t.running
+}
+
 // takeTurn lets an address have only one handshake in the queue for the turns, so that they go round the addresses.
 // Of its own, those that have begun go ahead of all but one that has not, which takes less memory while it waits.
 // The delay is the node's, so it neither makes the stranger revocable nor comes out of its time.
@@ -125,15 +153,15 @@ func (s *stranger) takeTurn(first bool) error {
 		defer address.newcomer.Unlock()
 	}
 	address.turn.Lock()
-	s.turns <- struct{}{}
-	s.hasTurn, s.deadline = true, s.deadline.Add(time.Since(queued))
+	s.turns.take()
+	s.turnBegan, s.deadline = clock.Now(), s.deadline.Add(time.Since(queued))
 	return s.SetDeadline(s.deadline)
 }
 
 func (s *stranger) endTurn() {
-	if s.hasTurn {
-		s.hasTurn = false
-		<-s.turns
+	if s.turnBegan != 0 {
+		s.turns.end(clock.Now().Sub(s.turnBegan))
+		s.turnBegan = 0
 		s.account.caller.turn.Unlock()
 		s.account.own.Unreserve()
 	}
