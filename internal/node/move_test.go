@@ -100,6 +100,16 @@ func TestAShardTooHeavyToMoveInTimeIsNotFrozen(t *testing.T) {
 	c.eventually("it has moved, now that it is light", func() bool { return c.owner(0, 1).Node == "n0" })
 }
 
+func TestAStoppingNodeHandsOverAHeavyShard(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 6, Budget: 10_000_000})
+	check := c.occupy(6)
+	txn := c.holdMany(7, 1_200_000)
+	c.term(index(c.owner(0, 7).Node))
+	c.must(txn.Validate(t.Context()))
+	check()
+}
+
 func TestStoppingEveryNodeAtOnceDoesNotHang(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4})

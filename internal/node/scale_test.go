@@ -267,6 +267,53 @@ func BenchmarkMove(b *testing.B) {
 	}
 }
 
+// BenchmarkHeavyStop stops the owner of a shard in which 540,000 transactions hold a lock each. Each of the other shards has
+// a holder, and a caller that is timed. GOMAXPROCS is passed on to the nodes.
+func BenchmarkHeavyStop(b *testing.B) {
+	const shards, heavy = 24, 1
+	c := start(b, local.Config{Nodes: 3, Shards: shards})
+	dial := func() *rowlock.Client {
+		client, err := rowlock.Dial(b.Context(), []string{c.addr(0)}) // with the default lease
+		c.must(err)
+		b.Cleanup(func() { client.Close() })
+		return client
+	}
+	crowd, bystander := dial(), dial()
+	var callers sync.WaitGroup
+	for table := range rowlock.Table(60) {
+		callers.Go(func() {
+			for key := range int64(9000) {
+				if _, err := crowd.Begin().Lock(b.Context(), heavy+shards*(1+table), rowlock.Exclusive, rowlock.Int(key)); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
+	ctx, stop := context.WithCancel(b.Context())
+	holders, longest := make([]*rowlock.Txn, shards), make([]time.Duration, shards)
+	for table := range rowlock.Table(shards) {
+		holders[table], _ = c.hold(bystander, table)
+		callers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				began, txn := time.Now(), bystander.Begin()
+				_, _ = txn.Lock(b.Context(), table, rowlock.Exclusive, rowlock.Int(2))
+				_ = txn.Release(b.Context())
+				longest[table] = max(longest[table], time.Since(began))
+			}
+		})
+	}
+	c.term(index(c.owner(0, heavy).Node))
+	time.Sleep(2 * time.Second)
+	stop()
+	callers.Wait()
+	kept := slices.DeleteFunc(holders, func(txn *rowlock.Txn) bool { return txn.Validate(b.Context()) != nil })
+	b.ReportMetric(float64(shards-len(kept)), "aborted")
+	b.ReportMetric(longest[heavy].Seconds(), "heavy-shard-s")
+	b.ReportMetric(slices.Max(slices.Delete(longest, heavy, heavy+1)).Seconds(), "other-shards-s")
+}
+
 // BenchmarkSkew loads two shards that start on one node of three, and reports the moves that follow.
 func BenchmarkSkew(b *testing.B) {
 	c := start(b, local.Config{Nodes: 3, Shards: 12})

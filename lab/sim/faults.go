@@ -119,7 +119,11 @@ func (r *run) replace(c *world.Client) {
 }
 
 func (r *run) move() {
-	r.Move(r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), func(from, to *world.Node) {
+	var underWay time.Duration
+	if r.OneIn(8) {
+		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
+	}
+	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), func(from, to *world.Node) {
 		if r.faults > 1 && r.OneIn(10) {
 			victim := oneOf(r.Rand, from, to)
 			r.After(0, func() { r.harm(victim) })

@@ -65,7 +65,7 @@ func (s *shard) takesNewcomers(now clock.Time) bool { return s.backlog.line.Len(
 // waitsInBacklog reports whether c, whose transaction holds locks elsewhere, is to wait for s there all the same.
 // Sent all at once when the shard is back, such calls would jam its hottest keys, and then the tables that they come from.
 func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
-	if !s.away || s.bound && !s.link.silent(now) {
+	if !s.away || s.answers(now) {
 		return false
 	}
 	t := c.txn
@@ -81,7 +81,7 @@ func (h *Holder) joinBacklog(t *Txn, s *shard) {
 	h.want(s)
 }
 
-func (s *shard) open(now clock.Time) bool { return s.bound && s.link.hasCredit(now) }
+func (s *shard) open(now clock.Time) bool { return s.bound && !s.frozen && s.link.hasCredit(now) }
 
 func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(*list.List, any) *list.Element) {
 	if t.heldBack = (&heldBack{txn: t, shard: s, since: since}); !t.Persistent && len(t.stakes) == 0 {

@@ -19,6 +19,7 @@ type shard struct {
 	link   *Link // the owner of that epoch, or nil
 	bound  bool  // link has announced the epoch on its present connection
 	place  int   // in link.shards, if so
+	frozen bool  // as in wire.Served
 
 	away      bool       // it has not been well for awayAfter
 	tried     bool       // its first connection has been made, or has failed
@@ -72,8 +73,10 @@ func (s *shard) leasedUntil() clock.Time {
 // well is false until the owner has read all that it was sent again. A new connection alone proves nothing:
 // one after another could renew the lease and never get as far as the call that closes a cycle.
 func (s *shard) well(now clock.Time) bool {
-	return s.bound && s.link.echo >= s.resent && !s.link.silent(now)
+	return s.answers(now) && s.link.echo >= s.resent
 }
+
+func (s *shard) answers(now clock.Time) bool { return s.bound && !s.frozen && !s.link.silent(now) }
 
 func (s *shard) downFor(now clock.Time) time.Duration {
 	if s.downSince == 0 || s.well(now) {
@@ -239,8 +242,11 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 			continue
 		}
 		// A node that goes by two addresses has fenced the older connection.
-		if s := &h.shards[a.Shard]; a.Epoch > s.epoch || a.Epoch == s.epoch && (!s.bound || l.generation > s.link.generation) {
+		s := &h.shards[a.Shard]
+		if a.Epoch > s.epoch || a.Epoch == s.epoch && (!s.bound || l.generation > s.link.generation) {
 			h.bind(s, l, a)
+		} else if a.Epoch == s.epoch && a.Frozen {
+			s.frozen = true
 		}
 	}
 }
@@ -272,7 +278,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	if a.Origin != s.origin {
 		h.startAfresh(s)
 	}
-	s.epoch, s.origin, s.link, s.bound = a.Epoch, a.Origin, l, true
+	s.epoch, s.origin, s.link, s.bound, s.frozen = a.Epoch, a.Origin, l, true, a.Frozen
 	s.place, l.shards = len(l.shards), append(l.shards, s)
 	if s.resent = 0; h.resendAll(s) {
 		l.renewed = h.now

@@ -115,7 +115,7 @@ func (h *Holder) unanswered(c *Call) bool {
 	}
 	s := r.stake.shard
 	// A shard that has spoken again counts as away until the next tick.
-	if away := s.away && (!s.bound || s.link.silent(h.now)); away || c.queued && c.yield == nil {
+	if away := s.away && !s.answers(h.now); away || c.queued && c.yield == nil {
 		return away
 	}
 	wordIsOwed := !r.leftAlone || c.yield != nil

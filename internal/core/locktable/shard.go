@@ -113,6 +113,9 @@ func NewShard(c Config) *Shard {
 	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}, shardedGate: c.Bounds.newGate(true)}
 }
 
+// Reconfigure gives s other functions to call. The rest of c must be as it was.
+func (s *Shard) Reconfigure(c Config) { s.config = c }
+
 func (s *Shard) tick() uint64 {
 	s.clock++
 	return s.clock

@@ -77,19 +77,19 @@ func (o *Owner) tellChanges(l *Link) (named int) {
 
 // state has epoch 0 for a shard that is not served.
 func (o *Owner) state(number uint32) *wire.Served {
-	if s := o.shards[number]; o.serves(s) {
+	if s := o.shards[number]; o.vouchesFor(s) {
 		return s.served()
 	}
 	return &wire.Served{Shard: number}
 }
 
 func (s *shard) served() *wire.Served {
-	return &wire.Served{Shard: uint32(s.number), Epoch: s.epoch, Origin: s.origin}
+	return &wire.Served{Shard: uint32(s.number), Epoch: s.epoch, Origin: s.origin, Frozen: !s.serving}
 }
 
 func (o *Owner) served() (list []*wire.Served) {
 	for _, s := range o.shards {
-		if o.serves(s) {
+		if o.vouchesFor(s) {
 			list = append(list, s.served())
 		}
 	}

@@ -49,8 +49,8 @@ func (o *Owner) enforceKills() {
 		if len(records) > 0 && !k.known {
 			o.tellKill(records[0].client, k)
 		}
-		if o.now >= k.due {
-			for _, rec := range records {
+		for _, rec := range records {
+			if o.now >= k.due && rec.shard.serving {
 				o.schedule(rec.shard)
 				o.gatherHerd(rec)
 				o.end(rec)
@@ -89,10 +89,12 @@ func (o *Owner) ignoresKill(c *client) bool {
 	})
 }
 
-// deferKill is for locks that arrive with a shard, which their client may trust on the last owner's word.
-func (o *Owner) deferKill(id deadlock.TxnID) {
-	if k := o.killing(id); k != nil && !k.known {
-		k.due = max(k.due, o.now.Add(stretch(int64(wire.MaxTrust))+reapGrace))
+// deferKills is for locks that arrive with a shard, which their client may trust on the last owner's word.
+func (o *Owner) deferKills(s *shard) {
+	for i := range o.killed {
+		if k := &o.killed[i]; !k.known && o.find(k.id, s) != nil {
+			k.due = max(k.due, o.now.Add(stretch(int64(wire.MaxTrust))+reapGrace))
+		}
 	}
 }
 

@@ -12,38 +12,83 @@ import (
 	"rowlock/internal/net/wire"
 )
 
+// A shard can be as large as lock memory, so Freeze, Stage and Drop let other events in while they work (see Config.Aside).
+// Until one of them has returned, none of them, nor Open, may be called for the same shard. Two rules make that safe:
+//
+//  1. The lock table of a shard that is not being served does not change. Nobody in it is reaped or killed, and no holder turns long.
+//  2. What was left of each client's lease when the shard was frozen counts from when it is opened.
+
 // Freeze stops serving a shard and returns its state. From here on no reply renews a client's trust in it,
 // and it is only ever served again under the next epoch, here or by whoever stages the snapshot.
 func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
+	return o.freeze(number, false, now)
+}
+
+// FreezeVouching is Freeze for a shard whose move may take longer than its clients' leases. Its requests are dropped too, but until
+// StopVouching replies go on renewing the trust in it. The price is that a dead client's locks last longer,
+// for the next owner must allow for the most that any client can have been promised meanwhile.
+func (o *Owner) FreezeVouching(number int, now clock.Time) (*wire.Snapshot, error) {
+	return o.freeze(number, true, now)
+}
+
+// StopVouching must come before another node can be given the shard, and while this node's lease still covers it.
+func (o *Owner) StopVouching(number int, now clock.Time) {
+	o.begin(now)
+	if s := o.shard(number); s != nil && !s.serving {
+		o.stopServing(s)
+	}
+}
+
+func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, error) {
 	o.begin(now)
 	s := o.shard(number)
 	if s == nil {
 		return nil, fmt.Errorf("shard %d is not here", number)
 	}
-	o.stopServing(s)
-	for i := len(s.records) - 1; i >= 0; i-- {
-		if s.records[i].ending != nil {
-			o.release(s.records[i]) // the next owner would take what is left of it for the whole
-		}
-	}
-	txns, state := s.locks.Export()
-	snapshot := &wire.Snapshot{
-		Version: wire.OldestVersion, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin, LockTable: state,
-	}
+	s.serving, s.vouched = false, vouch
+	o.announce(number)
+	work := o.newSlicer()
+	o.finishEndings(s, work)
+	var txns []*locktable.Txn
+	snapshot := &wire.Snapshot{Version: wire.OldestVersion, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin}
+	o.aside(func() { txns, snapshot.LockTable = s.locks.Export() })
 	for _, t := range txns {
-		rec := recordOf(t)
-		saved := &wire.Record{
-			Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
-			AgeNs: int64(now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(now)),
-		}
-		for i := range rec.waiting {
-			w := &rec.waiting[i]
-			w.link = nil // the client will ask again under the next epoch
-			saved.Waiting = append(saved.Waiting, &wire.WaitingCall{Id: w.id, Table: uint64(w.table), AgeNs: int64(now.Sub(w.since))})
+		saved := o.save(recordOf(t), work)
+		if vouch {
+			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(wire.MaxTrust+reapGrace))
 		}
 		snapshot.Records = append(snapshot.Records, saved)
 	}
 	return snapshot, nil
+}
+
+// finishEndings releases the transactions of s that are half released. The next owner would take what is left of one for the whole.
+// It goes backwards, because a removal moves the last record into its place, and their own tasks remove some meanwhile.
+func (o *Owner) finishEndings(s *shard, work *slicer) {
+	for left := len(s.records); left > 0; left = min(left, len(s.records)) {
+		if rec := s.records[left-1]; rec.ending == nil {
+			left--
+			work.did(1)
+		} else {
+			o.end(rec)
+			work.did(o.config.Slice)
+		}
+	}
+}
+
+func (o *Owner) save(rec *record, work *slicer) *wire.Record {
+	work.did(1)
+	saved := &wire.Record{
+		Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
+		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)),
+	}
+	for i := range rec.waiting {
+		w := &rec.waiting[i]
+		w.link = nil // the client will ask again under the next epoch
+		saved.Waiting = append(saved.Waiting, &wire.WaitingCall{Id: w.id, Table: uint64(w.table), AgeNs: int64(o.now.Sub(w.since))})
+		work.did(1)
+	}
+	return saved
 }
 
 // Stage takes in another owner's snapshot, ready for Open.
@@ -55,11 +100,11 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 		return fmt.Errorf("the snapshot needs version %d of the protocol, and this is version %d", snapshot.Version, wire.Version)
 	case number >= len(o.shards):
 		return fmt.Errorf("there is no shard %d", number)
-	case old != nil && (old.serving || old.epoch > snapshot.Epoch):
+	case old != nil && (old.vouched || old.epoch > snapshot.Epoch):
 		return fmt.Errorf("shard %d is already here, at epoch %d", number, old.epoch)
 	}
 	o.Drop(number, now)
-	locks, txns, err := locktable.Import(o.tableConfig(), snapshot.LockTable)
+	locks, txns, err := o.importTable(snapshot.LockTable)
 	if err != nil {
 		return err
 	}
@@ -67,32 +112,53 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 		locks.Close()
 		return errors.New("the snapshot's records do not match its lock table")
 	}
-	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks}
+	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks, leasesLeft: map[*client]time.Duration{}}
 	o.shards[number] = s
+	work := o.newSlicer()
 	for i, saved := range snapshot.Records {
-		o.restore(s, saved, txns[i])
+		o.restore(s, saved, txns[i], work)
 	}
 	return nil
 }
 
-func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn) {
+func (o *Owner) importTable(state []byte) (locks *locktable.Shard, txns []*locktable.Txn, err error) {
+	// Meanwhile the lock table must not read the Owner, which goes on handling events.
+	config, began := o.tableConfig(), o.now
+	config.Limits, config.Now = o.limits, func() clock.Time { return began }
+	o.aside(func() { locks, txns, err = locktable.Import(config, state) })
+	if err == nil {
+		locks.Reconfigure(o.tableConfig())
+	}
+	return locks, txns, err
+}
+
+func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work *slicer) {
+	work.did(1)
 	id := deadlock.IDOf(saved.Id)
 	c := o.client(id.Client)
-	c.expires = max(c.expires, o.now.Add(stretch(saved.LeaseLeftNs)))
-	o.nextReap = min(o.nextReap, c.expires)
-	o.deferKill(id)
+	s.leasesLeft[c] = max(s.leasesLeft[c], stretch(saved.LeaseLeftNs))
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
 	o.chargePicks(rec)
 	o.setSettlement(rec, saved.Settlement)
-	if locks.HoldsAny() {
-		o.noteGrant(rec) // its client will say again how it is getting on
+	if rec.holds = locks.HoldsAny(); rec.holds && locks.State() != locktable.Long {
+		o.restartTimer(rec) // its client will say again how it is getting on
 	}
 	rec.began = o.now.Add(-time.Duration(saved.AgeNs))
 	for _, w := range saved.Waiting {
 		rec.addWaiting(waitingCall{id: w.Id, table: keyspace.Table(w.Table), since: o.now.Add(-time.Duration(w.AgeNs))})
+		s.waiting++
+		work.did(1)
 	}
-	s.waiting += len(rec.waiting)
+}
+
+// resumeLeases is for a shard that opens with its locks. Their clients may trust them on the last owner's word.
+func (o *Owner) resumeLeases(s *shard) {
+	for c, left := range s.leasesLeft { // in any order
+		c.expires = max(c.expires, o.now.Add(left))
+	}
+	s.leasesLeft, o.nextReap = nil, o.now
+	o.deferKills(s)
 }
 
 // stretch allows for this node's clock running faster than the one that measured the duration.

@@ -94,6 +94,10 @@ func (o *Owner) reviewHolders() {
 			return
 		}
 		effort -= 4 + rec.locks.Tables() // one that turns long is also searched for waiters
+		if !rec.shard.serving {
+			o.restartTimer(rec)
+			continue
+		}
 		state := locktable.Long
 		if rec.timer.stop(); rec.said.Active() && rec.said != locktable.Running {
 			if o.restartTimer(rec); o.hears(rec.client) {

@@ -45,10 +45,10 @@ func (o *Owner) end(rec *record) (over bool) {
 
 // release ends rec in one step, however large it is.
 func (o *Owner) release(rec *record) {
-	txn, e := rec.txn, rec.ending
+	txn, e, answers := rec.txn, rec.ending, rec.shard.serving // otherwise its client asks the next owner
 	rec.shard.locks.Release(rec.locks)
 	o.endWatches(rec)
-	if o.forget(rec); e != nil {
+	if o.forget(rec); e != nil && answers {
 		o.send(e.link, o.newAnswer(txn, e.id, wire.Status_OK))
 	}
 }
@@ -57,11 +57,12 @@ func (o *Owner) release(rec *record) {
 // A client that comes back in the middle keeps the records that are left, each of which has lasted without a break.
 type reaping struct {
 	task
-	left int // the clients at the front of the roster that it has yet to come to
+	left   int // the clients at the front of the roster that it has yet to come to
+	spared int // the records at the end of the next one's list that are in shards which are not being served
 }
 
 func (o *Owner) reap() {
-	o.nextReap, o.reaping.left = o.now.Add(round), len(o.roster)
+	o.nextReap, o.reaping.left, o.reaping.spared = o.now.Add(round), len(o.roster), 0
 	o.run(&o.reaping.task)
 }
 
@@ -69,16 +70,18 @@ func (o *Owner) reapSlice() (more bool) {
 	r := &o.reaping
 	for effort := o.config.Slice; effort > 0 && r.left > 0; effort-- {
 		switch c := o.roster[r.left-1]; {
-		case len(c.list) == 0:
-			if r.left--; c.link == nil {
+		case len(c.list) <= r.spared:
+			if r.left, r.spared = r.left-1, 0; c.link == nil && len(c.list) == 0 {
 				o.forgetClient(r.left)
 			}
 		case o.now < c.expires:
-			o.nextReap, r.left = min(o.nextReap, c.expires), r.left-1
+			o.nextReap, r.left, r.spared = min(o.nextReap, c.expires), r.left-1, 0
+		case !c.list[len(c.list)-1-r.spared].shard.serving:
+			r.spared++
 		default:
 			// Its waiting calls go too, and only a new connection makes it ask again.
 			o.refuse(c.link, "the client's lease ran out")
-			rec := c.list[len(c.list)-1]
+			rec := c.list[len(c.list)-1-r.spared]
 			if o.schedule(rec.shard); rec.ending == nil {
 				o.counts.Reaped++
 			}

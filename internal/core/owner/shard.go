@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
@@ -16,7 +17,10 @@ type shard struct {
 	epoch   uint64
 	origin  uint64
 	serving bool // else frozen here, or staged from elsewhere, at this epoch
+	vouched bool // replies renew the trust in it: it is serving, or see FreezeVouching
 	fence   int64
+
+	leasesLeft map[*client]time.Duration // only while it is staged
 
 	locks   *locktable.Shard
 	records []*record
@@ -54,6 +58,8 @@ func (o *Owner) shard(number int) *shard {
 
 func (o *Owner) serves(s *shard) bool { return s != nil && s.serving && !o.lapsed }
 
+func (o *Owner) vouchesFor(s *shard) bool { return s != nil && s.vouched && !o.lapsed }
+
 func (o *Owner) tableConfig() locktable.Config {
 	return locktable.Config{
 		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Bounds: o.config.Bounds, Done: o.waitEnded,
@@ -72,13 +78,16 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 		return fmt.Errorf("there is no shard %d of epoch %d", number, epoch)
 	case s != nil && s.epoch >= epoch:
 		return fmt.Errorf("shard %d is already at epoch %d", number, s.epoch)
-	case inherit && (s == nil || s.serving || s.epoch != epoch-1):
+	case inherit && (s == nil || s.vouched || s.epoch != epoch-1):
 		return fmt.Errorf("the state of shard %d at epoch %d is not here", number, epoch-1)
 	case !inherit:
 		o.Drop(number, now)
 		s = &shard{number: number, origin: epoch, locks: locktable.NewShard(o.tableConfig())}
 		o.shards[number] = s
+	default:
+		o.resumeLeases(s)
 	}
+	s.vouched = true
 	s.epoch, s.fence, s.serving = epoch, int64(epoch)<<wire.FenceCountBits, true
 	o.schedule(s)
 	o.announce(number)
@@ -94,15 +103,15 @@ func (o *Owner) Drop(number int, now clock.Time) {
 	}
 	o.shards[number] = nil
 	o.stopServing(s)
-	for len(s.records) > 0 {
+	for work := o.newSlicer(); len(s.records) > 0; work.did(1) {
 		o.forget(s.records[len(s.records)-1])
 	}
 	s.locks.Close()
 }
 
 func (o *Owner) stopServing(s *shard) {
-	if s.serving {
-		s.serving = false
+	if s.vouched {
+		s.serving, s.vouched = false, false
 		o.announce(s.number)
 	}
 }

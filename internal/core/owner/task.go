@@ -36,6 +36,30 @@ func (o *Owner) enqueue(t *task) {
 	}
 }
 
+// aside is Config.Aside.
+func (o *Owner) aside(work func()) {
+	if o.config.Aside == nil {
+		work()
+	} else {
+		o.begin(o.config.Aside(work))
+	}
+}
+
+// A slicer does for a caller that can wait what a task does for an event that cannot: it lets other events in after each slice of work.
+type slicer struct {
+	owner  *Owner
+	effort int
+}
+
+func (o *Owner) newSlicer() *slicer { return &slicer{owner: o} }
+
+func (s *slicer) did(effort int) {
+	if s.effort += effort; s.effort >= s.owner.config.Slice {
+		s.effort = 0
+		s.owner.aside(func() {})
+	}
+}
+
 // work does one slice of what a shard's lock table has put off, such as a mass wake-up.
 func (o *Owner) work(s *shard) {
 	if o.workSlice(s) {

@@ -1403,7 +1403,9 @@ type Served struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The epoch in which the shard last started empty. A planned move keeps it.
-	Origin        uint64 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	// It is on its way to another node, which may take seconds. Its locks can be trusted, but its requests are dropped.
+	Frozen        bool `protobuf:"varint,145,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1459,13 @@ func (x *Served) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Served) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 type Route struct {
@@ -1630,11 +1639,12 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\tR\x06former\"L\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\"e\n" +
 	"\x06Served\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\x04R\x06origin\"G\n" +
+	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x17\n" +
+	"\x06frozen\x18\x91\x01 \x01(\bR\x06frozen\"G\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +

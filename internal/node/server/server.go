@@ -152,14 +152,23 @@ func (s *Server) Open(shard int, epoch uint64, inherit bool) (err error) {
 	return err
 }
 
-// Freeze is owner.Owner.Freeze, with the snapshot encoded.
-func (s *Server) Freeze(shard int) (_ []byte, err error) {
+// Freeze is owner.Owner.Freeze or FreezeVouching, with the snapshot encoded.
+func (s *Server) Freeze(shard int, vouch bool) (_ []byte, err error) {
+	freeze := (*owner.Owner).Freeze
+	if vouch {
+		freeze = (*owner.Owner).FreezeVouching
+	}
 	var snapshot *wire.Snapshot
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { snapshot, err = o.Freeze(shard, now) })
+	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { snapshot, err = freeze(o, shard, now) })
 	if err != nil {
 		return nil, err
 	}
 	return snapshot.MarshalVT()
+}
+
+// StopVouching is owner.Owner.StopVouching.
+func (s *Server) StopVouching(shard int) {
+	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.StopVouching(shard, now) })
 }
 
 // Stage is owner.Owner.Stage, with the snapshot encoded.

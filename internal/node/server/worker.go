@@ -21,6 +21,8 @@ type worker struct {
 	dirty []*link    // those that need a flush or a close once mu is free
 	wake  clock.Time // when run wakes by itself
 	now   clock.Time // the latest that the owner has been told
+
+	worked time.Duration // on deferred work, since the last rest
 }
 
 // mostWorkers gives each core several, so that two threads seldom want the same one. Each costs every link a little.
@@ -36,7 +38,7 @@ func (s *Server) newWorker(shared *owner.Shared) *worker {
 	w := &worker{server: s, kick: make(chan struct{}, 1), sweeping: make(chan struct{}, 1)}
 	w.owner = owner.New(owner.Config{
 		Cluster: c.Cluster, Former: c.Former, Shards: c.Shards, Memory: s.memory, Shared: shared, Secret: c.Secret, Seed: rand.Uint64(),
-		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns,
+		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns, Aside: w.aside,
 	})
 	return w
 }
@@ -116,6 +118,22 @@ const (
 	rest           = time.Millisecond // no sleep is shorter
 )
 
+// aside comes between two slices of deferred work. It is owner.Config.Aside.
+func (w *worker) aside(work func()) clock.Time {
+	w.worked += clock.Now().Sub(w.now)
+	tired := w.worked >= workBeforeRest
+	if tired {
+		w.worked = 0
+	}
+	w.unlock()
+	if work(); tired {
+		time.Sleep(rest)
+	} else {
+		runtime.Gosched()
+	}
+	return w.lock()
+}
+
 // run gives the owner the time, and the slices of its deferred work.
 func (w *worker) run() {
 	timer := time.NewTimer(0)
@@ -128,18 +146,10 @@ func (w *worker) run() {
 		case <-timer.C:
 		}
 		now := w.lock()
-		w.wake = 0
-		for worked := time.Duration(0); ; now = w.lock() {
+		for w.wake, w.worked = 0, 0; ; now = w.aside(func() {}) {
 			w.owner.Tick(now)
 			if w.owner.Work(now); !w.owner.Busy() {
 				break
-			}
-			w.unlock()
-			if worked += clock.Now().Sub(now); worked < workBeforeRest {
-				runtime.Gosched()
-			} else {
-				time.Sleep(rest)
-				worked = 0
 			}
 		}
 		w.wake = w.owner.Due()

@@ -10,6 +10,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers/callerstest"
@@ -58,6 +59,37 @@ func TestSeveralWorkersAreOneNode(t *testing.T) {
 	time.Sleep(2 * time.Second) // more than a lease
 	r.must(txn.Validate(t.Context()))
 	r.must(txn.Release(t.Context()))
+}
+
+// With the race detector, this shows that a shard's lock table is left alone while it is exported and imported.
+func TestAWorkerServesWhileOneOfItsShardsMoves(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	r := newRigOf(t, Config{Shards: 2})
+	r.must(r.server.Open(1, 1, false))
+	client, err := rowlock.Dial(t.Context(), []string{r.addr}, rowlock.WithLease(wire.MaxLease))
+	r.must(err)
+	defer client.Close()
+	var holders []*rowlock.Txn
+	for key := range int64(1000) {
+		holders = append(holders, client.Begin())
+		_, err := holders[key].Lock(t.Context(), 1, rowlock.Exclusive, rowlock.Int(key))
+		r.must(err)
+	}
+	moved := make(chan error, 1)
+	go func() {
+		snapshot, err := r.server.Freeze(1, true)
+		r.server.StopVouching(1)
+		moved <- errors.Join(err, r.server.Stage(snapshot), r.server.Open(1, 2, true))
+	}()
+	for len(moved) == 0 {
+		r.server.SetLimits(func(rowlock.Table) locktable.Limits { return locktable.Limits{Budget: 100} })
+		r.server.Stats()
+		r.must(r.txn.Validate(t.Context()))
+	}
+	r.must(<-moved)
+	for _, txn := range holders {
+		r.must(txn.Release(t.Context()))
+	}
 }
 
 // A LOOKUP names no shard, so it goes to the worker of shard 0, which need not be the first.

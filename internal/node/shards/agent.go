@@ -41,6 +41,8 @@ type Agent struct {
 	limit  epochLimit
 	moving chan struct{} // a token for each shard that is being handed over
 
+	heavyMoves atomic.Int32
+
 	publishing sync.Mutex
 	published  *placement.Map
 }

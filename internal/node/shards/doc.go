@@ -8,6 +8,8 @@
 //     (rule 5 of package membership).
 //  3. A shard keeps its locks only from one epoch to the very next, and only if its record says so.
 //  4. A shard that has been frozen is never served under the same epoch again, because its receiver may have the state.
+//  5. A heavy shard can take longer to move than its clients' leases. So its owner goes on renewing them until the receiver has
+//     answered, and the receiver counts them from when it opens the shard (owner.Owner.FreezeVouching).
 //
 // # A planned move, from A to B
 //

@@ -18,7 +18,12 @@ const (
 	// stageWithin bounds the wait for the receiver, at a third of a client's lease. That is not renewed during a
 	// freeze, and the swap and the opening must fit in what is left of it.
 	stageWithin = 500 * time.Millisecond
-	// maxMovable is the most lock memory that moves in that time on a busy machine. Coarsening keeps shards
+	// maxLight is the most lock memory that moves in that time on a busy machine. A shard with more is heavy: it gets that time
+	// for each such amount, and its owner vouches for its locks meanwhile.
+	maxLight = 2 << 20
+	// longestMove is half of what the systemd unit and the Kubernetes manifests give a node to stop.
+	longestMove = time.Minute
+	// maxMovable is the most that is worth keeping a shard's calls waiting for. Coarsening keeps shards
 	// far below it. A larger one waits until it is smaller, unless its node is stopping.
 	maxMovable = 8 << 20
 )
@@ -31,20 +36,14 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	case <-a.ctx.Done():
 		return a.ctx.Err()
 	}
-	var snapshot []byte
-	err := a.offer(shard, s)
-	began := time.Now()
-	if err == nil {
-		snapshot, err = a.Server.Freeze(shard)
-	}
-	if err != nil {
+	memory := a.memoryOf(shard)
+	if err := a.offer(shard, s, memory); err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
-	a.slots[shard].phase = frozen
-	a.Lease.Forget(shard)
-	if err := a.send(shard, s, snapshot); err != nil {
-		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "bytes", len(snapshot), "why", err)
+	began := time.Now()
+	if err := a.freezeAndSend(shard, s, memory); err != nil {
+		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "lock_memory", memory, "why", err)
 		return nil
 	}
 	if err := a.apply(placement.HandOver(shard, s, s.Next)); err != nil {
@@ -54,24 +53,47 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	return nil
 }
 
-// offer returns nil if the move is likely to succeed, and so worth a freeze.
-func (a *Agent) offer(shard int, s record.Shard) error {
+func (a *Agent) memoryOf(shard int) int64 {
 	for _, stats := range a.Server.Stats().Shards {
-		if stats.Shard == shard && stats.Memory > maxMovable && !a.Stopping() {
-			return fmt.Errorf("its %d MiB of locks cannot move without aborting their holders", stats.Memory>>20)
+		if stats.Shard == shard {
+			return stats.Memory
 		}
+	}
+	return 0
+}
+
+// offer returns nil if the move is likely to succeed, and so worth a freeze.
+func (a *Agent) offer(shard int, s record.Shard, memory int64) error {
+	if memory > maxMovable && !a.Stopping() {
+		return fmt.Errorf("its calls would wait for too long while its %d MiB of locks moved", memory>>20)
 	}
 	if err := a.checkConnected(a.ctx); err != nil {
 		return err
 	}
-	return a.send(shard, s, nil)
+	return a.send(shard, s, nil, stageWithin)
 }
 
-func (a *Agent) send(shard int, s record.Shard, snapshot []byte) error {
-	within := stageWithin
-	if len(snapshot) > maxMovable/2 && a.Stopping() {
-		within = placement.CallLimit // keeping it would only lose it
+// freezeAndSend ends the shard's epoch here, whatever it returns.
+func (a *Agent) freezeAndSend(shard int, s record.Shard, memory int64) error {
+	heavy := memory > maxLight
+	if heavy {
+		a.heavyMoves.Add(1)
+		defer a.heavyMoves.Add(-1)
 	}
+	a.slots[shard].phase = frozen
+	defer a.Lease.Forget(shard)
+	defer a.Server.StopVouching(shard) // while the lease still covers the shard
+	snapshot, err := a.Server.Freeze(shard, heavy)
+	if err != nil {
+		return err
+	}
+	return a.send(shard, s, snapshot, min(stageWithin*time.Duration(1+memory/maxLight), longestMove))
+}
+
+// MovingHeavy reports whether a shard is on its way that may take many seconds to arrive.
+func (a *Agent) MovingHeavy() bool { return a.heavyMoves.Load() > 0 }
+
+func (a *Agent) send(shard int, s record.Shard, snapshot []byte, within time.Duration) error {
 	ctx, cancel := context.WithTimeout(a.ctx, within)
 	defer cancel()
 	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, snapshot)

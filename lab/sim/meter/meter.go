@@ -8,6 +8,7 @@ package meter
 
 import (
 	"fmt"
+	"math"
 	"runtime/debug"
 )
 
@@ -47,6 +48,15 @@ func Add(n int) {
 func Each[S ~[]E, E any](s S) S {
 	Add(len(s))
 	return s
+}
+
+// Exempt runs work that is done outside any step.
+func Exempt(work func()) {
+	if On {
+		defer func(was LongStep) { step = was }(step)
+		step.Work = math.MinInt
+	}
+	work()
 }
 
 // Begin starts a step. What has been counted since the last was no part of one.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -294,6 +295,37 @@ func TestLargeClientDies(t *testing.T) {
 		w, _ := l.waiter()
 		l.Clients[0].Dead = true
 		l.await(nil, l.lock(w, 0, keyspace.Exclusive, first...))
+	})
+}
+
+// The move of a heavy shard outlasts any lease. Nobody is aborted, in that shard or in the others of either node.
+func TestLargeShardMoves(t *testing.T) {
+	runLarge(t, 4, 50, 10_000, func(l *large) {
+		var all []*txn
+		for _, c := range l.Clients {
+			var calls []*outcome
+			for i := range 2000 {
+				all = append(all, l.begin(c))
+				table := keyspace.Table(0)
+				if i < 4 {
+					table = keyspace.Table(i)
+				}
+				calls = append(calls, l.lock(all[len(all)-1], table, keyspace.Exclusive, l.scattered(5)...))
+			}
+			l.await(nil, calls...)
+		}
+		from := l.etcd.shards[0].owner.node
+		to := l.Nodes[1-slices.Index(l.Nodes, from)]
+		l.MoveHeavy(3*time.Second, 0, to, func(_, _ *Node) {})
+		l.run(6 * time.Second)
+		if l.etcd.shards[0].owner.node != to || from.epochs[0] != 0 {
+			t.Fatal("the shard has not moved")
+		}
+		for _, txn := range all {
+			if !txn.Trusted(txn.client.Clock()) {
+				t.Fatalf("a transaction has lost its locks: %v", txn.Cause())
+			}
+		}
 	})
 }
 

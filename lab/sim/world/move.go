@@ -1,9 +1,13 @@
 package world
 
 import (
+	"iter"
 	"time"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/meter"
 )
 
 // movePatience is how long a frozen shard waits for its receiver before it is taken back.
@@ -14,6 +18,7 @@ type move struct {
 	shard    int
 	was      assignment
 	from, to *Node
+	underWay time.Duration // 0 unless the shard is heavy
 	between  func(from, to *Node)
 	decided  bool
 }
@@ -21,44 +26,106 @@ type move struct {
 // Move hands a shard to a node with its holders and waiters, if its owner is in a state to do so.
 // between is called after each step, and may do harm.
 func (w *World) Move(shard int, to *Node, between func(from, to *Node)) {
+	w.MoveHeavy(0, shard, to, between)
+}
+
+// MoveHeavy is Move for a shard whose snapshot takes so much longer to get across.
+func (w *World) MoveHeavy(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
 	was := w.etcd.shards[shard]
 	if was.owner != nil && was.owner.node != to {
-		m := &move{shard: shard, was: was, from: was.owner.node, to: to, between: between}
+		m := &move{shard: shard, was: was, from: was.owner.node, to: to, underWay: underWay, between: between}
 		w.Post(&w.etcd.Process, &m.from.Process, m.freeze)
 	}
 }
 
 func (m *move) freeze() {
 	n, w := m.from, m.from.world
-	if n.incarnation != m.was.owner || n.epochs[m.shard] != m.was.epoch || w.etcd.latest[m.shard] != m.was.epoch || w.etcd.moves[m.shard] != nil {
+	if !m.isOn() || w.etcd.latest[m.shard] != m.was.epoch || w.etcd.moves[m.shard] != nil || n.busyWith[m.shard] != nil {
 		return
 	}
-	w.Logf("%s freezes shard %d for %s", n.Name, m.shard, m.to.Name)
-	snapshot := must(must(n.Owner.Of(m.shard).Freeze(m.shard, n.Clock())).MarshalVT())
-	n.grantee.Forget(m.shard)
+	freeze := (*owner.Owner).Freeze
+	if m.underWay > 0 {
+		freeze = (*owner.Owner).FreezeVouching
+	}
+	w.Logf("%s freezes shard %d for %s, %v away", n.Name, m.shard, m.to.Name, m.underWay)
 	w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
-	w.Post(&n.Process, &m.to.Process, func() { m.stage(snapshot) })
-	n.After(movePatience, func() { m.decide(m.was.owner) })
-	m.between(m.from, m.to)
+	var snapshot []byte
+	n.inSlices(m.shard, func() {
+		snapshot = must(must(freeze(n.Owner.Of(m.shard), m.shard, n.Clock())).MarshalVT())
+		if m.underWay == 0 {
+			n.grantee.Forget(m.shard)
+		}
+	}, func() {
+		n.After(m.underWay, func() { w.Post(&n.Process, &m.to.Process, func() { m.stage(snapshot) }) })
+		n.After(m.underWay+movePatience, func() { m.decide(m.was.owner) })
+		m.between(m.from, m.to)
+	})
+}
+
+// isOn reports whether the sender still has the shard in the epoch that is to end.
+func (m *move) isOn() bool {
+	return m.from.incarnation == m.was.owner && m.from.epochs[m.shard] == m.was.epoch
 }
 
 func (m *move) stage(encoded []byte) {
 	n, w := m.to, m.to.world
 	var snapshot wire.Snapshot
 	must(0, snapshot.UnmarshalVT(encoded))
-	if n.incarnation == nil || n.epochs[m.shard] > snapshot.Epoch {
+	if n.incarnation == nil || n.epochs[m.shard] > snapshot.Epoch || n.busyWith[m.shard] != nil {
 		return
 	}
-	err := n.Owner.assign(m.shard).Stage(&snapshot, n.Clock())
-	w.Logf("%s stages shard %d: %v", n.Name, m.shard, err)
-	if err != nil {
-		return
+	var err error
+	n.inSlices(m.shard, func() { err = n.Owner.assign(m.shard).Stage(&snapshot, n.Clock()) }, func() {
+		if w.Logf("%s stages shard %d: %v", n.Name, m.shard, err); err != nil {
+			return
+		}
+		n.epochs[m.shard] = snapshot.Epoch
+		in := n.incarnation
+		w.Post(&n.Process, &m.from.Process, func() { m.decide(in) })
+		m.between(m.from, m.to)
+	})
+}
+
+// inSlices runs long, and lets other events in wherever it steps aside. As in a real node, nothing else is done about the shard
+// until it has ended. Then follows then, unless the node has dropped the shard.
+func (n *Node) inSlices(shard int, long, then func()) {
+	var yield func(struct{}) bool
+	next, finish := iter.Pull(func(y func(struct{}) bool) {
+		yield = y
+		long()
+	})
+	dropped := false
+	n.busyWith[shard] = func() {
+		delete(n.busyWith, shard)
+		dropped = true
+		finish()
 	}
-	n.epochs[m.shard] = snapshot.Epoch
-	in := n.incarnation
-	w.Post(&n.Process, &m.from.Process, func() { m.decide(in) })
-	m.between(m.from, m.to)
-	n.follow(n.placement) // the snapshot may have come after the shard went elsewhere
+	var resume func()
+	resume = func() {
+		if dropped {
+			return
+		}
+		n.suspend = func() { yield(struct{}{}) }
+		_, more := next()
+		if n.suspend = nil; more {
+			n.After(n.world.Between(0, 100*time.Microsecond), resume)
+			return
+		}
+		delete(n.busyWith, shard)
+		then()
+		n.follow(n.placement) // the shard may have gone elsewhere
+	}
+	resume()
+}
+
+// aside is owner.Config.Aside. The work is no part of any step, for a real node does it on another thread.
+func (n *Node) aside(work func()) clock.Time {
+	meter.End()
+	meter.Exempt(work)
+	if n.suspend != nil {
+		n.suspend()
+	}
+	return n.Clock()
 }
 
 // decide names the next owner, and keeps asking etcd until it has answered.
@@ -66,7 +133,10 @@ func (m *move) decide(next *incarnation) {
 	if m.decided {
 		return
 	}
-	m.decided = true
+	if m.decided = true; m.isOn() {
+		m.from.Owner.Of(m.shard).StopVouching(m.shard, m.from.Clock())
+		m.from.grantee.Forget(m.shard)
+	}
 	n, e, answered := m.from, &m.from.world.etcd, false
 	var ask func()
 	ask = func() {

@@ -27,6 +27,8 @@ type Node struct {
 	askAt       clock.Time           // when it next asks, or 0
 	placement   placement            // as it last heard
 	epochs      []uint64             // by shard: of the state that it has, or 0
+	busyWith    map[int]func()       // the shards that are being frozen or staged, and how to finish that at once
+	suspend     func()               // set while that runs
 
 	alarm        clock.Time // when it next ticks, or 0
 	working      bool
@@ -35,11 +37,11 @@ type Node struct {
 }
 
 func (w *World) startNode(machine int) {
-	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}}
+	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.Owner = newOwners(n, max(w.Owners, 1), owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
-		Slice: w.Slice, Bounds: w.Bounds,
+		Slice: w.Slice, Bounds: w.Bounds, Aside: n.aside,
 	}, w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.check)
@@ -185,7 +187,7 @@ func (n *Node) follow(p placement) {
 	for shard, s := range p.shards {
 		meter.End() // a real node takes a step for each shard
 		switch {
-		case s.epoch <= n.epochs[shard]:
+		case s.epoch <= n.epochs[shard] || n.busyWith[shard] != nil:
 		case s.owner != n.incarnation:
 			n.drop(shard)
 		default:
@@ -200,7 +202,7 @@ func (n *Node) follow(p placement) {
 // open starts to serve the shards that the lease has come to cover.
 func (n *Node) open() {
 	for shard, s := range n.placement.shards {
-		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) {
+		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) && n.busyWith[shard] == nil {
 			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
 			must(0, n.Owner.assign(shard).Open(shard, s.epoch, s.inherit, n.Clock()))
 			n.epochs[shard] = s.epoch
@@ -210,6 +212,9 @@ func (n *Node) open() {
 }
 
 func (n *Node) drop(shard int) {
+	if finish := n.busyWith[shard]; finish != nil {
+		finish()
+	}
 	n.Owner.Of(shard).Drop(shard, n.Clock())
 	n.grantee.Forget(shard)
 	n.epochs[shard] = 0
