@@ -58,10 +58,14 @@ type claim struct {
 	level   uint32
 	id      uint32 // in index.claims
 	slot    slot   // in holding.claims
+	awaited slot   // in holding.awaited
 	mode    keyspace.Mode
 	kind    kind
 	run     bool // the keys ascend, and only their bounds are indexed
 }
+
+// noteAwaited must follow when calls have been parked on a held claim.
+func (c *claim) noteAwaited() { c.holding.awaited.add(c, &c.awaited) }
 
 func (c *claim) len() int { return len(c.words) + len(c.keys) }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // A cut names locks that a holding is to lose: those that a new range makes
-// redundant, or those that a rollback frees. The zero cut names none.
+// redundant, or those of a provisional grant that is given back. The zero cut names none.
 type cut struct {
 	cover cover // everything that it absorbs
 

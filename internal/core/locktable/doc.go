@@ -16,7 +16,7 @@
 //
 // Steps are short. Release marks claims as dropped and wakes calls, and no more; [Shard.Work] looks at the
 // woken calls and tidies the indexes, a slice at a time, with other requests served in between. A [Walk] over
-// a waiter's edges goes in slices too, and so does the end of a very large transaction ([Shard.Dismantle]).
+// a waiter's edges goes in slices too, and so do a large [Shard.Rollback] and the end of a large transaction ([Shard.Dismantle]).
 //
 // # Modes and coarsening
 //

@@ -64,8 +64,9 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 		}
 	}
 	for _, c := range p.lost {
-		if i := c.widenedBy(ranges, like.mode); i >= 0 {
+		if i := c.widenedBy(ranges, like.mode); i >= 0 && c.parked.first() != nil {
 			made[i].parked.take(&c.parked)
+			made[i].noteAwaited()
 		}
 	}
 }

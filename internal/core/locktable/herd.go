@@ -19,12 +19,10 @@ func (s *Shard) Gather(t *Txn, evenIfSmall bool) (some bool) {
 		if !evenIfSmall && h.tally.entries() == h.tally.keys.all() && h.tally.keys.all() < leastHerdKeys {
 			continue
 		}
-		for _, m := range h.claims {
-			if c := m.value; c.parked.first() != nil {
-				some = true
-				s.herd.take(&c.parked)
-			}
-		}
+		h.emptyLines(func(parked *line) {
+			some = some || parked.first() != nil
+			s.herd.take(parked)
+		})
 	}
 	if some {
 		s.gathered++

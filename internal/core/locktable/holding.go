@@ -35,12 +35,14 @@ type holding struct {
 	txn         *Txn
 	table       *table
 	claims      roster[*claim]
+	awaited     roster[*claim]            // those of them on which calls may be parked
 	open        [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
 	bounds      keyspace.Range            // around all claims, if there are any; perhaps wider
 	tally       tally
 	records     int // the entries of all claims
 	locked      int64
-	topLevel    uint32 // no claim is of a later one
+	topLevel    uint32 // no claim is of a later one, but for the first few:
+	unexamined  int    // those that a rollback has yet to come to
 	owesCredit  bool   // to its gate
 	keepsCredit bool   // it has joined a convoy, and brings back only the one that it took
 	wasDeep     bool   // it has been in a deep wait, behind a sharded gate
@@ -108,7 +110,7 @@ func (s *Shard) freeHolding(h *holding) {
 	s.uncount(h)
 	s.leaveTable(h.table)
 	s.used -= holdingBytes
-	*h = holding{claims: emptied(h.claims)}
+	*h = holding{claims: emptied(h.claims), awaited: emptied(h.awaited)}
 	holdings.Put(h)
 }
 
@@ -171,8 +173,18 @@ func (s *Shard) letGo(h *holding, c *claim) {
 		*open = nil
 	}
 	h.claims.remove(&c.slot)
+	h.awaited.remove(&c.awaited)
 	h.resize(-c.entries())
 	s.drop(c)
+}
+
+// emptyLines shows empty the line of each claim of h on which calls may be parked. It must leave none there.
+func (h *holding) emptyLines(empty func(*line)) {
+	for _, m := range h.awaited {
+		empty(&m.value.parked)
+		*m.slot = 0
+	}
+	h.awaited = emptied(h.awaited)
 }
 
 func (h *holding) resize(entries int) {

@@ -44,7 +44,7 @@ func (s *Shard) SetState(t *Txn, st State) {
 	t.state = st
 	for _, h := range t.holdings {
 		if s.recount(h); !(was.Active() && st.Active()) {
-			s.wakeParked(h)
+			h.emptyLines(s.wakeAll)
 		}
 	}
 	if st.Slow() && !was.Slow() && t.entries <= fewClaims {
@@ -56,13 +56,7 @@ func (s *Shard) SetState(t *Txn, st State) {
 func (s *Shard) NewRoot(t *Txn) {
 	t.roots++
 	for _, h := range t.holdings {
-		s.wakeParked(h)
-	}
-}
-
-func (s *Shard) wakeParked(h *holding) {
-	for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
-		s.wakeAll(&h.claims[i].value.parked)
+		h.emptyLines(s.wakeAll)
 	}
 }
 

@@ -202,6 +202,7 @@ func (c *call) parkOnHolder(held *claim, mayAccompany bool) {
 		}
 	}
 	held.parked.join(c)
+	held.noteAwaited()
 }
 
 // leaveCompanions wakes the first companion of c, and hands it the others.

@@ -434,7 +434,8 @@ func (w *world) rollback(t *mtxn, level uint32) {
 			w.withdraw(c)
 		}
 	}
-	w.shard.Rollback(t.real, level)
+	for w.shard.Rollback(t.real, level) {
+	}
 	stays := func(l mlock) bool { return l.level <= level }
 	t.held, t.owed = t.held.where(stays), t.owed.where(stays)
 }

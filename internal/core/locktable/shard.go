@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 
@@ -170,27 +169,6 @@ func (s *Shard) Withdraw(t *Txn, call uint64) bool {
 	s.takeBack(t, call)
 	s.reconcile()
 	return c != nil
-}
-
-// Rollback frees the locks and upgrades that t asked for at levels above the given one. A coarsened range stays.
-// Calls at those levels must have been withdrawn.
-func (s *Shard) Rollback(t *Txn, level uint32) {
-	if level == math.MaxUint32 {
-		return
-	}
-	later := cut{mode: keyspace.Exclusive, level: level + 1, everywhere: true}
-	for _, h := range t.holdings {
-		if h.topLevel <= level {
-			continue
-		}
-		h.topLevel = level
-		if lost := later.lost(nil, h); len(lost) > 0 {
-			h.tally = later.tally(h, lost)
-			s.apply(&later, h, lost)
-			s.noteLoss(h)
-		}
-	}
-	s.reconcile()
 }
 
 // noteLoss must follow when h has let go of locks, and its tally is up to date.

@@ -7,6 +7,68 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
+// Rollback takes one slice of the locks and upgrades that t asked for at levels above the given one, and reports whether it must be
+// called again. A coarsened range stays. Calls at those levels must have been withdrawn, and none may be made until it has finished.
+func (s *Shard) Rollback(t *Txn, level uint32) (more bool) {
+	defer s.reconcile()
+	effort := s.slice()
+	for _, h := range t.holdings {
+		if h.topLevel > level {
+			h.topLevel, h.unexamined = level, len(h.claims)
+		}
+		if h.unexamined == 0 {
+			continue
+		}
+		if effort <= 0 {
+			return true
+		}
+		if effort = s.rollBack(h, level, effort); h.unexamined > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// rollBack returns the effort that is left. It goes backwards, because a removal moves the last claim into its place.
+func (s *Shard) rollBack(h *holding, level uint32, effort int) int {
+	before := h.records
+	for h.unexamined = min(h.unexamined, len(h.claims)); h.unexamined > 0 && effort > 0; effort-- {
+		h.unexamined--
+		if c := h.claims[h.unexamined].value; c.level > level {
+			effort -= s.uncountAndLetGo(h, c)
+		} else {
+			h.topLevel = max(h.topLevel, c.level) // a rollback to an earlier level may have been left unfinished
+		}
+	}
+	if h.records < before {
+		s.noteLoss(h)
+	}
+	return effort
+}
+
+// uncountAndLetGo takes a claim from h and from its tally, and returns how many keys it had to look up for that.
+func (s *Shard) uncountAndLetGo(h *holding, c *claim) (lookedUp int) {
+	switch {
+	case c.kind != exactKeys:
+		h.tally.addRanges(c.mode, c.kind, -1)
+	case !h.tally.twice:
+		h.tally.keys.add(c.mode, -c.len())
+	default:
+		keys := slices.Compact(sorted(c.appendKeys(nil)))
+		defer s.recountKeys(h, keys, s.notExact(h, keys))
+		lookedUp = len(keys)
+	}
+	s.letGo(h, c)
+	return lookedUp
+}
+
+// recountKeys brings the tally of h up to date for some keys of which it has lost records. before is what notExact said of them.
+func (s *Shard) recountKeys(h *holding, keys []keyspace.Key, before keyCount) {
+	for i, after := range s.notExact(h, keys) {
+		h.tally.keys[i] -= after - before[i]
+	}
+}
+
 // Unlock is Rollback for just the given keys of one table, which are ascending and distinct. Ranges stay.
 // It reports whether it freed anything. No call of t may be waiting in that table, since it relies on what t holds.
 //
@@ -45,9 +107,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 			s.thin(c, sorted(gone))
 		}
 	}
-	for i, after := range s.notExact(h, keys) {
-		h.tally.keys[i] -= after - before[i]
-	}
+	s.recountKeys(h, keys, before)
 	s.noteLoss(h)
 	s.reconcile()
 	return true

@@ -237,31 +237,33 @@ func (o *Owner) chargePicks(rec *record) {
 	rec.picksCharged = bytes
 }
 
-// amend handles the requests that take something back.
-func (o *Owner) amend(l *Link, rec *record, r *wire.Request) {
-	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
-	if r.Op == wire.Op_WITHDRAW {
-		reply.Status = wire.Status_WITHDRAWN
-	}
+func (o *Owner) answerWithdraw(l *Link, rec *record, r *wire.Request) {
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_WITHDRAWN)
 	if rec != nil {
-		reply.Tenure = rec.tenure
-		switch r.Op {
-		case wire.Op_WITHDRAW:
-			if o.withdraw(rec, r.Id); rec.holds {
-				o.noteRollback(rec)
-			}
-			reply.Retained = retainedIn(rec, keyspace.Table(r.Table))
-		case wire.Op_ROLLBACK:
-			// Done again after later calls, it would free their locks too.
-			if r.Id > rec.lastID {
-				rec.shard.locks.Rollback(rec.locks, r.Level)
-				o.endWatches(rec)
-				o.noteRollback(rec)
-			}
-			reply.Retained = retained(rec)
+		if o.withdraw(rec, r.Id); rec.holds {
+			o.noteRollback(rec)
 		}
+		reply.Tenure, reply.Retained = rec.tenure, retainedIn(rec, keyspace.Table(r.Table))
 	}
 	o.send(l, reply)
+}
+
+// rollBack does one slice of a rollback, and reports whether that was all.
+func (o *Owner) rollBack(l *Link, rec *record, r *wire.Request) (done bool) {
+	// Done again after later calls, it would free their locks too.
+	if rec != nil && r.Id > rec.lastID {
+		if rec.shard.locks.Rollback(rec.locks, r.Level) {
+			return false
+		}
+		o.endWatches(rec)
+		o.noteRollback(rec)
+	}
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
+	if rec != nil {
+		reply.Tenure, reply.Retained = rec.tenure, retained(rec)
+	}
+	o.send(l, reply)
+	return true
 }
 
 // unlock frees some keys. It is answered as a rollback is.

@@ -60,6 +60,7 @@ type client struct {
 	tally      *tally
 	records    map[recordKey]*record
 	list       []*record // the same, in an order that a replay repeats
+	deferred   map[recordKey]*deferred
 }
 
 func (o *Owner) client(id uint64) *client {

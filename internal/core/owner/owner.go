@@ -238,19 +238,28 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 // Nor must it run out of credit.
 const mostUnanswered = 64
 
-func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
+// servedFor returns the shard that r is for, or nil if r is to be dropped.
+func (o *Owner) servedFor(r *wire.Request) *shard {
 	if s := o.shard(int(r.Shard)); o.serves(s) && s.epoch == r.Epoch {
-		o.step(l, s, r)
+		return s
+	}
+	return nil
+}
+
+func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
+	if s := o.servedFor(r); s != nil {
+		if l.client.deferred[recordKey{r.Txn, s.number}] != nil || !o.step(l, s, r) {
+			o.putOff(l, r)
+		}
 		o.work(s)
 	}
 }
 
-func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
+// step does what r asks, or one slice of that, and reports whether r is done with.
+func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	rec := l.client.records[recordKey{r.Txn, s.number}]
-	if rec != nil && rec.ending != nil && r.Op != wire.Op_RELEASE {
-		// It was being reaped or killed, and its client has come back. What is left of it must not be taken for the whole.
-		o.release(rec)
-		rec = nil
+	if rec != nil && rec.ending != nil {
+		return false // what is left of it must not be taken for the whole
 	}
 	if rec != nil && len(r.Kept) > 0 {
 		o.keep(rec, r)
@@ -259,8 +268,10 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	case wire.Op_KEEP:
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT:
 		o.call(l, s, rec, r)
-	case wire.Op_WITHDRAW, wire.Op_ROLLBACK:
-		o.amend(l, rec, r)
+	case wire.Op_WITHDRAW:
+		o.answerWithdraw(l, rec, r)
+	case wire.Op_ROLLBACK:
+		return o.rollBack(l, rec, r)
 	case wire.Op_UNLOCK:
 		o.unlock(l, s, rec, r)
 	case wire.Op_CHECK:
@@ -270,7 +281,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 		}
 		o.ride(l, r.Txn, r.Id, tenure)
 	case wire.Op_RELEASE:
-		o.answerRelease(l, rec, r)
+		return o.answerRelease(l, rec, r)
 	case wire.Op_FORK:
 		if rec != nil {
 			o.fork(rec, r)
@@ -296,4 +307,5 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) {
 	default:
 		o.refuse(l, fmt.Sprintf("unknown operation %d", r.Op))
 	}
+	return true
 }

@@ -29,7 +29,7 @@ type record struct {
 	began, lastCall, nudged clock.Time
 
 	weight weight
-	ending *ending // set while it is being released
+	ending *task // set while it is being released, if that takes several steps
 
 	holds      bool // it has been granted something
 	mayYield   bool

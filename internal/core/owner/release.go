@@ -2,34 +2,28 @@ package owner
 
 import "rowlock/internal/net/wire"
 
-// An ending is the release of a transaction that has too many calls or locks for one step. It is acknowledged when the
-// last of them has gone, so rule 16 holds as for any other.
-type ending struct {
-	task
-	link *Link // where the RELEASE came from, if one has
-	id   uint64
-}
-
-// answerRelease releases rec, which is nil if the transaction has nothing here, and says so when that is done.
-func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) {
-	if rec != nil && rec.ending == nil {
-		o.gatherHerd(rec)
+// answerRelease releases rec, which is nil if the transaction has nothing here, and reports whether that is done.
+// It is acknowledged only when the last of its calls and locks has gone, so rule 16 holds however large it is.
+func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) (done bool) {
+	if rec != nil {
+		if o.gatherHerd(rec); !o.end(rec) {
+			return false
+		}
 	}
-	if rec == nil || o.end(rec) {
-		o.ride(l, r.Txn, r.Id, 0)
-	} else {
-		rec.ending.link, rec.ending.id = l, r.Id
-	}
+	o.ride(l, r.Txn, r.Id, 0)
+	return true
 }
 
 // end does one slice of releasing rec, and reports whether that was all. If not, a task does the rest.
 func (o *Owner) end(rec *record) (over bool) {
 	if !rec.shard.locks.Dismantle(rec.locks, func(call uint64) { o.stopWaiting(rec, call) }) {
-		o.release(rec)
+		rec.shard.locks.Release(rec.locks)
+		o.endWatches(rec)
+		o.forget(rec)
 		return true
 	}
 	if rec.ending == nil {
-		e := new(ending)
+		e := new(task)
 		e.slice = func() bool {
 			if rec.ending != e {
 				return false // it has been released, and the record may be another's
@@ -38,19 +32,9 @@ func (o *Owner) end(rec *record) (over bool) {
 			return !o.end(rec)
 		}
 		rec.ending = e
-		o.enqueue(&e.task)
+		o.enqueue(e)
 	}
 	return false
-}
-
-// release ends rec in one step, however large it is.
-func (o *Owner) release(rec *record) {
-	txn, e, answers := rec.txn, rec.ending, rec.shard.serving // otherwise its client asks the next owner
-	rec.shard.locks.Release(rec.locks)
-	o.endWatches(rec)
-	if o.forget(rec); e != nil && answers {
-		o.send(e.link, o.newAnswer(txn, e.id, wire.Status_OK))
-	}
 }
 
 // reaping is a pass over the roster. It frees the locks of clients whose lease has ended, and forgets those that have nothing here.

@@ -287,6 +287,55 @@ func TestLargeTransactionRollsBackLittle(t *testing.T) {
 	})
 }
 
+// manyLocks has w take 200,000 locks in shard 0, each under a savepoint of its own. Every other one upgrades the one before.
+func (l *large) manyLocks(w *txn) (some keyspace.Key) {
+	for range 1000 {
+		var calls []*outcome
+		for table := range keyspace.Table(100) {
+			some = l.scattered(1)[0]
+			for _, mode := range []keyspace.Mode{keyspace.Shared, keyspace.Exclusive} {
+				w.client.After(0, func() { w.Savepoint() })
+				calls = append(calls, l.lock(w, 2*(table%2), mode, some))
+			}
+		}
+		l.await(nil, calls...)
+	}
+	return some
+}
+
+// A call that follows the rollback at once must keep its lock, although it asks for a key that is about to be freed.
+func TestLargeRollback(t *testing.T) {
+	runLarge(t, 2, 2, 100_000, func(l *large) {
+		w, rollback := l.begin(l.Clients[0]), new(holder.Call)
+		rollback.SetRollback(w.Savepoint())
+		l.await(nil, l.lock(w, 0, keyspace.Exclusive, keyspace.Int(-1)))
+		last := l.manyLocks(w)
+		waiter := l.lock(l.begin(l.Clients[1]), 0, keyspace.Exclusive, keyspace.Int(-1))
+		rolledBack := l.start(w, rollback, nil)
+		l.run(10 * time.Microsecond)
+		l.await(nil, rolledBack, l.lock(w, 2, keyspace.Exclusive, last), waiter)
+		c := new(holder.Call)
+		l.await(holder.ErrConflict, l.start(l.begin(l.Clients[1]), c, c.SetLock(l.Shards, 2, keyspace.Shared, true, []keyspace.Key{last})))
+	})
+}
+
+// Its holder turns long, runs again and is released, and each time those who wait for it are woken.
+func TestLargeHolderIsAwaited(t *testing.T) {
+	runLarge(t, 2, 2, 100_000, func(l *large) {
+		w := l.begin(l.Clients[0])
+		last := l.manyLocks(w)
+		waiters := []*outcome{l.lock(l.begin(l.Clients[1]), 2, keyspace.Shared, last), l.lock(l.begin(l.Clients[1]), 2, keyspace.Shared, last)}
+		blocker, held := l.waiter()
+		l.run(time.Second)
+		blocked := l.lock(w, 1, keyspace.Exclusive, held)
+		l.run(10 * time.Millisecond)
+		l.await(nil, l.release(blocker), blocked)
+		l.run(time.Second)
+		l.await(nil, l.release(w))
+		l.await(nil, waiters...)
+	})
+}
+
 func TestLargeClientDies(t *testing.T) {
 	runLarge(t, 2, 2, 10_000, func(l *large) {
 		first := l.scattered(1)

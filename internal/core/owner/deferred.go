@@ -1,0 +1,81 @@
+package owner
+
+import (
+	"unsafe"
+
+	"rowlock/internal/net/wire"
+)
+
+// A rollback or a release can be too large for one step. The request is then put off, and taken up again for each further slice.
+// Later requests of the same transaction in that shard wait behind it, so they are still handled and answered in order.
+// Nobody else waits.
+type deferred struct {
+	task
+	requests []deferredRequest
+	bytes    int64 // of all that have ever been among them
+}
+
+type deferredRequest struct {
+	link    *Link
+	encoded []byte // the request's own bytes were borrowed
+	charged int64  // lock memory
+}
+
+// freeDeferredBytes are not charged to lock memory, for a release must succeed when that is full.
+// They are room for a few requests, and no more than a transaction of over one slice is about to free.
+const freeDeferredBytes = 4 << 10
+
+func (o *Owner) putOff(l *Link, r *wire.Request) {
+	d, request := o.deferredOf(l.client, recordKey{r.Txn, int(r.Shard)}), deferredRequest{link: l}
+	request.encoded, _ = r.MarshalVT()
+	bytes := 2*int64(unsafe.Sizeof(request)) + int64(len(request.encoded))
+	if d.bytes+bytes > freeDeferredBytes {
+		if !o.config.Memory.Admits(bytes) || !o.config.Memory.Reserve(bytes) {
+			o.refuse(l, "the node has no lock memory left for requests that wait for a large rollback or release")
+			return
+		}
+		request.charged = bytes
+	}
+	d.requests, d.bytes = append(d.requests, request), d.bytes+bytes
+}
+
+// deferredOf returns the deferred requests of a transaction in a shard, and starts their task if there are none yet.
+func (o *Owner) deferredOf(c *client, key recordKey) *deferred {
+	d := c.deferred[key]
+	if d == nil {
+		d = new(deferred)
+		d.slice = func() bool {
+			if len(d.requests) > 0 {
+				o.takeUp(d)
+			}
+			if len(d.requests) == 0 {
+				delete(c.deferred, key)
+			}
+			return len(d.requests) > 0
+		}
+		if c.deferred == nil {
+			c.deferred = map[recordKey]*deferred{}
+		}
+		c.deferred[key] = d
+		o.enqueue(&d.task)
+	}
+	return d
+}
+
+// takeUp handles the first request of d as if it had just arrived. If its link has closed or its epoch is over, its client sends it again.
+func (o *Owner) takeUp(d *deferred) {
+	if o.Stalled(o.now) {
+		return // it may neither be handled nor dropped
+	}
+	first, r := d.requests[0], new(wire.Request)
+	_ = r.UnmarshalVTUnsafe(first.encoded)
+	if s := o.servedFor(r); s != nil && !first.link.closed {
+		done := o.step(first.link, s, r)
+		o.sendRiders(first.link)
+		if o.work(s); !done {
+			return
+		}
+	}
+	o.config.Memory.Free(first.charged)
+	d.requests[0], d.requests = deferredRequest{}, d.requests[1:]
+}
