@@ -151,7 +151,7 @@ func (c *Charge) set(bytes int64, k kind) {
 	c.bytes, c.kind = bytes, k
 }
 
-// What a reservation must leave free is a part of what its caller has, and half as large a part of what its connection has.
+// What a reservation must leave free is a part of what its caller will then have, and half as large a part of what its connection will.
 // What has begun may go further than what is new, so that it can finish.
 const (
 	newLeaves   = 8
@@ -160,7 +160,7 @@ const (
 
 func (a *account) mayReserve(bytes int64, k kind, leaves int64) error {
 	p := a.pool
-	for p.sums[k]+bytes+(a.caller.sums[k]+a.sums[k]/2)/leaves > p.size/8*ceilings[k].eighths {
+	for p.sums[k]+bytes+(a.caller.sums[k]+bytes+(a.sums[k]+bytes)/2)/leaves > p.size/8*ceilings[k].eighths {
 		if !p.closeUnused() {
 			p.offenders.note(a, refused)
 			return fmt.Errorf("%w for %s, of which %s has %d%%: use fewer at once, or more nodes, or give it more lock memory and open files",

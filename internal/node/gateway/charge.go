@@ -19,6 +19,7 @@ const (
 	bodyByteCost  = 64 // two bytes on the wire can become a message, a key and a sorted copy of it
 	txnCost       = 2 << 10
 	shardCost     = 512 // for each shard that a transaction may have asked
+	partCost      = 512 // for each part of a call, while that is under way
 	savepointCost = 32
 	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
 	keepAliveByteCost = 16
@@ -95,6 +96,29 @@ func reserveWhileWaiting(next connect.UnaryFunc) connect.UnaryFunc {
 		defer charge.Unreserve()
 		return next(ctx, r)
 	}
+}
+
+// mostParts bounds the parts of a call, which has one for each request and shard. A request with no keys is for a whole table.
+func mostParts(asked []*pb.TableKeys, shards int) (parts int) {
+	for _, r := range asked {
+		switch keys := len(r.GetKeys()); {
+		case !r.GetSharded():
+			parts++
+		case keys == 0:
+			parts += shards
+		default:
+			parts += min(keys, shards)
+		}
+	}
+	return parts
+}
+
+// chargeParts is needed because twenty bytes can ask for a part in every shard. The first part is included in what a request costs anyway.
+func chargeParts(ctx context.Context, parts int) error {
+	if parts <= 1 {
+		return nil
+	}
+	return exhausted(callers.ChargeOf(ctx).Grow(int64(parts) * partCost))
 }
 
 // exhausted is the status of a charge that was refused, or nil if it was not.

@@ -1,7 +1,7 @@
 // Package gateway serves the public API of proto/rowlock/v1, as gRPC and as HTTP/JSON. The node acts as
 // its callers' client, which adds one link to the chain of leases:
 //
-//	etcd --> a shard's owner --> the gateway's client --> the caller
+//	coordinators --> a shard's owner --> the gateway's client --> the caller
 //
 // The gateway keeps a transaction for a lease after it last heard of it. Separately, each reply promises the
 // caller an instant until which the locks are safe. Four rules keep that promise true:
@@ -19,8 +19,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,16 +41,15 @@ type Config struct {
 
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
 type Gateway struct {
-	config   Config
+	ready    func() error
 	sessions *registry
-
-	dialling sync.Mutex
-	client   atomic.Pointer[rowlock.Client]
-	closed   atomic.Bool
+	clients  clients
 }
 
 // New returns a Gateway, to be mounted and in the end closed.
-func New(config Config) *Gateway { return &Gateway{config: config, sessions: newRegistry()} }
+func New(config Config) *Gateway {
+	return &Gateway{ready: config.Ready, sessions: newRegistry(), clients: clients{config: config}}
+}
 
 // Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.
 func (g *Gateway) Mount(mux *http.ServeMux) {
@@ -61,47 +58,19 @@ func (g *Gateway) Mount(mux *http.ServeMux) {
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
 	mount := func(path string, h http.Handler) { mux.Handle(path, chargeBody(h)) }
 	mount(pb.NewLocksHandler(service{g}, options))
-	mount(grpchealth.NewHandler(health(g.config.Ready), options))
+	mount(grpchealth.NewHandler(health(g.ready), options))
 	reflector := grpcreflect.NewStaticReflector(pb.LocksName, grpchealth.HealthV1ServiceName)
 	mount(grpcreflect.NewHandlerV1(reflector, options))
 	mount(grpcreflect.NewHandlerV1Alpha(reflector, options))
 }
 
-var errClosing = errors.New("this node is stopping")
-
-func (g *Gateway) dial(ctx context.Context) (*rowlock.Client, error) {
-	if c := g.client.Load(); c != nil && !g.closed.Load() {
-		return c, nil
-	}
-	// The deadline starts before the queue for the mutex, so that failures do not add up.
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	g.dialling.Lock()
-	defer g.dialling.Unlock()
-	if g.closed.Load() {
-		return nil, connect.NewError(connect.CodeUnavailable, errClosing)
-	}
-	if g.client.Load() == nil {
-		c, err := rowlock.Dial(ctx, g.config.Seeds, g.config.Options...)
-		if err != nil {
-			return nil, err
-		}
-		g.client.Store(c)
-	}
-	return g.client.Load(), nil
-}
-
 // Close aborts the open transactions, and releases them once their callers no longer trust them: within a second.
 func (g *Gateway) Close() {
-	g.dialling.Lock()
-	g.closed.Store(true)
-	g.dialling.Unlock()
+	g.clients.closed.Store(true)
 	for _, s := range g.sessions.open() {
 		time.Sleep(time.Until(s.lastPromise()))
 	}
-	if c := g.client.Load(); c != nil {
-		c.Close()
-	}
+	g.clients.close()
 }
 
 type health func() error

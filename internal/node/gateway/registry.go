@@ -64,11 +64,12 @@ func (r *registry) open() []*session {
 	return slices.Collect(maps.Values(r.live))
 }
 
-func (r *registry) finish(s *session, failed bool) {
+// finish reports whether s was live until now.
+func (r *registry) finish(s *session, failed bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.live[s.handle] == nil {
-		return
+		return false
 	}
 	delete(r.live, s.handle)
 	queue, keep, kept := &r.released, keepReleased, (*session)(nil)
@@ -80,4 +81,5 @@ func (r *registry) finish(s *session, failed bool) {
 		delete(r.finished, (*queue)[0])
 		*queue = (*queue)[1:]
 	}
+	return true
 }

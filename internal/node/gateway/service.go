@@ -10,7 +10,6 @@ import (
 
 	"rowlock"
 	"rowlock/internal/core/holder"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
@@ -30,10 +29,6 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 	if err := wire.CheckLease(lease); err != nil {
 		return nil, status(fmt.Errorf("%w: %w", rowlock.ErrInvalid, err))
 	}
-	client, err := g.dial(ctx)
-	if err != nil {
-		return nil, status(err)
-	}
 	label := string([]byte(r.Label[:min(len(r.Label), wire.MaxLabel)])) // a copy, which lets go of a long one
 	opts := []rowlock.TxnOption{
 		rowlock.WithPriority(int(r.Priority)), rowlock.WithLabel(label), rowlock.WithLockTimeout(millis(r.LockTimeoutMs)),
@@ -45,9 +40,9 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 			opts, yielded = append(opts, rowlock.WithRetryOf(earlier.txn)), earlier.yielded.Load()
 		}
 	}
-	s, err := g.begin(ctx, client.Begin(opts...), lease)
+	s, err := g.begin(ctx, lease, opts)
 	if err != nil {
-		return nil, err
+		return nil, status(err)
 	}
 	s.yielded.Store(yielded)
 	return &pb.BeginResponse{Txn: s.handle, Id: s.txn.ID().String()}, nil
@@ -64,15 +59,19 @@ type lockRequest interface {
 // A lockCall is given what was asked, once that has been checked. It returns a grant for each request, and says whether it took anything.
 type lockCall func(*rowlock.Txn, []rowlock.Request) (grants []rowlock.Grant, took bool, err error)
 
-// lock makes a call that may go to so many shards, and returns its grants with the fences of the keys in its requests.
-func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys, shards int, call lockCall) (_ []*pb.Grant, trustMs uint32, err error) {
+// lock makes a call, and returns its grants with the fences of the keys in its requests.
+func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys, call lockCall) (_ []*pb.Grant, trustMs uint32, err error) {
 	s, err := g.resume(ctx, r.GetTxn())
 	requests, invalid := requestsFrom(asked)
 	if err = cmp.Or(err, invalid); err != nil {
 		return nil, 0, status(err)
 	}
-	if err := s.admitCall(r.GetRollbacks(), shards); err != nil {
+	parts := mostParts(asked, s.client.Shards())
+	if err := s.admitCall(r.GetRollbacks(), parts); err != nil {
 		return nil, 0, status(err)
+	}
+	if err := chargeParts(ctx, parts); err != nil {
+		return nil, 0, err
 	}
 	grants, took, err := call(s.txn, requests)
 	if err == nil {
@@ -93,7 +92,7 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 
 // lockOne is lock for a call of one request. call leaves in it the keys that were taken.
 func (g service) lockOne(ctx context.Context, r lockRequest, asked *pb.TableKeys, call func(*rowlock.Txn, *rowlock.Request) (rowlock.Grant, error)) (*pb.Grant, uint32, error) {
-	grants, trustMs, err := g.lock(ctx, r, []*pb.TableKeys{asked}, mostShards(asked),
+	grants, trustMs, err := g.lock(ctx, r, []*pb.TableKeys{asked},
 		func(txn *rowlock.Txn, requests []rowlock.Request) ([]rowlock.Grant, bool, error) {
 			grant, err := call(txn, &requests[0])
 			return []rowlock.Grant{grant}, grant.Entries > 0, err
@@ -102,17 +101,6 @@ func (g service) lockOne(ctx context.Context, r lockRequest, asked *pb.TableKeys
 		return nil, 0, err
 	}
 	return grants[0], trustMs, nil
-}
-
-func mostShards(asked ...*pb.TableKeys) (shards int) {
-	for _, r := range asked {
-		if r.GetSharded() {
-			shards += len(r.Keys)
-		} else {
-			shards++
-		}
-	}
-	return shards
 }
 
 func (g service) Lock(ctx context.Context, r *pb.LockRequest) (*pb.LockResponse, error) {
@@ -127,7 +115,7 @@ func (g service) Lock(ctx context.Context, r *pb.LockRequest) (*pb.LockResponse,
 }
 
 func (g service) LockAll(ctx context.Context, r *pb.LockAllRequest) (*pb.LockAllResponse, error) {
-	grants, trust, err := g.lock(ctx, r, r.Requests, mostShards(r.Requests...),
+	grants, trust, err := g.lock(ctx, r, r.Requests,
 		func(txn *rowlock.Txn, requests []rowlock.Request) ([]rowlock.Grant, bool, error) {
 			grants, err := txn.LockAll(ctx, requests...)
 			return grants, slices.ContainsFunc(grants, func(g rowlock.Grant) bool { return g.Entries > 0 }), err
@@ -136,11 +124,7 @@ func (g service) LockAll(ctx context.Context, r *pb.LockAllRequest) (*pb.LockAll
 }
 
 func (g service) LockTable(ctx context.Context, r *pb.LockTableRequest) (*pb.LockTableResponse, error) {
-	shards := 1
-	if r.Sharded {
-		shards = keyspace.MaxShards
-	}
-	grants, trust, err := g.lock(ctx, r, []*pb.TableKeys{{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode}}, shards,
+	grants, trust, err := g.lock(ctx, r, []*pb.TableKeys{{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode}},
 		func(txn *rowlock.Txn, requests []rowlock.Request) ([]rowlock.Grant, bool, error) {
 			grant, err := txn.LockTable(ctx, requests[0].Table, requests[0].Mode)
 			return []rowlock.Grant{grant}, true, err

@@ -20,6 +20,7 @@ type session struct {
 	gateway *Gateway
 	handle  string
 	who     certs.Identity // only that certificate's holder can use the handle
+	client  *client
 	txn     *rowlock.Txn
 	lease   time.Duration
 	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
@@ -44,12 +45,18 @@ type session struct {
 	rollbacks  uint32 // how many are complete
 }
 
-func (g *Gateway) begin(ctx context.Context, txn *rowlock.Txn, lease time.Duration) (*session, error) {
+func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock.TxnOption) (*session, error) {
 	charge, err := callers.ChargeOf(ctx).Transaction(txnCost)
 	if err != nil {
 		return nil, exhausted(err)
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: arrivalOf(ctx).who, txn: txn, lease: lease, charge: charge}
+	who := arrivalOf(ctx).who
+	client, err := g.clients.take(ctx, who)
+	if err != nil {
+		charge.Free()
+		return nil, err
+	}
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, txn: client.Begin(opts...), lease: lease, charge: charge}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.expires, s.reaper = time.Now().Add(lease), time.AfterFunc(lease, s.reap)
@@ -94,7 +101,9 @@ func (s *session) end(cause error) {
 }
 
 func (s *session) forget(failed bool) {
-	s.gateway.sessions.finish(s, failed)
+	if s.gateway.sessions.finish(s, failed) {
+		s.gateway.clients.giveBack(s.client)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reaper.Stop()
@@ -136,7 +145,7 @@ func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error
 	defer s.mu.Unlock()
 	if s.ended != nil {
 		return 0, false, s.ended
-	} else if s.gateway.closed.Load() {
+	} else if s.gateway.clients.closed.Load() {
 		return 0, false, fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing)
 	}
 	until, err := s.txn.HeldUntil()
@@ -179,8 +188,8 @@ func (s *session) lastPromise() time.Time {
 	return s.promised
 }
 
-// admitCall checks a call's place among the rollbacks, and pays for the shards that it may add.
-func (s *session) admitCall(rollbacks uint32, shards int) error {
+// admitCall checks a call's place among the rollbacks, and pays for the shards that its parts may add.
+func (s *session) admitCall(rollbacks uint32, parts int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended != nil {
@@ -188,7 +197,7 @@ func (s *session) admitCall(rollbacks uint32, shards int) error {
 	} else if rollbacks != s.rollbacks {
 		return s.outOfTurn(rollbacks)
 	}
-	shards = min(shards, s.gateway.client.Load().Shards()-s.shards)
+	shards := min(parts, s.client.Shards()-s.shards)
 	err := s.grow(int64(shards) * shardCost)
 	if err == nil {
 		s.shards += shards
