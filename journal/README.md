@@ -78,6 +78,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [heirs](heirs.md) | replaced: coordinators agree beforehand who may replace them |
 | [many-nodes](many-nodes.md) | nobody rereads the map; replaced: renewals share a transaction |
 | [planned-moves](planned-moves.md) | freeze, stage, swap |
+| [heavy-moves](heavy-moves.md) | move a shard outside the mutex, and vouch for a heavy one until it has arrived |
 | [placement](placement.md) | by count, until load says otherwise |
 | **Speed** | |
 | [measuring-the-headline](measuring-the-headline.md) | an open loop that does not measure itself |

@@ -72,16 +72,30 @@ and a `Close` that spun for ever on a transaction whose calls were only partly f
 - *The exact settlement is slow because of its waiters.* Its p99 had been reported as 5, 90 and 364 ms. With calls of 1,000 keys the old code gave 2 to 13 ms here, in this case and in `night` with a raised budget.
   Only large calls brought such figures: with 100,000 keys in each, the p99 was 78 ms. That is the first of the steps below, and whether it was the reported cause is not known.
 
+## A second pass
+
+These were found later, and each has a scenario that passed the meter's bound before. [A planned move](heavy-moves.md) has a page of its own.
+
+| the step | what it does now |
+| --- | --- |
+| A rollback went through all that it freed: [0.7 s](callers.md#an-independent-test) for 5.2 million locks. | It goes in slices, and each holding remembers how far it has got. So it can be broken off by a lost connection or a move, and asked for again. |
+| Any request that followed a large release had the rest of that done at once. | It waits, as does one that follows a rollback (`owner/deferred.go`). |
+| A holder that changed its state, or was released, looked at every lock for waiters. A client could ask for that again and again. | A holding lists the locks that are awaited. |
+
+The difficulty was the order. A client may send a call right behind its rollback, and counts on the answers coming in that order. Closing the link, or no longer reading it, would have held up
+the client's other transactions. Holding such calls back in the client would have left a faulty one free to force the long step. So they wait at the owner, in a list for that transaction.
+At first that list was charged to lock memory from its first byte, and the simulator found a release that was refused for want of memory. Its first 4 KiB are now free.
+
 ## The steps that are still long
 
-- **A rollback** goes through all that its transaction holds in the tables where it has something to free: [0.7 s](callers.md#an-independent-test) for 5.2 million locks, each under a savepoint of its own.
 - **A call's own keys are checked and granted in one step.** A check that is spread over steps could go stale. The budget bounds this step, so raising the budget raises it.
   At 20,000 unrelated calls a second in `exact-keys`, the longest wait was 29 ms with calls of 10,000 keys and 77 ms with calls of 100,000 (one run each).
 - **The first range in a table of very many exact keys** reads the whole hash table, if it meets no holder: 10 ms for 1.5M keys. So do later ones, less and less, until the keys have been moved to the tree.
   Capping the hash table at 262,144 keys made that 1.4 ms, but a short transaction in such a table then cost 15 to 18 µs instead of 4.3. That one-line trial was not kept.
-- **A planned move** exports, imports and drops a whole shard, each in one step.
+- **A replacement, a range and a part that is given back go through all that their transaction has in that table.** The budget bounds this too.
+- **A holder that turns long, or is released, goes through those of its locks that are awaited.** Each of those is there because of another's call.
 - **A grant, a withdrawal or a rollback can go through the other waiting calls of its own transaction,** and on a sharded table so can a new call. A new range wakes all who wait inside it.
 - **A client** that reconnects sends all that is unanswered for a shard in one step, and one that loses a shard aborts all its transactions there in one.
 
-The last three were read off the code, and not measured.
+The last four were read off the code, and not measured.
 A round of nudges is paced at 20,000 a second for the whole node. So while 100,000 holders are in someone's way, every blocker on that node is nudged only every 5 s, and sweeps keep rule 12.

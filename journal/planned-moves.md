@@ -4,7 +4,7 @@
 - **Options.** Wait for it to empty; copy it while it serves; or freeze it, send everything, and swap its record.
 - **Choice.** The last. A shard of over 8 MiB stays where it is, unless its node is stopping.
 - **Deciding number.** None decided it. On an overloaded machine, a shard of up to 100,000 exact keys was frozen for 41 to 192 ms.
-- **Status.** It stands.
+- **Status.** It stands. [heavy-moves](heavy-moves.md) adds how a shard of any size gets across.
 
 *The code of what lost.* The other options were not built, so they have no commit.
 
