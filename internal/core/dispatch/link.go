@@ -54,6 +54,9 @@ func NewLink(node Node, shards *Map, mostCredit int) *Link {
 	return l
 }
 
+// SetCaller sets owner.Link.Caller. It must come before the first request.
+func (l *Link) SetCaller(name string) { l.links[0].Caller = name }
+
 // Receive handles one request, which was read at about now.
 func (l *Link) Receive(r *wire.Request, now clock.Time) {
 	if l.hello == nil {
@@ -137,6 +140,7 @@ func (l *Link) Extend() {
 		}
 		l.promise.CompareAndSwap(nil, new(promise)) // the first owner no longer speaks for the link alone
 		link := l.links[0].Beside(&side{l.node.Conn(i), l, true})
+		link.Caller = l.links[0].Caller
 		l.links, l.roundAt = append(l.links, link), 0
 		o, now := l.node.Owner(i)
 		o.Receive(link, &wire.Request{Op: wire.Op_HELLO, Hello: l.hello, Sent: l.sent, UnheardNs: int64(now.Sub(l.renewed))}, now)

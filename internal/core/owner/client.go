@@ -21,7 +21,8 @@ type Conn interface {
 
 // A Link is one connection from a client.
 type Link struct {
-	MostCredit int // unless 0, it never gets more; the simulator narrows it
+	Caller     string // whose certificate it has shown
+	MostCredit int    // unless 0, it never gets more; the simulator narrows it
 
 	conn   Conn    // nil once closed
 	client *client // nil until HELLO

@@ -38,6 +38,25 @@ func TestAFloodOfWatchesTakesNoMemoryAndDelaysNobodyForLong(t *testing.T) {
 	}
 }
 
+func TestInventedWatchesOnManyLinksDelayOnlyTheirOwnCaller(t *testing.T) {
+	o := serving(t, time.Hour)
+	for client := range byte(50) {
+		l, _ := connect(o, 2+client, at(0))
+		l.Caller = "liar"
+		for txn := range uint64(mostReturning) {
+			o.Receive(l, watchFor(0, txn), at(0))
+		}
+	}
+	bystander, in := connect(o, 1, at(0))
+	o.Receive(bystander, watchFor(0, 1), at(0))
+	for now := time.Duration(0); now < 10*time.Millisecond; now += time.Millisecond {
+		o.Tick(at(now))
+	}
+	if in.last().Kind != wire.Kind_GONE {
+		t.Error("the bystander's retries are still held back")
+	}
+}
+
 // A stranger blocks one bystander and waits for another. Whatever it says of its progress, of yields and of watches,
 // both keep their places, and nothing is left once all have gone.
 func FuzzProgress(f *testing.F) {

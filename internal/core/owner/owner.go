@@ -76,7 +76,7 @@ type Owner struct {
 
 	timers     timer     // the head of a ring, the first to end first
 	untold     []newWait // calls whose clients are to be told again what they wait for
-	returning  []watch
+	returning  [][]watch // a line for each caller that has any, in the order of their turns
 	nextReturn clock.Time
 	yields     []Yield // the most recent
 

@@ -155,7 +155,23 @@ func (o *Owner) queueReturn(w watch) {
 		return
 	}
 	w.link.returning++
-	o.returning = append(o.returning, w)
+	if i := slices.IndexFunc(o.returning, func(line []watch) bool { return line[0].link.Caller == w.link.Caller }); i >= 0 {
+		o.returning[i] = append(o.returning[i], w)
+	} else {
+		o.returning = append(o.returning, []watch{w})
+	}
+}
+
+// nextReturning goes round the callers. No owner can check how many have yielded, or to what, so a client's word counts only in its caller's turn.
+func (o *Owner) nextReturning() watch {
+	line := o.returning[0]
+	w := line[0]
+	line[0], o.returning[0], o.returning = watch{}, nil, o.returning[1:]
+	if len(line) > 1 {
+		o.returning = append(o.returning, line[1:])
+	}
+	w.link.returning--
+	return w
 }
 
 // letReturn lets those that have yielded come back at the pace of a herd. Each starts from the beginning and takes
@@ -165,9 +181,7 @@ func (o *Owner) letReturn() {
 		o.nextReturn = max(o.nextReturn, o.now.Add(herdStep)) // a herd holds locks, so it goes first
 	}
 	for len(o.returning) > 0 && o.now >= o.nextReturn {
-		w := o.returning[0]
-		o.returning[0], o.returning = watch{}, o.returning[1:]
-		w.link.returning--
+		w := o.nextReturning()
 		if o.config.Memory.Free(watchBytes); w.link.closed {
 			continue // nobody comes back, so it takes no turn
 		}

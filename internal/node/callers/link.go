@@ -10,13 +10,14 @@ import (
 // A Link is the connection of a Go client.
 type Link struct {
 	*transport.Conn
-	Footprint int // about how much memory it takes while it is idle
+	Name      string // of its caller
+	Footprint int    // about how much memory it takes while it is idle
 	account   *account
 }
 
 func (f *Frontend) serveLink(name string, conn *transport.Conn) {
 	defer conn.Free()
-	l := &Link{Conn: conn, Footprint: transport.Footprint(f.config.Certs != nil)}
+	l := &Link{Conn: conn, Name: name, Footprint: transport.Footprint(f.config.Certs != nil)}
 	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
 	defer l.account.close("")
 	if err := l.account.own.reserve(links); err != nil {

@@ -75,6 +75,7 @@ var offences = []offence{
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
 	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
 	{name: "stalled handshakes", connections: 3000, commit: offender.stallHandshake, byStranger: true},
+	{name: "endless probes", connections: 200, commit: offender.probe, byStranger: true},
 }
 
 func (o offender) run(ctx context.Context) {
@@ -250,6 +251,14 @@ func (o offender) stallHandshake(ctx context.Context, i int) {
 		pair.Certificate = [][]byte{hugeCertificate}
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
 		tls.Client(&cutShort{conn, len(hugeCertificate)}, config).Handshake()
+		io.Copy(io.Discard, conn)
+	}
+}
+
+// probe sends as many headers as any stranger may on half of its connections, and none on the others.
+func (o offender) probe(ctx context.Context, i int) {
+	if conn := o.dial(ctx, i, o.HTTP); conn != nil {
+		io.WriteString(conn, "GET /probe/ready HTTP/1.1\r\n"+strings.Repeat("a:\r\n", i/2%2*4000)+"\r\n")
 		io.Copy(io.Discard, conn)
 	}
 }

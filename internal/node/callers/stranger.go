@@ -202,16 +202,21 @@ func (s *stranger) readRequest() (*http.Request, error) {
 // Probes are for Kubernetes and load balancers, which have no certificate. So they are asked without TLS, and the answer is only a status.
 const probePrefix = "GET /probe/"
 
+// probeBytes is several times what Kubernetes sends. Headers cost far more to parse than to send.
+const probeBytes = 1 << 10
+
 // answerProbe reports whether the stranger is a probe. If so, it has been answered and closed.
 func (s *stranger) answerProbe(ready func() error) bool {
 	if !bytes.HasPrefix(s.unread, []byte(probePrefix)) {
 		return false
 	}
+	s.left = probeBytes
 	r, err := s.readRequest()
 	if err != nil {
 		s.turnAway(badHandshake)
 		return true
 	}
+	time.Sleep(s.account.step().Sub(clock.Now()))
 	answer := http.Response{StatusCode: http.StatusNotFound, ProtoMajor: 1, ProtoMinor: 1, Close: true}
 	switch path := r.URL.Path; {
 	case path == "/probe/ready" && ready() != nil:

@@ -170,6 +170,7 @@ func (l *link) unused() time.Duration { return clock.Now().Sub(clock.Time(l.hear
 func (s *Server) Serve(caller *callers.Link) {
 	l := &link{server: s, conn: caller.Conn, caller: caller}
 	l.state = dispatch.NewLink(l, s.shards, 0)
+	l.state.SetCaller(caller.Name)
 	l.heard.Store(int64(clock.Now()))
 	caller.WhenUnused(l.unused)
 	var err error
