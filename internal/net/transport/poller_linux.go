@@ -23,6 +23,7 @@ import (
 // more work, and the lock table moves to a new core's cache. Here one wake-up serves all that has arrived.
 type Poller struct {
 	epoll, wake int
+	parker      *parker
 	running     sync.WaitGroup
 	extra       atomic.Int32 // threads in catchUp
 	idle        atomic.Int64 // the time.Duration for which it has waited
@@ -51,6 +52,9 @@ func NewPoller() *Poller {
 		unix.Close(epoll)
 		return nil
 	}
+	if runtime.GOMAXPROCS(0) == 1 {
+		p.parker = newParker(p)
+	}
 	p.running.Go(p.run)
 	return p
 }
@@ -64,6 +68,7 @@ func (p *Poller) Close() {
 	if p != nil {
 		_, _ = unix.Write(p.wake, []byte{1, 1, 1, 1, 1, 1, 1, 1})
 		p.running.Wait()
+		p.parker.close()
 		unix.Close(p.wake)
 		unix.Close(p.epoll)
 	}
@@ -130,6 +135,9 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	began := clock.Now()
 	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
 		n = p.poll(events)
+	}
+	if n == 0 {
+		n = p.parker.park(events)
 	}
 	if n == 0 {
 		n, _ = unix.EpollWait(p.epoll, events[:], -1) // it fails only when a signal interrupts it
