@@ -32,3 +32,7 @@ func (*file) read([]byte) (int, error) { panic("unreachable") }
 func (*file) writeAll([]byte) error    { panic("unreachable") }
 func (*file) shut()                    {}
 func (*file) close()                   {}
+
+type acks struct{}
+
+func (acks) keepDelayed(uintptr) {}

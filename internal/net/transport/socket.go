@@ -116,11 +116,13 @@ type direct struct {
 	callback func(fd uintptr) bool
 	bytes    []byte
 	written  int
+	acks     acks
 }
 
 func newDirect(raw syscall.RawConn) *direct {
 	d := &direct{raw: raw}
 	d.callback = func(fd uintptr) bool {
+		d.acks.keepDelayed(fd)
 		d.written = tryWrite(fd, d.bytes)
 		return true
 	}
