@@ -41,6 +41,7 @@ type Config struct {
 	Callers       int           `json:"callers"`
 	Tables        int           `json:"tables"`
 	Keys          int           `json:"keys,omitempty"`
+	TableSkew     float64       `json:"table_skew"`
 	KeySkew       float64       `json:"key_skew"`
 	Partitions    int           `json:"partitions,omitempty"`
 	Sharded       bool          `json:"sharded"`
@@ -158,7 +159,7 @@ func Defaults(name string) Config {
 	p := presetNamed(name)
 	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: keyspace.DefaultBudget, LockMemory: 2 << 30,
 		Duration: 30 * time.Second, Warmup: 2 * time.Second, Clients: 4, Of: 1,
-		Rate: p.short.Rate, Callers: p.short.Callers, Tables: p.short.Tables, KeySkew: p.short.KeySkew, Hold: p.short.Hold,
+		Rate: p.short.Rate, Callers: p.short.Callers, Tables: p.short.Tables, TableSkew: p.short.TableSkew, KeySkew: p.short.KeySkew, Hold: p.short.Hold,
 		LockTimeout: p.short.LockTimeout, HotTables: p.short.HotTables, ByBegin: beginAll, StallFor: 3 * time.Second,
 		CallSize: 1000, Shape: string(workload.Spaced), Inside: 0.001,
 		RingMin: 2, RingMax: 8, Stagger: 10 * time.Millisecond, Accounts: 1000}
@@ -179,8 +180,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("--ring-size must be from 2 to %d", workload.MaxRing)
 	case c.TLS && len(c.Addr) > 0 || c.Certs != "" && len(c.Addr) == 0:
 		return errors.New("--tls is for a cluster that the run starts, and --certs for the one at --addr")
-	case c.KeySkew < 0 || c.KeySkew >= 1:
-		return errors.New("--key-skew must be at least 0, and below 1")
+	case min(c.TableSkew, c.KeySkew) < 0 || max(c.TableSkew, c.KeySkew) >= 1:
+		return errors.New("--table-skew and --key-skew must be at least 0, and below 1")
 	case c.Partitions < 0 || c.Partitions > 0 && (c.Sharded || c.Shuffled || c.Policy != "" || c.isDisturbed()):
 		return errors.New("--partitions must be positive, and goes with none of --sharded, --shuffled, --policy, a fault or an obstacle")
 	case c.Accounts < 2:
@@ -292,7 +293,8 @@ func (c Config) warmUp() workload.Short {
 func (c Config) short() workload.Short {
 	s := presetNamed(c.Workload).short
 	s.Rate, s.Callers, s.Tables, s.Sharded, s.Hold, s.LockTimeout = c.Rate, c.Callers, c.Tables, c.Sharded, c.Hold, c.LockTimeout
-	s.KeySkew, s.AtOnce, s.Validate, s.TrustLease = c.KeySkew, c.LockAll, c.ValidateFirst, c.TrustLease
+	s.TableSkew, s.KeySkew = c.TableSkew, c.KeySkew
+	s.AtOnce, s.Validate, s.TrustLease = c.LockAll, c.ValidateFirst, c.TrustLease
 	s.MaxKeys, s.HotTables, s.AnyOrder, s.PrivateFirst, s.OneIn = c.Keys, c.HotTables, c.AnyOrder, c.Private, c.OneIn
 	s.Retry, s.RetryWaiters = c.ByBegin != beginAll, c.ByBegin == beginNone
 	if c.Rate > 0 { // in a closed loop every caller would soon be stuck behind a settlement
