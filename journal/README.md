@@ -92,6 +92,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
 | [credit](credit.md) | the owner says how much may be sent, and when it is overloaded |
 | [fewer-frames](fewer-frames.md) | one release for a node; answers do not wait for a ride |
+| [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
+| [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
+| [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first; replaced: let one trigger judge |

@@ -65,7 +65,7 @@ Every node reads its own record twice a second. Reading less often would save mo
 
 ## What the soaks found
 
-[The figures](../docs/scale.md#1000-faults-with-leases-from-memory) have no wrong grant, lost fence or late deadlock. But the checker reported 845 calls as passed over for 1.5 s. We read a few, and they are of two kinds.
+[The figures](earlier-runs-at-scale.md#1000-faults-with-leases-from-memory) have no wrong grant, lost fence or late deadlock. But the checker reported 845 calls as passed over for 1.5 s. We read a few, and they are of two kinds.
 
 - **The transaction was in doubt**, as far as the faults of that moment show. Rule 17 makes its calls wait, and the checker did not know that. The recorder now calls `Err` when a call has taken a second, and the checker allows for a doubt
   that the history shows. The soaks were recorded before that. A first version allowed for any such call that ended in an abort, which explained only 48 of 321.
@@ -78,7 +78,7 @@ until the run ended 15 s after the load. The soaks that are reported have 64 tab
 
 ## On 200 one-core machines
 
-[The figures](../docs/scale.md#200-one-core-machines) are of one run each. We spoiled the night of 30 minutes ourselves, by copying the next run's programs to the machines while it ran. It shows what the lesser lengthening costs:
+[The figures](earlier-runs-at-scale.md#200-one-core-machines) are of one run each. We spoiled the night of 30 minutes ourselves, by copying the next run's programs to the machines while it ran. It shows what the lesser lengthening costs:
 a starved node can stand still for 2 s soon after its first delay, and is then replaced. We did not try whether the old rule would have saved those three.
 
 The runs with TLS were rehearsed with 40 clients, which hid that 1,000 cannot connect to one-core owners at once. They should be repeated with clients that start over a minute, and the storm looked into as a defect of its own.

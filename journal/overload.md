@@ -39,7 +39,7 @@ It now refuses once the line has grown for a second and would take a second to d
 
 ## Hundreds of clients, and those that come second
 
-**Problem.** With 400 clients on [200 machines](../docs/scale.md#recorded-histories), cycles stood for up to 16 s at one overloaded owner. So they did in two spells of the soak, where calls were also passed over for seconds.
+**Problem.** With 400 clients on [200 machines](earlier-runs-at-scale.md#recorded-histories), cycles stood for up to 16 s at one overloaded owner. So they did in two spells of the soak, where calls were also passed over for seconds.
 Real runs were too noisy to tell the causes apart, so the simulator's nodes got a cost for each message (97075b1). It showed three, and one was news: **four clients were enough**, if their transactions came to that owner second.
 
     go test ./lab/sim/world -run 'Overloaded|SentAgain|Dial|Stall|Route' -v
