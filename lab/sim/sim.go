@@ -100,7 +100,7 @@ const firstNarrowSeed = 2_000_000_000
 // as they do in a table with thousands of holders.
 const firstSlicedSeed = 3_000_000_000
 
-// From firstRestlessSeed on, owners also find that they are never idle. They say that they are overloaded.
+// From firstRestlessSeed on, owners also find that they read every request late. They say that they are overloaded.
 const firstRestlessSeed = 4_000_000_000
 
 // From firstManyOwnersSeed on, each node runs several owners behind its links, as one with several cores does.
@@ -115,7 +115,7 @@ func vary(c *world.Config, seed uint64) {
 	}
 	c.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
 	if seed >= firstRestlessSeed {
-		c.Window, c.NeverIdle = int(seed%3), true
+		c.Window, c.Lateness = int(seed%3), 20*time.Millisecond
 	} else if seed >= firstSlicedSeed {
 		c.Slice, c.EagerSweeps = 1+int(seed%4), seed%5 == 0
 	} else if seed >= firstNarrowSeed {

@@ -57,6 +57,9 @@ func NewLink(node Node, shards *Map, mostCredit int) *Link {
 // SetCaller sets owner.Link.Caller. It must come before the first request.
 func (l *Link) SetCaller(name string) { l.links[0].Caller = name }
 
+// NoteWait is owner.Link.NoteWait. All the owners have one credit for the link.
+func (l *Link) NoteWait(waited time.Duration) { l.links[0].NoteWait(waited) }
+
 // Receive handles one request, which was read at about now.
 func (l *Link) Receive(r *wire.Request, now clock.Time) {
 	if l.hello == nil {

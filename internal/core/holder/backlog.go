@@ -56,7 +56,12 @@ func (h *Holder) holdBack(c *Call) bool {
 	if s.takesNewcomers(h.now) {
 		return false
 	}
-	h.joinBacklog(t, s)
+	if s.turnsAway(t, h.now) {
+		h.abandon(c, s.link.overload)
+		s.link.shedUntil = h.now.Add(shedFor)
+	} else {
+		h.joinBacklog(t, s)
+	}
 	return true
 }
 

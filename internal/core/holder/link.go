@@ -31,8 +31,9 @@ type Link struct {
 
 	gathered   []wire.Rider // see together
 	credit     credit
-	overloaded bool  // as the owner last said, on whichever connection
-	overload   error // for those who are refused
+	overloaded bool       // as the owner last said, on whichever connection
+	shedUntil  clock.Time // see overload.go
+	overload   error      // for those who are refused
 
 	shards  []*shard      // those announced on this connection
 	trusted clock.Time    // until when locks in them are safe
@@ -192,7 +193,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 		r.UnheardNs = int64(unheard)
 	}
 	if r.SpendsCredit() {
-		r.Unread, l.credit.unread = uint32(len(l.credit.unread)), append(l.credit.unread, l.sent)
+		l.credit.spend(r)
 	}
 	r.ShortLease, l.short = l.short, false
 	switch r.Op {
@@ -292,7 +293,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			h.receiveFor(t, l, r)
 		}
 	}
-	h.letThrough(l)
+	h.spendCredit(l)
 }
 
 func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {

@@ -20,7 +20,7 @@ type request struct {
 	since     clock.Time // when it last left, or else when it was made
 	leftAlone bool       // as its transaction's only request, so no QUEUED is owed for it
 	sent      bool
-	putOff    bool  // it is at the gate
+	putOff    bool  // it waits for credit
 	alone     bool  // it is the first that its transaction has asked, in its only call
 	aside     bool  // see span.go
 	granted   bool  // provisionally, on the present connection
@@ -188,7 +188,11 @@ func (h *Holder) resend(r *request) {
 
 func (h *Holder) transmit(r *request) {
 	st := r.stake
-	if !st.shard.bound || h.stopAtGate(r) {
+	if !st.shard.bound {
+		return
+	}
+	if line := h.lineFor(r); line != nil {
+		line.join(r)
 		return
 	}
 	r.putOff = false

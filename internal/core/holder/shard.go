@@ -138,7 +138,7 @@ func (h *Holder) tend(s *shard) bool {
 	h.checkTrust(s)
 	if s.bound && s.inUse() {
 		h.renew(s.link)
-		h.letThrough(s.link)
+		h.spendCredit(s.link)
 	}
 	s.tried = s.tried || s.link != nil && s.link.dialFailed
 	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
@@ -311,7 +311,9 @@ func (h *Holder) resendAll(s *shard) bool {
 		h.forgetAnswers(r)
 		if patient && r.op != wire.Op_WITHDRAW {
 			s.link.credit.again.join(r)
-		} else if !h.stopAtGate(r) {
+		} else if line := h.lineFor(r); line != nil {
+			line.join(r)
+		} else {
 			h.letIn(r.stake)
 			h.resend(r)
 		}

@@ -75,21 +75,21 @@ func (t *Txn) Savepoint() uint32 {
 
 // A stake is a transaction's business with one shard.
 type stake struct {
-	txn      *Txn
-	shard    *shard
-	index    int // in shard.stakes
-	belief   belief
-	asked    bool // something may have reached an owner
-	checking bool // it is in doubt, and only the owner's answer can end that
-	atGate   bool // some request may be
-	reported bool // its owner has been told of the transaction's progress
-	unsure   bool // but may not have heard
-	progress wire.Progress
-	level    uint32
-	tenure   int64
-	locked   int64
-	entries  map[keyspace.Table]int // sharded tables only
-	requests []*request             // unanswered or provisionally granted, oldest first
+	txn        *Txn
+	shard      *shard
+	index      int // in shard.stakes
+	belief     belief
+	asked      bool // something may have reached an owner
+	checking   bool // it is in doubt, and only the owner's answer can end that
+	somePutOff bool // some request may be waiting for credit
+	reported   bool // its owner has been told of the transaction's progress
+	unsure     bool // but may not have heard
+	progress   wire.Progress
+	level      uint32
+	tenure     int64
+	locked     int64
+	entries    map[keyspace.Table]int // sharded tables only
+	requests   []*request             // unanswered or provisionally granted, oldest first
 
 	provisional int      // how many of those have been granted
 	kept        []uint64 // the provisional grants whose calls have returned, until the owner is told

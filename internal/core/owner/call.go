@@ -188,6 +188,8 @@ func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) 
 	w := o.stopWaiting(rec, id)
 	reply := o.outcome(rec, id, w.table, result)
 	reply.WaitedNs = int64(o.now.Sub(w.since))
+	rec.letGo = rec.shard.pace.gap > 0
+	rec.steerHerd()
 	o.send(w.link, reply)
 }
 

@@ -32,19 +32,19 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
-	told       uint64       // how many changes of shards it has been told of
-	unanswered int          // requests since the last reply
-	account    *account     // its credit
+	told       uint64 // how many changes of shards it has been told of
+	unanswered int    // requests since the last reply
+	credit     *credit
 	riders     []wire.Rider // answers that wait for the next reply
 	returning  int          // its watches in Owner.returning
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
-func NewLink(conn Conn) *Link { return &Link{conn: conn, account: new(account)} }
+func NewLink(conn Conn) *Link { return &Link{conn: conn, credit: new(credit)} }
 
 // Beside returns a Link for another Owner of the same node, over the same connection as l. The two have one credit.
 func (l *Link) Beside(conn Conn) *Link {
-	return &Link{conn: conn, account: l.account, MostCredit: l.MostCredit}
+	return &Link{conn: conn, credit: l.credit, MostCredit: l.MostCredit}
 }
 
 // Open reports whether l has been welcomed, and not closed since.
@@ -58,6 +58,7 @@ type client struct {
 	lease      time.Duration
 	expires    clock.Time
 	itsClock   clock.Remote
+	credit     *credit // of its latest link
 	tally      *tally
 	records    map[recordKey]*record
 	list       []*record // the same, in an order that a replay repeats
@@ -89,6 +90,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	o.Disconnect(c.link)
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
 	o.renew(l, r)
+	o.openCredit(l)
 
 	reply := o.newReply(wire.Kind_WELCOME)
 	reply.Cluster = &wire.Cluster{Id: o.config.Cluster, Shards: uint32(o.config.Shards), Former: o.config.Former}
@@ -172,7 +174,7 @@ func (o *Owner) promise(l *Link) (p Promise) {
 	if !o.ignoresKill(l.client) {
 		p.Kept = max(0, min(l.lease, wire.MaxTrust))
 	}
-	if p.Lease = max(0, min(p.Kept, o.leaseEnd.Sub(l.heard))); o.overloaded() {
+	if p.Lease = max(0, min(p.Kept, o.leaseEnd.Sub(l.heard))); l.credit.overloaded(o.now) {
 		p.Queued = l.refund
 	}
 	return p

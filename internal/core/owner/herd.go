@@ -25,8 +25,9 @@ const (
 
 // A pace is how a shard's herd is let go.
 type pace struct {
-	gap  time.Duration // between two calls; 0 while there is no herd
-	next clock.Time    // when the next is due
+	gap   time.Duration // between two calls; 0 while there is no herd
+	least time.Duration // what the links of those that went last can take
+	next  clock.Time    // when the next is due
 }
 
 // gatherHerd must come just before rec is released. It is not for a dead client's:
@@ -37,24 +38,32 @@ func (o *Owner) gatherHerd(rec *record) {
 		return // its few waiters could only keep their time by hurrying all those ahead of them
 	}
 	// Many small transactions that end together make a herd too, but only an owner that is short of time needs to care.
-	small := o.pool.size < usualPool && o.now.Sub(rec.lastCall) > longestHandOver
+	small := o.lately(o.lastLate) && o.now.Sub(rec.lastCall) > longestHandOver
 	if s.waiting < 2 || spread < herdStep || !s.locks.Gather(rec.locks, small) {
 		return
 	}
 	gap := max(min(spread/time.Duration(s.waiting), longestWakeGap), 1)
 	if s.pace.gap == 0 {
-		s.pace, o.herds = pace{gap, o.now}, append(o.herds, s)
+		s.pace, o.herds = pace{gap: gap, least: leastGap, next: o.now}, append(o.herds, s)
 	}
 	s.pace.gap = min(s.pace.gap, gap)
+}
+
+// steerHerd slows a herd down while the links of those that have gone are behind. Other links have no say, or one that
+// floods would hold up everyone's waiters.
+func (rec *record) steerHerd() {
+	if p := &rec.shard.pace; rec.letGo {
+		p.least = max(rec.client.credit.leastGap(), p.least-p.least/letGoPerWait)
+	}
 }
 
 func (o *Owner) letHerdGo(s *shard) {
 	if p := &s.pace; p.gap > 0 && o.now >= p.next {
 		p.next = max(p.next, o.now.Add(-mostOverdue))
-		gap := max(p.gap, o.leastGap()*time.Duration(len(o.herds)+o.pooled.otherHerds)) // or their releases would pile up in front of every renewal
+		gap := max(p.gap, p.least*time.Duration(len(o.herds))) // or their releases would pile up in front of every renewal
 		n := o.now.Sub(p.next)/gap + 1
 		p.next = p.next.Add(n * gap)
-		o.pool.woken += s.locks.LetGo(int(n))
+		s.locks.LetGo(int(n))
 	}
 }
 

@@ -61,8 +61,8 @@ func (o *Owner) closeLinks() {
 // work to repeat after a false one. And a client believes no reply that took longer than the lease, so a slow one would get nowhere.
 func (o *Owner) WantsLongLease(now clock.Time) bool { return o.settlements > 0 || now < o.slowUntil }
 
-func (o *Owner) noteRoundTrip(r *wire.Request) {
-	if r.ShortLease || o.overloaded() {
+func (o *Owner) noteRoundTrip(l *Link, r *wire.Request) {
+	if r.ShortLease || l.credit.overloaded(o.now) {
 		o.slowUntil = o.now.Add(slowRemembered)
 	}
 }

@@ -84,8 +84,8 @@ type Owner struct {
 	announcing announcing
 	reaping    reaping
 
-	pool   pool // the node's as of the last look, with what has been spent here since
-	pooled pooled
+	lastLate       clock.Time // when a request was last read later than leastTarget
+	lastOverloaded clock.Time // and when one last came on a link that is overloaded
 
 	relay      *deadlock.Relay
 	newWaits   []newWait         // oldest first
@@ -122,12 +122,11 @@ func New(config Config) *Owner {
 	config.Slice = cmp.Or(config.Slice, locktable.DefaultSlice)
 	o := &Owner{
 		config: config,
-		Shared: cmp.Or(config.Shared, NewShared(1)),
+		Shared: cmp.Or(config.Shared, NewShared()),
 		limits: func(keyspace.Table) locktable.Limits {
 			return locktable.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
 		},
 		lapsed:  true,
-		pool:    pool{size: usualPool},
 		shards:  make([]*shard, config.Shards),
 		routes:  make([]*wire.Route, config.Shards),
 		clients: map[uint64]*client{},
@@ -213,8 +212,8 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.hello(l, r)
 		return
 	}
-	owesReply := r.SpendsCredit() && o.spend(l, r)
-	o.noteRoundTrip(r)
+	owesReply := o.spend(l, r)
+	o.noteRoundTrip(l, r)
 	o.renew(l, r)
 	switch r.Op {
 	case wire.Op_RENEW:
@@ -229,7 +228,7 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.stepForRiders(l, r)
 	}
 	o.sendRiders(l)
-	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.account.spent.Load() > 0 {
+	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.credit.spent.Load() > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
 }
@@ -260,6 +259,9 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	rec := l.client.records[recordKey{r.Txn, s.number}]
 	if rec != nil && rec.ending != nil {
 		return false // what is left of it must not be taken for the whole
+	}
+	if rec != nil {
+		rec.steerHerd()
 	}
 	if rec != nil && len(r.Kept) > 0 {
 		o.keep(rec, r)

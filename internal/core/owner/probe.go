@@ -107,7 +107,7 @@ func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
 }
 
 func (o *Owner) sendProbe(to *record, reply *wire.Reply, payer *deadlock.Allowance) {
-	payer.Spend(o.probeCost(), o.now)
+	payer.Spend(to.client.credit.probeCost(), o.now)
 	o.tell(to, reply)
 }
 

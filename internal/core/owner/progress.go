@@ -150,7 +150,7 @@ func (o *Owner) tellUntold() {
 		o.untold = o.untold[1:]
 		if w := next.record.waitingCall(next.call); w != nil && w.untold {
 			if allowed {
-				o.notices.Spend(noticeCost*o.probeCost(), o.now)
+				o.notices.Spend(noticeCost*next.record.client.credit.probeCost(), o.now)
 			}
 			o.tellQueued(next.record, w)
 		}

@@ -33,6 +33,7 @@ type record struct {
 
 	holds      bool // it has been granted something
 	mayYield   bool
+	letGo      bool            // its latest wait ended while its shard had a herd
 	settlement bool            // it has locked settlementKeys
 	said       locktable.State // by its client, last
 	root       deadlock.Root   // by its word too: where the chain ends in which it is stuck, unless that is itself

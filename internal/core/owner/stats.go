@@ -67,7 +67,7 @@ type ShardStats struct {
 func (o *Owner) Stats(now clock.Time) Stats {
 	o.begin(now)
 	stats := Stats{Counts: o.counts, Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Clients: len(o.clients)}
-	stats.Overloaded = o.overloaded()
+	stats.Overloaded = o.lately(o.lastOverloaded)
 	for _, s := range o.shards {
 		if s == nil {
 			continue

@@ -185,7 +185,7 @@ func (o *Owner) letReturn() {
 		if o.config.Memory.Free(watchBytes); w.link.closed {
 			continue // nobody comes back, so it takes no turn
 		}
-		gap := max(longestWakeGap, o.leastGap())
+		gap := max(longestWakeGap, w.link.credit.leastGap())
 		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
 		o.tellGone(w)
 	}

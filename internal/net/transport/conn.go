@@ -6,12 +6,16 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"time"
+
+	"rowlock/internal/clock"
 )
 
 const (
@@ -42,6 +46,7 @@ type Conn struct {
 	in      *bufio.Reader
 	limit   int
 	version uint8
+	arrived clock.Time // see Waited
 
 	mu      sync.Mutex
 	queued  []byte
@@ -161,6 +166,10 @@ func (c *Conn) Next() ([]byte, bool) {
 	message, _ := c.Read()
 	return message, true
 }
+
+// Waited is for a Poller's handler. It says for how long the connection has had something to read, without a break, that came
+// no later than the message in hand. It is 0 if the connection has a goroutine to itself.
+func (c *Conn) Waited(now clock.Time) time.Duration { return now.Sub(cmp.Or(c.arrived, now)) }
 
 // Stream returns the connection underneath, for its addresses, deadlines and certificates.
 func (c *Conn) Stream() net.Conn { return c.stream }

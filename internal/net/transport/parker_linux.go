@@ -18,7 +18,7 @@ type parker struct {
 	raw  syscall.RawConn
 	// The callback is kept, so that a wait allocates nothing.
 	ready  func(fd uintptr) bool
-	events *[batch]unix.EpollEvent
+	events *events
 	count  int
 }
 
@@ -40,7 +40,7 @@ func newParker(p *Poller) *parker {
 }
 
 // park waits for events and returns their number, or returns 0 at once if it cannot wait.
-func (k *parker) park(events *[batch]unix.EpollEvent) int {
+func (k *parker) park(events *events) int {
 	if k == nil {
 		return 0
 	}

@@ -1,12 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +17,7 @@ import (
 	"rowlock/internal/clock"
 )
 
-// A Poller reads many connections on one thread, and on more only while that one is behind.
+// A Poller reads many connections on one thread, and on more only while that one is behind. They take turns: see Share.
 //
 // With a goroutine for each, every message on a thin link wakes one thread to read it and another to look for
 // more work, and the lock table moves to a new core's cache. Here one wake-up serves all that has arrived.
@@ -26,11 +26,13 @@ type Poller struct {
 	parker      *parker
 	running     sync.WaitGroup
 	extra       atomic.Int32 // threads in catchUp
-	idle        atomic.Int64 // the time.Duration for which it has waited
 	haste       int          // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
+	callers Share             // the parent of theirs
+	waiting int               // readers that are in line for a turn
+	closed  bool
 }
 
 type reader struct {
@@ -38,7 +40,12 @@ type reader struct {
 	file   *file
 	handle func([]byte) error
 	ended  chan error
-	taken  atomic.Bool // by the thread that reads it, and for good once it has ended
+
+	// These are guarded by the Poller's mutex.
+	share   Share
+	active  bool       // it is waiting for a turn, or having one
+	arrived clock.Time // unless 0, its socket has had something to read since then
+	hungUp  bool       // the end of the stream follows that, and will not be announced again
 }
 
 // NewPoller returns nil, which also works, where the system cannot provide one.
@@ -48,7 +55,7 @@ func NewPoller() *Poller {
 		return nil
 	}
 	p := &Poller{epoll: epoll, readers: map[int32]*reader{}}
-	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake) != nil {
+	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake, unix.EPOLLIN) != nil {
 		unix.Close(epoll)
 		return nil
 	}
@@ -59,8 +66,8 @@ func NewPoller() *Poller {
 	return p
 }
 
-func (p *Poller) watch(fd int) error {
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
+func (p *Poller) watch(fd int, events uint32) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
 // Close may be called once every Each has returned.
@@ -74,19 +81,19 @@ func (p *Poller) Close() {
 	}
 }
 
-// Each calls handle with each message that arrives on c, which must not be over the size of a request,
-// until that or the connection fails. handle must not block; it may take further messages with Next.
-// Afterwards c is read only by Each, and must be freed.
-func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
+// Each calls handle with each message that arrives on c, which must not be over the size of a request, until that or
+// the connection fails. One call is one turn, whose time is charged to the caller's Share. So handle must not block, and
+// should soon stop taking further messages with Next. Afterwards c is read only by Each, and must be freed.
+func (p *Poller) Each(c *Conn, caller *Share, handle func([]byte) error) error {
 	if p == nil || !c.socket.detach() {
 		return c.each(handle)
 	}
 	r := &reader{conn: c, file: c.socket.file, handle: handle, ended: make(chan error, 1)}
-	if err := c.each(handle); err != errDrained {
-		return err
-	}
+	r.share = Share{reader: r, parent: caller}
 	p.mu.Lock()
-	err := p.watch(r.file.fd)
+	// A socket that can be written is announced at once, so what c has buffered already is not forgotten.
+	r.file.readable, r.file.drained, caller.parent = false, false, &p.callers
+	err := p.watch(r.file.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
 	if err == nil {
 		p.readers[int32(r.file.fd)] = r
 	}
@@ -97,29 +104,112 @@ func (p *Poller) Each(c *Conn, handle func([]byte) error) error {
 	return <-r.ended
 }
 
-// A thread takes this many ready connections at a time. If there are as many, it has fallen behind.
-const batch = 8
+const (
+	// With this many connections in line, another thread helps.
+	behind = 8
+	// A thread that is at work looks for new arrivals this often, which is about a hundred times what that costs.
+	pollEvery = 50 * time.Microsecond
+	// And it lets other goroutines run this often. Go would preempt it only after 10 ms, and mostly while handle holds a mutex.
+	yieldEvery = time.Millisecond
+)
+
+type events [128]unix.EpollEvent
 
 func (p *Poller) run() {
-	var events [batch]unix.EpollEvent
-	for {
-		n := p.wait(&events)
-		if n == batch && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
-			p.extra.Add(1)
-			p.running.Go(p.catchUp)
-		}
-		if slices.ContainsFunc(events[:n], func(e unix.EpollEvent) bool { return int(e.Fd) == p.wake }) {
-			return
-		}
-		p.readAll(events[:n])
+	for events := new(events); p.serve(events, p.wait(events)); {
 	}
 }
 
-// catchUp shares the system calls with run until it finds nothing to read. Neither ever waits for the other.
+// catchUp shares the turns with run until nobody is in line. Neither ever waits for the other.
 func (p *Poller) catchUp() {
 	defer p.extra.Add(-1)
-	var events [batch]unix.EpollEvent
-	for p.readAll(events[:p.poll(&events)]) {
+	p.serve(new(events), 0)
+}
+
+// serve takes in n events, and gives turns until nobody is in line. It reports whether the Poller is still open.
+func (p *Poller) serve(events *events, n int) (open bool) {
+	now := clock.Now()
+	polled, yielded := now, now
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.announce(events[:n], now); ; {
+		r := p.beginTurn()
+		if r == nil {
+			return !p.closed
+		}
+		p.mu.Unlock()
+		message, err := r.conn.Read()
+		if err == nil {
+			err = r.handle(message)
+		}
+		began := now
+		now, n = clock.Now(), 0
+		took := now.Sub(began)
+		if now.Sub(yielded) >= yieldEvery {
+			runtime.Gosched()
+			now = clock.Now()
+			yielded = now
+		}
+		if now.Sub(polled) >= pollEvery {
+			n, polled = p.poll(events), now
+		}
+		p.mu.Lock()
+		p.announce(events[:n], now) // first, since a turn counts against its connection only if others have been waiting
+		p.endTurn(r, took, err)
+	}
+}
+
+// announce puts the connections in line on which something has arrived. The kernel says so only once.
+func (p *Poller) announce(events []unix.EpollEvent, now clock.Time) {
+	for _, e := range events {
+		if r := p.readers[e.Fd]; r != nil {
+			r.arrived = cmp.Or(r.arrived, now)
+			r.hungUp = r.hungUp || e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+			if !r.active {
+				p.enqueue(r)
+			}
+		}
+		p.closed = p.closed || int(e.Fd) == p.wake
+	}
+}
+
+func (p *Poller) enqueue(r *reader) {
+	r.active = true
+	r.share.join()
+	p.waiting++
+}
+
+// beginTurn returns nil if nobody is in line. A turn reads the socket only if all that was read before has been handled.
+func (p *Poller) beginTurn() *reader {
+	if p.waiting == 0 {
+		return nil
+	}
+	if p.waiting >= behind && int(p.extra.Load()) < runtime.GOMAXPROCS(0)-1 {
+		p.extra.Add(1)
+		p.running.Go(p.catchUp)
+	}
+	r := p.callers.next().reader
+	if p.waiting--; r.file.drained {
+		r.file.readable, r.file.drained = true, false
+		r.conn.arrived, r.arrived = r.arrived, 0
+	}
+	return r
+}
+
+func (p *Poller) endTurn(r *reader, took time.Duration, err error) {
+	r.share.charge(took)
+	if r.file.more || r.hungUp {
+		r.arrived, r.file.more = cmp.Or(r.conn.arrived, r.arrived), false
+	}
+	switch {
+	case err != nil && err != errDrained:
+		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, r.file.fd, nil)
+		delete(p.readers, int32(r.file.fd))
+		r.ended <- err
+	case r.arrived != 0 || !r.file.drained:
+		p.enqueue(r)
+	default:
+		r.active = false
 	}
 }
 
@@ -131,7 +221,7 @@ const (
 	maxHaste = 32
 )
 
-func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
+func (p *Poller) wait(events *events) (n int) {
 	began := clock.Now()
 	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
 		n = p.poll(events)
@@ -142,11 +232,7 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	if n == 0 {
 		n, _ = unix.EpollWait(p.epoll, events[:], -1) // it fails only when a signal interrupts it
 	}
-	now := clock.Now()
-	if now.Sub(began) > spinFor/4 {
-		p.idle.Add(int64(now.Sub(began)))
-	}
-	if now.Sub(began) <= spinFor {
+	if clock.Now().Sub(began) <= spinFor {
 		p.haste = min(p.haste+1, maxHaste)
 	} else {
 		p.haste = max(p.haste-2, 0)
@@ -154,50 +240,13 @@ func (p *Poller) wait(events *[batch]unix.EpollEvent) (n int) {
 	return max(n, 0)
 }
 
-// Idle returns for how long, in all, the poller has had nothing to read.
-func (p *Poller) Idle(now clock.Time) time.Duration {
-	if p == nil {
-		return now.Sub(0)
-	}
-	return time.Duration(p.idle.Load())
-}
-
 // poll is wait that never blocks.
-func (p *Poller) poll(events *[batch]unix.EpollEvent) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(events)), batch, 0, 0, 0)
+func (p *Poller) poll(events *events) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
 	return int(n)
-}
-
-// readAll skips a connection that another thread has taken: it stays ready until it is read.
-// It reports whether it read any.
-func (p *Poller) readAll(events []unix.EpollEvent) (read bool) {
-	for _, e := range events {
-		p.mu.Lock()
-		r := p.readers[e.Fd]
-		p.mu.Unlock()
-		if r != nil && !r.taken.Swap(true) {
-			p.read(r)
-			read = true
-		}
-	}
-	return read
-}
-
-func (p *Poller) read(r *reader) {
-	r.file.readable = true
-	err := r.conn.each(r.handle)
-	if err == errDrained {
-		r.taken.Store(false)
-		return
-	}
-	p.mu.Lock()
-	_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, r.file.fd, nil)
-	delete(p.readers, int32(r.file.fd))
-	p.mu.Unlock()
-	r.ended <- err
 }
 
 // errDrained says that nothing more can be read until the next turn. TLS resumes after a temporary error.
@@ -206,9 +255,11 @@ var errDrained error = &net.OpError{Op: "read", Err: unix.EAGAIN}
 // A file is a socket taken out of the Go runtime's hands, which would otherwise wake a thread for each message too.
 type file struct {
 	fd int
-	// One read a turn. It is fair, and saves the read that finds nothing. Leases rest on it too:
+	// At most one read a turn, at its start. That saves the read that finds nothing. Leases rest on it too:
 	// Next must return no message that was sent after its caller read the clock.
 	readable bool
+	drained  bool // no whole message is left of what has been read
+	more     bool // the last read may have left something in the socket
 }
 
 // detach reports whether s is now a file.
@@ -229,19 +280,21 @@ func (s *socket) detach() bool {
 }
 
 func (f *file) read(b []byte) (int, error) {
-	if !f.readable {
+	if f.drained = !f.readable; f.drained {
 		return 0, errDrained
 	}
 	f.readable = false
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_DONTWAIT, 0, 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
+		f.drained, f.more = true, errno == unix.EINTR
 		return 0, errDrained
 	case errno != 0:
 		return 0, errno
 	case n == 0:
 		return 0, io.EOF
 	}
+	f.more = int(n) == len(b)
 	return int(n), nil
 }
 

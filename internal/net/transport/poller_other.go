@@ -2,12 +2,6 @@
 
 package transport
 
-import (
-	"time"
-
-	"rowlock/internal/clock"
-)
-
 // A Poller does nothing on this system: each connection is read by its own goroutine, and written by another.
 type Poller struct{}
 
@@ -17,15 +11,14 @@ func NewPoller() *Poller { return nil }
 // Close does nothing.
 func (*Poller) Close() {}
 
-// Idle is not known here, so it takes all the time for idle.
-func (*Poller) Idle(now clock.Time) time.Duration { return now.Sub(0) }
-
 // Each calls handle with each message that arrives on c, until that or the connection fails.
-func (*Poller) Each(c *Conn, handle func([]byte) error) error { return c.each(handle) }
+func (*Poller) Each(c *Conn, _ *Share, handle func([]byte) error) error { return c.each(handle) }
 
 func tryWrite(uintptr, []byte) int { return 0 }
 
-// No socket becomes a file here.
+// Nothing takes turns here, and no socket becomes a file.
+type reader struct{}
+
 type file struct{ fd int }
 
 func (*file) read([]byte) (int, error) { panic("unreachable") }

@@ -98,7 +98,7 @@ func echoOverTLS(t *testing.T, folder *certs.Folder, wrap func(net.Conn) net.Con
 			poller := NewPoller()
 			defer poller.Close()
 			defer link.Free()
-			err = poller.Each(link, func(message []byte) error {
+			err = poller.Each(link, new(Share), func(message []byte) error {
 				for more := true; more; message, more = link.Next() {
 					link.Queue(verbatim(message))
 				}

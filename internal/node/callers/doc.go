@@ -27,8 +27,9 @@
 //
 // # CPU
 //
-// Handshakes take turns, by address, on a quarter of the cores, or half of the only one. The links of one caller share a bounded part of each
-// round of the poller, and what they send beyond that is served aside, on one core.
+// Handshakes take turns, by address, on a quarter of the cores, or half of the only one. Links are read in turns, which are shared
+// out by the time that they take: first among callers, and then among each caller's links (see transport.Share).
+// So a link that floods waits for itself.
 //
 // Requests to the public API take turns too, which go to the caller and the connection that have had the least.
 // Besides, a caller may take 200 steps a second that lock nothing:

@@ -24,8 +24,6 @@ func (f *Frontend) serveLink(name string, conn *transport.Conn) {
 		l.Refuse(err.Error())
 		return
 	}
-	l.account.caller.links.Add(1)
-	defer l.account.caller.links.Add(-1)
 	f.config.Link(l)
 }
 
@@ -51,23 +49,8 @@ func (l *Link) AwaitBacklog() {
 	l.Conn.AwaitBacklog()
 }
 
-// The poller reads links in turn, so a round would take as long as one caller likes if it had enough of them. So a caller gets only so much work
-// done in a round, in units of about a microsecond. That is several times what credit lets all clients together have unread.
-const (
-	roundWork = 1 << 17
-	leastWork = 8
-)
+// Share returns the caller's part of the poller's time, which all its links have between them.
+func (l *Link) Share() *transport.Share { return &l.account.caller.share }
 
-// Share returns how much work the link may have done in one turn of the poller's.
-func (l *Link) Share() int { return max(roundWork/int(l.account.caller.links.Load()), leastWork) }
-
-// Aside runs work that is over the link's share, and so must not be the poller's. That of one caller takes one core at most.
-func (l *Link) Aside(work func()) {
-	turn := &l.account.caller.turn
-	if !turn.TryLock() {
-		l.account.pool.offenders.note(l.account, slowed)
-		turn.Lock()
-	}
-	defer turn.Unlock()
-	work()
-}
+// NoteSlowed tells the operator that the link sends more than the node has time for.
+func (l *Link) NoteSlowed() { l.account.pool.offenders.note(l.account, slowed) }

@@ -9,10 +9,10 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
 )
 
 // A kind says what a charge is for. All but the first are reservations.
@@ -75,9 +75,9 @@ type caller struct {
 	suspectUntil clock.Time            // a connection of its has lately been closed with requests stalled
 	forgetting   bool                  // a timer will see whether it can be forgotten
 
-	queue queue // guarded by the mutex of the pool's turns
-	links atomic.Int64
-	// Its handshakes, or its links' work that is set aside, take turns. A handshake that has yet to begin first queues at newcomer.
+	queue queue           // guarded by the mutex of the pool's turns
+	share transport.Share // of the time in which links are read
+	// Its handshakes take turns. A handshake that has yet to begin first queues at newcomer.
 	turn, newcomer sync.Mutex
 }
 

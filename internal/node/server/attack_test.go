@@ -308,7 +308,7 @@ func TestARunOfSlowRequestsCostsNobodyTheirLocks(t *testing.T) {
 		return locktable.Limits{Budget: 100, ExactLimit: 100}
 	})
 	l := r.hello(1)
-	for id := range uint64(maxBatch) {
+	for id := range uint64(64) {
 		request := lockRequest(1, 1+id, keyspace.Int(int64(id)))
 		request.Table = 7
 		l.conn.Queue(request)

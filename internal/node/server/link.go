@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,15 +18,13 @@ import (
 // the answers to its waiting calls, and its lease runs out unless it catches up.
 const congestedBytes = 64 << 10
 
-// maxBatch bounds how long one connection holds a mutex, and how long its replies wait to be written.
-const maxBatch = 64
+// One turn of a link bounds how long it holds a mutex, how long its replies wait to be written, and how long others wait for it.
+// Size says little of what a request takes: twenty bytes can ask for a look at thousands of locks. So a turn ends by the clock,
+// when it has taken some twenty times what its two system calls do.
+const longestTurn = 200 * time.Microsecond
 
-// Size says little of what some requests take: twenty bytes can ask for a look at thousands of locks. So a batch also ends
-// once it has taken longBatch, and then counts by its time. The clock is read after so many requests, or after each if the last batch was long.
-const (
-	longBatch  = 500 * time.Microsecond
-	clockEvery = 8
-)
+// The clock is read after the first request of a turn and then after so many. After each, it would take a thirtieth of the time.
+const clockEvery = 4
 
 // A link is a dispatch.Link on a real connection.
 type link struct {
@@ -48,13 +45,6 @@ type link struct {
 	held    *worker // the one whose mutex it has, if any
 	dirty   []*link // those that need a flush at the end
 	leaving bool
-	waited  time.Duration // for mutexes, in this batch
-	wasLong bool          // the last batch
-	visits  int           // to workers, for the request in hand: a short one can concern them all
-
-	// These belong to whoever reads it.
-	work   int    // done since it last had nothing to read
-	putOff []byte // the message that was over its share
 }
 
 func (l *link) begin() {
@@ -82,18 +72,14 @@ func (l *link) flushAll() {
 // Owner implements dispatch.Node. It keeps the mutex for as long as requests are for the same worker.
 func (l *link) Owner(i int) (*owner.Owner, clock.Time) {
 	w := l.server.workers[i]
-	for l.visits++; l.held != w; {
+	for l.held != w {
 		if l.held != nil {
 			l.dirty = l.held.release(l.dirty)
 		}
-		now, waited := w.lockSoon(l.now)
-		if l.held, l.now, l.waited = w, now, l.waited+waited; w.owner.Stalled(l.now) && !l.leaving {
+		if l.held, l.now = w, w.lockSoon(l.now); w.owner.Stalled(l.now) && !l.leaving {
 			l.flushAll()
 			time.Sleep(time.Millisecond)
 			l.now = clock.Now()
-			l.waited += l.now.Sub(now)
-		} else {
-			w.owner.NoteIdle(l.server.poller.Idle(l.now), l.now)
 		}
 	}
 	return w.owner, l.now
@@ -208,11 +194,8 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-// These take a link out of the poller for a while.
-var (
-	errCongested = errors.New("congested")
-	errOverShare = errors.New("over its share")
-)
+// errCongested takes a link out of the poller until its client has caught up.
+var errCongested = errors.New("congested")
 
 func (l *link) read() error {
 	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(helloTimeout))
@@ -221,87 +204,35 @@ func (l *link) read() error {
 		return err
 	}
 	_ = l.conn.Stream().SetReadDeadline(time.Time{})
-	l.server.newcomers.Add(1)
-	err = l.handle(hello)
-	if l.server.newcomers.Add(-1); err != nil && err != errCongested {
-		return err
-	}
-	for {
+	for err = l.handle(hello); err == nil || err == errCongested; {
 		l.caller.AwaitBacklog()
-		if err = l.server.poller.Each(l.conn, l.giveWayAndHandle); err == errOverShare {
-			err = l.handleAside()
-		}
-		if err != nil && err != errCongested {
-			return err
-		}
-	}
-}
-
-// handleAside takes the rest of what has been read, on the link's own goroutine.
-func (l *link) handleAside() (err error) {
-	l.work = 0
-	for message, more := l.putOff, true; more; message, more = l.conn.Next() {
-		if l.caller.Aside(func() { err = l.handle(message) }); err != nil {
-			break
-		}
-	}
-	// One that was over its share even without the poller's part comes straight back here.
-	if l.putOff = nil; l.work <= l.caller.Share() {
-		l.work = 0
+		err = l.server.poller.Each(l.conn, l.caller.Share(), l.handle)
 	}
 	return err
 }
 
-// workOf guesses what a message takes, in the units of callers.Link.Share.
-func workOf(message []byte) int { return 1 + len(message)/64 }
-
-// giveWayAndHandle lets new connections have the mutexes first, since a client that is back after a break has little of
-// its lease left. A poller that is behind would otherwise keep its thread, and be preempted mostly with one held.
-func (l *link) giveWayAndHandle(message []byte) error {
-	if l.work+workOf(message) > l.caller.Share() {
-		l.putOff = message
-		return errOverShare
-	}
-	if l.server.newcomers.Load() > 0 {
-		runtime.Gosched()
-	}
-	return l.handle(message)
-}
-
-// handle takes one message, and those that arrived with it.
+// handle is one turn: it takes one message, and those that arrived with it for as long as there is time.
 func (l *link) handle(message []byte) error {
 	l.begin()
-	request, share, began, n := &l.request, l.caller.Share(), l.now, 0
-	l.waited = 0
-	busy := func() time.Duration { return clock.Now().Sub(began) - l.waited }
+	request, began, n := &l.request, l.now, 0
 	defer func() {
-		took := busy()
-		if l.wasLong = took > longBatch; l.wasLong {
-			l.work += int(took.Microseconds())
-		}
 		l.end()
 		l.server.timing.note(clock.Now().Sub(began), n)
 	}()
 	l.heard.Store(int64(began))
-	for more := true; more; {
+	waited := l.conn.Waited(began)
+	if l.state.NoteWait(waited); waited > floodWait {
+		l.caller.NoteSlowed()
+	}
+	for more := true; more; message, more = l.conn.Next() {
 		*request = wire.Request{}
 		if err := request.UnmarshalVTUnsafe(message); err != nil {
 			return refusal("malformed request: " + err.Error())
 		}
-		l.visits = 0
 		l.state.Receive(request, l.now)
-		n, l.work = n+1, l.work+workOf(message)+max(l.visits-1, 0)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
-		if request.Op == wire.Op_LOOKUP {
-			l.work += l.server.config.Shards
+		if n++; request.Op == wire.Op_LOOKUP || n%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
 			break
-		} else if n == maxBatch || l.work >= share && l.putOff == nil {
-			break
-		} else if (n%clockEvery == 0 || l.wasLong) && busy() > longBatch {
-			break
-		}
-		if message, more = l.conn.Next(); !more && l.putOff == nil {
-			l.work = 0
 		}
 	}
 	if l.Congested() {
@@ -309,3 +240,6 @@ func (l *link) handle(message []byte) error {
 	}
 	return nil
 }
+
+// A link that keeps to its credit has its requests read long before this, even by a node that is starved of CPU.
+const floodWait = 500 * time.Millisecond

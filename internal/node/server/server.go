@@ -8,10 +8,8 @@ package server
 import (
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -62,8 +60,7 @@ type Server struct {
 	surveying   chan struct{} // one at a time
 	sweepWanted chan struct{}
 
-	timing    timing
-	newcomers atomic.Int32 // links that want a mutex and have not been welcomed
+	timing timing
 
 	assigning sync.Mutex // held until a shard's worker is ready for it
 
@@ -87,7 +84,7 @@ func New(config Config) *Server {
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}
-	shared := owner.NewShared(runtime.GOMAXPROCS(0))
+	shared := owner.NewShared()
 	for range workers {
 		s.workers = append(s.workers, s.newWorker(shared))
 	}

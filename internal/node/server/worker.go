@@ -60,20 +60,18 @@ func (w *worker) lock() clock.Time {
 const spinFor = 200 * time.Microsecond
 
 // lockSoon is lock for the poller's threads, which take a mutex too often to read the clock each time.
-func (w *worker) lockSoon(lately clock.Time) (now clock.Time, waited time.Duration) {
+func (w *worker) lockSoon(lately clock.Time) clock.Time {
 	if w.mu.TryLock() {
 		w.now = max(w.now, lately) // the owner must never see it go back
-		return w.now, 0
+		return w.now
 	}
-	began := clock.Now()
-	for now = began; runtime.NumCPU() > 1 && now.Sub(lately) <= spinFor; now = clock.Now() {
+	for now := clock.Now(); runtime.NumCPU() > 1 && now.Sub(lately) <= spinFor; now = clock.Now() {
 		if w.mu.TryLock() {
 			w.now = max(w.now, now)
-			return w.now, now.Sub(began)
+			return w.now
 		}
 	}
-	now = w.lock()
-	return now, now.Sub(began)
+	return w.lock()
 }
 
 // unlock does the system calls that were put off while the mutex was held.

@@ -22,6 +22,7 @@ type pipe struct {
 	from, to *Process
 	packets  []packet
 	held     time.Duration // nothing arrives before then
+	arrived  time.Duration // when the latest packet that has been read first could be
 	receive  func([]byte)
 	ended    func()
 	stalled  func() bool // its reader leaves it unread
@@ -67,6 +68,7 @@ func (p *pipe) pump() {
 		return
 	}
 	b := p.packets[0].bytes
+	p.arrived = max(p.arrived, p.held, p.packets[0].due)
 	if p.packets = p.packets[1:]; len(p.packets) > 0 {
 		p.to.After(max(0, p.packets[0].due-w.Now), p.pumpOnce)
 	}
@@ -110,13 +112,7 @@ func (c *clientEnd) Send(r *wire.Request) {
 func (c *clientEnd) Close() { c.up.write(nil) }
 
 func (c *nodeEnd) Owner(i int) (*owner.Owner, clock.Time) {
-	o, now := c.node.Owner.all[i], c.node.Clock()
-	if c.node.world.NeverIdle {
-		o.NoteIdle(0, now)
-	} else {
-		o.NoteIdle(c.node.idleTime(), now)
-	}
-	return o, now
+	return c.node.Owner.all[i], c.node.Clock()
 }
 
 func (c *nodeEnd) Conn(int) owner.Conn { return c }
@@ -172,6 +168,7 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
+	k.far.NoteWait(n.world.Now - k.up.arrived + n.world.Lateness)
 	k.far.Receive(r, n.Clock())
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}

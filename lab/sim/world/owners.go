@@ -22,7 +22,7 @@ type Owners struct {
 
 func newOwners(n *Node, count int, config owner.Config, limits func(keyspace.Table) locktable.Limits) *Owners {
 	os := &Owners{node: n, shards: dispatch.NewMap(config.Shards, count)}
-	config.Shared = owner.NewShared(1)
+	config.Shared = owner.NewShared()
 	for range count {
 		o := owner.New(config)
 		o.SetLimits(limits)

@@ -25,11 +25,11 @@ type Config struct {
 	Latency, Jitter time.Duration // one way
 	Memory          int64
 	Limits          func(keyspace.Table) locktable.Limits
-	EagerSweeps     bool // every node sweeps all the time, and not just when probes are slow
-	NeverIdle       bool // owners are told so, although messages cost them nothing
-	Window          int  // unless 0, the most credit that a client gets from one owner
-	Owners          int  // of each node; 0 for one
-	Slice           int  // as in owner.Config and holder.Config
+	EagerSweeps     bool          // every node sweeps all the time, and not just when probes are slow
+	Lateness        time.Duration // owners are told that each request has waited so much longer than it has
+	Window          int           // unless 0, the most credit that a client gets from one owner
+	Owners          int           // of each node; 0 for one
+	Slice           int           // as in owner.Config and holder.Config
 	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
 }
@@ -136,12 +136,12 @@ type Process struct {
 	Dead bool
 	Cost time.Duration // of each message that a node reads or writes. Its connections take turns
 
-	world           *World
-	origin          clock.Time
-	rate            float64
-	resumes         time.Duration
-	idle, busyUntil time.Duration
-	stepped         func()
+	world     *World
+	origin    clock.Time
+	rate      float64
+	resumes   time.Duration
+	busyUntil time.Duration
+	stepped   func()
 }
 
 // maxDrift keeps any two clocks just within the 2% that clock.Discount allows.
@@ -167,15 +167,9 @@ func (p *Process) After(d time.Duration, f func()) {
 // work sets time aside for one message, and returns how long it is until that begins.
 func (p *Process) work() time.Duration {
 	now := p.world.Now
-	if p.busyUntil <= now {
-		p.idle, p.busyUntil = p.idleTime(), now
-	}
-	p.busyUntil += p.Cost
+	p.busyUntil = max(p.busyUntil, now) + p.Cost
 	return p.busyUntil - p.Cost - now
 }
-
-// idleTime returns for how long, in all, the process has had no message to handle.
-func (p *Process) idleTime() time.Duration { return p.idle + max(0, p.world.Now-p.busyUntil) }
 
 // until returns how long it is, in truth, until the process's clock shows t.
 func (p *Process) until(t clock.Time) time.Duration {
