@@ -107,15 +107,12 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 	return t.doInTime(ctx, call)
 }
 
-// doInTime is do under the lock timeout.
+// doInTime makes a call for locks, under the lock timeout.
 func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
-	limited := ctx
-	if t.lockTimeout > 0 {
-		var cancel context.CancelFunc
-		limited, cancel = context.WithTimeout(ctx, t.lockTimeout)
-		defer cancel()
+	if err := ctx.Err(); err != nil {
+		return err // nothing is sent for a caller that has already given up
 	}
-	err := t.do(limited, call)
+	err := t.driver.DoWithin(ctx, &t.state, call, t.lockTimeout)
 	if err == context.DeadlineExceeded && ctx.Err() == nil {
 		return ErrTimeout
 	}
@@ -130,14 +127,6 @@ func (t *Txn) grant(table Table, g *holder.Grant) Grant {
 		Fence: g.Fence, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
 		table: table, shards: t.driver.Shards(), fences: g.Fences,
 	}
-}
-
-// do sends nothing for a caller that has already given up.
-func (t *Txn) do(ctx context.Context, call *driver.Call) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return t.driver.Do(ctx, &t.state, call)
 }
 
 // A Savepoint is a moment in a transaction that it can roll back to, any number of times.
@@ -252,10 +241,13 @@ func (t *Txn) HeldUntil() (time.Time, error) {
 // Validate is the gate before a commit. It asks each owner, and returns nil only if every lock has been held
 // without a break since it was granted.
 func (t *Txn) Validate(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetValidate()
-	return t.do(ctx, call)
+	return t.driver.Do(ctx, &t.state, call)
 }
 
 // Release ends the transaction. Once it has returned nil, nothing of the transaction blocks anyone.

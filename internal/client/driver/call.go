@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -12,10 +13,11 @@ import (
 // A Call is a holder.Call that a goroutine can wait for.
 type Call struct {
 	holder.Call
-	done chan struct{}
-	txn  *holder.Txn                      // until it is started
-	step func(*holder.Holder, clock.Time) // to run instead
-	next *Call                            // in Driver.inbox
+	done  chan struct{}
+	timer *time.Timer                      // stopped, or nil, unless its caller is waiting
+	txn   *holder.Txn                      // until it is started
+	step  func(*holder.Holder, clock.Time) // to run instead
+	next  *Call                            // in Driver.inbox
 }
 
 var calls = sync.Pool{New: func() any {
@@ -35,32 +37,48 @@ func (c *Call) Free() {
 
 // Do runs c for t, and withdraws it if ctx ends first.
 func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
+	return d.DoWithin(ctx, t, c, 0)
+}
+
+// DoWithin is Do under a timeout, unless that is 0. A context with a deadline would cost every call five allocations.
+func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout time.Duration) error {
 	c.txn = t
 	d.submit(c, true)
-	ended := ctx.Done()
-	if ended == nil {
+	if c.await(ctx.Done(), timeout) {
+		return c.Err
+	}
+	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })
+	if !c.await(nil, holder.WithdrawPatience) {
+		d.With(func(h *holder.Holder, now clock.Time) { h.Abandon(&c.Call, now) })
 		<-c.done
-		return c.Err
 	}
-	select {
-	case <-c.done:
-		return c.Err
-	case <-ended:
-	}
-	if d.withdraw(c); c.Err == holder.ErrWithdrawn {
-		return ctx.Err()
+	if c.Err == holder.ErrWithdrawn {
+		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	}
 	return c.Err
 }
 
-func (d *Driver) withdraw(c *Call) {
-	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })
-	patience := time.NewTimer(holder.WithdrawPatience)
-	defer patience.Stop()
+// await reports whether c finished before cancelled was closed, and within timeout if that is above 0.
+func (c *Call) await(cancelled <-chan struct{}, timeout time.Duration) bool {
+	var expired <-chan time.Time
+	switch {
+	case timeout > 0:
+		if c.timer == nil {
+			c.timer = time.NewTimer(timeout)
+		} else {
+			c.timer.Reset(timeout)
+		}
+		defer c.timer.Stop()
+		expired = c.timer.C
+	case cancelled == nil:
+		<-c.done
+		return true
+	}
 	select {
 	case <-c.done:
-	case <-patience.C:
-		d.With(func(h *holder.Holder, now clock.Time) { h.Abandon(&c.Call, now) })
-		<-c.done
+		return true
+	case <-cancelled:
+	case <-expired:
 	}
+	return false
 }
