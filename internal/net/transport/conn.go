@@ -21,12 +21,16 @@ import (
 const (
 	headerLen  = 4
 	readBuffer = 20 << 10 // holds the largest request
-	keptBuffer = 4 << 10  // a write buffer that grew past this and is mostly unused is let go
+	keptBuffer = 64 << 10 // a write buffer that has grown past this is left to the collector
 )
+
+// A connection has a write buffer only while it has something to write. So an idle one takes less memory, a large
+// message makes no garbage, and a core writes to memory that is in its cache.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Footprint is about how much memory an idle Conn and the goroutine that reads it take.
 func Footprint(secure bool) int {
-	const plain = readBuffer + 2*keptBuffer + 8<<10
+	const plain = readBuffer + 8<<10
 	if secure {
 		return plain + 40<<10 // a buffer for the largest record, certificates, and the stack of a handshake
 	}
@@ -49,8 +53,7 @@ type Conn struct {
 	arrived clock.Time // see Waited
 
 	mu      sync.Mutex
-	queued  []byte
-	spare   []byte
+	queued  *[]byte // from buffers; nil if there is nothing
 	writing bool
 }
 
@@ -67,18 +70,19 @@ func (c *Conn) Queue(m Message) (first bool) {
 	size := m.SizeVT()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first = len(c.queued) == 0 && !c.writing
-	c.queued = binary.BigEndian.AppendUint32(c.queued, uint32(size))
-	start := len(c.queued)
-	c.queued = slices.Grow(c.queued, size)[:start+size]
-	_, _ = m.MarshalToSizedBufferVT(c.queued[start:]) // generated code fails only for a wrong size
+	if c.queued == nil {
+		c.queued, first = buffers.Get().(*[]byte), !c.writing
+	}
+	b := binary.BigEndian.AppendUint32(*c.queued, uint32(size))
+	*c.queued = slices.Grow(b, size)[:len(b)+size]
+	_, _ = m.MarshalToSizedBufferVT((*c.queued)[len(b):]) // generated code fails only for a wrong size
 	return first
 }
 
 // Flush writes what is queued, without blocking. A failure shows as an error from Read.
 func (c *Conn) Flush() {
 	c.mu.Lock()
-	if c.writing || len(c.queued) == 0 {
+	if c.writing || c.queued == nil {
 		c.mu.Unlock()
 		return
 	}
@@ -95,17 +99,17 @@ func (c *Conn) Flush() {
 // write is entered with c.mu held and leaves it free.
 func (c *Conn) write() (more bool) {
 	b := c.queued
-	c.queued, c.spare = c.spare[:0], nil
+	c.queued = nil
 	c.mu.Unlock()
-	if _, err := c.stream.Write(b); err != nil {
+	if _, err := c.stream.Write(*b); err != nil {
 		c.Close()
+	}
+	if *b = (*b)[:0]; cap(*b) <= keptBuffer {
+		buffers.Put(b)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cap(b) <= max(keptBuffer, 4*len(b)) {
-		c.spare = b
-	}
-	c.writing = len(c.queued) > 0
+	c.writing = c.queued != nil
 	return c.writing
 }
 
