@@ -82,6 +82,9 @@ func (k Key) Less(o Key) bool {
 }
 
 func (k Key) compareRest(o Key) int {
+	if len(k.rest)+len(o.rest) == 0 {
+		return 0
+	}
 	const eightBytes = "\x08"
 	return strings.Compare(cmp.Or(k.rest, eightBytes), cmp.Or(o.rest, eightBytes))
 }

@@ -60,15 +60,15 @@ type client struct {
 	itsClock   clock.Remote
 	credit     *credit // of its latest link
 	tally      *tally
-	records    map[recordKey]*record
-	list       []*record // the same, in an order that a replay repeats
-	deferred   map[recordKey]*deferred
+	records    map[uint64]*record   // by recordKey
+	list       []*record            // the same, in an order that a replay repeats
+	deferred   map[uint64]*deferred // likewise
 }
 
 func (o *Owner) client(id uint64) *client {
 	c := o.clients[id]
 	if c == nil {
-		c = &client{id: id, records: map[recordKey]*record{}, tally: o.takeTally(id)}
+		c = &client{id: id, records: map[uint64]*record{}, tally: o.takeTally(id)}
 		o.clients[id] = c
 		o.roster = append(o.roster, c)
 	}

@@ -26,7 +26,7 @@ type deferredRequest struct {
 const freeDeferredBytes = 4 << 10
 
 func (o *Owner) putOff(l *Link, r *wire.Request) {
-	d, request := o.deferredOf(l.client, recordKey{r.Txn, int(r.Shard)}), deferredRequest{link: l}
+	d, request := o.deferredOf(l.client, recordKey(r.Txn, int(r.Shard))), deferredRequest{link: l}
 	request.encoded, _ = r.MarshalVT()
 	bytes := 2*int64(unsafe.Sizeof(request)) + int64(len(request.encoded))
 	if d.bytes+bytes > freeDeferredBytes {
@@ -40,7 +40,7 @@ func (o *Owner) putOff(l *Link, r *wire.Request) {
 }
 
 // deferredOf returns the deferred requests of a transaction in a shard, and starts their task if there are none yet.
-func (o *Owner) deferredOf(c *client, key recordKey) *deferred {
+func (o *Owner) deferredOf(c *client, key uint64) *deferred {
 	d := c.deferred[key]
 	if d == nil {
 		d = new(deferred)
@@ -54,7 +54,7 @@ func (o *Owner) deferredOf(c *client, key recordKey) *deferred {
 			return len(d.requests) > 0
 		}
 		if c.deferred == nil {
-			c.deferred = map[recordKey]*deferred{}
+			c.deferred = map[uint64]*deferred{}
 		}
 		c.deferred[key] = d
 		o.enqueue(&d.task)

@@ -247,7 +247,7 @@ func (o *Owner) servedFor(r *wire.Request) *shard {
 
 func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
 	if s := o.servedFor(r); s != nil {
-		if l.client.deferred[recordKey{r.Txn, s.number}] != nil || !o.step(l, s, r) {
+		if l.client.deferred[recordKey(r.Txn, s.number)] != nil || !o.step(l, s, r) {
 			o.putOff(l, r)
 		}
 		o.work(s)
@@ -256,7 +256,7 @@ func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
 
 // step does what r asks, or one slice of that, and reports whether r is done with.
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
-	rec := l.client.records[recordKey{r.Txn, s.number}]
+	rec := l.client.records[recordKey(r.Txn, s.number)]
 	if rec != nil && rec.ending != nil {
 		return false // what is left of it must not be taken for the whole
 	}

@@ -226,7 +226,7 @@ func describe(rec *record, e locktable.Edge) deadlock.Edge {
 
 func (o *Owner) find(id deadlock.TxnID, s *shard) *record {
 	if c := o.clients[id.Client]; c != nil {
-		return c.records[recordKey{id.Seq, s.number}]
+		return c.records[recordKey(id.Seq, s.number)]
 	}
 	return nil
 }

@@ -47,10 +47,8 @@ type record struct {
 	picksCharged int64
 }
 
-type recordKey struct {
-	txn   uint64
-	shard int
-}
+// recordKey is one word, for which a map is quicker than for two. A client's numbers would take centuries to overflow it.
+func recordKey(txn uint64, shard int) uint64 { return txn*keyspace.MaxShards + uint64(shard) }
 
 type waitingCall struct {
 	id    uint64
@@ -111,7 +109,7 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 	*rec = record{client: c, txn: txn, shard: s, index: len(s.records), listed: len(c.list), locks: locks, began: o.now, lastCall: o.now}
 	locks.Data, locks.ID = rec, locktable.TxnID(rec.id())
 	s.records, c.list = append(s.records, rec), append(c.list, rec)
-	c.records[recordKey{txn, s.number}] = rec
+	c.records[recordKey(txn, s.number)] = rec
 	c.tally.records.Add(1)
 	return rec
 }
@@ -129,7 +127,7 @@ func (o *Owner) forget(rec *record) {
 	c, last := rec.client, len(rec.client.list)-1
 	c.list[rec.listed], c.list[last].listed = c.list[last], rec.listed
 	c.list[last], c.list = nil, c.list[:last]
-	delete(c.records, recordKey{rec.txn, s.number})
+	delete(c.records, recordKey(rec.txn, s.number))
 	c.tally.records.Add(-1)
 	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
 		o.config.Memory.Free(bytes)
