@@ -8,7 +8,7 @@ import (
 	"rowlock/lab/sim/world"
 )
 
-// gateBound is how long a call may stay outside a gate with no reason in sight. A holder that owes credit is long
+// gateBound is how long a call may stay outside a gate with no reason in sight. A holder that owes a permit is long
 // after 100 ms, and then the clock lets the next in.
 const gateBound = 500 * time.Millisecond
 

@@ -8,121 +8,101 @@ import (
 )
 
 // Two-phase locking thrashes. Past some number of transactions most holders are themselves waiting, and each newcomer
-// takes keys that the others need in order to finish. Such a knot comes apart only by deadlocks, at a few dozen a second,
+// takes keys that the others need in order to finish. Such a knot comes apart only by deadlocks, at a hundred or so a second,
 // so it must not be allowed to form. A gate keeps newcomers outside, in order, where they hold and reserve nothing:
 //
-//  1. While the table is jammed, which is when more than one in 16 of its active holders, and at least a few, wait for
-//     a holder that is waiting too. Those who only queue for a hot key do not count: that queue moves as fast as it can.
-//  2. While the gate has no credit. That a holder is blocked is known only a round trip or two after its grant, and a burst
-//     would be in by then. So each newcomer that is granted takes one credit, and brings back two when it finishes.
-//     A gate can save up mostCredit, but only a few while the table is contended, and two while it is jammed.
+//  1. While the table is jammed, which is when more than one in 16 of its active holders, and at least a few, are in a deep
+//     wait. Those who only queue for a hot key do not count: that queue moves as fast as it can.
+//  2. While the gate has no permit. That a holder is blocked is known only a round trip or two after its grant, and a burst
+//     would be in by then. So each newcomer that is granted takes one permit, and brings back two when it finishes, as in
+//     TCP's slow start. A gate can save up mostPermits, but only a few while the table is contended, and two while it is jammed.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.
-// A holder that becomes stuck returns its credit: at once, or if it is StuckDeep when it leaves. So a convoy closes the gate
+// A holder that becomes stuck returns its permit: at once, or if it is StuckDeep when it leaves. So a convoy closes the gate
 // only once it has spread so far that over half of those let in join it.
 //
-// A gate that nobody leaves is opened by the owner's clock: see tick.
-
-// Sharded tables share a gate in each shard, since each has too few holders there to judge. Even so, 64 gates that
-// each let in two or three at a time can keep a small table in a knot. So these gates can go lower:
-//
-//  3. While calls wait outside, a holder that has been in a deep wait takes more credit away when it finishes. The gate can
-//     fall into debt, which its clock pays off. And a newcomer that has had to wait inside must pass it again.
-//  4. A sharded table in which nobody waits, in this shard, is no part of the jam. Its newcomers walk past the gate.
+// A gate that nobody leaves is opened by the owner's clock: see tick. Sharded tables need more: see sharded.go.
 
 // A gate admits newcomers to one whole table, or to all the sharded tables in a shard.
 type gate struct {
+	gateBounds
+	sharded bool
+
 	holders  [Long]int // by state
 	queued   int       // calls that wait inside, and not for something long
-	spent    int       // of mostCredit
-	expected int       // active holders that will bring credit back
+	permits  int       // below zero, it is in debt
+	expected int       // active holders that will bring permits back
 
 	outside  line
 	keptOut  int   // the calls in that line, and those let in that have yet to be looked at
 	entering *call // one of the latter
 	slot     slot  // in Shard.closed
 
-	// For operators: when it last began to keep calls out, and the table of the first.
-	closedAt  clock.Time
-	closedFor keyspace.Table
+	// It has had calls outside ever since closedAt, which is for operators, like the table of the first of them.
+	closedAt    clock.Time
+	closedFor   keyspace.Table
+	closedTicks int
 
 	conflict     int // for so many more ticks, it remembers that a call had to wait inside
 	rest, rested int // ticks between two trials, and since the last
+}
 
-	ticks, pause int
-	sharded      bool
-	few          int // the least that counts as evidence
-	mostCredit   int
+type gateBounds struct {
+	few         int // the least that counts as evidence
+	leastJam    int // deep waits
+	mostPermits int
 }
 
 const (
 	// It is the square of a quarter, the share of blocked holders past which the rate falls.
 	jamShare = 16
 	// A burst of this many does not jam a table for long, and calm traffic has none as large, even after a hiccup.
-	mostCredit = 256
-	// One at a time would never fill a table again.
-	trialCredit = 2
-	// The credit holds steady when one holder in five has been in a deep wait. A debt lasts for so many ticks at most.
-	deepPenalty, mostDebt = 3, 16
+	mostPermits = 256
+	// A jammed table lets in no more than one finished holder would have.
+	jammedPermits = 2
 	// In ticks. A conflict is remembered for as long as a holder counts as running, and trials come at least every 5 s.
 	conflictTicks, longestRest = 10, 500
 )
 
-func (b Bounds) newGate(sharded bool) gate {
-	few, most := 8, mostCredit
-	if sharded {
-		if Trial != "" {
-			most = 8
-		}
-		if few = 4; perTable {
-			few = 2
-		} // a sharded table has a gate in every shard, so each must make do with less
-	}
-	return gate{sharded: sharded, few: cmp.Or(b.Few, few), mostCredit: cmp.Or(b.Credit, most)}
+func (b Bounds) newGate() gate {
+	few, most := cmp.Or(b.Few, 8), cmp.Or(b.Permits, mostPermits)
+	return gate{gateBounds: gateBounds{few, few, most}, permits: most}
 }
 
 func (g *gate) jammed() bool {
 	deep := g.holders[BlockedDeep]
-	least := g.few
-	if g.sharded && !perTable {
-		least = (least + 1) / 2 // each such holder counts at the gates of all its shards
-	}
-	return !noJam && deep >= least && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
+	return deep >= g.leastJam && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
 }
 
-func (g *gate) credit() int { return g.mostCredit - g.spent }
+// earn neither saves up more than it may, nor takes away what the clock has given beyond that.
+func (g *gate) earn(n int) { g.permits = max(g.permits, min(g.permits+n, g.mostPermits)) }
 
-func (g *gate) earn(n int) {
-	g.spent = min(max(g.spent-n, min(g.spent, 0)), max(g.spent, g.mostCredit))
-}
+func (g *gate) limitPermits(most int) { g.permits = min(g.permits, most) }
 
-func (g *gate) penalize() {
-	g.limitCredit(g.few)
-	g.spent = min(g.spent+deepPenalty, g.mostCredit+mostDebt)
-}
-
-func (g *gate) limitCredit(most int) { g.spent = max(g.spent, g.mostCredit-most) }
-
-func (g *gate) admits() bool { return g.credit() > 0 && !g.jammed() }
+func (g *gate) admits() bool { return g.permits > 0 && !g.jammed() }
 
 // closed reports whether a newcomer must stay outside: it may not pass those who already are.
 func (g *gate) closed() bool { return g.keptOut > 0 || !g.admits() }
 
-// keepsOut reports whether a newcomer that has just come must wait outside.
-func (h *holding) keepsOut() bool {
-	tb := h.table
-	h.pastGate = tb.gate.closed() && tb.gate.sharded && tb.waiters == 0 && tb.waitingHolders == 0 &&
-		!perTable && (!afterTick || tb.gate.ticks > 0) && (!ownCredit || tb.spare > 0)
-	return tb.gate.closed() && !h.pastGate
-}
+// A permit says what a holder will bring back to its gate when it finishes.
+type permit uint8
 
-// admitted must come before the first grant to a newcomer.
-func (h *holding) admitted() {
-	if !h.pastGate {
-		h.owesCredit = true
-		h.table.gate.earn(-1)
-	} else {
-		h.table.spare--
+const (
+	noPermit  permit = iota // nothing: it has taken none, or has returned it
+	taken                   // two
+	inConvoy                // only the one that it took
+	forfeited               // a debt, if calls wait outside then: see sharded.go
+	exempt                  // nothing: it is let in without one
+)
+
+func (p permit) expected() bool { return p == taken || p == forfeited }
+
+// takePermit must come before the first grant to a newcomer. One that has waited inside is granted even if none is left.
+func (h *holding) takePermit() {
+	if g := h.table.gate; h.permit != exempt {
+		if h.permit = taken; g.permits > 0 {
+			g.permits--
+		}
 	}
 }
 
@@ -139,15 +119,15 @@ func (s *Shard) recount(h *holding) {
 	h.count(-1)
 	h.counted = st
 	switch {
-	case !h.owesCredit:
-	case st == BlockedDeep && (g.sharded || oneRule) && !noPenalty:
-		h.wasDeep, g.conflict = true, conflictTicks
+	case !h.permit.expected():
+	case st == BlockedDeep && g.sharded:
+		h.permit, g.conflict = forfeited, conflictTicks
 	case st == Yielding || st == Stuck:
-		h.owesCredit = false
+		h.permit = noPermit
 		g.earn(1)
 	case st == StuckDeep:
-		h.owesCredit, h.keepsCredit = false, true
-		g.limitCredit(2 * g.few)
+		h.permit = inConvoy
+		g.limitPermits(2 * g.few)
 		g.rest = min(2*g.rest+1, longestRest)
 	}
 	h.count(+1)
@@ -159,26 +139,14 @@ func (s *Shard) uncount(h *holding) {
 	g := h.table.gate
 	h.count(-1)
 	switch {
-	case h.pastGate:
-		h.table.spare += 2
-	case perTable && h.owesCredit && h.wasDeep && g.keptOut > 0:
-		if g.spent = min(g.spent+1, g.mostCredit); g.credit() == 0 && g.expected == 0 {
-			g.pause, g.rested = min(2*g.pause+1, 64), 0
-		}
-	case h.owesCredit && g.pause > 0:
-		g.pause -= (g.pause + 3) / 4
-		if g.rested = 0; g.keptOut == 0 || g.pause == 0 {
-			g.pause = 0
-			g.earn(1)
-		}
-	case h.owesCredit && h.wasDeep && g.keptOut > 0:
+	case h.permit == forfeited && g.keptOut > 0:
 		g.penalize()
-	case h.owesCredit:
+	case h.permit.expected():
 		g.earn(2)
-	case h.keepsCredit:
+	case h.permit == inConvoy:
 		g.earn(1)
 	}
-	if g.credit() >= g.few {
+	if g.permits >= g.few {
 		g.rest = 0
 	}
 	s.letIn(g)
@@ -192,15 +160,15 @@ func (h *holding) count(n int) {
 	if h.counted.waits() {
 		h.table.waitingHolders += n
 	}
-	if h.counted.Active() && h.owesCredit {
+	if h.counted.Active() && h.permit.expected() {
 		g.expected += n
 	}
 }
 
-// letIn wakes the first outside, if it may come in. They come one by one, since only those that are granted take credit.
+// letIn wakes the first outside, if it may come in. They come one by one, since only those that are granted take a permit.
 func (s *Shard) letIn(g *gate) {
 	if g.jammed() {
-		g.limitCredit(trialCredit)
+		g.limitPermits(jammedPermits)
 	}
 	if c := g.outside.first(); c != nil && g.entering == nil && g.admits() {
 		g.entering = c
@@ -236,7 +204,7 @@ func (c *call) countSide(n int) {
 	switch g := tb.gate; c.side {
 	case inside:
 		if g.queued += n; g.queued >= g.few {
-			g.limitCredit(2 * g.few)
+			g.limitPermits(2 * g.few)
 		}
 	case outside:
 		if g.keptOut == 0 && s.config.Now != nil {
@@ -247,7 +215,7 @@ func (c *call) countSide(n int) {
 			s.closed.add(g, &g.slot)
 		} else {
 			s.closed.remove(&g.slot)
-			g.ticks = 0
+			g.closedTicks = 0
 		}
 	}
 }
@@ -277,7 +245,7 @@ func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 }
 
 // goesBackOut reports whether c, which has just found o, must pass the gate again. Newcomers pile up behind
-// something long without taking credit, and all of them together would jam the table when it has gone.
+// something long without taking permits, and all of them together would jam the table when it has gone.
 func (c *call) goesBackOut(o obstacle) bool {
 	h, g := c.holding, c.holding.table.gate
 	if h.txn.holder || c.overdue() || c.outOfPatience() {
@@ -285,7 +253,7 @@ func (c *call) goesBackOut(o obstacle) bool {
 	}
 	freed := c.stuck() && o.cause().age == 0
 	itsTurn := o.claim == nil && c.side == inside
-	return freed && g.closed() || itsTurn && (g.sharded || oneRule) && !noReturn && !h.pastGate && !g.admits()
+	return freed && g.closed() || itsTurn && g.sharded && h.permit != exempt && !g.admits()
 }
 
 // countPassOutside lets in the oldest newcomer once it has been passed often enough.
@@ -299,51 +267,33 @@ func (s *Shard) countPassOutside(g *gate) {
 	}
 }
 
-// tick gives credit to a gate that may get none otherwise.
+// tick gives permits to a gate that may get none otherwise.
 func (g *gate) tick() {
-	g.conflict, g.rested = max(g.conflict-1, 0), g.rested+1
-	inConvoy := g.holders[StuckDeep] >= g.few
-	if g.holders[BlockedDeep] == 0 && !inConvoy && g.pause == 0 {
+	g.closedTicks, g.rested, g.conflict = g.closedTicks+1, g.rested+1, max(g.conflict-1, 0)
+	convoy := g.holders[StuckDeep] >= g.few
+	if g.holders[BlockedDeep] == 0 && !convoy {
 		// Nothing points to a jam, and any number of transactions may be open. Those that have met a conflict vouch for that.
 		// Those that run may only have been slow to meet theirs, so they count for little, and for nothing where others have.
 		if g.earn(g.holders[Blocked]); g.conflict == 0 {
-			g.spent -= trialCredit + g.holders[Running]/8 // it is spent at once, so it may be more than can be saved up
+			g.permits += 2 + g.holders[Running]/8 // they are taken at once, so they may be more than can be saved up
 		}
 	}
-	if g.credit() <= 0 && g.expected == 0 && g.rested >= g.pause && (g.rested > g.rest || !inConvoy) {
-		g.earn(g.trial()) // in a convoy each trial that fails makes it worse, so they grow rare
+	// One is let in on trial. In a convoy each trial that fails makes it worse, so they grow rare.
+	if g.permits <= 0 && g.expected == 0 && (g.rested > g.rest || !convoy) {
+		g.earn(1)
 		g.rested = 0
 	}
 }
 
-func (g *gate) trial() int {
-	if g.sharded {
-		return 1
-	}
-	return trialCredit
-}
-
 // Admit is the clock of the gates. The owner calls it every 10 ms while KeptOut is not 0. Work must follow.
 func (s *Shard) Admit() {
-	const mostGates = 256
-	for range min(len(s.closed), mostGates) {
+	for range min(len(s.closed), DefaultSlice) {
 		s.nextClosed = (s.nextClosed + 1) % len(s.closed)
 		g := s.closed[s.nextClosed].value
 		g.tick()
-		if g.ticks++; g.sharded && afterTick {
-			var lone []*call
-			for at, n := g.outside.last(), 0; at.call != nil && n < 256; at, n = at.prev, n+1 {
-				if h := at.call.holding; h.table.waiters == 1 && h.table.waitingHolders == 0 {
-					lone = append(lone, at.call)
-				}
-			}
-			for _, c := range lone {
-				c.holding.pastGate = true
-				s.wake(c)
-			}
-		}
 		s.letIn(g)
 	}
+	s.letBystandersIn()
 }
 
 // KeptOut returns how many calls wait outside a table, and at how many gates.

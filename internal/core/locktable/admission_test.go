@@ -17,11 +17,11 @@ func (w *world) gate() *gate {
 	return nil
 }
 
-func (w *world) credit() int {
+func (w *world) permits() int {
 	if g := w.gate(); g != nil {
-		return g.credit()
+		return g.permits
 	}
-	return w.config.Bounds.Credit
+	return w.config.Bounds.Permits
 }
 
 func (w *world) holders() (byState [Long]int) {
@@ -42,52 +42,55 @@ func (w *world) jammed() bool {
 }
 
 func (w *world) closed() bool {
-	return w.jammed() || w.credit() <= 0 || slices.ContainsFunc(w.waiting, (*mcall).outside)
+	return w.jammed() || w.permits() <= 0 || slices.ContainsFunc(w.waiting, (*mcall).outside)
 }
 
-// keepsOut: the newcomers of a sharded table in which nobody waits walk past the gate.
-func (w *world) keepsOut(t *mtxn) bool {
+// bystander returns the call of a sharded table in which nobody else waits, if it is outside. The clock lets it in with no permit.
+// The model has one table, so no call can come while only others keep the gate closed: a script has that case.
+func (w *world) bystander() *mcall {
 	n := w.holders()
 	n[Running] = 0
-	t.pastGate = w.closed() && w.table.IsSharded() && len(w.waiting)+len(w.asides) == 0 && n == [Long]int{}
-	return w.closed() && !t.pastGate
+	if w.table.IsSharded() && len(w.waiting) == 1 && len(w.asides) == 0 && n == [Long]int{} && w.waiting[0].outside() {
+		return w.waiting[0]
+	}
+	return nil
 }
 
-// A ledger follows the gate's credit through one step.
+// A ledger follows the gate's permits through one step.
 type ledger struct {
-	credit, most int
-	capped       bool // the gate may have had a reason to give some up
+	permits, most int
+	capped        bool // the gate may have had a reason to give some up
 }
 
 func (l *ledger) earn(n int) {
-	l.credit = min(max(l.credit+n, min(l.credit, 0)), max(l.most, l.credit))
+	l.permits = min(max(l.permits+n, min(l.permits, 0)), max(l.most, l.permits))
 }
 
 func (w *world) openLedger() {
-	w.ledger = ledger{credit: w.credit(), most: w.config.Bounds.Credit, capped: w.contended()}
+	w.ledger = ledger{permits: w.permits(), most: w.config.Bounds.Permits, capped: w.contended()}
 }
 
 func (w *world) contended() bool { return w.jammed() || len(w.waiting) >= w.config.Bounds.Few }
 
-// noteState: a holder that is stuck returns its credit, unless it has joined a convoy.
+// noteState: a holder that is stuck returns its permit, unless it has joined a convoy.
 func (w *world) noteState(t *mtxn) {
 	w.ledger.capped = w.ledger.capped || w.contended() || t.state == StuckDeep
-	t.wasDeep = t.wasDeep || t.owesCredit && len(t.held) > 0 && t.state == BlockedDeep && w.table.IsSharded()
-	if t.owesCredit && len(t.held) > 0 && !t.state.Active() && t.state != Long {
-		if t.owesCredit = false; t.state != StuckDeep {
+	t.wasDeep = t.wasDeep || t.owesPermit && len(t.held) > 0 && t.state == BlockedDeep && w.table.IsSharded()
+	if t.owesPermit && len(t.held) > 0 && !t.state.Active() && t.state != Long {
+		if t.owesPermit = false; t.state != StuckDeep {
 			w.ledger.earn(1)
 		} else {
-			t.keepsCredit = true
+			t.keepsPermit = true
 		}
 	}
 }
 
-// checkGate: its counts are what a recount finds, and its credit is what was earned.
+// checkGate: its counts are what a recount finds, and its permits are what was earned.
 func (w *world) checkGate() {
 	w.noteCrowd()
 	var want gate
 	for _, t := range w.txns {
-		if len(t.held) > 0 && t.state.Active() && t.owesCredit {
+		if len(t.held) > 0 && t.state.Active() && t.owesPermit {
 			want.expected++
 		}
 	}
@@ -108,12 +111,12 @@ func (w *world) checkGate() {
 	if g.holders != want.holders || g.expected != want.expected || g.queued != want.queued || g.keptOut != want.keptOut {
 		w.Fatalf("the gate counts %+v, want %+v", *g, want)
 	}
-	most := w.ledger.credit
+	most := w.ledger.permits
 	if w.jammed() {
-		most = min(most, trialCredit)
+		most = min(most, jammedPermits)
 	}
-	if g.credit() > most || g.credit() < most && !w.ledger.capped {
-		w.Fatalf("the gate has a credit of %d, want %d", g.credit(), most)
+	if g.permits > most || g.permits < most && !w.ledger.capped {
+		w.Fatalf("the gate has %d permits, want %d", g.permits, most)
 	}
 }
 
@@ -145,7 +148,7 @@ func (w *world) checkOutside() {
 		if !c.outside() {
 			continue
 		}
-		if c.txn.holder || !w.jammed() && w.credit() > 0 {
+		if c.txn.holder || !w.jammed() && w.permits() > 0 {
 			w.Fatalf("call %d waits outside for no reason", c.id)
 		}
 		if real := c.real(); len(real.reserved)+len(real.wanted) > 0 || first && w.gate().outside.first() != real {
@@ -160,7 +163,14 @@ func (w *world) checkOutside() {
 
 func (w *world) tick() {
 	w.Logf("the clock ticks")
+	bystander := w.bystander()
+	waited := bystander != nil && w.gate().outside.first() != nil && w.gate().closedTicks > 0
 	w.shard.Admit()
+	if waited && w.gate().entering == nil {
+		if bystander.txn.exempt = true; w.gate().outside.first() != nil {
+			w.Fatalf("call %d is kept out of a table in which nobody waits", bystander.id)
+		}
+	}
 	w.openLedger()
 }
 

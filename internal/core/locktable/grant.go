@@ -32,7 +32,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	}
 	s.replanAfterGain(h)
 	if !h.txn.holder {
-		h.admitted()
+		h.takePermit()
 	}
 	s.becomeHolder(h.txn)
 	if len(p.cut.cover) > 0 {

@@ -21,7 +21,6 @@ type table struct {
 	inBand   [bands]int // waiters
 
 	gate           *gate // its own, unless it is sharded
-	spare          int
 	ownGate        gate
 	keptOut        int // waiters
 	waitingHolders int // its holders that wait, anywhere
@@ -32,22 +31,19 @@ type table struct {
 
 // A holding is what one transaction has in one table.
 type holding struct {
-	txn         *Txn
-	table       *table
-	claims      roster[*claim]
-	awaited     roster[*claim]            // those of them on which calls may be parked
-	open        [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
-	bounds      keyspace.Range            // around all claims, if there are any; perhaps wider
-	tally       tally
-	records     int // the entries of all claims
-	locked      int64
-	topLevel    uint32 // no claim is of a later one, but for the first few:
-	unexamined  int    // those that a rollback has yet to come to
-	owesCredit  bool   // to its gate
-	keepsCredit bool   // it has joined a convoy, and brings back only the one that it took
-	wasDeep     bool   // it has been in a deep wait, behind a sharded gate
-	pastGate    bool   // see keepsOut
-	counted     State  // as it counts in its table: Long for not at all
+	txn        *Txn
+	table      *table
+	claims     roster[*claim]
+	awaited    roster[*claim]            // those of them on which calls may be parked
+	open       [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
+	bounds     keyspace.Range            // around all claims, if there are any; perhaps wider
+	tally      tally
+	records    int // the entries of all claims
+	locked     int64
+	topLevel   uint32 // no claim is of a later one, but for the first few:
+	unexamined int    // those that a rollback has yet to come to
+	permit     permit
+	counted    State // as it counts in its table: Long for not at all
 }
 
 var (
@@ -80,10 +76,8 @@ func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
 	if tb == nil {
 		tb = tables.Get().(*table)
 		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
-		if tb.ownGate, tb.gate = s.config.Bounds.newGate(false), &tb.ownGate; id.IsSharded() {
-			if tb.gate, tb.spare = &s.shardedGate, 2; perTable {
-				tb.ownGate, tb.gate = s.config.Bounds.newGate(true), &tb.ownGate
-			}
+		if tb.ownGate, tb.gate = s.config.Bounds.newGate(), &tb.ownGate; id.IsSharded() {
+			tb.gate = &s.shardedGate
 		}
 		s.mostTables = max(s.mostTables, len(s.tables))
 		s.used += tableBytes

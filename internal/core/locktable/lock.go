@@ -158,8 +158,12 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if r.Aside {
 		return s.tryAside(h, a, p, r.ID)
 	}
-	if !r.NoWait && !h.txn.holder && h.keepsOut() {
-		return s.tryOutside(h, a, p, r.ID)
+	if !r.NoWait && !h.txn.holder {
+		if h.permit = noPermit; h.table.standsBy(0) {
+			h.permit = exempt
+		} else if h.table.gate.closed() {
+			return s.tryOutside(h, a, p, r.ID)
+		}
 	}
 	arrival := s.arrival(h)
 	arrival.passes = a.part != 0 && h.txn.partsPass && !r.NoWait

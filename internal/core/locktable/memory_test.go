@@ -142,13 +142,13 @@ func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
 // With gates, first calls wait outside from the start, or go back out when the long holder that they waited for has gone.
 func TestCallsOutsideAGateAreChargedAndAllGetInWithinMemory(t *testing.T) {
 	const limit = 8 << 20
-	for name, holders := range map[string]int64{"from the start": mostCredit, "after a long wait": 0} {
+	for name, holders := range map[string]int64{"from the start": mostPermits, "after a long wait": 0} {
 		t.Run(name, func(t *testing.T) {
 			r, before := newRig(t, 10_000, limit), liveHeap()
 			settlement := r.Begin()
 			r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -1<<20, -1))
 			r.SetState(settlement, Long)
-			for i := range holders { // they use up the credit
+			for i := range holders { // they use up the permits
 				r.lock(r.Begin(), keyspace.Exclusive, keyspace.Int(-1<<30-i))
 			}
 			for i := int64(1); r.memory.Used() < limit*3/4; i++ {

@@ -123,9 +123,9 @@ type mtxn struct {
 
 	holder, coarsened bool
 	state             State
-	keepsCredit       bool
-	owesCredit        bool
-	wasDeep, pastGate bool // of a sharded gate
+	keepsPermit       bool
+	owesPermit        bool
+	wasDeep, exempt   bool // of a sharded gate
 	firstGrant        int  // its number, in world.grants
 	wanted            bool // Config.Wanted has been told, since its state last changed
 }

@@ -114,9 +114,9 @@ func newWorld(t *rapid.T, keys, budget int) *world {
 	w.config = Config{Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return w.limits }, Done: w.done, Seed: w.dice}
 	w.config.Slice = w.number(4) // 0 is the usual one, which nothing here fills
 	w.config.Queuing, w.config.Wanted = w.queuing, w.wanted
-	w.config.Bounds = Bounds{Passes: uint8(1 + w.number(4)), Credit: mostCredit, Few: 8}
+	w.config.Bounds = Bounds{Passes: uint8(1 + w.number(4)), Permits: mostPermits, Few: 8}
 	if w.oneIn(2) {
-		w.config.Bounds.Credit, w.config.Bounds.Few = 1+w.number(6), 1+w.number(3)
+		w.config.Bounds.Permits, w.config.Bounds.Few = 1+w.number(6), 1+w.number(3)
 	}
 	w.shard = NewShard(w.config)
 	if w.oneIn(3) {
@@ -289,7 +289,9 @@ func (w *world) lock(t *mtxn) {
 	}
 	w.noteFolded(c)
 	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode < r.Mode }))
-	keptOut := !t.holder && !r.NoWait && !w.verdict(c).overLimit && w.keepsOut(t)
+	atGate := !t.holder && !r.NoWait && !w.verdict(c).overLimit
+	keptOut := atGate && w.closed()
+	t.exempt = t.exempt && !atGate
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
 		n := len(keys)
@@ -401,7 +403,7 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 		t.firstGrant = w.grants
 	}
 	if !t.holder {
-		if t.holder, t.owesCredit = true, !t.pastGate; t.owesCredit {
+		if t.holder, t.owesPermit = true, !t.exempt; t.owesPermit {
 			w.ledger.earn(-1)
 		}
 	}
@@ -473,11 +475,11 @@ func (w *world) release(t *mtxn) {
 		w.shard.Gather(t.real, t.name%2 == 0)
 	}
 	w.shard.Release(t.real)
-	if t.held = nil; t.owesCredit && t.wasDeep && slices.ContainsFunc(w.waiting, (*mcall).outside) {
-		w.ledger.credit = max(min(w.ledger.credit, w.config.Bounds.Few)-deepPenalty, -mostDebt)
-	} else if t.owesCredit {
+	if t.held = nil; t.owesPermit && t.wasDeep && slices.ContainsFunc(w.waiting, (*mcall).outside) {
+		w.ledger.permits = max(w.ledger.permits-deepPenalty, -mostDebt)
+	} else if t.owesPermit {
 		w.ledger.earn(2)
-	} else if t.keepsCredit {
+	} else if t.keepsPermit {
 		w.ledger.earn(1)
 	}
 	for s := range w.stamps {
@@ -509,13 +511,13 @@ func (w *world) move() {
 	for i, t := range txns {
 		t.Data = old[i].Data
 		m := t.Data.(*mtxn)
-		m.pastGate = false
-		m.real, m.owesCredit, m.keepsCredit, m.wanted = t, false, false, true // a new owner asks who waits
+		m.exempt = false
+		m.real, m.owesPermit, m.keepsPermit, m.wanted = t, false, false, true // a new owner asks who waits
 	}
 	shard.crowd = w.shard.crowd
 	w.shard.Close()
 	w.shard = shard
-	w.openLedger() // credit does not move
+	w.openLedger() // permits do not move
 	for _, c := range w.waiting {
 		if c.aged, c.told, c.seen = w.grants, nil, c.real(); standingOf(c) != stood[c] {
 			w.Fatalf("call %d stood %+v, and after the move %+v", c.id, stood[c], standingOf(c))

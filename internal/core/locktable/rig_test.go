@@ -33,7 +33,7 @@ func newRig(tb testing.TB, budget int, memory int64) *rig {
 
 // withoutGates is for tests that open thousands of transactions at once, and have no clock to admit them by.
 func (r *rig) withoutGates() *rig {
-	r.config.Bounds = Bounds{Credit: 1 << 30, Few: 1 << 30}
+	r.config.Bounds = Bounds{Permits: 1 << 30, Few: 1 << 30}
 	return r
 }
 

@@ -18,11 +18,11 @@ import (
 //	A lock x 1 5 7     A range s 1 9     A try x 1 (NOWAIT)     A skip x 2 9 1 5 (SKIP LOCKED, up to 2)
 //	A withdraw 2       A pass 2          A savepoint            A rollback 0
 //	A unlock 0 5 7 (back to savepoint 0)
-//	A release          A fork            limits 3 6 [gaps]      sharded
+//	A release          A fork            limits 3 6 [gaps]      sharded [2] (the table)
 //	A part x 1 5 (provisional)   A aside x 1   A keep 2
 //	show               edges             move                   A obstacle 2 (whom that call is stuck behind)
 //	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
-//	bounds PASSES CREDIT FEW (first)     tick (of the gates' clock)
+//	bounds PASSES PERMITS FEW (first)    tick (of the gates' clock)
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		s := &script{rig: newRig(t, 3, 1<<20), table: 1}
@@ -89,9 +89,10 @@ func (s *script) run(words []string) {
 	case "limits":
 		s.limits = Limits{Budget: n[0], ExactLimit: n[1], KeepGaps: slices.Contains(words, "gaps")}
 	case "sharded":
-		s.table = keyspace.Sharded(1)
+		s.table = keyspace.Sharded(uint64(append(n, 1)[0]))
 	case "bounds":
-		s.config.Bounds = Bounds{Passes: uint8(n[0]), Credit: n[1], Few: n[2]}
+		s.config.Bounds = Bounds{Passes: uint8(n[0]), Permits: n[1], Few: n[2]}
+		s.shardedGate = s.config.Bounds.newShardedGate()
 	case "tick":
 		s.Admit()
 	case "show":

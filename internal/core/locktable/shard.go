@@ -20,9 +20,9 @@ type Limits struct {
 // Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions
 // reaches them. A zero stands for the usual value.
 type Bounds struct {
-	Passes uint8 // in place of maxPasses
-	Credit int   // in place of mostCredit
-	Few    int   // see gate.few
+	Passes  uint8 // in place of maxPasses
+	Permits int   // in place of mostPermits
+	Few     int   // see gateBounds
 }
 
 // Config is what a shard needs from its owner.
@@ -109,7 +109,7 @@ var txns = sync.Pool{New: func() any { return new(Txn) }}
 
 // NewShard returns an empty shard.
 func NewShard(c Config) *Shard {
-	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}, shardedGate: c.Bounds.newGate(true)}
+	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}, shardedGate: c.Bounds.newShardedGate()}
 }
 
 // Reconfigure gives s other functions to call. The rest of c must be as it was.

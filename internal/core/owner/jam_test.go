@@ -20,7 +20,7 @@ func TestOnlyAGateThatStaysClosedIsAJam(t *testing.T) {
 	leave := func(txn uint64, now time.Duration) {
 		o.Receive(l, &wire.Request{Op: wire.Op_WITHDRAW, Txn: txn, Id: 1, Epoch: 1}, at(now))
 	}
-	// Nobody finishes, and the owner gets no Tick, so the gate gets no more credit.
+	// Nobody finishes, and the owner gets no Tick, so the gate gets no more permits.
 	for o.Stats(at(0)).Outside == 0 {
 		arrive(0)
 	}

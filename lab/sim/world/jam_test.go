@@ -298,6 +298,23 @@ func TestAJamOnShardedTablesClears(t *testing.T) {
 	}
 }
 
+// At the start of a burst nobody waits in any table yet. If that let its members past the gate, their knot would last 7 s.
+func TestABurstOnShardedTablesMakesNoLastingKnot(t *testing.T) {
+	t.Parallel()
+	const peak = 16_000
+	l := newLedger("deep", 200*time.Microsecond)
+	l.sharded = true
+	var again func()
+	again = func() { l.transact(again) }
+	for range 3000 {
+		again()
+	}
+	l.run(2 * time.Second)
+	if rate, _ := l.measure(time.Second / 2); rate < 0.8*peak {
+		t.Errorf("2 s after the burst, %.0f a second are served", rate)
+	}
+}
+
 // If each of the 64 gates let in only two or three at a time, tables of 300 keys would stay in a knot for good.
 func TestABurstOnSmallShardedTablesClearsAndSparesTheOthers(t *testing.T) {
 	t.Parallel()
