@@ -17,12 +17,13 @@ type coordinator struct {
 	watch    lease.Watch
 	revision int // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
+	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
 }
 
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
 func (e *etcd) startCoordinator(name string) *coordinator {
 	w := e.world
-	c := &coordinator{Process: w.newProcess(name, Etcd, func() {})}
+	c := &coordinator{Process: w.newProcess(name, Etcd, func() {}), long: map[*incarnation]bool{}}
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
 		p := e.snapshot()
@@ -60,22 +61,28 @@ func (c *coordinator) answer(in *incarnation, r *wire.LeaseRequest) *wire.LeaseR
 	return c.grantor.Answer(r, c.Clock())
 }
 
+// A verdict is what a majority has found. It says how things stood at the vote: the node may be heard again before etcd has it.
+type verdict struct {
+	in      *incarnation
+	returns int  // as the incarnation's record had them
+	long    bool // one of the voters had last heard from it while it wanted a long lease
+}
+
 // tick has etcd end the incarnations that a majority find overdue.
 func (c *coordinator) tick() {
 	c.After(lease.TickEvery, c.tick)
 	c.watch.Tick(true, c.Clock())
 	e := &c.world.etcd
 	for _, id := range c.watch.Overdue() {
-		votes := 0
+		in := c.members[slices.IndexFunc(c.members, func(in *incarnation) bool { return in.id == id })]
+		votes, v := 0, verdict{in: in, returns: in.returns}
 		for _, o := range e.running {
 			if !o.Dead && slices.Contains(e.coordinators, o.Name) && slices.Contains(o.watch.Overdue(), id) {
-				votes++
+				votes, v.long = votes+1, v.long || o.long[in]
 			}
 		}
 		if votes > len(e.coordinators)/2 && !e.Paused() {
-			in := c.members[slices.IndexFunc(c.members, func(in *incarnation) bool { return in.id == id })]
-			returns := in.returns
-			c.world.Post(&c.Process, &e.Process, func() { e.end(in, returns, c) })
+			c.world.Post(&c.Process, &e.Process, func() { e.end(v, c) })
 		}
 	}
 }

@@ -25,8 +25,7 @@ type incarnation struct {
 	id      string
 	node    *Node
 	ended   bool
-	returns int  // as its record in etcd has them
-	long    bool // the last request that a coordinator heard was made while its owner wanted a long lease
+	returns int // as its record in etcd has them
 }
 
 type placement struct {
@@ -77,9 +76,9 @@ func (e *etcd) join(n *Node) *incarnation {
 
 // end is a failover. It does not wait for the lease of the incarnation that it ends.
 // It does nothing if the node has written its record since the vote.
-func (e *etcd) end(in *incarnation, returns int, by *coordinator) {
-	i := slices.Index(e.members, in)
-	if i < 0 || in.returns > returns {
+func (e *etcd) end(v verdict, by *coordinator) {
+	i := slices.Index(e.members, v.in)
+	if i < 0 || v.in.returns > v.returns {
 		return
 	}
 	hosts := e.members[i].node.Host
@@ -88,7 +87,7 @@ func (e *etcd) end(in *incarnation, returns int, by *coordinator) {
 			hosts |= e.openers[shard] // the locks that were on their way from there are lost too
 		}
 	}
-	e.world.note(Failover, hosts, Everyone, slowFailover).Long = in.long
+	e.world.note(Failover, hosts, Everyone, slowFailover).Long = v.long
 	e.members[i].ended = true
 	e.members = slices.Delete(e.members, i, i+1)
 	fit := slices.DeleteFunc(slices.Clone(e.members), func(in *incarnation) bool { return !by.watch.Punctual(in.id, by.Clock()) })

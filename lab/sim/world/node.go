@@ -152,7 +152,7 @@ func (n *Node) ask() {
 		}
 		n.unanswered[c]++
 		w.Post(&n.Process, &c.Process, func() {
-			in.long = long
+			c.long[in] = long
 			reply := c.answer(in, r)
 			w.Post(&c.Process, &n.Process, func() {
 				n.unanswered[c]--
