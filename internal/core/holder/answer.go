@@ -162,7 +162,9 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 			h.fail(c, ErrWithdrawn)
 		}
 	case reply.Status != wire.Status_OK || c == nil || r.part == nil:
-	case h.now < r.stake.shard.trustedUntil() && h.vouched(r, reply):
+	case h.now >= r.stake.shard.trustedUntil():
+		h.forgetAnswers(r) // too old a grant to be taken, but the call is behind nothing now, and must not yield for it
+	case h.vouched(r, reply):
 		if h.granted(r, reply); c.pending == 0 {
 			h.finish(c, nil)
 		} else {

@@ -102,3 +102,27 @@ func TestCallsOnASilentConnectionCostNoDetectionMessage(t *testing.T) {
 		t.Errorf("%d of the 2 calls were granted", granted)
 	}
 }
+
+// The grant wins the race with the withdrawal, but is too old to be believed when the client reads it. Whoever wants that key
+// is then waiting for the call itself, which is no longer behind anything.
+func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	client := d.Clients[1]
+	idle, x := d.begin(d.Clients[0]), d.begin(client)
+	x.MayYield = true
+	idle.lock(0, keyspace.Exclusive, 0, ignore)
+	x.lock(1, keyspace.Exclusive, 0, ignore)
+	d.run(200 * time.Millisecond)
+	call, outcome := new(holder.Call), errors.New("it has not returned")
+	x.start(call, call.SetLock(64, 0, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(0)}), func(err error) { outcome = err })
+	d.run(50 * time.Millisecond)
+
+	client.After(0, func() { client.Holder.Withdraw(call, client.Clock()) })
+	d.Deafen(client.Host, d.Nodes[0].Host, 200*time.Millisecond)
+	d.After(time.Millisecond, func() { d.Pause(&client.Process, 600*time.Millisecond) })
+	idle.release()
+	d.After(10*time.Millisecond, func() { d.begin(d.Clients[2]).lock(0, keyspace.Exclusive, 0, ignore) })
+	if d.run(2 * time.Second); !errors.Is(outcome, holder.ErrWithdrawn) {
+		t.Errorf("the call returned %v", outcome)
+	}
+}
