@@ -13,7 +13,8 @@ import (
 // A slow call proves nothing, since a fault may cost time, and so may the backlog that it leaves. A call was blocked
 // if its owner says so, or if it was passed over: it sat unanswered while, in each of stuckTicks separate ticks,
 // that same client made a later call and had it granted in that same table. A client holds first calls back from
-// an owner that is behind, so only other first calls can pass one of those over.
+// an owner that is behind, and lets them go in the order in which their work began. So only the first calls of new work,
+// and not those of retries, can pass one of those over.
 const (
 	servedTick = 100 * time.Millisecond
 	stuckTicks = 15
@@ -34,7 +35,7 @@ type service struct {
 	table           keyspace.Table
 	client          uint64
 	asked, answered clock.Time
-	first           bool // of its transaction
+	first           bool // of its transaction, which is no retry
 }
 
 func (g *grants) note(k service) {

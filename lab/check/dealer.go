@@ -107,7 +107,7 @@ func (d *dealer) deal(e *history.Event) error {
 	}
 	own := &page[e.Txn.Seq%pageSize]
 	if e.Kind == history.Ask {
-		d.open[callID{e.Txn, e.Call, e.Source}] = service{table: e.Table, client: e.Txn.Client, asked: e.At.Earliest, first: *own == 0}
+		d.open[callID{e.Txn, e.Call, e.Source}] = service{table: e.Table, client: e.Txn.Client, asked: e.At.Earliest, first: *own == 0 && (e.Terms == nil || !e.Terms.Retry)}
 		if *own == 0 {
 			*own = firstSide(e)
 		}

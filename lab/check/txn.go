@@ -199,7 +199,7 @@ func (c *Checker) grant(k *call) {
 	c.holdKeys(k)
 	c.checkRanges(k)
 	c.checkBound(k)
-	k.table.noteServed(service{k.table.id, k.txn.id.Client, k.asked, k.answer.At.Earliest, k.first})
+	k.table.noteServed(service{k.table.id, k.txn.id.Client, k.asked, k.answer.At.Earliest, k.first && !k.txn.terms.Retry})
 }
 
 func (c *Checker) released(t *txn, e *history.Event) {
