@@ -2,7 +2,9 @@ package holder
 
 import (
 	"cmp"
+	"container/heap"
 	"container/list"
+	"os"
 	"slices"
 	"time"
 
@@ -13,30 +15,66 @@ import (
 // A backlog is the transactions that wait to begin at a shard, because it is away or for credit.
 // They have no stake there, and either hold nothing or will yield, so however many there are, they cost the others nothing.
 //
+// They stand in the order in which their work first began. So one that has already waited elsewhere, or in an earlier
+// attempt, does not wait its turn a second time.
+//
 // Credit protects the shard's owner, but not the hot keys that they go on to. So after an outage they go
-// as they came, only faster, and newcomers line up behind them until none is left.
+// as they began, only faster, and newcomers line up behind them until none is left.
 type backlog struct {
-	line      list.List  // of *heldBack, oldest first
-	refusable list.List  // those of them that are not Persistent
+	line      byAge
+	refusable list.List  // of *heldBack: those that are not Persistent, in the order in which they joined
+	holders   list.List  // likewise, those that hold locks elsewhere
 	served    clock.Time // since when it has stood at an owner that serves the shard
-	next      clock.Time // when the oldest may go
+
+	// The replay had come to the work that began at replayed, when the time was replayedAt.
+	replayed, replayedAt clock.Time
 }
 
 type heldBack struct {
-	txn              *Txn
-	shard            *shard
-	since            clock.Time
-	place, refusable *list.Element
+	txn               *Txn
+	shard             *shard
+	since             clock.Time
+	index             int // in the line
+	refusable, holder *list.Element
+	began             clock.Time
+}
+
+// byAge is a heap whose first element is the work that began first.
+type byAge []*heldBack
+
+func (l byAge) Len() int { return len(l) }
+
+func (l byAge) Less(i, j int) bool {
+	a, b := l[i], l[j]
+	return a.began < b.began || a.began == b.began && a.txn.Seq < b.txn.Seq
+}
+
+func (l byAge) Swap(i, j int) {
+	l[i], l[j] = l[j], l[i]
+	l[i].index, l[j].index = i, j
+}
+
+func (l *byAge) Push(x any) {
+	x.(*heldBack).index, *l = len(*l), append(*l, x.(*heldBack))
+}
+
+// Pop lets go of the array once it is empty, since an outage can have made it large.
+func (l *byAge) Pop() any {
+	last := len(*l) - 1
+	x := (*l)[last]
+	if (*l)[last], *l = nil, (*l)[:last]; last == 0 {
+		*l = nil
+	}
+	return x
 }
 
 const (
-	replaySpeedup = 3
-	longestGap    = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
+	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
 	longOutage = 4 * time.Second
 )
 
-func (b *backlog) oldest() *heldBack          { return b.line.Front().Value.(*heldBack) }
+func (b *backlog) oldest() *heldBack          { return b.line[0] }
 func (b *backlog) oldestRefusable() *heldBack { return b.refusable.Front().Value.(*heldBack) }
 
 // holdBack reports whether a call that locks has been put aside to begin later.
@@ -70,7 +108,7 @@ func (s *shard) takesNewcomers(now clock.Time) bool { return s.backlog.line.Len(
 // waitsInBacklog reports whether c, whose transaction holds locks elsewhere, is to wait for s there all the same.
 // Sent all at once when the shard is back, such calls would jam its hottest keys, and then the tables that they come from.
 func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
-	if !s.away || s.answers(now) {
+	if Trial == "no-holders" || (!s.away || s.answers(now)) && (Trial != "later-holders" || !s.bound || s.backlog.line.Len() == 0 || s.backlog.oldest().txn.began >= s.backlog.served || c.txn.turnAt == s) {
 		return false
 	}
 	t := c.txn
@@ -89,23 +127,45 @@ func (h *Holder) joinBacklog(t *Txn, s *shard) {
 func (s *shard) open(now clock.Time) bool { return s.bound && !s.frozen && s.link.hasCredit(now) }
 
 func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(*list.List, any) *list.Element) {
-	if t.heldBack = (&heldBack{txn: t, shard: s, since: since}); !t.Persistent && len(t.stakes) == 0 {
+	if t.heldBack = (&heldBack{txn: t, shard: s, since: since, began: t.began}); Trial == "as-they-joined" {
+		t.heldBack.began = since
+	}
+	if len(t.stakes) > 0 {
+		t.heldBack.holder = push(&s.backlog.holders, t.heldBack)
+	} else if !t.Persistent {
 		t.heldBack.refusable = push(&s.backlog.refusable, t.heldBack)
 	}
-	if t.heldBack.place = push(&s.backlog.line, t.heldBack); s.bound && s.backlog.line.Len() == 1 {
+	if heap.Push(&s.backlog.line, t.heldBack); s.bound && s.backlog.line.Len() == 1 {
 		h.serveBacklog(s)
 	}
 }
 
 func (h *Holder) serveBacklog(s *shard) {
-	s.backlog.served, s.backlog.next = h.now, h.now
+	s.backlog.startReplay(h.now)
 	s.link.credit.backlogs = append(s.link.credit.backlogs, s)
+}
+
+func (b *backlog) startReplay(now clock.Time) {
+	b.served, b.replayed, b.replayedAt = now, b.oldest().began, now
+}
+
+// letHoldersGo ends the wait of holders once s has been back for longestBurst.
+func (h *Holder) letHoldersGo(s *shard) {
+	b := &s.backlog
+	if s.away || h.now.Sub(b.served) < longestBurst || Trial == "holders-stay" || Trial == "later-holders" || Trial == "as-they-joined" {
+		return
+	}
+	for left := defaultSlice; left > 0 && b.holders.Len() > 0; left-- {
+		h.begin(b.holders.Front().Value.(*heldBack).txn)
+	}
 }
 
 func (t *Txn) leaveBacklog() {
 	s := t.heldBack.shard
-	if s.backlog.line.Remove(t.heldBack.place); t.heldBack.refusable != nil {
+	if heap.Remove(&s.backlog.line, t.heldBack.index); t.heldBack.refusable != nil {
 		s.backlog.refusable.Remove(t.heldBack.refusable)
+	} else if t.heldBack.holder != nil {
+		s.backlog.holders.Remove(t.heldBack.holder)
 	}
 	if t.heldBack = nil; s.bound && s.backlog.line.Len() == 0 {
 		s.link.credit.forget(s)
@@ -138,22 +198,22 @@ func (h *Holder) beginNext(c *credit) bool {
 	for range c.backlogs {
 		s := c.backlogs[0]
 		c.backlogs = append(c.backlogs[1:], s)
-		if b := &s.backlog; h.now >= b.next {
-			first := b.oldest()
-			if h.begin(first.txn); b.line.Len() > 0 {
-				b.pace(first.since)
-			}
+		b := &s.backlog
+		if t, due := b.oldest().txn, b.due(); h.now >= due {
+			b.replayed, b.replayedAt = max(b.replayed, b.oldest().began), due
+			t.turnAt = s
+			h.begin(t)
 			return true
 		}
 	}
 	return false
 }
 
-// pace sets the time of the oldest, given when the one came that has just gone.
-func (b *backlog) pace(previous clock.Time) {
-	since := b.oldest().since
-	speedup := replaySpeedup * (1 + max(b.served.Sub(since), 0)/longOutage)
-	b.next = b.next.Add(min(max(since.Sub(previous), 0)/speedup, longestGap))
+// due returns when the oldest may go. If the replay has passed its age already, that is at once.
+func (b *backlog) due() clock.Time {
+	began := b.oldest().began
+	speedup := tenthsOfSpeedup * (1 + max(b.served.Sub(began), 0)/longOutage)
+	return b.replayedAt.Add(min(max(began.Sub(b.replayed), 0)*10/speedup, longestGap))
 }
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
@@ -178,3 +238,11 @@ func (st *stake) onlyBegun() bool {
 	r := st.requests[0]
 	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.spans && !r.part.ask.table.IsSharded()
 }
+
+// Trial selects what becomes of holders that need a shard that is away: "no-holders" keeps them out of its backlog,
+// and "later-holders" also lines up those that come while it is replayed. Under "holders-stay" they wait for as long as the replay takes,
+// and "as-they-joined" is that with the old order.
+var Trial = os.Getenv("TRIAL")
+
+// SPEEDUP selects the pace of a replay.
+var tenthsOfSpeedup = cmp.Or(map[string]time.Duration{"1.5": 15, "2": 20}[os.Getenv("SPEEDUP")], 30)

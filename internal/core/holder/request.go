@@ -81,7 +81,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 
 func (h *Holder) addCall(t *Txn, c *Call) {
 	if t.calls == nil {
-		t.calls = t.callList[:0]
+		t.calls, t.began = t.callList[:0], cmp.Or(t.began, h.now)
 	}
 	h.lastCall++
 	c.serial, t.calls = h.lastCall, append(t.calls, c)

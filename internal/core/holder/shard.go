@@ -144,9 +144,13 @@ func (h *Holder) tend(s *shard) bool {
 	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
 	if s.well(h.now) {
 		s.downSince, s.tried = 0, true
+		h.letHoldersGo(s)
 		return true
 	}
 	h.noteDown(s)
+	if s.bound && !s.answers(h.now) && s.backlog.line.Len() > 0 && Trial != "as-they-joined" {
+		s.backlog.startReplay(h.now)
+	}
 	if s.link != nil {
 		h.dial(s.link)
 	}

@@ -24,9 +24,11 @@ type Txn struct {
 	Persistent bool
 	Data       any // the caller's
 
-	stakes    []*stake  // not yet confirmed as released
-	calls     []*Call   // not yet handed back, oldest first
-	heldBack  *heldBack // its place in a backlog, if it has one
+	stakes    []*stake   // not yet confirmed as released
+	calls     []*Call    // not yet handed back, oldest first
+	heldBack  *heldBack  // its place in a backlog, if it has one
+	began     clock.Time // when its first attempt made its first call
+	turnAt    *shard
 	level     uint32
 	locked    int64
 	err       error // why it ended

@@ -78,3 +78,66 @@ func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
 		})
 	}
 }
+
+// stream has a client begin a transaction in a table every millisecond, for so long. It notes when each is granted its key.
+func (d *bed) stream(c *Client, table int, length time.Duration, granted *[]time.Duration) {
+	for at := time.Duration(0); at < length; at += time.Millisecond {
+		c.After(at, func() {
+			txn := d.begin(c)
+			txn.lock(table, keyspace.Exclusive, int(txn.Seq), func(err error) {
+				*granted = append(*granted, must(d.Now, err))
+				txn.release()
+			})
+		})
+	}
+	d.run(length)
+}
+
+func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	client, first := d.Clients[0], d.begin(d.Clients[0])
+	first.lock(0, keyspace.Exclusive, 0, ignore)
+	d.run(10 * time.Millisecond)
+	d.Crash(&d.Nodes[0].Process, true)
+	var others []time.Duration
+	d.stream(client, 0, 600*time.Millisecond, &others)
+
+	first.release()
+	retry, passed := d.begin(client), -1
+	retry.Retry(&first.Txn)
+	retry.lock(0, keyspace.Exclusive, 0, func(err error) { passed = must(len(others), err) })
+	if d.run(time.Second); passed != 0 || len(others) < 500 {
+		t.Errorf("the retry came after %d of %d that began later", passed, len(others))
+	}
+}
+
+// Holders that come later go straight to the shard, so those in its backlog are passed for as long as they stay there.
+func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	client, holder := d.Clients[0], d.begin(d.Clients[0])
+	holder.MayYield = true
+	holder.lock(1, keyspace.Exclusive, 0, ignore)
+	d.Partition(client.Host, d.Nodes[0].Host, 4*time.Second)
+	var others []time.Duration
+	d.stream(client, 0, 3900*time.Millisecond, &others)
+
+	granted := Forever
+	holder.lock(0, keyspace.Exclusive, 0, func(err error) { granted = must(d.Now, err) })
+	d.run(5 * time.Second)
+	if back, replayed := others[0], others[len(others)-1]; granted > back+600*time.Millisecond || replayed < back+time.Second {
+		t.Errorf("the holder was granted %v after the shard was back, and the last of the others %v", granted-back, replayed-back)
+	}
+}
+
+// An owner that was only silent announces nothing when it is back. Its backlog must be paced from then all the same.
+func TestABacklogIsPacedAfterAPauseToo(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	d.Pause(&d.Nodes[0].Process, 550*time.Millisecond)
+	var granted []time.Duration
+	d.stream(d.Clients[0], 0, time.Second, &granted)
+	// The first 300 ms went to the owner before it counted as silent.
+	if took := granted[540] - granted[400]; took < 20*time.Millisecond {
+		t.Errorf("what came in 140 ms went in %v", took)
+	}
+}
