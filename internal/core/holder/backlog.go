@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"container/list"
-	"os"
 	"slices"
 	"time"
 
@@ -12,21 +11,23 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A backlog is the transactions that wait to begin at a shard, because it is away or for credit.
+// A backlog is the transactions that wait in the client for a shard, because it is away or for credit.
 // They have no stake there, and either hold nothing or will yield, so however many there are, they cost the others nothing.
 //
-// They stand in the order in which their work first began. So one that has already waited elsewhere, or in an earlier
-// attempt, does not wait its turn a second time.
-//
-// Credit protects the shard's owner, but not the hot keys that they go on to. So after an outage they go
-// as they began, only faster, and newcomers line up behind them until none is left.
+//  1. They stand in the order in which their work first began. So one that has already waited, for another shard or in an
+//     earlier attempt, does not wait its turn a second time.
+//  2. Credit protects the shard's owner, but not the hot keys that they go on to. So after an outage they go as they began,
+//     only faster, and newcomers line up behind them until none is left.
+//  3. Holders join only while the shard is away. Later ones go straight there and pass them, so they stay for at most
+//     longestBurst once it is back. From then on they wait for credit like any other holder.
 type backlog struct {
-	line      byAge
-	refusable list.List  // of *heldBack: those that are not Persistent, in the order in which they joined
-	holders   list.List  // likewise, those that hold locks elsewhere
-	served    clock.Time // since when it has stood at an owner that serves the shard
+	line byAge
+	// Of *heldBack, in the order in which they joined: those that hold locks, and those that neither do nor are Persistent.
+	holders, refusable list.List
 
-	// The replay had come to the work that began at replayed, when the time was replayedAt.
+	formed clock.Time // when its first member began to wait
+	served clock.Time // since when the shard has been there
+	// The replay came to the work that began at replayed when the time was replayedAt.
 	replayed, replayedAt clock.Time
 }
 
@@ -34,9 +35,8 @@ type heldBack struct {
 	txn               *Txn
 	shard             *shard
 	since             clock.Time
-	index             int // in the line
-	refusable, holder *list.Element
-	began             clock.Time
+	index             int           // in the line
+	holder, refusable *list.Element // in one of those lists, at most
 }
 
 // byAge is a heap whose first element is the work that began first.
@@ -45,8 +45,8 @@ type byAge []*heldBack
 func (l byAge) Len() int { return len(l) }
 
 func (l byAge) Less(i, j int) bool {
-	a, b := l[i], l[j]
-	return a.began < b.began || a.began == b.began && a.txn.Seq < b.txn.Seq
+	a, b := l[i].txn, l[j].txn
+	return a.began < b.began || a.began == b.began && a.Seq < b.Seq
 }
 
 func (l byAge) Swap(i, j int) {
@@ -69,9 +69,11 @@ func (l *byAge) Pop() any {
 }
 
 const (
-	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
-	// Those that waited longer than this for their shard go faster still, so that a long outage leaves no long tail.
-	longOutage = 4 * time.Second
+	// The oldest waits no longer under a slow replay than under a quick one, and everyone else has less load to put up with.
+	// But newcomers wait until it has caught up, so what came during a long outage is replayed within longestReplay.
+	leastSpeedup  = 1.5
+	longestReplay = time.Second
+	longestGap    = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 )
 
 func (b *backlog) oldest() *heldBack          { return b.line[0] }
@@ -108,7 +110,7 @@ func (s *shard) takesNewcomers(now clock.Time) bool { return s.backlog.line.Len(
 // waitsInBacklog reports whether c, whose transaction holds locks elsewhere, is to wait for s there all the same.
 // Sent all at once when the shard is back, such calls would jam its hottest keys, and then the tables that they come from.
 func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
-	if Trial == "no-holders" || (!s.away || s.answers(now)) && (Trial != "later-holders" || !s.bound || s.backlog.line.Len() == 0 || s.backlog.oldest().txn.began >= s.backlog.served || c.txn.turnAt == s) {
+	if !s.away || s.answers(now) {
 		return false
 	}
 	t := c.txn
@@ -127,15 +129,20 @@ func (h *Holder) joinBacklog(t *Txn, s *shard) {
 func (s *shard) open(now clock.Time) bool { return s.bound && !s.frozen && s.link.hasCredit(now) }
 
 func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(*list.List, any) *list.Element) {
-	if t.heldBack = (&heldBack{txn: t, shard: s, since: since, began: t.began}); Trial == "as-they-joined" {
-		t.heldBack.began = since
-	}
+	b, member := &s.backlog, &heldBack{txn: t, shard: s, since: since}
+	t.heldBack = member
 	if len(t.stakes) > 0 {
-		t.heldBack.holder = push(&s.backlog.holders, t.heldBack)
+		member.holder = push(&b.holders, member)
 	} else if !t.Persistent {
-		t.heldBack.refusable = push(&s.backlog.refusable, t.heldBack)
+		member.refusable = push(&b.refusable, member)
 	}
-	if heap.Push(&s.backlog.line, t.heldBack); s.bound && s.backlog.line.Len() == 1 {
+	heap.Push(&b.line, member)
+	if b.line.Len() > 1 {
+		b.formed = min(b.formed, since)
+		return
+	}
+	b.formed = since
+	if s.bound {
 		h.serveBacklog(s)
 	}
 }
@@ -146,28 +153,33 @@ func (h *Holder) serveBacklog(s *shard) {
 }
 
 func (b *backlog) startReplay(now clock.Time) {
-	b.served, b.replayed, b.replayedAt = now, b.oldest().began, now
+	b.served, b.replayed, b.replayedAt = now, b.oldest().txn.began, now
 }
 
-// letHoldersGo ends the wait of holders once s has been back for longestBurst.
-func (h *Holder) letHoldersGo(s *shard) {
-	b := &s.backlog
-	if s.away || h.now.Sub(b.served) < longestBurst || Trial == "holders-stay" || Trial == "later-holders" || Trial == "as-they-joined" {
-		return
-	}
-	for left := defaultSlice; left > 0 && b.holders.Len() > 0; left-- {
-		h.begin(b.holders.Front().Value.(*heldBack).txn)
+// tendBacklog is called at each tick. An owner that was only silent announces nothing when it is back,
+// so until then the replay starts afresh every time.
+func (h *Holder) tendBacklog(s *shard) {
+	switch b := &s.backlog; {
+	case b.line.Len() == 0:
+	case !s.answers(h.now):
+		b.startReplay(h.now)
+	case h.now.Sub(b.served) >= longestBurst:
+		for left := defaultSlice; left > 0 && b.holders.Len() > 0; left-- {
+			h.begin(b.holders.Front().Value.(*heldBack).txn)
+		}
 	}
 }
 
 func (t *Txn) leaveBacklog() {
-	s := t.heldBack.shard
-	if heap.Remove(&s.backlog.line, t.heldBack.index); t.heldBack.refusable != nil {
-		s.backlog.refusable.Remove(t.heldBack.refusable)
-	} else if t.heldBack.holder != nil {
-		s.backlog.holders.Remove(t.heldBack.holder)
+	member, s := t.heldBack, t.heldBack.shard
+	t.heldBack = nil
+	heap.Remove(&s.backlog.line, member.index)
+	if member.holder != nil {
+		s.backlog.holders.Remove(member.holder)
+	} else if member.refusable != nil {
+		s.backlog.refusable.Remove(member.refusable)
 	}
-	if t.heldBack = nil; s.bound && s.backlog.line.Len() == 0 {
+	if s.bound && s.backlog.line.Len() == 0 {
 		s.link.credit.forget(s)
 	}
 }
@@ -200,8 +212,7 @@ func (h *Holder) beginNext(c *credit) bool {
 		c.backlogs = append(c.backlogs[1:], s)
 		b := &s.backlog
 		if t, due := b.oldest().txn, b.due(); h.now >= due {
-			b.replayed, b.replayedAt = max(b.replayed, b.oldest().began), due
-			t.turnAt = s
+			b.replayed, b.replayedAt = max(b.replayed, t.began), due
 			h.begin(t)
 			return true
 		}
@@ -211,9 +222,9 @@ func (h *Holder) beginNext(c *credit) bool {
 
 // due returns when the oldest may go. If the replay has passed its age already, that is at once.
 func (b *backlog) due() clock.Time {
-	began := b.oldest().began
-	speedup := tenthsOfSpeedup * (1 + max(b.served.Sub(began), 0)/longOutage)
-	return b.replayedAt.Add(min(max(began.Sub(b.replayed), 0)*10/speedup, longestGap))
+	gap, outage := max(b.oldest().txn.began.Sub(b.replayed), 0), b.served.Sub(b.formed)
+	speedup := max(leastSpeedup, float64(outage)/float64(longestReplay))
+	return b.replayedAt.Add(min(time.Duration(float64(gap)/speedup), longestGap))
 }
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
@@ -238,11 +249,3 @@ func (st *stake) onlyBegun() bool {
 	r := st.requests[0]
 	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.spans && !r.part.ask.table.IsSharded()
 }
-
-// Trial selects what becomes of holders that need a shard that is away: "no-holders" keeps them out of its backlog,
-// and "later-holders" also lines up those that come while it is replayed. Under "holders-stay" they wait for as long as the replay takes,
-// and "as-they-joined" is that with the old order.
-var Trial = os.Getenv("TRIAL")
-
-// SPEEDUP selects the pace of a replay.
-var tenthsOfSpeedup = cmp.Or(map[string]time.Duration{"1.5": 15, "2": 20}[os.Getenv("SPEEDUP")], 30)

@@ -138,19 +138,16 @@ func (h *Holder) tend(s *shard) bool {
 	h.checkTrust(s)
 	if s.bound && s.inUse() {
 		h.renew(s.link)
+		h.tendBacklog(s)
 		h.spendCredit(s.link)
 	}
 	s.tried = s.tried || s.link != nil && s.link.dialFailed
 	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
 	if s.well(h.now) {
 		s.downSince, s.tried = 0, true
-		h.letHoldersGo(s)
 		return true
 	}
 	h.noteDown(s)
-	if s.bound && !s.answers(h.now) && s.backlog.line.Len() > 0 && Trial != "as-they-joined" {
-		s.backlog.startReplay(h.now)
-	}
 	if s.link != nil {
 		h.dial(s.link)
 	}

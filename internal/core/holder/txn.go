@@ -28,7 +28,6 @@ type Txn struct {
 	calls     []*Call    // not yet handed back, oldest first
 	heldBack  *heldBack  // its place in a backlog, if it has one
 	began     clock.Time // when its first attempt made its first call
-	turnAt    *shard
 	level     uint32
 	locked    int64
 	err       error // why it ended

@@ -116,15 +116,16 @@ func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	client, holder := d.Clients[0], d.begin(d.Clients[0])
 	holder.MayYield = true
-	holder.lock(1, keyspace.Exclusive, 0, ignore)
 	d.Partition(client.Host, d.Nodes[0].Host, 4*time.Second)
 	var others []time.Duration
 	d.stream(client, 0, 3900*time.Millisecond, &others)
 
 	granted := Forever
-	holder.lock(0, keyspace.Exclusive, 0, func(err error) { granted = must(d.Now, err) })
+	holder.lock(1, keyspace.Exclusive, 0, func(error) {
+		holder.lock(0, keyspace.Exclusive, 0, func(err error) { granted = must(d.Now, err) })
+	})
 	d.run(5 * time.Second)
-	if back, replayed := others[0], others[len(others)-1]; granted > back+600*time.Millisecond || replayed < back+time.Second {
+	if back, replayed := others[0], others[len(others)-1]; granted > back+600*time.Millisecond || replayed < back+900*time.Millisecond {
 		t.Errorf("the holder was granted %v after the shard was back, and the last of the others %v", granted-back, replayed-back)
 	}
 }
