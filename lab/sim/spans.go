@@ -67,6 +67,9 @@ func (r *run) checkGone(c *call, promise Promise) {
 	t := c.txn
 	t.allowed = slices.DeleteFunc(t.allowed, func(q *request) bool { return q.call == c })
 	for _, v := range r.views {
+		if v.node != nil && v.node.Dead {
+			continue // the view outlasts the state until the shard has failed over, which restarted coordinators put off
+		}
 		for _, w := range v.waits {
 			if len(w.ask.calls) == 1 && w.ask.calls[0] == c {
 				r.fail(promise, "%s has failed, and still waits", c)
