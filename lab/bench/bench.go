@@ -187,7 +187,11 @@ func (r runner) measure(ctx context.Context, start clock.Time) (*Result, error) 
 func (r runner) sample(ctx context.Context, result *Result, afterGC bool) {
 	result.Client = append(result.Client, ownUsage())
 	if r.Generator == 0 {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		patience := 5 * time.Second
+		if r.Fault != "" {
+			patience = time.Second // a silent node never answers, and each sample would make the next one late
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		result.Server = append(result.Server, r.sys.Usage(ctx, afterGC))
 	}

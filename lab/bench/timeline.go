@@ -61,6 +61,7 @@ func (r *Result) troubleFigures(fs *figures) {
 	b, duration := r.tally(workload.Bystander), r.Config.Duration
 	fs.add("second_half_txn_per_s", r.completedPerSecond(duration/2, duration))
 	fs.add("longest_call_us", float64(b.LongestCall.Microseconds()))
+	fs.add("slowest_txn_us", b.Acquire.Micros(1))
 	fs.addCounts("bystander", b)
 	if waiters := r.tally(workload.Waiter); begun(waiters) > 0 {
 		fs.add("waiters", float64(begun(waiters)))
