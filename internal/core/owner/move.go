@@ -12,7 +12,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A shard can be as large as lock memory, so Freeze, Stage and Drop let other events in while they work (see Config.Aside).
+// A shard can be as large as lock memory, so Freeze, Stage and Drop let other events in while they work (see Config.Concurrently).
 // Until one of them has returned, none of them, nor Open, may be called for the same shard. Two rules make that safe:
 //
 //  1. The lock table of a shard that is not being served does not change. Nobody in it is reaped or killed, and no holder turns long.
@@ -51,7 +51,7 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 	o.finishEndings(s, work)
 	var txns []*locktable.Txn
 	snapshot := &wire.Snapshot{Version: wire.OldestVersion, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin}
-	o.aside(func() { txns, snapshot.LockTable = s.locks.Export() })
+	o.concurrently(func() { txns, snapshot.LockTable = s.locks.Export() })
 	for _, t := range txns {
 		saved := o.save(recordOf(t), work)
 		if vouch {
@@ -125,7 +125,7 @@ func (o *Owner) importTable(state []byte) (locks *locktable.Shard, txns []*lockt
 	// Meanwhile the lock table must not read the Owner, which goes on handling events.
 	config, began := o.tableConfig(), o.now
 	config.Limits, config.Now = o.limits, func() clock.Time { return began }
-	o.aside(func() { locks, txns, err = locktable.Import(config, state) })
+	o.concurrently(func() { locks, txns, err = locktable.Import(config, state) })
 	if err == nil {
 		locks.Reconfigure(o.tableConfig())
 	}

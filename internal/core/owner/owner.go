@@ -43,9 +43,9 @@ type Config struct {
 	// Slice is about how many claims, calls or clients one step of a task deals with. 0 is the default; the simulator narrows it.
 	Slice  int
 	Bounds locktable.Bounds // zero, except in tests
-	// Aside lets the Owner handle other events, runs work meanwhile, and returns the time once the caller has the Owner to itself again.
-	// work touches nothing that an event changes. If Aside is nil, nothing comes in between.
-	Aside func(work func()) clock.Time
+	// Concurrently lets the Owner handle other events, runs work meanwhile, and returns the time once the caller has the Owner to itself again.
+	// work touches nothing that an event changes. If it is nil, nothing comes in between.
+	Concurrently func(work func()) clock.Time
 }
 
 // An Owner is the lock state of a node's shards, or of some of them (see package dispatch).

@@ -36,12 +36,12 @@ func (o *Owner) enqueue(t *task) {
 	}
 }
 
-// aside is Config.Aside.
-func (o *Owner) aside(work func()) {
-	if o.config.Aside == nil {
+// concurrently is Config.Concurrently.
+func (o *Owner) concurrently(work func()) {
+	if o.config.Concurrently == nil {
 		work()
 	} else {
-		o.begin(o.config.Aside(work))
+		o.begin(o.config.Concurrently(work))
 	}
 }
 
@@ -56,7 +56,7 @@ func (o *Owner) newSlicer() *slicer { return &slicer{owner: o} }
 func (s *slicer) did(effort int) {
 	if s.effort += effort; s.effort >= s.owner.config.Slice {
 		s.effort = 0
-		s.owner.aside(func() {})
+		s.owner.concurrently(func() {})
 	}
 }
 

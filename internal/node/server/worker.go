@@ -38,7 +38,7 @@ func (s *Server) newWorker(shared *owner.Shared) *worker {
 	w := &worker{server: s, kick: make(chan struct{}, 1), sweeping: make(chan struct{}, 1)}
 	w.owner = owner.New(owner.Config{
 		Cluster: c.Cluster, Former: c.Former, Shards: c.Shards, Memory: s.memory, Shared: shared, Secret: c.Secret, Seed: rand.Uint64(),
-		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns, Aside: w.aside,
+		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns, Concurrently: w.concurrently,
 	})
 	return w
 }
@@ -116,8 +116,8 @@ const (
 	rest           = time.Millisecond // no sleep is shorter
 )
 
-// aside comes between two slices of deferred work. It is owner.Config.Aside.
-func (w *worker) aside(work func()) clock.Time {
+// concurrently comes between two slices of deferred work. It is owner.Config.Concurrently.
+func (w *worker) concurrently(work func()) clock.Time {
 	w.worked += clock.Now().Sub(w.now)
 	tired := w.worked >= workBeforeRest
 	if tired {
@@ -144,7 +144,7 @@ func (w *worker) run() {
 		case <-timer.C:
 		}
 		now := w.lock()
-		for w.wake, w.worked = 0, 0; ; now = w.aside(func() {}) {
+		for w.wake, w.worked = 0, 0; ; now = w.concurrently(func() {}) {
 			w.owner.Tick(now)
 			if w.owner.Work(now); !w.owner.Busy() {
 				break

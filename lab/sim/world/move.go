@@ -86,7 +86,7 @@ func (m *move) stage(encoded []byte) {
 	})
 }
 
-// inSlices runs long, and lets other events in wherever it steps aside. As in a real node, nothing else is done about the shard
+// inSlices runs long, and lets other events in between its slices. As in a real node, nothing else is done about the shard
 // until it has ended. Then follows then, unless the node has dropped the shard.
 func (n *Node) inSlices(shard int, long, then func()) {
 	var yield func(struct{}) bool
@@ -118,8 +118,8 @@ func (n *Node) inSlices(shard int, long, then func()) {
 	resume()
 }
 
-// aside is owner.Config.Aside. The work is no part of any step, for a real node does it on another thread.
-func (n *Node) aside(work func()) clock.Time {
+// concurrently is owner.Config.Concurrently. The work is no part of any step, for a real node does it on another thread.
+func (n *Node) concurrently(work func()) clock.Time {
 	meter.End()
 	meter.Exempt(work)
 	if n.suspend != nil {
