@@ -10,7 +10,8 @@ import (
 const (
 	// MessageCost is several times the real cost of one, so that an Allowance takes a small part of a core.
 	MessageCost = 50 * time.Microsecond
-	burst       = 50 * time.Millisecond
+	// burst pays for a thousand messages, so the knots of ordinary traffic never wait for an Allowance.
+	burst = 50 * time.Millisecond
 )
 
 // An Allowance caps one kind of work. It earns a second every second, and may be overdrawn by a burst.
@@ -19,8 +20,9 @@ type Allowance struct{ spent atomic.Int64 } // a clock.Time
 
 // Spend charges for work that has been done.
 func (a *Allowance) Spend(cost time.Duration, now clock.Time) {
-	for spent := a.spent.Load(); !a.spent.CompareAndSwap(spent, max(spent, int64(now))+int64(cost)); {
-		spent = a.spent.Load()
+	for done := false; !done; {
+		spent := a.spent.Load()
+		done = a.spent.CompareAndSwap(spent, max(spent, int64(now))+int64(cost))
 	}
 }
 

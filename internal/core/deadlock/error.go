@@ -30,7 +30,33 @@ func (w Wait) String() string {
 	return fmt.Sprintf("%s waits for %s %s in table %s, held by %s", waiter, w.Mode, w.Keys, w.Table, w.Holder)
 }
 
-// WaitOf reads a Wait off the wire.
+// The story of a long cycle is cut short, and so are long keys, so that a confirmation is small beside a link's buffers.
+// That leaves room for about a hundred waits.
+const (
+	maxStoryBytes = 8 << 10
+	maxStoryKey   = 64
+	maxStoryWaits = maxStoryBytes / 24 // no real wait is shorter
+)
+
+func appendWait(story []byte, w Wait, always bool) []byte {
+	if len(story) > maxStoryBytes && !always {
+		return story
+	}
+	// Encoded messages, one after the other, read as one with their lists joined.
+	more, _ := (&wire.Story{Waits: []*wire.Wait{w.Wire()}}).MarshalVT()
+	return append(story[:len(story):len(story)], more...)
+}
+
+// Wire returns w as a story tells it.
+func (w Wait) Wire() *wire.Wait {
+	short := func(k keyspace.Key) []byte { return k.Append(nil)[:min(k.Len(), maxStoryKey)] }
+	return &wire.Wait{
+		Waiter: w.Waiter.Wire(), Holder: w.Holder.Wire(), Label: w.Label,
+		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: short(w.Keys.Lo), Hi: short(w.Keys.Hi),
+	}
+}
+
+// WaitOf is the inverse of Wire.
 func WaitOf(w *wire.Wait) Wait {
 	return Wait{
 		Waiter: IDOf(w.GetWaiter()), Holder: IDOf(w.GetHolder()), Label: w.GetLabel(),

@@ -63,12 +63,14 @@ func rank(gathered []*wire.SweepReply) []vertex {
 	places := map[TxnID]int{}
 	for owner, reply := range gathered {
 		for _, w := range reply.GetWaiters() {
-			if w.Member.GetId() == nil || len(w.HolderClients) != len(w.Stamps) || len(w.HolderSeqs) != len(w.Stamps) {
+			if !wellFormed(w) {
 				continue
 			}
-			i, known := places[IDOf(w.Member.Id)]
+			id := IDOf(w.Member.Id)
+			i, known := places[id]
 			if !known {
-				i, places[IDOf(w.Member.Id)], txns = len(txns), len(txns), append(txns, vertex{Member: w.Member})
+				i = len(txns)
+				places[id], txns = i, append(txns, vertex{Member: w.Member})
 			} else if Weaker(txns[i].Member, w.Member) {
 				txns[i].Member = w.Member
 			}
@@ -83,6 +85,10 @@ func rank(gathered []*wire.SweepReply) []vertex {
 	slices.SortFunc(txns, strongerFirst)
 	slices.SortFunc(queued, strongerFirst)
 	return append(txns, queued...)
+}
+
+func wellFormed(w *wire.Waiter) bool {
+	return w.Member.GetId() != nil && len(w.HolderClients) == len(w.Stamps) && len(w.HolderSeqs) == len(w.Stamps)
 }
 
 func (w waiter) holder(i int) TxnID { return TxnID{w.HolderClients[i], w.HolderSeqs[i]} }

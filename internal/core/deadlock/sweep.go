@@ -8,66 +8,83 @@ import (
 )
 
 const (
-	// SweepPatience is how long each step of a sweep waits for an owner before it goes on without.
+	// SweepPatience is how long each step of a sweep waits for an owner before it goes on without. It outlasts one lost packet,
+	// and three steps of it leave room in the 2 s of rule 12.
 	SweepPatience = 400 * time.Millisecond
 
-	shortestRest, longestRest   = 20 * time.Millisecond, 500 * time.Millisecond
+	// After a sweep that found a cycle, its victims get a few round trips in which to release.
+	shortestRest = 20 * time.Millisecond
+	// longestRest and three steps must fit in those 2 s too.
+	longestRest = 500 * time.Millisecond
+	// These are about ten times what a sweep costs its leader.
 	restPerOwner, restPerWaiter = time.Millisecond, 40 * time.Microsecond
 )
 
-// A Sweep is one look at the waits of all owners, as the node that leads it sees it. It takes three steps: gather, check,
-// and deliver verdicts. Requests and replies are listed by owner; nil is nothing to ask, or no answer.
+// A Sweep is one look at the waits of all owners, as the node that leads it sees it.
+// Requests and replies are listed by owner; nil is nothing to ask, or no answer.
 type Sweep struct {
-	next     func([]*wire.SweepReply) []*wire.SweepRequest
+	phase    phase
 	gathered []*wire.SweepReply // by the first gathering
+	plan     *plan
 	narrowed bool
 	found    bool
 }
 
+// A phase says what the requests that are out ask for.
+type phase int
+
+const (
+	gathering phase = iota
+	checking
+	delivering
+	gatheringAgain // see narrow
+)
+
 // NewSweep returns a Sweep of so many owners, and its first requests.
 func NewSweep(owners int) (*Sweep, []*wire.SweepRequest) {
-	s := new(Sweep)
-	s.next = func(gathered []*wire.SweepReply) []*wire.SweepRequest {
-		s.gathered = gathered
-		return s.check(gathered)
-	}
-	return s, slices.Repeat([]*wire.SweepRequest{{Gather: true}}, owners)
+	return new(Sweep), slices.Repeat([]*wire.SweepRequest{{Gather: true}}, owners)
 }
 
 // Next returns the requests that follow from the replies to the last, or nil at the end.
 // It must not be called before every owner has answered or been given up on.
-func (s *Sweep) Next(replies []*wire.SweepReply) []*wire.SweepRequest { return s.next(replies) }
+func (s *Sweep) Next(replies []*wire.SweepReply) []*wire.SweepRequest {
+	switch s.phase {
+	case gathering:
+		s.gathered = replies
+		return s.check(replies)
+	case gatheringAgain:
+		joined := make([]*wire.SweepReply, len(replies))
+		for owner := range joined {
+			joined[owner] = &wire.SweepReply{Waiters: slices.Concat(s.gathered[owner].GetWaiters(), replies[owner].GetWaiters())}
+		}
+		return s.check(joined)
+	case checking:
+		s.phase = delivering
+		return s.plan.verdicts(replies)
+	default:
+		return s.narrow()
+	}
+}
 
 // Found reports whether the sweep came upon a cycle. If so another should follow, since one can hide others.
 func (s *Sweep) Found() bool { return s.found }
 
 func (s *Sweep) check(gathered []*wire.SweepReply) []*wire.SweepRequest {
-	p := newPlan(gathered)
-	if len(p.cycles)+len(p.passes) == 0 {
-		return s.narrow(nil)
+	s.plan = newPlan(gathered)
+	if len(s.plan.cycles)+len(s.plan.passes) == 0 {
+		return s.narrow()
 	}
-	s.found = true
-	s.next = func(checked []*wire.SweepReply) []*wire.SweepRequest {
-		s.next = s.narrow
-		return p.verdicts(checked)
-	}
-	return p.checks
+	s.phase, s.found = checking, true
+	return s.plan.checks
 }
 
 // narrow begins the three steps again, once, if some waiters had too many blockers to list.
 // Only a blocker that waits too can be on a cycle, and by now those are known.
-func (s *Sweep) narrow([]*wire.SweepReply) []*wire.SweepRequest {
+func (s *Sweep) narrow() []*wire.SweepRequest {
 	if s.narrowed || !slices.ContainsFunc(s.gathered, func(r *wire.SweepReply) bool { return len(r.GetWide()) > 0 }) {
 		return nil
 	}
-	s.narrowed = true
-	s.next = func(more []*wire.SweepReply) []*wire.SweepRequest {
-		joined := make([]*wire.SweepReply, len(more))
-		for owner := range joined {
-			joined[owner] = &wire.SweepReply{Waiters: slices.Concat(s.gathered[owner].GetWaiters(), more[owner].GetWaiters())}
-		}
-		return s.check(joined)
-	}
+	s.phase, s.narrowed = gatheringAgain, true
 	among, requests := allWaiters(s.gathered), make([]*wire.SweepRequest, len(s.gathered))
 	for owner, reply := range s.gathered {
 		if wide := reply.GetWide(); len(wide) > 0 {
@@ -123,5 +140,6 @@ const (
 
 // CallsForSweep reports whether a search may be on a cycle that probes are slow to break. It has come to a call that has waited so long.
 func CallsForSweep(p *wire.Probe, waited time.Duration) bool {
-	return p.Length >= longPath || p.Crowded || !p.Fresh && p.Length >= suspectPath && waited >= suspectWait
+	oldChain := !p.Fresh && p.Length >= suspectPath && waited >= suspectWait
+	return p.Length >= longPath || p.Crowded || oldChain
 }

@@ -9,10 +9,11 @@ import (
 
 const (
 	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
+	// Rounds of nudges are 250 ms apart, so every other one starts a probe.
 	roundGap = 400 * time.Millisecond
 	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.
 	crumbLife = 30 * time.Second
-	maxCrumbs = 4096
+	maxCrumbs = 4096 // twice this many take about a megabyte
 )
 
 // A Tracker is the client's half of detection, for one transaction.
@@ -29,13 +30,17 @@ type Tracker struct {
 	rotated           clock.Time
 }
 
-// Rest forgets what only mattered while the transaction waited.
-func (t *Tracker) Rest() { *t = Tracker{round: t.round} }
+// Reset forgets what only mattered while the transaction waited.
+func (t *Tracker) Reset() { *t = Tracker{round: t.round} }
 
 // Start begins a probe from self, unless it is a periodic one and the last was too recent.
 func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Probe {
 	if !fresh {
-		if since := now.Sub(t.started); since < roundGap || since < 2*roundGap && now < t.overtaken {
+		gap := roundGap
+		if now < t.overtaken {
+			gap *= 2
+		}
+		if now.Sub(t.started) < gap {
 			return nil
 		}
 		t.started = now
@@ -49,7 +54,9 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 	id, s := IDOf(self.Id), searchOf(p)
 	switch {
 	case p.Confirmation != nil:
-		if p.Hop = p.Confirmation.Closing; id != s.origin {
+		if id == s.origin {
+			p.Hop = p.Confirmation.Closing
+		} else {
 			p.Hop = t.crumb(s)
 		}
 		if p.Hop == nil {
@@ -61,7 +68,7 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		p.Confirmation = &wire.Confirmation{Closing: p.Hop}
 		return p
 	case t.crumb(s) != nil || t.crumb(search{s.origin, s.round, false}) != nil:
-		return nil
+		return nil // it has been here by a way at least as hard
 	}
 	if !p.Fresh && p.Length > longPath {
 		t.overtaken = now.Add(2 * roundGap)

@@ -7,8 +7,8 @@ type graph [][]int32
 
 // One sweep's work is bounded. What it leaves, the next one takes up.
 const (
-	maxSteps      = 1 << 27
-	maxCycleEdges = 1 << 16
+	maxSteps      = 1 << 27 // edges followed, at a few nanoseconds each
+	maxCycleEdges = 1 << 16 // each becomes a check, which its owner must answer within SweepPatience
 )
 
 // cycles returns one cycle for each victim, which comes first in it.

@@ -352,7 +352,7 @@ func (h *Holder) finish(c *Call, err error) {
 	}
 	if len(t.calls) == 0 {
 		if t.pin = nil; t.tracker != nil {
-			t.tracker.Rest()
+			t.tracker.Reset()
 		}
 	}
 	c.Err, c.txn, c.census, t.idleSince = err, nil, nil, 0
