@@ -72,6 +72,7 @@ var offences = []offence{
 	{name: "costly keep-alives", connections: 100, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 10_000) }, flood: true},
 	{name: "endless keep-alives", connections: 300, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 1) }, flood: true},
 	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
+	{name: "wide calls", connections: 32, commit: offender.lockWidely, flood: true},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
 	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
 	{name: "stalled handshakes", connections: 3000, commit: offender.stallHandshake, byStranger: true},
@@ -183,12 +184,41 @@ func (c *h2) open(method, path string, more ...string) error {
 	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: method == "GET"})
 }
 
+// publicAPI returns a client whose connection is closed when ctx ends.
+func (o offender) publicAPI(ctx context.Context) pb.LocksClient {
+	web := webClient(o.Certs, true)
+	web.Transport.(*http.Transport).DialContext = func(_ context.Context, _, addr string) (net.Conn, error) {
+		if conn := o.dial(ctx, 0, addr); conn != nil {
+			return conn, nil
+		}
+		return nil, net.ErrClosed
+	}
+	return pb.NewLocksClient(web, scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
+}
+
+// lockWidely makes calls of thousands of parts, all for the same keys. Each answer makes the gateway's client go through all parts of its call.
+func (o offender) lockWidely(ctx context.Context, _ int) {
+	var keys []*pb.Key
+	for key := range int64(64) {
+		keys = append(keys, &pb.Key{Int: &key})
+	}
+	wide := new(pb.LockAllRequest)
+	for table := range uint64(128) {
+		wide.Requests = append(wide.Requests, &pb.TableKeys{Table: 1000 + table, Sharded: true, Mode: pb.Mode_EXCLUSIVE, Keys: keys})
+	}
+	locks := o.publicAPI(ctx)
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if begun, err := locks.Begin(ctx, &pb.BeginRequest{LeaseMs: 600_000}); err == nil {
+			wide.Txn = begun.Txn
+			locks.LockAll(ctx, wide)
+			locks.Release(ctx, &pb.ReleaseRequest{Txn: begun.Txn})
+		}
+	}
+}
+
 // hoard takes all the waiting calls and open transactions that it can get, and keeps trying for more.
 func (o offender) hoard(ctx context.Context, i int) {
-	web := webClient(o.Certs, true)
-	web.Transport.(*http.Transport).DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(o.From[0])}}).DialContext
-	defer web.CloseIdleConnections()
-	locks := pb.NewLocksClient(web, scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
+	locks := o.publicAPI(ctx)
 	for n := 0; ctx.Err() == nil; n++ {
 		begun, err := locks.Begin(ctx, &pb.BeginRequest{LeaseMs: 600_000})
 		if err != nil {
