@@ -1,3 +1,5 @@
+//go:build !race
+
 package sim
 
 import (
@@ -15,6 +17,7 @@ import (
 )
 
 // TestNoStepIsAsLargeAsItsInput runs the large scenarios of package world, and some seeds, in a build that counts work.
+// The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestNoStepIsAsLargeAsItsInput(t *testing.T) {
 	t.Parallel()
 	out, err := runMetered(t, map[string]string{}, "^TestLarge|^TestEveryPromiseHolds$", "./world", ".")

@@ -29,6 +29,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
+			t.Parallel()
 			promise, seeds, sources := plant(t, file)
 			if promise == string(ShortSteps) {
 				wantLongStep(t, sources, seeds)

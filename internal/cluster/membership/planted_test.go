@@ -1,3 +1,5 @@
+//go:build !race
+
 package membership
 
 import (
@@ -13,6 +15,7 @@ import (
 
 // TestPlantedBugsAreCaught weakens one rule at a time, in a copy of the source, and requires that some schedule fails.
 // For two rules the schedules do not come upon the sequence that it takes, and a test that spells it out must fail instead.
+// The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority starts", "decide.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups|fences fall|setting is lost"},

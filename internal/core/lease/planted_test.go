@@ -1,3 +1,5 @@
+//go:build !race
+
 package lease
 
 import (
@@ -11,6 +13,7 @@ import (
 )
 
 // TestPlantedBugsAreCaught weakens one rule at a time, in a copy of the source, and requires that some schedule fails.
+// The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new string }{
 		{"1: an epoch is served before it has a lease", "grantee.go", "found && g.claims[i].served", "found && i >= 0"},
