@@ -19,6 +19,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
+	"rowlock/lab/suite"
 )
 
 // This file steps random schedules through a live PostgreSQL and through rowlock. After each step it lets both come to
@@ -45,6 +46,7 @@ const (
 )
 
 func TestSchedulesGoAsInPostgreSQL(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	l := newLockstep(t)
 	for seed := range uint64(*schedules) {

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/lab/suite"
 )
 
 // This follows "On Kubernetes" in docs/operations.md, and then replaces pods as an update would, under a transaction with a lock in every shard.
 func TestTheManifestsCommandLinesMakeAClusterThatOutlastsAnUpdate(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	k := newKubelet(t)
 	pki := t.TempDir()

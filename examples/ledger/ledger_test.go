@@ -11,6 +11,7 @@ import (
 
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
+	"rowlock/lab/suite"
 )
 
 func TestMain(m *testing.M) {
@@ -41,6 +42,7 @@ func audited(t *testing.T, without string, faults ...string) report {
 }
 
 func TestTheBooksBalanceThroughKillsAndPauses(t *testing.T) {
+	suite.Long(t)
 	if r := audited(t, "", everyFault...); !r.balanced() || r.fenced == 0 || r.completed == 0 || r.rolledBack == 0 {
 		t.Fatal(r)
 	}
@@ -60,6 +62,7 @@ func TestWithoutLocksMoneyIsLost(t *testing.T) {
 }
 
 func TestWithoutFencesAPauseLosesMoney(t *testing.T) {
+	suite.Long(t)
 	if r := audited(t, "fences", "pause a writer", "pause a writer"); r.balanced() {
 		t.Fatal(r)
 	}

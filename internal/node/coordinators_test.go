@@ -17,6 +17,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func (c cluster) move(via, from, to int) {
@@ -69,6 +70,7 @@ func TestMovingEveryCoordinatorAbortsNobody(t *testing.T) {
 
 // n0's old disk says that it may start alone, and n1 is out of its reach. So no command may have made n1 a coordinator.
 func TestAnOldDiskOfTheOnlyCoordinatorStartsNoSecondCluster(t *testing.T) {
+	suite.Long(t)
 	for name, try := range map[string]func(cluster) error{
 		"a move": func(c cluster) error {
 			_, err := c.admin.MoveCoordinator(c.Context(), c.addr(0), api.MoveCoordinator{From: "n0", To: c.addr(1)})
@@ -191,6 +193,7 @@ func TestACoordinatorThatIsGoneIsMovedWithOneCommand(t *testing.T) {
 // n2 is moved to n3 and never hears of it. With n0's old disk it is a majority of the coordinators that both remember,
 // while n1 and n3 are a majority of the present ones, and serve beyond a partition.
 func TestAnOldDiskAndAMovedCoordinatorStartNoSecondCluster(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
 	goBack := c.copyDisk(0)
@@ -210,6 +213,7 @@ func TestAnOldDiskAndAMovedCoordinatorStartNoSecondCluster(t *testing.T) {
 }
 
 func TestTwoBadDisksAndAPartitionStartNoSecondCluster(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c, network := startBehindProxies(t, local.Config{Nodes: 5, Shards: 5})
 	goBack := c.copyDisk(0)

@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // A process is a node that a test starts as an operator would, with its own flags.
@@ -118,6 +119,7 @@ func (c cluster) fenceAt(addr string) int64 {
 }
 
 func TestAnEmptiedCoordinatorThatStartsFirstFoundsNoSecondCluster(t *testing.T) {
+	suite.Long(t)
 	for name, newNodes := range map[string]int{"alone": 0, "beside two new nodes": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -172,6 +174,7 @@ func TestACoordinatorWithOtherPortsDoesNotVoteAndSaysWhy(t *testing.T) {
 
 // A coordinator's address, and so its etcd's, is taken by a node of another cluster.
 func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c, ps, join := byHand(t)
 	before := ps[1].awaitReady(3)

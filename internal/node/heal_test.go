@@ -16,6 +16,7 @@ import (
 	"rowlock/internal/node"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
+	"rowlock/lab/suite"
 )
 
 func TestACoordinatorWithItsOwnAnOldOrAnEmptyDiskCatchesUp(t *testing.T) {
@@ -94,6 +95,7 @@ func TestANewGroupGrantsNothingThatAnOldOwnerStillMay(t *testing.T) {
 }
 
 func TestEveryFullStopSkipsEpochs(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
 	// n2 goes through both in one process.
@@ -110,6 +112,7 @@ func TestEveryFullStopSkipsEpochs(t *testing.T) {
 
 // Each drain raises a shard's epoch, and there are more of them than the margin covers.
 func TestFencesRiseOverAnOldDiskThatIsMoreThanTheMarginBehind(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 1})
 	goBack := c.saveDisk(0)
@@ -133,6 +136,7 @@ func TestFencesRiseOverAnOldDiskThatIsMoreThanTheMarginBehind(t *testing.T) {
 
 // Two of three disks take no more writes, and then the third is lost.
 func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 1})
 	fences := c.fences(1)
@@ -180,6 +184,7 @@ func TestFiveCoordinatorsThatHaveLostTwoKeepServing(t *testing.T) {
 }
 
 func TestThreeOfFiveWaitForAFourth(t *testing.T) {
+	suite.Long(t)
 	for name, wayOut := range map[string]func(cluster){
 		"with its disk": func(c cluster) { c.start(3) },
 		"empty":         func(c cluster) { c.empty(3); c.start(3) },
@@ -203,6 +208,7 @@ func TestThreeOfFiveWaitForAFourth(t *testing.T) {
 
 // The fifth is the old group's leader, and wakes when the others have started another.
 func TestFourOfFiveStartWithoutTheFifth(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Shards: 5})
 	leader, wantKept, fences := index(c.find(leads).Name), c.makeHistory(5), c.fences(5)
@@ -274,6 +280,7 @@ func TestARestoredClusterKeepsSettingsAndFencesRise(t *testing.T) {
 }
 
 func TestWithAnExternalEtcdOneNodeOfThreeIsEnough(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	etcd := etcdtest.Start(t)
 	c := start(t, local.Config{Nodes: 3, Shards: 3, Etcd: "http://" + etcd})

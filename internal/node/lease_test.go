@@ -21,6 +21,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/proxy"
+	"rowlock/lab/suite"
 )
 
 var outage = flag.Duration("outage", lease.Mandate+2*lease.Max, "for how long a test takes an external etcd away")
@@ -171,6 +172,7 @@ func TestWithAnExternalEtcdARollingRestartAbortsNobody(t *testing.T) {
 }
 
 func TestWithAnExternalEtcdThatIsAwayEveryoneKeepsServing(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	network := proxy.New(func() map[string]int { return nil })
 	t.Cleanup(network.Close)

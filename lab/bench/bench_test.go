@@ -20,6 +20,7 @@ import (
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/proxy"
+	"rowlock/lab/suite"
 )
 
 // run runs the bench command, and returns what it printed and the result that it saved.
@@ -74,6 +75,7 @@ func TestWorkloadsOnACluster(t *testing.T) {
 
 // These say nothing of how well the cluster copes, which is for the benchmark to show.
 func TestRoughWorkloadsOnClustersOfTheirOwn(t *testing.T) {
+	suite.Long(t)
 	const convoy = "convoy --rate 300 --one-in 10 --rows 20000 --no-day "
 	for args, want := range map[string]string{ // figures that must be above zero, and finite
 		"skewed --rate 300 --fault idle --private --rows 20000 --one-in 10": "stall_s waiters longest_call_us",

@@ -24,6 +24,7 @@ import (
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 	"rowlock/lab/traffic"
 	"rowlock/lab/workload"
 )
@@ -32,6 +33,7 @@ import (
 var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packets", "dead-port"}
 
 func TestPromisesHoldUnderQuietFaults(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: quietKinds,
 		Nodes: 4, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
@@ -45,6 +47,7 @@ func TestPromisesHoldUnderQuietFaults(t *testing.T) {
 
 // Other packages' tests run beside this one, on as few as two cores, and stall it more than its history shows.
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard,
 		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) }),
@@ -65,6 +68,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 // The last fault of this plan pauses a client for 2.2 s, so its locks go to the other while it still has them in hand.
 func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
 		Nodes: 3, Clients: 2, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second})

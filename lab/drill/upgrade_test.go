@@ -24,6 +24,7 @@ import (
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 	"rowlock/lab/traffic"
 )
 
@@ -73,6 +74,7 @@ func buildCommit(t *testing.T, commit string) release {
 // One node after another changes its binary, under a client of each release. Those two share their keys, and run all
 // that "rowlock-lab chaos" does: settlements, deadlocks, yields, ranges and sharded tables. One checker judges both histories.
 func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
+	suite.Long(t)
 	if shallow, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output(); string(shallow) != "false\n" {
 		t.Skip("this copy has no history to build an earlier commit from")
 	}
@@ -181,6 +183,7 @@ func buildSpeaking(t *testing.T, v wire.Versions) string {
 
 // An operator skips a release, on an owner and then on a coordinator.
 func TestAnUnknownVersionGetsOneErrorAndCostsNoLock(t *testing.T) {
+	suite.Long(t)
 	cfg, unknown := config(t, 4).Config, wire.Versions{Oldest: wire.Version + 1, Newest: wire.Version + 2}
 	future, binary := buildSpeaking(t, unknown), cfg.Binary
 	cfg.Wrap = func(_ int, argv []string) []string { return append([]string{binary}, argv[1:]...) }

@@ -14,11 +14,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"rowlock/lab/suite"
 )
 
 // TestNoStepIsAsLargeAsItsInput runs the large scenarios of package world, and some seeds, in a build that counts work.
 // The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestNoStepIsAsLargeAsItsInput(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	out, err := runMetered(t, map[string]string{}, "^TestLarge|^TestEveryPromiseHolds$", "./world", ".")
 	if err != nil || strings.Contains(out, "SKIP") {

@@ -11,12 +11,15 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"rowlock/lab/suite"
 )
 
 // TestPlantedBugsAreCaught weakens one rule at a time, in a copy of the source, and requires that some schedule fails.
 // For two rules the schedules do not come upon the sequence that it takes, and a test that spells it out must fail instead.
 // The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	suite.Long(t)
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority starts", "decide.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups|fences fall|setting is lost"},
 		{"a move leaves out a node", "decide.go", "if list.Moving() {\n\t\treturn 0", "if list.Moving() {\n\t\treturn 1", "TestAPlanDuringAMoveLeavesOutNobody"},

@@ -10,11 +10,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"rowlock/lab/suite"
 )
 
 // TestPlantedBugsAreCaught weakens one rule at a time, in a copy of the source, and requires that some schedule fails.
 // The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestPlantedBugsAreCaught(t *testing.T) {
+	suite.Long(t)
 	for _, bug := range []struct{ name, file, old, new string }{
 		{"1: an epoch is served before it has a lease", "grantee.go", "found && g.claims[i].served", "found && i >= 0"},
 		{"1: a promise for one epoch counts for the next", "grantee.go", "found && g.claims[i].epoch == promised.Epoch", "found"},

@@ -28,6 +28,7 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 var (
@@ -53,6 +54,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestNoOffenceHarmsABystander(t *testing.T) {
+	suite.Long(t)
 	for _, o := range offences {
 		t.Run(o.name, func(t *testing.T) { offend(t, ownCertificate, o) })
 	}

@@ -16,6 +16,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func TestTheTypeScriptLibrarysOwnTests(t *testing.T) {
@@ -71,6 +72,7 @@ func (all *tellers) awaitProgress(t *testing.T, when string) {
 }
 
 func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	nodeCommand(t) // skip before starting a cluster
 	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 1, Shards: 8, TLS: true, Args: func(i int) []string {

@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // newNarrow returns a client whose windows take one call, and which is connected to the owners of both tables.
@@ -80,6 +81,7 @@ func TestAPausedClientDoesNotBlameTheOwnerForItsWaitAtTheGate(t *testing.T) {
 
 // Transactions that make two calls at once have no place in a backlog, and need not hold anything yet.
 func TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner(t *testing.T) {
+	suite.Long(t)
 	for _, order := range []string{"other, slow", "slow, other", "other, then slow twice"} {
 		t.Run(order, func(t *testing.T) {
 			o := &overload{bed: newBed(1, time.Millisecond)}

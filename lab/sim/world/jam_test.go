@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // A statement is one call: for keys, or for the range between two of them.
@@ -190,6 +191,7 @@ var jams = []struct {
 
 // In order of arrival and without admission, 1,000 callers complete a twentieth of what 100 do.
 func TestMoreCallersDoNotLowerTheRate(t *testing.T) {
+	suite.Long(t)
 	for _, c := range jams {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -210,6 +212,7 @@ func TestMoreCallersDoNotLowerTheRate(t *testing.T) {
 
 // Those who wait for the idle holder may not yield, so the wait spreads. Were they all let in, they would come to hold every key.
 func TestWhatPilesUpInAStallIsServedAtThePeakRate(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	const peak, load = 17_000, 10_000
 	l := newLedger("deep", 200*time.Microsecond)
@@ -258,6 +261,7 @@ func TestAQueueForAHotKeyKeepsNobodyOut(t *testing.T) {
 
 // If ranges kept their turn, or holders queued behind them, all would stand in order of arrival again, and the pile would never go.
 func TestAFewRangesDoNotKeepAJamAlive(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	l := newLedger("mixed", 10*time.Millisecond)
 	l.slowFailovers()
@@ -272,6 +276,7 @@ func TestAFewRangesDoNotKeepAJamAlive(t *testing.T) {
 
 // A convoy of thousands is full of deadlocks. If their members kept one another stuck, no gate would close, and it would go on growing.
 func TestAConvoyDoesNotOutliveItsRoot(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	l := newLedger("mixed", 2*time.Millisecond)
 	l.arrive(30_000)
@@ -285,6 +290,7 @@ func TestAConvoyDoesNotOutliveItsRoot(t *testing.T) {
 
 // The parts of a call go to many shards, and only the first comes to a gate.
 func TestAJamOnShardedTablesClears(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	const peak, load = 12_000, 8000
 	l := newLedger("skewed", 200*time.Microsecond)

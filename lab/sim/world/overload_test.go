@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // An overload has many clients offer one owner, at which a message costs 100 µs, a multiple of the 2,500 transactions
@@ -139,6 +140,7 @@ func (o *overload) String() string {
 }
 
 func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
+	suite.Long(t)
 	for _, clients := range []int{4, 200} {
 		for _, later := range []bool{false, true} {
 			for _, factor := range []float64{1.2, 2, 4} {

@@ -10,11 +10,13 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // Tens of thousands of calls wait at a slow owner when its connections break. Sending them all again must not
 // keep it from the calls that close cycles, nor make its clients take it for silent and begin once more.
 func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
+	suite.Long(t)
 	for _, waiters := range []int{20_000, 80_000} {
 		t.Run(fmt.Sprint(waiters), func(t *testing.T) {
 			o := &overload{bed: newBed(1, time.Millisecond)}

@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // tangle has so many transactions read three keys each, of a fifth as many, and a little later all write a fourth.
@@ -63,6 +64,7 @@ func (d *bed) separateNodes() {
 
 // This is what the order of postponed probes, the overdraft and the shortcut in package owner are for.
 func TestATangleAndARingBesideItAreBrokenWithoutSweeps(t *testing.T) {
+	suite.Long(t)
 	d := newBed(1, time.Millisecond)
 	d.separateNodes()
 	if _, left, last := d.tangle(1000); left > 0 || last > 2*time.Second {
