@@ -20,7 +20,7 @@ import (
 var errBroken = errors.New("a promise was broken")
 
 func init() {
-	var asJSON, events, list, follow, huge bool
+	var asJSON, events, list, follow bool
 	var stalls, from, to time.Duration
 	cmd := &cobra.Command{
 		Use:   "check PATH...",
@@ -30,9 +30,6 @@ func init() {
 			"looks like a wait for nobody. Exits 0 only if no promise was broken.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if huge {
-				check.UseHugePages()
-			}
 			// The heap of a calm history is small and turns over fast. These pages are never touched, and make collections rare.
 			ballast := make([]byte, 128<<20)
 			defer runtime.KeepAlive(ballast)
@@ -64,7 +61,8 @@ func init() {
 	cmd.Flags().BoolVar(&list, "list", false, "also print to standard error a line on every violation, and on how each cycle of over 2 s ended")
 	cmd.Flags().DurationVar(&from, "from", 0, "look only from this time on, as events show it. No verdict: a wait for a transaction begun 20 s earlier looks wrong")
 	cmd.Flags().DurationVar(&to, "to", 0, "look only until this time")
-	cmd.Flags().BoolVar(&huge, "huge-pages", false, "take a second to ask for huge pages, which makes a long history faster to check")
+	cmd.Flags().Bool("huge-pages", false, "")
+	cobra.CheckErr(cmd.Flags().MarkDeprecated("huge-pages", "it does nothing"))
 	cmd.MarkFlagsMutuallyExclusive("follow", "from")
 	cmd.MarkFlagsMutuallyExclusive("follow", "to")
 	root.AddCommand(cmd)

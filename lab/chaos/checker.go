@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
-	"time"
 
 	"rowlock/lab/check"
 	"rowlock/lab/local"
@@ -19,8 +18,7 @@ import (
 // The checker has a process of its own, with few threads and a low priority. After a fault its heap can reach
 // gigabytes, and collecting that must take no time from the proxies in this process, nor the whole machine.
 func (r *run) startChecker() (verdict func() (*check.Report, error), err error) {
-	cmd := exec.CommandContext(r.ctx, r.Lab, "check", "--follow", "--json", fmt.Sprint("--stalls=", r.Stalls),
-		fmt.Sprint("--huge-pages=", time.Duration(r.Faults)*r.Gap > time.Minute), r.historyDir())
+	cmd := exec.CommandContext(r.ctx, r.Lab, "check", "--follow", "--json", fmt.Sprint("--stalls=", r.Stalls), r.historyDir())
 	var stdout, stderr bytes.Buffer
 	cmd.Stdout, cmd.Stderr, cmd.Env = &stdout, &stderr, append(os.Environ(), "GOMAXPROCS=6")
 	stdin, err := cmd.StdinPipe()

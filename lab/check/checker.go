@@ -19,7 +19,6 @@ package check
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -46,7 +45,7 @@ type Config struct {
 	Moves bool
 	// From is set if the events begin only RunUp before it. Earlier violations are then not counted.
 	From clock.Time
-	// List, if set, is given a line on each violation and each excused cycle, as it is found. Run calls it from two goroutines.
+	// List, if set, is given a line on each violation and each excused cycle, as it is found.
 	List func(line string)
 }
 
@@ -62,7 +61,7 @@ type Checker struct {
 
 	finished bool
 
-	txns   running
+	txns   map[history.TxnID]*txn // those that can still block someone
 	tables map[keyspace.Table]*table
 	keys   keyIndex
 	stuck  []*txn // those that have lately counted on their locks while a call was open
@@ -77,7 +76,6 @@ type Checker struct {
 	nextScan, nextStranded clock.Time
 	blind                  []period // when a source whose last calls were lost may have been in anyone's way
 
-	warmer  warmer
 	scratch struct {
 		hashes []uint64
 		near   []*claim
@@ -95,7 +93,7 @@ func New(config Config) *Checker {
 		report: newReport(),
 		pulses: pulses{},
 		gates:  newGates(config.Shards),
-		txns:   running{pages: map[history.TxnID]*page{}},
+		txns:   map[history.TxnID]*txn{},
 		tables: map[keyspace.Table]*table{},
 	}
 }
@@ -105,7 +103,7 @@ func (c *Checker) Add(e *history.Event) {
 	c.advance(e.At.Earliest)
 	c.report.count(e)
 	c.gates.note(e)
-	switch t := *c.txns.cell(e.Txn); {
+	switch t := c.txns[e.Txn]; {
 	case e.Kind == history.Ask:
 		c.ask(t, e)
 	case e.Kind == history.Stall || e.Kind == history.Unstall:
@@ -131,25 +129,9 @@ func (c *Checker) Add(e *history.Event) {
 	}
 }
 
-// take is Add for many, and much faster.
-func (c *Checker) take(steps []step) {
-	for steps := range slices.Chunk(steps, warmSize) {
-		c.warm(steps)
-		for _, s := range steps {
-			if s.event != nil {
-				c.Add(s.event)
-			} else if s.foreign != nil {
-				c.gates.note(s.foreign)
-			} else {
-				c.table(s.served.table).noteServed(s.served)
-			}
-		}
-	}
-}
-
 // Finish makes the judgements that were still open, and returns the verdicts. Nothing may be added after it.
 func (c *Checker) Finish() *Report {
-	for t := range c.txns.all {
+	for _, t := range c.txns {
 		for _, call := range t.open {
 			c.judgeWait(call)
 		}
@@ -179,7 +161,7 @@ func (c *Checker) endSource(e *history.Event) {
 		// It may have run on for as long as a kernel keeps pages unwritten.
 		c.blind = append(c.blind, period{e.At.Earliest, until.Add(35 * time.Second)})
 	}
-	for t := range c.txns.all {
+	for _, t := range c.txns {
 		if t.source == e.Source {
 			for _, call := range t.open {
 				c.judgeWait(call)

@@ -18,7 +18,7 @@ const (
 	jamMemory = time.Second
 )
 
-// gates know how crowded each table has been. They are told of both sides of key zero.
+// gates know how crowded each table has been.
 type gates struct {
 	shards   int
 	all      map[gateID]*gate

@@ -75,17 +75,6 @@ func (x *keyIndex) add(k *call, nth int, hash uint32) (taken *slot) {
 	}
 }
 
-// likely returns the first slot with a hash.
-func (x *keyIndex) likely(hash uint32) *slot {
-	mask := uint32(len(x.slots) - 1)
-	for i := hash & mask; x.slots[i].id != 0; i = (i + 1) & mask {
-		if x.slots[i].hash == hash {
-			return &x.slots[i]
-		}
-	}
-	return nil
-}
-
 func (x *keyIndex) names(s *slot, tb *table, key keyspace.Key) bool {
 	if s.nth == crowded {
 		g := x.crowds.all[s.id]

@@ -98,29 +98,6 @@ func (r *Report) count(e *history.Event) {
 	}
 }
 
-// add takes in the report on one side of a history, but for what count counts.
-func (r *Report) add(o *Report) {
-	for p, theirs := range o.Verdicts {
-		v := &r.Verdicts[p]
-		v.Evidence += theirs.Evidence
-		v.Violations += theirs.Violations
-		v.Examples = append(v.Examples, theirs.Examples...)
-	}
-	r.Transactions += o.Transactions
-	r.Waits += o.Waits
-	r.PeakTransactions += o.PeakTransactions
-	r.Unjudged += o.Unjudged
-	r.Reaped += o.Reaped
-	r.Unlocked += o.Unlocked
-	r.KeptOut += o.KeptOut
-	r.Excused += o.Excused
-	r.ExclusionAcross += o.ExclusionAcross
-	r.MostEntries, r.LongestCycle = max(r.MostEntries, o.MostEntries), max(r.LongestCycle, o.LongestCycle)
-	if o.LongestExcused > r.LongestExcused {
-		r.LongestExcused, r.Excuse = o.LongestExcused, o.Excuse
-	}
-}
-
 func (c *Checker) violate(p Promise, why string, proof ...*history.Event) {
 	const examples = 3
 	if c.now < c.config.From {

@@ -2,46 +2,16 @@ package check
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"rowlock/lab/history"
 )
 
-// The range reaches across zero, so neither side alone would see that two hold key -1.
-func TestRunStartsAgainIfATransactionUsesBothSides(t *testing.T) {
-	for _, first := range []string{"1 A ask x 1 -1\n2 A got fence=1", "1 A ask x 1 2 3 4\n2 A got fence=1 holds=-5..4"} {
-		path := filepath.Join(t.TempDir(), "h"+history.Suffix)
-		w, err := history.Create(path, history.Settings{}, history.ThisMachine())
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, e := range parse(t, first+"\n3 B ask x -1\n4 B got fence=2") {
-			w.Add(e)
-		}
-		time.Sleep(10 * time.Millisecond)
-		w.Add(&history.Event{Kind: history.Checked, Txn: history.TxnID{Seq: 'A'}})
-		if err := w.Close(); err != nil {
-			t.Fatal(err)
-		}
-		m, err := history.Open(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if report, err := Run(t.Context(), m, Config{}); err != nil || report.Verdicts[Exclusion].Violations != 1 {
-			t.Error(report, err)
-		}
-	}
-}
-
-func TestACallIsPassedOverByThoseOnTheOtherSide(t *testing.T) {
+func TestACallIsPassedOverByThoseForOtherKeys(t *testing.T) {
 	script := "1 A ask x -1\n"
 	for i := 1; i <= stuckTicks; i++ {
 		script += fmt.Sprintf("%d %c ask x %d\n%d %[2]c got fence=%[3]d\n", 110*i, 'a'+i, i, 110*i+1)
 	}
-	if report := judge(t, script+"2000 A got fence=99", 2); report.Verdicts[Freed].Violations != 1 {
+	if report := judge(t, script+"2000 A got fence=99"); report.Verdicts[Freed].Violations != 1 {
 		t.Error(report)
 	}
 }
@@ -64,7 +34,7 @@ func TestATransactionWithManyKeysMayNotYield(t *testing.T) {
 		for table := 1; table <= keys; table++ {
 			script += fmt.Sprintf("3 B ask x 1 table=%d may\n3 B got fence=1\n", table)
 		}
-		report := judge(t, script+"5 B ask x 1\n6 C ask x 1 table=1\n200 B fails yield to=A for=C", 1)
+		report := judge(t, script+"5 B ask x 1\n6 C ask x 1 table=1\n200 B fails yield to=A for=C")
 		if report.Verdicts[RealYield].Violations != want {
 			t.Errorf("with %d keys: %v", keys, report)
 		}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,12 +42,10 @@ func TestScripts(t *testing.T) {
 			want, _, _ := strings.Cut(title, ":")
 			caught[want] = true
 			t.Run(title, func(t *testing.T) {
-				for _, sides := range []int{1, 2} {
-					report := judge(t, body, sides)
-					for name, p := range promises {
-						if broken := report.Verdicts[p].Violations > 0; broken != (name == want) {
-							t.Errorf("%s: broken is %v\n%v", name, broken, report)
-						}
+				report := judge(t, body)
+				for name, p := range promises {
+					if broken := report.Verdicts[p].Violations > 0; broken != (name == want) {
+						t.Errorf("%s: broken is %v\n%v", name, broken, report)
 					}
 				}
 			})
@@ -61,26 +58,18 @@ func TestScripts(t *testing.T) {
 	}
 }
 
-func judge(t *testing.T, script string, sides int) *Report {
+func judge(t *testing.T, script string) *Report {
 	settings := history.Settings{Default: history.Limits{Budget: 3}}
 	if first, rest, _ := strings.Cut(script, "\n"); strings.HasPrefix(first, "lease ") {
 		settings.Lease, script = milliseconds(t, strings.Fields(first)[1]), rest
 	} else if strings.HasPrefix(first, "shards ") {
 		settings.Shards, script = int(number(t, strings.Fields(first)[1])), rest
 	}
-	events := parse(t, script)
-	fill := func([]*history.Event) (some []*history.Event, _ error) {
-		some, events = events, nil
-		return some, nil
+	c := New(Config{Settings: settings})
+	for _, e := range parse(t, script) {
+		c.Add(e)
 	}
-	report, err := run(t.Context(), fill, Config{Settings: settings}, sides)
-	if errors.Is(err, errBothSides) {
-		return judge(t, script, 1)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return report
+	return c.Finish()
 }
 
 // parse takes the name "each:abc" for three lines, one each for a, b and c.

@@ -28,9 +28,9 @@ func (c *Checker) findStranded() {
 	if c.now < c.nextStranded || !c.noteLapses() {
 		return
 	}
-	c.nextStranded = c.now.Add(time.Duration(c.txns.count) * searchGapEach)
+	c.nextStranded = c.now.Add(time.Duration(len(c.txns)) * searchGapEach)
 	search, old := c.newSearch(), c.now.Add(-c.limit())
-	for t := range c.txns.all {
+	for _, t := range c.txns {
 		for _, k := range t.open {
 			if k.ask.At.Latest < old && k.search != search && !k.stranded && !k.mayAwait() && k.servedAfter(strandedTicks) > k.asked {
 				c.judgeStranded(k, search)

@@ -132,9 +132,9 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 			t.terms, t.yields, t.obstacle = *e.Terms, e.Terms.Yields, c.gates.visitors[e.Terms.Obstacle]
 		}
 		t.holdings, t.open = t.firstHoldings[:0], t.firstOpen[:0]
-		c.txns.add(t)
+		c.txns[t.id] = t
 		c.report.Transactions++
-		c.report.PeakTransactions = max(c.report.PeakTransactions, c.txns.count)
+		c.report.PeakTransactions = max(c.report.PeakTransactions, len(c.txns))
 	}
 	t.calls, t.active = t.calls+1, e.At.Latest
 	h := c.holding(t, e.Table)
@@ -217,10 +217,10 @@ func (c *Checker) retireAfter(t *txn, gone clock.Time) {
 	}
 	t.gone = gone
 	c.agenda.Add(gone, func() {
-		if *c.txns.cell(t.id) != t {
+		if c.txns[t.id] != t {
 			return
 		}
-		c.txns.remove(t)
+		delete(c.txns, t.id)
 		for _, h := range t.holdings {
 			c.dropHolding(h)
 		}

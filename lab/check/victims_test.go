@@ -68,7 +68,7 @@ func TestAVictimOnAShardedTableIsAcceptedIfItCanHaveBeenOnACycle(t *testing.T) {
 	dice, possible := rand.New(rand.NewPCG(1, 2)), 0
 	for range rounds {
 		s := randomStandstill(dice)
-		switch got, want := judge(t, s.script(), 1).Verdicts[RealVictim].Violations == 0, s.firstIsOnCycle(); {
+		switch got, want := judge(t, s.script()).Verdicts[RealVictim].Violations == 0, s.firstIsOnCycle(); {
 		case got && want:
 			possible++
 		case got != want:

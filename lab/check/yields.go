@@ -76,7 +76,7 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 	if wait.from = wait.from.Add(-idleAfter - c.config.Stalls); c.faultNear(wait, stallLimit) {
 		wait.from = 0
 	}
-	waiter := *c.txns.cell(k.answer.Terms.HeldUp)
+	waiter := c.txns[k.answer.Terms.HeldUp]
 	for i := len(c.retired) - 1; waiter == nil && i >= 0; i-- {
 		if c.retired[i].id == k.answer.Terms.HeldUp {
 			waiter = c.retired[i]

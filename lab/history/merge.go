@@ -23,7 +23,6 @@ type Merge struct {
 
 	roots   []string
 	window  Window
-	again   func() (*Merge, error)
 	running context.Context
 	listed  clock.Time // every file that has an event before this time is open
 	heads   heads
@@ -78,7 +77,7 @@ func Follow(running context.Context, paths ...string) (*Merge, error) {
 }
 
 func follow(writing context.Context, w Window, paths []string) (*Merge, error) {
-	m := &Merge{roots: paths, window: w, again: func() (*Merge, error) { return follow(writing, w, paths) }}
+	m := &Merge{roots: paths, window: w}
 	open, closeAll := context.WithCancel(context.Background())
 	running, stop := context.WithCancel(writing)
 	m.running, m.open, m.close = running, open, func() { stop(); closeAll() }
@@ -92,9 +91,6 @@ func follow(writing context.Context, w Window, paths []string) (*Merge, error) {
 	}
 	return m, nil
 }
-
-// Again opens the same history at its beginning.
-func (m *Merge) Again() (*Merge, error) { return m.again() }
 
 func (m *Merge) list() (err error) {
 	m.listed = math.MaxInt64
@@ -154,18 +150,6 @@ func (m *Merge) Next() (*Event, error) {
 			return nil, err
 		}
 	}
-}
-
-// Fill appends the next events until there is no room, or no more.
-func (m *Merge) Fill(events []*Event) ([]*Event, error) {
-	for len(events) < cap(events) {
-		e, err := m.Next()
-		if e == nil {
-			return events, err
-		}
-		events = append(events, e)
-	}
-	return events, nil
 }
 
 func (m *Merge) take() *Event {

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package check
-
-// UseHugePages does nothing here.
-func UseHugePages() {}
