@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
 )
 
@@ -30,53 +29,64 @@ type grants struct {
 	until clock.Time
 }
 
-// A service is a call that was granted.
-type service struct {
-	table           keyspace.Table
-	client          uint64
-	asked, answered clock.Time
-	first           bool // of its transaction, which is no retry
+// A caller is a client. Processes that use the public API share their node's client, and are told apart by their files.
+type caller struct {
+	source int
+	client uint64
 }
 
-func (g *grants) note(k service) {
-	if k.answered > g.until {
-		g.tick, g.until = slices.Index(g.asked[:], slices.Min(g.asked[:])), k.answered.Add(servedTick)
+func (t *txn) caller() caller {
+	if t.via == "" {
+		return caller{client: t.id.Client}
+	}
+	return caller{t.source, t.id.Client}
+}
+
+func (g *grants) note(k *call) {
+	if answered := k.answer.At.Earliest; answered > g.until {
+		g.tick, g.until = slices.Index(g.asked[:], slices.Min(g.asked[:])), answered.Add(servedTick)
 	}
 	g.asked[g.tick] = max(g.asked[g.tick], k.asked)
 }
 
-func (tb *table) noteServed(k service) {
+func (tb *table) noteServed(k *call) {
 	if tb.id.IsSharded() {
 		return
 	}
-	s := tb.served[k.client]
+	s := tb.served[k.txn.caller()]
 	if s == nil {
 		s = &served{}
-		tb.served[k.client] = s
+		tb.served[k.txn.caller()] = s
 	}
-	if s.all.note(k); k.first {
+	if s.all.note(k); k.first && !k.txn.terms.Retry {
 		s.first.note(k)
 	}
 }
 
 // passing returns the grants of the calls that could have passed k over, or nil.
 func (k *call) passing() *grants {
-	switch s := k.table.served[k.txn.id.Client]; {
-	case s == nil || k.joined():
+	switch s := k.table.served[k.txn.caller()]; {
+	case s == nil:
 		return nil
-	case k.first:
+	case k.requests()[0].first:
 		return &s.first
 	default:
 		return &s.all
 	}
 }
 
+// passedOver is true of a LockAll only if it is so in each of its tables, since it waits for the slowest.
 func (k *call) passedOver() bool {
-	g, since := k.passing(), k.asked
+	since := k.asked
 	if o := k.txn.obstacle; o != nil && k.mayAwait() {
 		since = max(since, o.gone)
 	}
-	return g != nil && !slices.ContainsFunc(g.asked[:], func(asked clock.Time) bool { return asked <= since })
+	for _, request := range k.requests() {
+		if g := request.passing(); g == nil || slices.Min(g.asked[:]) <= since {
+			return false
+		}
+	}
+	return true
 }
 
 // servedAfter is the latest time since which such calls were asked and granted, in that many separate ticks.
@@ -90,65 +100,77 @@ func (k *call) servedAfter(ticks int) clock.Time {
 	return asked[stuckTicks-ticks]
 }
 
+// toldOfConflict reports whether k's answer says that it waited, met a conflict, or skipped a key that it had room for.
 func (k *call) toldOfConflict() bool {
-	return k.answer != nil && (k.answer.Waited > 0 || k.answer.Outcome == history.Conflict)
+	if k.answer == nil {
+		return false
+	}
+	wanted := min(k.ask.More().Limit, len(k.ask.Keys))
+	skipped := k.answer.Outcome == history.OK && len(k.answer.More().Picked) < wanted && k.entries <= k.table.Budget
+	return k.answer.Waited > 0 || k.answer.Outcome == history.Conflict || skipped
 }
 
-// mayWaitElsewhere reports whether a fault at another shard could hold k up, of which its own table says nothing. A retry asks
-// its obstacle's shard whether that has gone. And no call returns while its transaction is in doubt of a lock (rule 17).
-func (k *call) mayWaitElsewhere() bool { return k.mayAwait() || k.txn.doubted > k.asked }
+// mayWaitElsewhere reports whether a fault at another shard could hold k up, of which its own table says nothing. A LockAll needs all its
+// shards at once. A retry asks its obstacle's shard whether that has gone. And no call returns while its transaction is in doubt (rule 17).
+func (k *call) mayWaitElsewhere() bool { return k.joined() || k.mayAwait() || k.txn.doubted > k.asked }
+
+// howBlocked says how the history shows that k was blocked until the end of wait. It returns "" if it does not.
+func (c *Checker) howBlocked(k *call, wait period) string {
+	switch {
+	case k.toldOfConflict():
+		return "was blocked"
+	case k != k.requests()[0]: // the first request stands for them all
+	case k.passedOver() && !(k.mayWaitElsewhere() && c.faultNear(wait, outage)):
+		return "was passed over for " + (stuckTicks * servedTick).String() + " while its table granted its client other calls"
+	case c.config.Strict && k.answer != nil && k.answer.Outcome == history.Timeout && wait.length() >= outage && !k.mayAwait() && !c.faultNear(wait, aftermath):
+		return "timed out after " + outage.String() + " without a fault"
+	}
+	return ""
+}
 
 // judgeWait requires that a call which was blocked had something in its way.
 func (c *Checker) judgeWait(k *call) {
-	end := c.now
+	wait := period{k.asked, c.now}
 	if k.answer != nil {
-		end = k.answer.At.Latest
+		wait.to = k.answer.At.Latest
 	}
-	blocked := k.toldOfConflict() || k.passedOver() && !(k.mayWaitElsewhere() && c.faultNear(period{k.asked, end}, outage))
-	k.judged = end
-	k.overtaken = k.first && !k.mayAwait() && k.passedOver() && !c.faultNear(period{k.asked, end}, outage)
-	c.judgePasses(k, end)
+	k.judged = wait.to
+	k.overtaken = k.requests()[0].first && !k.mayAwait() && k.passedOver() && !c.faultNear(wait, outage)
+	c.judgePasses(k, wait.to)
 	// The evidence is the calls that a wrong lock could have blocked, whether or not one did, and that would have had no excuse.
 	promise := Freed
 	if slices.ContainsFunc(k.table.spans, func(r *claim) bool { return r.txn != k.txn }) {
 		promise = Outside
 	}
-	if !blocked {
-		if k.granted() && !c.mayBeKeptOut(k) {
-			c.report.Verdicts[promise].Evidence++
-			c.countBesideLongWait(k)
-		}
-		return
+	if how := c.howBlocked(k, wait); how != "" {
+		c.report.Waits++
+		c.agenda.Add(wait.to, func() { c.judgeBlocked(k, wait, promise, how) })
+	} else if k.granted() && !c.mayBeKeptOut(k) {
+		c.report.Verdicts[promise].Evidence++
+		c.countBesideLongWait(k)
 	}
-	c.report.Waits++
-	c.agenda.Add(end, func() {
-		if c.isBlind(period{k.asked, end}) {
-			c.report.Unjudged++
-			return
-		}
-		first := c.firstInTheWay(k)
-		switch keptOut := c.mayBeKeptOut(k); {
-		case keptOut && first == nil:
-			c.report.KeptOut++
-			return
-		case keptOut:
-			return
-		case first != nil:
-			c.suspectThirdParty(k, first, end)
-			return
-		}
+}
+
+func (c *Checker) judgeBlocked(k *call, wait period, promise Promise, how string) {
+	first, keptOut := c.firstInTheWay(k), c.mayBeKeptOut(k)
+	switch {
+	case c.isBlind(wait):
+		c.report.Unjudged++
+	case !k.toldOfConflict() && !c.onlyWaitsHere(k):
+	case keptOut && first == nil:
+		c.report.KeptOut++
+	case keptOut:
+	case first != nil:
+		c.suspectThirdParty(k, first, wait.to)
+	default:
 		proof := []*history.Event{k.ask, k.answer}
 		for _, r := range k.table.spans {
 			if r.held() && r.txn != k.txn && len(proof) < 4 {
 				proof = append(proof, r.answer)
 			}
 		}
-		how := "was passed over for " + (stuckTicks * servedTick).String() + " while its table granted its client other calls"
-		if k.toldOfConflict() {
-			how = "was blocked"
-		}
 		c.violate(promise, "a call "+how+", though no unreleased transaction had asked for its keys or a range over them", proof...)
-	})
+	}
 }
 
 // A suspect is a blocked call that had nothing in its way but calls which were themselves behind a range, or an idle holder.

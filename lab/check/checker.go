@@ -69,6 +69,7 @@ type Checker struct {
 	stalls stalls
 	pulses pulses
 	gates  gates
+	causes causes // only of a strict history
 
 	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
 	retired                []*txn                            // those whose waits are still remembered, oldest first
@@ -84,14 +85,18 @@ type Checker struct {
 
 type period struct{ from, to clock.Time }
 
+func (p period) length() time.Duration { return p.to.Sub(p.from) }
+
 func (p period) overlaps(o period) bool { return p.from <= o.to && o.from <= p.to }
 
 // New returns a Checker that has seen nothing.
 func New(config Config) *Checker {
+	config.Shards = cmp.Or(config.Shards, keyspace.DefaultShards)
 	return &Checker{
 		config: config,
-		report: newReport(),
+		report: newReport(config.Strict),
 		pulses: pulses{},
+		causes: causes{load: newLoad()},
 		gates:  newGates(config.Shards),
 		txns:   map[history.TxnID]*txn{},
 		tables: map[keyspace.Table]*table{},
@@ -103,7 +108,11 @@ func (c *Checker) Add(e *history.Event) {
 	c.advance(e.At.Earliest)
 	c.report.count(e)
 	c.gates.note(e)
-	switch t := c.txns[e.Txn]; {
+	t := c.txns[e.Txn]
+	if c.config.Strict {
+		c.seekCause(t, e)
+	}
+	switch {
 	case e.Kind == history.Ask:
 		c.ask(t, e)
 	case e.Kind == history.Stall || e.Kind == history.Unstall:
@@ -113,11 +122,23 @@ func (c *Checker) Add(e *history.Event) {
 		c.endSource(e)
 	case e.Kind == history.Tick:
 		c.pulses.note(e)
-	case t == nil: // a transaction that asked for nothing
+	case t != nil: // or else it has asked for nothing
+		c.addOf(t, e)
+	}
+}
+
+// addOf takes an event of a transaction that is running.
+func (c *Checker) addOf(t *txn, e *history.Event) {
+	c.checkFinal(t, e)
+	switch {
 	case e.Kind == history.Answer:
 		c.answer(t, e)
 	case e.Kind == history.Checked || e.Kind == history.Verified:
 		c.believe(t, e)
+	case e.Kind == history.Unlock && e.More().Rollback:
+		c.rollBack(t, e)
+	case e.Kind == history.Unlocked && e.More().Rollback && e.Outcome == history.OK:
+		c.rolledBack(t, e)
 	case e.Kind == history.Unlock:
 		c.unlock(t, e)
 	case e.Kind == history.Unlocked && e.Outcome == history.OK:
@@ -138,6 +159,7 @@ func (c *Checker) Finish() *Report {
 	}
 	c.finished = true
 	c.advance(never)
+	c.judgeAccusations()
 	return &c.report
 }
 

@@ -21,14 +21,14 @@ type claimKind uint8
 
 const (
 	exact     claimKind = iota
-	explicit            // asked for with LockRange
+	explicit            // asked for with LockRange or LockTable
 	coarsened           // reported by a grant
 	reach               // all that a replacement could cover; never certainly held
 )
 
-// held reports whether cl is known to have been granted, and its transaction has not begun to unlock it.
+// held reports whether cl is known to have been granted, and its transaction has not begun to give it up.
 func (cl *claim) held() bool {
-	return cl.kind != reach && cl.granted() && (cl.unlocked == nil || cl.kind != exact || !cl.unlocked[cl.span.Lo])
+	return cl.kind != reach && cl.granted() && !cl.undone && (cl.unlocked == nil || cl.kind != exact || !cl.unlocked[cl.span.Lo])
 }
 
 // A holding is what one transaction has asked of one table.
@@ -38,12 +38,14 @@ type holding struct {
 	explicit []*claim   // asked for with LockRange
 	count    int        // of both kinds of claim
 	ranges   []*claim   // coarsened, as of its newest grant
+	former   []*claim   // those that a rollback may have undone
 	writes   [2]writing // NoKeyUpdate and Exclusive
 
-	unsure  bool  // it may hold more than it was told
-	entries int   // asked for, duplicates too
-	fence   int64 // of its newest grant
-	index   int   // in table.holdings
+	unsure       bool  // it may hold more than it was told
+	passedBudget bool  // it may have, at some time
+	entries      int   // asked for, less those that it was known to hold already
+	fence        int64 // of its newest grant
+	index        int   // in table.holdings
 
 	firstCall  call
 	firstCalls [1]*call
@@ -77,7 +79,7 @@ type table struct {
 	extents  []extent // of each holding's claims, side by side so that a range can skip 100,000 of them quickly
 	spans    []*claim // every claim that is not exact
 	past     []*claim // the last few ranges that were held, for their fences
-	served   map[uint64]*served
+	served   map[caller]*served
 }
 
 // An extent is the first 8 bytes of a range's ends. Ranges can overlap only if their extents do.
@@ -94,7 +96,7 @@ func (e extent) overlaps(o extent) bool { return e.lo <= o.hi && o.lo <= e.hi }
 func (c *Checker) table(id keyspace.Table) *table {
 	tb := c.tables[id]
 	if tb == nil {
-		tb = &table{id: id, Limits: c.config.Of(id), served: map[uint64]*served{}}
+		tb = &table{id: id, Limits: c.config.Of(id), served: map[caller]*served{}}
 		c.tables[id] = tb
 	}
 	return tb
@@ -118,14 +120,11 @@ func (c *Checker) dropHolding(h *holding) {
 	for _, k := range h.calls {
 		c.dropKeys(k)
 	}
-	for _, r := range h.explicit {
-		r.drop()
-	}
-	for _, r := range h.ranges {
+	for _, r := range slices.Concat(h.explicit, h.ranges, h.former) {
 		r.drop()
 	}
 	h.dropReaches()
-	h.calls, h.explicit, h.ranges = nil, nil, nil
+	h.calls, h.explicit, h.ranges, h.former = nil, nil, nil, nil
 	tb, end := h.table, len(h.table.holdings)-1
 	last := tb.holdings[end]
 	tb.extents[h.index] = tb.extents[end]

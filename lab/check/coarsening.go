@@ -45,11 +45,12 @@ func (c *Checker) anticipateCoarsening(k *call) {
 	h := k.holding
 	entries := h.count + 2*len(h.ranges)
 	if h.explicit != nil {
-		entries += h.count
+		entries = min(entries+h.count, h.entries)
 	}
 	if h.table.id.IsSharded() || entries <= h.table.Budget && !h.mayHaveCoarsened() {
 		return
 	}
+	h.passedBudget = true
 	for i := range h.writes {
 		w := &h.writes[i]
 		if w.reach != nil {
@@ -64,6 +65,9 @@ func (c *Checker) anticipateCoarsening(k *call) {
 // checkRanges takes in the ranges that k's grant reports.
 func (c *Checker) checkRanges(k *call) {
 	h, reported := k.holding, k.answer.Ranges
+	if h.table.id.IsSharded() || k.undone {
+		return // the only range of a sharded table is a table lock, which was asked for
+	}
 	if k.answer.Fence >= h.fence { // else a later grant's reply overtook this one
 		h.fence = k.answer.Fence
 		if !slices.EqualFunc(h.ranges, reported, func(cl *claim, r keyspace.Range) bool { return cl.span == r }) ||
@@ -101,7 +105,7 @@ func (c *Checker) replaceRanges(k *call) {
 		c.holdRange(cl)
 	}
 	for _, cl := range fresh {
-		c.checkSmallest(cl, old)
+		c.checkSmallest(cl, slices.Concat(old, h.former))
 	}
 	for _, cl := range old {
 		if !h.covers(cl.span, cl.mode) && len(h.ranges) < reportedRanges {
@@ -117,18 +121,19 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	c.report.Verdicts[Smallest].Evidence++
 	for _, end := range []keyspace.Key{r.span.Lo, r.span.Hi} {
 		endsAt := func(cl *claim) bool { return cl.mode == r.mode && (cl.span.Lo == end || cl.span.Hi == end) }
-		// A key outlasts a stronger range that was asked for after a later savepoint, though here it has been folded into that.
-		hides := func(cl *claim) bool { return cl.mode > r.mode && cl.span.Contains(end) }
-		if !slices.ContainsFunc(old, endsAt) && !slices.ContainsFunc(h.explicit, endsAt) && !h.hasKey(end, r.mode) && !slices.ContainsFunc(h.explicit, hides) {
+		if !slices.ContainsFunc(old, endsAt) && !slices.ContainsFunc(h.explicit, endsAt) && !h.hasKey(end, r.mode) {
 			c.violate(Smallest, fmt.Sprintf("the range ends at %v, which was never asked for %v", end, r.mode), k.ask, k.answer)
 			return
 		}
 	}
-	if h.explicit != nil {
-		return // then a new range need not be a replacement
+	if h.explicit != nil || slices.ContainsFunc(h.former, func(cl *claim) bool { return cl.span == r.span }) {
+		return // then it need not be a new replacement
 	}
 	if h.entries <= h.table.Budget {
 		c.violate(Smallest, fmt.Sprintf("%d keys were coarsened under a budget of %d", h.entries, h.table.Budget), k.ask, k.answer)
+	}
+	if h.table.KeepsGaps {
+		return
 	}
 	for cl := range h.claims {
 		// Beside other calls, k may have been granted after the one that coarsened.
@@ -152,13 +157,17 @@ func (c *Checker) checkBound(k *call) {
 		c.violate(Bound, fmt.Sprintf("%d entries are retained under a limit of %d", k.answer.Entries, limit), k.answer)
 		return
 	}
-	if h.count <= h.table.Budget || len(h.ranges) >= reportedRanges {
+	if picked, most := len(k.answer.More().Picked), k.ask.More().Limit; picked > most || slices.Contains(k.answer.More().Picked, -1) {
+		c.violate(Bound, "LockAvailable took more than it was asked to", k.ask, k.answer)
+	}
+	if k.undone || h.count <= h.table.Budget || len(h.ranges) >= reportedRanges {
 		return
 	}
 	all, written := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
 	for cl := range h.claims {
-		// A key inside an explicit range may cost nothing.
-		if cl.kind == exact && cl.held() && (cl.mode.Writes() || h.explicit == nil) {
+		// Grants tell only of ranges in the writing modes, and of none on a sharded table. A key inside another may cost nothing.
+		mayBeCovered := h.explicit != nil && (!cl.mode.Writes() || h.table.id.IsSharded())
+		if cl.kind == exact && cl.held() && !mayBeCovered && !h.covers(cl.span, cl.mode) {
 			all[cl.span.Lo] = true
 			if cl.mode.Writes() && !h.table.id.IsSharded() {
 				written[cl.span.Lo] = true

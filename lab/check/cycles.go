@@ -26,7 +26,7 @@ func (l link) since() clock.Time { return max(l.waiter.ask.At.Latest, l.holder.a
 
 // certainlyWants leaves out what only a replacement would wait for, as the clients cannot be sure of that.
 func (k *call) certainlyWants(b *claim) bool {
-	return k.txn != b.txn && conflict(k.ask.Mode, b.mode) &&
+	return k.txn != b.txn && k.queues() && conflict(k.ask.Mode, b.mode) &&
 		(slices.ContainsFunc(k.ask.Keys, b.span.Contains) || slices.ContainsFunc(k.ask.Ranges, b.span.Overlaps))
 }
 
@@ -197,10 +197,24 @@ func (c *Checker) findStandingCycles() {
 	}
 }
 
+// stoodUntil is until when a link's waiter certainly both waited and held its locks.
+func (c *Checker) stoodUntil(l link) clock.Time {
+	k, t := l.waiter, l.waiter.txn
+	held := t.believedAt()
+	// A victim keeps its locks until it is told (rule 15), unless its lease ends first. Only a strict history shows that it did not.
+	if c.config.Strict && t.told != 0 && !c.outlastedLease(t, period{held, t.told}) {
+		held = max(held, t.told)
+	}
+	if k.answer != nil {
+		return min(held, k.answer.At.Earliest)
+	}
+	return held
+}
+
 func (c *Checker) judgeCycle(cycle []link) {
 	standing := period{0, never}
 	for _, l := range cycle {
-		standing = period{max(standing.from, l.since()), min(standing.to, l.waiter.txn.believedAt())}
+		standing = period{max(standing.from, l.since()), min(standing.to, c.stoodUntil(l))}
 	}
 	stood := standing.to.Sub(standing.from)
 	c.report.LongestCycle = max(c.report.LongestCycle, stood)
@@ -223,7 +237,12 @@ func (c *Checker) judgeCycle(cycle []link) {
 			proof = append(proof, l.holder.ask, l.holder.answer, l.waiter.ask, l.waiter.txn.belief)
 		}
 	}
-	c.violate(Broken, fmt.Sprintf("%s had stood for %v; faults excuse %s", describe(cycle, standing.from), stood, cmp.Or(why, "none of it")), proof...)
+	why = fmt.Sprintf("%s had stood for %v; faults excuse %s", describe(cycle, standing.from), stood, cmp.Or(why, "none of it"))
+	if c.config.Strict {
+		c.accuse(Broken, why, func() bool { return c.causes.holdsUpAnyCycle(standing) }, proof...)
+	} else {
+		c.violate(Broken, why, proof...)
+	}
 }
 
 func describe(cycle []link, closed clock.Time) string {
@@ -297,6 +316,14 @@ func (c *Checker) timeCycle(victim *call) (certain bool) {
 	}
 	if isOld && !victim.reported {
 		c.seekLate(c.behind(t, member), member)
+	}
+	if cycle := slices.Clone(cycle); isOld && c.config.Strict {
+		// Members that were in doubt just now will have shown by then whether they had kept their locks.
+		c.agenda.Add(c.now.Add(outage), func() {
+			if !victim.reported {
+				c.judgeCycle(cycle)
+			}
+		})
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 
 	"rowlock/internal/clock"
@@ -24,12 +25,12 @@ func (c *Checker) holdRange(r *claim) {
 	c.report.Verdicts[Exclusion].Evidence++
 	for o := range r.rivals {
 		if o.held() {
-			c.order(r, o.call)
+			c.order(r, o.call, c.shardOf(r.table.id, o.span.Lo))
 		}
 	}
 	for _, o := range r.table.past {
 		if r.conflicts(o) {
-			c.order(r, o.call)
+			c.order(r, o.call, c.shardOf(r.table.id, o.span.Lo))
 		}
 	}
 }
@@ -38,13 +39,16 @@ func (c *Checker) holdRange(r *claim) {
 func (c *Checker) holdKeys(k *call) {
 	c.report.Verdicts[Exclusion].Evidence += k.staked
 	hashes, near := c.hashes(k), c.near(k, k.table.spans, k.table.past)
-	grant := pastGrant{k.answer.Fence, k.answer.At, k.txn.id, k.mode}
+	grant := pastGrant{at: k.answer.At, txn: k.txn.id, mode: k.mode}
 	c.fences.warm(hashes)
 	for nth := len(hashes) - 1; nth >= 0; nth-- {
-		if !k.isStaked(nth) {
+		cl := k.claim(nth)
+		if !k.isStaked(nth) || !cl.held() {
 			continue
 		}
-		compare := func(o *call) { c.order(new(k.claim(nth)), o) }
+		shard := c.shardOf(k.table.id, cl.span.Lo)
+		grant.fence = k.fenceAt(shard)
+		compare := func(o *call) { c.order(new(k.claim(nth)), o, shard) }
 		for _, r := range near {
 			if r.held() && r.span.Contains(k.ask.Keys[nth]) {
 				compare(r.call)
@@ -69,21 +73,28 @@ func (c *Checker) holdKeys(k *call) {
 	}
 }
 
-// order works out which of two conflicting grants came first. cl's was seen second.
-func (c *Checker) order(cl *claim, o *call) {
-	mine, theirs := cl.answer.Fence, o.answer.Fence
-	inTurn := o.answer.At.Before(cl.ask.At)
-	if inTurn && mine != 0 {
+func (c *Checker) shardOf(table keyspace.Table, key keyspace.Key) int {
+	if table.IsSharded() {
+		return table.ShardOf(key, c.config.Shards)
+	}
+	return table.Shard(c.config.Shards)
+}
+
+// order works out which of two grants came first, that conflict in a shard. cl's was seen second.
+func (c *Checker) order(cl *claim, o *call, shard int) {
+	mine, theirs := cl.fenceAt(shard), o.fenceAt(shard)
+	inTurn, fenced := o.answer.At.Before(cl.ask.At), mine != 0 && theirs != 0
+	if inTurn && fenced {
 		c.report.Verdicts[Fences].Evidence++
 		if mine <= theirs {
 			why := fmt.Sprintf("the fence of %v in table %v did not rise", cl.span, cl.table.id)
 			c.violate(Fences, why, o.ask, o.answer, cl.ask, cl.answer)
 		}
 	}
-	if inTurn || theirs <= mine && mine != 0 {
+	if inTurn || theirs <= mine && fenced {
 		c.overtaken(o, cl.call, cl.span)
 	}
-	if !inTurn && mine <= theirs && mine != 0 {
+	if !inTurn && mine <= theirs && fenced {
 		c.overtaken(cl.call, o, cl.span)
 	}
 }
@@ -101,6 +112,40 @@ func (c *Checker) overtaken(first, second *call, span keyspace.Range) {
 	}
 	if t.overtake == nil || at < t.overtake.at {
 		t.overtake = &overtake{at: at, span: span, proof: [4]*history.Event{first.ask, first.answer, second.ask, second.answer}}
+		c.checkTrust(t)
+	}
+}
+
+// checkTrust requires that nobody was granted a lock for as long as HeldUntil promised it, unless its holder had let go.
+// A holder that dies or is paused says nothing afterwards, so only this can show that its lock went too soon.
+func (c *Checker) checkTrust(t *txn) {
+	o, trust := t.overtake, t.trust
+	if o == nil || trust == nil || o.proof[1].At.Latest >= trust.Began() {
+		return // it speaks only of the locks that had been granted
+	}
+	const mostDrift = 1000 // the clocks of two machines may differ by one part in so many
+	early := trust.Began().Add(trust.More().Ahead - trust.More().Ahead/mostDrift).Sub(o.at)
+	if early <= 0 {
+		return
+	}
+	c.agenda.Add(o.at, func() {
+		if t.overtake == o && t.trust == trust && (t.release == nil || o.at < t.release.At.Earliest) {
+			t.trust = nil
+			c.violate(Exclusion, fmt.Sprintf("%v had been promised %v in table %v until %v after another was granted it",
+				t.id, o.span, o.proof[0].Table, early), append(o.proof[:], trust)...)
+		}
+	})
+}
+
+// checkFinal requires that nothing succeeds which was called after ErrAborted (rule 18). Grants and Err are seen to elsewhere.
+func (c *Checker) checkFinal(t *txn, e *history.Event) {
+	switch frees := e.Kind == history.Released || e.Kind == history.Unlocked; {
+	case e.Kind == history.Release || e.Kind == history.Unlock:
+		t.freeing = e
+	case e.Outcome == history.Aborted && t.aborted == nil:
+		t.aborted, t.lost = e, cmp.Or(t.lost, e)
+	case frees && e.Outcome == history.OK && t.aborted != nil && t.freeing != nil && t.aborted.At.Before(t.freeing.At):
+		c.violate(LossReported, "a call of an aborted transaction returned nil", t.aborted, t.freeing, e)
 	}
 }
 
@@ -113,10 +158,13 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 		t.victim = t.victim || e.Outcome == history.Deadlock
 		return
 	}
-	called := e.At.Earliest.Add(-e.Ago)
-	if e.Outcome == history.Unavailable && e.Kind == history.Checked {
+	called := e.Began()
+	if e.Outcome == history.Unavailable && e.Kind == history.Checked && t.via == "" { // a caller of the API cannot tell doubt from a late keep-alive
 		t.doubted = called
 		c.checkDoubt(t, e, called)
+	}
+	if e.More().Ahead > 0 {
+		t.trust = e
 	}
 	if e.Outcome != history.OK || called <= t.believedAt() {
 		return
@@ -138,6 +186,7 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 		c.violate(Exclusion, why, append(o.proof[:], e)...)
 		t.overtake = nil
 	}
+	c.checkTrust(t)
 	c.judgeSuspects(t)
 }
 

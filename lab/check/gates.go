@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -68,7 +67,7 @@ type visitor struct {
 }
 
 func newGates(shards int) gates {
-	return gates{shards: cmp.Or(shards, keyspace.DefaultShards), all: map[gateID]*gate{}, visitors: map[history.TxnID]*visitor{}}
+	return gates{shards: shards, all: map[gateID]*gate{}, visitors: map[history.TxnID]*visitor{}}
 }
 
 // of yields the gates that a call passes, some more than once.
@@ -82,6 +81,9 @@ func (gs *gates) of(ask *history.Event, yield func(*gate)) {
 	if !ask.Table.IsSharded() {
 		yield(at(gateID{table: ask.Table}, 1))
 		return
+	}
+	for shard := 0; len(ask.Ranges) > 0 && shard < gs.shards; shard++ {
+		yield(at(gateID{keyspace.Sharded(0), shard}, 4))
 	}
 	for _, key := range ask.Keys {
 		yield(at(gateID{keyspace.Sharded(0), ask.Table.ShardOf(key, gs.shards)}, 4))
@@ -138,7 +140,7 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 		v.asked = ask.At.Earliest
 	}
 	// A call for several keys of a sharded table counts as a holder in one shard while it waits in another.
-	if !v.waits && (len(v.gates) > 0 || ask.Table.IsSharded() && len(ask.Keys) > 1) {
+	if !v.waits && (len(v.gates) > 0 || ask.Table.IsSharded() && len(ask.Keys) != 1) {
 		v.waits = true
 		for _, g := range v.gates {
 			g.waiting.count++
@@ -168,7 +170,7 @@ func (gs *gates) remove(v *visitor) {
 // Any call that precedes the first grant may be the first to reach an owner.
 // A burst is let in in order, so it does not explain why later first calls have passed this one over.
 func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
-	if !k.opening || k.answer != nil && k.answer.Outcome == history.Conflict {
+	if !k.opening || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
 	since := k.asked.Add(-jamMemory)

@@ -90,6 +90,7 @@ func (c *Checker) stakeKeys(k *call) {
 		if taken := c.keys.add(k, nth, uint32(hashes[nth])); taken != nil {
 			g := c.gather(taken)
 			if g.heldBy(k) {
+				h.entries--
 				k.markUnstaked(nth)
 				continue
 			}
@@ -134,8 +135,11 @@ func (c *Checker) dropKeys(k *call) {
 	c.keys.calls.remove(k.id)
 }
 
-// foldKeys drops the keys of answered calls that h's ranges cover.
+// foldKeys drops the keys of answered calls that h's ranges cover, unless one may be a range that a rollback can take away from over them.
 func (c *Checker) foldKeys(h *holding) {
+	if h.explicit != nil {
+		return
+	}
 	h.calls = slices.DeleteFunc(h.calls, func(k *call) bool {
 		if k.answer == nil || !slices.ContainsFunc(h.ranges, func(r *claim) bool { return k.extent.overlaps(extentOf(r.span)) }) {
 			return false

@@ -36,7 +36,7 @@ func newKnot(r *rand.Rand) (k knot) {
 	for i, from := 0, 0; i < 3; i++ {
 		from += 1 + r.IntN(1200)
 		to, host := from+1+r.IntN(1300), r.IntN(4)
-		k.faults = append(k.faults, stall{host: int32(host), period: period{at(from), at(to)}})
+		k.faults = append(k.faults, stall{host: int32(host), most: stallLimit, period: period{at(from), at(to)}})
 		k.script += fmt.Sprintf("%d %c stall host=%d\n%d %[2]c unstall\n", from, 'P'+i, host, to)
 	}
 	k.script += "5000 A fails deadlock"

@@ -21,8 +21,11 @@ const (
 // of it. A call for more keys may leave some unreserved, and then the clients cannot tell who passed it.
 func (c *Checker) judgePasses(k *call, end clock.Time) {
 	m := k.member(0)
-	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.joined() || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
+	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
 		return
+	}
+	if k.joined() && (!c.onlyWaitsHere(k) || c.faultNear(period{k.asked, end}, outage)) {
+		return // it also stands aside while one of its shards is away
 	}
 	c.report.Verdicts[Passing].Evidence++
 	if m.crowd.grants-m.grants <= maxPasses*(m.found+1) || c.mayBeKeptOut(k) {
@@ -34,12 +37,12 @@ func (c *Checker) judgePasses(k *call, end clock.Time) {
 			return
 		}
 	}
-	ahead, passes := 0, 0
+	ahead, passes, shard := 0, 0, c.shardOf(k.table.id, k.ask.Keys[0])
 	var last *claim
 	for o := range k.blockers {
 		if o.asked <= queued {
 			ahead++
-		} else if o.held() && !k.letsPass(o) && o.answer.At.Latest < end && (!k.granted() || o.answer.Fence < k.answer.Fence) {
+		} else if o.held() && !k.letsPass(o) && o.answer.At.Latest < end && (!k.granted() || o.fenceAt(shard) < k.fenceAt(shard)) {
 			passes, last = passes+1, o
 		}
 	}

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -31,6 +32,12 @@ const (
 	OtherKeys
 	RealYield
 	TimelyYield
+
+	// Only a strict history has a verdict on these.
+	AbortCause
+	RefusalCause
+	NeverWaits
+	Scenes
 )
 
 // A Verdict is what the history says of one promise.
@@ -39,6 +46,7 @@ type Verdict struct {
 	Evidence   int    // how many chances there were to break it. With none, the history says nothing
 	Unit       string // what Evidence counts
 	Violations int
+	Excused    int         // would have been violations, but for a fault or a starved process
 	Examples   []Violation // the first few
 }
 
@@ -51,6 +59,7 @@ type Violation struct {
 // A Report is the verdict on a history.
 type Report struct {
 	Verdicts []Verdict
+	Scenes   map[string]*SceneCount `json:",omitempty"`
 
 	Events, Transactions, Waits int
 	PeakTransactions            int // that the checker had to remember at once
@@ -61,7 +70,7 @@ type Report struct {
 	Unjudged                    int           // waits and victims that missing calls could explain
 	KeptOut                     int           // first calls that waited with nothing in their way, at a table that was jammed or in a burst
 	Reaped                      int           // transactions of paused or dead clients whose lock was seen to go to another
-	Unlocked                    int           // claims on keys that an Unlock is known to have freed
+	Unlocked                    int           // claims on keys that an Unlock or a rollback is known to have freed
 
 	Excused        int // cycles that were seen standing over 2 s, within what faults allowed
 	LongestExcused time.Duration
@@ -71,8 +80,11 @@ type Report struct {
 	ExclusionAcross int
 }
 
-func newReport() Report {
-	return Report{Verdicts: []Verdict{
+// A SceneCount says how often a scene was played, and how it went.
+type SceneCount struct{ Played, Excused, Failed int }
+
+func newReport(strict bool) Report {
+	r := Report{Scenes: map[string]*SceneCount{}, Verdicts: []Verdict{
 		Exclusion:    {Promise: "no two hold a key in conflict, gaps included", Unit: "keys and ranges granted"},
 		Bound:        {Promise: "at most the budget and two endpoints are retained", Unit: "grants"},
 		Smallest:     {Promise: "a range is the smallest that covers", Unit: "ranges"},
@@ -87,7 +99,15 @@ func newReport() Report {
 		OtherKeys:    {Promise: "a long wait holds up nobody on its other keys", Unit: "calls granted at once beside one"},
 		RealYield:    {Promise: "a yield was allowed, stuck and in someone's way", Unit: "yields"},
 		TimelyYield:  {Promise: "a yield that is due comes within 1 s", Unit: "yields to an idle holder"},
+		AbortCause:   {Promise: "only a fault of its own client or shards aborts anyone", Unit: "transactions"},
+		RefusalCause: {Promise: "a call is refused only for a reason", Unit: "calls for locks"},
+		NeverWaits:   {Promise: "TryLock and LockAvailable never wait", Unit: "such calls"},
+		Scenes:       {Promise: "a scene has its one right outcome", Unit: "scenes"},
 	}}
+	if !strict {
+		r.Verdicts = r.Verdicts[:AbortCause]
+	}
+	return r
 }
 
 func (r *Report) count(e *history.Event) {
@@ -151,7 +171,14 @@ func (r *Report) String() string {
 		} else if v.Evidence == 0 {
 			verdict = "not tested"
 		}
+		if v.Excused > 0 {
+			v.Unit += fmt.Sprintf(", %d excused", v.Excused)
+		}
 		fmt.Fprintf(table, "%s\t%s\t%d %s\n", verdict, v.Promise, v.Evidence, v.Unit)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Scenes)) {
+		s := r.Scenes[name]
+		fmt.Fprintf(table, "\t  %s\t%d played, %d excused, %d failed\n", name, s.Played, s.Excused, s.Failed)
 	}
 	_ = table.Flush() // to a Builder
 	fmt.Fprintf(&b, "\n%d events, %d transactions, %d waits; at most %d entries; longest cycle seen standing %v; times known within %v\n",

@@ -18,14 +18,16 @@ import (
 var (
 	promises = map[string]Promise{"exclusion": Exclusion, "bound": Bound, "smallest": Smallest, "outside": Outside,
 		"broken": Broken, "victim": RealVictim, "one": OneVictim, "freed": Freed, "loss": LossReported, "fences": Fences,
-		"passing": Passing, "other": OtherKeys, "yield": RealYield, "late": TimelyYield}
+		"passing": Passing, "other": OtherKeys, "yield": RealYield, "late": TimelyYield,
+		"abort": AbortCause, "refusal": RefusalCause, "nowait": NeverWaits, "scene": Scenes}
 	kinds = map[string]history.Kind{"ask": history.Ask, "got": history.Answer, "fails": history.Answer,
 		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
 		"unlock": history.Unlock, "unlocked": history.Unlocked,
-		"stall": history.Stall, "unstall": history.Unstall, "tick": history.Tick, "end": history.End}
+		"stall": history.Stall, "unstall": history.Unstall, "tick": history.Tick, "end": history.End,
+		"starved": history.Starved, "played": history.Played}
 	outcomes = map[string]history.Outcome{"nil": history.OK, "deadlock": history.Deadlock, "aborted": history.Aborted,
 		"unavailable": history.Unavailable, "conflict": history.Conflict, "timeout": history.Timeout, "unknown": history.Unknown,
-		"yield": history.Yield}
+		"yield": history.Yield, "limit": history.Limit}
 )
 
 // Each history in testdata is headed by the one promise that it breaks, or by "held". Every promise must be broken by some.
@@ -44,7 +46,7 @@ func TestScripts(t *testing.T) {
 			t.Run(title, func(t *testing.T) {
 				report := judge(t, body)
 				for name, p := range promises {
-					if broken := report.Verdicts[p].Violations > 0; broken != (name == want) {
+					if broken := int(p) < len(report.Verdicts) && report.Verdicts[p].Violations > 0; broken != (name == want) {
 						t.Errorf("%s: broken is %v\n%v", name, broken, report)
 					}
 				}
@@ -64,6 +66,8 @@ func judge(t *testing.T, script string) *Report {
 		settings.Lease, script = milliseconds(t, strings.Fields(first)[1]), rest
 	} else if strings.HasPrefix(first, "shards ") {
 		settings.Shards, script = int(number(t, strings.Fields(first)[1])), rest
+	} else if first == "strict" {
+		settings.Strict, script = true, rest
 	}
 	c := New(Config{Settings: settings})
 	for _, e := range parse(t, script) {
@@ -83,12 +87,22 @@ func parse(t *testing.T, script string) (events []*history.Event) {
 			continue
 		}
 		at, name := milliseconds(t, words[0]), uint64(words[1][0])
-		if words[2] == "busy" {
-			events = append(events, busy(at, milliseconds(t, words[3]))...)
+		if words[2] == "busy" { // for so long, in table 0 or in the one named
+			for _, e := range busy(at, milliseconds(t, words[3])) {
+				if len(words) > 4 {
+					e.Table = keyspace.Table(number(t, words[4]))
+					e.Txn.Seq += uint64(e.Table)
+				}
+				events = append(events, e)
+			}
 			continue
 		}
 		if words[2] == "pass" {
 			events = append(events, passers(at, int(number(t, words[3])))...)
+			continue
+		}
+		if words[2] == "flood" {
+			events = append(events, flood(at, keyspace.Table(number(t, words[3])), milliseconds(t, words[4]), milliseconds(t, words[5]))...)
 			continue
 		}
 		e := &history.Event{Kind: kinds[words[2]], At: instant(at), Source: int(name), Txn: history.TxnID{Seq: name}}
@@ -96,12 +110,68 @@ func parse(t *testing.T, script string) (events []*history.Event) {
 			e.Note = words[1]
 		}
 		for _, word := range words[3:] {
-			parseWord(t, e, word)
+			if !parseDetail(t, e, word) {
+				parseWord(t, e, word)
+			}
 		}
 		events = append(events, e)
 	}
 	slices.SortStableFunc(events, func(a, b *history.Event) int { return cmp.Compare(a.At.Earliest, b.At.Earliest) })
 	return events
+}
+
+// parseDetail reports whether the word was one of e's Details.
+func parseDetail(t *testing.T, e *history.Event, word string) bool {
+	d, harm := *e.More(), *cmp.Or(e.More().Harm, new(history.Harm))
+	switch name, value, _ := strings.Cut(word, "="); name {
+	case "try":
+		d.NoWait = true
+	case "most":
+		d.NoWait, d.Limit = true, int(number(t, value))
+	case "picked":
+		d.Picked = append(d.Picked, int(number(t, value)))
+	case "fences": // the same in every shard
+		d.Fences = map[int]int64{}
+		for shard := range keyspace.DefaultShards {
+			d.Fences[shard] = number(t, value)
+		}
+	case "cycle": // its members in order, and the first again
+		for i := 1; i < len(value); i++ {
+			d.Cycle = append(d.Cycle, [2]history.TxnID{{Seq: uint64(value[i-1])}, {Seq: uint64(value[i])}})
+		}
+	case "unlisted":
+		d.Unlisted = int(number(t, value))
+	case "ahead":
+		d.Ahead = milliseconds(t, value)
+	case "back":
+		d.Rollback = true
+	case "killed":
+		d.Killed = true
+	case "says":
+		d.Error = strings.ReplaceAll(value, "_", " ")
+	case "slow":
+		d.Slow = true
+	case "via":
+		d.Via = value
+	case "harmless":
+		d.Harm = &harm
+	case "loses":
+		d.Harm, harm.Shards = &harm, []int{int(number(t, value))}
+	case "ends":
+		d.Harm, harm.Nodes = &harm, []string{value}
+	case "silence":
+		d.Harm, harm.Silence = &harm, milliseconds(t, value)
+	case "aborts":
+		d.Harm, harm.Aborts = &harm, true
+	case "several":
+		d.Harm, harm.Several = &harm, true
+	case "floods":
+		d.Harm, harm.Flooders = &harm, []uint64{flooder}
+	default:
+		return false
+	}
+	e.Details = &d
+	return true
 }
 
 func parseWord(t *testing.T, e *history.Event, word string) {
@@ -138,6 +208,8 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Mode = keyspace.Shared
 	case word == "x":
 		e.Mode = keyspace.Exclusive
+	case word == "all":
+		e.Ranges = []keyspace.Range{keyspace.AllKeys}
 	case word == "joins":
 		e.Joins = true
 	case word == "sharded":
@@ -184,6 +256,20 @@ func busy(from, length time.Duration) (events []*history.Event) {
 			&history.Event{Kind: history.Answer, At: instant(at + 6*time.Millisecond), Txn: id, Fence: fence},
 			&history.Event{Kind: history.Release, At: instant(at + 15*time.Millisecond), Txn: id},
 			&history.Event{Kind: history.Released, At: instant(at + 17*time.Millisecond), Txn: id})
+	}
+	return events
+}
+
+const flooder = 77
+
+// flood is 10 s of calls for a key of their own in a table, which come every so often and take so long.
+func flood(from time.Duration, table keyspace.Table, every, each time.Duration) (events []*history.Event) {
+	for at := from; at < from+10*time.Second; at += every {
+		id := history.TxnID{Client: flooder, Seq: uint64(at) + uint64(table)}
+		events = append(events,
+			&history.Event{Kind: history.Ask, At: instant(at), Txn: id, Table: table, Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(int64(at))}},
+			&history.Event{Kind: history.Answer, At: instant(at + each), Txn: id, Fence: 1},
+			&history.Event{Kind: history.Released, At: instant(at + each), Txn: id})
 	}
 	return events
 }

@@ -54,9 +54,13 @@ func (c *Checker) silentSince(p *pulse) clock.Time {
 		return p.until
 	}
 	for _, o := range c.stalls {
-		if o.host == p.host && o.to == never {
-			return max(p.until, o.from)
+		if o.host != p.host || o.to != never {
+			continue
 		}
+		if c.now < o.from.Add(o.silence) {
+			return o.from.Add(onset) // it may tick, but no node hears of it
+		}
+		return max(p.until, o.from)
 	}
 	return never
 }

@@ -18,16 +18,26 @@ const stallLimit = 1500 * time.Millisecond
 type stalls []stall
 
 type stall struct {
-	note  string
-	host  int32         // if it touches only that client
-	lease time.Duration // of that client, if it is longer than the default: see delays
+	note    string
+	host    int32         // if it touches only that client
+	silence time.Duration // for so long it keeps that client from every node, if the history says
+	most    time.Duration // that it can add to a cycle
+	alone   bool          // it can do so without another stall: see extra
 	period
+}
+
+func stallOf(e *history.Event) stall {
+	s := stall{note: e.Note, host: e.Host, most: stallLimit, period: period{e.At.Earliest, never}}
+	if harm := e.More().Harm; harm != nil {
+		s.silence = harm.Silence
+	}
+	return s
 }
 
 func (s *stalls) note(e *history.Event) {
 	*s = slices.DeleteFunc(*s, func(old stall) bool { return old.to < e.At.Earliest.Add(-linger) })
 	if e.Kind == history.Stall {
-		*s = append(*s, stall{e.Note, e.Host, 0, period{e.At.Earliest, never}})
+		*s = append(*s, stallOf(e))
 	} else if i := slices.IndexFunc(*s, func(o stall) bool { return o.note == e.Note && o.to == never }); i >= 0 {
 		(*s)[i].to = e.At.Latest
 	}
@@ -39,15 +49,39 @@ func (c *Checker) faultNear(p period, before time.Duration) bool {
 	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.overlaps(p) })
 }
 
+// nodeFaultNear is faultNear for the faults that are not one client's.
+func (c *Checker) nodeFaultNear(p period, before time.Duration) bool {
+	p.from = p.from.Add(-before)
+	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host == 0 && s.overlaps(p) })
+}
+
+// outlastedLease reports whether a fault during p kept t's client from every node for longer than its lease.
+func (c *Checker) outlastedLease(t *txn, p period) bool {
+	lease := c.leaseOf(c.pulses[t.source])
+	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host == t.host && s.silence > lease && s.overlaps(p) })
+}
+
 // delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, so
 // rule 17 lets it add as much as that lease. Such a fault is therefore listed again for each such client that it touches.
 // One that is over within a second ends nothing under the default lease either, so a longer lease excuses no more of it.
+//
+// In a strict history faults come one at a time, and the 2 s have room for one. All that counts there is the silence of
+// a client with a longer lease, for as much as that lease is longer.
 func (c *Checker) delays() (all stalls) {
 	longer := map[int32]time.Duration{}
 	for _, p := range c.pulses {
 		if p.lease > defaultLease {
 			longer[p.host] = max(longer[p.host], p.lease)
 		}
+	}
+	if c.config.Strict {
+		for _, o := range c.stalls {
+			if lease := longer[o.host]; lease != 0 && o.silence > 0 {
+				o.most, o.alone = lease-defaultLease, true
+				all = append(all, o)
+			}
+		}
+		return all
 	}
 	hosts := slices.Sorted(maps.Keys(longer))
 	for _, o := range c.stalls {
@@ -56,7 +90,7 @@ func (c *Checker) delays() (all stalls) {
 		}
 		for _, host := range hosts {
 			if o.host == 0 || o.host == host {
-				all = append(all, stall{fmt.Sprintf("%s under a lease of %v", o.note, longer[host]), host, longer[host], o.period})
+				all = append(all, stall{note: fmt.Sprintf("%s under a lease of %v", o.note, longer[host]), host: host, most: longer[host], period: o.period})
 			}
 		}
 	}
@@ -101,7 +135,7 @@ func (s stalls) excusing(closed clock.Time, limit time.Duration) (some stalls) {
 // counted is the part of a stall that can excuse a cycle.
 func (s stall) counted(closed clock.Time) period {
 	from := max(s.from, closed)
-	return period{from, min(s.to, from.Add(max(stallLimit, s.lease)))}
+	return period{from, min(s.to, from.Add(s.most))}
 }
 
 // extra is how much longer than 2 s a cycle may be seen to stand. There are two reasons.
@@ -110,7 +144,7 @@ func (s stall) counted(closed clock.Time) period {
 // than its clients can tell. And rule 12 lets stalls that come one after another add up. One fault that comes later
 // is no excuse, since the 2 s have room for it. Time under several faults at once counts once.
 func (s stalls) extra(closed clock.Time) (extra time.Duration) {
-	if len(s) < 2 && !s.heldUp(closed) {
+	if len(s) == 0 || len(s) == 1 && !s[0].alone && !s.heldUp(closed) {
 		return 0
 	}
 	until := closed

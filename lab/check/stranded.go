@@ -45,9 +45,14 @@ func (c *Checker) judgeStranded(k *call, search int) {
 		return
 	}
 	queue, free := c.queueOf(k, search)
-	if free > c.now.Add(-grantSlack) || c.isBlind(period{k.asked, c.now}) ||
-		slices.ContainsFunc(queue, func(o *call) bool { return o.servedAfter(strandedTicks) <= max(free, o.asked) }) {
+	if free > c.now.Add(-grantSlack) || c.isBlind(period{k.asked, c.now}) {
 		return
+	}
+	for _, o := range queue {
+		// A LockAll needs its shards to serve all at the same time, which their grants do not show.
+		if o.servedAfter(strandedTicks) <= max(free, o.asked) || o.joined() && c.nodeFaultNear(period{free, c.now}, outage) {
+			return
+		}
 	}
 	for _, o := range queue {
 		o.stranded = true
@@ -70,10 +75,15 @@ func (c *Checker) lapsedHolder(k *call) (held *claim) {
 	return held
 }
 
-// queueOf returns k and the waiting calls that it may be queued behind, directly or not, and from when one of them
+// queueOf returns k and the waiting calls that it may be queued behind, directly or not, each with all its requests, and from when one of them
 // was free to be granted: never, if a live transaction may hold what any of them wants.
 func (c *Checker) queueOf(k *call, search int) (queue []*call, free clock.Time) {
-	k.search, queue = search, []*call{k}
+	add := func(o *call) {
+		for _, request := range o.requests() {
+			request.search, queue = search, append(queue, request)
+		}
+	}
+	add(k)
 	queued, looked := k.servedAfter(strandedTicks), 0
 	for i := 0; i < len(queue); i++ {
 		for b := range queue[i].blockers {
@@ -85,9 +95,10 @@ func (c *Checker) queueOf(k *call, search int) (queue []*call, free clock.Time) 
 				free = max(free, cleared)
 			case b.answer != nil || b.kind == reach && b.overlapped:
 				return nil, never
-			case b.asked > queued && (b.first && b.txn.calls == 1 || !k.first): // it came when k was already there, and does not go first
+			case b.asked > queued && (b.first && b.txn.calls == 1 || !k.first) && !queue[i].joined():
+				// It came when k was already there, and does not go first. But a LockAll may have given up its place.
 			case b.search != search:
-				b.search, queue = search, append(queue, b.call)
+				add(b.call)
 			case !slices.Contains(queue, b.call): // an earlier search has met it
 				return nil, never
 			}

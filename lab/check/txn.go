@@ -11,10 +11,14 @@ import (
 type txn struct {
 	id             history.TxnID
 	source         int
+	host           int32
+	via            string // the node of its public API, if any
 	holdings       []*holding
-	open           []*call // asked and not answered
-	waits          []*call // those that met another claim while they may have waited
-	holds          bool    // it has been granted something
+	open           []*call    // asked and not answered
+	waits          []*call    // those that met another claim while they may have waited
+	holds          bool       // it has been granted something
+	holdsSince     clock.Time // and has rolled nothing back since; else never
+	shards         []int      // that it has asked; kept only for a strict history
 	victim         bool
 	judged         bool // as a victim, though several of its calls may fail
 	stuck          bool
@@ -31,7 +35,11 @@ type txn struct {
 	lateYield     bool       // and reported
 
 	belief   *history.Event // its last nil from Err or Validate
+	trust    *history.Event // its last promise from HeldUntil
 	lost     *history.Event // when it was first told of its abort
+	aborted  *history.Event // its first ErrAborted from any call, unless that was as a victim
+	freeing  *history.Event // its last call to Release, Unlock or RollbackTo
+	told     clock.Time     // when it heard that it was a victim
 	overtake *overtake      // the earliest proof that it has lost a lock
 	suspects []suspect      // waits that were wrong, if it turns out to have held its range throughout
 
@@ -47,7 +55,7 @@ func (t *txn) believedAt() clock.Time {
 	if t.belief == nil {
 		return 0
 	}
-	return t.belief.At.Earliest.Add(-t.belief.Ago)
+	return t.belief.Began()
 }
 
 type call struct {
@@ -61,6 +69,7 @@ type call struct {
 	together    *[]*call   // the requests of its LockAll, if there are several
 	mode        keyspace.Mode
 	isGranted   bool
+	undone      bool   // RollbackTo has been called for it
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
 	first       bool   // of its transaction
 	opening     bool   // it was asked before its transaction had been granted anything
@@ -77,7 +86,7 @@ type call struct {
 	unstaked []bool                // which are not, if any
 	members  []*member             // those that are in crowds, if any
 	kept     []*claim              // those that ranges have met, if any
-	unlocked map[keyspace.Key]bool // those that an Unlock has been called for, if any
+	unlocked map[keyspace.Key]bool // those that an Unlock has been called for, or that LockAvailable passed over
 	listed   []*claim              // its blockers that no crowd tells of
 }
 
@@ -98,6 +107,23 @@ func (k *call) requests() []*call {
 		return *k.together
 	}
 	return []*call{k}
+}
+
+// onlyWaitsHere reports whether nothing can have held up the other requests of k's LockAll, if it is part of one. Only then must k
+// have stood in its queue throughout: a call that waits elsewhere may reserve nothing here (rules 2 and 4).
+func (c *Checker) onlyWaitsHere(k *call) bool {
+	return !k.joined() || !slices.ContainsFunc(*k.together, func(o *call) bool { return o != k && (o.firstBlocker() != nil || c.mayBeKeptOut(o)) })
+}
+
+// queues reports whether k is a kind of call that can wait.
+func (k *call) queues() bool { return !k.ask.More().NoWait }
+
+// fenceAt returns the fence that k's grant has for the keys in a shard, or zero if the history does not say.
+func (k *call) fenceAt(shard int) int64 {
+	if k.answer.Fence != 0 {
+		return k.answer.Fence
+	}
+	return k.answer.More().Fences[shard]
 }
 
 func (k *call) granted() bool { return k.isGranted }
@@ -127,7 +153,7 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		return // it began before the run-up
 	}
 	if first {
-		t = &txn{id: e.Txn, source: e.Source, gone: never, began: e.At.Earliest}
+		t = &txn{id: e.Txn, source: e.Source, host: e.Host, via: e.More().Via, gone: never, holdsSince: never, began: e.At.Earliest}
 		if e.Terms != nil {
 			t.terms, t.yields, t.obstacle = *e.Terms, e.Terms.Yields, c.gates.visitors[e.Terms.Obstacle]
 		}
@@ -135,6 +161,9 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		c.txns[t.id] = t
 		c.report.Transactions++
 		c.report.PeakTransactions = max(c.report.PeakTransactions, len(c.txns))
+	}
+	if c.config.Strict {
+		c.noteShards(t, e)
 	}
 	t.calls, t.active = t.calls+1, e.At.Latest
 	h := c.holding(t, e.Table)
@@ -190,16 +219,35 @@ func (c *Checker) grant(k *call) {
 	if lost := k.txn.lost; lost != nil && lost.At.Before(k.ask.At) {
 		c.violate(LossReported, "an aborted transaction was granted more", lost, k.ask, k.answer)
 	}
+	if k.ask.More().Limit > 0 && !k.pick() {
+		return
+	}
+	if !k.txn.holds {
+		k.txn.holdsSince = k.answer.At.Latest
+	}
 	k.isGranted, k.txn.holds = true, true
 	for _, r := range k.explicit {
-		if r.call == k {
+		if r.call == k && r.held() {
 			c.holdRange(r)
 		}
 	}
 	c.holdKeys(k)
 	c.checkRanges(k)
 	c.checkBound(k)
-	k.table.noteServed(service{k.table.id, k.txn.id.Client, k.asked, k.answer.At.Earliest, k.first && !k.txn.terms.Retry})
+	k.table.noteServed(k)
+}
+
+// pick notes which keys a LockAvailable has taken, and reports whether there are any.
+func (k *call) pick() bool {
+	picked := k.answer.More().Picked
+	k.unlocked = map[keyspace.Key]bool{}
+	for _, key := range k.ask.Keys {
+		k.unlocked[key] = true
+	}
+	for _, nth := range picked {
+		delete(k.unlocked, k.ask.Keys[nth])
+	}
+	return len(picked) > 0
 }
 
 func (c *Checker) released(t *txn, e *history.Event) {

@@ -60,3 +60,74 @@ func (c *Checker) unlocked(t *txn, e *history.Event) {
 		})
 	})
 }
+
+// rollBack ends the certain holds of the calls that t is about to roll back.
+func (c *Checker) rollBack(t *txn, e *history.Event) {
+	t.active, t.holdsSince = e.At.Latest, never
+	undo := func(k *call) {
+		if k.undone || k.ask.Call <= e.Since || k.ask.Call > e.Call {
+			return
+		}
+		for _, m := range k.members {
+			if m != nil && m.crowd != nil {
+				m.crowd.ungrant(k)
+			}
+		}
+		k.undone = true
+	}
+	for _, k := range t.open {
+		undo(k)
+	}
+	for _, h := range t.holdings {
+		for _, k := range h.calls {
+			undo(k)
+		}
+		for _, r := range slices.Concat(h.explicit, h.ranges) {
+			undo(r.call)
+		}
+		// A coarsened range stays, but the clients cannot tell it from one that was asked for, until the next grant.
+		for _, r := range h.ranges {
+			if r.undone {
+				h.former = append(h.former, r)
+			}
+		}
+		h.ranges = slices.DeleteFunc(h.ranges, isUndone)
+	}
+	if o := t.overtake; o != nil && o.at >= e.At.Earliest { // as in unlock
+		t.overtake = nil
+	}
+}
+
+func isUndone(cl *claim) bool { return cl.undone }
+
+// rolledBack ends their possible holds too, in the tables where nothing can have been coarsened.
+func (c *Checker) rolledBack(t *txn, e *history.Event) {
+	c.agenda.Add(e.At.Latest, func() {
+		for _, h := range t.holdings {
+			if !h.passedBudget {
+				c.dropUndone(h, e.Call)
+			}
+		}
+	})
+}
+
+// dropUndone forgets what h's calls up to the last had asked, if they have been answered and rolled back.
+func (c *Checker) dropUndone(h *holding, last int) {
+	gone := func(k *call) bool { return k.undone && k.answer != nil && k.ask.Call <= last }
+	for _, k := range h.calls {
+		for nth, key := range k.ask.Keys {
+			if gone(k) && k.isStaked(nth) {
+				c.report.Unlocked++
+				c.dropKey(k, nth, hashOf(h.table.id, key))
+				k.markUnstaked(nth)
+			}
+		}
+	}
+	for _, r := range slices.Concat(h.explicit, h.former) {
+		if gone(r.call) {
+			r.drop()
+		}
+	}
+	isGone := func(r *claim) bool { return gone(r.call) }
+	h.explicit, h.former = slices.DeleteFunc(h.explicit, isGone), slices.DeleteFunc(h.former, isGone)
+}

@@ -6,15 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/lab/history"
 )
 
-// judgeVictim is given each call that failed with ErrDeadlock. It does not read the cycle that the error names.
+// judgeVictim is given each call that failed with ErrDeadlock. It looks for a cycle by itself, and then at the one that the error names.
 func (c *Checker) judgeVictim(k *call) {
 	t := k.txn
 	if t.judged {
 		return
 	}
+	t.told = k.answer.At.Earliest
 	certain := c.timeCycle(k)
 	t.victim, t.judged = true, true
 	waiting := append(slices.Clone(t.open), k)
@@ -41,9 +43,44 @@ func (c *Checker) judgeVictim(k *call) {
 				}
 			}
 			c.violate(RealVictim, fmt.Sprintf("%v was aborted, but was on no possible cycle of two or more", t.id), proof...)
+		} else if told := k.answer.More(); told.Cycle != nil && !isPossible(t, told.Cycle, told.Unlisted, wait.to) {
+			c.violate(RealVictim, fmt.Sprintf("the cycle that %v was told of cannot have stood", t.id), k.ask, k.answer)
 		}
 		c.countVictim(k, ring)
 	})
+}
+
+// leastListed is how many waits of a cycle an error must list before it may leave out the rest.
+const leastListed = 20
+
+// isPossible reports whether the waits that a victim was told of follow one another, and can all have stood at one instant by then.
+func isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, by clock.Time) bool {
+	t, common := victim, period{0, by}
+	for _, w := range waits {
+		if w[0] != t.id {
+			return false
+		}
+		var span period
+		if t, span = t.waitFor(w[1]); t == nil {
+			return false
+		}
+		common = period{max(common.from, span.from), min(common.to, span.to)}
+	}
+	whole := unlisted == 0 && t == victim && len(waits) >= 2
+	return (whole || unlisted > 0 && len(waits) >= leastListed) && common.from <= common.to
+}
+
+// waitFor returns the transaction of that name if t may have waited for it, and from when to when.
+func (t *txn) waitFor(id history.TxnID) (holder *txn, span period) {
+	span = period{never, 0}
+	for _, k := range t.waits {
+		for b := range k.blockers {
+			if b.txn.id == id && k.queues() {
+				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(k.possiblyWaiting().to, b.txn.gone))}
+			}
+		}
+	}
+	return holder, span
 }
 
 // explore follows every possible edge from a victim during its wait. It reports whether one leads back, if that is not known,

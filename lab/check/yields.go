@@ -134,7 +134,7 @@ func (c *Checker) findLateYields() {
 			continue
 		}
 		for _, k := range t.open {
-			if !k.table.id.IsSharded() && !k.joined() && k.ask.At.Latest < c.now.Add(-yieldLimit) {
+			if !k.table.id.IsSharded() && k.ask.At.Latest < c.now.Add(-yieldLimit) && c.onlyWaitsHere(k) {
 				c.judgeLateYield(k)
 			}
 		}
@@ -165,7 +165,7 @@ func (c *Checker) waiterFor(t *txn, since clock.Time) *call {
 			continue
 		}
 		for _, o := range held.crowd.roll.members {
-			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && !o.joined() && !o.mayAwait() && !c.mayBeKeptOut(o.call) {
+			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && c.onlyWaitsHere(o.call) && !o.mayAwait() && !c.mayBeKeptOut(o.call) {
 				return o.call
 			}
 		}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 )
 
 // A record is its kind and outcome in one byte, the time since the record before it, and its kind's fields as varints.
+// If the event has Details, they come first: a zero byte, their length and their JSON.
 
 // joins is added to the mode of an Ask.
 const joins = 16
@@ -27,6 +29,10 @@ type codec struct {
 }
 
 func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
+	if e.Details != nil {
+		details, _ := json.Marshal(e.Details)
+		b = append(appendInts(append(b, 0), int64(len(details))), details...)
+	}
 	b = append(b, byte(e.Kind)|byte(e.Outcome)<<4)
 	b = binary.AppendUvarint(b, uint64(now-c.now))
 	c.now = now
@@ -45,8 +51,10 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 		}
 	case Unlock, Unlocked:
 		b = appendKeys(appendInts(b, int64(e.Call), int64(e.Since), int64(e.Table)), e.Keys)
-	case Checked, Verified:
+	case Checked, Verified, Starved:
 		b = appendInts(b, int64(e.Ago))
+	case Played:
+		b = append(appendInts(b, int64(e.Ago), int64(len(e.Note))), e.Note...)
 	case Stall, Unstall:
 		b = append(appendInts(b, int64(len(e.Note))), e.Note...)
 	case Tick:
@@ -185,12 +193,19 @@ func (r *cursor) ranges() (ranges []keyspace.Range) {
 
 // decode reads one whole record into e. The event's time is left in c.now.
 func (c *codec) decode(b []byte, e *Event) error {
+	if len(b) > 0 && b[0] == 0 {
+		r := cursor{b: b[1:]}
+		if json.Unmarshal(r.bytes(r.int()), &e.Details) != nil {
+			return errMalformed
+		}
+		b = r.b
+	}
 	if len(b) == 0 {
 		return errMalformed
 	}
 	e.Kind, e.Outcome = Kind(b[0]&15), Outcome(b[0]>>4)
 	step, size := binary.Uvarint(b[1:])
-	if size <= 0 || e.Kind < Ask || e.Kind >= End {
+	if size <= 0 || e.Kind < Ask || e.Kind == End || e.Kind > Played {
 		return errMalformed
 	}
 	c.now += clock.Time(step)
@@ -212,8 +227,10 @@ func (c *codec) decode(b []byte, e *Event) error {
 		}
 	case Unlock, Unlocked:
 		e.Call, e.Since, e.Table, e.Keys = int(r.int()), int(r.int()), keyspace.Table(r.int()), r.keys()
-	case Checked, Verified:
+	case Checked, Verified, Starved:
 		e.Ago = time.Duration(r.int())
+	case Played:
+		e.Ago, e.Note = time.Duration(r.int()), string(r.bytes(r.int()))
 	case Stall, Unstall:
 		e.Note = string(r.bytes(r.int()))
 	case Tick:

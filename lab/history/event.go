@@ -6,6 +6,8 @@
 package history
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -40,6 +42,8 @@ const (
 	Unstall                  // one such fault ended
 	Tick                     // time has passed
 	End                      // the source is over: OK if it recorded every call that it made, else Unknown
+	Starved                  // the source did not get to run for the last Ago, though it tried
+	Played                   // a scene is over, which began Ago earlier: its name as the Note, and Details
 )
 
 // An Outcome is the class of error that the client returned.
@@ -105,18 +109,62 @@ type Event struct {
 	Ago        time.Duration
 	Lease      time.Duration // on a Tick, that of its source's clients. It is set once, with the Host; 0 for what the Settings say
 	Note       string
-	Terms      *Terms // nil if all are zero
+	Terms      *Terms   // nil if all are zero
+	Details    *Details // the same; see More
 }
+
+// Details are what few events have to say. They are written as JSON, so a new one needs no change to the format.
+type Details struct {
+	// Of an Ask.
+	NoWait bool   `json:",omitempty"` // it is TryLock or LockAvailable
+	Limit  int    `json:",omitempty"` // of LockAvailable
+	Via    string `json:",omitempty"` // the node whose public API it goes through
+
+	// Of an Answer.
+	Picked   []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
+	Fences   map[int]int64 `json:",omitempty"` // on a sharded table, by shard
+	Cycle    [][2]TxnID    `json:",omitempty"` // that a victim was told of: each waiter and its holder
+	Unlisted int           `json:",omitempty"` // how many more waits that cycle had
+
+	Error    string        `json:",omitempty"` // the text of ErrAborted, ErrUnavailable or an unknown error; or what went wrong in a scene
+	Killed   bool          `json:",omitempty"` // with ErrAborted: an operator had been asked to kill the transaction
+	Ahead    time.Duration `json:",omitempty"` // of a Checked: it was HeldUntil, which promised so long from when it was called
+	Rollback bool          `json:",omitempty"` // of an Unlock and its Unlocked: it is RollbackTo, so it concerns every table and key
+	Harm     *Harm         `json:",omitempty"` // of a Stall
+	Slow     bool          `json:",omitempty"` // of a scene that went wrong: a delay would explain it
+}
+
+// A Harm is what a fault may cost besides time. The zero Harm may cost nothing.
+type Harm struct {
+	Shards   []int         `json:",omitempty"` // that may lose their locks
+	Nodes    []string      `json:",omitempty"` // that end or pause, and take along the transactions of their public API
+	Silence  time.Duration `json:",omitempty"` // for so long the Stall's Host is kept from every node
+	Aborts   bool          `json:",omitempty"` // that may cost the Host its locks
+	Several  bool          `json:",omitempty"` // it is several faults at once
+	Flooders []uint64      `json:",omitempty"` // the clients that overload an owner
+}
+
+var noDetails Details
+
+// More returns e.Details, or empty ones. They must not be changed.
+func (e *Event) More() *Details { return cmp.Or(e.Details, &noDetails) }
+
+// Began is the earliest that the call or the scene began, for an event that has an Ago.
+func (e *Event) Began() clock.Time { return e.At.Earliest.Add(-e.Ago) }
 
 func (e *Event) String() string {
 	at := fmt.Sprintf("%.6fs", time.Duration(e.At.Earliest/2+e.At.Latest/2).Seconds())
 	if slack := e.At.Latest.Sub(e.At.Earliest) / 2; slack >= time.Microsecond {
 		at += " ±" + slack.Round(time.Microsecond).String()
 	}
-	if e.Kind >= Stall {
+	if e.Kind < Stall {
+		at += " " + e.Txn.String()
+	}
+	if e.Details == nil {
 		return at + " " + e.what()
 	}
-	return at + " " + e.Txn.String() + " " + e.what()
+	details, _ := json.Marshal(e.Details)
+	return fmt.Sprintf("%s %s %s", at, e.what(), details)
 }
 
 func (e *Event) what() string {
@@ -151,6 +199,10 @@ func (e *Event) what() string {
 		return "fault begins: " + e.Note
 	case Unstall:
 		return "fault ends: " + e.Note
+	case Starved:
+		return fmt.Sprintf("source %d did not get to run for %v", e.Source, e.Ago)
+	case Played:
+		return fmt.Sprintf("scene %q ends after %v", e.Note, e.Ago)
 	case End:
 		return fmt.Sprintf("source %d ends", e.Source)
 	}

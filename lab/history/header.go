@@ -19,14 +19,19 @@ type Settings struct {
 	Tables  map[keyspace.Table]Limits
 	Lease   time.Duration `json:",omitempty"` // of the sources that name none, if not the default
 	Shards  int           `json:",omitempty"` // needed only if a sharded table is used, and it is not the default
+	// Strict is set if every fault is in the history, each with its Harm, and they come one at a time. Then nothing else may cost anything.
+	Strict bool `json:",omitempty"`
 }
 
 // Limits are one table's. Zero means the contract's default.
-type Limits struct{ Budget, ExactLimit int }
+type Limits struct {
+	Budget, ExactLimit int
+	KeepsGaps          bool `json:",omitempty"` // its policy is keep-gaps
+}
 
 // Of returns a table's limits, with the defaults filled in.
 func (s Settings) Of(table keyspace.Table) Limits {
 	own := s.Tables[table]
 	budget := cmp.Or(own.Budget, s.Default.Budget, 10_000)
-	return Limits{budget, max(budget, cmp.Or(own.ExactLimit, s.Default.ExactLimit))}
+	return Limits{budget, max(budget, cmp.Or(own.ExactLimit, s.Default.ExactLimit)), own.KeepsGaps}
 }

@@ -25,6 +25,7 @@ var samples = []Event{
 	{Kind: Stall, Note: "pause n1"},
 	{Kind: Stall, Note: "pause c1", Host: 2},
 	{Kind: Unlock, Txn: TxnID{2, 0}, Call: 3, Since: 1, Table: 7, Keys: []keyspace.Key{keyspace.Int(5)}},
+	{Kind: Played, Note: "grace", Ago: 7, Details: &Details{Error: "too late", Slow: true}},
 }
 
 func must[T any](t *testing.T) func(T, error) T {

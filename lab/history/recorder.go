@@ -2,14 +2,11 @@ package history
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rowlock"
-	"rowlock/internal/clock"
-	"rowlock/internal/core/keyspace"
 	"rowlock/lab/workload"
 )
 
@@ -29,6 +26,8 @@ const (
 type Recorder struct {
 	// MoreOptions, if set, gives each transaction options beyond its workload's, which win. earlier is the last to be released, or nil.
 	MoreOptions func(o workload.Options, earlier *Txn) Options
+	// Trusting has HeldUntil recorded after every call. It costs about as much as the call.
+	Trusting bool
 
 	last   atomic.Pointer[Txn]
 	client *rowlock.Client
@@ -95,12 +94,12 @@ func (r *Recorder) Begin(o workload.Options) workload.Txn {
 
 // BeginWith begins a transaction with just these options.
 func (r *Recorder) BeginWith(o Options) *Txn {
-	t, options := &Txn{recorder: r}, o.Others
+	terms, options := Terms{}, o.Others
 	if earlier := o.RetryOf; earlier != nil {
 		earlier.mu.Lock()
-		t.terms = earlier.terms
+		terms = earlier.terms
 		earlier.mu.Unlock()
-		options = append(options, rowlock.WithRetryOf(earlier.txn))
+		options = append(options, rowlock.WithRetryOf(earlier.direct))
 	}
 	// The defaults are left to the client, so that they are checked too.
 	if o.Yield {
@@ -109,211 +108,57 @@ func (r *Recorder) BeginWith(o Options) *Txn {
 	if o.Priority != 0 {
 		options = append(options, rowlock.WithPriority(o.Priority))
 	}
-	t.terms.MayYield, t.terms.Raised, t.terms.Retry = o.Yield, o.Priority > 0, o.RetryOf != nil
-	t.txn = r.client.Begin(options...)
-	t.id = TxnID(t.txn.ID())
-	return t
+	terms.MayYield, terms.Raised, terms.Retry = o.Yield, o.Priority > 0, o.RetryOf != nil
+	return r.wrap(r.client.Begin(options...), terms)
+}
+
+func (r *Recorder) wrap(txn *rowlock.Txn, terms Terms) *Txn {
+	return &Txn{recorder: r, backend: goClient{txn, r.client.Shards()}, direct: txn, id: TxnID(txn.ID()), terms: terms}
+}
+
+// Adopt records a transaction that was begun through the public API of the node at via. It has no LockAll and no Unlock.
+func (r *Recorder) Adopt(b Backend, id TxnID, via string) *Txn {
+	return &Txn{recorder: r, backend: b, id: id, via: via}
+}
+
+// RunWith records the attempts of rowlock.Client.Run, and leaves it to that to release them.
+func (r *Recorder) RunWith(ctx context.Context, attempt func(*Txn) error, mayYield bool, options ...rowlock.TxnOption) error {
+	var t *Txn
+	if !mayYield {
+		options = append(options, rowlock.WithYield(false))
+	}
+	err := r.client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
+		terms := Terms{MayYield: mayYield}
+		if t != nil {
+			_ = t.Release(ctx) // to hear again what Run was told
+			terms = t.terms
+			terms.Retry = true
+		}
+		t = r.wrap(txn, terms)
+		defer t.noteRelease()
+		return attempt(t)
+	}, options...)
+	if err == nil {
+		r.out.Add(&Event{Kind: Released, Txn: t.id})
+	} else if t != nil {
+		_ = t.Release(ctx)
+	}
+	return err
 }
 
 // A Retrier is a Recorder that is a workload.Retrier too, so that what a workload retries goes through rowlock.Client.Run.
 type Retrier struct{ *Recorder }
 
-// Run implements workload.Retrier. It releases each attempt itself, since the client's own release would not be recorded.
+// Run implements workload.Retrier. It releases each attempt itself, so that the history shows just when its locks were gone.
 func (r Retrier) Run(ctx context.Context, o workload.Options, attempt func(workload.Txn) error) error {
 	terms := Terms{MayYield: true}
 	return r.client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
-		t := &Txn{recorder: r.Recorder, txn: txn, id: TxnID(txn.ID()), bystander: o.Class == workload.Bystander, terms: terms}
+		t := r.wrap(txn, terms)
+		t.bystander = o.Class == workload.Bystander
 		err := attempt(t)
 		_ = t.Release(ctx) // the client asks again, and hears the same
 		terms = t.terms
 		terms.Retry = true
 		return err
 	}, o.TxnOptions()...)
-}
-
-// A Txn is a rowlock.Txn that is being recorded. Its calls may run concurrently.
-type Txn struct {
-	recorder  *Recorder
-	txn       *rowlock.Txn
-	id        TxnID
-	bystander bool
-
-	mu                sync.Mutex
-	calls             int
-	holding, released bool
-	terms             Terms // as a retry would inherit them
-	yieldedBy         int   // the calls so far, when it last yielded: those that were out together may have yielded as one
-}
-
-// Lock implements workload.Txn.
-func (t *Txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
-	call := t.ask(&Event{Table: table, Mode: mode, Keys: keys})
-	if t.bystander && call > 1 {
-		defer time.AfterFunc(slowCall, func() { _ = t.Err() }).Stop()
-	}
-	grant, err := t.txn.Lock(ctx, table, mode, keys...)
-	return t.answer(call, table, grant, err)
-}
-
-// TryLock is Lock without waiting.
-func (t *Txn) TryLock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
-	call := t.ask(&Event{Table: table, Mode: mode, Keys: keys})
-	grant, err := t.txn.TryLock(ctx, table, mode, keys...)
-	return t.answer(call, table, grant, err)
-}
-
-// LockRange is Lock for a range.
-func (t *Txn) LockRange(ctx context.Context, table keyspace.Table, mode keyspace.Mode, r keyspace.Range) (workload.Grant, error) {
-	call := t.ask(&Event{Table: table, Mode: mode, Ranges: []keyspace.Range{r}})
-	grant, err := t.txn.LockRange(ctx, table, mode, r.Lo, r.Hi)
-	return t.answer(call, table, grant, err)
-}
-
-// LockAll implements workload.AllLocker.
-func (t *Txn) LockAll(ctx context.Context, requests []rowlock.Request) ([]workload.Grant, error) {
-	t.mu.Lock()
-	first := t.calls + 1
-	for i, r := range requests {
-		t.noteAsk(&Event{Table: r.Table, Mode: r.Mode, Keys: r.Keys, Joins: i > 0})
-	}
-	t.mu.Unlock()
-	granted, err := t.txn.LockAll(ctx, requests...)
-	granted, grants := append(granted, make([]rowlock.Grant, len(requests)-len(granted))...), make([]workload.Grant, len(requests))
-	for i, r := range requests {
-		grants[i], _ = t.answer(first+i, r.Table, granted[i], err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return grants, nil
-}
-
-// A Savepoint is a rowlock.Savepoint, and how many calls came before it.
-type Savepoint struct {
-	real  rowlock.Savepoint
-	calls int
-}
-
-// Savepoint must not be called while a call for locks is out, or the history could not say which came first.
-func (t *Txn) Savepoint() Savepoint {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return Savepoint{t.txn.Savepoint(), t.calls}
-}
-
-// Unlock frees keys that were locked since a savepoint. No call for locks in that table may begin until it has returned.
-func (t *Txn) Unlock(ctx context.Context, since Savepoint, table keyspace.Table, keys []keyspace.Key) error {
-	t.mu.Lock()
-	e := Event{Kind: Unlock, Txn: t.id, Call: t.calls, Since: since.calls, Table: table, Keys: keys}
-	t.mu.Unlock()
-	t.recorder.out.Add(&e)
-	err := t.txn.Unlock(ctx, since.real, table, keys...)
-	e.Kind, e.Outcome = Unlocked, OutcomeOf(err)
-	t.recorder.out.Add(&e)
-	return err
-}
-
-func (t *Txn) ask(e *Event) (call int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.noteAsk(e)
-}
-
-// noteAsk needs t.mu.
-func (t *Txn) noteAsk(e *Event) (call int) {
-	t.calls++
-	e.Kind, e.Txn, e.Call = Ask, t.id, t.calls
-	if t.calls == 1 && t.terms != (Terms{}) {
-		e.Terms = new(t.terms)
-	}
-	t.recorder.out.Add(e)
-	return e.Call
-}
-
-func (t *Txn) answer(call int, table keyspace.Table, g rowlock.Grant, err error) (workload.Grant, error) {
-	e := Event{Kind: Answer, Txn: t.id, Call: call, Outcome: OutcomeOf(err), Entries: g.Entries, Waited: g.Waited, Ranges: g.Ranges, RangeModes: g.RangeModes}
-	if !table.IsSharded() {
-		e.Fence = g.Fence
-	}
-	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
-		e.Terms = &Terms{Yielded: true, Obstacle: TxnID(y.Stuck.Holder), HeldUp: TxnID(y.HeldUp.Waiter)}
-	}
-	t.recorder.out.Add(&e)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch {
-	case e.Terms != nil:
-		t.terms.Yielded, t.terms.Obstacle = true, e.Terms.Obstacle
-		if call > t.yieldedBy {
-			t.terms.Yields, t.yieldedBy = t.terms.Yields+1, t.calls
-		}
-	case err == nil && t.yieldedBy == 0:
-		t.terms.Yielded, t.terms.Obstacle = false, TxnID{} // it has done with its earlier attempts' obstacle
-	}
-	if err == nil && !t.holding && !t.released && !t.bystander {
-		t.setHolding(true)
-	}
-	return workload.Grant{Fence: g.Fence, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited}, err
-}
-
-func (t *Txn) setHolding(holding bool) {
-	t.recorder.mu.Lock()
-	defer t.recorder.mu.Unlock()
-	if t.holding = holding; holding {
-		t.recorder.holders[t] = true
-	} else {
-		delete(t.recorder.holders, t)
-	}
-}
-
-// Err implements workload.Txn.
-func (t *Txn) Err() error { return t.observe(Checked, t.txn.Err) }
-
-// Validate implements workload.Txn.
-func (t *Txn) Validate(ctx context.Context) error {
-	return t.observe(Verified, func() error { return t.txn.Validate(ctx) })
-}
-
-// observe records when the question was put, since the process may be paused before it can record the answer.
-func (t *Txn) observe(kind Kind, question func() error) error {
-	called := clock.Now()
-	err := question()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.released {
-		t.recorder.out.addSince(&Event{Kind: kind, Txn: t.id, Outcome: OutcomeOf(err)}, called)
-	}
-	return err
-}
-
-// Release implements workload.Txn.
-func (t *Txn) Release(ctx context.Context) error {
-	_ = t.Err()
-	t.mu.Lock()
-	t.released = true
-	if t.holding {
-		t.setHolding(false)
-	}
-	t.mu.Unlock()
-	t.recorder.out.Add(&Event{Kind: Release, Txn: t.id})
-	err := t.txn.Release(ctx)
-	t.recorder.out.Add(&Event{Kind: Released, Txn: t.id, Outcome: OutcomeOf(err)})
-	t.recorder.last.Store(t)
-	return err
-}
-
-var errorClasses = [...]error{Deadlock: rowlock.ErrDeadlock, Aborted: rowlock.ErrAborted, Unavailable: rowlock.ErrUnavailable,
-	Conflict: rowlock.ErrConflict, Limit: rowlock.ErrLimit, Invalid: rowlock.ErrInvalid, Timeout: context.DeadlineExceeded, Yield: rowlock.ErrYield}
-
-// OutcomeOf classifies an error that the client returned.
-func OutcomeOf(err error) Outcome {
-	for outcome, class := range errorClasses {
-		if errors.Is(err, class) {
-			return Outcome(outcome)
-		}
-	}
-	if errors.Is(err, context.Canceled) {
-		return Timeout
-	}
-	return Unknown
 }

@@ -58,10 +58,10 @@ func create(path string, s Settings, reference *Reference, now func() clock.Time
 }
 
 // Add records e as happening now. An error is kept for Close, and ends the history.
-func (w *Writer) Add(e *Event) { w.addSince(e, 0) }
+func (w *Writer) Add(e *Event) { w.AddSince(e, 0) }
 
-// addSince also sets how long ago the call that e describes was made.
-func (w *Writer) addSince(e *Event, called clock.Time) {
+// AddSince also sets how long ago the call or the scene that e describes began.
+func (w *Writer) AddSince(e *Event, called clock.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err != nil {
@@ -73,6 +73,24 @@ func (w *Writer) addSince(e *Event, called clock.Time) {
 	}
 	w.buf = w.codec.append(w.buf[:0], now, e)
 	w.err = w.out.record(w.buf)
+}
+
+// WatchStarvation records whenever this process does not get to run for a tick, until w is closed.
+// That tells a stalled machine from a broken promise.
+func (w *Writer) WatchStarvation() {
+	w.ticking.Go(func() {
+		for {
+			from := w.now()
+			select {
+			case <-w.stop:
+				return
+			case <-time.After(TickEvery / 20):
+			}
+			if w.now().Sub(from) > TickEvery {
+				w.AddSince(&Event{Kind: Starved}, from)
+			}
+		}
+	})
 }
 
 func (w *Writer) tick() {

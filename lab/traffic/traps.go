@@ -191,13 +191,45 @@ func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keys
 	}
 	switch kind := r.IntN(12); {
 	case kind == 0 && !table.IsSharded():
-		_, _ = txn.LockRange(ctx, table, mode, keyspace.Range{
-			Lo: slices.MinFunc(keys, keyspace.Key.Compare), Hi: slices.MaxFunc(keys, keyspace.Key.Compare)})
+		_, _ = txn.Do(ctx, history.Call{Table: table, Mode: mode, Range: hull(keys)})
 	case kind <= 2:
-		_, _ = txn.TryLock(ctx, table, mode, keys)
+		_, _ = txn.Do(ctx, history.Call{Table: table, Mode: mode, Keys: keys, NoWait: true})
 	default:
 		_, _ = txn.Lock(ctx, table, mode, keys)
 	}
+}
+
+// hull is the smallest range that covers keys.
+func hull(keys []keyspace.Key) *keyspace.Range {
+	return &keyspace.Range{Lo: slices.MinFunc(keys, keyspace.Key.Compare), Hi: slices.MaxFunc(keys, keyspace.Key.Compare)}
+}
+
+// tableLocks lock a table whole, in any mode, among calls for its keys. Some transactions do both, and so upgrade and deadlock.
+type tableLocks struct {
+	sharded bool // one of its two tables is
+}
+
+const lockedWhole = firstMixed + mixedTables
+
+func (w tableLocks) Run(ctx context.Context, env *workload.Env) {
+	const lanes = 3
+	repeat(ctx, env, lanes, func(_ int, r *rand.Rand, txn *history.Txn) {
+		table := keyspace.Table(lockedWhole)
+		if w.sharded && r.IntN(2) == 0 {
+			table = keyspace.Sharded(lockedWhole)
+		}
+		for range 1 + r.IntN(3) {
+			if r.IntN(4) > 0 {
+				tangledCall(ctx, r, txn, table, 0, keyspace.Modes[:])
+			} else {
+				patient, cancel := context.WithTimeout(ctx, workload.Between(r, time.Millisecond, 5*time.Second))
+				_, _ = txn.Do(patient, history.Call{Table: table, Mode: keyspace.Modes[r.IntN(len(keyspace.Modes))], Range: &keyspace.AllKeys})
+				cancel()
+			}
+			time.Sleep(workload.Between(r, time.Millisecond, 30*time.Millisecond))
+		}
+		_ = txn.Validate(ctx)
+	})
 }
 
 // repeat runs one transaction after another in each lane. The history has their outcomes, so errors need no handling.
