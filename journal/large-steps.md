@@ -90,6 +90,8 @@ At first that list was charged to lock memory from its first byte, and the simul
 
 - **A call's own keys are checked and granted in one step.** A check that is spread over steps could go stale. The budget bounds this step, so raising the budget raises it.
   At 20,000 unrelated calls a second in `exact-keys`, the longest wait was 29 ms with calls of 10,000 keys and 77 ms with calls of 100,000 (one run each).
+  They are unlocked in one step too. A call of `Unlock` for 4,096 scattered keys, the most that the client sends at once, does 580,000 units of work where the bound is 100,000,
+  whether the transaction holds 10,000 keys or 500,000. One for 100 keys does 67,000 (`TestLargeUnlock`).
 - **The first range in a table of very many exact keys** reads the whole hash table, if it meets no holder: 10 ms for 1.5M keys. So do later ones, less and less, until the keys have been moved to the tree.
   Capping the hash table at 262,144 keys made that 1.4 ms, but a short transaction in such a table then cost 15 to 18 µs instead of 4.3. That one-line trial was not kept.
 - **A replacement, a range and a part that is given back go through all that their transaction has in that table.** The budget bounds this too.

@@ -336,6 +336,32 @@ func TestLargeHolderIsAwaited(t *testing.T) {
 	})
 }
 
+// A scan under READ COMMITTED locks every row that it reads, and then gives back those that did not match.
+// A call's own keys are freed in one step, as they are granted, so no step may grow with what the transaction holds.
+func TestLargeUnlock(t *testing.T) {
+	const rows, matched = 500_000, 100
+	runLarge(t, 2, 2, rows, func(l *large) {
+		w, keys := l.begin(l.Clients[0]), l.scattered(rows)
+		level := w.Savepoint()
+		for batch := range slices.Chunk(keys, 100) {
+			l.await(nil, l.lock(w, 0, keyspace.Exclusive, batch...))
+		}
+		var freed []*outcome
+		for i := matched; i < rows; i += 50 {
+			freed = append(freed, l.lock(l.begin(l.Clients[1]), 0, keyspace.Exclusive, keys[i]))
+		}
+		kept := l.lock(l.begin(l.Clients[1]), 0, keyspace.Exclusive, keys[0])
+		l.run(time.Second)
+		for batch := range slices.Chunk(keys[matched:], 100) {
+			c := new(holder.Call)
+			l.await(nil, l.start(w, c, c.SetUnlock(l.Shards, 0, level, batch)))
+		}
+		if l.await(nil, freed...); kept.ended {
+			t.Errorf("a key that was not unlocked was granted, or refused: %v", kept.err)
+		}
+	})
+}
+
 func TestLargeClientDies(t *testing.T) {
 	runLarge(t, 2, 2, 10_000, func(l *large) {
 		first := l.scattered(1)
