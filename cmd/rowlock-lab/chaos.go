@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -22,26 +23,18 @@ const runUsage = "put the short transactions through Run, which yields and retri
 
 func init() {
 	var cfg chaos.Config
-	var asJSON bool
-	cmd := &cobra.Command{
-		Use:   "chaos",
-		Short: "Run real nodes and clients under seeded faults, and check every promise",
-		Long: "Starts a cluster and client processes that run night, rings and bank, injects faults drawn from a seed, and\n" +
-			"checks the clients' history as it grows. Exits 0 only if every promise held and the cluster recovered with\n" +
-			"nothing left over. A failed run keeps its folder. The history takes about 7 MB for each 40,000 transactions.\n\n" +
-			"Faults: " + strings.Join(chaos.Kinds(), ", ") + ".",
-		Example: "  rowlock-lab chaos\n  rowlock-lab chaos --faults 1000 --gap 1500ms    # a soak of half an hour",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg.Seed, cfg.Live = cmp.Or(cfg.Seed, uint64(rand.Uint32())), cmd.ErrOrStderr()
-			cfg.Clients = cmp.Or(cfg.Clients, max(3, int(cfg.Rate/10_000)))
-			fmt.Fprintln(cfg.Live, "seed", cfg.Seed)
-			return inScratch(cmd, &cfg.Dir, asJSON, func(rowlock string) (verdict, error) {
-				cfg.Binary, cfg.Lab = rowlock, self
-				return chaos.Run(cmd.Context(), cfg)
-			})
-		},
-	}
+	cmd := scriptCommand(&cfg, func(ctx context.Context) (verdict, error) {
+		cfg.Seed = cmp.Or(cfg.Seed, uint64(rand.Uint32()))
+		cfg.Clients = cmp.Or(cfg.Clients, max(3, int(cfg.Rate/10_000)))
+		fmt.Fprintln(cfg.Live, "seed", cfg.Seed)
+		return chaos.Run(ctx, cfg)
+	})
+	cmd.Use, cmd.Short = "chaos", "Run real nodes and clients under seeded faults, and check every promise"
+	cmd.Long = "Starts a cluster and client processes that run night, rings and bank, injects faults drawn from a seed, and\n" +
+		"checks the clients' history as it grows. Exits 0 only if every promise held and the cluster recovered with\n" +
+		"nothing left over. A failed run keeps its folder. The history takes about 7 MB for each 40,000 transactions.\n\n" +
+		"Faults: " + strings.Join(chaos.Kinds(), ", ") + "."
+	cmd.Example = "  rowlock-lab chaos\n  rowlock-lab chaos --faults 1000 --gap 1500ms    # a soak of half an hour"
 	f := cmd.Flags()
 	f.Uint64Var(&cfg.Seed, "seed", 0, "of the faults and the traffic (default: a new one)")
 	f.IntVar(&cfg.Faults, "faults", 30, "how many faults")
@@ -56,37 +49,43 @@ func init() {
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
 	f.BoolVar(&cfg.Retry, "run", false, runUsage)
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
-	f.StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
-	f.BoolVar(&asJSON, "json", false, "print JSON")
-	rowlockFlag(cmd)
-	cmd.AddCommand(recordCommand(), clockCommand(), failoverCommand(), rollingCommand())
+	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand())
 	root.AddCommand(cmd)
 }
 
-// inScratch prints run's verdict. Unless the user named a folder, run gets one that is kept only if it has a tale to tell.
-func inScratch(cmd *cobra.Command, dir *string, asJSON bool, run func(rowlock string) (verdict, error)) error {
-	rowlock, remove, err := findRowlock(cmd)
-	if err != nil {
-		return err
-	}
-	defer remove()
-	scratch := *dir == ""
-	if scratch {
-		if *dir, err = os.MkdirTemp("", "rowlock-chaos-"); err != nil {
+// scriptCommand returns a command that fills in cfg's binaries and folder, and prints run's verdict.
+// Unless the user named a folder, run gets one that is kept only if something went wrong.
+func scriptCommand(cfg *chaos.Config, run func(context.Context) (verdict, error)) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		rowlock, remove, err := findRowlock(cmd)
+		if err != nil {
 			return err
 		}
-	}
-	v, err := run(rowlock)
-	if err == nil {
-		err = printVerdict(cmd, asJSON, v)
-	}
-	if err != nil && cmd.Context().Err() == nil {
-		return fmt.Errorf("%w (the logs and the history are in %s)", err, *dir)
-	}
-	if scratch {
-		err = cmp.Or(err, os.RemoveAll(*dir))
-	}
-	return err
+		defer remove()
+		cfg.Binary, cfg.Lab, cfg.Live = rowlock, self, cmd.ErrOrStderr()
+		scratch := cfg.Dir == ""
+		if scratch {
+			if cfg.Dir, err = os.MkdirTemp("", "rowlock-chaos-"); err != nil {
+				return err
+			}
+		}
+		v, err := run(cmd.Context())
+		if err == nil {
+			err = printVerdict(cmd, asJSON, v)
+		}
+		if err != nil && cmd.Context().Err() == nil {
+			return fmt.Errorf("%w (the logs and the history are in %s)", err, cfg.Dir)
+		}
+		if scratch {
+			err = cmp.Or(err, os.RemoveAll(cfg.Dir))
+		}
+		return err
+	}}
+	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "keep the nodes' folders, their logs and the history in this new folder")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	rowlockFlag(cmd)
+	return cmd
 }
 
 func recordCommand() *cobra.Command {
@@ -104,18 +103,13 @@ func recordCommand() *cobra.Command {
 			if t.Part < 0 || t.Part >= t.Parts || !strings.HasSuffix(t.Path, history.Suffix) {
 				return fmt.Errorf("--part must be from 0 to --parts less 1, and --out must end in %s", history.Suffix)
 			}
-			if t.Reference = history.ThisMachine(); clockAddr != "" {
-				conn, err := net.Dial("udp", clockAddr)
-				if err != nil {
-					return err
-				}
-				defer conn.Close()
-				if t.Reference, err = history.Remote(conn, 30*time.Second); err != nil {
-					return err
-				}
+			var err error
+			if t.Reference, err = reference(clockAddr); err != nil {
+				return err
 			}
+			t.Audit.Faults = cmd.InOrStdin()
 			if !prepared {
-				if err := traffic.Prepare(cmd.Context(), api.Client{}, t.Seeds[0]); err != nil {
+				if err := traffic.Prepare(cmd.Context(), api.Client{}, t.Seeds[0], t.Settings()); err != nil {
 					return err
 				}
 			}
@@ -142,9 +136,25 @@ func recordCommand() *cobra.Command {
 	f.BoolVar(&t.Varied, "varied", false, "draw each transaction's options")
 	f.BoolVar(&t.Retry, "run", false, runUsage)
 	f.BoolVar(&t.Rough, "rough", false, "lock as rough-night does: tables in any order, and one transaction in 1,000 waits for a settlement while it holds daytime keys")
+	f.BoolVar(&t.Audit.On, "audit", false, "run the audit's calls and scenes, on a cluster with 16 shards and a budget of 8. Standard input takes lines such as \"cut 900ms\"")
+	f.BoolVar(&t.Audit.Crowds, "crowds", false, "with --audit: "+crowdsUsage)
+	f.StringSliceVar(&t.Audit.API, "api", nil, "with --audit: the nodes' HTTP `addresses`, to run transactions through the public API too")
+	f.IntVar(&t.Audit.Flood, "flood", 0, "with --audit: after 15 s, begin this many more transactions a second at one owner, for 40 s")
 	f.BoolVar(&prepared, "prepared", false, "an earlier run has set the tables' budgets")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("out")))
 	return cmd
+}
+
+// reference returns the clock at addr, or this machine's if there is none. Its socket stays open until the process ends.
+func reference(addr string) (*history.Reference, error) {
+	if addr == "" {
+		return history.ThisMachine(), nil
+	}
+	conn, err := net.Dial("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return history.Remote(conn, 30*time.Second)
 }
 
 func clockCommand() *cobra.Command {

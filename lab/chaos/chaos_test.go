@@ -136,7 +136,7 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 		if share.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
 			t.Fatal(err)
 		}
-		if err := traffic.Prepare(t.Context(), api.Client{}, share.Seeds[0]); err != nil {
+		if err := traffic.Prepare(t.Context(), api.Client{}, share.Seeds[0], share.Settings()); err != nil {
 			t.Fatal(err)
 		}
 		parts = append(parts, share)
@@ -176,7 +176,7 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 			cluster, dir := localtest.Start(t, local.Config{Nodes: 3, Shards: 3}), t.TempDir()
 			owner, err := api.Client{}.Owner(ctx, cluster.Seeds()[0], "2")
 			must(err)
-			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), traffic.Settings(10_000, 0), history.ThisMachine())
+			out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), traffic.Client{}.Settings(), history.ThisMachine())
 			must(err)
 			client, err := rowlock.Dial(ctx, cluster.Seeds())
 			must(err)
@@ -218,7 +218,7 @@ func TestALockLostUnderALongerLeaseIsReportedAndTheHistoryShowsIt(t *testing.T) 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cluster, dir := localtest.Start(t, local.Config{Shards: 1}), t.TempDir()
-	out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), traffic.Settings(10_000, 0), history.ThisMachine())
+	out, err := history.Create(filepath.Join(dir, "c"+history.Suffix), traffic.Client{}.Settings(), history.ThisMachine())
 	must(err)
 	var recorders []*history.Recorder
 	lock := func(options ...rowlock.Option) workload.Txn {
@@ -259,4 +259,19 @@ func (c cuttable) Write(b []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(b)
+}
+
+// Only the promises that no delay can break are wanted here, since the other tests take this one's cores. `rowlock-lab chaos audit` wants them all.
+func TestAnAuditFindsNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	r, err := Audit{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Nodes: 1, Rate: 200, Kinds: []string{"none"}},
+		Duration: time.Second}.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, promise := range []check.Promise{check.Exclusion, check.Bound, check.Smallest, check.Fences} {
+		if v := r.Report.Verdicts[promise]; v.Violations > 0 || v.Evidence == 0 {
+			t.Errorf("%q is broken, or was not tested:\n%v", v.Promise, r)
+		}
+	}
 }

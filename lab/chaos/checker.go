@@ -10,8 +10,18 @@ import (
 	"syscall"
 
 	"rowlock/lab/check"
+	"rowlock/lab/history"
 	"rowlock/lab/local"
 )
+
+// check judges a history that is complete.
+func (r *run) check() (*check.Report, error) {
+	merge, err := history.Open(r.historyDir())
+	if err != nil {
+		return nil, err
+	}
+	return check.Run(r.ctx, merge, check.Config{Stalls: r.Stalls})
+}
 
 // startChecker follows the history as it grows. Call verdict once its writers have all ended.
 //

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock/internal/node/api"
+	"rowlock/lab/local"
 	"rowlock/lab/workload"
 )
 
@@ -28,9 +29,14 @@ func (r *run) kill(s step) error {
 		if _, err := os.Stat(dir); os.IsNotExist(err) {
 			return nil // it was started with an empty disk, and killed before it had made its folder
 		}
-		return exec.Command("cp", "-a", dir, dir+".old").Run() // os.CopyFS stops at the sockets that a node with TLS leaves
+		return keepCopy(dir)
 	})
 }
+
+// keepCopy runs cp, since os.CopyFS stops at the sockets that a node with TLS leaves.
+func keepCopy(dir string) error { return exec.Command("cp", "-a", dir, dir+".old").Run() }
+
+func putBackCopy(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) }
 
 // restart kills a node, lets tamper at its folder, and starts it again.
 func (r *run) restart(s step, tamper func(dir string) error) error {
@@ -59,7 +65,7 @@ func (r *run) oldDisk(s step) error {
 		if _, err := os.Stat(dir + ".old"); err != nil {
 			return nil // another fault has just used it
 		}
-		return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir))
+		return putBackCopy(dir)
 	})
 }
 
@@ -87,18 +93,27 @@ func (r *run) loseDisk(s step, tamper func(dir string) error) error {
 func (r *run) terminate(s step) error {
 	defer r.own(nodeName(s.node))()
 	defer r.begin(s, nodeName(s.node))()
-	ended := r.cluster.Ended(s.node)
-	if err := r.cluster.Signal(s.node, syscall.SIGTERM); err != nil {
+	if err := stopGently(r.ctx, r.cluster, s.node); err != nil {
+		return err
+	}
+	workload.Sleep(r.ctx, s.length)
+	return r.cluster.StartNode(s.node)
+}
+
+// stopGently returns once a node has handed over its shards and ended.
+func stopGently(ctx context.Context, cluster *local.Cluster, node int) error {
+	ended := cluster.Ended(node)
+	if err := cluster.Signal(node, syscall.SIGTERM); err != nil {
 		return err
 	}
 	select {
 	case <-ended:
-	case <-r.ctx.Done():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	case <-time.After(recovery):
 		return fmt.Errorf("it was still running %v after SIGTERM", recovery)
 	}
-	workload.Sleep(r.ctx, s.length)
-	return r.cluster.StartNode(s.node)
 }
 
 // drain leaves the node open to other faults, which then strike in the middle of its moves.

@@ -70,7 +70,7 @@ func (r *run) checkRecovery() {
 	}
 	for {
 		r.result.After = r.survey(r.admin.StatsAfterGC)
-		left := leftovers(r.result.Before, r.result.After)
+		left := leftovers(r.result.Before, r.result.After, r.gateways)
 		if len(left) == 0 || !workload.Sleep(ctx, 500*ms) {
 			for _, what := range left {
 				r.problem("%s", what)
@@ -100,7 +100,8 @@ func lockEverything(ctx context.Context, seeds []string, certs string) error {
 }
 
 // leftovers compares each node with the largest at the start, since any coordinator may have become etcd's leader.
-func leftovers(before, after []api.Stats) (left []string) {
+// A node whose public API has been used keeps a client of its own for that, with buffers at each owner.
+func leftovers(before, after []api.Stats, gateways int) (left []string) {
 	var most api.Stats
 	for _, s := range before {
 		most.Goroutines, most.LiveHeap, most.Memory = max(most.Goroutines, s.Goroutines), max(most.LiveHeap, s.LiveHeap), max(most.Memory, s.Memory)
@@ -109,7 +110,7 @@ func leftovers(before, after []api.Stats) (left []string) {
 		switch {
 		case s.Node == "":
 			left = append(left, fmt.Sprintf("node %s does not answer", nodeName(i)))
-		case s.Txns+s.Waiters+s.Clients > 0 || s.Memory > most.Memory:
+		case s.Txns+s.Waiters > 0 || s.Clients > gateways || s.Clients == 0 && s.Memory > most.Memory:
 			left = append(left, fmt.Sprintf("node %s is left with %d transactions, %d waiters, %d clients and %d bytes of lock memory",
 				s.Node, s.Txns, s.Waiters, s.Clients, s.Memory))
 		case s.Goroutines > most.Goroutines*3/2 || s.LiveHeap > most.LiveHeap+32<<20:

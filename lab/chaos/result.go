@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -71,16 +72,23 @@ func (r *Result) String() string {
 	failed, byError := summarize(r.Failed)
 	fmt.Fprintf(&b, "\n%d settlements and %d short transactions committed; %d (%.1f%%) failed\n%s",
 		r.Settled, r.Committed, failed, 100*float64(failed)/float64(max(r.Committed+failed, 1)), byError)
-	fmt.Fprintf(&b, "\n%-6s %14s %14s %6s %8s\n", "idle", "goroutines", "heap MiB", "txns", "waiters")
-	for i, s := range r.After {
-		was := r.Before[i]
-		fmt.Fprintf(&b, "%-6s %6d -> %4d %6d -> %4d %6d %8d\n", nodeName(i), was.Goroutines, s.Goroutines, was.LiveHeap>>20, s.LiveHeap>>20, s.Txns, s.Waiters)
+	if r.After != nil {
+		r.printIdle(&b)
 	}
-	fmt.Fprintf(&b, "%-6s %14d %14d\n\n%v", "c0", r.Client.Goroutines, r.Client.LiveHeap>>20, r.Report)
+	fmt.Fprintf(&b, "\n%v", r.Report)
 	for _, problem := range r.Problems {
 		fmt.Fprintf(&b, "\nPROBLEM %s\n", problem)
 	}
 	return b.String()
+}
+
+func (r *Result) printIdle(b io.Writer) {
+	fmt.Fprintf(b, "\n%-6s %14s %14s %6s %8s\n", "idle", "goroutines", "heap MiB", "txns", "waiters")
+	for i, s := range r.After {
+		was := r.Before[i]
+		fmt.Fprintf(b, "%-6s %6d -> %4d %6d -> %4d %6d %8d\n", nodeName(i), was.Goroutines, s.Goroutines, was.LiveHeap>>20, s.LiveHeap>>20, s.Txns, s.Waiters)
+	}
+	fmt.Fprintf(b, "%-6s %14d %14d\n", "c0", r.Client.Goroutines, r.Client.LiveHeap>>20)
 }
 
 func summarize(counts map[string]int) (total int, lines string) {

@@ -1,7 +1,3 @@
-// Package chaos runs real node and client processes under seeded faults, and checks what the clients saw.
-//
-// Every connection passes through a proxy.Network. Each client process records its own history, and a checker follows
-// the files as they grow. When the faults are over, the cluster must serve again by itself, with nothing left behind.
 package chaos
 
 import (
@@ -25,7 +21,7 @@ import (
 	"rowlock/lab/workload"
 )
 
-// Config describes a run. The same Config gives the same faults at the same times.
+// Config describes a run. The same Config gives the same faults at the same times. Each script says which fields it reads.
 type Config struct {
 	Binary string   // rowlock, which the nodes run
 	Lab    string   // rowlock-lab, which the clients and the checker run
@@ -57,10 +53,13 @@ type run struct {
 	admin      api.Client
 	cluster    *local.Cluster
 	network    *proxy.Network
-	faults     *history.Writer
+	out        *history.Writer // has the faults, and the calls that this process makes
+	settings   history.Settings
 
 	clients                []*client
 	nodeNames, clientNames []string
+	gateways               int      // how many nodes the clients call through the public API
+	seeds                  int      // how many of the first nodes the clients are told of; all, if 0
 	owners                 sync.Map // of *sync.Mutex
 
 	mu     sync.Mutex
@@ -70,14 +69,6 @@ type run struct {
 }
 
 func nodeName(i int) string { return "n" + strconv.Itoa(i) }
-
-// trafficShards is each client's traffic.Client.Shards.
-func (c Config) trafficShards() int {
-	if !c.Sharded {
-		return 0
-	}
-	return c.Shards
-}
 
 func (r *run) historyDir() string { return filepath.Join(r.Dir, "history") }
 
@@ -93,72 +84,94 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Config: cfg, ctx: ctx, pids: map[string]int{}, result: Result{Seed: cfg.Seed, Faults: map[string]int{}, Failed: map[string]int{}}}
-	r.network = proxy.New(r.hosts)
-	defer r.network.Close()
-	if err := r.startCluster(); err != nil {
-		return nil, err
-	}
-	defer r.cluster.Stop()
-	r.result.Before = r.survey(r.admin.StatsAfterGC)
-
-	if r.faults, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), traffic.Settings(r.Budget, r.trafficShards()), history.ThisMachine()); err != nil {
-		return nil, err
-	}
-	verdict, err := r.startChecker()
-	if err != nil {
-		return nil, errors.Join(err, r.faults.Close())
-	}
-	err = errors.Join(r.drive(steps), r.faults.Close())
-	r.cluster.Stop()
-	report, checkErr := verdict()
-	r.result.Report = report
-	return &r.result, errors.Join(err, checkErr)
-}
-
-func (r *run) startCluster() error {
-	if err := errors.Join(os.MkdirAll(r.Dir, 0o755), os.Mkdir(r.historyDir(), 0o755)); err != nil {
-		return err
-	}
-	for i := range r.Nodes {
-		r.nodeNames = append(r.nodeNames, nodeName(i))
+	r, share := newRun(ctx, cfg), traffic.Client{Budget: cfg.Budget}
+	if cfg.Sharded {
+		share.Shards = cfg.Shards
 	}
 	options, secure := make([]traffic.ClientOptions, r.Clients), false
 	if dice := rand.New(rand.NewPCG(r.Seed, 1)); r.Varied {
 		options, secure = traffic.DrawOptions(dice, r.Clients), dice.IntN(3) == 0
 		fmt.Fprintf(r.Live, "TLS: %t; the clients' options: %+v\n", secure, options)
 	}
-	for i := range r.Clients {
-		name := "c" + strconv.Itoa(i)
-		r.clients, r.clientNames = append(r.clients, &client{name: name, part: i, options: options[i]}), append(r.clientNames, name)
+	for i, o := range options {
+		r.addClient(i, o, fmt.Sprint("--budget=", r.Budget), fmt.Sprint("--shards=", share.Shards), fmt.Sprint("--varied=", r.Varied), fmt.Sprint("--run=", r.Retry))
 	}
-	front := func(i int, p local.Ports) (local.Ports, error) {
-		var err error
-		for _, addr := range []*string{&p.Addr, &p.HTTP, &p.Etcd, &p.Peer} {
-			if *addr, err = r.network.Front(nodeName(i), *addr); err != nil {
-				break
-			}
+	r.network = proxy.New(r.hosts)
+	defer r.network.Close()
+	return r.conduct(local.Config{TLS: secure, Front: r.front}, share.Settings(), checkLive, func() error { return r.drive(steps) })
+}
+
+func newRun(ctx context.Context, cfg Config) *run {
+	r := &run{Config: cfg, ctx: ctx, start: time.Now(), pids: map[string]int{}, result: Result{Seed: cfg.Seed, Faults: map[string]int{}, Failed: map[string]int{}}}
+	if r.Live == nil {
+		r.Live = io.Discard
+	}
+	for i := range r.Nodes {
+		r.nodeNames = append(r.nodeNames, nodeName(i))
+	}
+	return r
+}
+
+// When a history is checked. A soak is too long to wait for, but a run that measures needs the machine to itself.
+const checkLive, checkAfterwards = true, false
+
+// conduct plays a script on a new cluster, and checks the history that it leaves. setup has what Config does not say of the cluster.
+func (r *run) conduct(setup local.Config, settings history.Settings, live bool, script func() error) (_ *Result, err error) {
+	if err := errors.Join(os.MkdirAll(r.Dir, 0o755), os.Mkdir(r.historyDir(), 0o755)); err != nil {
+		return nil, err
+	}
+	if err := r.startCluster(setup, settings); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Stop()
+	if r.out, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), settings, history.ThisMachine()); err != nil {
+		return nil, err
+	}
+	if r.settings = settings; settings.Strict {
+		r.out.WatchStarvation()
+	}
+	verdict := r.check
+	if live {
+		if verdict, err = r.startChecker(); err != nil {
+			return nil, errors.Join(err, r.out.Close())
 		}
-		return p, err
 	}
+	err = script()
+	for _, c := range r.clients {
+		c.kill()
+	}
+	err = errors.Join(err, r.out.Close())
+	r.cluster.Stop()
+	report, checkErr := verdict()
+	r.result.Report = report
+	return &r.result, errors.Join(err, checkErr)
+}
+
+func (r *run) startCluster(setup local.Config, settings history.Settings) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, recovery)
 	defer cancel()
-	var err error
-	r.cluster, err = local.Start(ctx, local.Config{Binary: r.Binary, Dir: r.Dir, Env: r.Env, TLS: secure,
-		Nodes: r.Nodes, Shards: r.Shards, Budget: r.Budget, Front: front, Started: func(n local.Node) { r.notePID(n.Name, n.PID) }})
-	if err != nil {
+	setup.Binary, setup.Dir, setup.Env, setup.Nodes, setup.Shards, setup.Budget = r.Binary, r.Dir, r.Env, r.Nodes, r.Shards, r.Budget
+	setup.Started = func(n local.Node) { r.notePID(n.Name, n.PID) }
+	if r.cluster, err = local.Start(ctx, setup); err != nil {
 		return err
 	}
-	for _, c := range r.clients {
-		c.options.Certs = r.cluster.Certs("client")
-	}
-	if r.admin, err = api.NewClient(r.cluster.Certs("admin")); err == nil {
-		err = traffic.Prepare(ctx, r.admin, r.cluster.Seeds()[0])
+	if r.admin, err = api.NewClient(r.cluster.Certs("admin")); err == nil && len(settings.Tables) > 0 {
+		err = traffic.Prepare(ctx, r.admin, r.cluster.Seeds()[0], settings)
 	}
 	if err != nil {
 		r.cluster.Stop()
 	}
 	return err
+}
+
+// front puts a proxy before each of a node's ports.
+func (r *run) front(i int, p local.Ports) (_ local.Ports, err error) {
+	for _, addr := range []*string{&p.Addr, &p.HTTP, &p.Etcd, &p.Peer} {
+		if *addr, err = r.network.Front(nodeName(i), *addr); err != nil {
+			break
+		}
+	}
+	return p, err
 }
 
 func (r *run) notePID(host string, pid int) {
@@ -175,34 +188,21 @@ func (r *run) hosts() map[string]int {
 
 // drive runs the traffic and the faults, and then sees that the cluster recovers.
 func (r *run) drive(steps []step) error {
-	r.start = time.Now()
-	r.end = r.start.Add(steps[len(steps)-1].at + calm)
-	for _, c := range r.clients {
-		defer c.kill()
-		if err := r.startClient(c); err != nil {
-			return err
-		}
+	r.result.Before = r.survey(r.admin.StatsAfterGC)
+	stop, err := r.startClients(steps[len(steps)-1].at + calm)
+	if err != nil {
+		return err
 	}
-	ctx, stop := context.WithCancel(r.ctx)
-	var watching, injecting sync.WaitGroup
-	watching.Go(func() { r.watch(ctx) })
-	defer watching.Wait()
 	defer stop()
+	var injecting sync.WaitGroup
 	for _, s := range steps {
-		if workload.Sleep(ctx, time.Until(r.start.Add(s.at))) {
+		if workload.Sleep(r.ctx, time.Until(r.start.Add(s.at))) {
 			injecting.Go(func() { r.inject(s) })
 		}
 	}
 	injecting.Wait()
-	for _, c := range r.clients {
-		_, ended := c.current()
-		select {
-		case <-ended:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(max(time.Until(r.end), 0) + traffic.Patience + recovery):
-			r.problem("client %s did not end, though all its calls had timed out", c.name)
-		}
+	if err := r.awaitClients(); err != nil {
+		return err
 	}
 	r.checkRecovery()
 	return nil
@@ -233,19 +233,26 @@ func (r *run) owner(name string) *sync.Mutex {
 	return mu.(*sync.Mutex)
 }
 
-// begin counts a fault, and puts it in the timeline and the history.
+// begin counts a fault, and puts it in the timeline and the history. In a strict history it is part of one that has been noted.
 func (r *run) begin(s step, what string) (end func()) {
-	note := fmt.Sprintf("#%d %s %s %v", s.number, s.name, what, s.length.Round(ms))
-	stall := history.Event{Kind: history.Stall, Note: note}
-	if s.aim == anyClient || s.aim == mortalClient {
-		stall.Host = int32(s.client) + 1
+	if r.settings.Strict {
+		return func() {}
 	}
-	r.faults.Add(&stall)
+	stall := history.Event{Note: fmt.Sprintf("#%d %s %s %v", s.number, s.name, what, s.length.Round(ms))}
+	if s.aim == anyClient || s.aim == mortalClient {
+		stall.Host = r.clients[s.client].host()
+	}
+	return r.noteFault(s.name, stall)
+}
+
+func (r *run) noteFault(kind string, stall history.Event) (end func()) {
+	stall.Kind = history.Stall
+	r.out.Add(&stall)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.result.Faults[s.name]++
-	r.second.Faults = append(r.second.Faults, note)
-	return func() { r.faults.Add(&history.Event{Kind: history.Unstall, Note: note}) }
+	r.result.Faults[kind]++
+	r.second.Faults = append(r.second.Faults, stall.Note)
+	return func() { r.out.Add(&history.Event{Kind: history.Unstall, Note: stall.Note}) }
 }
 
 func (r *run) problem(format string, args ...any) {

@@ -100,7 +100,7 @@ func (c *Checker) order(cl *claim, o *call, shard int) {
 }
 
 func (c *Checker) overtaken(first, second *call, span keyspace.Range) {
-	if first.holding == nil {
+	if first.holding == nil || first.undone {
 		return // only its fence is remembered
 	}
 	t, at := first.txn, max(first.answer.At.Latest, second.answer.At.Latest)

@@ -165,7 +165,9 @@ func (s stalls) why(closed clock.Time) string {
 	if extra == 0 {
 		return ""
 	}
-	if s.heldUp(closed) {
+	if s[0].alone {
+		reason = "a member has a longer lease"
+	} else if s.heldUp(closed) {
 		reason = "its closing call may have been held up"
 	}
 	var notes []string

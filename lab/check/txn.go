@@ -149,8 +149,8 @@ func (k *call) mayWait(now clock.Time) bool {
 
 func (c *Checker) ask(t *txn, e *history.Event) {
 	first := t == nil
-	if first && c.config.From != 0 && e.Call > 1 {
-		return // it began before the run-up
+	if first && e.Call > 1 {
+		return // it has been released, or began before the run-up
 	}
 	if first {
 		t = &txn{id: e.Txn, source: e.Source, host: e.Host, via: e.More().Via, gone: never, holdsSince: never, began: e.At.Earliest}

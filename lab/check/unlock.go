@@ -82,8 +82,10 @@ func (c *Checker) rollBack(t *txn, e *history.Event) {
 		for _, k := range h.calls {
 			undo(k)
 		}
-		for _, r := range slices.Concat(h.explicit, h.ranges) {
-			undo(r.call)
+		for _, r := range slices.Concat(h.explicit, h.ranges, h.table.past) {
+			if r.txn == t {
+				undo(r.call)
+			}
 		}
 		// A coarsened range stays, but the clients cannot tell it from one that was asked for, until the next grant.
 		for _, r := range h.ranges {

@@ -258,6 +258,7 @@ func (t *Txn) noteRelease() {
 	_ = t.Err()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.calls++ // so that a call which comes too late is not taken for the first of a new transaction
 	if t.released = true; t.holding {
 		t.setHolding(false)
 	}

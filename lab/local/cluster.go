@@ -140,7 +140,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	return c.publish()
 }
 
-// initIfNew does what "rowlock init" does, if no node's folder belongs to a cluster.
+// initIfNew founds a cluster, if no node's folder belongs to one.
 func (c *Cluster) initIfNew(ctx context.Context) (founded bool, err error) {
 	if c.cfg.Etcd != "" {
 		return true, nil
@@ -150,9 +150,14 @@ func (c *Cluster) initIfNew(ctx context.Context) (founded bool, err error) {
 			return false, nil
 		}
 	}
+	return true, c.Init(ctx)
+}
+
+// Init does what "rowlock init" does. Start has done it, so it is only for nodes that have all lost their folders since.
+func (c *Cluster) Init(ctx context.Context) error {
 	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes,
 		Shards: c.cfg.Shards, Defaults: record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}}
-	return true, c.until(ctx, func(ctx context.Context) error {
+	return c.until(ctx, func(ctx context.Context) error {
 		_, err := c.cfg.API.Init(ctx, c.nodes[0].Addr, init)
 		return err
 	})

@@ -4,7 +4,6 @@ package sim
 
 import (
 	"cmp"
-	"encoding/json"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -15,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"rowlock/lab/planted"
 	"rowlock/lab/suite"
 )
 
@@ -43,7 +43,7 @@ func runMetered(t *testing.T, sources map[string]string, tests string, packages 
 	}
 	meter, _ := filepath.Abs("meter/meter.go")
 	sources[meter] = strings.Replace(read(t, meter), "const On = false", "const On = true", 1)
-	args := []string{"test", "-overlay", writeOverlay(t, sources), "-vet=off", "-count=1", "-v", "-cpu=1", "-run", tests}
+	args := []string{"test", "-overlay", planted.Overlay(t, sources), "-vet=off", "-count=1", "-v", "-cpu=1", "-run", tests}
 	out, err := exec.CommandContext(t.Context(), "go", append(args, packages...)...).CombinedOutput()
 	return string(out), err
 }
@@ -85,27 +85,10 @@ func instrument(t *testing.T, source string) string {
 }
 
 // writeOverlay returns the file that tells the go command where changed sources are.
-func writeOverlay(t *testing.T, sources map[string]string) (path string) {
-	replace := map[string]string{}
-	for path, source := range sources {
-		replace[path] = write(t, []byte(source))
-	}
-	encoded, _ := json.Marshal(map[string]any{"Replace": replace})
-	return write(t, encoded)
-}
-
 func read(t *testing.T, path string) string {
 	b, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return string(b)
-}
-
-func write(t *testing.T, content []byte) (path string) {
-	path = filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
 }

@@ -7,21 +7,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"rowlock/lab/planted"
 )
 
 // TestPlantedBugsAreCaught builds the simulator once with each bug in testdata/planted, which never touches
 // the source tree. Run it with: go test -tags planted -run Planted -v ./lab/sim
 //
-// A file there has comments, the promise that must be seen broken, and lines to replace:
+// A file there is as package planted says. It has the promise that must be seen broken:
 //
 //	breaks PROMISE
 //	seeds N, if the bug seldom shows
 //	scenario NAME, if it makes a step too long: the test in package world that must catch it
-//	in PATH
-//	- text that occurs there once
-//	+ what takes its place
 func TestPlantedBugsAreCaught(t *testing.T) {
 	files, _ := filepath.Glob("testdata/planted/*")
 	if len(files) == 0 {
@@ -35,7 +35,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				wantLongStep(t, sources, seeds)
 				return
 			}
-			overlay := writeOverlay(t, sources)
+			overlay := planted.Overlay(t, sources)
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".", "-seeds", seeds).CombinedOutput()
 			caught := regexp.MustCompile(`seed \d+, at \S+ s, broke "`+regexp.QuoteMeta(promise)+`".*`).FindAll(out, -1)
 			if len(caught) == 0 {
@@ -56,7 +56,7 @@ func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
 		_, _, sources := plant(t, filepath.Join("testdata/planted", name))
 		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../..")
 		// The flag reaches the build of the nodes too, which must not replace the binary that other tests keep in the user's cache.
-		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+writeOverlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
+		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+planted.Overlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
 		out, _ := test.CombinedOutput()
 		caught := regexp.MustCompile(`the contract names no such difference.*\n.*`).Find(out)
 		if caught == nil {
@@ -88,7 +88,7 @@ func TestBuildWithABug(t *testing.T) {
 		t.Skip("it needs -bug and -binary")
 	}
 	_, _, sources := plant(t, filepath.Join("testdata/planted", *bug))
-	overlay := writeOverlay(t, sources)
+	overlay := planted.Overlay(t, sources)
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", *binary, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -96,26 +96,6 @@ func TestBuildWithABug(t *testing.T) {
 
 // plant returns the promise that a bug breaks, the seeds to try, and the changed sources by their paths.
 func plant(t *testing.T, file string) (promise, seeds string, sources map[string]string) {
-	seeds = "500"
-	sources = map[string]string{}
-	var path, old string
-	for line := range strings.Lines(read(t, file)) {
-		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
-		case "breaks":
-			promise = rest
-		case "seeds", "scenario":
-			seeds = rest
-		case "in":
-			path, _ = filepath.Abs(filepath.Join("../..", rest))
-			sources[path] = read(t, path)
-		case "-":
-			old = rest
-		case "+":
-			if n := strings.Count(sources[path], old); n != 1 {
-				t.Fatalf("the bug no longer fits: %s has %q %d times", path, old, n)
-			}
-			sources[path] = strings.Replace(sources[path], old, rest, 1)
-		}
-	}
-	return promise, seeds, sources
+	bug := planted.Read(t, file)
+	return bug.Lines["breaks"][0], slices.Concat(bug.Lines["seeds"], bug.Lines["scenario"], []string{"500"})[0], bug.Sources
 }

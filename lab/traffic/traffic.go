@@ -45,6 +45,7 @@ type Client struct {
 	Varied     bool // transactions draw their options, and some release without asking whether they still have their locks
 	Retry      bool // short transactions and transfers go through Run, and not by Begin
 	Rough      bool // as in the benchmark rough-night: tables in any order, and waiters that hold daytime keys
+	Audit      Audit
 	Path       string
 	Reference  *history.Reference
 }
@@ -59,18 +60,20 @@ type Progress struct {
 	Idle       bool           `json:"idle,omitempty"` // the last line: all has ended, and the clients are still open
 }
 
-// Prepare gives the tables that the traffic crowds their small budget.
-func Prepare(ctx context.Context, admin api.Client, addr string) error {
-	budget := tangledBudget
-	for table := range Settings(0, 0).Tables {
-		change := api.TableChange{Table: table.String(), Budget: &budget, ExactLimit: &budget}
+// Prepare gives a cluster's tables the limits that the Settings of its traffic name.
+func Prepare(ctx context.Context, admin api.Client, addr string, settings history.Settings) error {
+	for table, limits := range settings.Tables {
+		change := api.TableChange{Table: table.String(), Budget: &limits.Budget, ExactLimit: &limits.ExactLimit}
+		if limits.KeepsGaps {
+			change.Policy = new("keep-gaps")
+		}
 		for try := 1; ; try++ {
 			_, err := admin.SetTable(ctx, addr, change)
 			if err == nil {
 				break
 			}
 			if try == 3 || !workload.Sleep(ctx, time.Second) {
-				return fmt.Errorf("setting the budget of table %v: %w", table, err)
+				return fmt.Errorf("setting the limits of table %v: %w", table, err)
 			}
 		}
 	}
@@ -78,9 +81,12 @@ func Prepare(ctx context.Context, admin api.Client, addr string) error {
 	return nil
 }
 
-// Settings are those of a cluster that Prepare has prepared. shards is as in Client.
-func Settings(budget, shards int) history.Settings {
-	s := history.Settings{Shards: shards, Default: history.Limits{Budget: budget}, Tables: map[keyspace.Table]history.Limits{}}
+// Settings are what t takes its cluster to be set to. See Prepare.
+func (t Client) Settings() history.Settings {
+	if t.Audit.On {
+		return auditSettings()
+	}
+	s := history.Settings{Shards: t.Shards, Default: history.Limits{Budget: t.Budget}, Tables: map[keyspace.Table]history.Limits{}}
 	for i := range keyspace.Table(tangledTables + mixedTables) {
 		s.Tables[firstTangled+i] = history.Limits{Budget: tangledBudget, ExactLimit: tangledBudget}
 	}
@@ -90,13 +96,19 @@ func Settings(budget, shards int) history.Settings {
 // Record runs the traffic, writes its history, and prints a Progress as a line of JSON each second.
 func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 	end := clock.Now().Add(t.Duration)
-	out, err := history.Create(t.Path, Settings(t.Budget, t.Shards), t.Reference)
+	out, err := history.Create(t.Path, t.Settings(), t.Reference)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
 	out.Add(&history.Event{Kind: history.Tick, Host: int32(t.Part) + 1, Lease: t.Options.Lease})
 	tally := &tally{out: json.NewEncoder(progress)}
+	if t.Audit.On {
+		ctx, cancel := context.WithTimeout(ctx, t.Duration)
+		defer cancel()
+		tally.printDuring(func() { err = t.audit(ctx, out, tally) })
+		return err
+	}
 	env := workload.Env{Seed: t.Seed, Part: t.Part, Parts: t.Parts, Report: tally.add}
 	var shards int
 	for range 2 { // so that a ring spans clients
@@ -118,22 +130,11 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 	if t.Shards != 0 && t.Shards != shards {
 		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		t.nights(ctx, env, end, shards)
-	}()
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ticks:
-			tally.print(false)
-		case <-done:
-			runtime.GC()
-			runtime.GC() // the first only sets aside what is in the pools
-			tally.print(true)
-			return nil
-		}
-	}
+	tally.printDuring(func() { t.nights(ctx, env, end, shards) })
+	runtime.GC()
+	runtime.GC() // the first only sets aside what is in the pools
+	tally.print(true)
+	return nil
 }
 
 // dial keeps trying, as a fault may be in force.
@@ -217,6 +218,23 @@ func (t *tally) add(o workload.Outcome) {
 			t.Failed = map[string]int{}
 		}
 		t.Failed[history.OutcomeOf(o.Err).String()]++
+	}
+}
+
+// printDuring prints once a second, until work returns.
+func (t *tally) printDuring(work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ticks:
+			t.print(false)
+		case <-done:
+			return
+		}
 	}
 }
 

@@ -136,3 +136,8 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 func Between(r *rand.Rand, least, most time.Duration) time.Duration {
 	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), r.Float64()))
 }
+
+// Evenly draws a whole number of milliseconds, each as likely as any other.
+func Evenly(r *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(r.Int64N((most-least).Milliseconds()))*time.Millisecond
+}

@@ -1,4 +1,4 @@
-package drill
+package chaos
 
 import (
 	"bytes"
@@ -24,6 +24,7 @@ import (
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/planted"
 	"rowlock/lab/suite"
 	"rowlock/lab/traffic"
 )
@@ -84,14 +85,19 @@ func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 	t.Run("reversal", func(t *testing.T) { roll(t, present, earlier) })
 }
 
+func fourNodes(t *testing.T) local.Config {
+	t.Parallel()
+	return local.Config{Binary: localtest.Binary(t), Nodes: 4, Shards: 16}
+}
+
 // eachMix is how long the clients run on each mix of the two releases.
 const eachMix = 2500 * time.Millisecond
 
 func roll(t *testing.T, from, to release) {
-	cfg, binary := config(t, 4).Config, from.node
+	cfg, binary := fourNodes(t), from.node
 	cfg.Wrap = func(_ int, argv []string) []string { return append([]string{binary}, argv[1:]...) }
 	cluster, histories := localtest.Start(t, cfg), t.TempDir()
-	if err := traffic.Prepare(t.Context(), api.Client{}, cluster.Seeds()[0]); err != nil {
+	if err := traffic.Prepare(t.Context(), api.Client{}, cluster.Seeds()[0], traffic.Client{}.Settings()); err != nil {
 		t.Fatal(err)
 	}
 	wantKept := lockEveryShard(t, cluster)
@@ -107,7 +113,7 @@ func roll(t *testing.T, from, to release) {
 	binary = to.node
 	for i := range cfg.Nodes {
 		time.Sleep(min(eachMix, time.Until(ends)/time.Duration(cfg.Nodes+1-i)))
-		if err := (stage{Cluster: cluster}).restart(t.Context(), i); err != nil {
+		if err := restartGently(t.Context(), cluster, i); err != nil {
 			t.Fatalf("restarting node %d: %v", i, err)
 		}
 		t.Logf("node %d has changed, with %v of the load to go", i, time.Until(ends).Round(time.Millisecond))
@@ -154,7 +160,7 @@ func lockEveryShard(t *testing.T, cluster *local.Cluster) (wantKept func()) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close() })
-	txn := client.Begin(rowlock.WithLockTimeout(patience))
+	txn := client.Begin(rowlock.WithLockTimeout(recovery))
 	for shard := range client.Shards() {
 		if _, err := txn.Lock(t.Context(), rowlock.Table(1<<50+shard), rowlock.Exclusive, rowlock.Int(1)); err != nil {
 			t.Fatal(err)
@@ -172,23 +178,22 @@ func buildSpeaking(t *testing.T, v wire.Versions) string {
 	path, _ := filepath.Abs(tree + "/internal/net/wire/version.go")
 	source, err := os.ReadFile(path)
 	source = regexp.MustCompile(`OldestVersion += \d+\s+Version += \d+`).ReplaceAll(source, fmt.Appendf(nil, "OldestVersion = %d; Version = %d", v.Oldest, v.Newest))
-	dir := t.TempDir()
-	overlay := fmt.Appendf(nil, `{"Replace": {%q: %q}}`, path, dir+"/version.go")
-	if err != nil || os.WriteFile(dir+"/version.go", source, 0o600) != nil || os.WriteFile(dir+"/overlay.json", overlay, 0o600) != nil {
-		t.Fatal("cannot write the overlay", err)
+	if err != nil {
+		t.Fatal(err)
 	}
-	output(t, tree, "go", "build", "-buildvcs=false", "-overlay", dir+"/overlay.json", "-o", dir+"/rowlock", "./cmd/rowlock")
+	dir, overlay := t.TempDir(), planted.Overlay(t, map[string]string{path: string(source)})
+	output(t, tree, "go", "build", "-buildvcs=false", "-overlay", overlay, "-o", dir, "./cmd/rowlock")
 	return dir + "/rowlock"
 }
 
 // An operator skips a release, on an owner and then on a coordinator.
 func TestAnUnknownVersionGetsOneErrorAndCostsNoLock(t *testing.T) {
 	suite.Long(t)
-	cfg, unknown := config(t, 4).Config, wire.Versions{Oldest: wire.Version + 1, Newest: wire.Version + 2}
+	cfg, unknown := fourNodes(t), wire.Versions{Oldest: wire.Version + 1, Newest: wire.Version + 2}
 	future, binary := buildSpeaking(t, unknown), cfg.Binary
 	cfg.Wrap = func(_ int, argv []string) []string { return append([]string{binary}, argv[1:]...) }
 	cluster := localtest.Start(t, cfg)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*recovery)
 	defer cancel()
 	must := func(err error) {
 		if t.Helper(); err != nil {
@@ -216,7 +221,7 @@ func TestAnUnknownVersionGetsOneErrorAndCostsNoLock(t *testing.T) {
 		must(cluster.StartNode(i))
 		select {
 		case <-cluster.Ended(i):
-		case <-time.After(patience):
+		case <-time.After(recovery):
 			t.Fatalf("%s is still running", node.Name)
 		}
 		log, err := os.ReadFile(node.Log)

@@ -1,16 +1,16 @@
-package drill
+package chaos
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/check"
+	"rowlock/lab/local"
 	"rowlock/lab/workload"
 )
 
@@ -36,8 +36,8 @@ type RollingResult struct {
 // Run runs the drill.
 func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 	r = &RollingResult{}
-	r.Report, err = d.onStage(ctx, func(s stage) error {
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(d.Nodes+1)*patience)
+	r.Report, err = d.drill(ctx, func(s stage) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(d.Nodes+1)*recovery)
 		defer cancel()
 		done, stop := context.WithCancel(ctx)
 		var traffic sync.WaitGroup
@@ -50,7 +50,7 @@ func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 		for i := range d.Nodes {
 			var share sync.WaitGroup
 			share.Go(func() { settling = errors.Join(settling, r.settle(ctx, txn, d.Rows*int64(i+1)/int64(d.Nodes))) })
-			err := s.restart(ctx, i)
+			err := restartGently(ctx, s.Cluster, i)
 			if share.Wait(); err != nil {
 				return fmt.Errorf("restarting node %d: %w", i, err)
 			}
@@ -73,10 +73,10 @@ func (d Rolling) startTraffic(ctx, done context.Context, s stage, r *RollingResu
 			time.Sleep(time.Second)
 		}
 	})
-	for shard := range s.shards {
+	for shard := range s.client.shards {
 		traffic.Go(func() {
 			for ; done.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				took, err := s.probe(ctx, shard)
+				took, err := s.client.probe(ctx, shard)
 				r.count(err)
 				r.mu.Lock()
 				r.LongestPause = max(r.LongestPause, took)
@@ -97,22 +97,16 @@ func (r *RollingResult) settle(ctx context.Context, txn workload.Txn, until int6
 	return nil
 }
 
-func (s stage) restart(ctx context.Context, i int) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func restartGently(ctx context.Context, cluster *local.Cluster, node int) error {
+	ctx, cancel := context.WithTimeout(ctx, recovery)
 	defer cancel()
-	ended := s.Ended(i)
-	if err := s.Signal(i, syscall.SIGTERM); err != nil {
+	if err := stopGently(ctx, cluster, node); err != nil {
 		return err
 	}
-	select {
-	case <-ended:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := s.StartNode(i); err != nil {
+	if err := cluster.StartNode(node); err != nil {
 		return err
 	}
-	return s.WaitReady(ctx)
+	return cluster.WaitReady(ctx)
 }
 
 func (r *RollingResult) count(err error) {

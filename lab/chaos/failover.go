@@ -1,4 +1,4 @@
-package drill
+package chaos
 
 import (
 	"cmp"
@@ -28,7 +28,8 @@ const (
 	slice       = 250 * time.Millisecond
 )
 
-// Failover kills or pauses, for good, the owner of the busiest table that it can.
+// Failover kills or pauses, for good, the owner of the busiest table that it can, under daytime traffic at Rate.
+// That is recorded and checked too, so a fast recovery cannot be bought with a wrong answer.
 type Failover struct {
 	Config
 	Pause  bool
@@ -53,8 +54,8 @@ func (f Failover) Run(ctx context.Context) (r *FailoverResult, err error) {
 	if f.Leader {
 		r.Limit = 6 * time.Second
 	}
-	r.Report, err = f.onStage(ctx, func(s stage) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+	r.Report, err = f.drill(ctx, func(s stage) error {
+		ctx, cancel := context.WithTimeout(ctx, recovery)
 		defer cancel()
 		victim, err := f.pick(ctx, s, r)
 		if err != nil {
@@ -75,7 +76,7 @@ func (f Failover) Run(ctx context.Context) (r *FailoverResult, err error) {
 		if err := s.Signal(victim, signal); err != nil {
 			return err
 		}
-		r.Recovery, err = s.recovery(ctx, r.LostShards)
+		r.Recovery, err = s.client.awaitShards(ctx, r.LostShards)
 		return err
 	})
 	return r, err
@@ -95,13 +96,14 @@ func (f Failover) pick(ctx context.Context, s stage, r *FailoverResult) (victim 
 	return slices.Index(s.Seeds(), node.Addr), nil
 }
 
-func (s stage) recovery(ctx context.Context, shards []int) (time.Duration, error) {
+// awaitShards is called as their owner is lost, and returns how long it takes until they all grant again.
+func (c recordedClient) awaitShards(ctx context.Context, shards []int) (time.Duration, error) {
 	start := time.Now()
 	time.Sleep(100 * time.Millisecond) // so that the signal has landed
 	errs := make([]error, len(shards))
 	var probes sync.WaitGroup
 	for i, shard := range shards {
-		probes.Go(func() { _, errs[i] = s.probe(ctx, shard) })
+		probes.Go(func() { _, errs[i] = c.probe(ctx, shard) })
 	}
 	probes.Wait()
 	return time.Since(start), errors.Join(errs...)
@@ -128,7 +130,7 @@ func (w *watcher) Begin(o workload.Options) workload.Txn {
 }
 
 func (t *watchedTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
-	t.touchedLost = t.touchedLost || slices.Contains(t.result.LostShards, table.Shard(t.shards))
+	t.touchedLost = t.touchedLost || slices.Contains(t.result.LostShards, table.Shard(t.client.shards))
 	grant, err := t.Txn.Lock(ctx, table, mode, keys)
 	t.acquired, t.err = clock.Now(), err
 	return grant, err
