@@ -68,6 +68,11 @@ func (r *run) checkRecovery() {
 		r.problem("after the faults: %v", err)
 		return
 	}
+	if r.settings.Strict { // no message is still under way, so only a lease can keep anything
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, 2*longestLease)
+		defer cancel()
+	}
 	for {
 		r.result.After = r.survey(r.admin.StatsAfterGC)
 		left := leftovers(r.result.Before, r.result.After, r.gateways)

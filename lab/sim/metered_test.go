@@ -84,7 +84,6 @@ func instrument(t *testing.T, source string) string {
 	return out.String() + "\nvar _ = meter.On\n" // for a file that has nothing to count
 }
 
-// writeOverlay returns the file that tells the go command where changed sources are.
 func read(t *testing.T, path string) string {
 	b, err := os.ReadFile(path)
 	if err != nil {

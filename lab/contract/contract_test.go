@@ -1,6 +1,7 @@
-//go:build unix && audit
+//go:build unix && contract
 
-package main
+// Package contract tests that a program outside this module can use rowlock by what docs/contract.md names, and nothing else.
+package contract
 
 import (
 	"os"
