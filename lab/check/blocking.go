@@ -184,7 +184,7 @@ type suspect struct {
 // third party's obstacle was still held when k ended.
 func (c *Checker) suspectThirdParty(k *call, first *claim, end clock.Time) {
 	for _, r := range first.listed {
-		if r.kind != exact && r.held() && r.txn != k.txn && k.blockedOnlyBehind(r) {
+		if r.kind != exact && r.held() && r.txn != k.txn && !r.mayHaveGrownOver(first) && k.blockedOnlyBehind(r) {
 			r.txn.suspects = append(r.txn.suspects, suspect{Outside, end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
 			return
 		}
@@ -192,6 +192,13 @@ func (c *Checker) suspectThirdParty(k *call, first *claim, end clock.Time) {
 	if r := c.longWaitBeside(k, first.call); r != nil && c.blockedOnlyBeside(k, r.txn) && !c.faultNear(period{k.asked, end}, stallLimit) {
 		r.txn.suspects = append(r.txn.suspects, suspect{OtherKeys, end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
 	}
+}
+
+// mayHaveGrownOver reports whether r's transaction has asked for a range that absorbs r and reaches o. Rule 10 then speaks of that one.
+func (r *claim) mayHaveGrownOver(o *claim) bool {
+	return slices.ContainsFunc(r.table.spans, func(wider *claim) bool {
+		return wider.txn == r.txn && wider.mode >= r.mode && wider.span.Covers(r.span) && wider.span.Overlaps(o.span)
+	})
 }
 
 func (k *call) blockedOnlyBehind(r *claim) bool {
