@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -32,10 +33,26 @@ import (
 // quietKinds leave every process running, and most of the network whole.
 var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packets", "dead-port"}
 
+// keptIfFailed returns a folder for a run. The same seed does not give the same history twice, so one that broke a promise must not be lost.
+func keptIfFailed(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "rowlock-chaos-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the run is kept in %s: see rowlock-lab check --events", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
 func TestPromisesHoldUnderQuietFaults(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: quietKinds,
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard, Kinds: quietKinds,
 		Nodes: 4, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)
@@ -49,7 +66,7 @@ func TestPromisesHoldUnderQuietFaults(t *testing.T) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard,
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard,
 		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) }),
 		Nodes: 5, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
@@ -70,7 +87,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard, Kinds: []string{"pause-client"},
 		Nodes: 3, Clients: 2, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)
@@ -84,7 +101,7 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 // This seed gives its clients leases of 0.5, 1.5 and 1.7 s, and pauses the last for 2.4 s.
 func TestPromisesHoldWithOptionsDrawnAtRandom(t *testing.T) {
 	t.Parallel()
-	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
+	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
 		Nodes: 3, Clients: 3, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second, Varied: true})
 	if err != nil {
 		t.Fatal(err)
@@ -264,7 +281,7 @@ func (c cuttable) Write(b []byte) (int, error) {
 // Only the promises that no delay can break are wanted here, since the other tests take this one's cores. `rowlock-lab chaos audit` wants them all.
 func TestAnAuditFindsNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	r, err := Audit{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Seed: 1, Nodes: 1, Rate: 200, Kinds: []string{"none"}},
+	r, err := Audit{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Nodes: 1, Rate: 200, Kinds: []string{"none"}},
 		Duration: time.Second}.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)

@@ -8,7 +8,7 @@ import (
 
 func config(t *testing.T, nodes int) Config {
 	t.Parallel()
-	return Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Nodes: nodes, Shards: 16, Rate: 300, Seed: 1}
+	return Config{Binary: localtest.Binary(t), Dir: keptIfFailed(t), Nodes: nodes, Shards: 16, Rate: 300, Seed: 1}
 }
 
 // The limits on time are tripled, for a machine that is busy with other tests. `rowlock-lab chaos failover` has no slack.

@@ -96,7 +96,7 @@ const eachMix = 2500 * time.Millisecond
 func roll(t *testing.T, from, to release) {
 	cfg, binary := fourNodes(t), from.node
 	cfg.Wrap = func(_ int, argv []string) []string { return append([]string{binary}, argv[1:]...) }
-	cluster, histories := localtest.Start(t, cfg), t.TempDir()
+	cluster, histories := localtest.Start(t, cfg), keptIfFailed(t)
 	if err := traffic.Prepare(t.Context(), api.Client{}, cluster.Seeds()[0], traffic.Client{}.Settings()); err != nil {
 		t.Fatal(err)
 	}
