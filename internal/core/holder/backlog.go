@@ -98,7 +98,6 @@ func (h *Holder) holdBack(c *Call) bool {
 	}
 	if s.turnsAway(t, h.now) {
 		h.abandon(c, s.link.overload)
-		s.link.shedUntil = h.now.Add(shedFor)
 	} else {
 		h.joinBacklog(t, s)
 	}

@@ -15,13 +15,15 @@ import (
 //     only if its backlogs still grow after longestBurst without credit to spare, or if a call has been in its credit queue that long.
 //  2. From then on it refuses soon. Waiting longer would get no more calls through. It would make them all slow, fill the
 //     client's process with waiting callers, and hide the cycles that the calls in the credit queue close.
-//  3. It sheds until it has refused nobody for shedFor.
+//  3. It sheds for shedFor, and then the overload must show itself again as in 1. Refusals that come soon are no evidence:
+//     they would be made of any burst too, and so go on for ever.
 const (
 	longestBurst = 500 * time.Millisecond
 	// While a link sheds, a newcomer waits for about a tick. One that has begun gets a few round trips at a starved owner.
 	newcomersPatience = 25 * time.Millisecond
 	holdersPatience   = wire.LongAfter
-	// This outlasts a broken connection. A cycle that has waited for longestBurst and then meets one is not broken in time.
+	// Holders are refused soon for twice as long, which outlasts both a fresh look at the overload and a broken connection.
+	// A cycle that has waited for longestBurst and then meets a break is not broken in time.
 	shedFor = 2 * time.Second
 	// While a link sheds, its backlogs hold so many times its credit. That lasts the owner through a stall of the client.
 	backlogPerCredit = 4
@@ -37,7 +39,7 @@ func overloadAt(addr string) error {
 	return fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, addr)
 }
 
-func (l *Link) sheds(now clock.Time) bool { return l.overloaded && now < l.shedUntil }
+func (l *Link) sheds(now clock.Time) bool { return l.overloaded && l.shedUntil != 0 && now < l.shedUntil }
 
 // shed follows when a link's credit has been spent.
 func (h *Holder) shed(l *Link) {
@@ -77,7 +79,7 @@ func (l *Link) reviewShortage(now clock.Time) {
 // but a cycle must still be found in time.
 func (l *Link) outstays(r *request, now clock.Time) bool {
 	patience := longestBurst
-	if l.sheds(now) {
+	if l.sheds(now.Add(-shedFor)) {
 		patience = holdersPatience
 	}
 	return now.Sub(r.since) >= giveUpAfter || l.overloaded && now.Sub(max(r.since, l.credit.shortage.since)) >= patience
@@ -89,8 +91,10 @@ func (h *Holder) shedHolders(l *Link) {
 	for r, left := queue.oldest(), defaultSlice; r != nil && l.outstays(r, h.now) && left > 0; r, left = queue.oldest(), left-1 {
 		// A LockAvailable that has taken keys cannot fail, and to end it early would say that the others are not free.
 		if l.overloaded && r.call != nil && len(r.call.Picked) == 0 {
+			if h.now.Sub(r.since) >= longestBurst {
+				l.shedUntil = h.now.Add(shedFor)
+			}
 			h.refuse(r.call, r.stake.shard, l.overload)
-			l.shedUntil = h.now.Add(shedFor)
 		} else {
 			h.letIn(r.stake)
 		}
@@ -104,7 +108,6 @@ func (h *Holder) shedNewcomers(l *Link) {
 		b := &c.backlogs[i].backlog
 		for ; left > 0 && b.refusable.Len() > 0 && h.now.Sub(b.oldestRefusable().since) >= newcomersPatience; left-- {
 			h.failCalls(b.oldestRefusable().txn, l.overload, (*Call).locks)
-			l.shedUntil = h.now.Add(shedFor)
 		}
 	}
 }

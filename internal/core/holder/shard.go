@@ -85,14 +85,15 @@ func (s *shard) downFor(now clock.Time) time.Duration {
 	return now.Sub(s.downSince)
 }
 
-// hopeless gives more time to an owner that is overloaded and in touch: after a break, its queue can use up all that was left.
+// hopeless gives more time to an owner that is in touch: after a break, its queue can use up all that was left.
+// It need not have said that it is overloaded, since it says that only to the links that ask for much.
 func (s *shard) hopeless(now clock.Time) bool {
 	down := s.downFor(now)
 	if down < giveUpAfter {
 		return false
 	}
 	l := s.link
-	catchingUp := l != nil && (s.bound || !l.welcomed) && !l.needsDial(now) && l.overloaded
+	catchingUp := l != nil && (s.bound && !s.frozen || !l.welcomed) && !l.needsDial(now)
 	return !catchingUp || down >= giveUpAtLast
 }
 

@@ -136,3 +136,26 @@ func TestAnOverloadNeverCutsALockAvailableShort(t *testing.T) {
 		t.Errorf("%d calls succeeded; %v", whole, o)
 	}
 }
+
+// Each burst is 0.4 s of the owner's work, and they take two thirds of its time. Each keeps the links overloaded for a moment.
+func TestBurstsAreServedAgainAfterAnOverload(t *testing.T) {
+	o := newCrowd(4)
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	o.offer(o.Clients, 10_000, 2*time.Second)
+	o.run(2 * time.Second)
+	if o.refused == 0 {
+		t.Fatal("the flood was no overload")
+	}
+	for burst := range 12 {
+		if burst == 5 {
+			o.refused = 0
+		}
+		for i := range 1000 {
+			o.transact(o.Clients[i%4], false)
+		}
+		o.run(600 * time.Millisecond)
+	}
+	if o.refused > 0 {
+		t.Errorf("over 3 s after the flood: %v", o)
+	}
+}
