@@ -14,8 +14,8 @@ import (
 // roundEvery is the most by which a client's lease can end sooner than it would with one owner.
 const roundEvery = 20 * time.Millisecond
 
-// BytesPerOwner is about what each owner keeps for a link and its client.
-const BytesPerOwner = 512
+// bytesPerOwner is about what each owner keeps for a link and its client.
+const bytesPerOwner = 512
 
 // A Node is a Link's way to the owners, and theirs to its connection.
 type Node interface {
@@ -54,8 +54,11 @@ func NewLink(node Node, shards *Map, mostCredit int) *Link {
 	return l
 }
 
-// SetCaller sets owner.Link.Caller. It must come before the first request.
-func (l *Link) SetCaller(name string) { l.links[0].Caller = name }
+// SetCaller sets owner.Link.Caller and Footprint. It must come before the first request.
+func (l *Link) SetCaller(name string, footprint int) {
+	l.links[0].Caller = name
+	l.links[0].Footprint = int64(footprint + bytesPerOwner*(l.shards.InUse()-1))
+}
 
 // NoteWait is owner.Link.NoteWait. All the owners have one credit for the link.
 func (l *Link) NoteWait(waited time.Duration) { l.links[0].NoteWait(waited) }

@@ -39,7 +39,9 @@ func overloadAt(addr string) error {
 	return fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, addr)
 }
 
-func (l *Link) sheds(now clock.Time) bool { return l.overloaded && l.shedUntil != 0 && now < l.shedUntil }
+func (l *Link) sheds(now clock.Time) bool {
+	return l.overloaded && l.shedUntil != 0 && now < l.shedUntil
+}
 
 // shed follows when a link's credit has been spent.
 func (h *Holder) shed(l *Link) {

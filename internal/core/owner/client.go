@@ -22,6 +22,7 @@ type Conn interface {
 // A Link is one connection from a client.
 type Link struct {
 	Caller     string // whose certificate it has shown
+	Footprint  int64  // the lock memory that its connection takes, unless another Owner sees to that: see tally
 	MostCredit int    // unless 0, it never gets more; the simulator narrows it
 
 	conn   Conn    // nil once closed
@@ -88,6 +89,10 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	}
 	// Whatever is still under way on the old connection must not land after what comes on the new one.
 	o.Disconnect(c.link)
+	if !c.tally.keepRoom(l.Footprint, o.config.Memory) {
+		o.refuse(l, "the node has no lock memory left for another connection")
+		return
+	}
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
 	o.renew(l, r)
 	o.openCredit(l)
@@ -125,8 +130,12 @@ func (o *Owner) Disconnect(l *Link) {
 	l.closed = true
 	l.conn.Close()
 	l.conn = nil // waiting calls and watches still point to l, and nobody pays for the buffers any more
-	if l.client != nil {
-		l.client.link = nil
+	if l.client == nil {
+		return
+	}
+	l.client.link = nil
+	if t := l.client.tally; l.Footprint > 0 && t.records.Load() == 0 {
+		t.freeRoom(o.config.Memory)
 	}
 }
 

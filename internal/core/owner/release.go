@@ -80,7 +80,7 @@ func (o *Owner) reapSlice() (more bool) {
 func (o *Owner) forgetClient(place int) {
 	last := len(o.roster) - 1
 	delete(o.clients, o.roster[place].id)
-	o.dropTally(o.roster[place].id)
+	o.dropTally(o.roster[place].id, o.config.Memory)
 	o.roster[place], o.roster[last] = o.roster[last], nil
 	o.roster = o.roster[:last]
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/locktable"
 )
 
 // Shared is what the Owners of one node have in common, besides lock memory: the limits on their use of its time, and on each client.
@@ -17,11 +18,29 @@ type Shared struct {
 	tallies map[uint64]*tally // by client
 }
 
-// A tally counts a client's records in all the node's owners, for Config.MaxTxns.
+// A tally is what a client has in all the node's owners.
+//
+// Its connection is paid for by the client, and stays paid for between connections for as long as it has records. So a holder can always
+// come back, whoever has filled lock memory meanwhile. And clients that leave a lock behind and go cannot pile up for next to nothing.
 type tally struct {
-	records atomic.Int64
-	owners  int // those that know the client; guarded by Shared.mu
+	records atomic.Int64 // for Config.MaxTxns
+	room    atomic.Int64 // the lock memory that is kept for its connection
+	owners  int          // those that know the client; guarded by Shared.mu
 }
+
+// keepRoom reports whether the client has room for a connection of so many bytes. Only one Owner may ask for any.
+func (t *tally) keepRoom(bytes int64, memory *locktable.Memory) bool {
+	if bytes == 0 || t.room.Load() > 0 {
+		return true
+	}
+	if !memory.Reserve(bytes) {
+		return false
+	}
+	t.room.Store(bytes)
+	return true
+}
+
+func (t *tally) freeRoom(memory *locktable.Memory) { memory.Free(t.room.Swap(0)) }
 
 func (s *Shared) takeTally(client uint64) *tally {
 	s.mu.Lock()
@@ -35,10 +54,11 @@ func (s *Shared) takeTally(client uint64) *tally {
 	return t
 }
 
-func (s *Shared) dropTally(client uint64) {
+func (s *Shared) dropTally(client uint64, memory *locktable.Memory) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tallies[client].owners--; s.tallies[client].owners == 0 {
+		s.tallies[client].freeRoom(memory)
 		delete(s.tallies, client)
 	}
 }

@@ -78,15 +78,12 @@ func (f *Frontend) Serve(l net.Listener) {
 		if state != nil {
 			name, isLink = certs.Peer(state).String(), state.NegotiatedProtocol == transport.Protocol
 		}
-		if !isLink {
-			s.admit()
-			f.web.serve(f.http, name, stream, s.Conn, state)
-		} else if conn, err := s.socket.Link(stream); err != nil {
-			s.turnAway(badHandshake)
-		} else {
-			s.admit()
-			f.serveLink(name, conn)
+		if isLink {
+			f.serveLink(name, s, stream)
+			return
 		}
+		s.admit()
+		f.web.serve(f.http, name, stream, s.Conn, state)
 	})
 }
 

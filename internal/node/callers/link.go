@@ -1,6 +1,7 @@
 package callers
 
 import (
+	"net"
 	"time"
 
 	"rowlock/internal/net/transport"
@@ -12,12 +13,25 @@ type Link struct {
 	*transport.Conn
 	Name      string // of its caller
 	Footprint int    // about how much memory it takes while it is idle
+	Hello     []byte // its first message, which is valid until the next is read
 	account   *account
 }
 
-func (f *Frontend) serveLink(name string, conn *transport.Conn) {
+// serveLink charges a link as a stranger until its first message has come. Only that says which client's lock memory pays for it.
+func (f *Frontend) serveLink(name string, s *stranger, stream net.Conn) {
+	conn, err := s.socket.Link(stream)
+	if err != nil {
+		s.turnAway(badHandshake)
+		return
+	}
 	defer conn.Free()
 	l := &Link{Conn: conn, Name: name, Footprint: transport.Footprint(f.config.Certs != nil)}
+	l.Hello, err = s.readHello(conn)
+	if err != nil {
+		s.giveUp(err)
+		return
+	}
+	s.admit()
 	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
 	defer l.account.close("")
 	if err := l.account.own.reserve(links); err != nil {

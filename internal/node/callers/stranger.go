@@ -57,11 +57,12 @@ func (s *stranger) awaitFirstBytes() bool {
 	buffer, n := make([]byte, 64), 0
 	for n == 0 || n < len(probePrefix) && string(buffer[:n]) == probePrefix[:n] {
 		more, err := s.Read(buffer[n:])
-		if n += more; errors.Is(err, os.ErrDeadlineExceeded) {
-			s.turnAway(badHandshake)
+		n += more
+		if err != nil && n == 0 {
+			s.leave() // it only wanted to see that the port is open, or was dialled for a request that found another connection
 			return false
 		} else if err != nil {
-			s.leave() // it only wanted to see that the port is open
+			s.giveUp(err)
 			return false
 		}
 	}
@@ -164,6 +165,26 @@ func (s *stranger) endTurn() {
 		s.turnBegan = 0
 		s.account.caller.turn.Unlock()
 		s.account.own.Unreserve()
+	}
+}
+
+// readHello counts no bytes, since more requests may follow in the same record. The link's buffers bound those.
+func (s *stranger) readHello(conn *transport.Conn) ([]byte, error) {
+	account := s.account
+	if err := account.own.Grow(int64(transport.Footprint(false))); err != nil {
+		return nil, err
+	}
+	s.account = nil
+	defer func() { s.account = account }()
+	return conn.Read()
+}
+
+// giveUp closes a connection whose read has failed. It is blamed if it was too slow, but not for hanging up.
+func (s *stranger) giveUp(err error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		s.turnAway(badHandshake)
+	} else {
+		s.leave()
 	}
 }
 

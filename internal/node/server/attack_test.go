@@ -316,3 +316,42 @@ func TestARunOfSlowRequestsCostsNobodyTheirLocks(t *testing.T) {
 	l.settle()
 	r.must(r.txn.Err())
 }
+
+// The offender fills lock memory with transactions, and what is left with links. It also takes whatever a broken link frees.
+func TestAHolderCanComeBackToANodeWhoseMemoryIsFull(t *testing.T) {
+	r := newRigOf(t, Config{LockMemory: 4 << 20})
+	holder, offender := r.hello(1), r.as(0)
+	holder.send(lockRequest(1, 1, keyspace.Int(2)))
+	tenure := holder.await(wire.Kind_ANSWER).Tenure
+	for txn, status := uint64(10), wire.Status_OK; status == wire.Status_OK; txn++ {
+		offender.send(lockRequest(txn, txn, keyspace.Int(int64(txn))))
+		status = offender.await(wire.Kind_ANSWER).Status
+	}
+	client := 0
+	fillWithLinks := func() {
+		for reply := new(wire.Reply); reply.Kind != wire.Kind_REFUSED; {
+			client++
+			message, err := r.as(client).conn.Read()
+			r.must(errors.Join(err, reply.UnmarshalVT(message)))
+		}
+	}
+	fillWithLinks()
+	holder = r.hello(2) // the node has not noticed that the first has broken
+	holder.conn.Close()
+	for range 10 {
+		time.Sleep(50 * time.Millisecond)
+		fillWithLinks()
+	}
+	holder = r.hello(3)
+	holder.send(&wire.Request{Op: wire.Op_CHECK, Txn: 1, Id: 2, Epoch: 1})
+	if got := holder.await(wire.Kind_ANSWER).Tenure; got != tenure {
+		t.Errorf("the holder's tenure was %d, and is %d", tenure, got)
+	}
+	if stats := r.server.Stats(); stats.PeakMemory > 4<<20 {
+		t.Errorf("the node spent %d bytes", stats.PeakMemory)
+	}
+	for txn := range uint64(2000) { // the rig's last check needs room
+		offender.send(&wire.Request{Op: wire.Op_RELEASE, Txn: txn, Id: 1 << 20, Epoch: 1})
+	}
+	offender.settle()
+}

@@ -35,7 +35,7 @@ type link struct {
 	heard   atomic.Int64 // the clock.Time of its last request
 
 	charging sync.Mutex
-	charged  atomic.Int64 // lock memory
+	charged  atomic.Int64 // lock memory, for the replies that its client has yet to read
 
 	// The rest belongs to whoever is between begin and end.
 	mu      sync.Mutex
@@ -119,10 +119,10 @@ func (o outlet) Close() {
 	}
 }
 
-// charge brings the lock memory that l is charged for in line with its buffers, and reports whether they fit.
+// charge brings the lock memory that l is charged for in line with its backlog, and reports whether that fits.
 func (l *link) charge() bool {
 	s := l.server
-	due := int64(l.caller.Footprint + dispatch.BytesPerOwner*(s.shards.InUse()-1) + 2*l.conn.Backlog())
+	due := int64(2 * l.conn.Backlog())
 	if due == l.charged.Load() {
 		return true
 	}
@@ -156,17 +156,14 @@ func (l *link) unused() time.Duration { return clock.Now().Sub(clock.Time(l.hear
 func (s *Server) Serve(caller *callers.Link) {
 	l := &link{server: s, conn: caller.Conn, caller: caller}
 	l.state = dispatch.NewLink(l, s.shards, 0)
-	l.state.SetCaller(caller.Name)
+	l.state.SetCaller(caller.Name, caller.Footprint)
 	l.heard.Store(int64(clock.Now()))
 	caller.WhenUnused(l.unused)
 	var err error
 	s.mu.Lock()
-	switch {
-	case s.links == nil:
+	if s.links == nil {
 		err = refusal("the node is stopping")
-	case !l.charge():
-		err = refusal("the node has no lock memory left for another connection")
-	default:
+	} else {
 		s.links[l] = struct{}{}
 		s.running.Add(1)
 	}
@@ -198,13 +195,8 @@ func (r refusal) Error() string { return string(r) }
 var errCongested = errors.New("congested")
 
 func (l *link) read() error {
-	_ = l.conn.Stream().SetReadDeadline(time.Now().Add(helloTimeout))
-	hello, err := l.conn.Read()
-	if err != nil {
-		return err
-	}
-	_ = l.conn.Stream().SetReadDeadline(time.Time{})
-	for err = l.handle(hello); err == nil || err == errCongested; {
+	err := l.handle(l.caller.Hello)
+	for err == nil || err == errCongested {
 		l.caller.AwaitBacklog()
 		err = l.server.poller.Each(l.conn, l.caller.Share(), l.handle)
 	}

@@ -197,6 +197,3 @@ func (s *Server) Close() {
 		s.poller.Close()
 	})
 }
-
-// helloTimeout is how long a client may take to say who it is.
-const helloTimeout = 5 * time.Second
