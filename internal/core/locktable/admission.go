@@ -21,12 +21,14 @@ import (
 // A holder that becomes stuck returns its permit: at once, or if it is StuckDeep when it leaves. So a convoy closes the gate
 // only once it has spread so far that over half of those let in join it.
 //
-// A gate that nobody leaves is opened by the owner's clock: see tick. Sharded tables need more: see sharded.go.
+// A gate that nobody leaves is opened by the owner's clock: see tick. A jam among a few keys gets a gate of its own
+// (hotspot.go), and sharded tables need more than these rules (sharded.go).
 
-// A gate admits newcomers to one whole table, or to all the sharded tables in a shard.
+// A gate admits newcomers to one whole table, to its hotspot, or to all the sharded tables in a shard.
 type gate struct {
 	gateBounds
 	sharded bool
+	first   *gate // if this is a hotspot's, its table's
 
 	holders  [Long]int // by state
 	queued   int       // calls that wait inside, and not for something long
@@ -71,7 +73,11 @@ func (b Bounds) newGate() gate {
 
 func (g *gate) jammed() bool {
 	deep := g.holders[BlockedDeep]
-	return deep >= g.leastJam && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
+	evidence := deep
+	if g.first != nil && Trial != "own-evidence" {
+		evidence += g.first.holders[BlockedDeep] // or two gates would let in twice as many to a table that is hot all over
+	}
+	return evidence >= g.leastJam && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
 }
 
 // earn neither saves up more than it may, nor takes away what the clock has given beyond that.
@@ -99,7 +105,7 @@ func (p permit) expected() bool { return p == taken || p == forfeited }
 
 // takePermit must come before the first grant to a newcomer. One that has waited inside is granted even if none is left.
 func (h *holding) takePermit() {
-	if g := h.table.gate; h.permit != exempt {
+	if g := h.gate; h.permit != exempt {
 		if h.permit = taken; g.permits > 0 {
 			g.permits--
 		}
@@ -115,7 +121,7 @@ func (s *Shard) recount(h *holding) {
 	if st == h.counted {
 		return
 	}
-	g := h.table.gate
+	g := h.gate
 	h.count(-1)
 	h.counted = st
 	switch {
@@ -131,12 +137,15 @@ func (s *Shard) recount(h *holding) {
 		g.rest = min(2*g.rest+1, longestRest)
 	}
 	h.count(+1)
-	s.letIn(g)
+	if st == BlockedDeep && h.marksKeys() {
+		s.noteHotKeys(h)
+	}
+	s.letInTo(h.table)
 }
 
 // uncount must come before h is freed.
 func (s *Shard) uncount(h *holding) {
-	g := h.table.gate
+	g := h.gate
 	h.count(-1)
 	switch {
 	case h.permit == forfeited && g.keptOut > 0:
@@ -149,11 +158,11 @@ func (s *Shard) uncount(h *holding) {
 	if g.permits >= g.few {
 		g.rest = 0
 	}
-	s.letIn(g)
+	s.letInTo(h.table)
 }
 
 func (h *holding) count(n int) {
-	g := h.table.gate
+	g := h.gate
 	if h.counted != Long {
 		g.holders[h.counted] += n
 	}
@@ -162,6 +171,13 @@ func (h *holding) count(n int) {
 	}
 	if h.counted.Active() && h.permit.expected() {
 		g.expected += n
+	}
+}
+
+// letInTo must follow when the holders of tb have changed.
+func (s *Shard) letInTo(tb *table) {
+	if s.letIn(tb.gate); tb.hotspot != nil {
+		s.letIn(&tb.hotspot.gate)
 	}
 }
 
@@ -201,7 +217,7 @@ func (c *call) setSide(to side) {
 
 func (c *call) countSide(n int) {
 	tb, s := c.holding.table, c.holding.txn.shard
-	switch g := tb.gate; c.side {
+	switch g := c.holding.gate; c.side {
 	case inside:
 		if g.queued += n; g.queued >= g.few {
 			g.limitPermits(2 * g.few)
@@ -222,7 +238,7 @@ func (c *call) countSide(n int) {
 
 // noteParked must follow when c has been parked inside.
 func (c *call) noteParked() {
-	if c.holding.table.gate.conflict = conflictTicks; c.stuck() {
+	if c.holding.gate.conflict = conflictTicks; c.stuck() {
 		c.setSide(uncounted)
 	} else {
 		c.setSide(inside)
@@ -237,17 +253,17 @@ func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 	c.need, c.cover, c.behind, c.cause.age, c.gap, c.stale = nil, nil, nil, 0, false, true
 	c.shrunk++
 	c.setSide(outside)
-	c.holding.table.gate.outside.join(c)
+	c.holding.gate.outside.join(c)
 	if c.part != 0 && s.config.Queuing != nil {
 		s.config.Queuing(c.holding.txn, c.id)
 	}
-	s.letIn(c.holding.table.gate) // it may have been closed only for the sake of calls that are on their way in
+	s.letIn(c.holding.gate) // it may have been closed only for the sake of calls that are on their way in
 }
 
 // goesBackOut reports whether c, which has just found o, must pass the gate again. Newcomers pile up behind
 // something long without taking permits, and all of them together would jam the table when it has gone.
 func (c *call) goesBackOut(o obstacle) bool {
-	h, g := c.holding, c.holding.table.gate
+	h, g := c.holding, c.holding.gate
 	if h.txn.holder || c.overdue() || c.outOfPatience() {
 		return false
 	}

@@ -6,49 +6,71 @@ import "slices"
 
 // These are the model's promises about the gate.
 
-// gate returns nil if the table has none at present.
-func (w *world) gate() *gate {
-	if w.table.IsSharded() {
-		return &w.shard.shardedGate
+// A way is one of a table's two gates. The model takes the table's word for which one a transaction came by: the script "hotspot" checks that.
+type way int
+
+const (
+	tableGate way = iota
+	hotGate
+	ways
+)
+
+func (t *mtxn) way() way {
+	if len(t.real.holdings) > 0 && t.real.holdings[0].gate != t.real.holdings[0].table.gate {
+		return hotGate
 	}
-	if tb := w.shard.tables[w.table]; tb != nil {
+	return tableGate
+}
+
+// gate returns nil if the table has none such at present.
+func (w *world) gate(by way) *gate {
+	switch tb := w.shard.tables[w.table]; {
+	case by == hotGate && tb != nil && tb.hotspot != nil:
+		return &tb.hotspot.gate
+	case by == hotGate:
+	case w.table.IsSharded():
+		return &w.shard.shardedGate
+	case tb != nil:
 		return tb.gate
 	}
 	return nil
 }
 
-func (w *world) permits() int {
-	if g := w.gate(); g != nil {
+func (w *world) permits(by way) int {
+	if g := w.gate(by); g != nil {
 		return g.permits
 	}
 	return w.config.Bounds.Permits
 }
 
-func (w *world) holders() (byState [Long]int) {
+func (w *world) holders(by way) (byState [Long]int) {
 	for _, t := range w.txns {
-		if len(t.held) > 0 && t.state != Long {
+		if len(t.held) > 0 && t.state != Long && t.way() == by {
 			byState[t.state]++
 		}
 	}
 	return byState
 }
 
-func (w *world) jammed() bool {
-	n, least := w.holders(), w.config.Bounds.Few
+func (w *world) jammed(by way) bool {
+	n, least := w.holders(by), w.config.Bounds.Few
 	if w.table.IsSharded() {
 		least = (least + 1) / 2
+	}
+	if by == hotGate {
+		least -= w.holders(tableGate)[BlockedDeep]
 	}
 	return n[BlockedDeep] >= least && 16*n[BlockedDeep] > n[Running]+n[Blocked]+n[BlockedDeep]
 }
 
-func (w *world) closed() bool {
-	return w.jammed() || w.permits() <= 0 || slices.ContainsFunc(w.waiting, (*mcall).outside)
+func (w *world) closed(by way) bool {
+	return w.jammed(by) || w.permits(by) <= 0 || slices.ContainsFunc(w.waiting, func(c *mcall) bool { return c.outside() && c.txn.way() == by })
 }
 
 // bystander returns the call of a sharded table in which nobody else waits, if it is outside. The clock lets it in with no permit.
 // The model has one table, so no call can come while only others keep the gate closed: a script has that case.
 func (w *world) bystander() *mcall {
-	n := w.holders()
+	n := w.holders(tableGate)
 	n[Running] = 0
 	if w.table.IsSharded() && len(w.waiting) == 1 && len(w.asides) == 0 && n == [Long]int{} && w.waiting[0].outside() {
 		return w.waiting[0]
@@ -58,6 +80,7 @@ func (w *world) bystander() *mcall {
 
 // A ledger follows the gate's permits through one step.
 type ledger struct {
+	gate          *gate
 	permits, most int
 	capped        bool // the gate may have had a reason to give some up
 }
@@ -67,63 +90,77 @@ func (l *ledger) earn(n int) {
 }
 
 func (w *world) openLedger() {
-	w.ledger = ledger{permits: w.permits(), most: w.config.Bounds.Permits, capped: w.contended()}
+	for by := range ways {
+		w.ledgers[by] = ledger{gate: w.gate(by), permits: w.permits(by), most: w.config.Bounds.Permits}
+	}
+	w.noteContention()
 }
 
-func (w *world) contended() bool { return w.jammed() || len(w.waiting) >= w.config.Bounds.Few }
+func (w *world) noteContention() {
+	for by := range ways {
+		w.ledgers[by].capped = w.ledgers[by].capped || w.jammed(by) || len(w.waiting) >= w.config.Bounds.Few
+	}
+}
 
 // noteState: a holder that is stuck returns its permit, unless it has joined a convoy.
 func (w *world) noteState(t *mtxn) {
-	w.ledger.capped = w.ledger.capped || w.contended() || t.state == StuckDeep
+	w.noteContention()
+	ledger := &w.ledgers[t.way()]
+	ledger.capped = ledger.capped || t.state == StuckDeep
 	t.wasDeep = t.wasDeep || t.owesPermit && len(t.held) > 0 && t.state == BlockedDeep && w.table.IsSharded()
 	if t.owesPermit && len(t.held) > 0 && !t.state.Active() && t.state != Long {
 		if t.owesPermit = false; t.state != StuckDeep {
-			w.ledger.earn(1)
+			ledger.earn(1)
 		} else {
 			t.keepsPermit = true
 		}
 	}
 }
 
-// checkGate: its counts are what a recount finds, and its permits are what was earned.
+// checkGate: each gate's counts are what a recount finds, and its permits are what was earned.
 func (w *world) checkGate() {
 	w.noteCrowd()
-	var want gate
+	var wanted [ways]gate
 	for _, t := range w.txns {
 		if len(t.held) > 0 && t.state.Active() && t.owesPermit {
-			want.expected++
+			wanted[t.way()].expected++
 		}
 	}
 	for _, c := range w.waiting {
 		if c.noteEntry(); c.outside() {
-			want.keptOut++
+			wanted[c.txn.way()].keptOut++
 		} else if !c.real().stuck() {
-			want.queued++
+			wanted[c.txn.way()].queued++
 		}
 	}
-	if calls, gates := w.shard.KeptOut(); calls != want.keptOut || gates != min(calls, 1) {
-		w.Fatalf("%d calls are outside, and the shard counts %d at %d gates", want.keptOut, calls, gates)
+	cold, hot := wanted[tableGate].keptOut, wanted[hotGate].keptOut
+	if calls, gates := w.shard.KeptOut(); calls != cold+hot || gates != min(cold, 1)+min(hot, 1) {
+		w.Fatalf("%d and %d calls are outside, and the shard counts %d at %d gates", cold, hot, calls, gates)
 	}
-	g := w.gate()
-	if want.holders = w.holders(); g == nil {
-		return
-	}
-	if g.holders != want.holders || g.expected != want.expected || g.queued != want.queued || g.keptOut != want.keptOut {
-		w.Fatalf("the gate counts %+v, want %+v", *g, want)
-	}
-	most := w.ledger.permits
-	if w.jammed() {
-		most = min(most, jammedPermits)
-	}
-	if g.permits > most || g.permits < most && !w.ledger.capped {
-		w.Fatalf("the gate has %d permits, want %d", g.permits, most)
+	for by := range ways {
+		g, want, ledger := w.gate(by), wanted[by], w.ledgers[by]
+		if want.holders = w.holders(by); g == nil {
+			continue
+		}
+		if g.holders != want.holders || g.expected != want.expected || g.queued != want.queued || g.keptOut != want.keptOut {
+			w.Fatalf("the gate counts %+v, want %+v", *g, want)
+		}
+		most := ledger.permits
+		if by == hotGate && g != ledger.gate {
+			most = min(ledger.most, jammedPermits) // it is new
+		} else if w.jammed(by) {
+			most = min(most, jammedPermits)
+		}
+		if g.permits > most || g.permits < most && !ledger.capped {
+			w.Fatalf("the gate has %d permits, want %d", g.permits, most)
+		}
 	}
 }
 
 // noteCrowd follows each step. A newcomer joins whatever crowd there is when it is let in, which may be its second time.
 // The crowd that caps the credit may be gone again once the step's wake-ups are done.
 func (w *world) noteCrowd() {
-	w.ledger.capped = w.ledger.capped || w.contended()
+	w.noteContention()
 	for _, c := range w.waiting {
 		if !c.txn.holder && (c.outside() || c.real().stuck() || c.real().shrunk > 0) {
 			c.mayReenter = true
@@ -143,18 +180,19 @@ func (c *mcall) noteEntry() {
 
 // checkOutside: only newcomers wait outside, in order and reserving nothing, and only while the gate is closed.
 func (w *world) checkOutside() {
-	first := true
+	var seen [ways]bool
 	for _, c := range w.waiting {
 		if !c.outside() {
 			continue
 		}
-		if c.txn.holder || !w.jammed() && w.permits() > 0 {
+		by := c.txn.way()
+		if c.txn.holder || !w.jammed(by) && w.permits(by) > 0 {
 			w.Fatalf("call %d waits outside for no reason", c.id)
 		}
-		if real := c.real(); len(real.reserved)+len(real.wanted) > 0 || first && w.gate().outside.first() != real {
+		if real := c.real(); len(real.reserved)+len(real.wanted) > 0 || !seen[by] && w.gate(by).outside.first() != real {
 			w.Fatalf("call %d reserves something outside, or has lost its place", c.id)
 		}
-		first = false
+		seen[by] = true
 		if c.noteEntry(); c.passedOutside >= int(w.config.Bounds.Passes) {
 			w.Fatalf("call %d has been passed %d times outside", c.id, c.passedOutside)
 		}
@@ -164,10 +202,10 @@ func (w *world) checkOutside() {
 func (w *world) tick() {
 	w.Logf("the clock ticks")
 	bystander := w.bystander()
-	waited := bystander != nil && w.gate().outside.first() != nil && w.gate().closedTicks > 0
+	waited := bystander != nil && w.gate(tableGate).outside.first() != nil && w.gate(tableGate).closedTicks > 0
 	w.shard.Admit()
-	if waited && w.gate().entering == nil {
-		if bystander.txn.exempt = true; w.gate().outside.first() != nil {
+	if waited && w.gate(tableGate).entering == nil {
+		if bystander.txn.exempt = true; w.gate(tableGate).outside.first() != nil {
 			w.Fatalf("call %d is kept out of a table in which nobody waits", bystander.id)
 		}
 	}
@@ -187,7 +225,7 @@ func (w *world) idle() {
 			w.setState(t, Long)
 		}
 	}
-	for ticks := 0; w.gate().outside.first() == first.real(); ticks++ {
+	for ticks := 0; w.gate(first.txn.way()).outside.first() == first.real(); ticks++ {
 		if w.tick(); ticks > longestRest {
 			w.Fatalf("call %d is never let in", first.id)
 		}

@@ -11,7 +11,7 @@
 //
 // A claim is some keys or one range, in one mode. For each mode, an index finds claims by key. Read
 // lock.go first, then plan.go (what a call needs), obstacle.go (whether it must wait) and queue.go (how it waits).
-// Then order.go (who goes first), long.go (waits that will last) and admission.go and sharded.go (who is let in).
+// Then order.go (who goes first), long.go (waits that will last) and admission.go (who is let in).
 // provisional.go is about calls that are only one part of what a client asks for.
 //
 // Steps are short. Release marks claims as dropped and wakes calls, and no more; [Shard.Work] looks at the

@@ -53,7 +53,7 @@ func (s *Shard) hurry(c *call) {
 func (s *Shard) MakeWay(t *Txn, r *Request) {
 	defer s.reconcile()
 	s.noteRequest(t, r)
-	h, mode, keys := s.holding(t, r.Table), r.Mode, slices.Clone(r.Keys)
+	h, mode, keys := s.holding(t, r.Table, r.Keys), r.Mode, slices.Clone(r.Keys)
 	for h != nil && len(keys) > 0 {
 		o := s.arrival(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
 		if o.claim == nil || o.claim.call == nil || o.claim.call.gathered == s.gathered {

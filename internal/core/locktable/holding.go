@@ -20,7 +20,8 @@ type table struct {
 	slot     slot       // in Shard.contended
 	inBand   [bands]int // waiters
 
-	gate           *gate // its own, unless it is sharded
+	gate           *gate    // its own, unless it is sharded
+	hotspot        *hotspot // nil unless it is jammed, or has lately been
 	ownGate        gate
 	keptOut        int // waiters
 	waitingHolders int // its holders that wait, anywhere
@@ -42,6 +43,7 @@ type holding struct {
 	locked     int64
 	topLevel   uint32 // no claim is of a later one, but for the first few:
 	unexamined int    // those that a rollback has yet to come to
+	gate       *gate  // its table's, or the hotspot's
 	permit     permit
 	counted    State // as it counts in its table: Long for not at all
 }
@@ -64,8 +66,8 @@ func (t *Txn) find(id keyspace.Table) *holding {
 	return nil
 }
 
-// holding returns the holding of t in a table, or nil if there is no memory for a new one.
-func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
+// holding returns the holding of t in a table, or nil if there is no memory for a new one, which is to ask for keys.
+func (s *Shard) holding(t *Txn, id keyspace.Table, keys []keyspace.Key) *holding {
 	if h := t.find(id); h != nil {
 		return h
 	}
@@ -85,6 +87,7 @@ func (s *Shard) holding(t *Txn, id keyspace.Table) *holding {
 	tb.users++
 	h := holdings.Get().(*holding)
 	h.txn, h.table, h.counted = t, tb, Long
+	h.joinGate(keys)
 	s.used += holdingBytes
 	if t.holdings = append(t.holdings, h); t.byTable != nil {
 		t.byTable[id] = h
@@ -102,6 +105,7 @@ func (s *Shard) freeHolding(h *holding) {
 		s.drop(c.value)
 	}
 	s.uncount(h)
+	s.leaveGate(h)
 	s.leaveTable(h.table)
 	s.used -= holdingBytes
 	*h = holding{claims: emptied(h.claims), awaited: emptied(h.awaited)}

@@ -93,7 +93,7 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	if !continues && (r.Part != 0 || !r.valid()) {
 		return Result{Status: Invalid, Locked: t.locked}
 	}
-	h := s.holding(t, r.Table)
+	h := s.holding(t, r.Table, r.Keys)
 	if h == nil {
 		return Result{Status: OverMemory, Locked: t.locked}
 	}
@@ -161,7 +161,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if !r.NoWait && !h.txn.holder {
 		if h.permit = noPermit; h.table.standsBy(0) {
 			h.permit = exempt
-		} else if h.table.gate.closed() {
+		} else if h.gate.closed() {
 			return s.tryOutside(h, a, p, r.ID)
 		}
 	}
@@ -242,7 +242,7 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 	if !req.valid() || r.IsRange || r.More || r.Part != 0 {
 		return nil, Result{Status: Invalid, Locked: t.locked}
 	}
-	h := s.holding(t, r.Table)
+	h := s.holding(t, r.Table, r.Keys)
 	if h == nil {
 		return nil, Result{Status: OverMemory, Locked: t.locked}
 	}

@@ -143,7 +143,7 @@ func (s *Shard) becomeHolder(t *Txn) {
 func (s *Shard) countPasses(c *call, need []piece) {
 	tb := c.holding.table
 	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {
-		s.countPassOutside(tb.gate)
+		s.countPassOutside(c.holding.gate)
 	}
 	if !c.goesFirst(need) || tb.waiters == 0 {
 		return

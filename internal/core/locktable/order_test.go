@@ -127,7 +127,7 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 		})
 	}
 	if len(need) > 0 && (c.txn.holder || c.seen == nil) {
-		if i := slices.IndexFunc(others, (*mcall).outside); i >= 0 {
+		if i := slices.IndexFunc(others, func(o *mcall) bool { return o.outside() && o.txn.way() == c.txn.way() }); i >= 0 {
 			others[i].passedOutside++
 		}
 	}

@@ -36,9 +36,9 @@ type world struct {
 	stamps  map[sighting]uint32
 	lapsed  map[sighting]bool
 
-	begun  uint64
-	grants int
-	ledger ledger
+	begun   uint64
+	grants  int
+	ledgers [ways]ledger
 }
 
 // universe returns n keys or so, among them the smallest, the largest, and long ones that share a prefix.
@@ -290,7 +290,7 @@ func (w *world) lock(t *mtxn) {
 	w.noteFolded(c)
 	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode < r.Mode }))
 	atGate := !t.holder && !r.NoWait && !w.verdict(c).overLimit
-	keptOut := atGate && w.closed()
+	closed := [ways]bool{w.closed(tableGate), w.closed(hotGate)}
 	t.exempt = t.exempt && !atGate
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
@@ -302,6 +302,7 @@ func (w *world) lock(t *mtxn) {
 		res = w.shard.Lock(t.real, &r)
 		clear(r.Keys) // they were only borrowed
 	}
+	keptOut := atGate && closed[t.way()]
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
 		c.among, c.seen = len(w.waiting)+len(w.asides), c.real()
@@ -404,7 +405,7 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 	}
 	if !t.holder {
 		if t.holder, t.owesPermit = true, !t.exempt; t.owesPermit {
-			w.ledger.earn(-1)
+			w.ledgers[t.way()].earn(-1)
 		}
 	}
 	if v.coarsens && !t.coarsened {
@@ -474,13 +475,14 @@ func (w *world) release(t *mtxn) {
 	if w.rare {
 		w.shard.Gather(t.real, t.name%2 == 0)
 	}
+	ledger := &w.ledgers[t.way()]
 	w.shard.Release(t.real)
 	if t.held = nil; t.owesPermit && t.wasDeep && slices.ContainsFunc(w.waiting, (*mcall).outside) {
-		w.ledger.permits = max(w.ledger.permits-deepPenalty, -mostDebt)
+		ledger.permits = max(ledger.permits-deepPenalty, -mostDebt)
 	} else if t.owesPermit {
-		w.ledger.earn(2)
+		ledger.earn(2)
 	} else if t.keepsPermit {
-		w.ledger.earn(1)
+		ledger.earn(1)
 	}
 	for s := range w.stamps {
 		if s.blocker == t {

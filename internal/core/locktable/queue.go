@@ -53,7 +53,7 @@ type call struct {
 // look grants a waiting call, fails it, or parks it again.
 func (s *Shard) look(c *call) {
 	h, a := c.holding, c.ask
-	defer s.entered(h.table.gate, c)
+	defer s.entered(h.gate, c)
 	p := s.plan(h, &a)
 	var r Result
 	if p.limit != 0 {
@@ -310,7 +310,7 @@ func (s *Shard) wakeAll(q *line) {
 
 // cancel is withdraw for a call that is not being looked at.
 func (s *Shard) cancel(c *call) {
-	g := c.holding.table.gate
+	g := c.holding.gate
 	s.withdraw(c)
 	s.entered(g, c)
 }

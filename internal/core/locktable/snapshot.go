@@ -193,7 +193,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 	if t.find(saved.Table) != nil {
 		return errSnapshot
 	}
-	h := s.holding(t, saved.Table)
+	h := s.holding(t, saved.Table, nil)
 	if h == nil {
 		return errNoRoom
 	}

@@ -119,7 +119,7 @@ func (t *Txn) Outside(call uint64) (at Stop, waits bool) {
 	return at, true
 }
 
-// A ClosedGate is one that keeps calls outside.
+// A ClosedGate is one that keeps calls outside. A table can have two: see hotspot.go.
 type ClosedGate struct {
 	Table   keyspace.Table // if it is sharded, it stands for all such tables in the shard
 	Since   clock.Time     // it has had calls outside ever since

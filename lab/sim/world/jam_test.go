@@ -304,6 +304,43 @@ func TestAJamOnShardedTablesClears(t *testing.T) {
 	}
 }
 
+// Transfers read two accounts and then update them, faster than the busiest accounts can carry, and victims try again at once.
+// Behind the same gate, the table's other users would wait for up to a second.
+func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
+	t.Parallel()
+	l := newLedger("deep", 2*time.Millisecond)
+	l.draw = func() []statement { return []statement{l.statement(0, 3, func() int64 { return l.Rand.Int64N(1e6) })} }
+	l.arrive(2000)
+	_, before := l.measure(time.Second / 2)
+
+	accounts, transfers := rand.NewZipf(l.Rand, 1.01, 2, 999), 0
+	var attempt func([]statement)
+	attempt = func(steps []statement) {
+		txn := l.begin(l.anyClient())
+		txn.run(steps, func(err error) {
+			if txn.release(); err != nil {
+				l.After(l.Between(0, 5*time.Millisecond), func() { attempt(steps) })
+			} else {
+				transfers++
+			}
+		})
+	}
+	for range 6000 {
+		from, to := []keyspace.Key{keyspace.Int(-1 - int64(accounts.Uint64()))}, []keyspace.Key{keyspace.Int(-1 - int64(accounts.Uint64()))}
+		l.After(l.Between(0, 4*time.Second), func() {
+			attempt([]statement{{mode: keyspace.Shared, keys: from}, {mode: keyspace.Shared, keys: to}, {mode: keyspace.Exclusive, keys: from}, {mode: keyspace.Exclusive, keys: to}})
+		})
+	}
+	l.run(time.Second) // until the table knows which keys are hot
+	_, during := l.measure(3 * time.Second)
+	if during > 2*before {
+		t.Errorf("the others' p99 was %v, and is %v", before, during)
+	}
+	if transfers < 2000 || transfers > 5000 {
+		t.Errorf("%d transfers completed, so they were not jammed, or not held down", transfers)
+	}
+}
+
 // At the start of a burst nobody waits in any table yet. If that let its members past the gate, their knot would last 7 s.
 func TestABurstOnShardedTablesMakesNoLastingKnot(t *testing.T) {
 	t.Parallel()
