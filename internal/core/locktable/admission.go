@@ -74,7 +74,7 @@ func (b Bounds) newGate() gate {
 func (g *gate) jammed() bool {
 	deep := g.holders[BlockedDeep]
 	evidence := deep
-	if g.first != nil && Trial != "own-evidence" {
+	if g.first != nil {
 		evidence += g.first.holders[BlockedDeep] // or two gates would let in twice as many to a table that is hot all over
 	}
 	return evidence >= g.leastJam && jamShare*deep > g.holders[Running]+g.holders[Blocked]+deep
@@ -137,7 +137,7 @@ func (s *Shard) recount(h *holding) {
 		g.rest = min(2*g.rest+1, longestRest)
 	}
 	h.count(+1)
-	if st == BlockedDeep && h.marksKeys() {
+	if st == BlockedDeep && h.feedsJam() {
 		s.noteHotKeys(h)
 	}
 	s.letInTo(h.table)

@@ -45,7 +45,14 @@ func (h *holding) joinGate(keys []keyspace.Key) {
 	}
 }
 
-// noteHotKeys follows when h has got into a deep wait at a jammed gate. It passes over a holder of many keys, most of which are bystanders'.
+// feedsJam reports whether a deep wait of h makes its keys hot. Once the hotspot keeps newcomers out, it does not take
+// another jam at the first gate to add a key: the others would stand in line each time.
+func (h *holding) feedsJam() bool {
+	spot := h.table.hotspot
+	return h.gate.jammed() || spot != nil && spot.gate.closed()
+}
+
+// noteHotKeys adds the keys of h to the hotspot. It passes over a holder of many keys, most of which are bystanders'.
 func (s *Shard) noteHotKeys(h *holding) {
 	tb := h.table
 	if tb.gate.sharded || h.records > maxStops {
