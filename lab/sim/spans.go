@@ -67,9 +67,6 @@ func (r *run) checkGone(c *call, promise Promise) {
 	t := c.txn
 	t.allowed = slices.DeleteFunc(t.allowed, func(q *request) bool { return q.call == c })
 	for _, v := range r.views {
-		if v.node != nil && v.node.Dead {
-			continue // the view outlasts the state until the shard has failed over, which restarted coordinators put off
-		}
 		for _, w := range v.waits {
 			if len(w.ask.calls) == 1 && w.ask.calls[0] == c {
 				r.fail(promise, "%s has failed, and still waits", c)
@@ -81,6 +78,12 @@ func (r *run) checkGone(c *call, promise Promise) {
 			}
 		}
 	}
+}
+
+// someViewIsStale reports whether a shard is between two owners. Its view then shows a lock table that may be gone, for as long
+// as the lease of the earlier owner runs, which can be after the faults have ended. What it shows is judged once it is open again.
+func (r *run) someViewIsStale() bool {
+	return slices.ContainsFunc(r.views, func(v view) bool { return v.node != nil && (v.node.Dead || !v.open) })
 }
 
 // spanBound is how long after a fault the owners may be wrong about the parts of a call.
@@ -101,7 +104,7 @@ func (r *run) auditSpans() {
 			continue
 		}
 		for _, q := range t.made {
-			if q.spans && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) {
+			if q.spans && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
 			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable {
