@@ -104,7 +104,9 @@ func (r *run) auditSpans() {
 			continue
 		}
 		for _, q := range t.made {
-			if q.spans && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
+			// A call at one shard that does not answer may have been granted there, and that goes with Release (rule 5).
+			mayRemain := !q.spans || q.atOneShard
+			if !mayRemain && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
 			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable {
