@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +38,7 @@ func compareCommand() *cobra.Command {
 	for _, s := range compare.Suites {
 		names = append(names, s.Name)
 	}
-	var baseline string
+	var baseline, first string
 	var skip []string
 	c := compare.Comparison{Progress: os.Stderr}
 	cmd := &cobra.Command{
@@ -57,29 +56,32 @@ func compareCommand() *cobra.Command {
 				return err
 			}
 			defer remove()
-			c.Commands = commands(rowlock, baseline, skip)
+			c.Commands = commands(map[string]string{"rowlock": rowlock, "baseline": baseline, "first": first}, skip)
 			return runSuites(cmd.Context(), &c, chosen)
 		},
 	}
 	servers, generator := splitCores(cores.Allowed())
 	f := cmd.Flags()
 	rowlockFlag(cmd)
-	f.StringVar(&baseline, "baseline", "", "an earlier rowlock `binary` to run beside it")
+	f.StringVar(&baseline, "baseline", "", "the baseline's `binary`, to run beside it")
+	f.StringVar(&first, "first", "", "the first version's `binary`, or any other earlier one, to run beside it")
 	f.StringSliceVar(&skip, "skip", nil, "`systems` to leave out, such as postgres-advisory")
 	f.IntVar(&c.Rounds, "rounds", 3, "runs of each system")
-	f.DurationVar(&c.Duration, "duration", 10*time.Second, "length of each run")
+	f.DurationVar(&c.Duration, "duration", 5*time.Second, "length of each run that has none of its own")
 	f.StringVar(&c.ServerCores, "server-cores", servers, "as for rowlock bench")
 	f.StringVar(&c.GeneratorCores, "generator-cores", generator, "as for rowlock bench")
 	f.BoolVar(&c.KeepAwake, "keep-awake", servers != "", "as for rowlock bench")
 	f.StringArrayVar(&c.Extra, "with", nil, "one more `flag` for every run, such as --with=--nodes=1")
-	f.StringVar(&c.Dir, "out", "compare-results", "`folder` for each run's raw result and each suite's figures")
+	f.StringVar(&c.Dir, "out", "compare-results", "`folder` for each run's raw result, each suite's figures, the tables and the plots")
 	return cmd
 }
 
-func commands(rowlock, baseline string, skip []string) map[string][]string {
-	all := map[string][]string{"rowlock": {rowlock, "bench"}}
-	if baseline != "" {
-		all["baseline"] = []string{baseline, "bench"}
+func commands(binaries map[string]string, skip []string) map[string][]string {
+	all := map[string][]string{}
+	for name, binary := range binaries {
+		if binary != "" {
+			all[name] = []string{binary, "bench"}
+		}
 	}
 	for name := range peers {
 		all[name] = []string{self, "compare", name}
@@ -100,33 +102,24 @@ func runSuites(ctx context.Context, c *compare.Comparison, chosen []string) (fai
 	for _, s := range compare.Suites {
 		if slices.Contains(chosen, s.Name) && ctx.Err() == nil {
 			rounds, err := c.Run(ctx, s)
-			fmt.Printf("\n== %s: %d rounds of %v, servers on cores %s, generator on %s, kept awake: %v\n",
-				s.Name, c.Rounds, c.Duration, c.ServerCores, c.GeneratorCores, c.KeepAwake)
+			fmt.Printf("\n== %s: %d rounds, servers on cores %s, generator on %s, kept awake: %v\n",
+				s.Name, c.Rounds, c.ServerCores, c.GeneratorCores, c.KeepAwake)
 			s.Report(os.Stdout, rounds)
 			var saved bytes.Buffer
 			failures = errors.Join(failures, err, s.Save(&saved, rounds), os.WriteFile(filepath.Join(c.Dir, s.Name+".csv"), saved.Bytes(), 0o644))
 		}
 	}
-	return failures
+	_, err := compare.Redraw(c.Dir)
+	return errors.Join(failures, err)
 }
 
 func reportCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "report FOLDER", Short: "Compare saved figures, such as docs/figures, with the targets", Args: cobra.ExactArgs(1),
+		Use: "report FOLDER", Short: "Redraw the tables and plots of saved figures, such as docs/figures", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			for _, s := range compare.Suites {
-				saved, err := os.ReadFile(filepath.Join(args[0], s.Name+".csv"))
-				if errors.Is(err, os.ErrNotExist) {
-					continue
-				}
-				rounds, errLoad := compare.Load(bytes.NewReader(saved))
-				if err = cmp.Or(err, errLoad); err != nil {
-					return fmt.Errorf("%s: %w", s.Name, err)
-				}
-				fmt.Printf("\n== %s: %d rounds\n", s.Name, len(rounds))
-				s.Report(os.Stdout, rounds)
-			}
-			return nil
+			tables, err := compare.Redraw(args[0])
+			fmt.Printf("%s", tables)
+			return err
 		},
 	}
 }

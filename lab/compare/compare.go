@@ -114,8 +114,10 @@ func (c *Comparison) bench(ctx context.Context, t trial, system, label string, m
 	} else if t.coreEach {
 		servers = strings.ReplaceAll(cores.Union(sets).String(), ",", "/")
 	}
-	argv := slices.Concat(c.Commands[system], strings.Fields(t.args), []string{"--json", "--server-cores=" + servers,
-		"--generator-cores=" + c.GeneratorCores, fmt.Sprint("--keep-awake=", c.KeepAwake), fmt.Sprint("--duration=", c.Duration)}, c.Extra, more)
+	// The last of a flag counts, so a trial can have a duration of its own.
+	args := strings.Fields(t.args)
+	argv := slices.Concat(c.Commands[system], args[:1], []string{"--json", "--server-cores=" + servers, "--generator-cores=" + c.GeneratorCores,
+		fmt.Sprint("--keep-awake=", c.KeepAwake), fmt.Sprint("--duration=", c.Duration)}, args[1:], c.Extra, more)
 	var complaint strings.Builder
 	cmd, begun := exec.CommandContext(ctx, argv[0], argv[1:]...), time.Now()
 	cmd.Stderr, cmd.Cancel = &complaint, func() error { return cmd.Process.Signal(os.Interrupt) }
@@ -123,14 +125,38 @@ func (c *Comparison) bench(ctx context.Context, t trial, system, label string, m
 	if err != nil {
 		err = errors.New(cmp.Or(strings.TrimSpace(complaint.String()), err.Error()))
 	}
-	var result struct{ Figures figures }
+	var result rawResult
 	if len(raw) > 0 {
 		err = errors.Join(err, json.Unmarshal(raw, &result), os.WriteFile(path, raw, 0o644))
 	}
+	result.addSeconds(t.seconds)
 	outcome := fmt.Sprint(err)
 	if first := strings.Fields(t.shown)[0]; err == nil {
 		outcome = fmt.Sprint(first, " ", number(result.Figures.get(first)))
 	}
 	fmt.Fprintf(c.Progress, "%4.0f s  %s on %s, %s: %s\n", time.Since(begun).Seconds(), t.name, system, label, outcome)
 	return result.Figures, err
+}
+
+// A rawResult is the part of a bench.Result that every version has.
+type rawResult struct {
+	Figures            figures
+	Seconds, Elsewhere []bench.Histogram
+}
+
+// addSeconds makes figures of the p99 in each of the first so many seconds.
+func (r *rawResult) addSeconds(seconds int) {
+	for i, all := range r.Seconds[:min(seconds, len(r.Seconds))] {
+		var elsewhere bench.Histogram
+		perSecond := (len(r.Elsewhere) + len(r.Seconds) - 1) / len(r.Seconds)
+		for _, h := range r.Elsewhere[min(i*perSecond, len(r.Elsewhere)):min((i+1)*perSecond, len(r.Elsewhere))] {
+			elsewhere.Merge(h)
+		}
+		names := figuresOfSecond(i)
+		r.Figures[names[0]], r.Figures[names[1]] = bench.Number(all.Micros(0.99)), bench.Number(elsewhere.Micros(0.99))
+	}
+}
+
+func figuresOfSecond(i int) []string {
+	return []string{fmt.Sprint("p99_us_", i), fmt.Sprint("elsewhere_p99_us_", i)}
 }

@@ -1,14 +1,38 @@
 package compare
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 
 	"rowlock/lab/bench"
+	"rowlock/lab/plot"
 )
+
+// Redraw draws the plots of all the suites that are saved in dir, and gathers their reports there in tables.txt, which it returns.
+func Redraw(dir string) ([]byte, error) {
+	var tables bytes.Buffer
+	for _, s := range Suites {
+		saved, err := os.ReadFile(filepath.Join(dir, s.Name+".csv"))
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		rounds, errLoad := Load(bytes.NewReader(saved))
+		if err := cmp.Or(err, errLoad); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.Name, err)
+		}
+		fmt.Fprintf(&tables, "\n== %s: medians of %d rounds, with their range\n", s.Name, len(rounds))
+		s.Report(&tables, rounds)
+	}
+	return tables.Bytes(), errors.Join(os.WriteFile(filepath.Join(dir, "tables.txt"), tables.Bytes(), 0o644), plot.Draw(dir))
+}
 
 // Report shows each figure and target as its median over the rounds, and their range.
 func (s Suite) Report(w io.Writer, rounds Rounds) {

@@ -34,11 +34,20 @@ func (t trial) figures() []string {
 	return names
 }
 
-// Save writes a row of CSV for each run, with the figures that the report shows.
+// saved is figures, and those that are only for plots.
+func (t trial) saved() []string {
+	names := t.figures()
+	for i := range t.seconds {
+		names = append(names, figuresOfSecond(i)...)
+	}
+	return names
+}
+
+// Save writes a row of CSV for each run.
 func (s Suite) Save(w io.Writer, rounds Rounds) error {
 	header := []string{"trial", "system", "round"}
 	for _, t := range s.trials {
-		for _, name := range t.figures() {
+		for _, name := range t.saved() {
 			if !slices.Contains(header, name) {
 				header = append(header, name)
 			}
@@ -49,7 +58,7 @@ func (s Suite) Save(w io.Writer, rounds Rounds) error {
 		for _, system := range rounds.systems(t) {
 			for i, round := range rounds {
 				row := append([]string{t.name, system, fmt.Sprint(i + 1)}, make([]string, len(header)-3)...)
-				for _, name := range t.figures() {
+				for _, name := range t.saved() {
 					if value, ok := round[t.name+"/"+system+"/"+name]; ok {
 						row[slices.Index(header, name)] = value.String()
 					}

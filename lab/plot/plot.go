@@ -1,11 +1,13 @@
-// Command plot draws the SVG files in docs/figures from the figures saved there. Run it from the repository's root.
-package main
+// Package plot draws the figures that benchmarks have saved as CSV.
+package plot
 
 import (
 	"encoding/csv"
 	"errors"
-	"log"
+	"fmt"
+	"math"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -13,10 +15,11 @@ import (
 // A row is one line of a CSV file, by the names of its columns.
 type row map[string]string
 
+// number returns NaN for a figure that the run did not give.
 func (r row) number(column string) float64 {
 	f, err := strconv.ParseFloat(r[column], 64)
 	if err != nil {
-		log.Fatalf("%s in %v: %v", column, r, err)
+		return math.NaN()
 	}
 	return f
 }
@@ -27,12 +30,19 @@ func (r row) trial() (name string, value float64) {
 	return name, r.number("value")
 }
 
+// versions names the systems that are rowlock at some time.
+var versions = map[string]string{"rowlock": "now", "first": "first version", "baseline": "baseline"}
+
+const spared = "now, those who need no lost shard"
+
 // Each plot draws NAME.svg from NAME.csv, if there is one.
 var plots = []struct {
 	name string
 	chart
 	add func(*chart, row)
 }{
+	{"rough-night", chart{title: "Bystanders on a rough night, with an owner killed halfway", x: axis{label: "seconds"},
+		y: axis{label: "p99 of the time to acquire locks, ms", log: true}, names: []string{versions["rowlock"], versions["first"], spared}}, addSeconds},
 	{"load", chart{title: "Bystanders during a night, by load", x: axis{label: "thousands of transactions a second"}, y: axis{label: "ms to acquire", log: true}},
 		func(c *chart, r row) {
 			_, rate := r.trial()
@@ -44,11 +54,10 @@ var plots = []struct {
 			name, rows := r.trial()
 			c.add(name, rows, r.number("peak_lock_memory_mib"))
 		}},
-	{"callers", chart{title: "Completed rate against callers, before and after", x: axis{label: "callers", log: true}, y: axis{label: "thousands of transactions a second"}},
+	{"callers", chart{title: "Completed rate against callers, on traffic that can jam", x: axis{label: "callers", log: true}, y: axis{label: "thousands of transactions a second"}},
 		func(c *chart, r row) {
-			workload, callers := r.trial()
-			when := map[string]string{"baseline": "before", "rowlock": "after"}[r["system"]]
-			c.add(workload+", "+when, callers, r.number("second_half_txn_per_s")/1000)
+			_, callers := r.trial()
+			c.add(versions[r["system"]], callers, r.number("second_half_txn_per_s")/1000)
 		}},
 	{"failover", chart{title: "Bystanders while an owner is killed", x: axis{label: "seconds after the kill"}, y: axis{label: "ms to acquire", log: true}},
 		func(c *chart, r row) {
@@ -59,23 +68,32 @@ var plots = []struct {
 		func(c *chart, r row) { c.add(r["traffic"], r.number("owners"), r.number("txn_per_s")/1000) }},
 }
 
-func main() {
-	for _, p := range plots {
-		path := "docs/figures/" + p.name
-		rows, err := read(path + ".csv")
-		if errors.Is(err, os.ErrNotExist) {
-			log.Print(err)
-			continue
-		} else if err != nil {
-			log.Fatal(err)
+// addSeconds puts each second's p99 at its middle. The baseline is left out, since it would lie under the first version.
+func addSeconds(c *chart, r row) {
+	for second := 0; r["system"] != "baseline" && r[fmt.Sprint("p99_us_", second)] != ""; second++ {
+		c.add(versions[r["system"]], float64(second)+0.5, r.number(fmt.Sprint("p99_us_", second))/1000)
+		if r["system"] == "rowlock" {
+			c.add(spared, float64(second)+0.5, r.number(fmt.Sprint("elsewhere_p99_us_", second))/1000)
 		}
+	}
+}
+
+// Draw draws every plot for which dir has figures.
+func Draw(dir string) (failures error) {
+	for _, p := range plots {
+		path := filepath.Join(dir, p.name)
+		rows, err := read(path + ".csv")
 		for _, r := range rows {
 			p.add(&p.chart, r)
 		}
-		if err := os.WriteFile(path+".svg", p.svg(), 0o644); err != nil {
-			log.Fatal(err)
+		if err == nil && len(p.y.values) > 0 {
+			err = os.WriteFile(path+".svg", p.svg(), 0o644)
+		}
+		if !errors.Is(err, os.ErrNotExist) {
+			failures = errors.Join(failures, err)
 		}
 	}
+	return failures
 }
 
 func read(path string) (rows []row, err error) {
