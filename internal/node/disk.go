@@ -54,12 +54,12 @@ func readDisk(cfg Config) (membership.Disk, error) {
 
 func with(has bool) string { return map[bool]string{true: "with", false: "without"}[has] }
 
-// save writes the folder, and acts on what has changed in it. The keeper makes one call at a time.
+// save writes the folder, and acts on what has changed in it. The supervisor makes one call at a time.
 func (n *node) save(d membership.Disk) error {
 	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != ""}); err != nil {
 		return err
 	}
-	n.stopPromising(n.keeper.Disk(), d)
+	n.stopPromising(n.supervisor.Disk(), d)
 	n.setEtcdMembers(d)
 	if old := n.id(); old != "" && old != d.Cluster.ID {
 		n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", old, "new", d.Cluster.ID)

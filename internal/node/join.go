@@ -57,7 +57,7 @@ func (n *node) foundAlone(ctx context.Context) error {
 		from = *backup
 	}
 	if n.cfg.Single {
-		return n.keeper.Init(from.First(n.cfg.Cluster, []record.Node{n.self}))
+		return n.supervisor.Init(from.First(n.cfg.Cluster, []record.Node{n.self}))
 	}
 	first := from.First(n.cfg.Cluster, nil)
 	first.Cluster.Group, first.Cluster.Floor = first.Cluster.ID, from.Epoch
@@ -71,7 +71,7 @@ func (n *node) foundAlone(ctx context.Context) error {
 		} else if c.Cluster.Name() != n.cfg.Cluster || len(c.Coordinators.Nodes) > 0 {
 			return fmt.Errorf("the etcd at %s %w (%s)", n.cfg.Etcd[0], discovery.ErrOtherCluster, c.Cluster.ID)
 		}
-		return n.keeper.Learn(c)
+		return n.supervisor.Learn(c)
 	})
 }
 
@@ -100,7 +100,7 @@ func (n *node) hasQuorum() bool {
 // connect waits for a quorum of an etcd that holds this node's cluster.
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
 	err = n.retryUntilQuorum(ctx, func(ctx context.Context) error {
-		c, err := n.keeper.Refresh(ctx)
+		c, err := n.supervisor.Refresh(ctx)
 		cluster = c.Cluster
 		if errors.Is(err, coordinator.ErrDisk) {
 			n.log.Error("cannot save a checkpoint", "err", err) // an owner needs no disk
@@ -187,10 +187,10 @@ func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end con
 func (n *node) saveCheckpoints(in *placement.Incarnation) {
 	for ctx := in.Context(); ctx.Err() == nil; {
 		m, changed := in.View.Map()
-		err := n.keeper.Learn(m.Checkpoint(in.Cluster()))
-		if err == nil && n.keeper.Disk().Cluster.Group != in.Cluster().Group {
+		err := n.supervisor.Learn(m.Checkpoint(in.Cluster()))
+		if err == nil && n.supervisor.Disk().Cluster.Group != in.Cluster().Group {
 			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
-			_, err = n.keeper.Refresh(ctx)
+			_, err = n.supervisor.Refresh(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			n.log.Error("cannot save a checkpoint", "err", err)

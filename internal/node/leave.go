@@ -33,7 +33,7 @@ func (n *node) leave(ctx context.Context) {
 	}
 	n.log.Info("stopping: handing over")
 	in.Hurry()
-	n.keeper.StepDown(ctx)
+	n.supervisor.StepDown(ctx)
 	err := n.awaitEmpty(ctx, in)
 	if err == nil {
 		err = n.awaitUnneeded(ctx, in)
@@ -41,7 +41,7 @@ func (n *node) leave(ctx context.Context) {
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, time.Second) // it holds nothing, so failing to resign costs nobody a lock
 		defer cancel()
-		n.keeper.StepDown(ctx)
+		n.supervisor.StepDown(ctx)
 		err = in.Resign(ctx)
 	}
 	if err != nil {
@@ -55,7 +55,7 @@ func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) err
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		m, _ := in.View.Map()
 		if !m.Chosen.Has(n.self.Addr) && !m.Chosen.IsWitness(n.self.Addr) {
-			if granted := n.keeper.AskToStop(ctx); granted {
+			if granted := n.supervisor.AskToStop(ctx); granted {
 				return nil
 			}
 		}
@@ -101,9 +101,9 @@ func (n *node) awaitOtherNode(ctx context.Context, in *placement.Incarnation) er
 	stays := func(h api.Hello) bool { return !h.Leaving }
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		read, cancel := context.WithTimeout(ctx, placement.QuorumLasts)
-		census, err := placement.ReadCensus(read, in.Store())
+		memberList, err := placement.ReadMemberList(read, in.Store())
 		cancel()
-		if err != nil || slices.ContainsFunc(census.Members, canTakeOver) {
+		if err != nil || slices.ContainsFunc(memberList.Members, canTakeOver) {
 			return err
 		}
 		answers, _ := n.greeter.Greet(ctx, n.greeter.Known())

@@ -59,8 +59,8 @@ func (n *node) acceptCallers(routes http.Handler) {
 	go n.callers.Serve(n.network.addr)
 	go n.callers.Serve(n.network.http)
 	if n.network.etcd != nil {
-		go n.callers.Relay(n.network.etcd, n.keeper.DialEtcd, guard.Foreign, "h2")
-		go n.callers.Relay(n.network.peer, n.keeper.DialPeer, guard.Foreign)
+		go n.callers.Relay(n.network.etcd, n.supervisor.DialEtcd, guard.Foreign, "h2")
+		go n.callers.Relay(n.network.peer, n.supervisor.DialPeer, guard.Foreign)
 	}
 }
 

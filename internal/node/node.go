@@ -44,18 +44,18 @@ import (
 var errRecovered = errors.New("its cluster has been recovered under a new ID")
 
 type node struct {
-	cfg     Config
-	self    record.Node
-	log     *slog.Logger
-	network *network
-	callers *callers.Frontend
-	store   *store.Store
-	keeper  *coordinator.Keeper
-	greeter *discovery.Greeter
-	lease   *renewal.Renewer
-	sweeper *sweeper.Sweeper
-	tasks   sync.WaitGroup
-	restart context.CancelCauseFunc
+	cfg        Config
+	self       record.Node
+	log        *slog.Logger
+	network    *network
+	callers    *callers.Frontend
+	store      *store.Store
+	supervisor *coordinator.Supervisor
+	greeter    *discovery.Greeter
+	lease      *renewal.Renewer
+	sweeper    *sweeper.Sweeper
+	tasks      sync.WaitGroup
+	restart    context.CancelCauseFunc
 
 	server  atomic.Pointer[server.Server] // nil until the cluster is known
 	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first
@@ -101,9 +101,9 @@ func runOnce(ctx context.Context, cfg Config) error {
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
 		Draining: n.draining, Backup: n.readBackup}
-	n.keeper = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
+	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Log: n.log})
-	n.greeter.Keeper = n.keeper
+	n.greeter.Supervisor = n.supervisor
 	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -136,7 +136,7 @@ func (n *node) run(ctx context.Context) error {
 		if !n.cfg.external() {
 			n.greeter.Greet(ctx, n.cfg.Join)
 		}
-		n.keeper.Run(ctx)
+		n.supervisor.Run(ctx)
 	})
 	if err := n.discover(ctx); err != nil {
 		return err
@@ -178,7 +178,7 @@ func (n *node) finishRequests(ctx context.Context) {
 }
 
 // id returns the ID of the node's cluster, or nothing while it belongs to none.
-func (n *node) id() string { return n.keeper.Disk().Cluster.ID }
+func (n *node) id() string { return n.supervisor.Disk().Cluster.ID }
 
 // incarnation returns the latest, which may have ended, or nil before the first.
 func (n *node) incarnation() *placement.Incarnation {

@@ -28,7 +28,7 @@ const (
 func (n *node) routes() *http.ServeMux {
 	commands := bootstrap.Commands{Greeter: n.greeter, Floor: n.floor.Load, Log: n.log}
 	inspector := inspect.New(inspect.Config{Self: n.self, Server: n.server.Load, Incarnation: n.incarnation, Peers: n.network.peers, Log: n.log,
-		Checkpoint: func() record.Checkpoint { return n.keeper.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum})
+		Checkpoint: func() record.Checkpoint { return n.supervisor.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum})
 	mux := http.NewServeMux()
 
 	// What operators read.

@@ -84,9 +84,9 @@ func (c cluster) usage() (all []usage) {
 
 // logEntries returns etcd's revision, which rises with each entry of raft's log that writes something.
 func (c cluster) logEntries() int64 {
-	census, err := placement.ReadCensus(c.Context(), etcdtest.Store(c, c.Nodes()[0].Listen.Etcd))
+	memberList, err := placement.ReadMemberList(c.Context(), etcdtest.Store(c, c.Nodes()[0].Listen.Etcd))
 	c.must(err)
-	return census.Revision
+	return memberList.Revision
 }
 
 // BenchmarkFailover reports how long the shards of silenced nodes are without an owner,

@@ -32,7 +32,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 
 func (n *node) stats() api.Stats {
 	s := api.Stats{Node: n.self.Name, Version: n.cfg.Version, Protocol: wire.Spoken.String(),
-		Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
+		Coordinator: n.supervisor.Votes(), Leader: n.supervisor.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
 		LiveHeap: gctune.LiveHeap(), Goroutines: runtime.NumGoroutine()}
 	moves, longest := n.moves.Read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
@@ -98,7 +98,7 @@ func (n *node) ready() error {
 		return renewal.ErrNoLease
 	case n.stopping.Load():
 		return errors.New("it is stopping")
-	case m.Coordinators.Has(n.self.Addr) && !n.keeper.Votes():
+	case m.Coordinators.Has(n.self.Addr) && !n.supervisor.Votes():
 		return errors.New("it is catching up as a coordinator")
 	case served < owned:
 		return fmt.Errorf("it serves %d of its %d shards", served, owned)
@@ -109,7 +109,7 @@ func (n *node) ready() error {
 func (n *node) metrics() metrics.Node {
 	out := metrics.Node{
 		Name: n.self.Name, Version: n.cfg.Version, Server: n.server.Load(), LockMemory: n.cfg.LockMemory,
-		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.keeper.Votes(), Leader: n.keeper.Leads(),
+		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.supervisor.Votes(), Leader: n.supervisor.Leads(),
 	}
 	if n.network.certs != nil {
 		out.CertExpires = n.network.certs.Leaf().NotAfter

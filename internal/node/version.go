@@ -36,16 +36,16 @@ func commonVersion(next http.Handler) http.HandlerFunc {
 //
 // A record is not enough to stay out, since it outlives its node if the whole cluster was stopped for an upgrade.
 func (n *node) checkVersions(ctx context.Context, cluster record.Cluster) error {
-	var census placement.Census
+	var memberList placement.MemberList
 	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
-		census, err = placement.ReadCensus(ctx, n.store.In(cluster.Group))
+		memberList, err = placement.ReadMemberList(ctx, n.store.In(cluster.Group))
 		return err
 	})
 	if err != nil && ctx.Err() == nil {
 		return err
 	}
 	var others []string
-	for _, m := range census.Members {
+	for _, m := range memberList.Members {
 		if _, err := wire.Spoken.Agree(m.Versions); err != nil {
 			others = append(others, m.Addr)
 		}

@@ -83,9 +83,9 @@ func (s Server) fill(reply *wire.Reply, request *wire.Request) bool {
 	case wire.Op_FORK, wire.Op_PROBE:
 		return false
 	default:
-		reply.Kind, reply.Id, reply.Txn, reply.Tenure = wire.Kind_ANSWER, request.Id, request.Txn, 1
-		for also := range wire.Riders(request.Also) {
-			reply.Done = wire.PackRiders(reply.Done, []wire.Rider{{request.Txn, also[2], 1}})
+		reply.Kind, reply.Id, reply.Txn, reply.RecordId = wire.Kind_ANSWER, request.Id, request.Txn, 1
+		for also := range wire.Piggybacks(request.Also) {
+			reply.Done = wire.PackPiggybacks(reply.Done, []wire.Piggyback{{request.Txn, also[2], 1}})
 		}
 		if request.More {
 			reply.Status = wire.Status_STAGED

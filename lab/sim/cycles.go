@@ -156,12 +156,12 @@ func (r *run) judgeVictim(t *txn) {
 	if t.victim = t.asks[t.client.Reply.Id]; t.victim.wrong != "" {
 		r.fail(RightVictim, "%s", t.victim.wrong)
 	}
-	var story *deadlock.Error
-	if !errors.As(t.cause, &story) || story.Length < 2 || len(story.Cycle) != story.Length || r.txns[story.Cycle[0].Waiter] != t {
+	var report *deadlock.Error
+	if !errors.As(t.cause, &report) || report.Length < 2 || len(report.Cycle) != report.Length || r.txns[report.Cycle[0].Waiter] != t {
 		r.fail(RealCycle, "%s is told: %v", t, t.cause)
 	}
-	for i, w := range story.Cycle {
-		if w.Holder != story.Cycle[(i+1)%story.Length].Waiter {
+	for i, w := range report.Cycle {
+		if w.Holder != report.Cycle[(i+1)%report.Length].Waiter {
 			r.fail(RealCycle, "%s is told: %v", t, t.cause)
 		}
 	}
@@ -258,7 +258,7 @@ func (r *run) auditCycles() {
 }
 
 // lapTime is the contract's other limit: a given round trip allows only so long a ring. Breaking one takes up to
-// two rounds of nudges, and then three round trips a member. It passes the bound only when messages are delayed,
+// two rounds of blocking notices, and then three round trips a member. It passes the bound only when messages are delayed,
 // and once the last of those has arrived the bound holds again.
 func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time.Duration {
 	oneWay, calm := r.Latency+r.Jitter, since
@@ -280,9 +280,9 @@ func (r *run) auditQueues() {
 	for shard, v := range r.views {
 		for _, w := range v.waits {
 			blocked := func(e edge) bool {
-				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.aside && !e.ask.outside
+				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.passive && !e.ask.outside
 			}
-			if !v.served() || w.ask.aside || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
+			if !v.served() || w.ask.passive || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
 			if idle == nil {

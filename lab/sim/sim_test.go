@@ -32,8 +32,8 @@ func TestEveryPromiseHolds(t *testing.T) {
 	if counts.Doubted == 0 {
 		t.Fatal("no transaction asked to release while in doubt")
 	}
-	if counts.Aside == 0 {
-		t.Fatal("no cycle ran through a part that stood aside")
+	if counts.Passive == 0 {
+		t.Fatal("no cycle ran through a passive part")
 	}
 }
 

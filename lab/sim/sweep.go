@@ -18,7 +18,7 @@ type Counts struct {
 	Victims, Passes, Aborts, Unavailable int
 	Unlocks                              int
 	Swept                                int // victims that a sweep chose
-	Aside                                int // victims that were chosen at a part which stood aside
+	Passive                              int // victims that were chosen at a passive part
 	Spanned, Insisted                    int // calls of several parts that were granted, and parts that a cycle called back
 	Outgrown                             int // verdicts that were refused
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
@@ -31,7 +31,7 @@ func (c *Counts) add(o Counts) {
 	c.Seeds, c.Steps, c.Faults, c.Moves = c.Seeds+o.Seeds, c.Steps+o.Steps, c.Faults+o.Faults, c.Moves+o.Moves
 	c.Txns, c.Grants, c.Coarsened, c.Staged = c.Txns+o.Txns, c.Grants+o.Grants, c.Coarsened+o.Coarsened, c.Staged+o.Staged
 	c.Victims, c.Passes, c.Aborts, c.Unavailable = c.Victims+o.Victims, c.Passes+o.Passes, c.Aborts+o.Aborts, c.Unavailable+o.Unavailable
-	c.Swept, c.Aside, c.Outgrown = c.Swept+o.Swept, c.Aside+o.Aside, c.Outgrown+o.Outgrown
+	c.Swept, c.Passive, c.Outgrown = c.Swept+o.Swept, c.Passive+o.Passive, c.Outgrown+o.Outgrown
 	c.Spanned, c.Insisted = c.Spanned+o.Spanned, c.Insisted+o.Insisted
 	c.Doubted, c.Yields, c.Returned, c.KeptOut = c.Doubted+o.Doubted, c.Yields+o.Yields, c.Returned+o.Returned, c.KeptOut+o.KeptOut
 	c.Unlocks += o.Unlocks
@@ -41,9 +41,9 @@ func (c *Counts) add(o Counts) {
 func (c Counts) String() string {
 	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults and %d planned moves\n"+
 		"%d transactions, %d grants (%d of several parts), %d parts called back, %d coarsenings, %d parts staged, %d calls kept outside, %d yields, %d returns\n"+
-		"%d victims (%d by sweeps, %d at parts that stood aside), %d verdicts outgrown, %d queues reordered, %d other aborts, %d calls unavailable, %d releases in doubt; longest undisturbed cycle %v",
+		"%d victims (%d by sweeps, %d at passive parts), %d verdicts outgrown, %d queues reordered, %d other aborts, %d calls unavailable, %d releases in doubt; longest undisturbed cycle %v",
 		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Txns, c.Grants, c.Spanned, c.Insisted, c.Coarsened, c.Staged, c.KeptOut, c.Yields, c.Returned,
-		c.Victims, c.Swept, c.Aside, c.Outgrown, c.Passes, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(time.Millisecond))
+		c.Victims, c.Swept, c.Passive, c.Outgrown, c.Passes, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(time.Millisecond))
 }
 
 func (r *run) total() Counts {

@@ -51,7 +51,7 @@ type ask struct {
 	txn        *txn
 	id         uint64
 	table      int
-	aside      bool // its call waits for another part
+	passive    bool // its call waits for another part
 	outside    bool // it is kept outside a gate
 	wasOutside bool
 	waitedLong bool
@@ -93,7 +93,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 			set = set.hull()
 		}
 		if t.asks[m.Id] == nil {
-			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, aside: m.Aside, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
+			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, passive: m.Passive, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
 				return !slices.ContainsFunc(c.requests, func(q *request) bool { return q.table == table && q.mode == mode && set&^q.keys == 0 })
 			})}
 			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
@@ -125,10 +125,10 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		t.asks[m.Id].noteLongWait()
 	}
 	switch {
-	case m.Kind == wire.Kind_NUDGE || m.Kind == wire.Kind_PROBED:
+	case m.Kind == wire.Kind_BLOCKING || m.Kind == wire.Kind_PROBED:
 		// A confirmation that ends is answered, to a client that was waiting when it sent that.
 		// So is the word that a grant on a cycle is kept.
-		answers := m.Kind == wire.Kind_NUDGE && n.Request.Txn == m.Txn && (n.Request.Probe.GetConfirmation() != nil || n.Request.Op == wire.Op_KEEP)
+		answers := m.Kind == wire.Kind_BLOCKING && n.Request.Txn == m.Txn && (n.Request.Probe.GetConfirmation() != nil || n.Request.Op == wire.Op_KEEP)
 		if !answers && t.involved != r.version+1 {
 			r.probed = append(r.probed, t)
 		}
@@ -138,8 +138,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
 		r.checkSingleCall(t)
 		r.checkChoice(t.victim)
-		if t.victim.aside {
-			r.counts.Aside++
+		if t.victim.passive {
+			r.counts.Passive++
 		}
 		if n.Sweeping {
 			r.counts.Swept++
@@ -231,7 +231,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 		need := a.claim
 		locks.Replacement(w.Call, func(mode keyspace.Mode, cover keyspace.Range) {
 			need.add(claimOf(spanOf(cover), mode))
-			t.coarsens[a.table] = t.coarsens[a.table] || !a.aside
+			t.coarsens[a.table] = t.coarsens[a.table] || !a.passive
 		})
 		if a.outside = w.Outside; a.outside && !a.wasOutside {
 			a.wasOutside = true

@@ -15,7 +15,7 @@ const (
 	mostYields = 3
 	// longAfter is the least that wire.LongAfter can be on a fast clock.
 	longAfter = wire.LongAfter * 98 / 100
-	// A yield that is due, and a retry whose obstacle has gone, come within this: a few rounds of nudges.
+	// A yield that is due, and a retry whose obstacle has gone, come within this: a few rounds of blocking notices.
 	yieldBound = time.Second
 )
 
@@ -220,5 +220,5 @@ func (r *run) dueYield(t *txn) *ask {
 
 // queues reports whether the call that e leads from stands in a line that can move, and is still wanted.
 func (r *run) queues(e edge) bool {
-	return r.views[e.shard].served() && !e.ask.aside && !e.ask.outside && e.ask.wanted()
+	return r.views[e.shard].served() && !e.ask.passive && !e.ask.outside && e.ask.wanted()
 }

@@ -83,14 +83,14 @@ func (c *controller) round(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
 	overdue := c.service.Verdict(ctx)
-	census := c.service.Census()
+	memberList := c.service.MemberList()
 	m, _ := c.in.View.Map()
-	// A map that is later than the census may name members that the census does not. A failover cannot wait for that to pass.
-	mayBalance := c.service.Controls() && m.Version == census.Version
+	// A map that is later than the member list may name members that the member list does not. A failover cannot wait for that to pass.
+	mayBalance := c.service.Controls() && m.Version == memberList.Version
 	if len(overdue) == 0 && !mayBalance {
 		return nil
 	}
-	r := c.observe(census, m, overdue)
+	r := c.observe(memberList, m, overdue)
 	var changes []placement.Change
 	for _, lost := range overdue {
 		changes = append(changes, placement.End(lost))
@@ -110,9 +110,9 @@ func (c *controller) round(ctx context.Context) error {
 	return c.service.Refresh(ctx)
 }
 
-func (c *controller) observe(census placement.Census, m *placement.Map, overdue map[string]record.Member) round {
+func (c *controller) observe(memberList placement.MemberList, m *placement.Map, overdue map[string]record.Member) round {
 	r := round{Map: m, now: clock.Now(), overdue: overdue, index: map[string]int{}, floor: c.cluster.Floor}
-	r.members = slices.DeleteFunc(slices.Clone(census.Members), func(m record.Member) bool { return overdue[m.ID].ID != "" })
+	r.members = slices.DeleteFunc(slices.Clone(memberList.Members), func(m record.Member) bool { return overdue[m.ID].ID != "" })
 	if len(overdue) > 0 {
 		c.membersChanged = r.now
 	}

@@ -18,60 +18,60 @@ import (
 )
 
 // found starts the member of the accepted plan.
-func (k *Keeper) found() error {
-	if err := k.update(membership.State.Found); err != nil {
+func (sv *Supervisor) found() error {
+	if err := sv.update(membership.State.Found); err != nil {
 		return err
 	}
-	plan := k.state.Load().Plan
-	k.cfg.Log.Info("starting etcd afresh from a checkpoint", "generation", plan.Generation, "voters", len(plan.Parties), "epochs_above", plan.Floor)
+	plan := sv.state.Load().Plan
+	sv.cfg.Log.Info("starting etcd afresh from a checkpoint", "generation", plan.Generation, "voters", len(plan.Parties), "epochs_above", plan.Floor)
 	peers := map[string][]url.URL{}
 	for _, p := range plan.Parties {
-		peers[p.Attempt] = []url.URL{k.cfg.url(p.Peer)}
+		peers[p.Attempt] = []url.URL{sv.cfg.url(p.Peer)}
 	}
-	return k.start(peers, plan.Group)
+	return sv.start(peers, plan.Group)
 }
 
 // start gives up the attempt if etcd does not start.
-func (k *Keeper) start(peers map[string][]url.URL, newGroup string) error {
-	m, err := startMember(k.cfg, k.state.Load().Attempt, peers, newGroup)
+func (sv *Supervisor) start(peers map[string][]url.URL, newGroup string) error {
+	m, err := startMember(sv.cfg, sv.state.Load().Attempt, peers, newGroup)
 	if err != nil {
-		k.stop()
+		sv.stop()
 		return fmt.Errorf("cannot start etcd: %w", err)
 	}
-	k.member.Store(m)
-	if k.cfg.Certs != nil {
-		k.cfg.Log.Info("this node's etcd member has started with a CA bundle", "sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(m.bundle))))
+	sv.member.Store(m)
+	if sv.cfg.Certs != nil {
+		sv.cfg.Log.Info("this node's etcd member has started with a CA bundle", "sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(m.bundle))))
 	}
 	return nil
 }
 
 // join puts a learner in the place of the members that this address had.
-func (k *Keeper) join(ctx context.Context) error {
-	known := k.Disk().Coordinators
-	c, err := k.confirm(ctx, known)
+func (sv *Supervisor) join(ctx context.Context) error {
+	known := sv.Disk().Coordinators
+	c, err := sv.confirm(ctx, known)
 	if err != nil {
 		return err
 	}
-	group := k.cfg.Store.In(c.Cluster.Group)
-	if err := removeMembers(ctx, group, func(m store.Member) bool { return m.URLs[0].Host == k.cfg.Self.Peer }); err != nil {
+	group := sv.cfg.Store.In(c.Cluster.Group)
+	if err := removeMembers(ctx, group, func(m store.Member) bool { return m.URLs[0].Host == sv.cfg.Self.Peer }); err != nil {
 		return err
 	}
-	if err := k.update(func(s membership.State) membership.State { return s.Join(c.Cluster.Group) }); err != nil {
+	if err := sv.update(func(s membership.State) membership.State { return s.Join(c.Cluster.Group) }); err != nil {
 		return err
 	}
 	var members []store.Member
-	attempt := k.state.Load().Attempt
-	own := k.cfg.learnerURLs(attempt)
+	attempt := sv.state.Load().Attempt
+	own := sv.cfg.learnerURLs(attempt)
 	err = group.AddLearner(ctx, own)
 	if err == nil {
 		// A move that takes this node off the list after this point will find the learner, and remove it.
-		_, err = k.confirm(ctx, known)
+		_, err = sv.confirm(ctx, known)
 	}
 	if err == nil {
 		members, err = group.Members(ctx)
 	}
 	if err != nil {
-		k.stop()
+		sv.stop()
 		return err
 	}
 	peers := map[string][]url.URL{attempt: own}
@@ -80,18 +80,18 @@ func (k *Keeper) join(ctx context.Context) error {
 			peers[cmp.Or(m.Name, fmt.Sprint(m.ID))] = m.URLs // a learner has no name at first
 		}
 	}
-	return k.start(peers, "")
+	return sv.start(peers, "")
 }
 
 // confirm saves a quorum's checkpoint, and fails unless that has the list of coordinators by which a decision was taken.
-func (k *Keeper) confirm(ctx context.Context, known record.Coordinators) (record.Checkpoint, error) {
+func (sv *Supervisor) confirm(ctx context.Context, known record.Coordinators) (record.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	c, err := k.Refresh(ctx)
+	c, err := sv.Refresh(ctx)
 	switch list := c.Coordinators; {
 	case err != nil:
 		return c, err
-	case list.Version != known.Version || list.Move != known.Move || !list.Has(k.cfg.Self.Addr):
+	case list.Version != known.Version || list.Move != known.Move || !list.Has(sv.cfg.Self.Addr):
 		return c, errors.New("the coordinators have changed")
 	}
 	return c, nil
@@ -108,10 +108,10 @@ func removeMembers(ctx context.Context, group *store.Store, which func(store.Mem
 }
 
 // vote takes a member that has started to the point where it votes and serves.
-func (k *Keeper) vote(ctx context.Context) (err error) {
-	s, m := k.state.Load(), k.member.Load()
+func (sv *Supervisor) vote(ctx context.Context) (err error) {
+	s, m := sv.state.Load(), sv.member.Load()
 	if !m.ready() {
-		return k.announceAgain(m)
+		return sv.announceAgain(m)
 	}
 	if s.Phase == membership.Founding {
 		// Until this write no group is named in etcd, so it goes straight to the one member that is known to be right.
@@ -120,40 +120,40 @@ func (k *Keeper) vote(ctx context.Context) (err error) {
 		own.SetMembers([]string{m.clientTarget()})
 		err = placement.Found(ctx, own, s.Plan.First())
 	} else {
-		err = k.cfg.Store.In(s.Group).Promote(ctx, uint64(m.Server.MemberID()))
+		err = sv.cfg.Store.In(s.Group).Promote(ctx, uint64(m.Server.MemberID()))
 	}
 	if err != nil {
 		return err
 	}
-	k.cfg.Log.Info("this node now votes as a coordinator")
-	return k.update(membership.State.Vote)
+	sv.cfg.Log.Info("this node now votes as a coordinator")
+	return sv.update(membership.State.Vote)
 }
 
 // announceAgain restarts a learner whose announcement went unheard. Its folder is safe: it has never voted, and this attempt wrote all of it.
-func (k *Keeper) announceAgain(m *member) error {
-	if k.state.Load().Phase != membership.Joining || !m.announcementLost() {
+func (sv *Supervisor) announceAgain(m *member) error {
+	if sv.state.Load().Phase != membership.Joining || !m.announcementLost() {
 		return errors.New("its etcd member is catching up")
 	}
-	k.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
-	k.member.Store(nil)
+	sv.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
+	sv.member.Store(nil)
 	m.stop()
-	attempt := k.state.Load().Attempt
-	if err := k.start(map[string][]url.URL{attempt: k.cfg.learnerURLs(attempt)}, ""); err != nil {
+	attempt := sv.state.Load().Attempt
+	if err := sv.start(map[string][]url.URL{attempt: sv.cfg.learnerURLs(attempt)}, ""); err != nil {
 		return err
 	}
-	k.member.Load().restarts = m.restarts + 1
+	sv.member.Load().restarts = m.restarts + 1
 	return nil
 }
 
 // finishMove is the incoming coordinator's last step, once it votes.
-func (k *Keeper) finishMove(ctx context.Context) error {
-	c, err := k.confirm(ctx, k.Disk().Coordinators)
+func (sv *Supervisor) finishMove(ctx context.Context) error {
+	c, err := sv.confirm(ctx, sv.Disk().Coordinators)
 	if err != nil || !c.Coordinators.Moving() {
 		return err
 	}
-	list, group := c.Coordinators, k.cfg.Store.In(k.state.Load().Group)
+	list, group := c.Coordinators, sv.cfg.Store.In(sv.state.Load().Group)
 	old := func(m store.Member) bool { return m.URLs[0].Host == list.Move.From.Peer }
-	k.member.Load().takeLeadFrom(ctx, list.Move.From.Peer)
+	sv.member.Load().takeLeadFrom(ctx, list.Move.From.Peer)
 	if err := removeMembers(ctx, group, old); err != nil {
 		return err
 	}
@@ -167,6 +167,6 @@ func (k *Keeper) finishMove(ctx context.Context) error {
 	if err := placement.ChangeCoordinators(ctx, group, list, list.Finish()); err != nil {
 		return err
 	}
-	_, err = k.Refresh(ctx)
+	_, err = sv.Refresh(ctx)
 	return err
 }

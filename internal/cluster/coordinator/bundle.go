@@ -19,23 +19,23 @@ const (
 
 // followBundle stops a member that dials its peers with an old CA bundle, which etcd reads only when it starts.
 // The node then rejoins as after a restart. A member that has no peers dials nobody.
-func (k *Keeper) followBundle(ctx context.Context) {
-	m, list := k.member.Load(), k.Disk().Coordinators.All()
-	if m == nil || k.cfg.Certs == nil || k.cfg.Certs.Bundle() == m.bundle || len(list) == 1 {
+func (sv *Supervisor) followBundle(ctx context.Context) {
+	m, list := sv.member.Load(), sv.Disk().Coordinators.All()
+	if m == nil || sv.cfg.Certs == nil || sv.cfg.Certs.Bundle() == m.bundle || len(list) == 1 {
 		return
 	}
 	now := clock.Now()
 	m.outdated = cmp.Or(m.outdated, now)
-	if now.Sub(m.outdated) < time.Duration(slices.Index(list, k.cfg.Self))*stagger {
+	if now.Sub(m.outdated) < time.Duration(slices.Index(list, sv.cfg.Self))*stagger {
 		return
 	}
-	mayStop := now.Sub(k.since) >= leaderlessLimit
+	mayStop := now.Sub(sv.since) >= leaderlessLimit
 	if !mayStop {
-		mayStop = k.AskToStop(ctx)
+		mayStop = sv.AskToStop(ctx)
 	}
 	if mayStop {
-		k.cfg.Log.Info("the CA bundle has changed: renewing this node's etcd member")
-		k.StepDown(ctx)
-		k.stop()
+		sv.cfg.Log.Info("the CA bundle has changed: renewing this node's etcd member")
+		sv.StepDown(ctx)
+		sv.stop()
 	}
 }

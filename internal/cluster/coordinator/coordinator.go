@@ -49,8 +49,8 @@ type Config struct {
 	Log    *slog.Logger
 }
 
-// A Keeper holds a node's membership.State, and its member of etcd.
-type Keeper struct {
+// A Supervisor holds a node's membership.State, and its member of etcd.
+type Supervisor struct {
 	cfg     Config
 	changed notify.Signal
 
@@ -67,33 +67,33 @@ type Keeper struct {
 }
 
 // New starts nothing.
-func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, changed: notify.New(), since: clock.Now()}
-	k.state.Store(new(membership.State{Node: cfg.Self, Disk: cfg.Disk}.Stop(newAttempt())))
-	k.waiting.Store(new(""))
-	return k
+func New(cfg Config) *Supervisor {
+	sv := &Supervisor{cfg: cfg, changed: notify.New(), since: clock.Now()}
+	sv.state.Store(new(membership.State{Node: cfg.Self, Disk: cfg.Disk}.Stop(newAttempt())))
+	sv.waiting.Store(new(""))
+	return sv
 }
 
 func newAttempt() string { return rand.Text()[:12] }
 
 // Disk returns what is in the data folder.
-func (k *Keeper) Disk() membership.Disk { return k.state.Load().Disk }
+func (sv *Supervisor) Disk() membership.Disk { return sv.state.Load().Disk }
 
 // Report says what this node has of etcd. It waits for no disk.
-func (k *Keeper) Report() membership.Report {
-	r := membership.Report{State: *k.state.Load(), Stopping: k.stopping.Load(), Waiting: *k.waiting.Load()}
-	if m := k.member.Load(); m != nil {
+func (sv *Supervisor) Report() membership.Report {
+	r := membership.Report{State: *sv.state.Load(), Stopping: sv.stopping.Load(), Waiting: *sv.waiting.Load()}
+	if m := sv.member.Load(); m != nil {
 		r.Voters, r.HasLeader = m.voters(), m.Server.Lead() != 0
 	}
 	return r
 }
 
 // Votes reports whether this node has a member that votes.
-func (k *Keeper) Votes() bool { return k.state.Load().Phase == membership.Voting }
+func (sv *Supervisor) Votes() bool { return sv.state.Load().Phase == membership.Voting }
 
 // Leads reports whether this node leads etcd.
-func (k *Keeper) Leads() bool {
-	m := k.member.Load()
+func (sv *Supervisor) Leads() bool {
+	m := sv.member.Load()
 	return m != nil && m.Server.Leader() == m.Server.MemberID()
 }
 
@@ -101,24 +101,24 @@ func (k *Keeper) Leads() bool {
 var ErrDisk = errors.New("cannot write to the data folder")
 
 // update changes the state. Nobody sees the change before it is on disk, and if that fails there is none.
-func (k *Keeper) update(change func(membership.State) membership.State) error {
-	k.updating.Lock()
-	defer k.updating.Unlock()
-	old := k.state.Load()
+func (sv *Supervisor) update(change func(membership.State) membership.State) error {
+	sv.updating.Lock()
+	defer sv.updating.Unlock()
+	old := sv.state.Load()
 	next := change(*old)
 	if !reflect.DeepEqual(next.Disk, old.Disk) {
-		if err := k.cfg.Save(next.Disk); err != nil {
+		if err := sv.cfg.Save(next.Disk); err != nil {
 			return fmt.Errorf("%w: %w", ErrDisk, err)
 		}
-		defer k.changed.Send()
+		defer sv.changed.Send()
 	}
-	k.state.Store(&next)
+	sv.state.Store(&next)
 	return nil
 }
 
 // Learn saves a checkpoint from any source, if it is news. A node that is no coordinator needs only to find them, so it skips the rest.
-func (k *Keeper) Learn(c record.Checkpoint) error {
-	return k.update(func(s membership.State) membership.State {
+func (sv *Supervisor) Learn(c record.Checkpoint) error {
+	return sv.update(func(s membership.State) membership.State {
 		old := s.Disk
 		isCoordinator := record.Among(c.Coordinators.All(), s.Node.Addr)
 		etcdHasMoved := c.Cluster.ID != old.Cluster.ID || c.Cluster.Group != old.Cluster.Group || c.Coordinators.Version != old.Coordinators.Version
@@ -130,27 +130,27 @@ func (k *Keeper) Learn(c record.Checkpoint) error {
 }
 
 // Init saves the first checkpoint of a cluster, unless this node belongs to another.
-func (k *Keeper) Init(c record.Checkpoint) error {
+func (sv *Supervisor) Init(c record.Checkpoint) error {
 	taken := false
-	err := k.update(func(s membership.State) membership.State {
+	err := sv.update(func(s membership.State) membership.State {
 		s, taken = s.Init(c)
 		return s
 	})
 	if err == nil && !taken {
-		return fmt.Errorf("%s belongs to the cluster %s", k.cfg.Self.Name, k.Disk().Cluster.ID)
+		return fmt.Errorf("%s belongs to the cluster %s", sv.cfg.Self.Name, sv.Disk().Cluster.ID)
 	}
 	return err
 }
 
 // Refresh reads the checkpoint from a quorum, and saves it. A later one that the disk had before the read
 // is from a history that several bad disks have made the cluster forget, so it gives way.
-func (k *Keeper) Refresh(ctx context.Context) (record.Checkpoint, error) {
-	before := k.Disk()
-	c, err := placement.ReadCheckpoint(ctx, k.cfg.Store, before.Cluster.ID)
+func (sv *Supervisor) Refresh(ctx context.Context) (record.Checkpoint, error) {
+	before := sv.Disk()
+	c, err := placement.ReadCheckpoint(ctx, sv.cfg.Store, before.Cluster.ID)
 	if err != nil {
 		return c, err
 	}
-	return c, k.update(func(s membership.State) membership.State {
+	return c, sv.update(func(s membership.State) membership.State {
 		if s.Disk.Cluster.ID == c.Cluster.ID && !s.Disk.After(before.Checkpoint) {
 			s.Disk = s.Disk.Overwrite(c)
 		} else {
@@ -164,61 +164,61 @@ func (k *Keeper) Refresh(ctx context.Context) (record.Checkpoint, error) {
 const pollEvery = electionTimeout / 2
 
 // Run keeps the member until ctx ends, and then stops it.
-func (k *Keeper) Run(ctx context.Context) {
-	if err := os.RemoveAll(k.cfg.Dir); err != nil {
-		k.cfg.Log.Warn("cannot remove an earlier process's etcd", "err", err)
+func (sv *Supervisor) Run(ctx context.Context) {
+	if err := os.RemoveAll(sv.cfg.Dir); err != nil {
+		sv.cfg.Log.Warn("cannot remove an earlier process's etcd", "err", err)
 	}
-	defer k.stop()
+	defer sv.stop()
 	for ctx.Err() == nil {
 		var again <-chan time.Time
 		var stopped <-chan struct{}
-		rests := k.step(ctx)
-		if m := k.member.Load(); m != nil {
+		rests := sv.step(ctx)
+		if m := sv.member.Load(); m != nil {
 			again, stopped = time.After(pollEvery), m.Server.StopNotify()
 		}
 		if !rests {
 			// Most waits are over in a moment, and a long one should cost little.
-			again = time.After(min(pollEvery/10+clock.Now().Sub(k.since)/50, pollEvery))
+			again = time.After(min(pollEvery/10+clock.Now().Sub(sv.since)/50, pollEvery))
 		}
 		select {
 		case <-again:
-		case <-k.changed:
+		case <-sv.changed:
 		case <-stopped:
-			k.cfg.Log.Info("this node's etcd member has stopped, or was removed")
-			k.stop()
+			sv.cfg.Log.Info("this node's etcd member has stopped, or was removed")
+			sv.stop()
 		case <-ctx.Done():
 		}
 	}
 }
 
 // step takes one decision and carries it out. It reports whether there was nothing to do.
-func (k *Keeper) step(ctx context.Context) (rests bool) {
+func (sv *Supervisor) step(ctx context.Context) (rests bool) {
 	var answers []membership.State
-	if !k.Report().Settled() {
-		for _, r := range k.cfg.Survey(ctx) {
+	if !sv.Report().Settled() {
+		for _, r := range sv.cfg.Survey(ctx) {
 			answers = append(answers, r.State)
 		}
 	}
-	self := k.Report()
+	self := sv.Report()
 	if self.Serves() {
-		k.since = clock.Now()
+		sv.since = clock.Now()
 	}
-	d := membership.Decide(self.State, answers, clock.Now().Sub(k.since))
-	if err := k.act(ctx, d); err != nil {
+	d := membership.Decide(self.State, answers, clock.Now().Sub(sv.since))
+	if err := sv.act(ctx, d); err != nil {
 		d.Why = err.Error()
 	}
-	k.followBundle(ctx)
-	if k.state.Load().Phase != self.Phase {
-		k.since = clock.Now()
+	sv.followBundle(ctx)
+	if sv.state.Load().Phase != self.Phase {
+		sv.since = clock.Now()
 	}
-	k.explain(d)
+	sv.explain(d)
 	return d.Action == membership.Rest
 }
 
-// callLimit is how long a keeper waits for a quorum before it looks at the others again. That is time for a few elections.
+// callLimit is how long a supervisor waits for a quorum before it looks at the others again. That is time for a few elections.
 const callLimit = 1500 * time.Millisecond
 
-func (k *Keeper) act(ctx context.Context, d membership.Decision) error {
+func (sv *Supervisor) act(ctx context.Context, d membership.Decision) error {
 	limit := callLimit
 	if d.Action == membership.Join || d.Action == membership.FinishMove {
 		limit *= 3 // each is several calls
@@ -227,18 +227,18 @@ func (k *Keeper) act(ctx context.Context, d membership.Decision) error {
 	defer cancel()
 	switch d.Action {
 	case membership.Join:
-		return k.join(ctx)
+		return sv.join(ctx)
 	case membership.Accept:
-		return k.update(func(s membership.State) membership.State { return s.Accept(d.Plan) })
+		return sv.update(func(s membership.State) membership.State { return s.Accept(d.Plan) })
 	case membership.Found:
-		return k.found()
+		return sv.found()
 	case membership.Vote:
-		return k.vote(ctx)
+		return sv.vote(ctx)
 	case membership.FinishMove:
-		return k.finishMove(ctx)
+		return sv.finishMove(ctx)
 	case membership.Stop:
-		k.cfg.Log.Info("giving up this node's part in etcd", "why", d.Why)
-		k.stop()
+		sv.cfg.Log.Info("giving up this node's part in etcd", "why", d.Why)
+		sv.stop()
 	}
 	return nil
 }
@@ -250,34 +250,34 @@ const (
 )
 
 // explain keeps the reason for a wait where the status finds it, and logs one that lasts.
-func (k *Keeper) explain(d membership.Decision) {
+func (sv *Supervisor) explain(d membership.Decision) {
 	now := clock.Now()
 	if d.Action == membership.Rest {
-		k.unsettled, k.remindAt = 0, 0
-		k.waiting.Store(new(""))
+		sv.unsettled, sv.remindAt = 0, 0
+		sv.waiting.Store(new(""))
 		return
 	}
-	k.unsettled = cmp.Or(k.unsettled, now)
+	sv.unsettled = cmp.Or(sv.unsettled, now)
 	if d.Why == "" {
 		return
 	}
-	if old := k.waiting.Swap(&d.Why); *old != d.Why {
-		k.remindAt = min(k.remindAt, now.Add(WarnAfter))
+	if old := sv.waiting.Swap(&d.Why); *old != d.Why {
+		sv.remindAt = min(sv.remindAt, now.Add(WarnAfter))
 	}
-	if now.Sub(k.unsettled) > WarnAfter && now >= k.remindAt {
-		k.cfg.Log.Warn("this coordinator is waiting", "for", now.Sub(k.unsettled).Round(time.Second), "why", d.Why)
-		k.remindAt = now.Add(WarnEvery)
+	if now.Sub(sv.unsettled) > WarnAfter && now >= sv.remindAt {
+		sv.cfg.Log.Warn("this coordinator is waiting", "for", now.Sub(sv.unsettled).Round(time.Second), "why", d.Why)
+		sv.remindAt = now.Add(WarnEvery)
 	}
 }
 
 // stop ends this attempt. The member stops first, because an idle node must have none.
-func (k *Keeper) stop() {
-	if m := k.member.Swap(nil); m != nil {
+func (sv *Supervisor) stop() {
+	if m := sv.member.Swap(nil); m != nil {
 		m.stop()
 	}
-	os.RemoveAll(k.cfg.Dir)
-	k.stopping.Store(false)
-	k.since = clock.Now()
-	_ = k.update(func(s membership.State) membership.State { return s.Stop(newAttempt()) }) // it writes nothing
-	k.changed.Send()
+	os.RemoveAll(sv.cfg.Dir)
+	sv.stopping.Store(false)
+	sv.since = clock.Now()
+	_ = sv.update(func(s membership.State) membership.State { return s.Stop(newAttempt()) }) // it writes nothing
+	sv.changed.Send()
 }

@@ -35,9 +35,9 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// A rig is a Keeper with its two ports. The test takes its steps.
+// A rig is a Supervisor with its two ports. The test takes its steps.
 type rig struct {
-	*Keeper
+	*Supervisor
 	peerPort  http.Handler
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
 	relayed   sync.Map // the connections that its peer port has made to its members
@@ -94,7 +94,7 @@ func voters(t *testing.T, n int) (rigs []*rig) {
 	for range n {
 		etcd, peer := listen(t), listen(t)
 		self := record.Node{Addr: peer.Addr().String(), Etcd: etcd.Addr().String(), Peer: peer.Addr().String()}
-		r := &rig{Keeper: New(Config{Dir: filepath.Join(t.TempDir(), "etcd"), Self: self, Store: s, Survey: survey,
+		r := &rig{Supervisor: New(Config{Dir: filepath.Join(t.TempDir(), "etcd"), Self: self, Store: s, Survey: survey,
 			Save: func(membership.Disk) error { return nil }, Log: slog.New(slog.DiscardHandler)})}
 		r.serve(etcd, peer)
 		t.Cleanup(r.stop)

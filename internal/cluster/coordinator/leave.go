@@ -9,8 +9,8 @@ import (
 )
 
 // StepDown passes etcd's leadership to another member, if this one has it, to spare an election.
-func (k *Keeper) StepDown(ctx context.Context) {
-	m := k.member.Load()
+func (sv *Supervisor) StepDown(ctx context.Context) {
+	m := sv.member.Load()
 	if m == nil {
 		return
 	}
@@ -26,20 +26,20 @@ func (k *Keeper) StepDown(ctx context.Context) {
 // AskToStop reports whether the quorum can do without this node's member, and if so tells the others that it is about to.
 // Two must not each count on the other, so each says that it means to stop before it asks.
 // A single coordinator has nobody to wait for.
-func (k *Keeper) AskToStop(ctx context.Context) bool {
-	self := k.Report()
+func (sv *Supervisor) AskToStop(ctx context.Context) bool {
+	self := sv.Report()
 	if self.Phase == membership.Idle || len(self.Disk.Coordinators.All()) == 1 {
 		return true
 	}
-	k.stopping.Store(true)
+	sv.stopping.Store(true)
 	staying := 0
-	for _, r := range k.cfg.Survey(ctx) {
+	for _, r := range sv.cfg.Survey(ctx) {
 		if r.Serves() && !r.Stopping && slices.Contains(self.Voters, r.Party()) {
 			staying++
 		}
 	}
 	// One that is not yet voting may be about to, as one of two.
 	mayStop := self.Phase == membership.Voting && staying > len(self.Voters)/2
-	k.stopping.Store(mayStop)
+	sv.stopping.Store(mayStop)
 	return mayStop
 }

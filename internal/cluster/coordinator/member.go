@@ -203,8 +203,8 @@ func (m *member) clientTarget() string {
 }
 
 // DialEtcd connects to the client socket of this node's member, if that serves.
-func (k *Keeper) DialEtcd() (net.Conn, error) {
-	m := k.member.Load()
+func (sv *Supervisor) DialEtcd() (net.Conn, error) {
+	m := sv.member.Load()
 	if m == nil || !m.ready() {
 		return nil, errNoMember
 	}
@@ -212,8 +212,8 @@ func (k *Keeper) DialEtcd() (net.Conn, error) {
 }
 
 // DialPeer connects to its raft socket.
-func (k *Keeper) DialPeer() (net.Conn, error) {
-	m := k.member.Load()
+func (sv *Supervisor) DialPeer() (net.Conn, error) {
+	m := sv.member.Load()
 	if m == nil {
 		return nil, errNoMember
 	}

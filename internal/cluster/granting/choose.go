@@ -92,13 +92,13 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 		self := c.cfg.In.Self()
 		return []record.Node{self.Node}, nil
 	}
-	census := s.Census()
+	memberList := s.MemberList()
 	for _, node := range alive {
-		if !slices.ContainsFunc(census.Members, func(m record.Member) bool { return m.Addr == node.Addr && m.Leaving }) {
+		if !slices.ContainsFunc(memberList.Members, func(m record.Member) bool { return m.Addr == node.Addr && m.Leaving }) {
 			nodes = append(nodes, node)
 		}
 	}
-	for _, member := range census.Members {
+	for _, member := range memberList.Members {
 		if s.Fit(member.ID) && !member.Leaving && !record.Among(nodes, member.Addr) {
 			nodes = append(nodes, member.Node)
 		}

@@ -14,8 +14,8 @@ import (
 	"rowlock/internal/node/api"
 )
 
-// censusEvery is how often a coordinator asks etcd whether the members have changed.
-const censusEvery = 100 * time.Millisecond
+// memberListEvery is how often a coordinator asks etcd whether the members have changed.
+const memberListEvery = 100 * time.Millisecond
 
 // Config describes the node that grants.
 type Config struct {
@@ -34,12 +34,12 @@ type Service struct {
 	suspicion chan struct{}
 	links     sync.WaitGroup
 
-	mu      sync.Mutex
-	grantor lease.Grantor
-	watch   lease.Watch
-	current *placement.Map // as the grantor has followed it; nil before the first read through a quorum
-	census  placement.Census
-	members map[string]*member // by ID
+	mu         sync.Mutex
+	grantor    lease.Grantor
+	watch      lease.Watch
+	current    *placement.Map // as the grantor has followed it; nil before the first read through a quorum
+	memberList placement.MemberList
+	members    map[string]*member // by ID
 }
 
 // A member is what the Service knows of an incarnation, besides what the Watch does.
@@ -85,7 +85,7 @@ func (s *Service) Run() {
 		}
 	}
 	s.links.Go(func() {
-		for clock.Sleep(s.ctx, censusEvery) == nil {
+		for clock.Sleep(s.ctx, memberListEvery) == nil {
 			_ = s.Refresh(s.ctx) // while etcd is away, the members are taken to be as they were
 		}
 	})
@@ -145,8 +145,8 @@ func (s *Service) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
 	sent := clock.Now()
-	census, err := s.Census().Refresh(ctx, s.cfg.In.Store())
-	if m, _ := s.cfg.In.View.Map(); err == nil && m.Version < census.Version {
+	memberList, err := s.MemberList().Refresh(ctx, s.cfg.In.Store())
+	if m, _ := s.cfg.In.View.Map(); err == nil && m.Version < memberList.Version {
 		_, err = s.cfg.In.View.Refresh(ctx)
 	}
 	if err != nil {
@@ -156,8 +156,8 @@ func (s *Service) Refresh(ctx context.Context) error {
 	defer s.mu.Unlock()
 	s.follow()
 	s.grantor.Confirm(sent)
-	if old := s.census; census.Revision > old.Revision && s.ctx.Err() == nil {
-		if s.census = census; census.Changed != old.Changed {
+	if old := s.memberList; memberList.Revision > old.Revision && s.ctx.Err() == nil {
+		if s.memberList = memberList; memberList.Changed != old.Changed {
 			s.connectAll()
 		}
 	}
@@ -166,7 +166,7 @@ func (s *Service) Refresh(ctx context.Context) error {
 
 func (s *Service) connectAll() {
 	listed := map[string]bool{}
-	for _, m := range s.census.Members {
+	for _, m := range s.memberList.Members {
 		if listed[m.ID] = true; s.members[m.ID] == nil {
 			ctx, hangUp := context.WithCancel(s.ctx)
 			known := &member{Member: m, hangUp: hangUp}
@@ -184,11 +184,11 @@ func (s *Service) connectAll() {
 	}
 }
 
-// Census returns the members as they were last read. The caller must not change them.
-func (s *Service) Census() placement.Census {
+// MemberList returns the members as they were last read. The caller must not change them.
+func (s *Service) MemberList() placement.MemberList {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.census
+	return s.memberList
 }
 
 // Fit reports whether an incarnation could take a shard: it asks on time, and would hear of the shard from etcd.

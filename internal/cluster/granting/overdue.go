@@ -29,7 +29,7 @@ func (s *Service) Verdict(ctx context.Context) map[string]record.Member {
 	if len(s.poll(ctx)) == 0 || s.cfg.In.Heartbeat(ctx, s.cfg.Addr) != nil {
 		return nil
 	}
-	members := s.Census().Members
+	members := s.MemberList().Members
 	overdue, lost := s.poll(ctx), map[string]record.Member{}
 	for _, m := range members {
 		if overdue[m.ID] {

@@ -49,7 +49,7 @@ type machine struct {
 	up, started bool // its process, and its member
 	frozenUntil time.Duration
 	since       time.Duration
-	next        func() // what its keeper does next; nil between decisions
+	next        func() // what its supervisor does next; nil between decisions
 	copies      []Disk
 	lost        *Disk // what it had before its disk went bad, until that is made good
 }
@@ -306,7 +306,7 @@ func (w *world) act(m *machine, d Decision) {
 	}
 }
 
-// confirm is Keeper.confirm.
+// confirm is Supervisor.confirm.
 func (w *world) confirm(m *machine, known record.Coordinators) *group {
 	g := w.live(m)
 	if g == nil {

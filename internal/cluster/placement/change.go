@@ -58,7 +58,7 @@ func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {
 	for batch := range slices.Chunk(changes, batchSize) {
 		ops := []clientv3.Op{clientv3.OpPut(versionKey, "")}
 		if slices.ContainsFunc(batch, Change.endsMembers) {
-			ops = append(ops, clientv3.OpPut(censusKey, ""))
+			ops = append(ops, clientv3.OpPut(memberListKey, ""))
 		}
 		for _, c := range batch {
 			if c.err != nil {

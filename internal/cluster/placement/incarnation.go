@@ -90,7 +90,7 @@ func (in *Incarnation) register() error {
 		var resp *clientv3.TxnResponse
 		if err == nil {
 			resp, err = in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), 0), unchanged(versionKey, m.Version)},
-				[]clientv3.Op{in.record(), clientv3.OpPut(censusKey, "")}, clientv3.OpGet(in.key()))
+				[]clientv3.Op{in.record(), clientv3.OpPut(memberListKey, "")}, clientv3.OpGet(in.key()))
 		}
 		cancel()
 		if err != nil {
@@ -159,7 +159,7 @@ func (in *Incarnation) check() error {
 			in.noteCheck(check{sent, resp.Header.Revision})
 			return nil
 		}
-		if _, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), own[0].ModRevision)}, []clientv3.Op{want, clientv3.OpPut(censusKey, "")}); err != nil {
+		if _, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), own[0].ModRevision)}, []clientv3.Op{want, clientv3.OpPut(memberListKey, "")}); err != nil {
 			return err
 		}
 	}
@@ -227,7 +227,7 @@ func (in *Incarnation) Resign(ctx context.Context) error {
 		}
 		// The map must be as it was: a shard handed over just now comes with its clients' locks.
 		resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)},
-			[]clientv3.Op{clientv3.OpDelete(in.key()), clientv3.OpPut(versionKey, ""), clientv3.OpPut(censusKey, "")})
+			[]clientv3.Op{clientv3.OpDelete(in.key()), clientv3.OpPut(versionKey, ""), clientv3.OpPut(memberListKey, "")})
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 
 const (
 	clusterKey      = "/rowlock/cluster"
-	censusKey       = "/rowlock/census"
+	memberListKey   = "/rowlock/census"
 	heartbeatPrefix = "/rowlock/heartbeats/"
 	memberPrefix    = "/rowlock/members/"
 	mapPrefix       = "/rowlock/map/"

@@ -64,15 +64,15 @@ func (m *member) shard(changes ...Change) record.Shard {
 	return current.Shards[0]
 }
 
-func (m *member) census() Census {
-	c, err := ReadCensus(m.t.Context(), m.Store())
+func (m *member) memberList() MemberList {
+	c, err := ReadMemberList(m.t.Context(), m.Store())
 	must(m.t, err)
 	return c
 }
 
 // failOver returns the changes that end the owner of shard 0, as its record is now, and give the shard to m.
 func (m *member) failOver(s record.Shard) []Change {
-	members := m.census().Members
+	members := m.memberList().Members
 	lost := members[slices.IndexFunc(members, func(o record.Member) bool { return o.ID == s.Owner.ID })]
 	return []Change{End(lost), Assign(0, s, lost, m.owner(), 0)}
 }
@@ -98,14 +98,14 @@ func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 		t.Fatalf("a live owner's shard became %+v", got)
 	}
 
-	before := b.census()
+	before := b.memberList()
 	next := b.shard(b.failOver(s)...)
 	if next.Owner != b.owner() || next.Epoch != 2 || next.Inherit {
 		t.Fatalf("after a failover, the shard is %+v", next)
 	}
 	after, err := before.Refresh(t.Context(), b.Store())
 	if must(t, err); len(after.Members) != 1 || after.Changed != next.Revision {
-		t.Fatalf("the failover was at revision %d, and the census is %+v", next.Revision, after)
+		t.Fatalf("the failover was at revision %d, and the member list is %+v", next.Revision, after)
 	}
 	if err := a.Wait(); !errors.Is(err, ErrEnded) {
 		t.Fatalf("the old owner ended with %v", err)
@@ -126,16 +126,16 @@ func TestAControllerWithOldNewsIssuesNoEpoch(t *testing.T) {
 
 func TestAMemberWritesOnlyWhenItsRecordChanges(t *testing.T) {
 	a := join(t, newCluster(t))
-	before := a.census()
+	before := a.memberList()
 	must(t, a.Check(t.Context()))
-	if after := a.census(); after.Revision != before.Revision {
+	if after := a.memberList(); after.Revision != before.Revision {
 		t.Fatal("a check wrote to etcd")
 	}
 	a.draining.Store(true)
 	must(t, a.Check(t.Context()))
 	after, err := before.Refresh(t.Context(), a.Store())
 	if must(t, err); !after.Members[0].Draining {
-		t.Fatalf("the census is %+v", after)
+		t.Fatalf("the member list is %+v", after)
 	}
 }
 
@@ -212,7 +212,7 @@ func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
 	must(t, err)
 	s := b.shard(Assign(0, record.Shard{}, record.Member{}, b.owner(), 0))
 	must(t, b.Check(t.Context()))
-	now := b.census().Revision
+	now := b.memberList().Revision
 	_, err = store.Hedge(t.Context(), b.store, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.CompactResponse, error) {
 		resp, err := store.KV(conn).Compact(ctx, now)
 		if errors.Is(err, rpctypes.ErrCompacted) {

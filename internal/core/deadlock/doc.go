@@ -8,20 +8,20 @@
 //
 // # Search
 //
-// An owner nudges a holder that blocks someone, and if that one waits too it starts a probe. There are two kinds:
+// An owner notifies a holder that blocks someone, and if that one waits too it starts a probe. There are two kinds:
 //
 //   - A fresh probe follows a wait that has lasted a few milliseconds, or a FORK. It only saves time, so it goes no further than 16 hops.
-//   - A periodic probe follows the nudge of each round, and goes all the way. Each transaction has a random rank, and such a probe
+//   - A periodic probe follows the blocking notice of each round, and goes all the way. Each transaction has a random rank, and such a probe
 //     only passes through lower ranks, so a ring of n costs about n·ln n hops and only its top member finds it.
 //
-// A probe has a fixed size: it carries the weakest member so far, and leaves a crumb at each client that
+// A probe has a fixed size: it carries the weakest member so far, and leaves a back pointer at each client that
 // says by which edge it came.
 //
 // A call that spans shards has a part in each, with edges of its own. An edge to a part that can still be given back is soft.
 //
 // # Confirmation
 //
-// A probe that comes home goes back along its crumbs, and each owner checks that the same call still faces
+// A probe that comes home goes back along its back pointers, and each owner checks that the same call still faces
 // the same holder under the same stamp. After a full lap it goes on to the victim's edge, whose owner fails
 // the call. If the path crossed a soft edge (a place in a queue) it only goes back that far, and the owner
 // lets that call pass. That is always safe, so nothing is checked on the way.
@@ -68,9 +68,9 @@
 //
 // # Why every cycle is broken in time
 //
-// The top member of a standing cycle blocks someone, so it is nudged every round. It starts a probe every half second,
+// The top member of a standing cycle blocks someone, so it is notified every round. It starts a probe every half second,
 // or every second behind a long chain, and that passes all the other members.
-// Crumbs cut off only paths to where the probe has already been by a way at least as hard.
+// Back pointers cut off only paths to where the probe has already been by a way at least as hard.
 // So it comes home, round this cycle or another through the top member, and that one is broken. The probe and
 // its confirmation use just the links that renew the leases of the cycle's own locks and calls: if they cannot
 // get round, one of those leases runs out, and that ends the cycle.

@@ -30,26 +30,26 @@ func (w Wait) String() string {
 	return fmt.Sprintf("%s waits for %s %s in table %s, held by %s", waiter, w.Mode, w.Keys, w.Table, w.Holder)
 }
 
-// The story of a long cycle is cut short, and so are long keys, so that a confirmation is small beside a link's buffers.
+// The report of a long cycle is cut short, and so are long keys, so that a confirmation is small beside a link's buffers.
 // That leaves room for about a hundred waits.
 const (
-	maxStoryBytes = 8 << 10
-	maxStoryKey   = 64
-	maxStoryWaits = maxStoryBytes / 24 // no real wait is shorter
+	maxReportBytes = 8 << 10
+	maxReportKey   = 64
+	maxReportWaits = maxReportBytes / 24 // no real wait is shorter
 )
 
-func appendWait(story []byte, w Wait, always bool) []byte {
-	if len(story) > maxStoryBytes && !always {
-		return story
+func appendWait(report []byte, w Wait, always bool) []byte {
+	if len(report) > maxReportBytes && !always {
+		return report
 	}
 	// Encoded messages, one after the other, read as one with their lists joined.
-	more, _ := (&wire.Story{Waits: []*wire.Wait{w.Wire()}}).MarshalVT()
-	return append(story[:len(story):len(story)], more...)
+	more, _ := (&wire.Report{Waits: []*wire.Wait{w.Wire()}}).MarshalVT()
+	return append(report[:len(report):len(report)], more...)
 }
 
-// Wire returns w as a story tells it.
+// Wire returns w as a report tells it.
 func (w Wait) Wire() *wire.Wait {
-	short := func(k keyspace.Key) []byte { return k.Append(nil)[:min(k.Len(), maxStoryKey)] }
+	short := func(k keyspace.Key) []byte { return k.Append(nil)[:min(k.Len(), maxReportKey)] }
 	return &wire.Wait{
 		Waiter: w.Waiter.Wire(), Holder: w.Holder.Wire(), Label: w.Label,
 		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: short(w.Keys.Lo), Hi: short(w.Keys.Hi),
@@ -73,10 +73,10 @@ type Error struct {
 
 // ErrorOf reads the cycle off a confirmation that has reached its victim.
 func ErrorOf(p *wire.Probe) *Error {
-	var story wire.Story
-	_ = story.UnmarshalVT(p.GetConfirmation().GetStory()) // a garbled story leaves the verdict as it is
+	var report wire.Report
+	_ = report.UnmarshalVT(p.GetConfirmation().GetReport()) // a garbled report leaves the verdict as it is
 	var waits []Wait
-	for _, w := range slices.Backward(story.Waits[:min(len(story.Waits), maxStoryWaits)]) {
+	for _, w := range slices.Backward(report.Waits[:min(len(report.Waits), maxReportWaits)]) {
 		waits = append(waits, WaitOf(w))
 	}
 	victim := IDOf(p.GetTarget().GetId())

@@ -143,10 +143,10 @@ func requestTo(requests []*wire.SweepRequest, owner int) *wire.SweepRequest {
 func (p *plan) verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 	verdicts := make([]*wire.SweepRequest, len(p.checks))
 	for _, c := range p.cycles {
-		if story, stands := retell(c.checks, checked); stands {
+		if report, stands := retell(c.checks, checked); stands {
 			first := c.checks[0]
 			edge := p.checks[first.owner].Checks[first.index]
-			proof := &wire.Probe{Target: c.victim, Length: uint32(len(c.checks)), Confirmation: &wire.Confirmation{Story: story}}
+			proof := &wire.Probe{Target: c.victim, Length: uint32(len(c.checks)), Confirmation: &wire.Confirmation{Report: report}}
 			r := requestTo(verdicts, first.owner)
 			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof})
 		}
@@ -158,20 +158,20 @@ func (p *plan) verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 	return verdicts
 }
 
-// retell returns the story of a cycle as a confirmation would have left it: backwards, and cut short.
+// retell returns the report of a cycle as a confirmation would have left it: backwards, and cut short.
 func retell(cycle []check, checked []*wire.SweepReply) (encoded []byte, stands bool) {
-	var story wire.Story
+	var report wire.Report
 	size := 0
 	for _, c := range cycle {
 		waits := checked[c.owner].GetChecked()
 		if c.index >= len(waits) || waits[c.index].GetWaiter() == nil {
 			return nil, false
 		}
-		if size <= maxStoryBytes {
-			story.Waits, size = append(story.Waits, waits[c.index]), size+waits[c.index].SizeVT()
+		if size <= maxReportBytes {
+			report.Waits, size = append(report.Waits, waits[c.index]), size+waits[c.index].SizeVT()
 		}
 	}
-	slices.Reverse(story.Waits)
-	encoded, _ = story.MarshalVT()
+	slices.Reverse(report.Waits)
+	encoded, _ = report.MarshalVT()
 	return encoded, true
 }

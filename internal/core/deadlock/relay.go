@@ -28,7 +28,7 @@ const maxVisits = 16 << 10
 // A Relay is the owner's half of detection, for one node.
 type Relay struct {
 	sealer
-	// Where probes have fanned out to lately. The crumbs would stop them too, but only after k holders who
+	// Where probes have fanned out to lately. The back pointers would stop them too, but only after k holders who
 	// all upgrade one key had cost k³ messages.
 	visits map[visit]bool
 }
@@ -75,8 +75,8 @@ func Pair(a, b *wire.Member, aWaits, bWaits Wait) *wire.Probe {
 	if Weaker(b, a) {
 		a = b
 	}
-	story := appendWait(appendWait(nil, aWaits, true), bWaits, true)
-	return &wire.Probe{Target: a, Length: 2, Confirmation: &wire.Confirmation{Story: story}}
+	report := appendWait(appendWait(nil, aWaits, true), bWaits, true)
+	return &wire.Probe{Target: a, Length: 2, Confirmation: &wire.Confirmation{Report: report}}
 }
 
 func (r *Relay) noteVisit(v visit) {
@@ -91,7 +91,7 @@ func (r *Relay) noteVisit(v visit) {
 func (r *Relay) Confirm(p *wire.Probe, e Edge) Verdict {
 	c := p.Confirmation
 	if starts := e.Holder == IDOf(p.Origin) && c.TargetCall == 0 && !c.Lapped; starts {
-		c.Story = nil
+		c.Report = nil
 	} else if authentic := r.unseal(p, e.Holder); !authentic {
 		return Drop
 	}
@@ -114,7 +114,7 @@ func judge(p *wire.Probe, e Edge) Verdict {
 		return Drop // the edge may have lapsed since the search
 	}
 	if !c.Lapped {
-		c.Story, c.Lapped = appendWait(c.Story, e.Wait, atTarget), e.Waiter == IDOf(p.Origin)
+		c.Report, c.Lapped = appendWait(c.Report, e.Wait, atTarget), e.Waiter == IDOf(p.Origin)
 		if atTarget {
 			c.TargetCall = e.Call
 		}
@@ -133,10 +133,10 @@ func judge(p *wire.Probe, e Edge) Verdict {
 func Plausible(p *wire.Probe) bool {
 	const (
 		searchBytes  = 256     // its fields have fixed sizes, which add up to less
-		overrunBytes = 2 << 10 // those, a seal, and the two waits that can follow a full story: the one that filled it, and the victim's
+		overrunBytes = 2 << 10 // those, a seal, and the two waits that can follow a full report: the one that filled it, and the victim's
 	)
 	if p.GetConfirmation() != nil {
-		return p.SizeVT() <= maxStoryBytes+overrunBytes
+		return p.SizeVT() <= maxReportBytes+overrunBytes
 	}
 	return p != nil && p.SizeVT() <= searchBytes
 }

@@ -24,17 +24,17 @@ func newSealer(secret []byte) sealer {
 	return sealer{mac: hmac.New(sha256.New, secret), cipher: gcm}
 }
 
-// seal vouches that the confirmation has come by real edges from its origin to the given transaction, and encrypts its story.
+// seal vouches that the confirmation has come by real edges from its origin to the given transaction, and encrypts its report.
 // Without it, any client could claim that a lap was complete and have whoever waits for it aborted. It could also write
-// others into the story, and read the labels and keys of a chain that is no cycle. Only a victim gets the story in clear.
+// others into the report, and read the labels and keys of a chain that is no cycle. Only a victim gets the report in clear.
 func (s sealer) seal(p *wire.Probe, at TxnID) {
 	c, vouched := p.Confirmation, vouchedFor(p, at)
 	// The core has no randomness, so the nonce is a hash of all that it is used for.
 	s.mac.Reset()
 	s.mac.Write(vouched)
-	s.mac.Write(c.Story)
+	s.mac.Write(c.Report)
 	c.Seal = s.mac.Sum(nil)[:s.cipher.NonceSize()]
-	c.Story = s.cipher.Seal(nil, c.Seal, c.Story, vouched)
+	c.Report = s.cipher.Seal(nil, c.Seal, c.Report, vouched)
 }
 
 // unseal undoes seal, and reports whether an owner made it.
@@ -43,8 +43,8 @@ func (s sealer) unseal(p *wire.Probe, at TxnID) bool {
 	if len(c.Seal) != s.cipher.NonceSize() {
 		return false
 	}
-	story, err := s.cipher.Open(nil, c.Seal, c.Story, vouchedFor(p, at))
-	c.Story = story
+	report, err := s.cipher.Open(nil, c.Seal, c.Report, vouchedFor(p, at))
+	c.Report = report
 	return err == nil
 }
 

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// A transaction that blocks others on many shards is nudged by each, and needs one probe for them all.
-	// Rounds of nudges are 250 ms apart, so every other one starts a probe.
+	// A transaction that blocks others on many shards is notified by each, and needs one probe for them all.
+	// Rounds of blocking notices are 250 ms apart, so every other one starts a probe.
 	roundGap = 400 * time.Millisecond
-	// Crumbs last at least this long, unless there are too many. It limits the time that a lap may take.
-	crumbLife = 30 * time.Second
-	maxCrumbs = 4096 // twice this many take about a megabyte
+	// Back pointers last at least this long, unless there are too many. It limits the time that a lap may take.
+	backPointerLife = 30 * time.Second
+	maxBackPointers = 4096 // twice this many take about a megabyte
 )
 
 // A Tracker is the client's half of detection, for one transaction.
@@ -26,8 +26,8 @@ type Tracker struct {
 	// A long periodic probe has passed, and called for a sweep. Until this time, its own are half as frequent.
 	overtaken clock.Time
 
-	crumbs, oldCrumbs map[search]*wire.Hop
-	rotated           clock.Time
+	backPointers, oldBackPointers map[search]*wire.Hop
+	rotated                       clock.Time
 }
 
 // Reset forgets what only mattered while the transaction waited.
@@ -57,7 +57,7 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		if id == s.origin {
 			p.Hop = p.Confirmation.Closing
 		} else {
-			p.Hop = t.crumb(s)
+			p.Hop = t.backPointer(s)
 		}
 		if p.Hop == nil {
 			return nil
@@ -67,13 +67,13 @@ func (t *Tracker) Receive(self *wire.Member, p *wire.Probe, now clock.Time) *wir
 		weigh(self, p)
 		p.Confirmation = &wire.Confirmation{Closing: p.Hop}
 		return p
-	case t.crumb(s) != nil || t.crumb(search{s.origin, s.round, false}) != nil:
+	case t.backPointer(s) != nil || t.backPointer(search{s.origin, s.round, false}) != nil:
 		return nil // it has been here by a way at least as hard
 	}
 	if !p.Fresh && p.Length > longPath {
 		t.overtaken = now.Add(2 * roundGap)
 	}
-	t.leaveCrumb(s, p.Hop, now)
+	t.leaveBackPointer(s, p.Hop, now)
 	weigh(self, p)
 	return p
 }
@@ -86,16 +86,16 @@ func weigh(self *wire.Member, p *wire.Probe) {
 	}
 }
 
-func (t *Tracker) crumb(s search) *wire.Hop {
-	if hop := t.crumbs[s]; hop != nil {
+func (t *Tracker) backPointer(s search) *wire.Hop {
+	if hop := t.backPointers[s]; hop != nil {
 		return hop
 	}
-	return t.oldCrumbs[s]
+	return t.oldBackPointers[s]
 }
 
-func (t *Tracker) leaveCrumb(s search, hop *wire.Hop, now clock.Time) {
-	if t.crumbs == nil || len(t.crumbs) >= maxCrumbs || now.Sub(t.rotated) > crumbLife {
-		t.oldCrumbs, t.crumbs, t.rotated = t.crumbs, map[search]*wire.Hop{}, now
+func (t *Tracker) leaveBackPointer(s search, hop *wire.Hop, now clock.Time) {
+	if t.backPointers == nil || len(t.backPointers) >= maxBackPointers || now.Sub(t.rotated) > backPointerLife {
+		t.oldBackPointers, t.backPointers, t.rotated = t.backPointers, map[search]*wire.Hop{}, now
 	}
-	t.crumbs[s] = hop
+	t.backPointers[s] = hop
 }

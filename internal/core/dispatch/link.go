@@ -78,9 +78,9 @@ func (l *Link) Receive(r *wire.Request, now clock.Time) {
 		return
 	}
 	// Each owner takes from the frame what is for its own shards.
-	given := append(make([]int, 0, wire.MaxRiders+1), first)
-	for rider := range wire.Riders(r.Also) {
-		if to := l.ownerOf(uint32(rider[0])); !slices.Contains(given, to) {
+	given := append(make([]int, 0, wire.MaxPiggybacks+1), first)
+	for piggyback := range wire.Piggybacks(r.Also) {
+		if to := l.ownerOf(uint32(piggyback[0])); !slices.Contains(given, to) {
 			l.deliver(to, r)
 			given = append(given, to)
 		}

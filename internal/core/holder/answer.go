@@ -16,13 +16,13 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		r = t.request(reply.Id)
 	}
 	// A shard that has gone elsewhere has been asked again there, and that answer is the one that counts.
-	if r == nil || !r.stake.shard.bound || r.stake.shard.link != l {
+	if r == nil || !r.branch.shard.bound || r.branch.shard.link != l {
 		return
 	}
-	st, c := r.stake, r.call
+	br, c := r.branch, r.call
 	switch r.op {
 	case wire.Op_RELEASE:
-		h.removeStake(st)
+		h.removeBranch(br)
 		h.finishReleases(t)
 	case wire.Op_CHECK, wire.Op_ROLLBACK, wire.Op_UNLOCK:
 		if !h.vouched(r, reply) {
@@ -30,12 +30,12 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		}
 		r.remove()
 		if r.op == wire.Op_ROLLBACK {
-			st.level = max(r.level, st.pendingLevel())
+			br.level = max(r.level, br.pendingLevel())
 		}
 		if r.op != wire.Op_CHECK {
-			// A stake in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
-			if st.setEntries(reply.Retained); len(reply.Retained) == 0 && st.belief == held {
-				st.believe(none)
+			// A branch in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
+			if br.setEntries(reply.Retained); len(reply.Retained) == 0 && br.belief == held {
+				br.believe(none)
 			}
 		}
 		if c != nil {
@@ -46,7 +46,7 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 	case wire.Op_COUNT:
 		r.remove()
 		if reply.Status != wire.Status_OK {
-			h.fail(c, failure(c.census.table, reply))
+			h.fail(c, failure(c.recount.table, reply))
 			return
 		}
 		h.counted(r, reply)
@@ -56,17 +56,17 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 }
 
 func (t *Txn) request(id uint64) *request {
-	for _, st := range t.stakes {
-		if i, found := st.findRequest(id); found {
-			return st.requests[i]
+	for _, br := range t.branches {
+		if i, found := br.findRequest(id); found {
+			return br.requests[i]
 		}
 	}
 	return nil
 }
 
 // pendingLevel returns the highest level that a call not yet answered can lock at.
-func (st *stake) pendingLevel() (level uint32) {
-	for _, r := range st.requests {
+func (br *branch) pendingLevel() (level uint32) {
+	for _, r := range br.requests {
 		level = max(level, r.level)
 	}
 	return level
@@ -74,15 +74,15 @@ func (st *stake) pendingLevel() (level uint32) {
 
 // vouched checks an answer that speaks of the transaction's locks. If it returns false, r has been dealt with.
 func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
-	st := r.stake
-	h.checkTrust(st.shard)
+	br := r.branch
+	h.checkTrust(br.shard)
 	switch {
-	case st.belief >= releasing:
+	case br.belief >= releasing:
 		return false
-	case st.belief != none && reply.Tenure != st.tenure:
-		h.lose(st, fmt.Errorf("shard %d no longer has its locks", st.shard.number))
+	case br.belief != none && reply.RecordId != br.recordID:
+		h.lose(br, fmt.Errorf("shard %d no longer has its locks", br.shard.number))
 		return false
-	case h.now >= st.shard.keptUntil(), st.belief == none && h.now >= st.shard.trustedUntil():
+	case h.now >= br.shard.keptUntil(), br.belief == none && h.now >= br.shard.trustedUntil():
 		// The answer is older than its lease, so it may no longer be true. Asking again is harmless,
 		// and for a first grant it is better than beginning in doubt, which could end in an abort.
 		if r.op == wire.Op_ROLLBACK || r.op == wire.Op_UNLOCK {
@@ -91,11 +91,11 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
 		h.resend(r)
 		return false
-	case st.belief == doubted && h.now >= st.shard.trustedUntil():
-		st.checking, st.shard.unchecked = false, true // the table has the locks, and it remains to hear that it is still the shard's
-	case st.belief == doubted:
-		t := st.txn
-		h.endDoubt(st)
+	case br.belief == doubted && h.now >= br.shard.trustedUntil():
+		br.checking, br.shard.unchecked = false, true // the table has the locks, and it remains to hear that it is still the shard's
+	case br.belief == doubted:
+		t := br.txn
+		h.endDoubt(br)
 		return t.err == nil
 	}
 	return true
@@ -112,7 +112,7 @@ func (h *Holder) forgetAnswers(r *request) {
 		c.pending, r.part.contended = c.pending+1, false
 	}
 	if r.part != nil && (!c.spans || r.part == c.lead) {
-		h.setQueuing(r.stake.txn, c, queuing{})
+		h.setQueuing(r.branch.txn, c, queuing{})
 	}
 }
 
@@ -133,7 +133,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		if !h.judged(c, reply.Probe) {
 			h.forgetAnswers(r)
 			r.remove()
-			h.askPart(c, p, r.aside)
+			h.askPart(c, p, r.passive)
 		}
 	case reply.Status == wire.Status_OVER_LIMIT && h.mayFit(r, int(reply.Entries)):
 	default:
@@ -157,12 +157,12 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 	switch {
 	case reply.Status == wire.Status_WITHDRAWN:
 		r.remove()
-		r.stake.updateEntries(r.reserve.table, reply.Retained)
+		r.branch.updateEntries(r.reserve.table, reply.Retained)
 		if c != nil && (r.part != nil || c.failure != nil) {
 			h.fail(c, ErrWithdrawn)
 		}
 	case reply.Status != wire.Status_OK || c == nil || r.part == nil:
-	case h.now >= r.stake.shard.trustedUntil():
+	case h.now >= r.branch.shard.trustedUntil():
 		h.forgetAnswers(r) // too old a grant to be taken, but the call is behind nothing now, and must not yield for it
 	case h.vouched(r, reply):
 		if h.granted(r, reply); c.pending == 0 {
@@ -175,26 +175,26 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 
 // An answer is what an owner said when it granted a part.
 type answer struct {
-	tenure, fence, locked int64
-	entries               int
-	ranges                []keyspace.Range
-	modes                 []keyspace.Mode
-	picked                []uint32
+	recordID, fence, locked int64
+	entries                 int
+	ranges                  []keyspace.Range
+	modes                   []keyspace.Mode
+	picked                  []uint32
 }
 
 // granted notes the grant of one part, and reports whether that was the last, so that the call has them all for good.
 func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
-	st, c, p, t := r.stake, r.call, r.part, r.stake.txn
-	p.answer = answer{tenure: reply.Tenure, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
+	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
+	p.answer = answer{recordID: reply.RecordId, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
 	p.answer.ranges, p.answer.modes = unpackRanges(reply)
 	if p.ask.Waited += time.Duration(reply.WaitedNs); p.ask.table.IsSharded() {
-		st.noteEntries(p.ask.table, p.answer.entries)
+		br.noteEntries(p.ask.table, p.answer.entries)
 	}
 	if c.pending--; c.spans && !h.grantedProvisionally(r) {
 		return false
 	}
 	c.take()
-	c.lead, c.aloof = nil, false // doubt may hold the call up yet, but it awaits no part and so cannot yield
+	c.lead, c.leadOnly = nil, false // doubt may hold the call up yet, but it awaits no part and so cannot yield
 	if h.setQueuing(t, c, queuing{}); t.reported {
 		h.progressChanged(t) // to these shards too, if another call still waits
 	}
@@ -213,12 +213,12 @@ func (c *Call) take() {
 	c.detach()
 	for i := range c.parts {
 		p := &c.parts[i]
-		r, st := p.request, p.request.stake
+		r, br := p.request, p.request.branch
 		r.remove()
 		if c.op != wire.Op_LOCK_AVAILABLE || len(p.answer.picked) > 0 && !c.peeking {
-			st.believeIn(&p.answer)
+			br.believeIn(&p.answer)
 			if p.ask.noteFence(p.shard, p.answer.fence); c.spans {
-				st.keep(r.id)
+				br.keep(r.id)
 			}
 		}
 		p.ask.Entries, p.ask.Ranges, p.ask.RangeModes = p.answer.entries, p.answer.ranges, p.answer.modes
@@ -243,15 +243,15 @@ func (c *Call) detach() {
 }
 
 // believeIn notes that the transaction has locks here. noteSafety must follow.
-func (st *stake) believeIn(a *answer) {
-	if st.tenure != a.tenure {
-		st.tenure, st.locked = a.tenure, 0 // a new record counts from nothing
+func (br *branch) believeIn(a *answer) {
+	if br.recordID != a.recordID {
+		br.recordID, br.locked = a.recordID, 0 // a new record counts from nothing
 	}
-	if a.locked > st.locked {
-		st.txn.locked, st.locked = st.txn.locked+a.locked-st.locked, a.locked
+	if a.locked > br.locked {
+		br.txn.locked, br.locked = br.txn.locked+a.locked-br.locked, a.locked
 	}
-	if st.belief == none {
-		st.setBelief(held)
+	if br.belief == none {
+		br.setBelief(held)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // A backlog is the transactions that wait in the client for a shard, because it is away or for credit.
-// They have no stake there, and either hold nothing or will yield, so however many there are, they cost the others nothing.
+// They have no branch there, and either hold nothing or will yield, so however many there are, they cost the others nothing.
 //
 //  1. They stand in the order in which their work first began. So one that has already waited, for another shard or in an
 //     earlier attempt, does not wait its turn a second time.
@@ -83,7 +83,7 @@ func (b *backlog) oldestRefusable() *heldBack { return b.refusable.Front().Value
 // Only a transaction that has asked nothing yet is, and only while all its calls are for one shard.
 func (h *Holder) holdBack(c *Call) bool {
 	t := c.txn
-	if len(t.stakes) > 0 || len(c.parts) == 0 {
+	if len(t.branches) > 0 || len(c.parts) == 0 {
 		return false
 	}
 	s := &h.shards[c.parts[0].shard]
@@ -113,11 +113,11 @@ func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
 		return false
 	}
 	t := c.txn
-	return t.mayYield() && len(t.calls) == 1 && !t.sharded && !c.spans && t.holdsBeside(s) && !t.hasStake(s)
+	return t.mayYield() && len(t.calls) == 1 && !t.sharded && !c.spans && t.holdsBeside(s) && !t.hasBranch(s)
 }
 
-func (t *Txn) hasStake(s *shard) bool {
-	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s })
+func (t *Txn) hasBranch(s *shard) bool {
+	return slices.ContainsFunc(t.branches, func(br *branch) bool { return br.shard == s })
 }
 
 func (h *Holder) joinBacklog(t *Txn, s *shard) {
@@ -130,7 +130,7 @@ func (s *shard) open(now clock.Time) bool { return s.bound && !s.frozen && s.lin
 func (h *Holder) enqueue(t *Txn, s *shard, since clock.Time, push func(*list.List, any) *list.Element) {
 	b, member := &s.backlog, &heldBack{txn: t, shard: s, since: since}
 	t.heldBack = member
-	if len(t.stakes) > 0 {
+	if len(t.branches) > 0 {
 		member.holder = push(&b.holders, member)
 	} else if !t.Persistent {
 		member.refusable = push(&b.refusable, member)
@@ -228,23 +228,23 @@ func (b *backlog) due() clock.Time {
 
 // takeBack returns to the backlog the first calls that went to an owner whose state is now lost, as if they never had.
 func (h *Holder) takeBack(s *shard) {
-	stakes := slices.DeleteFunc(slices.Clone(s.stakes), func(st *stake) bool { return !st.onlyBegun() })
-	slices.SortFunc(stakes, func(a, b *stake) int { return cmp.Compare(b.requests[0].id, a.requests[0].id) })
-	for _, st := range stakes {
-		t, r := st.txn, st.requests[0]
+	branches := slices.DeleteFunc(slices.Clone(s.branches), func(br *branch) bool { return !br.onlyBegun() })
+	slices.SortFunc(branches, func(a, b *branch) int { return cmp.Compare(b.requests[0].id, a.requests[0].id) })
+	for _, br := range branches {
+		t, r := br.txn, br.requests[0]
 		since := r.since
 		r.remove()
-		h.removeStake(st)
+		h.removeBranch(br)
 		h.enqueue(t, s, since, (*list.List).PushFront)
 	}
 }
 
 // onlyBegun reports whether all that the transaction has done is to ask this shard for a whole table's keys.
-func (st *stake) onlyBegun() bool {
-	t := st.txn
-	if len(t.stakes) != 1 || len(t.calls) != 1 || len(st.requests) != 1 || st.belief != none || st.tenure != 0 {
+func (br *branch) onlyBegun() bool {
+	t := br.txn
+	if len(t.branches) != 1 || len(t.calls) != 1 || len(br.requests) != 1 || br.belief != none || br.recordID != 0 {
 		return false
 	}
-	r := st.requests[0]
+	r := br.requests[0]
 	return (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && r.sent && !r.call.spans && !r.part.ask.table.IsSharded()
 }

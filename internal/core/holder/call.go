@@ -34,7 +34,7 @@ type Call struct {
 	parts  []part // by table, and then by shard: the order in which every call waits
 	chunks []chunk
 	packed []byte
-	lent   bool           // a census may still be reading packed and chunks, so they are not used again
+	lent   bool           // a recount may still be reading packed and chunks, so they are not used again
 	keys   []keyspace.Key // scratch space for sorting
 
 	txn      *Txn // nil once finished
@@ -46,8 +46,8 @@ type Call struct {
 	queuing
 	span
 	picking
-	yield  *YieldError // set once it is being withdrawn in order to yield
-	census *census     // set while its keys are being counted
+	yield   *YieldError // set once it is being withdrawn in order to yield
+	recount *recount    // set while its keys are being counted
 }
 
 // A Request is some keys of one table, in one mode.
@@ -345,25 +345,25 @@ func (c *Call) awaited() *request {
 	return nil
 }
 
-// givesUpOn reports whether c should fail, now that the shard of st has been away for long.
+// givesUpOn reports whether c should fail, now that the shard of br has been away for long.
 // Where the transaction has locks it waits for as long as its lease: there is nothing else that it could do without them.
-func (c *Call) givesUpOn(st *stake, pastLease bool) bool {
-	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.stake == st && !r.granted }) {
+func (c *Call) givesUpOn(br *branch, pastLease bool) bool {
+	if !slices.ContainsFunc(c.requests, func(r *request) bool { return r.branch == br && !r.granted }) {
 		return false
 	}
-	if st.hasLocks() {
+	if br.hasLocks() {
 		return pastLease
 	}
-	return !c.locks() || st.txn.cannotWaitFor(st.shard)
+	return !c.locks() || br.txn.cannotWaitFor(br.shard)
 }
 
 // cannotWaitFor reports whether t could hold others up for as long as s is away. One that may yield lets go if it does.
 func (t *Txn) cannotWaitFor(s *shard) bool { return t.holdsBeside(s) && !t.holdsIn(s) && !t.mayYield() }
 
 func (t *Txn) holdsIn(s *shard) bool {
-	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard == s && st.hasLocks() })
+	return slices.ContainsFunc(t.branches, func(br *branch) bool { return br.shard == s && br.hasLocks() })
 }
 
 func (t *Txn) holdsBeside(s *shard) bool {
-	return slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.shard != s && st.belief != none })
+	return slices.ContainsFunc(t.branches, func(br *branch) bool { return br.shard != s && br.belief != none })
 }

@@ -62,24 +62,24 @@ func (l *Link) hasCredit(now clock.Time) bool {
 	return len(l.credit.unread) < l.credit.limit && now >= l.credit.pauseUntil && !l.silent(now)
 }
 
-// A line is oldest first. A place in it can outlive its request, and even its stake, which is reused.
+// A line is oldest first. A place in it can outlive its request, and even its branch, which is reused.
 type line []place
 
 type place struct {
-	stake *stake
-	id    uint64
+	branch *branch
+	id     uint64
 }
 
 func (l *line) join(r *request) {
-	r.putOff, r.stake.somePutOff, *l = true, true, append(*l, place{r.stake, r.id})
+	r.putOff, r.branch.somePutOff, *l = true, true, append(*l, place{r.branch, r.id})
 }
 
 // oldest returns the request that is next, or nil.
 func (l *line) oldest() *request {
 	for ; len(*l) > 0; *l = (*l)[1:] {
-		if p := (*l)[0]; len(p.stake.requests) > 0 && p.stake.shard.bound {
-			if i, found := p.stake.findRequest(p.id); found && p.stake.requests[i].putOff {
-				return p.stake.requests[i]
+		if p := (*l)[0]; len(p.branch.requests) > 0 && p.branch.shard.bound {
+			if i, found := p.branch.findRequest(p.id); found && p.branch.requests[i].putOff {
+				return p.branch.requests[i]
 			}
 		}
 	}
@@ -89,13 +89,13 @@ func (l *line) oldest() *request {
 
 // lineFor returns where r has to wait for credit, or nil if it may be sent now.
 func (h *Holder) lineFor(r *request) *line {
-	st, l := r.stake, r.stake.shard.link
+	br, l := r.branch, r.branch.shard.link
 	switch {
-	case st.txn.Locked() >= heavy:
+	case br.txn.Locked() >= heavy:
 		return nil
-	case st.asked && r.call != nil && r.call.spans:
+	case br.asked && r.call != nil && r.call.spans:
 		return h.lineForPart(r)
-	case st.asked || r.alone || l.hasCredit(h.now) && !st.requests[0].putOff:
+	case br.asked || r.alone || l.hasCredit(h.now) && !br.requests[0].putOff:
 		return nil
 	}
 	return &l.credit.queue
@@ -105,14 +105,14 @@ func (h *Holder) lineFor(r *request) *line {
 // lets go, every call behind it rearranges all its parts at once. So a part is given back only when there is credit, and the
 // request that takes its place goes with that. Its edges are in sight all the while, so there is no hurry, and no need to refuse it.
 func (h *Holder) lineForPart(r *request) *line {
-	st, l := r.stake, r.stake.shard.link
-	i, _ := st.findRequest(r.id)
+	br, l := r.branch, r.branch.shard.link
+	i, _ := br.findRequest(r.id)
 	switch givesBack := r.op == wire.Op_WITHDRAW; {
 	case r.call.failure != nil || r.sent && !givesBack:
 		return nil
-	case givesBack && !l.hasCredit(h.now), i > 0 && st.requests[i-1].putOff:
+	case givesBack && !l.hasCredit(h.now), i > 0 && br.requests[i-1].putOff:
 		return &l.credit.again
-	case !givesBack && !r.aside && !l.hasCredit(h.now):
+	case !givesBack && !r.passive && !l.hasCredit(h.now):
 		return &l.credit.queue
 	}
 	return nil
@@ -129,18 +129,18 @@ func (h *Holder) spendCredit(l *Link) {
 			c.shortage = shortage{}
 			return
 		}
-		h.letIn(r.stake)
+		h.letIn(r.branch)
 	}
 	h.shed(l)
 }
 
-// letIn sends all the requests of a stake that wait for credit, in order.
-func (h *Holder) letIn(st *stake) {
-	if !st.somePutOff || !st.shard.bound {
+// letIn sends all the requests of a branch that wait for credit, in order.
+func (h *Holder) letIn(br *branch) {
+	if !br.somePutOff || !br.shard.bound {
 		return
 	}
-	st.somePutOff = false
-	for _, r := range st.requests {
+	br.somePutOff = false
+	for _, r := range br.requests {
 		if r.putOff {
 			h.resend(r)
 		}
@@ -158,18 +158,18 @@ func (h *Holder) sendNewcomer(c *credit) bool {
 func (h *Holder) sendAgain(c *credit) bool {
 	r := c.again.oldest()
 	if r != nil {
-		h.letIn(r.stake)
+		h.letIn(r.branch)
 	}
 	return r != nil
 }
 
 // noLongerAlone must come before any further call of t.
 func (h *Holder) noLongerAlone(t *Txn) {
-	if len(t.stakes) == 0 || len(t.stakes[0].requests) == 0 {
+	if len(t.branches) == 0 || len(t.branches[0].requests) == 0 {
 		return
 	}
-	r := t.stakes[0].requests[0]
-	hurry := r.alone && r.putOff && r.stake.shard.bound
+	r := t.branches[0].requests[0]
+	hurry := r.alone && r.putOff && r.branch.shard.bound
 	if r.alone = false; hurry {
 		h.resend(r)
 	}

@@ -47,7 +47,7 @@ const fewLinks = 32
 // pruneLinks forgets the addresses that have no connection, own no shard and are not seeds, whenever the list has doubled.
 // A client that has lost every connection dials them all in turn, and nodes may get a new address with every restart.
 func (h *Holder) pruneLinks() {
-	if len(h.roster) < max(h.pruneAt, fewLinks) {
+	if len(h.linkList) < max(h.pruneAt, fewLinks) {
 		return
 	}
 	needed := map[*Link]bool{}
@@ -57,10 +57,10 @@ func (h *Holder) pruneLinks() {
 	for i := range h.shards {
 		needed[h.shards[i].link] = true
 	}
-	h.roster = slices.DeleteFunc(h.roster, func(l *Link) bool { return l.conn == nil && !needed[l] })
+	h.linkList = slices.DeleteFunc(h.linkList, func(l *Link) bool { return l.conn == nil && !needed[l] })
 	clear(h.links)
-	for _, l := range h.roster {
+	for _, l := range h.linkList {
 		h.links[l.addr] = l
 	}
-	h.pruneAt = 2 * len(h.roster)
+	h.pruneAt = 2 * len(h.linkList)
 }

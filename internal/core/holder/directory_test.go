@@ -17,8 +17,8 @@ func TestAClientForgetsAddressesThatNoLongerOwnAShard(t *testing.T) {
 	for epoch := range uint64(1000) {
 		learn(1, epoch+1, fmt.Sprintf("pod-%d:1", epoch))
 	}
-	if len(h.links) > 32 || len(h.roster) != len(h.links) {
-		t.Errorf("after 1,000 addresses it has %d links, and lists %d", len(h.links), len(h.roster))
+	if len(h.links) > 32 || len(h.linkList) != len(h.links) {
+		t.Errorf("after 1,000 addresses it has %d links, and lists %d", len(h.links), len(h.linkList))
 	}
 	if h.links["seed:1"] == nil || h.links["steady:1"] != h.shards[0].link || h.links["pod-999:1"] != h.shards[1].link {
 		t.Error("it has forgotten its seed, or an owner")

@@ -21,33 +21,33 @@ import (
 func (h *Holder) checkTrust(s *shard) {
 	if s.believers > 0 && h.now >= s.trustedUntil() {
 		s.unchecked = true
-		for _, st := range s.stakes {
-			if st.belief == held {
-				st.believe(doubted)
+		for _, br := range s.branches {
+			if br.belief == held {
+				br.believe(doubted)
 			}
 		}
 	}
 	if s.unchecked {
 		if s.doubtEnds = s.leasedUntil(); h.now >= s.keptUntil() {
-			h.checkStakes(s)
+			h.checkBranches(s)
 		}
 	}
 	if s.doubters > 0 && h.now >= s.doubtEnds {
 		cause := fmt.Errorf("its lease on shard %d ran out", s.number)
-		for _, st := range slices.Clone(s.stakes) {
-			if st.belief == doubted {
-				h.lose(st, cause)
+		for _, br := range slices.Clone(s.branches) {
+			if br.belief == doubted {
+				h.lose(br, cause)
 			}
 		}
 	}
 }
 
-func (h *Holder) checkStakes(s *shard) {
+func (h *Holder) checkBranches(s *shard) {
 	s.unchecked = false
-	for _, st := range s.stakes {
-		if st.belief == doubted && !st.checking && h.now < s.doubtEnds {
-			st.checking = true
-			h.ask(&request{stake: st, op: wire.Op_CHECK})
+	for _, br := range s.branches {
+		if br.belief == doubted && !br.checking && h.now < s.doubtEnds {
+			br.checking = true
+			h.ask(&request{branch: br, op: wire.Op_CHECK})
 		}
 	}
 }
@@ -58,18 +58,18 @@ func (h *Holder) resumeTrust(s *shard) {
 		return
 	}
 	s.unchecked = false
-	for _, st := range slices.Clone(s.stakes) {
-		if st.belief == doubted && !st.checking {
-			h.endDoubt(st)
+	for _, br := range slices.Clone(s.branches) {
+		if br.belief == doubted && !br.checking {
+			h.endDoubt(br)
 		}
 	}
 }
 
-// endDoubt follows the owner's word that it has kept the locks of st.
-func (h *Holder) endDoubt(st *stake) {
-	t := st.txn
-	if st.believe(held); t.releasing {
-		h.release(st)
+// endDoubt follows the owner's word that it has kept the locks of br.
+func (h *Holder) endDoubt(br *branch) {
+	t := br.txn
+	if br.believe(held); t.releasing {
+		h.release(br)
 		return
 	}
 	for _, c := range slices.Clone(t.calls) {
@@ -79,11 +79,11 @@ func (h *Holder) endDoubt(st *stake) {
 	}
 }
 
-// doubt returns a stake that is in doubt, or nil.
-func (t *Txn) doubt() *stake {
-	for _, st := range t.stakes {
-		if st.belief == doubted {
-			return st
+// doubt returns a branch that is in doubt, or nil.
+func (t *Txn) doubt() *branch {
+	for _, br := range t.branches {
+		if br.belief == doubted {
+			return br
 		}
 	}
 	return nil

@@ -4,11 +4,11 @@
 // It does no I/O and reads no clock. An event and the time go in, and actions come out through Env and Conn.
 // One event is handled at a time.
 //
-// It never learns what a transaction holds, only where it has asked (a stake, noted before anything is sent),
+// It never learns what a transaction holds, only where it has asked (a branch, noted before anything is sent),
 // and it releases by transaction. So an unknown outcome needs no resolving, and a settlement costs it nothing.
 //
 // A request goes only to a node that has announced the shard's epoch on the present connection, and stays with
-// its stake until it is answered. Whenever a shard is announced anew, all that is unanswered goes again, in order.
+// its branch until it is answered. Whenever a shard is announced anew, all that is unanswered goes again, in order.
 package holder
 
 import (
@@ -74,16 +74,16 @@ type Holder struct {
 	wanted  []*shard // those in use, or that were lately
 
 	links      map[string]*Link
-	roster     []*Link // the same, in an order that a replay repeats
+	linkList   []*Link // the same, in an order that a replay repeats
 	turn       int     // whom to ask next for routes
 	nextLookup clock.Time
 	pruneAt    int // see pruneLinks
 	generation uint64
 
-	txns     map[uint64]*Txn // those with stakes
+	txns     map[uint64]*Txn // those with branches
 	watched  []*Txn          // those that Tick must look at
 	failing  []*Txn          // those that have ended, and have calls left for Work to fail
-	unused   []*stake
+	unused   []*branch
 	lastID   uint64
 	lastCall uint64
 
@@ -93,7 +93,7 @@ type Holder struct {
 
 	// Scratch space, so that a request allocates nothing.
 	out       wire.Request
-	rider     wire.Reply
+	piggyback wire.Reply
 	also      []byte
 	gathering wire.Op // see together
 	gathered  []*Link
@@ -156,7 +156,7 @@ func (h *Holder) excusePause(pause time.Duration) {
 			*since = min(since.Add(pause), h.now)
 		}
 	}
-	for _, l := range h.roster {
+	for _, l := range h.linkList {
 		excuse(&l.owedSince)
 	}
 	for _, s := range h.wanted {
@@ -178,9 +178,9 @@ func (h *Holder) Close(now clock.Time) {
 				h.abort(w.oldest(), ErrClosed)
 			}
 		}
-		for _, st := range slices.Clone(s.stakes) {
-			h.abort(st.txn, ErrClosed)
-			h.takeLocks(st.txn)
+		for _, br := range slices.Clone(s.branches) {
+			h.abort(br.txn, ErrClosed)
+			h.takeLocks(br.txn)
 		}
 	}
 }
@@ -188,17 +188,17 @@ func (h *Holder) Close(now clock.Time) {
 // Hangup follows Close. It closes every connection, and fails the releases that have not been confirmed.
 func (h *Holder) Hangup(now clock.Time) {
 	h.now = now
-	for _, l := range h.roster {
+	for _, l := range h.linkList {
 		h.hangup(l)
 	}
 	for _, s := range h.wanted {
-		for _, st := range s.stakes {
-			st.believe(lost)
-			if st.txn.err == errReleased {
-				st.txn.err = s.unavailable()
+		for _, br := range s.branches {
+			br.believe(lost)
+			if br.txn.err == errReleased {
+				br.txn.err = s.unavailable()
 			}
-			st.txn.lostLocks = true
-			h.finishReleases(st.txn)
+			br.txn.lostLocks = true
+			h.finishReleases(br.txn)
 		}
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Owners nudge a blocker every 250 ms. After this long without a nudge, it had stopped blocking.
-const nudgeGap = time.Second
+// Owners notify a blocker every 250 ms. After this long without a blocking notice, it had stopped blocking.
+const noticeGap = time.Second
 
 // enforceIdleLimit ends a transaction that has kept others waiting for the whole limit, and made no call in that time.
 // An owner cannot judge that: a transaction that is quiet there may be busy, or waiting, somewhere else.
@@ -14,10 +14,10 @@ func (h *Holder) enforceIdleLimit(t *Txn, limit time.Duration) {
 	if limit <= 0 {
 		return
 	}
-	if t.idleSince == 0 || len(t.calls) > 0 || h.now.Sub(t.nudged) > nudgeGap {
+	if t.idleSince == 0 || len(t.calls) > 0 || h.now.Sub(t.notified) > noticeGap {
 		t.idleSince = h.now
 	}
-	if t.nudged = h.now; h.now.Sub(t.idleSince) >= limit {
+	if t.notified = h.now; h.now.Sub(t.idleSince) >= limit {
 		h.abort(t, fmt.Errorf("it sat idle for %v, the idle limit, while others waited for it", limit))
 	}
 }

@@ -29,7 +29,7 @@ type Link struct {
 	dialFailed bool  // since the last welcome
 	trouble    error // why it last failed, or why the node serves nothing
 
-	gathered   []wire.Rider // see together
+	gathered   []wire.Piggyback // see together
 	credit     credit
 	overloaded bool       // as the owner last said, on whichever connection
 	shedUntil  clock.Time // see overload.go
@@ -60,7 +60,7 @@ func (h *Holder) link(addr string) *Link {
 		h.pruneLinks()
 		l = &Link{addr: addr, overload: overloadAt(addr)}
 		h.links[addr] = l
-		h.roster = append(h.roster, l)
+		h.linkList = append(h.linkList, l)
 	}
 	return l
 }
@@ -69,7 +69,7 @@ func (l *Link) silent(now clock.Time) bool {
 	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.slowness
 }
 
-// echoed takes a reply for a sign of life only if it shows that requests get through. A node that nudges may be
+// echoed takes a reply for a sign of life only if it shows that requests get through. A node that sends blocking notices may be
 // hearing nothing, and after a silence the way back can recover, with old replies, well before the way there.
 func (l *Link) echoed(echo, now clock.Time) {
 	old := l.silent(now) && now.Sub(echo) > silentAfter+l.slowness
@@ -143,12 +143,12 @@ func (h *Holder) DialFailed(addr string, err error) {
 // Unreachable says why no node has answered, and whether every one has been tried.
 func (h *Holder) Unreachable() (all bool, why error) {
 	var reasons []error
-	for _, l := range h.roster {
+	for _, l := range h.linkList {
 		if l.trouble != nil {
 			reasons = append(reasons, fmt.Errorf("%s: %w", l.addr, l.trouble))
 		}
 	}
-	return len(reasons) == len(h.roster), errors.Join(reasons[:min(len(reasons), 3)]...)
+	return len(reasons) == len(h.linkList), errors.Join(reasons[:min(len(reasons), 3)]...)
 }
 
 // Disconnected reports that conn has failed.
@@ -272,7 +272,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.unbindLeavers(l, r)
 	}
 	h.extendTrust(l, r)
-	h.receiveRiders(l, r)
+	h.receivePiggybacks(l, r)
 	switch r.Kind {
 	case wire.Kind_WELCOME, wire.Kind_SERVING:
 		if l.trouble = nil; r.Text != "" {
@@ -284,8 +284,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.route(r.Routes)
 	case wire.Kind_GONE:
 		h.gone(r)
-	case wire.Kind_UPROOTED:
-		h.uprooted(deadlock.RootOf(r.Obstacle.GetRoot()))
+	case wire.Kind_ROOT_GONE:
+		h.rootGone(deadlock.RootOf(r.Obstacle.GetRoot()))
 	case wire.Kind_KILL:
 		h.killed(l, r)
 	default:
@@ -300,10 +300,10 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	switch r.Kind {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)
-	case wire.Kind_NUDGE:
+	case wire.Kind_BLOCKING:
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
 		h.tellKept(t)
-		h.nudged(t, r.Fresh)
+		h.notified(t, r.Fresh)
 	case wire.Kind_CONTESTED:
 		h.contested(t, r)
 	case wire.Kind_QUEUED:
@@ -340,7 +340,7 @@ func (h *Holder) welcome(r *wire.Reply) error {
 	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.shards):
 		// Its epochs are higher, so this is a failover of every shard. Nodes that still have the old id count as another cluster from now on.
 		h.cluster = r.Cluster.Id
-		for _, l := range h.roster {
+		for _, l := range h.linkList {
 			if l.welcomed {
 				h.drop(l, errors.New("the cluster has been recovered under a new id"))
 			}
@@ -379,15 +379,15 @@ func (h *Holder) lookup(shards []uint32) {
 		return
 	}
 	h.nextLookup = h.now.Add(2 * TickEvery)
-	for range h.roster {
-		h.turn = (h.turn + 1) % len(h.roster)
-		if l := h.roster[h.turn]; l.welcomed && l.trouble == nil && !l.silent(h.now) {
+	for range h.linkList {
+		h.turn = (h.turn + 1) % len(h.linkList)
+		if l := h.linkList[h.turn]; l.welcomed && l.trouble == nil && !l.silent(h.now) {
 			r := h.newRequest(wire.Op_LOOKUP)
 			r.Shards = shards
 			h.send(l, r)
 			return
 		}
 	}
-	h.turn = (h.turn + 1) % len(h.roster)
-	h.dial(h.roster[h.turn])
+	h.turn = (h.turn + 1) % len(h.linkList)
+	h.dial(h.linkList[h.turn])
 }

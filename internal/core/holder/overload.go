@@ -96,9 +96,9 @@ func (h *Holder) shedHolders(l *Link) {
 			if h.now.Sub(r.since) >= longestBurst {
 				l.shedUntil = h.now.Add(shedFor)
 			}
-			h.refuse(r.call, r.stake.shard, l.overload)
+			h.refuse(r.call, r.branch.shard, l.overload)
 		} else {
-			h.letIn(r.stake)
+			h.letIn(r.branch)
 		}
 	}
 }

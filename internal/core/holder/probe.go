@@ -18,13 +18,13 @@ const (
 	longestLine = 16
 )
 
-// waitingAt reports whether the transaction may be standing in a queue of the stake's shard.
-func (st *stake) waitingAt() bool { return slices.ContainsFunc(st.requests, (*request).waits) }
+// waitingAt reports whether the transaction may be standing in a queue of the branch's shard.
+func (br *branch) waitingAt() bool { return slices.ContainsFunc(br.requests, (*request).waits) }
 
-// waitingStakes is how many messages a probe from t takes: a call that spans has a part in each of its shards.
-func (t *Txn) waitingStakes() (n int) {
-	for _, st := range t.stakes {
-		if st.waitingAt() {
+// waitingBranches is how many messages a probe from t takes: a call that spans has a part in each of its shards.
+func (t *Txn) waitingBranches() (n int) {
+	for _, br := range t.branches {
+		if br.waitingAt() {
 			n++
 		}
 	}
@@ -33,7 +33,7 @@ func (t *Txn) waitingStakes() (n int) {
 
 // member returns t as probes know it, or nil if it is not waiting and so is on no cycle.
 func (h *Holder) member(t *Txn) *wire.Member {
-	if !slices.ContainsFunc(t.stakes, (*stake).waitingAt) {
+	if !slices.ContainsFunc(t.branches, (*branch).waitingAt) {
 		return nil
 	}
 	if t.tracker == nil {
@@ -42,8 +42,8 @@ func (h *Holder) member(t *Txn) *wire.Member {
 	return &wire.Member{Id: &wire.TxnID{Client: h.id, Seq: t.Seq}, Priority: t.Priority, Locked: h.weight(t), Born: t.Born}
 }
 
-// nudged handles an owner's word that t blocks someone.
-func (h *Holder) nudged(t *Txn, fresh bool) {
+// notified handles an owner's word that t blocks someone.
+func (h *Holder) notified(t *Txn, fresh bool) {
 	switch self := h.member(t); {
 	case self == nil:
 	case fresh:
@@ -68,7 +68,7 @@ func (h *Holder) startProbes(gap time.Duration) {
 			continue
 		}
 		if p := t.tracker.Start(self, false, h.now); p != nil {
-			cost := max(1, t.waitingStakes())
+			cost := max(1, t.waitingBranches())
 			p.Crowded, share = crowded || len(h.probeLine)*cost > startsPerTick*longestLine, share-cost
 			h.sendProbe(t, p)
 		}
@@ -91,14 +91,14 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 	if p == nil {
 		return
 	}
-	for _, st := range t.stakes {
-		if st.asked && (p.Confirmation != nil || !st.waitingAt()) {
-			h.letIn(st) // a part that stands aside here may be waiting for credit, and can be followed or chosen only once it has left
+	for _, br := range t.branches {
+		if br.asked && (p.Confirmation != nil || !br.waitingAt()) {
+			h.letIn(br) // a passive part here may be waiting for credit, and can be followed or chosen only once it has left
 		}
-		if p.Confirmation == nil && st.waitingAt() || p.Confirmation != nil && st.shard.number == p.Hop.GetShard() {
+		if p.Confirmation == nil && br.waitingAt() || p.Confirmation != nil && br.shard.number == p.Hop.GetShard() {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
-			h.sendFor(st, out)
+			h.sendFor(br, out)
 		}
 	}
 }
@@ -116,13 +116,13 @@ func (s *shard) answerTime() time.Duration {
 // a cycle with no new wait, by gaining a lock. Calls that are merely on their way cost no message.
 func (h *Holder) tendWaits(t *Txn) {
 	var old, young, unheard int
-	for _, st := range t.stakes {
-		for _, r := range st.tellingWaits() {
+	for _, br := range t.branches {
+		for _, r := range br.tellingWaits() {
 			switch {
 			case r == nil:
-			case h.now.Sub(r.since) < st.shard.answerTime():
+			case h.now.Sub(r.since) < br.shard.answerTime():
 				young++
-			case st.shard.bound && st.shard.link.silent(h.now):
+			case br.shard.bound && br.shard.link.silent(h.now):
 				unheard++
 			default:
 				old++
@@ -145,8 +145,8 @@ func (h *Holder) tendWaits(t *Txn) {
 
 // tellingWaits returns the two oldest requests that may be waiting and the latest, or nil for each that there is not.
 // That is enough to tell whether none, one or several have waited for long, and whether any has not.
-func (st *stake) tellingWaits() (waits [3]*request) {
-	rest := st.requests
+func (br *branch) tellingWaits() (waits [3]*request) {
+	rest := br.requests
 	for n := 0; n < 2 && len(rest) > 0; rest = rest[1:] {
 		if rest[0].waits() {
 			waits[n], n = rest[0], n+1
@@ -161,9 +161,9 @@ func (st *stake) tellingWaits() (waits [3]*request) {
 }
 
 // owesFork reports whether a call has begun to wait here since the last FORK.
-func (st *stake) owesFork() bool {
-	for i := len(st.requests) - 1; i >= 0 && st.requests[i].id > st.forkedUpTo; i-- {
-		if r := st.requests[i]; r.waits() {
+func (br *branch) owesFork() bool {
+	for i := len(br.requests) - 1; i >= 0 && br.requests[i].id > br.forkedUpTo; i-- {
+		if r := br.requests[i]; r.waits() {
 			return true
 		}
 	}
@@ -171,28 +171,28 @@ func (st *stake) owesFork() bool {
 }
 
 // owesWeight reports whether the transaction waits here, and the owner may know it by a lesser weight.
-func (st *stake) owesWeight(weight int64) bool {
-	oldest := st.tellingWaits()[0]
-	return oldest != nil && max(oldest.locked, st.forkedWeight) < weight
+func (br *branch) owesWeight(weight int64) bool {
+	oldest := br.tellingWaits()[0]
+	return oldest != nil && max(oldest.locked, br.forkedWeight) < weight
 }
 
 // fork tells owners that the transaction has other calls, since those who queue behind it may be waiting for what it
 // awaits elsewhere, and what it weighs now. A weight that keeps changing is sent once a tick.
 func (h *Holder) fork(t *Txn) {
 	weight, soon := h.weight(t), h.now.Sub(t.forked) < TickEvery/2
-	for _, st := range t.stakes {
+	for _, br := range t.branches {
 		switch {
-		case len(t.calls) > 1 && st.owesFork():
-		case !st.owesWeight(weight):
+		case len(t.calls) > 1 && br.owesFork():
+		case !br.owesWeight(weight):
 			continue
 		case soon:
 			h.watch(t)
 			continue
 		}
-		st.forkedUpTo, st.forkedWeight = h.lastID, weight
+		br.forkedUpTo, br.forkedWeight = h.lastID, weight
 		out := h.newRequest(wire.Op_FORK)
 		h.weigh(t, out)
-		h.sendFor(st, out)
+		h.sendFor(br, out)
 		t.forked = h.now
 	}
 }

@@ -44,7 +44,7 @@ func (h *Holder) setQueuing(t *Txn, c *Call, q queuing) {
 // queued handles an owner's word that a call waits.
 func (h *Holder) queued(t *Txn, reply *wire.Reply) {
 	r := t.request(reply.Id)
-	if r == nil || r.call == nil || !r.waits() || r.aside || r.call.isFailing() {
+	if r == nil || r.call == nil || !r.waits() || r.passive || r.call.isFailing() {
 		return
 	}
 	if c := r.call; !c.spans || h.partQueued(r, reply) {
@@ -67,7 +67,7 @@ func (h *Holder) progress(t *Txn) progress {
 	for p > wire.Progress_RUNNING && t.waits[p] == 0 {
 		p--
 	}
-	away := t.heldBack != nil || slices.ContainsFunc(t.stakes, (*stake).waitsForShard)
+	away := t.heldBack != nil || slices.ContainsFunc(t.branches, (*branch).waitsForShard)
 	if away {
 		p = max(p, wire.Progress_STUCK)
 	}
@@ -84,8 +84,8 @@ func (h *Holder) progress(t *Txn) progress {
 	return progress{state: wire.Progress_BLOCKED_DEEP}
 }
 
-func (st *stake) waitsForShard() bool {
-	return st.shard.away && slices.ContainsFunc(st.requests, func(r *request) bool {
+func (br *branch) waitsForShard() bool {
+	return br.shard.away && slices.ContainsFunc(br.requests, func(r *request) bool {
 		return r.call != nil && r.call.locks() && r.call.awaited() == r
 	})
 }
@@ -104,15 +104,15 @@ func (h *Holder) progressChanged(t *Txn) {
 func (h *Holder) report(t *Txn, p progress) {
 	newRoot := p.root != t.root
 	t.said, t.root, t.reported = p.state, p.root, p.state != wire.Progress_RUNNING
-	for _, st := range t.stakes {
-		st.unsure = st.unsure || newRoot && st.reported
-		switch s := st.shard; {
-		case !st.hasLocks() && st.provisional == 0 || t.releasing || st.progress == p.state && !st.unsure:
+	for _, br := range t.branches {
+		br.unsure = br.unsure || newRoot && br.reported
+		switch s := br.shard; {
+		case !br.hasLocks() && br.provisional == 0 || t.releasing || br.progress == p.state && !br.unsure:
 		case s.open(h.now):
-			st.progress, st.reported, st.unsure = p.state, true, false
+			br.progress, br.reported, br.unsure = p.state, true, false
 			out := h.newRequest(wire.Op_PROGRESS)
 			out.Progress, out.Root = p.state, p.root.Wire()
-			h.sendFor(st, out)
+			h.sendFor(br, out)
 		default:
 			t.reported = true
 			h.watch(t)
@@ -120,11 +120,11 @@ func (h *Holder) report(t *Txn, p progress) {
 	}
 }
 
-// reportAgain is for a stake whose shard has been announced anew: what was last said may never have arrived.
-func (h *Holder) reportAgain(st *stake) {
-	if st.reported {
-		st.unsure, st.txn.reported = true, true
-		h.watch(st.txn)
+// reportAgain is for a branch whose shard has been announced anew: what was last said may never have arrived.
+func (h *Holder) reportAgain(br *branch) {
+	if br.reported {
+		br.unsure, br.txn.reported = true, true
+		h.watch(br.txn)
 	}
 }
 
@@ -132,11 +132,11 @@ func (h *Holder) reportAgain(st *stake) {
 func (h *Holder) setAway(s *shard, away bool) {
 	if s.away != away {
 		s.away = away
-		for _, st := range s.awaited() {
+		for _, br := range s.awaited() {
 			if away {
-				h.standBackFrom(st)
+				h.standBackFrom(br)
 			}
-			h.progressChanged(st.txn)
+			h.progressChanged(br.txn)
 		}
 	}
 }

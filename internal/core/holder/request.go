@@ -9,9 +9,9 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A request is something that a stake's shard has yet to answer. It can outlive the call that made it.
+// A request is something that a branch's shard has yet to answer. It can outlive the call that made it.
 type request struct {
-	stake     *stake
+	branch    *branch
 	call      *Call // nil if nobody waits for the answer
 	part      *part // of that call, if it asks for locks
 	op        wire.Op
@@ -22,7 +22,7 @@ type request struct {
 	sent      bool
 	putOff    bool  // it waits for credit
 	alone     bool  // it is the first that its transaction has asked, in its only call
-	aside     bool  // see span.go
+	passive   bool  // see span.go
 	granted   bool  // provisionally, on the present connection
 	locked    int64 // the weight that it showed
 	reserve   tally // keys of a sharded table that it may yet be granted
@@ -30,7 +30,7 @@ type request struct {
 	unlocks []byte // the packed keys of an UNLOCK, whose table is that of reserve
 }
 
-// waits reports whether r may be standing in a queue, or aside.
+// waits reports whether r may be standing in a queue, or passive.
 func (r *request) waits() bool {
 	return r.sent && !r.granted && (r.op == wire.Op_LOCK || r.op == wire.Op_LOCK_RANGE) && !r.call.noWait
 }
@@ -49,10 +49,10 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
 		t.tableLocks = slices.DeleteFunc(t.tableLocks, func(l tableLock) bool { return l.level > c.level })
-		t.spoilCensuses()
+		t.spoilRecounts()
 	}
 	// A backlog takes a holder only with its one call. That must leave after c is counted, or it would go straight back.
-	if h.addCall(t, c); t.heldBack != nil && len(t.stakes) > 0 {
+	if h.addCall(t, c); t.heldBack != nil && len(t.branches) > 0 {
 		t.leaveBacklog()
 		h.progressChanged(t)
 		h.proceed(t.calls[0])
@@ -70,9 +70,9 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.askToUnlock(c)
 	}
 	h.together(t, wire.Op_CHECK, func() {
-		for _, st := range t.stakes {
-			if c.op == wire.Op_ROLLBACK && st.mayHoldAbove(c.level) || c.op == wire.Op_CHECK && st.belief != none {
-				h.ask(&request{stake: st, call: c, op: c.op, level: c.level})
+		for _, br := range t.branches {
+			if c.op == wire.Op_ROLLBACK && br.mayHoldAbove(c.level) || c.op == wire.Op_CHECK && br.belief != none {
+				h.ask(&request{branch: br, call: c, op: c.op, level: c.level})
 			}
 		}
 	})
@@ -104,7 +104,7 @@ func (h *Holder) proceed(c *Call) {
 		h.finishIfAnswered(c)
 	case c.spans:
 		c.admit()
-		c.exposed = len(t.stakes) > 0 || len(t.calls) > 1
+		c.exposed = len(t.branches) > 0 || len(t.calls) > 1
 		h.arrange(c)
 	default:
 		c.admit()
@@ -113,12 +113,12 @@ func (h *Holder) proceed(c *Call) {
 }
 
 // askPart reports false if c has been refused, or put in a backlog, instead.
-func (h *Holder) askPart(c *Call, p *part, aside bool) bool {
+func (h *Holder) askPart(c *Call, p *part, passive bool) bool {
 	r := h.newRequestOf(c, p.shard, c.op)
 	if r == nil {
 		return false
 	}
-	if r.part, r.aside, p.request, p.next = p, aside, r, p.from; p.ask.table.IsSharded() {
+	if r.part, r.passive, p.request, p.next = p, passive, r, p.from; p.ask.table.IsSharded() {
 		r.reserve = tally{p.ask.table, p.keys}
 	}
 	h.askFor(r)
@@ -133,25 +133,25 @@ func (h *Holder) newRequestOf(c *Call, shard int, op wire.Op) *request {
 		h.progressChanged(t)
 		return nil
 	}
-	if s.hopeless(h.now) && t.cannotWaitFor(s) {
+	if s.downTooLong(h.now) && t.cannotWaitFor(s) {
 		h.want(s)
 		h.refuse(c, s, s.unavailable())
 		return nil
 	}
-	st := h.stake(t, s)
-	st.level = max(st.level, c.level)
-	r := &st.firstRequest
-	if r.stake != nil {
+	br := h.branch(t, s)
+	br.level = max(br.level, c.level)
+	r := &br.firstRequest
+	if r.branch != nil {
 		r = new(request)
 	}
-	*r = request{stake: st, call: c, op: op, level: c.level, since: h.now, alone: !st.asked && len(c.requests) == 0 && len(t.stakes) == 1 && len(t.calls) == 1}
+	*r = request{branch: br, call: c, op: op, level: c.level, since: h.now, alone: !br.asked && len(c.requests) == 0 && len(t.branches) == 1 && len(t.calls) == 1}
 	return r
 }
 
 // askFor is ask for a request of a call for locks.
 func (h *Holder) askFor(r *request) {
-	t := r.stake.txn
-	if h.ask(r); r.stake.shard.away {
+	t := r.branch.txn
+	if h.ask(r); r.branch.shard.away {
 		h.progressChanged(t)
 	}
 	if len(t.calls) > 1 {
@@ -163,7 +163,7 @@ func (h *Holder) askFor(r *request) {
 func (h *Holder) ask(r *request) {
 	h.lastID++
 	r.id = h.lastID
-	r.stake.requests = append(r.stake.requests, r)
+	r.branch.requests = append(r.branch.requests, r)
 	if r.call != nil {
 		r.call.requests = append(r.call.requests, r)
 	}
@@ -179,16 +179,16 @@ func (h *Holder) resend(r *request) {
 	if !r.waits() {
 		return
 	}
-	t := r.stake.txn
-	if r.stake.forkedUpTo = 0; len(t.calls) > 1 {
+	t := r.branch.txn
+	if r.branch.forkedUpTo = 0; len(t.calls) > 1 {
 		t.changed = true
 		h.watch(t)
 	}
 }
 
 func (h *Holder) transmit(r *request) {
-	st := r.stake
-	if !st.shard.bound {
+	br := r.branch
+	if !br.shard.bound {
 		return
 	}
 	if line := h.lineFor(r); line != nil {
@@ -196,25 +196,25 @@ func (h *Holder) transmit(r *request) {
 		return
 	}
 	r.putOff = false
-	h.letIn(st) // a stake's requests leave in order
+	h.letIn(br) // a branch's requests leave in order
 	h.sendRequest(r)
 }
 
 func (h *Holder) sendRequest(r *request) {
-	st := r.stake
+	br := r.branch
 	out := h.newRequest(r.op)
 	out.Id, out.Level = r.id, r.level
-	if c, t := r.call, st.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
+	if c, t := r.call, br.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
 		if p := r.part; p == nil {
-			out.Table, out.Mode, out.Level, out.Keys = uint64(c.census.table), uint32(c.census.mode), c.census.level, c.census.question
+			out.Table, out.Mode, out.Level, out.Keys = uint64(c.recount.table), uint32(c.recount.mode), c.recount.level, c.recount.question
 		} else {
 			out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
 			out.Part, out.More, out.Total, p.ask.sum.sent = uint32(p.next-p.from), p.next+1 < p.to, uint32(p.ask.sum.total), true
-			out.Provisional, out.Aside, out.Limit = c.spans, r.aside || c.peeking, c.mostToTake(p)
+			out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
 		}
 		if out.Alone, r.leftAlone = r.alone, r.alone; !r.alone {
 			h.weigh(t, out)
-			r.locked, out.Holds = out.Locked, st.hasLocks()
+			r.locked, out.Holds = out.Locked, br.hasLocks()
 		}
 		out.NoWait, out.Label, out.MayYield, out.Traced = c.noWait, t.Label, t.mayYield(), c.Traced
 	} else if r.op == wire.Op_WITHDRAW {
@@ -222,42 +222,42 @@ func (h *Holder) sendRequest(r *request) {
 	} else if r.op == wire.Op_UNLOCK {
 		out.Table, out.Keys = uint64(r.reserve.table), r.unlocks
 	}
-	r.sent, r.putOff, r.since, st.asked = true, false, h.now, true
-	h.sendFor(st, out)
+	r.sent, r.putOff, r.since, br.asked = true, false, h.now, true
+	h.sendFor(br, out)
 }
 
-// sendFor addresses out to the shard of st, and drops it if that is not bound.
-func (h *Holder) sendFor(st *stake, out *wire.Request) {
-	if s := st.shard; s.bound {
-		out.Txn, out.Shard, out.Epoch = st.txn.Seq, s.number, s.epoch
+// sendFor addresses out to the shard of br, and drops it if that is not bound.
+func (h *Holder) sendFor(br *branch, out *wire.Request) {
+	if s := br.shard; s.bound {
+		out.Txn, out.Shard, out.Epoch = br.txn.Seq, s.number, s.epoch
 		if out.Op == h.gathering {
-			h.gather(s.link, st.txn, out)
+			h.gather(s.link, br.txn, out)
 		} else {
-			n := max(len(st.kept)-wire.MaxKept, 0)
-			out.Kept, st.kept = st.kept[n:], st.kept[:n]
+			n := max(len(br.kept)-wire.MaxKept, 0)
+			out.Kept, br.kept = br.kept[n:], br.kept[:n]
 			h.send(s.link, out)
 		}
 	}
 }
 
-// findRequest returns where the request with that id is among those of st, if it is.
-func (st *stake) findRequest(id uint64) (at int, found bool) {
-	return slices.BinarySearchFunc(st.requests, id, func(r *request, id uint64) int { return cmp.Compare(r.id, id) })
+// findRequest returns where the request with that id is among those of br, if it is.
+func (br *branch) findRequest(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(br.requests, id, func(r *request, id uint64) int { return cmp.Compare(r.id, id) })
 }
 
-// isOut reports whether r, which c made, is still unanswered. Once its stake is released it is not, and its memory may be in other use.
+// isOut reports whether r, which c made, is still unanswered. Once its branch is released it is not, and its memory may be in other use.
 func (r *request) isOut(c *Call) bool {
 	if r.call != c {
 		return false
 	}
-	_, found := r.stake.findRequest(r.id)
+	_, found := r.branch.findRequest(r.id)
 	return found
 }
 
 func (r *request) remove() {
 	r.setGranted(false)
-	if i, found := r.stake.findRequest(r.id); found {
-		r.stake.requests = fifo.Delete(r.stake.requests, i)
+	if i, found := r.branch.findRequest(r.id); found {
+		r.branch.requests = fifo.Delete(r.branch.requests, i)
 		r.countWithdrawal(-1)
 	}
 	if c := r.call; c != nil {
@@ -280,8 +280,8 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 		h.abandon(c, ErrWithdrawn)
 	case c.spans || c.parts[0].request == nil:
 		h.fail(c, ErrWithdrawn)
-	case c.parts[0].request.sent && c.parts[0].request.stake.shard.bound:
-		h.letIn(c.parts[0].request.stake) // it may have been granted while its connection was down
+	case c.parts[0].request.sent && c.parts[0].request.branch.shard.bound:
+		h.letIn(c.parts[0].request.branch) // it may have been granted while its connection was down
 		h.withdraw(c.parts[0].request)
 	default:
 		h.abandon(c, ErrWithdrawn)
@@ -324,7 +324,7 @@ func (h *Holder) abandon(c *Call, err error) {
 }
 
 func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
-	// The end of one call can start a census, and so end another.
+	// The end of one call can start a recount, and so end another.
 	for i := len(t.calls) - 1; i >= 0; i = min(i, len(t.calls)) - 1 {
 		if c := t.calls[i]; which(c) {
 			h.abandon(c, err)
@@ -355,7 +355,7 @@ func (h *Holder) finish(c *Call, err error) {
 			t.tracker.Reset()
 		}
 	}
-	c.Err, c.txn, c.census, t.idleSince = err, nil, nil, 0
+	c.Err, c.txn, c.recount, t.idleSince = err, nil, nil, 0
 	h.env.Finished(c)
-	h.startCensus(t)
+	h.startRecount(t)
 }

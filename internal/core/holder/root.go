@@ -54,9 +54,9 @@ func (h *Holder) stands(root deadlock.Root) bool {
 	return h.now >= news.goneUntil
 }
 
-// uprooted handles an owner's word that a root has gone. Each transaction learns of it at its next report:
+// rootGone handles an owner's word that a root has gone. Each transaction learns of it at its next report:
 // one member of a deadlock is enough to end the others' being stuck.
-func (h *Holder) uprooted(root deadlock.Root) {
+func (h *Holder) rootGone(root deadlock.Root) {
 	if news, asked := h.roots.news[root]; asked {
 		news.goneUntil = h.now.Add(rootMemory)
 		h.noteRoot(root, news)

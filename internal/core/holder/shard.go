@@ -11,7 +11,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A shard is what the client knows of one: where it is, and who has a stake in it.
+// A shard is what the client knows of one: where it is, and who has a branch in it.
 type shard struct {
 	number uint32
 	epoch  uint64
@@ -21,19 +21,19 @@ type shard struct {
 	place  int   // in link.shards, if so
 	frozen bool  // as in wire.Served
 
-	away      bool       // it has not been well for awayAfter
+	away      bool       // it has not been healthy for awayAfter
 	tried     bool       // its first connection has been made, or has failed
 	trusted   clock.Time // what earlier connections promised
 	kept      clock.Time // how long their lock tables keep the locks
 	leased    clock.Time // and how far they renewed the client's lease
-	doubtEnds clock.Time // when the stakes that are in doubt are given up
+	doubtEnds clock.Time // when the branches that are in doubt are given up
 	downSince clock.Time // 0 while all is well
 	resent    clock.Time // when the last request left that was sent again on binding
 
 	backlog   backlog
 	watches   map[deadlock.TxnID]*watch // by obstacle
-	stakes    []*stake
-	believers int // stakes that hold locks and have no doubt of it
+	branches  []*branch
+	believers int // branches that hold locks and have no doubt of it
 	doubters  int
 	unchecked bool // some of those may not have asked the owner
 	lastUse   clock.Time
@@ -70,24 +70,24 @@ func (s *shard) leasedUntil() clock.Time {
 	return s.leased
 }
 
-// well is false until the owner has read all that it was sent again. A new connection alone proves nothing:
+// healthy is false until the owner has read all that it was sent again. A new connection alone proves nothing:
 // one after another could renew the lease and never get as far as the call that closes a cycle.
-func (s *shard) well(now clock.Time) bool {
+func (s *shard) healthy(now clock.Time) bool {
 	return s.answers(now) && s.link.echo >= s.resent
 }
 
 func (s *shard) answers(now clock.Time) bool { return s.bound && !s.frozen && !s.link.silent(now) }
 
 func (s *shard) downFor(now clock.Time) time.Duration {
-	if s.downSince == 0 || s.well(now) {
+	if s.downSince == 0 || s.healthy(now) {
 		return 0
 	}
 	return now.Sub(s.downSince)
 }
 
-// hopeless gives more time to an owner that is in touch: after a break, its queue can use up all that was left.
+// downTooLong gives more time to an owner that is in touch: after a break, its queue can use up all that was left.
 // It need not have said that it is overloaded, since it says that only to the links that ask for much.
-func (s *shard) hopeless(now clock.Time) bool {
+func (s *shard) downTooLong(now clock.Time) bool {
 	down := s.downFor(now)
 	if down < giveUpAfter {
 		return false
@@ -98,7 +98,7 @@ func (s *shard) hopeless(now clock.Time) bool {
 }
 
 func (s *shard) inUse() bool {
-	return len(s.stakes) > 0 || s.backlog.line.Len() > 0 || len(s.watches) > 0
+	return len(s.branches) > 0 || s.backlog.line.Len() > 0 || len(s.watches) > 0
 }
 
 // want has Tick tend s from now on.
@@ -144,7 +144,7 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	s.tried = s.tried || s.link != nil && s.link.dialFailed
 	h.setAway(s, s.downFor(h.now) >= s.awayAfter())
-	if s.well(h.now) {
+	if s.healthy(h.now) {
 		s.downSince, s.tried = 0, true
 		return true
 	}
@@ -152,24 +152,24 @@ func (h *Holder) tend(s *shard) bool {
 	if s.link != nil {
 		h.dial(s.link)
 	}
-	if s.hopeless(h.now) {
+	if s.downTooLong(h.now) {
 		// Had the lease not been renewed, it would by now have ended those that hold locks here.
 		err, pastLease := s.unavailable(), s.downFor(h.now) >= h.config.Lease
-		for _, st := range s.awaited() {
-			h.failCalls(st.txn, err, func(c *Call) bool { return c.givesUpOn(st, pastLease) })
+		for _, br := range s.awaited() {
+			h.failCalls(br.txn, err, func(c *Call) bool { return c.givesUpOn(br, pastLease) })
 		}
 	}
 	return false
 }
 
 // awaited leaves out the releases that go on in the background, which pile up while a shard is away.
-func (s *shard) awaited() (stakes []*stake) {
-	for _, st := range s.stakes {
-		if len(st.txn.calls) > 0 {
-			stakes = append(stakes, st)
+func (s *shard) awaited() (branches []*branch) {
+	for _, br := range s.branches {
+		if len(br.txn.calls) > 0 {
+			branches = append(branches, br)
 		}
 	}
-	return stakes
+	return branches
 }
 
 func (h *Holder) noteDown(s *shard) {
@@ -256,17 +256,17 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 // startAfresh is for a shard that has lost its state. That settles every release, and undoes every request.
 func (h *Holder) startAfresh(s *shard) {
 	var cause error // made only if needed: a failover brings thousands of shards to a client that uses none of them
-	for _, st := range slices.Clone(s.stakes) {
-		if st.hasLocks() {
+	for _, br := range slices.Clone(s.branches) {
+		if br.hasLocks() {
 			if cause == nil {
 				cause = fmt.Errorf("shard %d lost its state", s.number)
 			}
-			h.lose(st, cause)
+			h.lose(br, cause)
 		}
 	}
-	for _, st := range slices.Clone(s.stakes) {
-		if t := st.txn; st.belief >= releasing {
-			h.removeStake(st)
+	for _, br := range slices.Clone(s.branches) {
+		if t := br.txn; br.belief >= releasing {
+			h.removeBranch(br)
 			h.finishReleases(t)
 		}
 	}
@@ -301,22 +301,22 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 // resendAll keeps the order in which the requests were made, and reports whether there were any.
 func (h *Holder) resendAll(s *shard) bool {
 	var all []*request
-	for _, st := range s.stakes {
-		for _, r := range st.requests {
+	for _, br := range s.branches {
+		for _, r := range br.requests {
 			all, r.putOff = append(all, r), false
 		}
-		h.reportAgain(st)
+		h.reportAgain(br)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
 	for _, r := range all {
-		patient := r.alone || r.sent && (r.aside || r.granted)
+		patient := r.alone || r.sent && (r.passive || r.granted)
 		h.forgetAnswers(r)
 		if patient && r.op != wire.Op_WITHDRAW {
 			s.link.credit.again.join(r)
 		} else if line := h.lineFor(r); line != nil {
 			line.join(r)
 		} else {
-			h.letIn(r.stake)
+			h.letIn(r.branch)
 			h.resend(r)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // last call admitted has vouched for all of them, and a call that an owner has let wait is not refused later.
 //
 // So every part carries a guess at that sum, which takes every key of every call that is out for a new one.
-// Only if the guess is refused is the true sum worth finding (see census), and the call tries once more.
+// Only if the guess is refused is the true sum worth finding (see recount), and the call tries once more.
 //
 // LockAvailable cannot know how many keys it will get, so each of its rounds is admitted by itself.
 //
@@ -71,11 +71,11 @@ type tally struct {
 type sum struct {
 	total   int
 	known   bool
-	counted bool // total is from a census, and no guess
+	counted bool // total is from a recount, and no guess
 	sent    bool
 }
 
-// callsIfSharded returns the calls among which to look for a census. A transaction that keeps to whole tables,
+// callsIfSharded returns the calls among which to look for a recount. A transaction that keeps to whole tables,
 // or has ended, can have thousands, and then no step goes through them.
 func (t *Txn) callsIfSharded() []*Call {
 	if !t.sharded || t.err != nil {
@@ -155,7 +155,7 @@ func (t *Txn) guess(tables map[keyspace.Table]int) {
 
 // countWithdrawal adds the keys of r to those that are being withdrawn, or with a sign of -1 takes them off.
 func (r *request) countWithdrawal(sign int) {
-	t := r.stake.txn
+	t := r.branch.txn
 	if r.op != wire.Op_WITHDRAW || r.reserve.keys == 0 {
 		return
 	} else if t.withdrawing == nil {
@@ -166,34 +166,34 @@ func (r *request) countWithdrawal(sign int) {
 
 // entries returns what t retains in a table over all shards, as they last said.
 func (t *Txn) entries(table keyspace.Table) (total int) {
-	for _, st := range t.stakes {
-		total += st.entries[table]
+	for _, br := range t.branches {
+		total += br.entries[table]
 	}
 	return total
 }
 
-func (st *stake) noteEntries(table keyspace.Table, entries int) {
-	if st.entries == nil {
-		st.entries = map[keyspace.Table]int{}
+func (br *branch) noteEntries(table keyspace.Table, entries int) {
+	if br.entries == nil {
+		br.entries = map[keyspace.Table]int{}
 	}
-	st.entries[table] = entries
+	br.entries[table] = entries
 }
 
 // updateEntries takes in an answer about one table. It has no figure if the owner has no record of the transaction.
-func (st *stake) updateEntries(table keyspace.Table, retained []*wire.Retained) {
-	delete(st.entries, table)
-	st.addEntries(retained)
+func (br *branch) updateEntries(table keyspace.Table, retained []*wire.Retained) {
+	delete(br.entries, table)
+	br.addEntries(retained)
 }
 
-func (st *stake) setEntries(retained []*wire.Retained) {
-	clear(st.entries)
-	st.addEntries(retained)
+func (br *branch) setEntries(retained []*wire.Retained) {
+	clear(br.entries)
+	br.addEntries(retained)
 }
 
-func (st *stake) addEntries(retained []*wire.Retained) {
+func (br *branch) addEntries(retained []*wire.Retained) {
 	for _, r := range retained {
 		if table := keyspace.Table(r.Table); table.IsSharded() {
-			st.noteEntries(table, int(r.Entries))
+			br.noteEntries(table, int(r.Entries))
 		}
 	}
 }

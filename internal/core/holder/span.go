@@ -14,21 +14,21 @@ import (
 //     waits for it, and is tried once more when the lead is next in its line. It waits only when it has become the lead.
 //     So calls wait for each other in that order, which makes no cycle and starves nobody, and yet the other parts are
 //     mostly in hand when the wait is over.
-//  3. While the lead waits for something long, the call is aloof: it gives back all other parts, wanted or not.
+//  3. While the lead waits for something long, the call is lead-only: it gives back all other parts, wanted or not.
 //     After three such waits it keeps to rule 2, unless it waits for a range (rule 10 of the contract) or a shard.
-//     Thousands may have piled up with it, and would form a knot. So afterwards it is aloof in deep waits too.
-//  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns aloof.
+//     Thousands may have piled up with it, and would form a knot. So afterwards it is lead-only in deep waits too.
+//  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns lead-only.
 //  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
-//     So such a part stands aside at its owner, where it has its edges but reserves nothing and is never granted.
-//  6. A transaction's first call comes to the gate of its first part's table. While it is kept outside there, it is aloof.
+//     So such a part is passive at its owner, where it has its edges but reserves nothing and is never granted.
+//  6. A transaction's first call comes to the gate of its first part's table. While it is kept outside there, it is lead-only.
 //
-// A provisional grant stays among its stake's requests, and is asked for again on a new connection like any other. So the
+// A provisional grant stays among its branch's requests, and is asked for again on a new connection like any other. So the
 // transaction need not believe in it, and is not aborted if it is lost. An owner takes no lock away without ending the
 // connection or the epoch, so a grant that came on the present connection is good for as long as the shard is trusted.
 type span struct {
 	spans                 bool  // the call has several parts
 	lead                  *part // nil while none is known to wait
-	aloof                 bool
+	leadOnly              bool
 	replaces, keepsShards bool // see keptWithLead
 	next                  bool // the lead has been first in its line
 	longWaits, deepWaits  int
@@ -42,16 +42,16 @@ const maxLongWaits, maxDeepWaits = 3, 16
 
 // arrange asks for the parts of c and gives them back, as the rules say. It reports false if c has ended.
 func (h *Holder) arrange(c *Call) bool {
-	if c.isFailing() || c.failure != nil || c.census != nil || c.pending == 0 {
+	if c.isFailing() || c.failure != nil || c.recount != nil || c.pending == 0 {
 		return true
 	}
 	h.chooseLead(c)
 	pastLead := false
 	for i := range c.parts {
 		p := &c.parts[i]
-		wanted := p == c.lead || (!c.aloof || c.keptWithLead(p)) && !(pastLead && p.contended) || p.awaitsAdmission()
+		wanted := p == c.lead || (!c.leadOnly || c.keptWithLead(p)) && !(pastLead && p.contended) || p.awaitsAdmission()
 		pastLead = pastLead || p == c.lead
-		if p.request != nil && p.request.aside == wanted {
+		if p.request != nil && p.request.passive == wanted {
 			h.giveBack(c, p)
 		}
 		if p.request == nil && (wanted || c.exposed && c.waits()) && !h.askPart(c, p, !wanted) {
@@ -66,7 +66,7 @@ func (p *part) awaitsAdmission() bool {
 	return p.request != nil && p.request.alone && !p.request.granted && !p.contended
 }
 
-// keptWithLead reports whether even an aloof call keeps p, which is in the table of its lead. That is so in two cases.
+// keptWithLead reports whether even a lead-only call keeps p, which is in the table of its lead. That is so in two cases.
 // Two requests may pass a budget only together: without p the lead would be granted at once, and p would wait in its place,
 // over and over. And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
 func (c *Call) keptWithLead(p *part) bool {
@@ -74,7 +74,7 @@ func (c *Call) keptWithLead(p *part) bool {
 }
 
 func (h *Holder) chooseLead(c *Call) {
-	if c.aloof {
+	if c.leadOnly {
 		return
 	}
 	var lead *part
@@ -91,9 +91,9 @@ func (h *Holder) chooseLead(c *Call) {
 	h.setLead(c, lead, false)
 }
 
-func (h *Holder) setLead(c *Call, p *part, aloof bool) {
+func (h *Holder) setLead(c *Call, p *part, leadOnly bool) {
 	changed := c.lead != p
-	if c.lead, c.aloof = p, aloof; changed {
+	if c.lead, c.leadOnly = p, leadOnly; changed {
 		c.next, c.replaces, c.keepsShards = false, false, false
 		h.setQueuing(c.txn, c, queuing{})
 	}
@@ -107,7 +107,7 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	switch {
 	case reply.Outside:
 		h.setLead(c, p, true)
-	case c.aloof:
+	case c.leadOnly:
 	case stuck || reply.Confined:
 		c.longWaits++
 		h.setLead(c, p, true)
@@ -122,7 +122,7 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		}
 		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
 	}
-	if reply.Replaces && r.stake.provisional > 0 {
+	if reply.Replaces && r.branch.provisional > 0 {
 		h.expose(c) // its owner has pinned those grants
 	}
 	return h.arrange(c) && p == c.lead && p.request == r
@@ -133,17 +133,17 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 func (c *Call) leadIsNext() {
 	c.next = true
 	for i := range c.parts {
-		if p := &c.parts[i]; p.request == nil || p.request.aside {
+		if p := &c.parts[i]; p.request == nil || p.request.passive {
 			p.contended = false
 		}
 	}
 }
 
-// standBackFrom follows when the shard of st has gone away.
-func (h *Holder) standBackFrom(st *stake) {
-	for _, r := range slices.Clone(st.requests) {
+// standBackFrom follows when the shard of br has gone away.
+func (h *Holder) standBackFrom(br *branch) {
+	for _, r := range slices.Clone(br.requests) {
 		switch c := r.call; {
-		case c == nil || c.txn == nil || !c.spans || st.txn.err != nil: // the look at an earlier request may have ended c
+		case c == nil || c.txn == nil || !c.spans || br.txn.err != nil: // the look at an earlier request may have ended c
 		case c.failure != nil:
 			h.fail(c, c.failure)
 		default:
@@ -157,7 +157,7 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 	switch r := t.request(reply.Id); {
 	case t.err != nil:
 	case r != nil && !r.granted:
-		h.letIn(r.stake) // its withdrawal may be waiting for credit
+		h.letIn(r.branch) // its withdrawal may be waiting for credit
 	case r != nil && r.granted:
 		c := r.call
 		// Unless its lead waits, the call is about to return or to find one that does.
@@ -165,16 +165,16 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 			h.giveWay(c, r)
 		}
 		if h.arrange(c); r.op == wire.Op_WITHDRAW {
-			h.letIn(r.stake)
+			h.letIn(r.branch)
 		}
 	case r == nil && reply.Insists:
 		// The call has returned, so the cycle is a real one. If the part has been given back instead, the owner ignores this.
-		for _, st := range t.stakes {
-			if st.shard.number == reply.Shard {
-				st.keep(reply.Id)
+		for _, br := range t.branches {
+			if br.shard.number == reply.Shard {
+				br.keep(reply.Id)
 				out := h.newRequest(wire.Op_KEEP)
 				out.Id = reply.Id
-				h.sendFor(st, out)
+				h.sendFor(br, out)
 			}
 		}
 	}
@@ -189,16 +189,16 @@ func (h *Holder) giveWay(c *Call, r *request) {
 		h.giveBack(c, p)
 		h.setLead(c, p, true)
 	}
-	c.aloof, c.keepsShards = true, false
+	c.leadOnly, c.keepsShards = true, false
 }
 
 // keep notes that a provisional grant has become final. Its owner is told with the next message. That may be lost,
 // or be the release: an owner that has not heard asks when it matters.
-func (st *stake) keep(id uint64) {
-	if st.kept == nil {
-		st.kept = st.keptList[:0]
+func (br *branch) keep(id uint64) {
+	if br.kept == nil {
+		br.kept = br.keptList[:0]
 	}
-	st.kept = append(st.kept, id)
+	br.kept = append(br.kept, id)
 }
 
 // tellKept is for a transaction that may be on a cycle, which would otherwise be found twice: first with soft edges.
@@ -206,9 +206,9 @@ func (h *Holder) tellKept(t *Txn) {
 	if len(t.calls) == 0 || t.err != nil {
 		return
 	}
-	for _, st := range t.stakes {
-		if len(st.kept) > 0 {
-			h.sendFor(st, h.newRequest(wire.Op_KEEP))
+	for _, br := range t.branches {
+		if len(br.kept) > 0 {
+			h.sendFor(br, h.newRequest(wire.Op_KEEP))
 		}
 	}
 }
@@ -218,25 +218,25 @@ func (r *request) setGranted(granted bool) {
 		return
 	}
 	if r.granted = granted; granted {
-		r.stake.provisional++
+		r.branch.provisional++
 	} else {
-		r.stake.provisional--
+		r.branch.provisional--
 	}
 }
 
 // grantedProvisionally reports whether the call of r now has all its parts, and can rely on them.
 func (h *Holder) grantedProvisionally(r *request) (whole bool) {
-	st, c, p, t := r.stake, r.call, r.part, r.stake.txn
+	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
 	r.setGranted(true)
 	p.contended = false
 	last := c.pending == 0
 	if last && h.trustsAll(c) {
 		return true
 	}
-	rearrange := p == c.lead || last || c.aloof
+	rearrange := p == c.lead || last || c.leadOnly
 	if len(p.answer.ranges) > 0 && !p.ask.table.IsSharded() {
 		// It may have coarsened, and such a range cannot be given back.
-		st.believeIn(&p.answer)
+		br.believeIn(&p.answer)
 		t.noteSafety()
 		h.expose(c)
 		rearrange = true
@@ -262,7 +262,7 @@ func (h *Holder) expose(c *Call) {
 func (h *Holder) trustsAll(c *Call) bool {
 	for i := range c.parts {
 		r := c.parts[i].request
-		if s := r.stake.shard; !s.bound || h.now >= s.trustedUntil() {
+		if s := r.branch.shard; !s.bound || h.now >= s.trustedUntil() {
 			if h.forgetAnswers(r); s.bound {
 				h.resend(r)
 			}
@@ -276,13 +276,13 @@ func (h *Holder) giveBack(c *Call, p *part) {
 	r := p.request
 	if p.request, r.part = nil, nil; r.granted {
 		c.pending++
-		c.txn.spoilCensuses()
+		c.txn.spoilRecounts()
 	}
 	if !r.sent {
 		r.remove()
 		return
 	}
-	r.stake.unsure = r.stake.reported // an owner forgets the progress of one that holds nothing
+	r.branch.unsure = r.branch.reported // an owner forgets the progress of one that holds nothing
 	h.withdraw(r)
 }
 
@@ -304,13 +304,13 @@ func (h *Holder) fail(c *Call, err error) {
 				r.remove()
 			}
 		}
-		c.census = nil
+		c.recount = nil
 		h.giveBackAll(c)
 		for _, r := range c.requests {
-			h.letIn(r.stake)
+			h.letIn(r.branch)
 		}
 	}
-	if !slices.ContainsFunc(c.requests, func(r *request) bool { return !r.stake.shard.away }) {
+	if !slices.ContainsFunc(c.requests, func(r *request) bool { return !r.branch.shard.away }) {
 		h.abandon(c, c.failure)
 	}
 }

@@ -24,7 +24,7 @@ type Txn struct {
 	Persistent bool
 	Data       any // the caller's
 
-	stakes    []*stake   // not yet confirmed as released
+	branches  []*branch  // not yet confirmed as released
 	calls     []*Call    // not yet handed back, oldest first
 	heldBack  *heldBack  // its place in a backlog, if it has one
 	began     clock.Time // when its first attempt made its first call
@@ -39,11 +39,11 @@ type Txn struct {
 
 	withdrawing map[keyspace.Table]int // keys of sharded tables that may be granted before their withdrawal arrives
 
-	idleSince, nudged clock.Time // under an idle limit; idleSince is 0 until a nudge follows its last call
+	idleSince, notified clock.Time // under an idle limit; idleSince is 0 until a blocking notice follows its last call
 
 	tableLocks []tableLock // on sharded tables
 
-	sharded   bool // it has called on a sharded table, so some call may have a census
+	sharded   bool // it has called on a sharded table, so some call may have a recount
 	waits     waits
 	said      wire.Progress // as last reported
 	root      deadlock.Root // likewise
@@ -61,8 +61,8 @@ type Txn struct {
 	forked  clock.Time // when owners were last sent a FORK
 
 	// Most transactions' lists fit here.
-	stakeList [3]*stake
-	callList  [1]*Call
+	branchList [3]*branch
+	callList   [1]*Call
 }
 
 // Locked returns how many keys t has locked, with those of its earlier attempts.
@@ -74,11 +74,11 @@ func (t *Txn) Savepoint() uint32 {
 	return t.level - 1
 }
 
-// A stake is a transaction's business with one shard.
-type stake struct {
+// A branch is a transaction's business with one shard.
+type branch struct {
 	txn        *Txn
 	shard      *shard
-	index      int // in shard.stakes
+	index      int // in shard.branches
 	belief     belief
 	asked      bool // something may have reached an owner
 	checking   bool // it is in doubt, and only the owner's answer can end that
@@ -87,7 +87,7 @@ type stake struct {
 	unsure     bool // but may not have heard
 	progress   wire.Progress
 	level      uint32
-	tenure     int64
+	recordID   int64
 	locked     int64
 	entries    map[keyspace.Table]int // sharded tables only
 	requests   []*request             // unanswered or provisionally granted, oldest first
@@ -115,15 +115,15 @@ const (
 	lost                    // as releasing, but nobody waits for the confirmation
 )
 
-func (st *stake) believe(b belief) {
-	st.setBelief(b)
-	st.txn.noteSafety()
+func (br *branch) believe(b belief) {
+	br.setBelief(b)
+	br.txn.noteSafety()
 }
 
-func (st *stake) setBelief(b belief) {
-	st.shard.count(st.belief, -1)
-	st.shard.count(b, +1)
-	st.belief, st.checking = b, false
+func (br *branch) setBelief(b belief) {
+	br.shard.count(br.belief, -1)
+	br.shard.count(b, +1)
+	br.belief, br.checking = b, false
 }
 
 func (s *shard) count(b belief, n int) {
@@ -135,46 +135,46 @@ func (s *shard) count(b belief, n int) {
 	}
 }
 
-func (st *stake) hasLocks() bool { return st.belief == held || st.belief == doubted }
+func (br *branch) hasLocks() bool { return br.belief == held || br.belief == doubted }
 
-func (h *Holder) stake(t *Txn, s *shard) *stake {
-	for _, st := range t.stakes {
-		if st.shard == s {
-			return st
+func (h *Holder) branch(t *Txn, s *shard) *branch {
+	for _, br := range t.branches {
+		if br.shard == s {
+			return br
 		}
 	}
-	var st *stake
+	var br *branch
 	if n := len(h.unused); n > 0 {
-		st, h.unused = h.unused[n-1], h.unused[:n-1]
+		br, h.unused = h.unused[n-1], h.unused[:n-1]
 	} else {
-		st = new(stake)
+		br = new(branch)
 	}
-	if len(t.stakes) == 0 {
-		t.stakes = t.stakeList[:0]
+	if len(t.branches) == 0 {
+		t.branches = t.branchList[:0]
 		h.txns[t.Seq] = t
 	}
-	st.txn, st.shard, st.index, st.requests = t, s, len(s.stakes), st.requestList[:0]
-	t.stakes, s.stakes = append(t.stakes, st), append(s.stakes, st)
+	br.txn, br.shard, br.index, br.requests = t, s, len(s.branches), br.requestList[:0]
+	t.branches, s.branches = append(t.branches, br), append(s.branches, br)
 	h.want(s)
-	return st
+	return br
 }
 
-const maxUnusedStakes = 4096
+const maxUnusedBranches = 4096
 
-func (h *Holder) removeStake(st *stake) {
-	s, t := st.shard, st.txn
-	last := len(s.stakes) - 1
-	s.stakes[st.index], s.stakes[last].index = s.stakes[last], st.index
-	s.stakes = slices.Delete(s.stakes, last, last+1)
-	t.stakes = slices.DeleteFunc(t.stakes, func(o *stake) bool { return o == st })
-	if len(t.stakes) == 0 {
+func (h *Holder) removeBranch(br *branch) {
+	s, t := br.shard, br.txn
+	last := len(s.branches) - 1
+	s.branches[br.index], s.branches[last].index = s.branches[last], br.index
+	s.branches = slices.Delete(s.branches, last, last+1)
+	t.branches = slices.DeleteFunc(t.branches, func(o *branch) bool { return o == br })
+	if len(t.branches) == 0 {
 		delete(h.txns, t.Seq)
 	}
-	// The caller's garbage collector sets the tail of its waits, so the usual stake makes no garbage. One that never
-	// asked anything can go in the middle of a walk over its shard's stakes, and is left to the collector.
-	if st.requests = nil; st.asked && len(h.unused) < maxUnusedStakes {
-		*st = stake{}
-		h.unused = append(h.unused, st)
+	// The caller's garbage collector sets the tail of its waits, so the usual branch makes no garbage. One that never
+	// asked anything can go in the middle of a walk over its shard's branches, and is left to the collector.
+	if br.requests = nil; br.asked && len(h.unused) < maxUnusedBranches {
+		*br = branch{}
+		h.unused = append(h.unused, br)
 	}
 }
 
@@ -184,12 +184,12 @@ func (t *Txn) Safe(now clock.Time) bool { return now < clock.Time(t.safeUntil.Lo
 // noteSafety must follow whatever could shorten the time for which Err is sure to be nil.
 func (t *Txn) noteSafety() {
 	var until clock.Time
-	for _, st := range t.stakes {
-		switch trusted := st.shard.trustedUntil(); {
-		case t.err != nil || st.belief == doubted:
+	for _, br := range t.branches {
+		switch trusted := br.shard.trustedUntil(); {
+		case t.err != nil || br.belief == doubted:
 			t.safeUntil.Store(0)
 			return
-		case st.belief == held && (until == 0 || trusted < until):
+		case br.belief == held && (until == 0 || trusted < until):
 			until = trusted
 		}
 	}
@@ -202,8 +202,8 @@ func (h *Holder) Err(t *Txn, now clock.Time) error {
 	if err := h.ended(t); err != nil {
 		return err
 	}
-	if st := t.doubt(); st != nil {
-		return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, st.shard.number)
+	if br := t.doubt(); br != nil {
+		return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, br.shard.number)
 	}
 	return nil
 }
@@ -212,9 +212,9 @@ func (h *Holder) Err(t *Txn, now clock.Time) error {
 // That is no longer than the grace that it would get if it were aborted at once.
 func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
 	until, err := now.Add(undoGrace), h.Err(t, now)
-	for _, st := range t.stakes {
-		if st.belief == held {
-			until = min(until, st.shard.trustedUntil())
+	for _, br := range t.branches {
+		if br.belief == held {
+			until = min(until, br.shard.trustedUntil())
 		}
 	}
 	return until, err
@@ -222,8 +222,8 @@ func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
 
 // Trusted reports whether Err would return nil. Unlike Err it changes nothing, so it suits an observer.
 func (t *Txn) Trusted(now clock.Time) bool {
-	return t.err == nil && !slices.ContainsFunc(t.stakes, func(st *stake) bool {
-		return st.belief == doubted || st.belief == held && now >= st.shard.trustedUntil()
+	return t.err == nil && !slices.ContainsFunc(t.branches, func(br *branch) bool {
+		return br.belief == doubted || br.belief == held && now >= br.shard.trustedUntil()
 	})
 }
 
@@ -232,8 +232,8 @@ func (t *Txn) Cause() error { return t.err }
 
 // ended returns why t can make no more calls.
 func (h *Holder) ended(t *Txn) error {
-	for i := 0; t.keptLocks() && i < len(t.stakes); i++ {
-		h.checkTrust(t.stakes[i].shard)
+	for i := 0; t.keptLocks() && i < len(t.branches); i++ {
+		h.checkTrust(t.branches[i].shard)
 	}
 	if h.closed {
 		h.abort(t, ErrClosed)
@@ -259,22 +259,22 @@ func (h *Holder) abort(t *Txn, cause error) {
 		err = cause
 	}
 	h.failAll(t, err)
-	if len(t.stakes) > 0 {
+	if len(t.branches) > 0 {
 		t.releaseAt = h.now.Add(undoGrace)
 		h.watch(t)
 	}
 }
 
-// lose aborts a transaction that can no longer rely on a stake. The owner may have the locks yet, so they are released.
-func (h *Holder) lose(st *stake, cause error) {
-	t := st.txn
+// lose aborts a transaction that can no longer rely on a branch. The owner may have the locks yet, so they are released.
+func (h *Holder) lose(br *branch, cause error) {
+	t := br.txn
 	if t.err == errReleased {
 		t.err = fmt.Errorf("%w: %w", ErrAborted, cause) // its release was waiting for the end of a doubt
 	}
 	h.abort(t, cause)
 	t.lostLocks = true
-	h.release(st)
-	st.believe(lost)
+	h.release(br)
+	br.believe(lost)
 	h.finishReleases(t)
 }
 
@@ -305,32 +305,32 @@ func (h *Holder) releaseAll(t *Txn) {
 	if !t.releasing {
 		t.releasing = true
 		h.together(t, wire.Op_RELEASE, func() {
-			for i := len(t.stakes) - 1; i >= 0; i-- {
-				h.release(t.stakes[i])
+			for i := len(t.branches) - 1; i >= 0; i-- {
+				h.release(t.branches[i])
 			}
 		})
 	}
 }
 
-func (h *Holder) release(st *stake) {
-	if st.belief >= releasing {
+func (h *Holder) release(br *branch) {
+	if br.belief >= releasing {
 		return
 	}
-	if st.belief == doubted && st.txn.keptLocks() {
+	if br.belief == doubted && br.txn.keptLocks() {
 		return // once the record has gone, the owner could no longer say whether the locks had lasted
 	}
-	if st.believe(releasing); !st.asked {
-		h.removeStake(st)
+	if br.believe(releasing); !br.asked {
+		h.removeBranch(br)
 		return
 	}
 	// No lock request is ever sent again after this, and those already sent are ahead of it on the link.
-	st.requests = st.requests[:0]
-	st.firstRequest = request{stake: st, op: wire.Op_RELEASE}
-	h.ask(&st.firstRequest)
+	br.requests = br.requests[:0]
+	br.firstRequest = request{branch: br, op: wire.Op_RELEASE}
+	h.ask(&br.firstRequest)
 }
 
 func (h *Holder) finishReleases(t *Txn) {
-	if !t.releasing || slices.ContainsFunc(t.stakes, func(st *stake) bool { return st.belief != lost }) {
+	if !t.releasing || slices.ContainsFunc(t.branches, func(br *branch) bool { return br.belief != lost }) {
 		return
 	}
 	err := t.err
@@ -354,7 +354,7 @@ func (h *Holder) tendTxn(t *Txn) {
 	}
 	switch {
 	case t.err == nil:
-		h.startCensus(t)
+		h.startRecount(t)
 		h.tendWaits(t)
 	case t.releasing:
 	case h.now >= t.releaseAt:

@@ -31,13 +31,13 @@ func (t *Txn) checkUnlock(c *Call) error {
 // askToUnlock sends the keys of c to the shards that may have something to free. The requests can outlive c, and keep its keys.
 func (h *Holder) askToUnlock(c *Call) {
 	for n, p := range c.chunks {
-		i := slices.IndexFunc(c.txn.stakes, func(st *stake) bool { return int(st.shard.number) == p.shard })
-		if i >= 0 && c.txn.stakes[i].mayHoldAbove(c.level) {
+		i := slices.IndexFunc(c.txn.branches, func(br *branch) bool { return int(br.shard.number) == p.shard })
+		if i >= 0 && c.txn.branches[i].mayHoldAbove(c.level) {
 			c.lent = true
-			h.ask(&request{stake: c.txn.stakes[i], call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(n)})
+			h.ask(&request{branch: c.txn.branches[i], call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(n)})
 		}
 	}
 }
 
 // mayHoldAbove reports whether the owner may have granted something since the savepoint of that level.
-func (st *stake) mayHoldAbove(level uint32) bool { return st.asked && st.level > level }
+func (br *branch) mayHoldAbove(level uint32) bool { return br.asked && br.level > level }

@@ -102,7 +102,7 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 func (c *Call) awaitedAt() (shard uint32, _ *ask) {
 	p := &c.parts[0]
 	if r := c.awaited(); r != nil {
-		return r.stake.shard.number, cmp.Or(r.part, p).ask
+		return r.branch.shard.number, cmp.Or(r.part, p).ask
 	}
 	return uint32(p.shard), p.ask
 }
@@ -113,7 +113,7 @@ func (h *Holder) unanswered(c *Call) bool {
 	if r == nil {
 		return true // it is in a backlog
 	}
-	s := r.stake.shard
+	s := r.branch.shard
 	// A shard that has spoken again counts as away until the next tick.
 	if away := s.away && !s.answers(h.now); away || c.queued && c.yield == nil {
 		return away
@@ -130,11 +130,11 @@ func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 		obstacle = &wire.Obstacle{Shard: shard, Wait: wait.Wire()}
 	}
 	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
-	for _, st := range t.stakes {
-		if st.shard.number == wanted.Shard {
+	for _, br := range t.branches {
+		if br.shard.number == wanted.Shard {
 			out := h.newRequest(wire.Op_YIELD)
 			out.Obstacle = obstacle
-			h.sendFor(st, out)
+			h.sendFor(br, out)
 		}
 	}
 }

@@ -112,8 +112,8 @@ func (h *holding) takePermit() {
 	}
 }
 
-// recount must follow a grant to h, a rollback, and a change of its transaction's state.
-func (s *Shard) recount(h *holding) {
+// reclassify must follow a grant to h, a rollback, and a change of its transaction's state.
+func (s *Shard) reclassify(h *holding) {
 	st := Long
 	if len(h.claims) > 0 {
 		st = h.txn.state
@@ -204,7 +204,7 @@ func (s *Shard) entered(g *gate, c *call) {
 type side uint8
 
 const (
-	uncounted side = iota // it is stuck, or stands aside
+	uncounted side = iota // it is stuck, or is passive
 	inside
 	outside
 )

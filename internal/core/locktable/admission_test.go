@@ -72,7 +72,7 @@ func (w *world) closed(by way) bool {
 func (w *world) bystander() *mcall {
 	n := w.holders(tableGate)
 	n[Running] = 0
-	if w.table.IsSharded() && len(w.waiting) == 1 && len(w.asides) == 0 && n == [Long]int{} && w.waiting[0].outside() {
+	if w.table.IsSharded() && len(w.waiting) == 1 && len(w.passives) == 0 && n == [Long]int{} && w.waiting[0].outside() {
 		return w.waiting[0]
 	}
 	return nil
@@ -166,7 +166,7 @@ func (w *world) noteCrowd() {
 			c.mayReenter = true
 		}
 		if c.mayReenter {
-			c.among = max(c.among, len(w.waiting)+len(w.asides))
+			c.among = max(c.among, len(w.waiting)+len(w.passives))
 		}
 	}
 }

@@ -6,7 +6,7 @@
 //
 //	Txn ── holding (one for each table) ── claims ─────────► table.held
 //	 └──── call (waiting) ──┬── its need ──────────────────► table.wanted
-//	                        ├── its need inside its window ► table.reserved
+//	                        ├── its need inside its scope ► table.reserved
 //	                        └── parked on one held claim or one other call, or kept outside the table's gate
 //
 // A claim is some keys or one range, in one mode. For each mode, an index finds claims by key. Read
@@ -42,13 +42,13 @@
 //     a held claim, it binds earlier newcomers too.
 //  5. Each grant that passes others counts against the oldest of them at each key, and the oldest range. After 64 that call is overdue:
 //     it reserves all that it needs, binds every later call, and goes first itself. An upgrade is overdue from the start.
-//  6. A call that a range blocks, held or awaited and not passed, is confined: it reserves only inside that range, its window.
+//  6. A call that a range blocks, held or awaited and not passed, is confined: it reserves only inside that range, its scope.
 //     Otherwise a settlement would hold up every key that anyone asked for together with one of its own. Several
-//     ranges leave it what they have in common, and a call behind a confined call gets that call's window.
+//     ranges leave it what they have in common, and a call behind a confined call gets that call's scope.
 //     It keeps its age throughout. Inside a writing range it reserves in no stronger mode than the range's, so a foreign-key
 //     check that passes a settlement also passes the deletes that wait for it.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
-//     parked on is stuck. Its window is then the one key that stops it, until three slow holders have followed one another.
+//     parked on is stuck. Its scope is then the one key that stops it, until three slow holders have followed one another.
 //     If an awaited range was in its way too, rule 6 may forbid that key, and it reserves nothing while that holder stays.
 //     Afterwards, until it is overdue, it is looked at after the others that are woken with it. If it is for a range in
 //     a sharing mode, it also gives way to holders' calls as a newcomer does under rule 4.
@@ -67,12 +67,12 @@
 // # No wake-up is missed
 //
 // Each waiting call stands in exactly one line: that of a held claim, another call's followers or companions, a gate's,
-// the herd, or Work's. Suppose that there is no herd, and Work has nothing to do. We show that no call inside can be granted.
+// the wake queue, or Work's. Suppose that there is no wake queue, and Work has nothing to do. We show that no call inside can be granted.
 // A companion needs the key at which a holder stops the call that it accompanies, and is woken in its turn when that is no longer so.
 // So take any other call. At its last look a call c found an obstacle o in
 // conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
-//   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the herd. The one exception is a writing
+//   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the wake queue. The one exception is a writing
 //     range that a wider one in its mode replaces: its line moves to the wider range, which is an obstacle to them all.
 //     Or o lost the key, and Unlock woke its line.
 //   - o, a call, stopped reserving the key, or its reservation stopped binding c. Only reserve and dropClaims change a
@@ -86,8 +86,8 @@
 // limits change a need too, and apply from the next look: until then the call waits as the old ones said.)
 //
 // Rule 10 needs one more wake-up: a range that appears over a waiting call must confine it. So grant and reserve
-// wake those who want keys in a new range. They skip calls whose window already lies in a writing range, since a
-// reservation there holds up nobody who is not held up anyway. A confined call is parked on the cause of its window,
+// wake those who want keys in a new range. They skip calls whose scope already lies in a writing range, since a
+// reservation there holds up nobody who is not held up anyway. A confined call is parked on the cause of its scope,
 // so it is looked at when that goes. A call that has passed a range under rule 9 is not woken when the range stops waiting
 // for it: it is confined at its next look, and until then reserves what it would if there were no range.
 //

@@ -39,7 +39,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		s.SetState(h.txn, Long)
 		h.txn.coarsened = true
 	}
-	s.recount(h)
+	s.reclassify(h)
 	r := h.result(Granted)
 	r.Coarsened = len(p.cut.cover) > 0
 	return r

@@ -34,8 +34,8 @@ type table struct {
 type holding struct {
 	txn        *Txn
 	table      *table
-	claims     roster[*claim]
-	awaited    roster[*claim]            // those of them on which calls may be parked
+	claims     slotSet[*claim]
+	awaited    slotSet[*claim]           // those of them on which calls may be parked
 	open       [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
 	bounds     keyspace.Range            // around all claims, if there are any; perhaps wider
 	tally      tally

@@ -53,26 +53,26 @@ func (q *line) take(from *line) {
 	from.end = link{}
 }
 
-// A roster is a set whose members remember their slot in it. Unlike a map,
+// A slotSet is a set whose members remember their slot in it. Unlike a map,
 // it has a repeatable order and gives memory back as it shrinks.
-type roster[T any] []member[T]
+type slotSet[T any] []member[T]
 
 type member[T any] struct {
 	value T
 	slot  *slot
 }
 
-// A slot is a position in a roster plus one, or zero for none.
+// A slot is a position in a slotSet plus one, or zero for none.
 type slot int32
 
-func (r *roster[T]) add(value T, at *slot) {
+func (r *slotSet[T]) add(value T, at *slot) {
 	if *at == 0 {
 		*r = append(*r, member[T]{value, at})
 		*at = slot(len(*r))
 	}
 }
 
-func (r *roster[T]) remove(at *slot) {
+func (r *slotSet[T]) remove(at *slot) {
 	if *at == 0 {
 		return
 	}

@@ -22,7 +22,7 @@ type Request struct {
 	Part uint32
 	More bool
 
-	Provisional, Aside bool // see provisional.go
+	Provisional, Passive bool // see provisional.go
 }
 
 // A Status says how a request went.
@@ -155,8 +155,8 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if p.limit != 0 {
 		return h.overLimit(p.limit)
 	}
-	if r.Aside {
-		return s.tryAside(h, a, p, r.ID)
+	if r.Passive {
+		return s.tryPassive(h, a, p, r.ID)
 	}
 	if !r.NoWait && !h.txn.holder {
 		if h.permit = noPermit; h.table.standsBy(0) {
@@ -234,7 +234,7 @@ func (c *call) waitingResult() Result {
 
 // LockAvailable locks the first keys of r, up to limit, that can be had without waiting, and returns their positions.
 // Here the keys are in the caller's order. If they would make a replacement that has to wait, it takes only those
-// that fit without one. If r is Aside, it only says which it would take.
+// that fit without one. If r is Passive, it only says which it would take.
 func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res Result) {
 	defer s.reconcile()
 	req := *r
@@ -247,7 +247,7 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 		return nil, Result{Status: OverMemory, Locked: t.locked}
 	}
 	s.noteRequest(t, r)
-	if r.Aside {
+	if r.Passive {
 		return s.pick(h, r, limit, true), h.result(Granted)
 	}
 	for _, mayCoarsen := range []bool{true, false} {

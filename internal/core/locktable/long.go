@@ -43,7 +43,7 @@ func (s *Shard) SetState(t *Txn, st State) {
 	}
 	t.state = st
 	for _, h := range t.holdings {
-		if s.recount(h); !(was.Active() && st.Active()) {
+		if s.reclassify(h); !(was.Active() && st.Active()) {
 			h.emptyLines(s.wakeAll)
 		}
 	}
@@ -65,7 +65,7 @@ func (s *Shard) NewRoot(t *Txn) {
 func (s *Shard) wakeParkedElsewhere(t *Txn) {
 	looks := fewClaims
 	t.meetWaiters(true, func(w *claim, _ keyspace.Range) step {
-		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.aside {
+		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.passive {
 			s.wake(c)
 		}
 		if looks--; looks == 0 {
@@ -126,25 +126,25 @@ func (c *call) noteCause(why cause) (changed bool) {
 	return was.age == 0 || why.holder != was.holder || why.roots != was.roots
 }
 
-// dueWindow returns where c, which has just been parked on o, may reserve.
-func (c *call) dueWindow(o obstacle) window {
-	if c.stuck() && (!o.window.confined || o.instead) && (!c.outOfPatience() || o.window.shut) {
-		return window{span: only(o.key), confined: true, stuck: true, shut: o.window.shut}
+// dueScope returns where c, which has just been parked on o, may reserve.
+func (c *call) dueScope(o obstacle) scope {
+	if c.stuck() && (!o.scope.confined || o.instead) && (!c.outOfPatience() || o.scope.empty) {
+		return scope{span: only(o.key), confined: true, stuck: true, empty: o.scope.empty}
 	}
-	return o.window
+	return o.scope
 }
 
 // A Stop says where a waiting call is held up.
 type Stop struct {
 	Table keyspace.Table
 	Mode  keyspace.Mode  // the call's
-	Keys  keyspace.Range // the key that stops it or, unless it asks for keys there, its window in a range
+	Keys  keyspace.Range // the key that stops it or, unless it asks for keys there, its scope in a range
 }
 
 func (c *call) stop() Stop {
 	keys := only(c.key)
-	if c.window.confined && c.window.span.Contains(c.key) { // ranges that have nothing in common leave no window
-		keys = c.window.span
+	if c.scope.confined && c.scope.span.Contains(c.key) { // ranges that have nothing in common leave no scope
+		keys = c.scope.span
 		if from, to := within(c.keys, keys); from < to {
 			keys = only(c.keys[from])
 		}
@@ -167,7 +167,7 @@ type Queuing struct {
 // Queuing describes a waiting call.
 func (t *Txn) Queuing(call uint64) Queuing {
 	c := t.call(call)
-	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.window.inRange(), len(c.cover) > 0, c.isNext(), c.side == outside}
+	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.scope.inRange(), len(c.cover) > 0, c.isNext(), c.side == outside}
 }
 
 // Waiter returns a transaction that waits for a lock of t, or nil. It looks up all that t holds, so it is nil for a large one.
@@ -176,7 +176,7 @@ func (t *Txn) Waiter() (waiter *Txn, at Stop) {
 		return nil, Stop{}
 	}
 	t.meetWaiters(false, func(w *claim, keys keyspace.Range) step {
-		if w.call.aside {
+		if w.call.passive {
 			return next
 		}
 		waiter, at = w.holding.txn, Stop{w.holding.table.id, w.mode, keys}

@@ -6,23 +6,23 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// A window is the part of a table in which a call may reserve.
-type window struct {
+// A scope is the part of a table in which a call may reserve.
+type scope struct {
 	span     keyspace.Range
 	confined bool // otherwise it is the whole table
 	stuck    bool // no range is the cause, but a long wait for one key
-	shut     bool // nothing may be reserved, not even that key: see slowHolderOr
+	empty    bool // nothing may be reserved, not even that key: see slowHolderOr
 	// If it lies in a range of a writing mode, this is that mode. The reservation is then
 	// no stronger, so it holds up nobody who is not held up anyway.
 	seal keyspace.Mode
 }
 
-func (w *window) sealed() bool { return w.seal != 0 }
+func (w *scope) sealed() bool { return w.seal != 0 }
 
 // clip returns what may be reserved of pieces inside w.
-func (w *window) clip(pieces []piece) (parts []piece) {
+func (w *scope) clip(pieces []piece) (parts []piece) {
 	for i := range pieces {
-		if part, ok := pieces[i].clip(w.span); ok && !w.shut {
+		if part, ok := pieces[i].clip(w.span); ok && !w.empty {
 			part.mode = min(part.mode, cmp.Or(w.seal, part.mode))
 			parts = append(parts, part)
 		}
@@ -30,60 +30,60 @@ func (w *window) clip(pieces []piece) (parts []piece) {
 	return parts
 }
 
-func (w *window) inRange() bool { return w.confined && !w.stuck }
+func (w *scope) inRange() bool { return w.confined && !w.stuck }
 
 // liesIn reports whether p is a range that would leave w as it is.
-func (w *window) liesIn(p *piece) bool {
+func (w *scope) liesIn(p *piece) bool {
 	return w.inRange() && p.kind != exactKeys && !p.mode.Writes() && intersect(w.span, p.span) == w.span
 }
 
-func (w *window) narrow(r keyspace.Range) {
+func (w *scope) narrow(r keyspace.Range) {
 	if w.confined {
 		r = intersect(w.span, r)
 	}
 	w.span, w.confined = r, true
 }
 
-func (c *call) setWindow(w window) {
+func (c *call) setScope(w scope) {
 	tb := c.holding.table
-	if c.window.sealed() {
+	if c.scope.sealed() {
 		tb.sealed--
 	}
-	if c.window = w; w.sealed() {
+	if c.scope = w; w.sealed() {
 		tb.sealed++
 	}
 }
 
-// An obstacle is why a call cannot be granted: one claim, held or reserved, and the window that ranges leave the call.
+// An obstacle is why a call cannot be granted: one claim, held or reserved, and the scope that ranges leave the call.
 type obstacle struct {
-	claim  *claim
-	key    keyspace.Key // where; for a range, the first key that it blocks
-	window window
+	claim *claim
+	key   keyspace.Key // where; for a range, the first key that it blocks
+	scope scope
 
-	instead bool // claim is a slow holder's, taken in place of a call ahead. The window is that call's doing, and may open unnoticed.
+	instead bool // claim is a slow holder's, taken in place of a call ahead. The scope is that call's doing, and may open unnoticed.
 }
 
 // obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
-// its window opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
+// its scope opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
 // A call that goes first prefers a holder to a call ahead: see dueBand.
 func (c *call) obstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
-	for mode := keyspace.Exclusive; mode.Valid() && !o.window.sealed(); mode-- {
+	for mode := keyspace.Exclusive; mode.Valid() && !o.scope.sealed(); mode-- {
 		c.findRanges(need, mode, &o)
 	}
-	if o.window.confined && !o.window.sealed() && onlyKeys(need) {
-		o.window.narrow(need[0].span) // so that a further range over the same keys changes nothing: see confine
+	if o.scope.confined && !o.scope.sealed() && onlyKeys(need) {
+		o.scope.narrow(need[0].span) // so that a further range over the same keys changes nothing: see confine
 	}
 	first := c.goesFirst(need)
 	if first && o.claim == nil && c.findHolder(need, &o) {
 		return o
 	}
-	if !o.window.sealed() && !c.passes && tb.reserved.size() > 0 {
+	if !o.scope.sealed() && !c.passes && tb.reserved.size() > 0 {
 		c.findCallAhead(need, &o)
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
-	} else if (!first || o.window.confined) && c.holding.txn.holder && o.claim.call != nil && o.cause().age == 0 {
+	} else if (!first || o.scope.confined) && c.holding.txn.holder && o.claim.call != nil && o.cause().age == 0 {
 		return c.slowHolderOr(need, o)
 	}
 	return o
@@ -92,17 +92,17 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 // slowHolderOr returns a slow holder in the way of c, if there is one, in place of the call ahead that o names.
 // That queue may be waiting for this very transaction, and would seem to move for as long as the slow holder stays.
 func (c *call) slowHolderOr(need []piece, o obstacle) obstacle {
-	slow := obstacle{window: o.window, instead: true}
+	slow := obstacle{scope: o.scope, instead: true}
 	if !c.findHolder(need, &slow) || slow.cause().age == 0 {
 		return o
 	}
 	// A call that is stuck reserves the key that stops it, but under rule 10 only if that lies in every range in its way.
 	// The search for those has stopped at the first that seals.
-	if o.window.sealed() || o.window.confined && !o.window.span.Contains(slow.key) {
+	if o.scope.sealed() || o.scope.confined && !o.scope.span.Contains(slow.key) {
 		if c.outOfPatience() {
 			return o
 		}
-		slow.window.shut = true
+		slow.scope.empty = true
 	}
 	return slow
 }
@@ -144,8 +144,8 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
 			o.claim, o.key = r, at.Lo
 		}
-		if o.window.narrow(r.span); mode.Writes() {
-			o.window.seal = mode
+		if o.scope.narrow(r.span); mode.Writes() {
+			o.scope.seal = mode
 			return stop
 		}
 		return next
@@ -169,12 +169,12 @@ func (c *call) findCallAhead(need []piece, o *obstacle) {
 			}
 			return next
 		}
-		theirs := r.call.window
-		if o.claim == nil || theirs.inRange() && !o.window.confined {
+		theirs := r.call.scope
+		if o.claim == nil || theirs.inRange() && !o.scope.confined {
 			o.claim, o.key = r, at.Lo
 		}
 		if theirs.inRange() {
-			o.window.narrow(theirs.span)
+			o.scope.narrow(theirs.span)
 		}
 		if firstWillDo {
 			return stop

@@ -149,7 +149,7 @@ func (w *world) checkTurn(c *mcall, need mlocks) {
 	}
 }
 
-// noteObstacles follows each step and each answer. A call can be stuck and cease to be between two checks, and it stays shut
+// noteObstacles follows each step and each answer. A call can be stuck and cease to be between two checks, and its scope stays empty
 // after its range has gone. But the slow holder or the range was there while it waited, or Work had yet to look at a call that had met one.
 func (w *world) noteObstacles() {
 	slow := slices.ContainsFunc(w.txns, (*mtxn).slow) || !w.quiet && slices.ContainsFunc(w.waiting, func(o *mcall) bool { return o.metSlow })
@@ -200,15 +200,15 @@ func (w *world) checkStuck(c *mcall) {
 func (w *world) checkReservation(c *mcall) {
 	real, need := c.real(), w.verdict(c).need
 	reserved := w.reserved(real)
-	if extra := reserved.beyond(append(w.mayReserve(c), c.txn.held...)); len(extra) > 0 && !real.window.sealed() {
+	if extra := reserved.beyond(append(w.mayReserve(c), c.txn.held...)); len(extra) > 0 && !real.scope.sealed() {
 		w.Fatalf("call %d reserves %v, against rule 10", c.id, extra)
 	}
 	patient := real.longHolders < 3
 	switch {
-	case real.window.inRange():
-	case real.window.shut:
+	case real.scope.inRange():
+	case real.scope.empty:
 		if !real.stuck() || !c.txn.holder || !c.metRange || len(reserved) > 0 {
-			w.Fatalf("call %d is shut, and reserves %v; it has met a range: %v", c.id, reserved, c.metRange)
+			w.Fatalf("call %d has an empty scope, and reserves %v; it has met a range: %v", c.id, reserved, c.metRange)
 		}
 	case real.stuck() && patient:
 		stoppers := w.heldByOthers(c.txn)

@@ -19,22 +19,22 @@ import (
 // A world drives a shard and the model side by side.
 type world struct {
 	*rapid.T
-	shard   *Shard
-	config  Config
-	limits  Limits
-	table   keyspace.Table
-	keys    []keyspace.Key // ascending: the model's key i is keys[i]
-	txns    []*mtxn
-	waiting []*mcall // oldest first
-	asides  []*mcall
-	rare    bool            // calls stand aside if the table is sharded, and herds if not
-	short   bool            // its calls are small, and most transactions make one at a time
-	modes   []keyspace.Mode // those that calls are drawn from
-	calls   uint64
-	dice    uint64
-	quiet   bool // Work has nothing to do
-	stamps  map[sighting]uint32
-	lapsed  map[sighting]bool
+	shard    *Shard
+	config   Config
+	limits   Limits
+	table    keyspace.Table
+	keys     []keyspace.Key // ascending: the model's key i is keys[i]
+	txns     []*mtxn
+	waiting  []*mcall // oldest first
+	passives []*mcall
+	rare     bool            // calls are passive if the table is sharded, and wake queues if not
+	short    bool            // its calls are small, and most transactions make one at a time
+	modes    []keyspace.Mode // those that calls are drawn from
+	calls    uint64
+	dice     uint64
+	quiet    bool // Work has nothing to do
+	stamps   map[sighting]uint32
+	lapsed   map[sighting]bool
 
 	begun   uint64
 	grants  int
@@ -67,7 +67,7 @@ func TestAgreesWithTheModel(t *testing.T) {
 	}
 }
 
-func TestCallsThatStandAsideAndHerdsAgreeWithTheModel(t *testing.T) {
+func TestPassiveCallsAndWakeQueuesAgreeWithTheModel(t *testing.T) {
 	for _, table := range []keyspace.Table{7, keyspace.Sharded(7)} {
 		suite.Check(t, 3, func(t *rapid.T) {
 			w := newWorld(t, 12, 8)
@@ -157,7 +157,7 @@ func (w *world) run() {
 		switch n := w.number(48); {
 		case n < 22 && w.short && len(t.calls) > 0:
 		case n < 6 && w.rare && w.table.IsSharded():
-			w.standAside(t)
+			w.keepPassive(t)
 		case n < 26:
 			w.lock(t)
 		case n < 28:
@@ -190,7 +190,7 @@ func (w *world) run() {
 		}
 		w.noteCrowd()
 		w.noteObstacles()
-		if w.quiet = false; w.shard.HasHerd() && !w.oneIn(4) {
+		if w.quiet = false; w.shard.HasWakeQueue() && !w.oneIn(4) {
 			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
 			}
 			w.noteObstacles()
@@ -231,18 +231,18 @@ func (w *world) work() {
 	w.quiet = true
 }
 
-// standAside has a call do that, or withdraws one that t has.
-func (w *world) standAside(t *mtxn) {
-	if i := slices.IndexFunc(w.asides, func(c *mcall) bool { return c.txn == t }); i >= 0 && w.oneIn(2) {
-		w.withdraw(w.asides[i])
+// keepPassive makes a passive call, or withdraws one that t has.
+func (w *world) keepPassive(t *mtxn) {
+	if i := slices.IndexFunc(w.passives, func(c *mcall) bool { return c.txn == t }); i >= 0 && w.oneIn(2) {
+		w.withdraw(w.passives[i])
 		return
 	}
 	c, r := w.newCall(t)
-	r.Aside = true
-	w.Logf("txn %d call %d stands aside for %v", t.name, c.id, c.asked)
+	r.Passive = true
+	w.Logf("txn %d call %d is passive for %v", t.name, c.id, c.asked)
 	w.noteRequest(t, &r)
 	if res := w.shard.Lock(t.real, &r); res.Status == Waiting {
-		w.asides = append(w.asides, c)
+		w.passives = append(w.passives, c)
 	} else {
 		w.refused(c, res)
 	}
@@ -252,13 +252,13 @@ func (w *world) standAside(t *mtxn) {
 // noteRequest makes t a holder if it has another call out, or says that it holds locks elsewhere.
 func (w *world) noteRequest(t *mtxn, r *Request) {
 	r.Holder = w.oneIn(4)
-	asides := slices.ContainsFunc(w.asides, func(c *mcall) bool { return c.txn == t })
-	t.holder = t.holder || r.Holder || len(t.calls) > 0 || asides
+	passives := slices.ContainsFunc(w.passives, func(c *mcall) bool { return c.txn == t })
+	t.holder = t.holder || r.Holder || len(t.calls) > 0 || passives
 }
 
-func (w *world) refused(aside *mcall, r Result) {
-	if r.Status != OverLimit || !w.verdict(aside).overLimit {
-		w.Fatalf("call %d, aside, was answered: %+v", aside.id, r)
+func (w *world) refused(passive *mcall, r Result) {
+	if r.Status != OverLimit || !w.verdict(passive).overLimit {
+		w.Fatalf("call %d, passive, was answered: %+v", passive.id, r)
 	}
 }
 
@@ -284,7 +284,7 @@ func (w *world) lock(t *mtxn) {
 	r.NoWait = w.oneIn(10)
 	w.noteRequest(t, &r)
 	w.Logf("txn %d call %d asks %v, nowait %v, holder %v", t.name, c.id, c.asked, r.NoWait, t.holder)
-	if r.NoWait && w.shard.HasHerd() {
+	if r.NoWait && w.shard.HasWakeQueue() {
 		w.shard.MakeWay(t.real, &r)
 	}
 	w.noteFolded(c)
@@ -305,7 +305,7 @@ func (w *world) lock(t *mtxn) {
 	keptOut := atGate && closed[t.way()]
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
-		c.among, c.seen = len(w.waiting)+len(w.asides), c.real()
+		c.among, c.seen = len(w.waiting)+len(w.passives), c.real()
 		if c.outside() != keptOut {
 			w.Fatalf("call %d should be outside: %v", c.id, keptOut)
 		}
@@ -361,9 +361,9 @@ func (w *world) lockAvailable(t *mtxn) {
 
 func (w *world) done(real *Txn, id uint64, r Result) {
 	t := real.Data.(*mtxn)
-	if i := slices.IndexFunc(w.asides, func(c *mcall) bool { return c.id == id }); i >= 0 {
-		w.refused(w.asides[i], r)
-		w.forget(w.asides[i])
+	if i := slices.IndexFunc(w.passives, func(c *mcall) bool { return c.id == id }); i >= 0 {
+		w.refused(w.passives[i], r)
+		w.forget(w.passives[i])
 		return
 	}
 	c := t.calls[slices.IndexFunc(t.calls, func(c *mcall) bool { return c.id == id })]
@@ -416,8 +416,8 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 }
 
 func (w *world) forget(c *mcall) {
-	if slices.Contains(w.asides, c) {
-		w.asides = without(w.asides, c)
+	if slices.Contains(w.passives, c) {
+		w.passives = without(w.passives, c)
 		return
 	}
 	c.txn.calls, w.waiting = without(c.txn.calls, c), without(w.waiting, c)
@@ -432,7 +432,7 @@ func (w *world) withdraw(c *mcall) {
 
 func (w *world) rollback(t *mtxn, level uint32) {
 	w.Logf("txn %d rolls back to %d", t.name, level)
-	for _, c := range slices.Concat(t.calls, w.asides) {
+	for _, c := range slices.Concat(t.calls, w.passives) {
 		if c.txn == t && c.level > level {
 			w.withdraw(c)
 		}
@@ -445,7 +445,7 @@ func (w *world) rollback(t *mtxn, level uint32) {
 
 // unlock names some of the keys, held or not. Those that lie in a range stay held, but only as that range is.
 func (w *world) unlock(t *mtxn, level uint32) {
-	for _, c := range slices.Concat(t.calls, w.asides) {
+	for _, c := range slices.Concat(t.calls, w.passives) {
 		if c.txn == t {
 			w.withdraw(c)
 		}
@@ -471,7 +471,7 @@ func (w *world) release(t *mtxn) {
 	for len(t.calls) > 0 {
 		w.forget(t.calls[0])
 	}
-	w.asides = slices.DeleteFunc(w.asides, func(c *mcall) bool { return c.txn == t })
+	w.passives = slices.DeleteFunc(w.passives, func(c *mcall) bool { return c.txn == t })
 	if w.rare {
 		w.shard.Gather(t.real, t.name%2 == 0)
 	}

@@ -18,7 +18,7 @@ import (
 //   - It is pinned once another part waits for a replacement in its table, and edges to it are hard from then on.
 //     The two may pass the budget only together, so giving it back would end no cycle: the other would be granted, and it would wait instead.
 //
-// While one part waits, the others may stand aside. Such a call has edges to the holders of what it needs, and nothing else
+// While one part waits, the others may be passive. Such a call has edges to the holders of what it needs, and nothing else
 // of a call: it reserves nothing, stands in no line, and is never granted. It stays until it is withdrawn.
 
 // A provision is one provisional grant.
@@ -110,7 +110,7 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	s.apply(&x, h, lost)
 	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
 	// unless it has let go of them or folded them into a range.
-	if p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.aside }) {
+	if p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.passive }) {
 		freed := min(int64(before-h.tally.entries()), p.locked)
 		h.locked, t.locked = h.locked-freed, t.locked-freed
 	}
@@ -118,7 +118,7 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 		t.shed++ // otherwise no hard edge has lapsed
 	}
 	s.replan(h)
-	s.recount(h)
+	s.reclassify(h)
 }
 
 // isNext reports whether c is a part that waits only for a holder, and for one that will soon let go.
@@ -133,7 +133,7 @@ func (c *call) standing() standing {
 	if c.part == 0 {
 		return standing{}
 	}
-	return standing{c.window.inRange(), len(c.cover) > 0, c.isNext()}
+	return standing{c.scope.inRange(), len(c.cover) > 0, c.isNext()}
 }
 
 // contest follows when a call has been parked on a held claim.
@@ -165,18 +165,18 @@ func (s *Shard) insist(c *call) {
 	}
 }
 
-func (s *Shard) tryAside(h *holding, a *ask, p *plan, id uint64) Result {
+func (s *Shard) tryPassive(h *holding, a *ask, p *plan, id uint64) Result {
 	if !s.admitWait(h, a, p) {
 		return h.result(OverMemory)
 	}
-	c := &call{id: id, holding: h, aside: true}
+	c := &call{id: id, holding: h, passive: true}
 	s.enqueue(c)
-	s.standAside(c, a, p)
+	s.keepPassive(c, a, p)
 	return c.waitingResult()
 }
 
-// standAside is park for such a call.
-func (s *Shard) standAside(c *call, a *ask, p *plan) {
+// keepPassive is park for such a call.
+func (s *Shard) keepPassive(c *call, a *ask, p *plan) {
 	c.link.leave()
 	c.stale = false
 	c.noteCover(p)

@@ -22,7 +22,7 @@ type call struct {
 	cover    cover        // likewise: the replacement
 	key      keyspace.Key // likewise: where it was stopped
 	cause    cause
-	window   window
+	scope    scope
 	band     band
 	stops    []keyspace.Key // if not nil, it reserves only these: see noteStop
 	wanted   []*claim
@@ -47,7 +47,7 @@ type call struct {
 	side          side
 	deep          bool // the holder in its way was waiting too
 	gap           bool
-	aside         bool
+	passive       bool
 }
 
 // look grants a waiting call, fails it, or parks it again.
@@ -59,8 +59,8 @@ func (s *Shard) look(c *call) {
 	if p.limit != 0 {
 		s.withdraw(c)
 		r = h.overLimit(p.limit)
-	} else if c.aside {
-		s.standAside(c, &a, p)
+	} else if c.passive {
+		s.keepPassive(c, &a, p)
 		return
 	} else if o := c.obstacle(p.need); c.goesBackOut(o) && s.admit(cost(p.need), 0) {
 		s.keepOut(c, &a, p) // it is now charged for a whole reservation, so with no memory left it stays inside
@@ -92,7 +92,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 		s.want(c, a, p)
 	}
 	s.join(c, o, newCause)
-	if w, b := c.dueWindow(o), c.dueBand(); changed || stopped || w != c.window || b != c.band {
+	if w, b := c.dueScope(o), c.dueBand(); changed || stopped || w != c.scope || b != c.band {
 		s.reserve(c, w, b)
 	}
 	if newCause {
@@ -147,7 +147,7 @@ const (
 // whether that has changed. Reserving them all would put everyone who wants any of them behind its longest queue,
 // and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
 func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
-	simple := o.claim != nil && !o.window.confined && onlyKeys(p.need) && len(p.keys) <= maxStops && !c.goesFirst(p.need) && !c.outOfPatience()
+	simple := o.claim != nil && !o.scope.confined && onlyKeys(p.need) && len(p.keys) <= maxStops && !c.goesFirst(p.need) && !c.outOfPatience()
 	switch joins := c.need == nil && (c.stops != nil || c.holding.table.waiters > s.crowd); {
 	case !joins && c.stops == nil:
 		return false
@@ -198,15 +198,15 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 }
 
 // reserve makes c reserve what it needs inside w.
-func (s *Shard) reserve(c *call, w window, b band) {
+func (s *Shard) reserve(c *call, w scope, b band) {
 	parts := c.need
 	if c.stops != nil {
 		parts = []piece{keysPiece(c.stops, c.mode)}
 	}
-	if c.window.confined && !s.admit(cost(parts), 0) {
+	if c.scope.confined && !s.admit(cost(parts), 0) {
 		parts = nil // with no memory left, it does without
 	}
-	c.setWindow(w)
+	c.setScope(w)
 	c.setBand(b)
 	s.wakeAll(&c.followers)
 	if w.confined {
@@ -254,7 +254,7 @@ func (s *Shard) confine(h *holding, p *piece, age uint64) {
 		return // which keeps the hand-over of a hot range from visiting its whole queue
 	}
 	h.table.wanted.conflicts(p, others(h), func(r *claim, _ keyspace.Range) step {
-		if w := &r.call.window; r.age > age && !w.sealed() && !w.liesIn(p) {
+		if w := &r.call.scope; r.age > age && !w.sealed() && !w.liesIn(p) {
 			s.wake(r.call)
 		}
 		return next
@@ -296,7 +296,7 @@ func (s *Shard) outdate(c *call) {
 
 func (s *Shard) wake(c *call) { s.due.join(c) }
 
-// wakeAll wakes a line. Most of a long one goes to the backlog, so that it delays no other wake-up.
+// wakeAll wakes a line. Most of a long one goes to the run queue, so that it delays no other wake-up.
 func (s *Shard) wakeAll(q *line) {
 	for range 16 {
 		c := q.first()
@@ -305,7 +305,7 @@ func (s *Shard) wakeAll(q *line) {
 		}
 		s.wake(c)
 	}
-	s.backlog.take(q)
+	s.runQueue.take(q)
 }
 
 // cancel is withdraw for a call that is not being looked at.
@@ -341,7 +341,7 @@ func (s *Shard) dropClaims(c *call) {
 	s.wakeAll(&c.followers)
 	s.leaveCompanions(c)
 	c.wanted, c.reserved = s.replaceClaims(c, nil, c.wanted, nil, inTurn), s.replaceClaims(c, nil, c.reserved, nil, inTurn)
-	c.setWindow(window{})
+	c.setScope(scope{})
 }
 
 // enqueue gives c the next age. It is to be parked in the same step.

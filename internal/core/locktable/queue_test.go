@@ -204,7 +204,7 @@ func TestAListingInSlicesFindsEveryLastingBlockerOnce(t *testing.T) {
 	}
 }
 
-func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
+func TestAWakeQueueCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
 	r, keys := newRig(t, 10_000, 1<<30).withoutGates(), ascending(make([]keyspace.Key, 1000), 0)
 	settlement := r.Begin()
 	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -1))
@@ -225,10 +225,10 @@ func TestAHerdCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
 	}
 }
 
-func TestACallAsideThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
+func TestAPassiveCallThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
 	r := newRig(t, 1, 1<<30)
 	txn := r.Begin()
-	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(1)}, Aside: true}))
+	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(1)}, Passive: true}))
 	r.want(Granted, r.Lock(txn, &Request{ID: 2, Table: keyspace.Sharded(1), Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(2)}}))
 	_, state := r.Export()
 	var status Status

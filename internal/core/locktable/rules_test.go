@@ -112,24 +112,24 @@ func (w *world) rangesInTheWay(c *mcall) (may, sure mlocks) {
 	return may, sure
 }
 
-func (w *world) isConfined(c *mcall) bool { return c.txn.real.call(c.id).window.confined }
+func (w *world) isConfined(c *mcall) bool { return c.txn.real.call(c.id).scope.confined }
 
 // mayReserve returns the most that rule 10 lets a waiting call reserve. Inside
 // a writing range that blocks it, a reservation that is no stronger holds up nobody else.
 func (w *world) mayReserve(c *mcall) (locks mlocks) {
 	may, sure := w.rangesInTheWay(c)
-	windows := may.writing()
+	scopes := may.writing()
 	common := mlock{lo: 0, hi: math.MaxInt, mode: keyspace.Exclusive}
 	for _, r := range sure {
 		common.lo, common.hi = max(common.lo, r.lo), min(common.hi, r.hi)
 	}
 	if len(sure.writing()) == 0 {
-		windows = append(windows, common)
+		scopes = append(scopes, common)
 	}
-	for _, window := range windows {
+	for _, scope := range scopes {
 		for _, l := range w.verdict(c).need {
-			if l.lo, l.hi = max(l.lo, window.lo), min(l.hi, window.hi); l.lo <= l.hi {
-				l.mode = min(l.mode, window.mode)
+			if l.lo, l.hi = max(l.lo, scope.lo), min(l.hi, scope.hi); l.lo <= l.hi {
+				l.mode = min(l.mode, scope.mode)
 				locks = append(locks, l)
 			}
 		}
@@ -160,10 +160,10 @@ func (w *world) checkQueue() {
 			w.Fatalf("call %d reserves only %v, after %v, and was one of %d waiting", c.id, real.stops, c.stops, c.among)
 		}
 		c.stops = real.stops
-		if ahead := real.behind; ahead != nil && ahead.window.inRange() && !real.window.confined {
+		if ahead := real.behind; ahead != nil && ahead.scope.inRange() && !real.scope.confined {
 			w.Fatalf("call %d waits behind a confined call, and reserves all that it needs", c.id)
 		}
-		if may, _ := w.rangesInTheWay(c); real.window.inRange() && len(may) == 0 && real.behind == nil {
+		if may, _ := w.rangesInTheWay(c); real.scope.inRange() && len(may) == 0 && real.behind == nil {
 			w.Fatalf("call %d is confined, and no range blocks it", c.id)
 		}
 		w.checkStuck(c)
@@ -200,14 +200,14 @@ func (w *world) edges() map[sighting]Edge {
 	}
 }
 
-// checkEdges: hard edges are exactly the conflicts, every waiting call but one that stands aside has an edge, and Blockers covers them all.
+// checkEdges: hard edges are exactly the conflicts, every waiting call but one that is passive has an edge, and Blockers covers them all.
 func (w *world) checkEdges() {
 	edges, blockers := w.edges(), map[*mtxn]int{}
 	w.shard.blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
 	w.checkPairs(edges)
 	inTheWay := map[*mtxn]bool{}
-	for i, c := range slices.Concat(w.waiting, w.asides) {
-		need, found, aside := w.verdict(c).need, false, i >= len(w.waiting)
+	for i, c := range slices.Concat(w.waiting, w.passives) {
+		need, found, passive := w.verdict(c).need, false, i >= len(w.waiting)
 		if c.outside() {
 			need, found = nil, true // it holds nothing, so no cycle runs through it
 		}
@@ -215,7 +215,7 @@ func (w *world) checkEdges() {
 			s := sighting{c.id, t}
 			e, ok := edges[s]
 			hard := t != c.txn && t.held.conflict(need)
-			if hard != (ok && !e.Soft) || aside && e.Soft || ok && blockers[t] != 1 {
+			if hard != (ok && !e.Soft) || passive && e.Soft || ok && blockers[t] != 1 {
 				w.Fatalf("call %d and txn %d: conflict %v, edge %v %+v, blocker %d times", c.id, t.name, hard, ok, e, blockers[t])
 			}
 			if at := (mlocks{w.mlock(e.Keys, keyspace.Exclusive, 0, 0)}); hard && !(at.conflict(need) && at.conflict(t.held)) {
@@ -224,7 +224,7 @@ func (w *world) checkEdges() {
 			found, inTheWay[t] = found || ok, inTheWay[t] || hard
 			w.checkStamp(s, hard, e.Stamp)
 		}
-		if aside {
+		if passive {
 			continue
 		} else if !found {
 			w.Fatalf("call %d has no edge", c.id)

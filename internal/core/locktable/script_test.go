@@ -19,7 +19,7 @@ import (
 //	A withdraw 2       A pass 2          A savepoint            A rollback 0
 //	A unlock 0 5 7 (back to savepoint 0)
 //	A release          A fork            limits 3 6 [gaps]      sharded [2] (the table)
-//	A part x 1 5 (provisional)   A aside x 1   A keep 2
+//	A part x 1 5 (provisional)   A passive x 1   A keep 2
 //	show               edges             move                   A obstacle 2 (whom that call is stuck behind)
 //	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
 //	bounds PASSES PERMITS FEW (first)    tick (of the gates' clock)
@@ -126,7 +126,7 @@ func (s *script) actor(name string) *actor {
 
 func (s *script) act(a *actor, verb string, words []string, n []int) {
 	switch verb {
-	case "lock", "try", "range", "skip", "part", "aside":
+	case "lock", "try", "range", "skip", "part", "passive":
 		s.call(a, verb, keyspace.Modes[strings.Index("ksnx", words[0])], n)
 	case "withdraw":
 		s.Withdraw(a.Txn, uint64(n[0]))
@@ -163,7 +163,7 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 func (s *script) call(a *actor, verb string, mode keyspace.Mode, n []int) {
 	a.calls++
 	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Holder: a.holds}
-	r.Provisional, r.Aside = verb == "part" || verb == "aside", verb == "aside"
+	r.Provisional, r.Passive = verb == "part" || verb == "passive", verb == "passive"
 	r.Keys = intKeys(n)
 	switch verb {
 	case "range":

@@ -49,19 +49,19 @@ type Shard struct {
 	config      Config
 	tables      map[keyspace.Table]*table
 	mostTables  int
-	txns        roster[*Txn]
-	forks       roster[*Txn]   // those that are, or have been, waiting in several places
-	contended   roster[*table] // those with waiting calls
-	closed      roster[*gate]  // those with calls outside
+	txns        slotSet[*Txn]
+	forks       slotSet[*Txn]   // those that are, or have been, waiting in several places
+	contended   slotSet[*table] // those with waiting calls
+	closed      slotSet[*gate]  // those with calls outside
 	shardedGate gate
 	nextClosed  int
 	keptOut     int
 
-	due, backlog line     // calls to look at again
-	herd         line     // likewise, but not yet
-	gathered     uint32   // how often calls have joined it
-	dropped      []*claim // still in their indexes
-	unordered    roster[*index]
+	due, runQueue line     // calls to look at again
+	wakeQueue     line     // likewise, but not yet
+	gathered      uint32   // how often calls have joined it
+	dropped       []*claim // still in their indexes
+	unordered     slotSet[*index]
 
 	clock    uint64 // orders calls and claims
 	crowd    int    // see noteStop
@@ -174,7 +174,7 @@ func (s *Shard) Withdraw(t *Txn, call uint64) bool {
 // noteLoss must follow when h has let go of locks, and its tally is up to date.
 func (s *Shard) noteLoss(h *holding) {
 	s.replan(h)
-	s.recount(h)
+	s.reclassify(h)
 	h.txn.shed++
 }
 

@@ -48,7 +48,7 @@ type savedCall struct {
 	Mode                keyspace.Mode
 	Level, Shrunk       uint32
 	IsRange, Passes     bool
-	Aside, Outside      bool
+	Aside, Outside      bool // Aside means passive: gob writes these names, so they stay
 	Passed, LongHolders uint8
 	PassedOutside       uint8
 	LongHolder          TxnID
@@ -126,7 +126,7 @@ func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
 		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Provisional: c.part != 0,
-		Stops: keyspace.Pack(nil, c.stops), Aside: c.aside, Outside: c.side == outside,
+		Stops: keyspace.Pack(nil, c.stops), Aside: c.passive, Outside: c.side == outside,
 		Passed: c.passed, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
@@ -218,7 +218,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		s.holdKeys(h, p.keys, p.mode, origin{level: c.Level, part: c.Part})
 		h.tally.addKeys(p.mode, len(p.keys), fresh)
 	}
-	s.recount(h)
+	s.reclassify(h)
 	return nil
 }
 
@@ -266,7 +266,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
-	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, aside: saved.Aside}
+	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, passive: saved.Aside}
 	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
 	c.passedOutside = min(saved.PassedOutside, maxPasses)
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
@@ -274,8 +274,8 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
 		c.stops = stops
 	}
-	if s.enqueue(c); c.aside {
-		s.standAside(c, &a, p)
+	if s.enqueue(c); c.passive {
+		s.keepPassive(c, &a, p)
 	} else if saved.Outside && !t.holder {
 		s.keepOut(c, &a, p)
 	} else {

@@ -131,7 +131,7 @@ type ClosedGate struct {
 	Holders, Waiting int
 }
 
-// shownGates bounds ClosedGates. A gate never moves back in the roster, so one that stays closed is soon among the first.
+// shownGates bounds ClosedGates. A gate never moves back in the set, so one that stays closed is soon among the first.
 const shownGates = 64
 
 // ClosedGates yields at most 64. yield must not change the shard.

@@ -13,29 +13,29 @@ const sliceEffort = 384
 // The owner calls it after every step, and between steps for as long as it returns true.
 func (s *Shard) Work() (more bool) {
 	effort := sliceEffort
-	if c := s.backlog.first(); c != nil {
-		s.wake(c) // so that the backlog moves however many others fall due
+	if c := s.runQueue.first(); c != nil {
+		s.wake(c) // so that the run queue moves however many others fall due
 	}
 	for c := s.nextDue(); c != nil && effort > 0; c = s.nextDue() {
 		keys := len(c.keys)
 		s.look(c)
 		effort -= 32 + 6*keys
 		// While many calls wait to be granted, tidying up after them can wait, unless memory is short.
-		if m := s.config.Memory; s.backlog.first() == nil || m.Used() > m.ceiling(1<<30) {
+		if m := s.config.Memory; s.runQueue.first() == nil || m.Used() > m.ceiling(1<<30) {
 			effort -= s.tidy(min(16+16*keys, sliceEffort))
 		}
 	}
 	effort -= s.tidy(effort)
 	s.order(effort)
 	s.reconcile()
-	return s.due.first() != nil || s.backlog.first() != nil || len(s.dropped) > 0 || len(s.unordered) > 0
+	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped) > 0 || len(s.unordered) > 0
 }
 
 func (s *Shard) nextDue() *call {
 	if c := s.due.first(); c != nil {
 		return c
 	}
-	return s.backlog.first()
+	return s.runQueue.first()
 }
 
 // keyEffort is the effort of adding a key to x or removing one. A large index misses the cache.

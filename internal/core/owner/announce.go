@@ -13,7 +13,7 @@ type announcing struct {
 	changed []uint32 // a ring of the latest shards to have changed
 	ever    []uint32 // all that ever have, in ascending order
 	changes uint64   // how many there have been
-	untold  int      // the clients at the front of the roster that the present pass has yet to come to
+	untold  int      // the clients at the front of clientList that the present pass has yet to come to
 	passOf  uint64   // changes, when it began
 }
 
@@ -37,14 +37,14 @@ func (o *Owner) announceAll() {
 	o.announce()
 }
 
-// announceSlice goes through the roster backwards, because a removal moves the last client into its place.
+// announceSlice goes through the list of clients backwards, because a removal moves the last client into its place.
 func (o *Owner) announceSlice() (more bool) {
 	a := &o.announcing
-	if a.untold = min(a.untold, len(o.roster)); a.untold == 0 {
-		a.untold, a.passOf = len(o.roster), a.changes
+	if a.untold = min(a.untold, len(o.clientList)); a.untold == 0 {
+		a.untold, a.passOf = len(o.clientList), a.changes
 	}
 	for effort := o.config.Slice; effort > 0 && a.untold > 0; a.untold-- {
-		effort -= 8 + o.tellChanges(o.roster[a.untold-1].link)
+		effort -= 8 + o.tellChanges(o.clientList[a.untold-1].link)
 	}
 	return a.untold > 0 || a.passOf != a.changes
 }

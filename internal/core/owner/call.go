@@ -35,14 +35,14 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 			return
 		}
 		rec = o.newRecord(l.client, s, r.Txn, locks)
-		rec.tenure, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
+		rec.recordID, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
 	}
 	rec.lastCall, rec.lastID, rec.mayYield = o.now, max(rec.lastID, r.Id), r.MayYield
 	if limit := o.sumPassed(rec, req, r); limit > 0 {
 		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverLimit, Limit: limit}))
 		return
 	}
-	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasHerd() {
+	if (r.NoWait || r.Op == wire.Op_LOCK_AVAILABLE) && s.locks.HasWakeQueue() {
 		s.locks.MakeWay(rec.locks, req)
 		req, _ = o.parse(s, r) // a grant uses the same scratch space
 	}
@@ -88,7 +88,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	req := &o.request
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
-		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Aside: r.Aside,
+		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Passive: r.Passive,
 	}
 	switch {
 	case err != nil:
@@ -125,7 +125,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 
 func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Request) {
 	if w := rec.waitingCall(req.ID); w != nil {
-		w.link, w.aside = l, req.Aside       // asked again after a reconnect or a move: it keeps its place
+		w.link, w.passive = l, req.Passive   // asked again after a reconnect or a move: it keeps its place
 		rec.shard.locks.Lock(rec.locks, req) // but its transaction may have become a holder
 		if !r.Alone || r.Provisional {
 			o.tellAgain(rec, w)
@@ -142,9 +142,9 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.refuseToWait(l, rec, r)
 		return
 	}
-	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l, aside: req.Aside})
+	w := rec.addWaiting(waitingCall{id: req.ID, table: req.Table, since: o.now, link: l, passive: req.Passive})
 	rec.shard.waiting++
-	if !req.Aside {
+	if !req.Passive {
 		o.counts.Waits++
 		o.noteWait(rec, req.ID, req.Table)
 	}
@@ -189,7 +189,7 @@ func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) 
 	reply := o.outcome(rec, id, w.table, result)
 	reply.WaitedNs = int64(o.now.Sub(w.since))
 	rec.letGo = rec.shard.pace.gap > 0
-	rec.steerHerd()
+	rec.steerWakeQueue()
 	o.send(w.link, reply)
 }
 
@@ -220,7 +220,7 @@ func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limi
 		}
 		reply.Picked = append(reply.Picked, position)
 	}
-	if len(picked) > 0 && !req.Aside {
+	if len(picked) > 0 && !req.Passive {
 		rec.picks = append(slices.Delete(rec.picks, 0, max(0, len(rec.picks)+1-maxPicks)), &wire.Picks{Id: req.ID, Picked: reply.Picked})
 	}
 	o.chargePicks(rec)
@@ -245,7 +245,7 @@ func (o *Owner) answerWithdraw(l *Link, rec *record, r *wire.Request) {
 		if o.withdraw(rec, r.Id); rec.holds {
 			o.noteRollback(rec)
 		}
-		reply.Tenure, reply.Retained = rec.tenure, retainedIn(rec, keyspace.Table(r.Table))
+		reply.RecordId, reply.Retained = rec.recordID, retainedIn(rec, keyspace.Table(r.Table))
 	}
 	o.send(l, reply)
 }
@@ -262,7 +262,7 @@ func (o *Owner) rollBack(l *Link, rec *record, r *wire.Request) (done bool) {
 	}
 	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
 	if rec != nil {
-		reply.Tenure, reply.Retained = rec.tenure, retained(rec)
+		reply.RecordId, reply.Retained = rec.recordID, retained(rec)
 	}
 	o.send(l, reply)
 	return true
@@ -282,7 +282,7 @@ func (o *Owner) unlock(l *Link, s *shard, rec *record, r *wire.Request) {
 			o.endWatches(rec)
 			o.noteRollback(rec)
 		}
-		reply.Tenure, reply.Retained = rec.tenure, retained(rec)
+		reply.RecordId, reply.Retained = rec.recordID, retained(rec)
 	}
 	o.send(l, reply)
 }
@@ -318,7 +318,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 	case locktable.Granted:
 		o.noteGrant(rec)
 		o.setSettlement(rec, result.Locked >= settlementKeys)
-		reply.Fence, reply.Tenure = rec.shard.nextFence(), rec.tenure
+		reply.Fence, reply.RecordId = rec.shard.nextFence(), rec.recordID
 		reply.Entries, reply.Locked = uint64(result.Entries), result.Locked
 		reply.Ranges, reply.RangeModes = o.packRanges(rec, table)
 		if result.Coarsened {
@@ -332,7 +332,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
 		o.counts.Refused++
 	case locktable.OverMemory:
-		reply.Status, reply.Tenure = wire.Status_OVER_MEMORY, rec.tenure
+		reply.Status, reply.RecordId = wire.Status_OVER_MEMORY, rec.recordID
 		o.counts.Refused++
 	default:
 		reply.Status, reply.Text = wire.Status_INVALID, "a part of the call is out of order"

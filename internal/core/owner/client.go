@@ -36,8 +36,8 @@ type Link struct {
 	told       uint64 // how many changes of shards it has been told of
 	unanswered int    // requests since the last reply
 	credit     *credit
-	riders     []wire.Rider // answers that wait for the next reply
-	returning  int          // its watches in Owner.returning
+	piggybacks []wire.Piggyback // answers that wait for the next reply
+	returning  int              // its watches in Owner.returning
 }
 
 // NewLink returns the Link to pass to Receive with the requests that arrive on conn.
@@ -71,7 +71,7 @@ func (o *Owner) client(id uint64) *client {
 	if c == nil {
 		c = &client{id: id, records: map[uint64]*record{}, tally: o.takeTally(id)}
 		o.clients[id] = c
-		o.roster = append(o.roster, c)
+		o.clientList = append(o.clientList, c)
 	}
 	return c
 }
@@ -162,8 +162,8 @@ func (o *Owner) send(l *Link, r *wire.Reply) {
 		o.tellChanges(l)
 	}
 	r.Echo, l.unanswered = l.echo, 0
-	o.done = wire.PackRiders(o.done[:0], l.riders)
-	r.Done, l.riders = o.done, l.riders[:0]
+	o.done = wire.PackPiggybacks(o.done[:0], l.piggybacks)
+	r.Done, l.piggybacks = o.done, l.piggybacks[:0]
 	o.giveCredit(l, r)
 	o.promise(l).Stamp(r)
 	l.conn.Send(r)

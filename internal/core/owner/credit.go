@@ -116,7 +116,7 @@ func (o *Owner) openCredit(l *Link) {
 }
 
 func (o *Owner) limitCredit(l *Link) {
-	c, equalPart := l.credit, float64(unusedCredit)/float64(len(o.roster))
+	c, equalPart := l.credit, float64(unusedCredit)/float64(len(o.clientList))
 	c.exact = max(min(c.exact, max(2*c.demand.latest, 2*c.demand.before, equalPart), float64(cmp.Or(l.MostCredit, mostCredit))), 1)
 	set(&c.calls, int64(c.exact))
 }

@@ -71,7 +71,7 @@ func (o *Owner) takeUp(d *deferred) {
 	_ = r.UnmarshalVTUnsafe(first.encoded)
 	if s := o.servedFor(r); s != nil && !first.link.closed {
 		done := o.step(first.link, s, r)
-		o.sendRiders(first.link)
+		o.sendPiggybacks(first.link)
 		if o.work(s); !done {
 			return
 		}

@@ -52,7 +52,7 @@ func (o *Owner) enforceKills() {
 		for _, rec := range records {
 			if o.now >= k.due && rec.shard.serving {
 				o.schedule(rec.shard)
-				o.gatherHerd(rec)
+				o.gatherWakeQueue(rec)
 				o.end(rec)
 			}
 		}

@@ -52,7 +52,7 @@ func (o *Owner) Stalled(now clock.Time) bool {
 // closeLinks must come before any request is dropped for want of a lease.
 func (o *Owner) closeLinks() {
 	o.resumeBy = 0
-	for _, c := range o.roster {
+	for _, c := range o.clientList {
 		o.refuse(c.link, noLease)
 	}
 }

@@ -79,7 +79,7 @@ func (o *Owner) finishEndings(s *shard, work *slicer) {
 func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	work.did(1)
 	saved := &wire.Record{
-		Id: rec.id().Wire(), Label: rec.label, Tenure: rec.tenure, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
+		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)),
 	}
 	for i := range rec.waiting {
@@ -138,7 +138,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work
 	c := o.client(id.Client)
 	s.leasesLeft[c] = max(s.leasesLeft[c], stretch(saved.LeaseLeftNs))
 	rec := o.newRecord(c, s, id.Seq, locks)
-	rec.label, rec.tenure, rec.lastID, rec.picks = saved.Label, saved.Tenure, saved.LastId, saved.Picks
+	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
 	o.chargePicks(rec)
 	o.setSettlement(rec, saved.Settlement)
 	if rec.holds = locks.HoldsAny(); rec.holds && locks.State() != locktable.Long {

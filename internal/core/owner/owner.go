@@ -24,7 +24,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// round is how often holders are nudged, and what has expired is looked for.
+// round is how often holders are notified, and what has expired is looked for.
 const round = 250 * time.Millisecond
 
 // Config is what never changes while a node runs.
@@ -62,17 +62,17 @@ type Owner struct {
 	slowUntil   clock.Time
 
 	shards      []*shard // by number; nil where the node has no state
-	herds       []*shard // those that are letting one go
+	wakeQueues  []*shard // those that are letting one go
 	closed      []*shard // those that keep calls out of a table
 	routes      []*wire.Route
 	unreachable map[string]uint64 // by the address of an owner
 
-	clients      map[uint64]*client
-	roster       []*client // the same, in an order that a replay repeats
-	nextRound    clock.Time
-	nextReap     clock.Time
-	nextHerdStep clock.Time
-	nextAdmit    clock.Time
+	clients           map[uint64]*client
+	clientList        []*client // the same, in an order that a replay repeats
+	nextRound         clock.Time
+	nextReap          clock.Time
+	nextWakeQueueStep clock.Time
+	nextAdmit         clock.Time
 
 	timers     timer     // the head of a ring, the first to end first
 	untold     []newWait // calls whose clients are to be told again what they wait for
@@ -92,7 +92,7 @@ type Owner struct {
 	unlisted   []*shard          // those whose blockers this round has yet to find
 	listing    locktable.Listing // of the first
 	lister     task
-	unnudged   []bookmark // the rest of this round's blockers
+	unnotified []bookmark // the rest of this round's blockers
 	postponed  postponedProbes
 	wantsSweep bool
 	killed     []killing
@@ -102,15 +102,15 @@ type Owner struct {
 	contention contention
 
 	// Scratch space, so that a common request allocates nothing.
-	reply   wire.Reply
-	rider   wire.Request
-	request locktable.Request
-	keys    []keyspace.Key
-	ranges  []locktable.HeldRange
-	packed  []byte
-	done    []byte
-	edges   []locktable.Edge
-	unused  []*record
+	reply     wire.Reply
+	piggyback wire.Request
+	request   locktable.Request
+	keys      []keyspace.Key
+	ranges    []locktable.HeldRange
+	packed    []byte
+	done      []byte
+	edges     []locktable.Edge
+	unused    []*record
 }
 
 // DefaultMaxTxns lets a client's 100,000 transactions each use ten of a node's shards.
@@ -163,8 +163,8 @@ func (o *Owner) Due() clock.Time {
 	if len(o.returning) > 0 {
 		due = min(due, o.nextReturn)
 	}
-	if len(o.herds) > 0 {
-		due = min(due, o.nextHerdStep)
+	if len(o.wakeQueues) > 0 {
+		due = min(due, o.nextWakeQueueStep)
 	}
 	return o.resumeAt(due)
 }
@@ -183,15 +183,15 @@ func (o *Owner) Tick(now clock.Time) {
 	if len(o.closed) > 0 && now >= o.nextAdmit {
 		o.admit()
 	}
-	if len(o.herds) > 0 && now >= o.nextHerdStep {
-		o.tendHerds()
+	if len(o.wakeQueues) > 0 && now >= o.nextWakeQueueStep {
+		o.tendWakeQueues()
 	}
 	o.resumeSearches()
-	o.resumeNudges()
-	o.nudgeForNewWaits()
+	o.resumeNotices()
+	o.notifyForNewWaits()
 	if now >= o.nextRound {
 		o.nextRound = now.Add(round)
-		o.nudgeBlockers()
+		o.notifyBlockers()
 		o.enforceKills()
 	}
 }
@@ -225,9 +225,9 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.send(l, reply)
 	default:
 		o.stepIfServed(l, r)
-		o.stepForRiders(l, r)
+		o.stepForPiggybacks(l, r)
 	}
-	o.sendRiders(l)
+	o.sendPiggybacks(l)
 	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.credit.spent.Load() > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
@@ -261,7 +261,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 		return false // what is left of it must not be taken for the whole
 	}
 	if rec != nil {
-		rec.steerHerd()
+		rec.steerWakeQueue()
 	}
 	if rec != nil && len(r.Kept) > 0 {
 		o.keep(rec, r)
@@ -277,11 +277,11 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	case wire.Op_UNLOCK:
 		o.unlock(l, s, rec, r)
 	case wire.Op_CHECK:
-		var tenure int64
+		var recordID int64
 		if rec != nil {
-			tenure = rec.tenure
+			recordID = rec.recordID
 		}
-		o.ride(l, r.Txn, r.Id, tenure)
+		o.answerByPiggyback(l, r.Txn, r.Id, recordID)
 	case wire.Op_RELEASE:
 		return o.answerRelease(l, rec, r)
 	case wire.Op_FORK:

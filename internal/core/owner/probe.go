@@ -9,10 +9,10 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// probeDelay is how long a call waits before its blockers are nudged. Most waits are over sooner, and cost nothing.
+// probeDelay is how long a call waits before its blockers are notified. Most waits are over sooner, and cost nothing.
 const probeDelay = 2 * time.Millisecond
 
-// A newWait may outlive its call, and even its record, which is reused. That costs a needless nudge at worst.
+// A newWait may outlive its call, and even its record, which is reused. That costs a needless blocking notice at worst.
 type newWait struct {
 	record *record
 	call   uint64 // or 0, for all of its calls
@@ -26,15 +26,15 @@ func (w newWait) stands() bool {
 // mostNewWaits bounds a list that a client can lengthen for nothing, by asking again. It is far more than probes could serve in time.
 const mostNewWaits = 1 << 16
 
-// noteNewWait has a call's blockers nudged soon, or else leaves its cycles to a sweep.
+// noteNewWait has a call's blockers notified soon, or else leaves its cycles to a sweep.
 func (o *Owner) noteNewWait(rec *record, call uint64) {
 	if o.afford(len(o.newWaits) < mostNewWaits) {
 		o.newWaits = append(o.newWaits, newWait{rec, call, o.now})
 	}
 }
 
-// nudgeForNewWaits does one slice. When very many calls begin to wait at once, Tick is due again straight away.
-func (o *Owner) nudgeForNewWaits() {
+// notifyForNewWaits does one slice. When very many calls begin to wait at once, Tick is due again straight away.
+func (o *Owner) notifyForNewWaits() {
 	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
@@ -42,7 +42,7 @@ func (o *Owner) nudgeForNewWaits() {
 			walk := locktable.Walk{Call: w.call}
 			edges, spent := o.readEdgesForProbes(rec, &walk)
 			for _, e := range edges {
-				o.nudge(recordOf(e.Blocker), true, &o.probes)
+				o.notify(recordOf(e.Blocker), true, &o.probes)
 			}
 			o.afford(walk.Done())
 			o.work(rec.shard) // reading the edges can let a call pass
@@ -53,10 +53,10 @@ func (o *Owner) nudgeForNewWaits() {
 	}
 }
 
-// nudgeBlockers is the round that makes up for lost probes, and finds the cycles that no new wait closed.
+// notifyBlockers is the round that makes up for lost probes, and finds the cycles that no new wait closed.
 // One that has too many blockers to finish in time goes on, in place of the next.
-func (o *Owner) nudgeBlockers() {
-	if o.relay.Forget(); !o.afford(len(o.unlisted) == 0 && len(o.unnudged) == 0) {
+func (o *Owner) notifyBlockers() {
+	if o.relay.Forget(); !o.afford(len(o.unlisted) == 0 && len(o.unnotified) == 0) {
 		return
 	}
 	for _, s := range o.shards {
@@ -66,15 +66,15 @@ func (o *Owner) nudgeBlockers() {
 		}
 	}
 	o.run(&o.lister)
-	o.resumeNudges()
+	o.resumeNotices()
 }
 
-// resumeNudges does one slice of the round's nudges, if that is allowed.
-func (o *Owner) resumeNudges() {
-	for effort := o.config.Slice; effort > 0 && len(o.unnudged) > 0 && o.nudges.Allows(o.now); o.unnudged = o.unnudged[1:] {
+// resumeNotices does one slice of the round's blocking notices, if that is allowed.
+func (o *Owner) resumeNotices() {
+	for effort := o.config.Slice; effort > 0 && len(o.unnotified) > 0 && o.blockingNotices.Allows(o.now); o.unnotified = o.unnotified[1:] {
 		effort--
-		if rec := o.reopen(o.unnudged[0]); rec != nil {
-			o.nudge(rec, false, &o.nudges)
+		if rec := o.reopen(o.unnotified[0]); rec != nil {
+			o.notify(rec, false, &o.blockingNotices)
 			o.remindWanted(rec)
 		}
 	}
@@ -87,7 +87,7 @@ func (o *Owner) listSlice() (more bool) {
 			if o.listing.Done() {
 				o.listing = s.locks.ListBlockers()
 			}
-			o.listing.Step(func(t *locktable.Txn) { o.unnudged = append(o.unnudged, recordOf(t).bookmark()) })
+			o.listing.Step(func(t *locktable.Txn) { o.unnotified = append(o.unnotified, recordOf(t).bookmark()) })
 			if !o.listing.Done() {
 				return true
 			}
@@ -97,10 +97,10 @@ func (o *Owner) listSlice() (more bool) {
 	return len(o.unlisted) > 0
 }
 
-func (o *Owner) nudge(rec *record, fresh bool, payer *deadlock.Allowance) {
-	if rec.nudged != o.now && rec.ending == nil {
-		rec.nudged = o.now
-		reply := o.newReply(wire.Kind_NUDGE)
+func (o *Owner) notify(rec *record, fresh bool, payer *deadlock.Allowance) {
+	if rec.notified != o.now && rec.ending == nil {
+		rec.notified = o.now
+		reply := o.newReply(wire.Kind_BLOCKING)
 		reply.Fresh, reply.IdleLimitNs = fresh, int64(o.config.IdleLimit)
 		o.sendProbe(rec, reply, payer)
 	}
@@ -132,7 +132,7 @@ func (o *Owner) probe(rec *record, p *wire.Probe) {
 	case p.Confirmation != nil:
 		if o.mayProbe(false) && !o.confirm(rec, p) {
 			// Its search took only the first way that it found to rec, and another may be part of a cycle that still stands.
-			o.nudge(rec, true, &o.probes)
+			o.notify(rec, true, &o.probes)
 		}
 	case len(rec.waiting) > 0:
 		slow := deadlock.CallsForSweep(p, o.now.Sub(rec.waiting[0].since))

@@ -72,7 +72,7 @@ func (o *Owner) noteProgress(rec *record, r *wire.Request) {
 // checkRoot answers only if root is no longer long in its own right. holder/root.go says why clients ask.
 func (o *Owner) checkRoot(l *Link, s *shard, root deadlock.Root) {
 	if rec := o.find(root.Holder, s); rec == nil || rec.root != (deadlock.Root{}) || !rec.locks.State().Slow() {
-		reply := o.newReply(wire.Kind_UPROOTED)
+		reply := o.newReply(wire.Kind_ROOT_GONE)
 		reply.Obstacle = &wire.Obstacle{Root: root.Wire()}
 		o.send(l, reply)
 	}
@@ -159,7 +159,7 @@ func (o *Owner) tellUntold() {
 
 // tellQueued tells a holder's client what its call waits for.
 func (o *Owner) tellQueued(rec *record, w *waitingCall) {
-	if w.aside {
+	if w.passive {
 		return
 	}
 	reply := o.newReply(wire.Kind_QUEUED)

@@ -22,6 +22,6 @@ func (o *Owner) keep(rec *record, r *wire.Request) {
 		kept = rec.shard.locks.Keep(rec.locks, id) || kept
 	}
 	if kept && r.Id != 0 && r.Op == wire.Op_KEEP {
-		o.nudge(rec, true, &o.probes)
+		o.notify(rec, true, &o.probes)
 	}
 }

@@ -14,26 +14,26 @@ import (
 
 // A record is one transaction in one shard, from its first call there until its release.
 type record struct {
-	client *client // nil once released
-	txn    uint64
-	shard  *shard
-	index  int // in shard.records
-	listed int // in client.list
-	place  int // in shard.weighed, from 1; or 0
-	locks  *locktable.Txn
-	tenure int64
-	lastID uint64 // of the latest call; a client's ids rise
-	label  string
-	fans   bool // when its edges were last read for a probe, it had several
+	client   *client // nil once released
+	txn      uint64
+	shard    *shard
+	index    int // in shard.records
+	listed   int // in client.list
+	place    int // in shard.weighed, from 1; or 0
+	locks    *locktable.Txn
+	recordID int64
+	lastID   uint64 // of the latest call; a client's ids rise
+	label    string
+	fans     bool // when its edges were last read for a probe, it had several
 
-	began, lastCall, nudged clock.Time
+	began, lastCall, notified clock.Time
 
 	weight weight
 	ending *task // set while it is being released, if that takes several steps
 
 	holds      bool // it has been granted something
 	mayYield   bool
-	letGo      bool            // its latest wait ended while its shard had a herd
+	letGo      bool            // its latest wait ended while its shard had a wake queue
 	settlement bool            // it has locked settlementKeys
 	said       locktable.State // by its client, last
 	root       deadlock.Root   // by its word too: where the chain ends in which it is stuck, unless that is itself
@@ -51,10 +51,10 @@ type record struct {
 func recordKey(txn uint64, shard int) uint64 { return txn*keyspace.MaxShards + uint64(shard) }
 
 type waitingCall struct {
-	id    uint64
-	table keyspace.Table
-	since clock.Time
-	aside bool // its call waits elsewhere, and is counted there
+	id      uint64
+	table   keyspace.Table
+	since   clock.Time
+	passive bool // its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
 	link     *Link
 	untold   bool // it is in Owner.untold
@@ -167,7 +167,7 @@ func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
 	}
 	w := rec.waiting[i]
 	rec.waiting = fifo.Delete(rec.waiting, i)
-	if rec.shard.waiting--; !w.aside {
+	if rec.shard.waiting--; !w.passive {
 		rec.lastCall = o.now
 		o.noteWaited(o.now.Sub(w.since))
 	}

@@ -6,11 +6,11 @@ import "rowlock/internal/net/wire"
 // It is acknowledged only when the last of its calls and locks has gone, so rule 16 holds however large it is.
 func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) (done bool) {
 	if rec != nil {
-		if o.gatherHerd(rec); !o.end(rec) {
+		if o.gatherWakeQueue(rec); !o.end(rec) {
 			return false
 		}
 	}
-	o.ride(l, r.Txn, r.Id, 0)
+	o.answerByPiggyback(l, r.Txn, r.Id, 0)
 	return true
 }
 
@@ -37,23 +37,23 @@ func (o *Owner) end(rec *record) (over bool) {
 	return false
 }
 
-// reaping is a pass over the roster. It frees the locks of clients whose lease has ended, and forgets those that have nothing here.
+// reaping is a pass over the list of clients. It frees the locks of clients whose lease has ended, and forgets those that have nothing here.
 // A client that comes back in the middle keeps the records that are left, each of which has lasted without a break.
 type reaping struct {
 	task
-	left   int // the clients at the front of the roster that it has yet to come to
+	left   int // the clients at the front of clientList that it has yet to come to
 	spared int // the records at the end of the next one's list that are in shards which are not being served
 }
 
 func (o *Owner) reap() {
-	o.nextReap, o.reaping.left, o.reaping.spared = o.now.Add(round), len(o.roster), 0
+	o.nextReap, o.reaping.left, o.reaping.spared = o.now.Add(round), len(o.clientList), 0
 	o.run(&o.reaping.task)
 }
 
 func (o *Owner) reapSlice() (more bool) {
 	r := &o.reaping
 	for effort := o.config.Slice; effort > 0 && r.left > 0; effort-- {
-		switch c := o.roster[r.left-1]; {
+		switch c := o.clientList[r.left-1]; {
 		case len(c.list) <= r.spared:
 			if r.left, r.spared = r.left-1, 0; c.link == nil && len(c.list) == 0 {
 				o.forgetClient(r.left)
@@ -78,9 +78,9 @@ func (o *Owner) reapSlice() (more bool) {
 }
 
 func (o *Owner) forgetClient(place int) {
-	last := len(o.roster) - 1
-	delete(o.clients, o.roster[place].id)
-	o.dropTally(o.roster[place].id, o.config.Memory)
-	o.roster[place], o.roster[last] = o.roster[last], nil
-	o.roster = o.roster[:last]
+	last := len(o.clientList) - 1
+	delete(o.clients, o.clientList[place].id)
+	o.dropTally(o.clientList[place].id, o.config.Memory)
+	o.clientList[place], o.clientList[last] = o.clientList[last], nil
+	o.clientList = o.clientList[:last]
 }

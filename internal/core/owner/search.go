@@ -123,13 +123,13 @@ func (o *Owner) resumeSearches() {
 	}
 }
 
-// resumeAt returns the earlier of due and when postponed searches or nudges can go on. It leaves time to earn a batch.
+// resumeAt returns the earlier of due and when postponed searches or blocking notices can go on. It leaves time to earn a batch.
 func (o *Owner) resumeAt(due clock.Time) clock.Time {
 	if o.postponed.shortest() != nil {
 		due = min(due, o.probes.Due().Add(time.Millisecond))
 	}
-	if len(o.unnudged) > 0 {
-		due = min(due, o.nudges.Due().Add(time.Millisecond))
+	if len(o.unnotified) > 0 {
+		due = min(due, o.blockingNotices.Due().Add(time.Millisecond))
 	}
 	return due
 }

@@ -15,7 +15,7 @@ type Counts struct {
 	GapWaits    uint64 // those that waited only because of a coarsened range
 	Coarsenings uint64
 	Refused     uint64 // calls over a limit, or over the lock memory
-	Probes      uint64 // detection messages sent, nudges included
+	Probes      uint64 // detection messages sent, blocking notices included
 	Sweeps      uint64 // sweeps that have asked this node for its waits
 	Deadlocks   uint64 // victims chosen here
 	Passes      uint64 // cycles resolved by changing the order of a queue

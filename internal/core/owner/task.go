@@ -71,7 +71,7 @@ func (o *Owner) workSlice(s *shard) (more bool) {
 	if !o.serves(s) {
 		return false
 	}
-	o.letHerdGo(s)
+	o.letWakeQueueGo(s)
 	more = s.locks.Work()
 	o.noteClosed(s)
 	return more

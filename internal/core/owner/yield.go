@@ -21,7 +21,7 @@ func (o *Owner) wanted(holder, waiter *locktable.Txn, at locktable.Stop) {
 	}
 }
 
-// remindWanted goes with each round's nudge. It covers the waiters that are parked elsewhere, and a holder that has become stuck since.
+// remindWanted goes with each round's blocking notice. It covers the waiters that are parked elsewhere, and a holder that has become stuck since.
 func (o *Owner) remindWanted(rec *record) {
 	if rec.mayYield && rec.locks.State() != locktable.Running {
 		if waiter, at := rec.locks.Waiter(); waiter != nil {
@@ -174,11 +174,11 @@ func (o *Owner) nextReturning() watch {
 	return w
 }
 
-// letReturn lets those that have yielded come back at the pace of a herd. Each starts from the beginning and takes
+// letReturn lets those that have yielded come back at the pace of a wake queue. Each starts from the beginning and takes
 // the busiest keys again, so all at once they would be a jam of their own. Only this node sees all clients' share of them.
 func (o *Owner) letReturn() {
-	if len(o.returning) > 0 && len(o.herds) > 0 {
-		o.nextReturn = max(o.nextReturn, o.now.Add(herdStep)) // a herd holds locks, so it goes first
+	if len(o.returning) > 0 && len(o.wakeQueues) > 0 {
+		o.nextReturn = max(o.nextReturn, o.now.Add(wakeQueueStep)) // a wake queue holds locks, so it goes first
 	}
 	for len(o.returning) > 0 && o.now >= o.nextReturn {
 		w := o.nextReturning()
@@ -186,7 +186,7 @@ func (o *Owner) letReturn() {
 			continue // nobody comes back, so it takes no turn
 		}
 		gap := max(longestWakeGap, w.link.credit.leastGap())
-		o.nextReturn = max(o.nextReturn, o.now.Add(-herdStep)).Add(gap * time.Duration(max(w.count, 1)))
+		o.nextReturn = max(o.nextReturn, o.now.Add(-wakeQueueStep)).Add(gap * time.Duration(max(w.count, 1)))
 		o.tellGone(w)
 	}
 }

@@ -113,11 +113,11 @@ func (c *Conn) write() (more bool) {
 	return c.writing
 }
 
-// Backlog returns how many bytes the peer has not made room for yet.
-func (c *Conn) Backlog() int { return int(c.socket.backlog.Load()) }
+// Unsent returns how many bytes the peer has not made room for yet.
+func (c *Conn) Unsent() int { return int(c.socket.unsent.Load()) }
 
-// AwaitBacklog blocks until the peer has made room for everything, or the connection has failed.
-func (c *Conn) AwaitBacklog() { c.socket.awaitBacklog() }
+// AwaitSent blocks until the peer has made room for everything, or the connection has failed.
+func (c *Conn) AwaitSent() { c.socket.awaitSent() }
 
 // Read blocks for the next message. Its bytes are valid until the next Read or Next.
 func (c *Conn) Read() ([]byte, error) {
@@ -184,7 +184,7 @@ func (c *Conn) Close() { _ = c.socket.Close() }
 // Free is the last thing that the reader does with a connection that it has given to a Poller.
 func (c *Conn) Free() {
 	c.Close()
-	if c.AwaitBacklog(); c.socket.file != nil {
+	if c.AwaitSent(); c.socket.file != nil {
 		c.socket.file.close()
 	}
 }

@@ -11,8 +11,8 @@ import (
 // left to a goroutine. It lies below TLS, which could not resume a write that was cut short.
 type socket struct {
 	net.Conn
-	eager   atomic.Bool
-	backlog atomic.Int64
+	eager  atomic.Bool
+	unsent atomic.Int64
 
 	mu       sync.Mutex
 	direct   *direct // nil unless the connection is a plain file descriptor
@@ -62,7 +62,7 @@ func (s *socket) Write(b []byte) (int, error) {
 		go s.drain()
 	}
 	s.pending = append(s.pending, rest...)
-	s.backlog.Add(int64(len(rest)))
+	s.unsent.Add(int64(len(rest)))
 	return len(b), nil
 }
 
@@ -76,7 +76,7 @@ func (s *socket) drain() {
 		if s.writeAll(b) != nil {
 			_ = s.Close()
 		}
-		s.backlog.Add(-int64(len(b)))
+		s.unsent.Add(-int64(len(b)))
 		s.mu.Lock()
 	}
 	close(s.draining)
@@ -101,7 +101,7 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
-func (s *socket) awaitBacklog() {
+func (s *socket) awaitSent() {
 	s.mu.Lock()
 	draining := s.draining
 	s.mu.Unlock()

@@ -45,7 +45,7 @@ const (
 	// Takes back the call with the same id, and frees what it was granted provisionally. It names the call's table if that is sharded.
 	Op_WITHDRAW Op = 8
 	Op_ROLLBACK Op = 9
-	// Asks for the transaction's tenure.
+	// Asks for the transaction's record id.
 	Op_CHECK   Op = 10
 	Op_RELEASE Op = 11
 	// Says that the transaction waits in other places too, and what it weighs now. Not answered.
@@ -62,7 +62,7 @@ const (
 	Op_WATCH Op = 17
 	// Follows WATCH, when the number of those that wait (total) has changed by much. Only operators care. Not answered.
 	Op_WATCHERS Op = 18
-	// Names no transaction. Asks whether the root is still long. Answered by UPROOTED if it is not.
+	// Names no transaction. Asks whether the root is still long. Answered by ROOT_GONE if it is not.
 	Op_CHECK_ROOT Op = 60
 	// ROLLBACK for just some keys of one table. More keys than fit come in further requests, each with its own id.
 	Op_UNLOCK Op = 105
@@ -221,8 +221,8 @@ const (
 	// Answers the request with the same id.
 	Kind_ANSWER Kind = 6
 	// The transaction blocks someone. If it waits too, it should start a probe.
-	Kind_NUDGE  Kind = 7
-	Kind_PROBED Kind = 8
+	Kind_BLOCKING Kind = 7
+	Kind_PROBED   Kind = 8
 	// The transaction must end; text says why. A client that does not say that it knows soon gets no more lease.
 	Kind_KILL Kind = 9
 	// The call with this id, which is provisional or not alone, stands in a queue: behind something long, if there is an obstacle.
@@ -234,7 +234,7 @@ const (
 	// The traced call with this id has begun to wait. The obstacle, which need not be long, says for whom; text is that one's label.
 	Kind_BLOCKED_BY Kind = 110
 	// The root in the obstacle has gone, or is no longer long.
-	Kind_UPROOTED Kind = 60
+	Kind_ROOT_GONE Kind = 60
 	// Someone waits for the provisional grant with this id.
 	Kind_CONTESTED Kind = 80
 )
@@ -249,14 +249,14 @@ var (
 		4:   "SERVING",
 		5:   "ROUTES",
 		6:   "ANSWER",
-		7:   "NUDGE",
+		7:   "BLOCKING",
 		8:   "PROBED",
 		9:   "KILL",
 		10:  "QUEUED",
 		11:  "WANTED",
 		12:  "GONE",
 		110: "BLOCKED_BY",
-		60:  "UPROOTED",
+		60:  "ROOT_GONE",
 		80:  "CONTESTED",
 	}
 	Kind_value = map[string]int32{
@@ -267,14 +267,14 @@ var (
 		"SERVING":          4,
 		"ROUTES":           5,
 		"ANSWER":           6,
-		"NUDGE":            7,
+		"BLOCKING":         7,
 		"PROBED":           8,
 		"KILL":             9,
 		"QUEUED":           10,
 		"WANTED":           11,
 		"GONE":             12,
 		"BLOCKED_BY":       110,
-		"UPROOTED":         60,
+		"ROOT_GONE":        60,
 		"CONTESTED":        80,
 	}
 )
@@ -523,9 +523,9 @@ type Request struct {
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
 	// This is one part of a call that has several. WITHDRAW frees its grant, until a later request says that it is kept.
 	Provisional bool `protobuf:"varint,80,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// The part only stands aside: it has its edges, but reserves nothing and is never granted.
+	// The part is passive: it has its edges, but reserves nothing and is never granted.
 	// LOCK_AVAILABLE: it only asks which of the keys are free.
-	Aside bool `protobuf:"varint,81,opt,name=aside,proto3" json:"aside,omitempty"`
+	Passive bool `protobuf:"varint,81,opt,name=passive,proto3" json:"passive,omitempty"`
 	// With any request of the transaction: the ids of provisional grants whose calls have returned.
 	Kept []uint64 `protobuf:"varint,82,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	// With a call for locks: the transaction would yield, so WANTED is of use to it.
@@ -548,7 +548,7 @@ type Request struct {
 	Unread uint32 `protobuf:"varint,70,opt,name=unread,proto3" json:"unread,omitempty"`
 	// And how long ago the first of them left. That is about a round trip, on a link that is short of credit.
 	UnreadMs uint32 `protobuf:"varint,135,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
-	// RELEASE and CHECK: the same for the transaction's other shards at this node, each a packed Rider of shard, epoch and id.
+	// RELEASE and CHECK: the same for the transaction's other shards at this node, each a packed Piggyback of shard, epoch and id.
 	Also          []byte `protobuf:"bytes,72,opt,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,9 +745,9 @@ func (x *Request) GetProvisional() bool {
 	return false
 }
 
-func (x *Request) GetAside() bool {
+func (x *Request) GetPassive() bool {
 	if x != nil {
-		return x.Aside
+		return x.Passive
 	}
 	return false
 }
@@ -933,7 +933,7 @@ type Reply struct {
 	Status Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
 	Fence  int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Names the owner's record of the transaction. A different one means that its locks were lost in between.
-	Tenure int64 `protobuf:"fixed64,8,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	RecordId int64 `protobuf:"fixed64,8,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	// Entries retained in the table; for COUNT, the count; for OVER_LIMIT, the limit.
 	Entries uint64 `protobuf:"varint,9,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Keys that the transaction has locked in this shard.
@@ -946,9 +946,9 @@ type Reply struct {
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
 	// ROLLBACK and UNLOCK: what the transaction has in each table. COUNT and WITHDRAW: in the sharded table that they named.
 	Retained []*Retained `protobuf:"bytes,14,rep,name=retained,proto3" json:"retained,omitempty"`
-	// NUDGE: the wait is new.
+	// BLOCKING: the wait is new.
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// NUDGE: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
+	// BLOCKING: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
 	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
 	// How many requests that spend credit may follow the one that is echoed.
 	Credit uint32 `protobuf:"varint,70,opt,name=credit,proto3" json:"credit,omitempty"`
@@ -956,7 +956,7 @@ type Reply struct {
 	PauseNs int64 `protobuf:"varint,71,opt,name=pause_ns,json=pauseNs,proto3" json:"pause_ns,omitempty"`
 	// For the next moments, the client should keep each request back for this long, to be written with others.
 	LingerNs int64 `protobuf:"varint,73,opt,name=linger_ns,json=lingerNs,proto3" json:"linger_ns,omitempty"`
-	// With any kind: answers to RELEASE and CHECK, each a packed Rider of txn, id and tenure.
+	// With any kind: answers to RELEASE and CHECK, each a packed Piggyback of txn, id and record id.
 	Done []byte `protobuf:"bytes,72,opt,name=done,proto3" json:"done,omitempty"`
 	// The node has no time to spare, and its clients have more to send. They refuse the calls that wait long for credit.
 	Overloaded bool `protobuf:"varint,22,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
@@ -1077,9 +1077,9 @@ func (x *Reply) GetFence() int64 {
 	return 0
 }
 
-func (x *Reply) GetTenure() int64 {
+func (x *Reply) GetRecordId() int64 {
 	if x != nil {
-		return x.Tenure
+		return x.RecordId
 	}
 	return 0
 }
@@ -1548,7 +1548,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\x8d\b\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\x91\b\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1573,8 +1573,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
 	"\x04born\x18\x1d \x01(\x10R\x04born\x12\x14\n" +
 	"\x05holds\x18\x1e \x01(\bR\x05holds\x12 \n" +
-	"\vprovisional\x18P \x01(\bR\vprovisional\x12\x14\n" +
-	"\x05aside\x18Q \x01(\bR\x05aside\x12\x12\n" +
+	"\vprovisional\x18P \x01(\bR\vprovisional\x12\x18\n" +
+	"\apassive\x18Q \x01(\bR\apassive\x12\x12\n" +
 	"\x04kept\x18R \x03(\x04R\x04kept\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
@@ -1598,7 +1598,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xa4\t\n" +
+	"wantRoutes\"\xa9\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1607,8 +1607,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03txn\x18\x05 \x01(\x04R\x03txn\x12,\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x14.rowlock.wire.StatusR\x06status\x12\x14\n" +
-	"\x05fence\x18\a \x01(\x10R\x05fence\x12\x16\n" +
-	"\x06tenure\x18\b \x01(\x10R\x06tenure\x12\x18\n" +
+	"\x05fence\x18\a \x01(\x10R\x05fence\x12\x1b\n" +
+	"\trecord_id\x18\b \x01(\x10R\brecordId\x12\x18\n" +
 	"\aentries\x18\t \x01(\x04R\aentries\x12\x16\n" +
 	"\x06locked\x18\n" +
 	" \x01(\x03R\x06locked\x12\x16\n" +
@@ -1693,7 +1693,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bYIELDING\x10\x03\x12\t\n" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STUCK_DEEP\x10\x05*\xd8\x01\n" +
+	"STUCK_DEEP\x10\x05*\xdc\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1703,8 +1703,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06ROUTES\x10\x05\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x06\x12\t\n" +
-	"\x05NUDGE\x10\a\x12\n" +
+	"\x06ANSWER\x10\x06\x12\f\n" +
+	"\bBLOCKING\x10\a\x12\n" +
 	"\n" +
 	"\x06PROBED\x10\b\x12\b\n" +
 	"\x04KILL\x10\t\x12\n" +
@@ -1715,8 +1715,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06WANTED\x10\v\x12\b\n" +
 	"\x04GONE\x10\f\x12\x0e\n" +
 	"\n" +
-	"BLOCKED_BY\x10n\x12\f\n" +
-	"\bUPROOTED\x10<\x12\r\n" +
+	"BLOCKED_BY\x10n\x12\r\n" +
+	"\tROOT_GONE\x10<\x12\r\n" +
 	"\tCONTESTED\x10P*{\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +

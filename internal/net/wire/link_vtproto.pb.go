@@ -197,9 +197,9 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Aside {
+	if m.Passive {
 		i--
-		if m.Aside {
+		if m.Passive {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -905,9 +905,9 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.Tenure != 0 {
+	if m.RecordId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenure))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordId))
 		i--
 		dAtA[i] = 0x41
 	}
@@ -1315,7 +1315,7 @@ func (m *Request) SizeVT() (n int) {
 	if m.Provisional {
 		n += 3
 	}
-	if m.Aside {
+	if m.Passive {
 		n += 3
 	}
 	if len(m.Kept) > 0 {
@@ -1385,7 +1385,7 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Fence != 0 {
 		n += 9
 	}
-	if m.Tenure != 0 {
+	if m.RecordId != 0 {
 		n += 9
 	}
 	if m.Entries != 0 {
@@ -2672,7 +2672,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			m.Provisional = bool(v != 0)
 		case 81:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Aside", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Passive", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2689,7 +2689,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Aside = bool(v != 0)
+			m.Passive = bool(v != 0)
 		case 82:
 			if wireType == 0 {
 				var v uint64
@@ -3116,13 +3116,13 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordId", wireType)
 			}
-			m.Tenure = 0
+			m.RecordId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenure = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RecordId = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {
@@ -5527,7 +5527,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Provisional = bool(v != 0)
 		case 81:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Aside", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Passive", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5544,7 +5544,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Aside = bool(v != 0)
+			m.Passive = bool(v != 0)
 		case 82:
 			if wireType == 0 {
 				var v uint64
@@ -5968,13 +5968,13 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordId", wireType)
 			}
-			m.Tenure = 0
+			m.RecordId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenure = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RecordId = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 0 {

@@ -343,8 +343,8 @@ type Confirmation struct {
 	TargetCall uint64 `protobuf:"varint,2,opt,name=target_call,json=targetCall,proto3" json:"target_call,omitempty"`
 	// Every edge is confirmed.
 	Lapped bool `protobuf:"varint,3,opt,name=lapped,proto3" json:"lapped,omitempty"`
-	// An encoded Story. Each owner appends to it. It is encrypted until the last of them tells the victim.
-	Story []byte `protobuf:"bytes,4,opt,name=story,proto3" json:"story,omitempty"`
+	// An encoded Report. Each owner appends to it. It is encrypted until the last of them tells the victim.
+	Report []byte `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
 	// Shows the next owner that owners, and no client, wrote the above.
 	Seal          []byte `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -402,9 +402,9 @@ func (x *Confirmation) GetLapped() bool {
 	return false
 }
 
-func (x *Confirmation) GetStory() []byte {
+func (x *Confirmation) GetReport() []byte {
 	if x != nil {
-		return x.Story
+		return x.Report
 	}
 	return nil
 }
@@ -416,27 +416,27 @@ func (x *Confirmation) GetSeal() []byte {
 	return nil
 }
 
-type Story struct {
+type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Waits         []*Wait                `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Story) Reset() {
-	*x = Story{}
+func (x *Report) Reset() {
+	*x = Report{}
 	mi := &file_rowlock_wire_probe_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Story) String() string {
+func (x *Report) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Story) ProtoMessage() {}
+func (*Report) ProtoMessage() {}
 
-func (x *Story) ProtoReflect() protoreflect.Message {
+func (x *Report) ProtoReflect() protoreflect.Message {
 	mi := &file_rowlock_wire_probe_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -448,12 +448,12 @@ func (x *Story) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Story.ProtoReflect.Descriptor instead.
-func (*Story) Descriptor() ([]byte, []int) {
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
 	return file_rowlock_wire_probe_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Story) GetWaits() []*Wait {
+func (x *Report) GetWaits() []*Wait {
 	if x != nil {
 		return x.Waits
 	}
@@ -581,15 +581,15 @@ const file_rowlock_wire_probe_proto_rawDesc = "" +
 	"\x03hop\x18\b \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12>\n" +
 	"\fconfirmation\x18\t \x01(\v2\x1a.rowlock.wire.ConfirmationR\fconfirmation\x12\x18\n" +
 	"\acrowded\x18\n" +
-	" \x01(\bR\acrowdedJ\x04\b\x06\x10\a\"\x9e\x01\n" +
+	" \x01(\bR\acrowdedJ\x04\b\x06\x10\a\"\xa0\x01\n" +
 	"\fConfirmation\x12+\n" +
 	"\aclosing\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\aclosing\x12\x1f\n" +
 	"\vtarget_call\x18\x02 \x01(\x04R\n" +
 	"targetCall\x12\x16\n" +
-	"\x06lapped\x18\x03 \x01(\bR\x06lapped\x12\x14\n" +
-	"\x05story\x18\x04 \x01(\fR\x05story\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\"1\n" +
-	"\x05Story\x12(\n" +
+	"\x06lapped\x18\x03 \x01(\bR\x06lapped\x12\x16\n" +
+	"\x06report\x18\x04 \x01(\fR\x06report\x12\x12\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\"2\n" +
+	"\x06Report\x12(\n" +
 	"\x05waits\x18\x01 \x03(\v2\x12.rowlock.wire.WaitR\x05waits\"\xc0\x01\n" +
 	"\x04Wait\x12+\n" +
 	"\x06waiter\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06waiter\x12+\n" +
@@ -619,7 +619,7 @@ var file_rowlock_wire_probe_proto_goTypes = []any{
 	(*Hop)(nil),          // 2: rowlock.wire.Hop
 	(*Probe)(nil),        // 3: rowlock.wire.Probe
 	(*Confirmation)(nil), // 4: rowlock.wire.Confirmation
-	(*Story)(nil),        // 5: rowlock.wire.Story
+	(*Report)(nil),       // 5: rowlock.wire.Report
 	(*Wait)(nil),         // 6: rowlock.wire.Wait
 }
 var file_rowlock_wire_probe_proto_depIdxs = []int32{
@@ -630,7 +630,7 @@ var file_rowlock_wire_probe_proto_depIdxs = []int32{
 	2,  // 4: rowlock.wire.Probe.hop:type_name -> rowlock.wire.Hop
 	4,  // 5: rowlock.wire.Probe.confirmation:type_name -> rowlock.wire.Confirmation
 	2,  // 6: rowlock.wire.Confirmation.closing:type_name -> rowlock.wire.Hop
-	6,  // 7: rowlock.wire.Story.waits:type_name -> rowlock.wire.Wait
+	6,  // 7: rowlock.wire.Report.waits:type_name -> rowlock.wire.Wait
 	0,  // 8: rowlock.wire.Wait.waiter:type_name -> rowlock.wire.TxnID
 	0,  // 9: rowlock.wire.Wait.holder:type_name -> rowlock.wire.TxnID
 	10, // [10:10] is the sub-list for method output_type

@@ -336,10 +336,10 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Story) > 0 {
-		i -= len(m.Story)
-		copy(dAtA[i:], m.Story)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Story)))
+	if len(m.Report) > 0 {
+		i -= len(m.Report)
+		copy(dAtA[i:], m.Report)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Report)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -371,7 +371,7 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Story) MarshalVT() (dAtA []byte, err error) {
+func (m *Report) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -384,12 +384,12 @@ func (m *Story) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Story) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Report) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Story) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -622,7 +622,7 @@ func (m *Confirmation) SizeVT() (n int) {
 	if m.Lapped {
 		n += 2
 	}
-	l = len(m.Story)
+	l = len(m.Report)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -634,7 +634,7 @@ func (m *Confirmation) SizeVT() (n int) {
 	return n
 }
 
-func (m *Story) SizeVT() (n int) {
+func (m *Report) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1465,7 +1465,7 @@ func (m *Confirmation) UnmarshalVT(dAtA []byte) error {
 			m.Lapped = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Story", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Report", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1492,9 +1492,9 @@ func (m *Confirmation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Story = append(m.Story[:0], dAtA[iNdEx:postIndex]...)
-			if m.Story == nil {
-				m.Story = []byte{}
+			m.Report = append(m.Report[:0], dAtA[iNdEx:postIndex]...)
+			if m.Report == nil {
+				m.Report = []byte{}
 			}
 			iNdEx = postIndex
 		case 5:
@@ -1553,7 +1553,7 @@ func (m *Confirmation) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Story) UnmarshalVT(dAtA []byte) error {
+func (m *Report) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1576,10 +1576,10 @@ func (m *Story) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Story: wiretype end group for non-group")
+			return fmt.Errorf("proto: Report: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Story: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Report: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2678,7 +2678,7 @@ func (m *Confirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Lapped = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Story", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Report", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2705,7 +2705,7 @@ func (m *Confirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Story = dAtA[iNdEx:postIndex]
+			m.Report = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -2760,7 +2760,7 @@ func (m *Confirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Story) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2783,10 +2783,10 @@ func (m *Story) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Story: wiretype end group for non-group")
+			return fmt.Errorf("proto: Report: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Story: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Report: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -110,11 +110,11 @@ func (x *Snapshot) GetLockTable() []byte {
 }
 
 type Record struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Label  string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	Tenure int64                  `protobuf:"fixed64,3,opt,name=tenure,proto3" json:"tenure,omitempty"`
-	AgeNs  int64                  `protobuf:"varint,4,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Label    string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	RecordId int64                  `protobuf:"fixed64,3,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	AgeNs    int64                  `protobuf:"varint,4,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	// What is left of its client's lease.
 	LeaseLeftNs   int64          `protobuf:"varint,5,opt,name=lease_left_ns,json=leaseLeftNs,proto3" json:"lease_left_ns,omitempty"`
 	Waiting       []*WaitingCall `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
@@ -169,9 +169,9 @@ func (x *Record) GetLabel() string {
 	return ""
 }
 
-func (x *Record) GetTenure() int64 {
+func (x *Record) GetRecordId() int64 {
 	if x != nil {
-		return x.Tenure
+		return x.RecordId
 	}
 	return 0
 }
@@ -343,11 +343,11 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xaf\x02\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xb4\x02\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
-	"\x05label\x18\x02 \x01(\tR\x05label\x12\x16\n" +
-	"\x06tenure\x18\x03 \x01(\x10R\x06tenure\x12\x15\n" +
+	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
+	"\trecord_id\x18\x03 \x01(\x10R\brecordId\x12\x15\n" +
 	"\x06age_ns\x18\x04 \x01(\x03R\x05ageNs\x12\"\n" +
 	"\rlease_left_ns\x18\x05 \x01(\x03R\vleaseLeftNs\x123\n" +
 	"\awaiting\x18\x06 \x03(\v2\x19.rowlock.wire.WaitingCallR\awaiting\x12)\n" +

@@ -173,9 +173,9 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Tenure != 0 {
+	if m.RecordId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenure))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -351,7 +351,7 @@ func (m *Record) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Tenure != 0 {
+	if m.RecordId != 0 {
 		n += 9
 	}
 	if m.AgeNs != 0 {
@@ -715,13 +715,13 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordId", wireType)
 			}
-			m.Tenure = 0
+			m.RecordId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenure = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RecordId = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -1439,13 +1439,13 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tenure", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordId", wireType)
 			}
-			m.Tenure = 0
+			m.RecordId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenure = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RecordId = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {

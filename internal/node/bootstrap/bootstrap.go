@@ -74,7 +74,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		return api.Founded{}, err
 	}
 	c.Greet(ctx, slices.Concat(c.Known(), r.Coordinators)) // this node may have an empty folder
-	latest := c.Keeper.Disk()
+	latest := c.Supervisor.Disk()
 	if latest.Cluster.ID == "" {
 		return api.Founded{}, api.Invalid(errors.New(`no node in reach has the cluster in its data folder: use "rowlock restore" and "rowlock init"`))
 	}
@@ -84,7 +84,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		}
 	}
 	reached, _ := c.Greet(ctx, slices.Concat(c.Known(), r.Coordinators))
-	reached = append(reached, api.Hello{Report: c.Keeper.Report()})
+	reached = append(reached, api.Hello{Report: c.Supervisor.Report()})
 	for _, h := range reached {
 		if h.Serves() {
 			return api.Founded{}, api.Invalid(fmt.Errorf("the cluster has a quorum, as %s sees it, and needs no recovery", h.Node.Name))
@@ -183,11 +183,11 @@ func (c Commands) Adopt(ctx context.Context, first record.Checkpoint) error {
 	if first.Cluster.Name() != c.Cluster || c.External {
 		return api.Invalid(fmt.Errorf("%s %w", c.Self.Name, discovery.ErrOtherCluster))
 	}
-	if err := c.Keeper.Init(first); err != nil {
+	if err := c.Supervisor.Init(first); err != nil {
 		return api.Invalid(err)
 	}
 	for {
-		if group := c.Keeper.Report().Group; group == "" || strings.HasPrefix(group, first.Cluster.ID) {
+		if group := c.Supervisor.Report().Group; group == "" || strings.HasPrefix(group, first.Cluster.ID) {
 			return nil
 		}
 		// Sooner than pollEvery, since a node that has a new ID is about to close its connections.
@@ -206,7 +206,7 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator,
 		return record.Coordinators{}, err
 	}
 	to := hellos[0].Node
-	if id := c.Keeper.Disk().Cluster.ID; hellos[0].Disk.Cluster.ID != id {
+	if id := c.Supervisor.Disk().Cluster.ID; hellos[0].Disk.Cluster.ID != id {
 		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s has not joined the cluster %s", to.Name, id))
 	}
 	for begun := false; ; begun = true {

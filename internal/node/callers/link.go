@@ -57,10 +57,10 @@ func (l *Link) WhenUnused(howLong func() time.Duration) {
 	}
 }
 
-// AwaitBacklog blocks until the client has read all its replies. If it takes too long, the link is closed.
-func (l *Link) AwaitBacklog() {
+// AwaitSent blocks until the client has read all its replies. If it takes too long, the link is closed.
+func (l *Link) AwaitSent() {
 	defer time.AfterFunc(patience, func() { l.account.close(unread) }).Stop()
-	l.Conn.AwaitBacklog()
+	l.Conn.AwaitSent()
 }
 
 // Share returns the caller's part of the poller's time, which all its links have between them.

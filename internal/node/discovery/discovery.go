@@ -40,14 +40,14 @@ var ErrOtherCluster = errors.New("belongs to another cluster")
 
 // A Greeter greets for one node, and answers greetings. Its fields do not change once it is in use.
 type Greeter struct {
-	Self     record.Node
-	Cluster  string   // the name of the only cluster that the node may belong to
-	Seeds    []string // from --join
-	External bool     // the cluster has an external etcd, and so no coordinators
-	Keeper   *coordinator.Keeper
-	Peers    api.Client
-	Draining func() bool
-	Backup   func() (*record.Backup, error) // what "rowlock restore" has left, or nil
+	Self       record.Node
+	Cluster    string   // the name of the only cluster that the node may belong to
+	Seeds      []string // from --join
+	External   bool     // the cluster has an external etcd, and so no coordinators
+	Supervisor *coordinator.Supervisor
+	Peers      api.Client
+	Draining   func() bool
+	Backup     func() (*record.Backup, error) // what "rowlock restore" has left, or nil
 
 	lastCaller atomic.Pointer[string]
 }
@@ -58,7 +58,7 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	if from.Addr != "" && from.Name == g.Cluster {
 		g.lastCaller.Store(&from.Addr)
 	}
-	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Keeper.Report()}
+	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Supervisor.Report()}
 	if h.Disk.Cluster.ID == "" {
 		h.Backup, err = g.Backup()
 	}
@@ -74,7 +74,9 @@ func (g *Greeter) Known() []string {
 	return addrs
 }
 
-func (g *Greeter) coordinators() []string { return record.Addrs(g.Keeper.Disk().Coordinators.All()) }
+func (g *Greeter) coordinators() []string {
+	return record.Addrs(g.Supervisor.Disk().Coordinators.All())
+}
 
 // An Answer is what came of greeting one address.
 type Answer struct {
@@ -138,10 +140,10 @@ func (g *Greeter) learn(a Answer) error {
 	if theirs.Name() != g.Cluster {
 		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, g.Cluster)
 	}
-	if err := g.Keeper.Learn(a.Disk.Checkpoint); err != nil {
+	if err := g.Supervisor.Learn(a.Disk.Checkpoint); err != nil {
 		return err
 	}
-	if own := g.Keeper.Disk().Cluster.ID; own != theirs.ID {
+	if own := g.Supervisor.Disk().Cluster.ID; own != theirs.ID {
 		return fmt.Errorf("%s %w (%s, not %s)", a.Addr, ErrOtherCluster, theirs.ID, own)
 	}
 	return nil
@@ -179,8 +181,8 @@ func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
 // WhyNoQuorum says for whom the cluster waits, and what an operator can do.
 func (g *Greeter) WhyNoQuorum(ctx context.Context) string {
 	hellos, refusal := g.Greet(ctx, g.Known())
-	disk, why := g.Keeper.Disk(), ""
-	for _, h := range append(hellos, api.Hello{Report: g.Keeper.Report()}) {
+	disk, why := g.Supervisor.Disk(), ""
+	for _, h := range append(hellos, api.Hello{Report: g.Supervisor.Report()}) {
 		why = cmp.Or(h.Waiting, why)
 	}
 	switch {

@@ -24,14 +24,14 @@ const (
 // Status describes the cluster's nodes and shards, and says what keeps it from being ready.
 func (in *Inspector) Status(ctx context.Context) api.Status {
 	disk := in.config.Checkpoint()
-	m, census, err := in.readCluster(ctx, statusQuorumWithin)
+	m, memberList, err := in.readCluster(ctx, statusQuorumWithin)
 	if m == nil {
 		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators}
 	}
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
-		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Nodes: in.listNodes(m, census), Jams: []api.Jam{}}
+		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
 	in.addStats(ctx, &s)
-	problems := judge(&s, m, census)
+	problems := judge(&s, m, memberList)
 	if err != nil {
 		problems = []string{err.Error(), in.config.WhyNoQuorum(ctx)}
 	}
@@ -41,32 +41,32 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 
 // readCluster returns the members, and a map that is no older. If no quorum answers, it returns the last map with the error.
 // The map is nil only if the node has not joined.
-func (in *Inspector) readCluster(ctx context.Context, within time.Duration) (*placement.Map, placement.Census, error) {
+func (in *Inspector) readCluster(ctx context.Context, within time.Duration) (*placement.Map, placement.MemberList, error) {
 	joined := in.config.Incarnation()
 	if joined == nil {
-		return nil, placement.Census{}, api.ErrNotJoined
+		return nil, placement.MemberList{}, api.ErrNotJoined
 	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	census, err := placement.ReadCensus(ctx, joined.Store())
+	memberList, err := placement.ReadMemberList(ctx, joined.Store())
 	m, _ := joined.View.Map()
-	if err == nil && m.Version < census.Version {
+	if err == nil && m.Version < memberList.Version {
 		m, err = joined.View.Refresh(ctx)
 	}
-	return m, census, err
+	return m, memberList, err
 }
 
 // members lists the nodes with their shards, and says how many shards there are. It needs no quorum.
 func (in *Inspector) members(ctx context.Context) (nodes []api.NodeStatus, shards int, err error) {
-	m, census, err := in.readCluster(ctx, membersQuorumWithin)
+	m, memberList, err := in.readCluster(ctx, membersQuorumWithin)
 	if m == nil {
 		return nil, 0, err
 	}
-	return in.listNodes(m, census), len(m.Shards), nil
+	return in.listNodes(m, memberList), len(m.Shards), nil
 }
 
 // listNodes lists the members, and those that the map names although they are not, or not known to be.
-func (in *Inspector) listNodes(m *placement.Map, census placement.Census) []api.NodeStatus {
+func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList) []api.NodeStatus {
 	byAddr := map[string]*api.NodeStatus{}
 	add := func(n record.Node) *api.NodeStatus {
 		if byAddr[n.Addr] == nil {
@@ -74,8 +74,8 @@ func (in *Inspector) listNodes(m *placement.Map, census placement.Census) []api.
 		}
 		return byAddr[n.Addr]
 	}
-	slices.SortFunc(census.Members, func(a, b record.Member) int { return cmp.Compare(a.Joined, b.Joined) })
-	for _, member := range census.Members {
+	slices.SortFunc(memberList.Members, func(a, b record.Member) int { return cmp.Compare(a.Joined, b.Joined) })
+	for _, member := range memberList.Members {
 		s := add(member.Node)
 		s.Capacity, s.Draining = member.Capacity, member.Draining
 	}
@@ -115,10 +115,10 @@ func (in *Inspector) addStats(ctx context.Context, s *api.Status) {
 }
 
 // judge counts what serves, by its owner's own word, and lists what keeps the cluster from being ready.
-func judge(s *api.Status, m *placement.Map, census placement.Census) (problems []string) {
+func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (problems []string) {
 	var floor uint64
 	alive := map[string]bool{}
-	for _, member := range census.Members {
+	for _, member := range memberList.Members {
 		floor, alive[member.ID] = max(floor, member.Floor), true
 	}
 	var notVoting, notJoined []string

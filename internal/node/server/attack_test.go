@@ -74,7 +74,7 @@ func TestAFatProbeCostsNobodyTheirLink(t *testing.T) {
 		_, err := r.txn.Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(5))
 		outcome <- err
 	}()
-	blocker.await(wire.Kind_NUDGE)
+	blocker.await(wire.Kind_BLOCKING)
 	links := func() (all map[*link]struct{}) {
 		r.server.mu.Lock()
 		defer r.server.mu.Unlock()
@@ -99,9 +99,9 @@ func TestAFatProbeCostsNobodyTheirLink(t *testing.T) {
 	}
 }
 
-// confirm sends a search from one of l's transactions in the name of another, and confirms it with a story of its own
+// confirm sends a search from one of l's transactions in the name of another, and confirms it with a report of its own
 // when it gets there. It returns the next probe that l is sent.
-func (l *rawLink) confirm(from, origin uint64, story []byte) *wire.Reply {
+func (l *rawLink) confirm(from, origin uint64, report []byte) *wire.Reply {
 	id := func(seq uint64) *wire.TxnID { return &wire.TxnID{Client: wire.ClientID(token), Seq: seq} }
 	l.send(&wire.Request{Op: wire.Op_PROBE, Txn: from, Epoch: 1, Probe: &wire.Probe{Origin: id(origin), Round: 1, Fresh: true}})
 	own := func() *wire.Reply {
@@ -112,7 +112,7 @@ func (l *rawLink) confirm(from, origin uint64, story []byte) *wire.Reply {
 		}
 	}
 	reply := own()
-	reply.Probe.Target, reply.Probe.Confirmation = &wire.Member{Id: id(from)}, &wire.Confirmation{Closing: reply.Probe.Hop, Story: story}
+	reply.Probe.Target, reply.Probe.Confirmation = &wire.Member{Id: id(from)}, &wire.Confirmation{Closing: reply.Probe.Hop, Report: report}
 	l.send(&wire.Request{Op: wire.Op_PROBE, Txn: reply.Txn, Epoch: 1, Probe: reply.Probe})
 	return own()
 }
@@ -127,20 +127,20 @@ func TestAForgedProbeShowsNobodysLabel(t *testing.T) {
 	forger.send(lockRequest(2, 2, keyspace.Int(6)))
 	forger.settle()
 	go innocent.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(5))
-	forger.await(wire.Kind_NUDGE)
-	if story := forger.confirm(2, 1, nil).Probe.Confirmation.Story; len(story) == 0 || bytes.Contains(story, []byte("payroll")) {
-		t.Errorf("the forger got the story %q", story)
+	forger.await(wire.Kind_BLOCKING)
+	if report := forger.confirm(2, 1, nil).Probe.Confirmation.Report; len(report) == 0 || bytes.Contains(report, []byte("payroll")) {
+		t.Errorf("the forger got the report %q", report)
 	}
 }
 
-func TestAForgedStoryPutsNobodyOnADeadlock(t *testing.T) {
+func TestAForgedReportPutsNobodyOnADeadlock(t *testing.T) {
 	r := newRig(t)
 	forger := r.hello(1)
 	for i, key := range []int64{5, 6, 6, 5} { // a real cycle of its own
 		forger.send(lockRequest(uint64(1+i%2), uint64(1+i), keyspace.Int(key)))
 	}
 	forger.settle()
-	slander, _ := (&wire.Story{Waits: []*wire.Wait{{Waiter: r.txn.ID().Wire(), Label: "innocent"}}}).MarshalVT()
+	slander, _ := (&wire.Report{Waits: []*wire.Wait{{Waiter: r.txn.ID().Wire(), Label: "innocent"}}}).MarshalVT()
 	second := forger.confirm(1, 2, slander) // has confirmed that 1 waits for 2
 	forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: 2, Epoch: 1, Probe: &wire.Probe{Origin: second.Probe.Origin, Round: 2, Fresh: true}})
 	otherEdge, firstEdge := forger.await(wire.Kind_PROBED).Probe.Hop, second.Probe.Hop
@@ -148,11 +148,11 @@ func TestAForgedStoryPutsNobodyOnADeadlock(t *testing.T) {
 		p.Hop = hop
 		forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: txn, Epoch: 1, Probe: p})
 	}
-	// Nor can it add to the story on the way.
+	// Nor can it add to the report on the way.
 	var longer wire.Probe
 	encoded, _ := second.Probe.MarshalVT()
 	r.must(longer.UnmarshalVT(encoded))
-	longer.Confirmation.Story = append(longer.Confirmation.Story, slander...)
+	longer.Confirmation.Report = append(longer.Confirmation.Report, slander...)
 	pass(1, &longer, otherEdge)
 	pass(1, second.Probe, otherEdge)
 	pass(2, forger.await(wire.Kind_PROBED).Probe, firstEdge)
@@ -322,7 +322,7 @@ func TestAHolderCanComeBackToANodeWhoseMemoryIsFull(t *testing.T) {
 	r := newRigOf(t, Config{LockMemory: 4 << 20})
 	holder, offender := r.hello(1), r.as(0)
 	holder.send(lockRequest(1, 1, keyspace.Int(2)))
-	tenure := holder.await(wire.Kind_ANSWER).Tenure
+	recordID := holder.await(wire.Kind_ANSWER).RecordId
 	for txn, status := uint64(10), wire.Status_OK; status == wire.Status_OK; txn++ {
 		offender.send(lockRequest(txn, txn, keyspace.Int(int64(txn))))
 		status = offender.await(wire.Kind_ANSWER).Status
@@ -344,8 +344,8 @@ func TestAHolderCanComeBackToANodeWhoseMemoryIsFull(t *testing.T) {
 	}
 	holder = r.hello(3)
 	holder.send(&wire.Request{Op: wire.Op_CHECK, Txn: 1, Id: 2, Epoch: 1})
-	if got := holder.await(wire.Kind_ANSWER).Tenure; got != tenure {
-		t.Errorf("the holder's tenure was %d, and is %d", tenure, got)
+	if got := holder.await(wire.Kind_ANSWER).RecordId; got != recordID {
+		t.Errorf("the holder's record id was %d, and is %d", recordID, got)
 	}
 	if stats := r.server.Stats(); stats.PeakMemory > 4<<20 {
 		t.Errorf("the node spent %d bytes", stats.PeakMemory)

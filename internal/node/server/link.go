@@ -122,7 +122,7 @@ func (o outlet) Close() {
 // charge brings the lock memory that l is charged for in line with its backlog, and reports whether that fits.
 func (l *link) charge() bool {
 	s := l.server
-	due := int64(2 * l.conn.Backlog())
+	due := int64(2 * l.conn.Unsent())
 	if due == l.charged.Load() {
 		return true
 	}
@@ -137,7 +137,7 @@ func (l *link) charge() bool {
 	return true
 }
 
-func (l *link) Congested() bool { return l.conn.Backlog() > congestedBytes }
+func (l *link) Congested() bool { return l.conn.Unsent() > congestedBytes }
 
 func (l *link) flush() {
 	l.conn.Flush()
@@ -197,7 +197,7 @@ var errCongested = errors.New("congested")
 func (l *link) read() error {
 	err := l.handle(l.caller.Hello)
 	for err == nil || err == errCongested {
-		l.caller.AwaitBacklog()
+		l.caller.AwaitSent()
 		err = l.server.poller.Each(l.conn, l.caller.Share(), l.handle)
 	}
 	return err

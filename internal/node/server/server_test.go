@@ -193,10 +193,10 @@ func TestALockOnAFencedConnectionCannotOutliveItsRelease(t *testing.T) {
 func TestARequestOfAnotherEpochIsDropped(t *testing.T) {
 	l := newRig(t).hello(1)
 	l.send(lockRequest(1, 1, keyspace.Int(5)))
-	tenure := l.await(wire.Kind_ANSWER).Tenure
+	recordID := l.await(wire.Kind_ANSWER).RecordId
 	l.send(&wire.Request{Op: wire.Op_RELEASE, Txn: 1, Id: 2, Epoch: 2})
 	l.send(&wire.Request{Op: wire.Op_CHECK, Txn: 1, Id: 3, Epoch: 1})
-	if reply := l.await(wire.Kind_ANSWER); reply.Id != 3 || reply.Tenure != tenure {
+	if reply := l.await(wire.Kind_ANSWER); reply.Id != 3 || reply.RecordId != recordID {
 		t.Fatalf("got %v", reply)
 	}
 }
@@ -211,7 +211,7 @@ func TestAForgedConfirmationAbortsNobody(t *testing.T) {
 		_, err := r.txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(5))
 		outcome <- err
 	}()
-	forger.await(wire.Kind_NUDGE)
+	forger.await(wire.Kind_BLOCKING)
 	victim, self := r.txn.ID().Wire(), &wire.TxnID{Client: wire.ClientID(token), Seq: 1}
 	for call := range uint64(5) {
 		for _, origin := range []*wire.TxnID{self, victim} {

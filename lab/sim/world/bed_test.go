@@ -68,7 +68,7 @@ func (d *bed) Replied(n *Node, c *Client, r *wire.Reply) {
 	if r.Status == wire.Status_DEADLOCK && d.onVerdict != nil {
 		d.onVerdict(n, c)
 	}
-	if r.Kind == wire.Kind_NUDGE || r.Kind == wire.Kind_PROBED {
+	if r.Kind == wire.Kind_BLOCKING || r.Kind == wire.Kind_PROBED {
 		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
 	}
 	if r.WaitedNs > 0 {

@@ -66,7 +66,7 @@ func (o *overload) jam(keys []keyspace.Key, calls int) {
 	}
 }
 
-func TestPartsThatStandAsideDoNotBuryTheOwners(t *testing.T) {
+func TestPassivePartsDoNotBuryTheOwners(t *testing.T) {
 	suite.Long(t)
 	for _, clients := range []int{1, 16} {
 		o, bystander := newJam(clients, 3000)
@@ -292,8 +292,8 @@ func TestCallsThatMoveOnDoNotBuryTheirOwner(t *testing.T) {
 	}
 }
 
-// B has long been waiting for A, so only the periodic nudges tell A that it blocks someone. Each part of the jam waits for a holder too.
-func TestNudgesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
+// B has long been waiting for A, so only the periodic blocking notices tell A that it blocks someone. Each part of the jam waits for a holder too.
+func TestBlockingNoticesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
 	suite.Long(t)
 	o, keys, _ := newLoneOwner(1)
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
@@ -327,8 +327,8 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 	}
 }
 
-// Those that stand aside all go again on a new connection, and no window holds them back.
-func TestPartsThatStandAsideAreSentAgainWithinALease(t *testing.T) {
+// Those that are passive all go again on a new connection, and no window holds them back.
+func TestPassivePartsAreSentAgainWithinALease(t *testing.T) {
 	keys := keysOfOneOwner()
 	o, bystander := newJamOn(keys, 1, 6000)
 	o.makeOwnersFast()

@@ -6,22 +6,22 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// A herd is the calls that waited for a large transaction which has gone. Work leaves them alone until the owner,
+// A wake queue is the calls that waited for a large transaction which has gone. Work leaves them alone until the owner,
 // which has a clock, lets them go. Meanwhile they keep their ages and their reservations.
 
 // Whoever has no range and fewer keys than this may be passing on a hot key, and that must not wait.
-const leastHerdKeys = 1000
+const leastWakeQueueKeys = 1000
 
-// Gather moves the calls that wait for t into the herd, if t is large or evenIfSmall is set, and reports whether there
+// Gather moves the calls that wait for t into the wake queue, if t is large or evenIfSmall is set, and reports whether there
 // were any. Release must follow.
 func (s *Shard) Gather(t *Txn, evenIfSmall bool) (some bool) {
 	for _, h := range t.holdings {
-		if !evenIfSmall && h.tally.entries() == h.tally.keys.all() && h.tally.keys.all() < leastHerdKeys {
+		if !evenIfSmall && h.tally.entries() == h.tally.keys.all() && h.tally.keys.all() < leastWakeQueueKeys {
 			continue
 		}
 		h.emptyLines(func(parked *line) {
 			some = some || parked.first() != nil
-			s.herd.take(parked)
+			s.wakeQueue.take(parked)
 		})
 	}
 	if some {
@@ -30,25 +30,25 @@ func (s *Shard) Gather(t *Txn, evenIfSmall bool) (some bool) {
 	return some
 }
 
-// HasHerd reports whether LetGo has anything to do.
-func (s *Shard) HasHerd() bool { return s.herd.first() != nil }
+// HasWakeQueue reports whether LetGo has anything to do.
+func (s *Shard) HasWakeQueue() bool { return s.wakeQueue.first() != nil }
 
-// LetGo wakes the first n of the herd, and returns how many there were. Work must follow.
+// LetGo wakes the first n of the wake queue, and returns how many there were. Work must follow.
 func (s *Shard) LetGo(n int) (woken int) {
-	for ; woken < n && s.HasHerd(); woken++ {
-		s.backlog.join(s.herd.first())
+	for ; woken < n && s.HasWakeQueue(); woken++ {
+		s.runQueue.join(s.wakeQueue.first())
 	}
 	return woken
 }
 
-// hurry wakes a call that another has queued behind, if it may be in the herd. That costs it one needless look at most.
+// hurry wakes a call that another has queued behind, if it may be in the wake queue. That costs it one needless look at most.
 func (s *Shard) hurry(c *call) {
-	if s.HasHerd() && c.behind == nil && c.gathered != s.gathered {
+	if s.HasWakeQueue() && c.behind == nil && c.gathered != s.gathered {
 		s.wake(c)
 	}
 }
 
-// MakeWay must come before a request that cannot wait. It looks at the calls in its way that the herd may be holding back,
+// MakeWay must come before a request that cannot wait. It looks at the calls in its way that the wake queue may be holding back,
 // since they may reserve what rule 10 no longer lets them. Config.Done may be told, and Work must follow.
 func (s *Shard) MakeWay(t *Txn, r *Request) {
 	defer s.reconcile()

@@ -34,7 +34,7 @@ func (d *bed) sever(c *Client) {
 }
 
 // A call is granted while its connection is down, and withdrawn before its turn has come to be sent again.
-func TestAGrantWinsTheRaceWithAWithdrawalAtTheGate(t *testing.T) {
+func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
 	o, c := newNarrow(holder.DefaultLease)
 	blocker := o.begin(o.Clients[0])
 	blocker.lock(o.slow, keyspace.Exclusive, -1, func(error) {})
@@ -56,7 +56,7 @@ func TestAGrantWinsTheRaceWithAWithdrawalAtTheGate(t *testing.T) {
 	}
 }
 
-func TestAPausedClientDoesNotBlameTheOwnerForItsWaitAtTheGate(t *testing.T) {
+func TestAPausedClientDoesNotBlameTheOwnerForItsWaitInTheCreditQueue(t *testing.T) {
 	o, c := newNarrow(time.Minute)
 	var txns []*txn
 	for key := range 10 {
@@ -123,7 +123,7 @@ func (o *overload) lockAtOnce(t *txn, tables ...int) {
 }
 
 // The calls that pile up while a connection is away for a second meet a window that has been narrowed for a herd.
-func TestAConnectionThatIsBackWithinASecondFailsNoCallAtTheGate(t *testing.T) {
+func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond} {
 		o := &overload{bed: newBed(1, roundTrip)}
 		o.slowFailovers() // or the pause below would be one

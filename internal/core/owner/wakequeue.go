@@ -11,71 +11,71 @@ import (
 const (
 	// They go this many times as fast as they came, but all within longestSpread. A cycle of queue order
 	// can be hidden among them for that long, and must still be found in 2 s.
-	herdSpeedup   = 4
-	longestSpread = time.Second
+	wakeQueueSpeedup = 4
+	longestSpread    = time.Second
 
 	// Whoever has had no call for this long is not passing on a hot key.
 	longestHandOver = time.Second
 
 	longestWakeGap = 125 * time.Microsecond // so few, so far apart, disturb nobody
-	herdStep       = time.Millisecond       // the longest time between two steps, if no request brings one
+	wakeQueueStep  = time.Millisecond       // the longest time between two steps, if no request brings one
 	// Making up for a longer stall would only cause the next.
 	mostOverdue = 4 * time.Millisecond
 )
 
-// A pace is how a shard's herd is let go.
+// A pace is how a shard's wake queue is let go.
 type pace struct {
-	gap   time.Duration // between two calls; 0 while there is no herd
+	gap   time.Duration // between two calls; 0 while there is no wake queue
 	least time.Duration // what the links of those that went last can take
 	next  clock.Time    // when the next is due
 }
 
-// gatherHerd must come just before rec is released. It is not for a dead client's:
+// gatherWakeQueue must come just before rec is released. It is not for a dead client's:
 // those who wait may be on a cycle through it, and its lease has left little of the 2 s.
-func (o *Owner) gatherHerd(rec *record) {
-	s, spread := rec.shard, min(o.now.Sub(rec.began)/herdSpeedup, longestSpread)
-	if s.locks.HasHerd() && spread < longestSpread/herdSpeedup {
+func (o *Owner) gatherWakeQueue(rec *record) {
+	s, spread := rec.shard, min(o.now.Sub(rec.began)/wakeQueueSpeedup, longestSpread)
+	if s.locks.HasWakeQueue() && spread < longestSpread/wakeQueueSpeedup {
 		return // its few waiters could only keep their time by hurrying all those ahead of them
 	}
-	// Many small transactions that end together make a herd too, but only an owner that is short of time needs to care.
+	// Many small transactions that end together make a wake queue too, but only an owner that is short of time needs to care.
 	small := o.lately(o.lastLate) && o.now.Sub(rec.lastCall) > longestHandOver
-	if s.waiting < 2 || spread < herdStep || !s.locks.Gather(rec.locks, small) {
+	if s.waiting < 2 || spread < wakeQueueStep || !s.locks.Gather(rec.locks, small) {
 		return
 	}
 	gap := max(min(spread/time.Duration(s.waiting), longestWakeGap), 1)
 	if s.pace.gap == 0 {
-		s.pace, o.herds = pace{gap: gap, least: leastGap, next: o.now}, append(o.herds, s)
+		s.pace, o.wakeQueues = pace{gap: gap, least: leastGap, next: o.now}, append(o.wakeQueues, s)
 	}
 	s.pace.gap = min(s.pace.gap, gap)
 }
 
-// steerHerd slows a herd down while the links of those that have gone are behind. Other links have no say, or one that
+// steerWakeQueue slows a wake queue down while the links of those that have gone are behind. Other links have no say, or one that
 // floods would hold up everyone's waiters.
-func (rec *record) steerHerd() {
+func (rec *record) steerWakeQueue() {
 	if p := &rec.shard.pace; rec.letGo {
 		p.least = max(rec.client.credit.leastGap(), p.least-p.least/letGoPerWait)
 	}
 }
 
-func (o *Owner) letHerdGo(s *shard) {
+func (o *Owner) letWakeQueueGo(s *shard) {
 	if p := &s.pace; p.gap > 0 && o.now >= p.next {
 		p.next = max(p.next, o.now.Add(-mostOverdue))
-		gap := max(p.gap, p.least*time.Duration(len(o.herds))) // or their releases would pile up in front of every renewal
+		gap := max(p.gap, p.least*time.Duration(len(o.wakeQueues))) // or their releases would pile up in front of every renewal
 		n := o.now.Sub(p.next)/gap + 1
 		p.next = p.next.Add(n * gap)
 		s.locks.LetGo(int(n))
 	}
 }
 
-// tendHerds takes the steps that no request has brought.
-func (o *Owner) tendHerds() {
-	herds := o.herds[:0]
-	for _, s := range o.herds {
-		if o.work(s); s.locks.HasHerd() {
-			herds = append(herds, s)
+// tendWakeQueues takes the steps that no request has brought.
+func (o *Owner) tendWakeQueues() {
+	wakeQueues := o.wakeQueues[:0]
+	for _, s := range o.wakeQueues {
+		if o.work(s); s.locks.HasWakeQueue() {
+			wakeQueues = append(wakeQueues, s)
 		} else {
 			s.pace = pace{}
 		}
 	}
-	o.herds, o.nextHerdStep = herds, o.now.Add(herdStep)
+	o.wakeQueues, o.nextWakeQueueStep = wakeQueues, o.now.Add(wakeQueueStep)
 }

@@ -7,13 +7,13 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A census counts the distinct keys of a sharded table that a transaction would retain if a call and all earlier
+// A recount counts the distinct keys of a sharded table that a transaction would retain if a call and all earlier
 // ones were granted. It asks each shard concerned for its entries, and how many of those calls' keys are not among
 // them. A grant in the meantime moves a key from one figure to the other, and leaves their sum as it was.
 //
-// Later calls need no room in it: each was admitted by a guess that counted this call, or awaits its own census.
-// A call that will be refused must take no room either, so a census starts only when the earlier ones are over.
-type census struct {
+// Later calls need no room in it: each was admitted by a guess that counted this call, or awaits its own recount.
+// A call that will be refused must take no room either, so a recount starts only when the earlier ones are over.
+type recount struct {
 	table   keyspace.Table
 	running bool // else it awaits its turn, and its call asks for nothing
 	spoilt  bool // what it has counted so far may no longer be true
@@ -35,11 +35,11 @@ type census struct {
 
 // mayFit follows a refusal of r for the exact limit. It reports whether its call is to try again.
 func (h *Holder) mayFit(r *request, limit int) bool {
-	c, a, t := r.call, r.part.ask, r.stake.txn
+	c, a, t := r.call, r.part.ask, r.branch.txn
 	if !a.table.IsSharded() {
 		return false
 	}
-	if t.spoilCensuses(); a.sum.counted || c.cannotFit(a, limit) {
+	if t.spoilRecounts(); a.sum.counted || c.cannotFit(a, limit) {
 		return false
 	}
 	h.dropRefused(r)
@@ -48,8 +48,8 @@ func (h *Holder) mayFit(r *request, limit int) bool {
 		c.planRound(len(h.shards), true) // only the keys that it can have count
 		h.proceed(c)
 	} else {
-		c.census = &census{table: a.table}
-		h.startCensus(t)
+		c.recount = &recount{table: a.table}
+		h.startRecount(t)
 	}
 	return true
 }
@@ -60,45 +60,45 @@ func (c *Call) cannotFit(a *ask, limit int) bool {
 	return c.op == wire.Op_LOCK && a.keys > limit && a.keys > a.sum.total-a.keys && !c.holdsAll(a)
 }
 
-func (t *Txn) spoilCensuses() {
+func (t *Txn) spoilRecounts() {
 	for _, c := range t.callsIfSharded() {
-		if c.census != nil {
-			c.census.spoilt = true
+		if c.recount != nil {
+			c.recount.spoilt = true
 		}
 	}
 }
 
-// startCensus starts those whose turn has come.
-func (h *Holder) startCensus(t *Txn) {
+// startRecount starts those whose turn has come.
+func (h *Holder) startRecount(t *Txn) {
 	// Starting one can finish calls.
 	for i := 0; i < len(t.callsIfSharded()); i++ {
 		switch c := t.calls[i]; {
-		case c.census == nil || c.census.running:
-		case slices.ContainsFunc(c.earlier(), func(o *Call) bool { return o.undecided(c.census.table) }):
+		case c.recount == nil || c.recount.running:
+		case slices.ContainsFunc(c.earlier(), func(o *Call) bool { return o.undecided(c.recount.table) }):
 			h.watch(t)
 		default:
-			*c.census = census{table: c.census.table, running: true, shard: -1}
-			h.planCensus(c)
+			*c.recount = recount{table: c.recount.table, running: true, shard: -1}
+			h.planRecount(c)
 			h.nextQuestion(c)
 		}
 	}
 }
 
-// earlier returns the calls on the table of c's census that began before it and are still out.
+// earlier returns the calls on the table of c's recount that began before it and are still out.
 func (c *Call) earlier() []*Call {
 	calls := slices.Clone(c.txn.calls[:slices.Index(c.txn.calls, c)])
-	return slices.DeleteFunc(calls, func(o *Call) bool { return o.mostIn(c.census.table) == 0 && !o.mayAddRange(c.census.table) })
+	return slices.DeleteFunc(calls, func(o *Call) bool { return o.mostIn(c.recount.table) == 0 && !o.mayAddRange(c.recount.table) })
 }
 
 // undecided reports whether it is too soon to say what room c needs in a table. That never takes a wait for a lock.
-// If a request that has left is refused, a census hears so before the answer to its own question to that shard.
+// If a request that has left is refused, a recount hears so before the answer to its own question to that shard.
 func (c *Call) undecided(table keyspace.Table) bool {
 	sent := slices.ContainsFunc(c.asks, func(a ask) bool { return a.table == table && a.sum.sent })
-	return c.census != nil || c.op == wire.Op_LOCK_AVAILABLE || !sent
+	return c.recount != nil || c.op == wire.Op_LOCK_AVAILABLE || !sent
 }
 
-func (h *Holder) planCensus(c *Call) {
-	n, calls := c.census, append(c.earlier(), c)
+func (h *Holder) planRecount(c *Call) {
+	n, calls := c.recount, append(c.earlier(), c)
 	n.ranges, n.mode, n.level = c.txn.rangeEntries(calls)[n.table], keyspace.KeyShare, c.level
 	for _, o := range calls {
 		if o.op == wire.Op_LOCK_RANGE {
@@ -112,19 +112,19 @@ func (h *Holder) planCensus(c *Call) {
 		}
 	}
 	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == n.table }
-	for _, st := range c.txn.stakes {
-		switch shard := int(st.shard.number); {
+	for _, br := range c.txn.branches {
+		switch shard := int(br.shard.number); {
 		case n.keys.visits(shard):
-		case slices.ContainsFunc(st.requests, unsure):
+		case slices.ContainsFunc(br.requests, unsure):
 			n.unsure = append(n.unsure, shard)
 		default:
-			n.total += st.entries[n.table]
+			n.total += br.entries[n.table]
 		}
 	}
 }
 
 // pose packs the next question and returns whom to ask, unless all have been answered.
-func (n *census) pose() (shard int, ok bool) {
+func (n *recount) pose() (shard int, ok bool) {
 	var keys []keyspace.Key
 	switch {
 	case len(n.keys) > 0:
@@ -140,7 +140,7 @@ func (n *census) pose() (shard int, ok bool) {
 
 // nextQuestion asks the next shard, or else lets c try again with the true sum.
 func (h *Holder) nextQuestion(c *Call) {
-	t, n := c.txn, c.census
+	t, n := c.txn, c.recount
 	if shard, ok := n.pose(); ok {
 		if r := h.newRequestOf(c, shard, wire.Op_COUNT); r != nil {
 			h.askFor(r)
@@ -155,22 +155,22 @@ func (h *Holder) nextQuestion(c *Call) {
 			a.sum = sum{total: n.total, known: true, counted: true}
 		}
 	}
-	c.census = nil
+	c.recount = nil
 	h.proceed(c)
-	h.startCensus(t)
+	h.startRecount(t)
 }
 
 func (h *Holder) counted(r *request, reply *wire.Reply) {
-	c, n, shard := r.call, r.call.census, int(r.stake.shard.number)
-	r.stake.updateEntries(n.table, reply.Retained)
-	if entries := r.stake.entries[n.table]; shard != n.shard {
+	c, n, shard := r.call, r.call.recount, int(r.branch.shard.number)
+	r.branch.updateEntries(n.table, reply.Retained)
+	if entries := r.branch.entries[n.table]; shard != n.shard {
 		n.shard, n.entries, n.total = shard, entries, n.total+entries
 	} else if entries != n.entries {
 		n.spoilt = true // a grant came between two questions to one shard
 	}
 	if n.missing += int(reply.Entries); n.spoilt {
 		n.running = false
-		h.startCensus(c.txn)
+		h.startRecount(c.txn)
 	} else {
 		h.nextQuestion(c)
 	}
