@@ -148,7 +148,8 @@ func tryEach(t testing.TB, c *rowlock.Client, table rowlock.Table, keys []int64,
 	for _, k := range keys {
 		txn := c.Begin()
 		_, err := txn.TryLock(soon(t), table, rowlock.Exclusive, rowlock.Int(k))
-		if release(t, txn); !errors.Is(err, want) {
+		release(t, txn)
+		if !errors.Is(err, want) {
 			t.Fatalf("trying key %d: got %v, want %v", k, err, want)
 		}
 	}

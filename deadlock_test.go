@@ -97,7 +97,8 @@ func TestTheVictimIsToldTheCycleAndKeepsItsLocksForAMoment(t *testing.T) {
 	if !strings.Contains(err.Error(), want) {
 		t.Errorf("got %q, want it to say %q", err, want)
 	}
-	if <-b.Done(); len(winning) > 0 {
+	<-b.Done()
+	if len(winning) > 0 {
 		t.Error("the victim had no time to undo its work")
 	}
 	wantOutcome(t, winning, nil) // though it never calls Release
@@ -267,7 +268,8 @@ func TestRunRetriesUntilEveryTransferIsDone(t *testing.T) {
 			}
 		})
 	}
-	if workers.Wait(); attempts.Load() == transfers {
+	workers.Wait()
+	if attempts.Load() == transfers {
 		t.Fatal("nothing deadlocked")
 	}
 }

@@ -35,7 +35,8 @@ func TestImportsPointOneWay(t *testing.T) {
 		t.Fatal(err)
 	}
 	for file := range strings.Lines(string(files)) {
-		if file = strings.TrimSpace(file); file == "" {
+		file = strings.TrimSpace(file)
+		if file == "" {
 			continue
 		}
 		source, err := os.ReadFile(file)

@@ -25,7 +25,8 @@ type cable struct {
 func (c *cable) set(pulled bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pulled = pulled; pulled {
+	c.pulled = pulled
+	if pulled {
 		c.pulls++
 	}
 }
@@ -102,7 +103,8 @@ func TestACutOffClientKnowsBeforeItsLocksGoToAnother(t *testing.T) {
 	cable.set(true)
 	after := lock(t, dial(t, shared).Begin(), table, x, 1)
 	wantErr(t, txn.Err(), rowlock.ErrAborted)
-	if <-txn.Done(); after.Fence <= before.Fence {
+	<-txn.Done()
+	if after.Fence <= before.Fence {
 		t.Fatalf("fence %d came after %d", after.Fence, before.Fence)
 	}
 	wantErr(t, txn.Release(soon(t)), rowlock.ErrAborted)
@@ -210,7 +212,8 @@ func tableOn(t *testing.T, cluster *local.Cluster, node string, on bool) rowlock
 	for {
 		table := newTable()
 		owner, err := api.Client{}.Owner(soon(t), cluster.Seeds()[0], table.String())
-		if wantErr(t, err, nil); (owner.Node == node) == on {
+		wantErr(t, err, nil)
+		if (owner.Node == node) == on {
 			return table
 		}
 	}
@@ -243,7 +246,8 @@ func TestALostOwnerAbortsOnlyThoseThatHeldLocksThere(t *testing.T) {
 
 			unavailable := start(t, elsewhere, lost, x, 2)
 			after := lock(t, newcomer, lost, x, 1)
-			if wantErr(t, there.Err(), rowlock.ErrAborted); after.Fence <= before.Fence {
+			wantErr(t, there.Err(), rowlock.ErrAborted)
+			if after.Fence <= before.Fence {
 				t.Fatalf("fence %d came after %d", after.Fence, before.Fence)
 			}
 			wantErr(t, there.Release(soon(t)), rowlock.ErrAborted)

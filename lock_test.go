@@ -105,7 +105,8 @@ func TestSharedKeysStopAtTheLimit(t *testing.T) {
 	txn := c.Begin()
 	lock(t, txn, table, s, 1, 3, 5)
 	_, err := txn.Lock(soon(t), table, s, ints(7, 9, 11)...)
-	if wantErr(t, err, rowlock.ErrLimit); !strings.Contains(err.Error(), "shared range") {
+	wantErr(t, err, rowlock.ErrLimit)
+	if !strings.Contains(err.Error(), "shared range") {
 		t.Fatalf("%q does not say what to do", err)
 	}
 	wantFree(t, c, table, 2, 7, 9, 11)
@@ -144,7 +145,8 @@ func TestDialSaysWhySeedsFailAndSkipsDeadOnes(t *testing.T) {
 	defer claim.Close()
 	dead := ports.Addr
 	_, err = rowlock.Dial(context.Background(), []string{dead})
-	if wantErr(t, err, rowlock.ErrUnavailable); !strings.Contains(err.Error(), dead) {
+	wantErr(t, err, rowlock.ErrUnavailable)
+	if !strings.Contains(err.Error(), dead) {
 		t.Fatalf("%q does not name the seed", err)
 	}
 	c, err := rowlock.Dial(soon(t), []string{dead, strings.Replace(shared.Seeds()[0], "127.0.0.1", "localhost", 1)})

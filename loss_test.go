@@ -68,7 +68,8 @@ func timeRing(b *testing.B, members []*rowlock.Txn) (took time.Duration, broken 
 			defer txn.Release(soon(b))
 			_, err := txn.Lock(soon(b), tables[i], x, rowlock.Int(0))
 			holding.Done()
-			if holding.Wait(); err != nil {
+			holding.Wait()
+			if err != nil {
 				return
 			}
 			closed := closing()

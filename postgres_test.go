@@ -210,7 +210,8 @@ func (l *lockstep) run(seed uint64) {
 	for range stepCount {
 		free := slices.DeleteFunc(slices.Clone(l.sessions), func(s *session) bool { return s.out != nil })
 		l.step(free[r.IntN(len(free))], r)
-		if l.seen["steps"]++; !l.compare() {
+		l.seen["steps"]++
+		if !l.compare() {
 			break
 		}
 	}
@@ -253,7 +254,8 @@ func (l *lockstep) step(s *session, r *rand.Rand) {
 		l.note(s, fmt.Sprint("rollback to s", n))
 		l.exec(s.conn, fmt.Sprint("rollback to s", n))
 		rollBack(l, s.txn, s.savepoints[n].Savepoint)
-		if s.savepoints = s.savepoints[:n+1]; len(s.held) > s.savepoints[n].held {
+		s.savepoints = s.savepoints[:n+1]
+		if len(s.held) > s.savepoints[n].held {
 			s.held = s.held[:s.savepoints[n].held]
 			l.seen["rolled back"]++
 		}
@@ -273,7 +275,8 @@ func drawStatement(r *rand.Rand) statement {
 		st.rows = append(st.rows, 1+r.Int64N(rowCount))
 	}
 	slices.Sort(st.rows)
-	if st.rows, st.noWait = slices.Compact(st.rows), kind == 2; !st.noWait {
+	st.rows, st.noWait = slices.Compact(st.rows), kind == 2
+	if !st.noWait {
 		st.limit = 1 + r.IntN(len(st.rows))
 	}
 	return st
@@ -339,7 +342,8 @@ func (l *lockstep) settle() (postgres, ours map[*session]standing) {
 		if atRest && !hasCycle(blockers) && now == last {
 			return postgres, ours
 		}
-		if last = ""; atRest {
+		last = ""
+		if atRest {
 			last = now
 		}
 	}

@@ -249,7 +249,8 @@ func TestLockAvailableBesideAnotherCallGetsAllThatFits(t *testing.T) {
 		}()
 		runtime.Gosched()
 		got, _, err := txn.LockAvailable(soon(t), table, rowlock.Exclusive, 1, rowlock.Int(k+2))
-		if err = errors.Join(err, <-locked); err != nil || len(got) != 1 {
+		err = errors.Join(err, <-locked)
+		if err != nil || len(got) != 1 {
 			t.Fatalf("got %v: %v", got, err)
 		}
 		release(t, txn)

@@ -29,7 +29,8 @@ func TestLockAllHasAGrantForEachRequest(t *testing.T) {
 	c, whole, sharded := dial(t, shared), newTable(), newShardedTable()
 	a := c.Begin()
 	grants, err := a.LockAll(soon(t), exclusive(sharded, 1, 2), exclusive(newTable()), exclusive(whole, 1, 3, 5, 9))
-	if wantErr(t, err, nil); len(grants) != 3 || grants[0].FenceOf(rowlock.Int(2)) == 0 || grants[1].Fence != 0 || len(grants[2].Ranges) != 1 {
+	wantErr(t, err, nil)
+	if len(grants) != 3 || grants[0].FenceOf(rowlock.Int(2)) == 0 || grants[1].Fence != 0 || len(grants[2].Ranges) != 1 {
 		t.Fatalf("got %+v", grants)
 	}
 	wantRetained(t, grants[0], 2)

@@ -63,8 +63,10 @@ func awaitLimit(t testing.TB, c *rowlock.Client, table rowlock.Table, limit int)
 	byShard := map[int][]rowlock.Key{}
 	for k, left := int64(-1e9), c.Shards(); left > 0; k++ {
 		shard := table.ShardOf(rowlock.Int(k), c.Shards())
-		if byShard[shard] = append(byShard[shard], rowlock.Int(k)); len(byShard[shard]) == limit+1 {
-			if left--; !table.IsSharded() {
+		byShard[shard] = append(byShard[shard], rowlock.Int(k))
+		if len(byShard[shard]) == limit+1 {
+			left--
+			if !table.IsSharded() {
 				break
 			}
 		}
@@ -298,7 +300,8 @@ func TestHeldUntilIsKeptEvenForAVictim(t *testing.T) {
 	until, err := victim.HeldUntil()
 	wantErr(t, err, nil)
 	wantOutcome(t, start(t, victim, table, rowlock.Exclusive, 1), rowlock.ErrDeadlock)
-	if wantOutcome(t, won, nil); time.Now().Before(until) {
+	wantOutcome(t, won, nil)
+	if time.Now().Before(until) {
 		t.Fatalf("the victim's lock went %v early", time.Until(until))
 	}
 	_, err = victim.HeldUntil()

@@ -40,7 +40,8 @@ func TestAWrongModeCostsNobodyALock(t *testing.T) {
 	lock(t, txn, table, rowlock.NoKeyUpdate, 1)
 	for _, mode := range []rowlock.Mode{0, rowlock.Exclusive + 1, 255} {
 		_, err := txn.Lock(soon(t), table, mode, rowlock.Int(2))
-		if wantErr(t, err, rowlock.ErrInvalid); !strings.Contains(err.Error(), "NoKeyUpdate") {
+		wantErr(t, err, rowlock.ErrInvalid)
+		if !strings.Contains(err.Error(), "NoKeyUpdate") {
 			t.Errorf("the error does not name the modes: %v", err)
 		}
 	}

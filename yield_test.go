@@ -70,7 +70,8 @@ func TestSomeNeverYield(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNight(t)
 			txn := n.Begin(opts...)
-			if lock(t, txn, n.accounts, x, 1); name == "many keys" {
+			lock(t, txn, n.accounts, x, 1)
+			if name == "many keys" {
 				var rows []int64
 				for row := range int64(1000) {
 					rows = append(rows, row)
@@ -121,7 +122,8 @@ func TestRunWaitsHoldingNothingAndYieldsThreeTimesAtMost(t *testing.T) {
 		bystander := n.Begin()
 		lock(t, bystander, n.accounts, x, 1)
 		release(t, bystander)
-		if wantWaiting(t, outcome); attempts.Load() != attempt+1 {
+		wantWaiting(t, outcome)
+		if attempts.Load() != attempt+1 {
 			t.Fatalf("there were %d attempts while the settlement stood", attempts.Load())
 		}
 		wantFree(t, n.Client, n.accounts, 1)

@@ -86,7 +86,8 @@ func hasData(t *testing.T, prometheus, query string) bool {
 		Error string
 		Data  struct{ Result []struct{ Value [2]any } }
 	}
-	if json.NewDecoder(resp.Body).Decode(&answer); resp.StatusCode == http.StatusBadRequest {
+	json.NewDecoder(resp.Body).Decode(&answer)
+	if resp.StatusCode == http.StatusBadRequest {
 		t.Fatalf("%s: %s", query, answer.Error)
 	}
 	for _, series := range answer.Data.Result {
@@ -116,7 +117,8 @@ func TestEveryQueryOfTheDashboardReturnsData(t *testing.T) {
 	for _, query := range all {
 		eventually(t, "there is data for "+query, func() bool { return hasData(t, prometheus, query) })
 	}
-	if t.Logf("%d queries", len(all)); len(all) < 20 || hasData(t, prometheus, "sum(rowlock_no_such_metric)") {
+	t.Logf("%d queries", len(all))
+	if len(all) < 20 || hasData(t, prometheus, "sum(rowlock_no_such_metric)") {
 		t.Error("the test cannot fail")
 	}
 }

@@ -25,7 +25,8 @@ func TestTheManifestsCommandLinesMakeAClusterThatOutlastsAnUpdate(t *testing.T) 
 	k.secret = pki + "/node"
 	var seeds []string
 	for _, p := range k.pods {
-		if k.start(p); strings.Contains(p.name, "coordinator") {
+		k.start(p)
+		if strings.Contains(p.name, "coordinator") {
 			seeds = append(seeds, p.host+":7400")
 		}
 	}

@@ -72,7 +72,8 @@ func (r request) wantSpan(want attributes) sdk.ReadOnlySpan {
 		for _, a := range span.Attributes() {
 			got[string(a.Key)] = a.Value.AsString()
 		}
-		if all = append(all, got); maps.Equal(got, want) && span.Name() == "rowlock wait" && span.Parent().Equal(trace.SpanContextFromContext(r.ctx)) {
+		all = append(all, got)
+		if maps.Equal(got, want) && span.Name() == "rowlock wait" && span.Parent().Equal(trace.SpanContextFromContext(r.ctx)) {
 			return span
 		}
 	}

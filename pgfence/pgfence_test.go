@@ -29,7 +29,8 @@ type bank struct {
 }
 
 func (b bank) must(err error) {
-	if b.Helper(); err != nil {
+	b.Helper()
+	if err != nil {
 		b.Fatal(err)
 	}
 }
@@ -67,7 +68,8 @@ func (b bank) delete(stamp pgfence.Stamp[int64]) error {
 }
 
 func (b bank) wantStale(err error) {
-	if b.Helper(); !pgfence.Stale(err) {
+	b.Helper()
+	if !pgfence.Stale(err) {
 		b.Fatalf("got %v, want a refused fence", err)
 	}
 }
@@ -85,7 +87,8 @@ var scenes = map[string]func(bank){
 	"rows come in the order asked for, and each gets its own value": func(b bank) {
 		ids := []int64{3, 1, 2}
 		found, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(ids...), ids, "balance", pgx.RowTo[int64])
-		if b.must(err); !slices.Equal(found, []int64{30, 10, 20}) {
+		b.must(err)
+		if !slices.Equal(found, []int64{30, 10, 20}) {
 			b.Fatal(found)
 		}
 		var batch pgx.Batch
@@ -159,7 +162,8 @@ var scenes = map[string]func(bank){
 		attempts := 0
 		b.must(pgfence.Run(b.Context(), client, func(ctx context.Context, txn *rowlock.Txn) error {
 			stamp := b.read(1)
-			if attempts++; attempts == 1 {
+			attempts++
+			if attempts == 1 {
 				b.read(1)
 			} else {
 				_, err := txn.Lock(ctx, b.table, rowlock.Exclusive, rowlock.Int(1))

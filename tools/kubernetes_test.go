@@ -71,7 +71,8 @@ func TestEachSetOfPodsHasItsServiceAndOneDisruptionBudget(t *testing.T) {
 				}
 			}
 		}
-		if sets++; !selects(set.Spec.Selector) || services != 1 || budgets != 1 {
+		sets++
+		if !selects(set.Spec.Selector) || services != 1 || budgets != 1 {
 			t.Errorf("%s selects its own pods: %v; they have %d services and %d budgets", set.Name, selects(set.Spec.Selector), services, budgets)
 		}
 	}

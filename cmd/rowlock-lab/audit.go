@@ -76,7 +76,8 @@ func faultCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if harm.Aborts = harm.Silence > 0; harm.Aborts && part < 0 {
+			harm.Aborts = harm.Silence > 0
+			if harm.Aborts && part < 0 {
 				return errors.New("--silence needs --part")
 			}
 			out, err := history.Create(path, traffic.Client{Audit: traffic.Audit{On: true}}.Settings(), clock)

@@ -24,7 +24,8 @@ func serveEchoCommand() *cobra.Command {
 				return err
 			}
 			context.AfterFunc(cmd.Context(), func() { l.Close() })
-			if s.Self = cmp.Or(s.Self, listen); len(s.Owners) == 0 {
+			s.Self = cmp.Or(s.Self, listen)
+			if len(s.Owners) == 0 {
 				s.Owners = []string{s.Self}
 			}
 			if err := s.Serve(l); !errors.Is(err, net.ErrClosed) {

@@ -39,7 +39,8 @@ func rowlockFlag(cmd *cobra.Command) {
 
 // findRowlock returns the binary that rowlockFlag describes. remove deletes it, if it had to be built.
 func findRowlock(cmd *cobra.Command) (path string, remove func(), err error) {
-	if path = cmd.Flag("rowlock").Value.String(); path != "" {
+	path = cmd.Flag("rowlock").Value.String()
+	if path != "" {
 		return path, func() {}, nil
 	}
 	if path, err = exec.LookPath(filepath.Join(filepath.Dir(self), "rowlock")); err == nil {

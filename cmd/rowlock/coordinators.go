@@ -67,7 +67,8 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 	cmd.Flags().Uint64Var(&r.SkipEpochs, "skip-epochs", 10_000, "how many epochs a shard may have gone through that no folder in reach knows of")
 	cmd.Flags().Int64Var(&r.AboveFence, "above-fence", 0, "make every new fence larger than this one")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
-		if r.Coordinators = args; !cmd.Flag("addr").Changed {
+		r.Coordinators = args
+		if !cmd.Flag("addr").Changed {
 			t.addr = args[0]
 		}
 		f, err := t.Recover(ctx, t.addr, r)

@@ -32,7 +32,8 @@ func findTheBlocker(t *testing.T, secure bool) {
 		cmd := exec.Command(localtest.Binary(t), args...)
 		cmd.Env = append(os.Environ(), "ROWLOCK_ADDR="+cluster.Seeds()[0], "ROWLOCK_CERTS="+cluster.Certs("admin"))
 		out, err := cmd.CombinedOutput()
-		if match = regexp.MustCompile(want).FindStringSubmatch(string(out)); match == nil || strings.Contains(string(out), "\x1b") {
+		match = regexp.MustCompile(want).FindStringSubmatch(string(out))
+		if match == nil || strings.Contains(string(out), "\x1b") {
 			t.Fatalf("rowlock %s: want %q in:\n%s", args, want, out)
 		}
 		return match, err

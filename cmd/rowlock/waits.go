@@ -47,7 +47,8 @@ func printWaits(w io.Writer, waits api.Waits) {
 		}
 	}
 	closeTo(0)
-	if fmt.Fprintf(w, "waiting calls: %d", waits.TotalWaiting); waits.MoreChains > 0 {
+	fmt.Fprintf(w, "waiting calls: %d", waits.TotalWaiting)
+	if waits.MoreChains > 0 {
 		fmt.Fprintf(w, "; %d more chains are past the limit", waits.MoreChains)
 	}
 	fmt.Fprintln(w)

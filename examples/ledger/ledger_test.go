@@ -72,7 +72,8 @@ func TestOnlyATimeoutEndsADeadlockAcrossTwoDatabases(t *testing.T) {
 	t.Parallel()
 	const timeout, lockNotAvailable = 3 * time.Second, "55P03"
 	d, err := showDeadlock(t.Context(), "rowlock", timeout, t.Output())
-	if check(t, err); d.stood < timeout || !slices.Equal(d.waiters, []int{1, 1}) || !slices.Equal(slices.Compact(d.states), []string{lockNotAvailable}) {
+	check(t, err)
+	if d.stood < timeout || !slices.Equal(d.waiters, []int{1, 1}) || !slices.Equal(slices.Compact(d.states), []string{lockNotAvailable}) {
 		t.Fatalf("%+v", d)
 	}
 }
@@ -80,7 +81,8 @@ func TestOnlyATimeoutEndsADeadlockAcrossTwoDatabases(t *testing.T) {
 func TestRowlockBreaksTheSameDeadlock(t *testing.T) {
 	t.Parallel()
 	d, err := showDeadlock(t.Context(), "", 0, t.Output())
-	if check(t, err); d.broken == 0 || len(d.states) > 0 {
+	check(t, err)
+	if d.broken == 0 || len(d.states) > 0 {
 		t.Fatalf("%+v", d)
 	}
 }

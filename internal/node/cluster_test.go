@@ -160,7 +160,8 @@ func (c cluster) holdMany(table rowlock.Table, keys int64) *rowlock.Txn {
 	c.Helper()
 	txn, batch := c.dial().Begin(), []rowlock.Key{}
 	for key := range keys {
-		if batch = append(batch, rowlock.Int(2*key)); len(batch) == 10_000 || key == keys-1 {
+		batch = append(batch, rowlock.Int(2*key))
+		if len(batch) == 10_000 || key == keys-1 {
 			_, err := txn.Lock(c.Context(), table, rowlock.Exclusive, batch...)
 			c.must(err)
 			batch = batch[:0]
@@ -328,7 +329,8 @@ func (c cluster) setBudget(table string, budget int) {
 func (c cluster) wantBudget(via int, table string, want int) {
 	c.Helper()
 	tables, err := c.admin.Tables(c.Context(), c.addr(via))
-	if c.must(err); tables.Of(table).Budget != want {
+	c.must(err)
+	if tables.Of(table).Budget != want {
 		c.Errorf("n%d has the settings %v, want a budget of %d for table %s", via, tables, want, table)
 	}
 }

@@ -36,7 +36,8 @@ func (c cluster) newProcess() *process {
 func (c cluster) processAt(addr string) *process {
 	p := &process{cluster: c, addr: addr, dir: filepath.Join(c.TempDir(), "data"), log: filepath.Join(c.TempDir(), "log")}
 	c.Cleanup(func() {
-		if p.kill(); c.Failed() {
+		p.kill()
+		if c.Failed() {
 			log, _ := os.ReadFile(p.log)
 			c.Logf("%s:\n%s", p.addr, log)
 		}
@@ -189,7 +190,8 @@ func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
 	for _, flags := range [][]string{{"--single"}, {"--cluster", "other"}} {
 		ps[0].kill()
 		c.must(os.RemoveAll(ps[0].dir))
-		if ps[0].run(flags...); len(flags) > 1 {
+		ps[0].run(flags...)
+		if len(flags) > 1 {
 			c.command("init", ps[0].addr)
 		}
 		other := ps[0].awaitReady(1)

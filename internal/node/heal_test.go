@@ -153,7 +153,8 @@ func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
 		c.must(errors.Join(c.admin.Drain(t.Context(), owner, api.Drain{}), c.admin.Drain(t.Context(), owner, api.Drain{Undo: true})))
 		txn := client.Begin(rowlock.WithLockTimeout(5 * time.Second))
 		grant, err := txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
-		if serves = err == nil; serves {
+		serves = err == nil
+		if serves {
 			fences[0] = grant.Fence
 			c.must(txn.Release(t.Context()))
 		}

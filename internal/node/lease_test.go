@@ -92,7 +92,8 @@ func TestStalledDisksCostNoLeaseAndHoldUpNoFailover(t *testing.T) {
 	time.Sleep(lease.Max)
 	c.must(bystander.Validate(t.Context()))
 	resume()
-	if disks.Wait(); stalled.Load() < 2 {
+	disks.Wait()
+	if stalled.Load() < 2 {
 		t.Errorf("only %d coordinators were waiting for their disks", stalled.Load())
 	}
 }
@@ -154,7 +155,8 @@ func TestTheLeaseIsAClusterSetting(t *testing.T) {
 	c.start(0, 1, 2)
 	c.status()
 	tables, err := c.admin.Tables(t.Context(), c.addr(0))
-	if c.must(err); tables.Lease() != 3*time.Second {
+	c.must(err)
+	if tables.Lease() != 3*time.Second {
 		t.Errorf("after a full stop the lease is %v", tables.Lease())
 	}
 }

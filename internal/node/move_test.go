@@ -30,7 +30,8 @@ func (c cluster) occupy(n int) (check func()) {
 			}
 			c.must(holder.Validate(c.Context()))
 			c.must(holder.Release(c.Context()))
-			if c.must(<-granted); grant.Fence <= fence {
+			c.must(<-granted)
+			if grant.Fence <= fence {
 				c.Errorf("table %d's fence went from %#x to %#x", table, fence, grant.Fence)
 			}
 		})

@@ -89,7 +89,8 @@ func (r runner) traffic(ctx context.Context) (*Result, error) {
 	}
 	start := clock.Now().Add(r.Warmup + 100*time.Millisecond)
 	if !r.StartAt.IsZero() {
-		if start = clock.Now().Add(time.Until(r.StartAt)); start < clock.Now() {
+		start = clock.Now().Add(time.Until(r.StartAt))
+		if start < clock.Now() {
 			return nil, fmt.Errorf("--start-at passed %v before this generator was ready", time.Since(r.StartAt).Round(time.Millisecond))
 		}
 	}

@@ -220,7 +220,8 @@ func (r *Result) usageFigures(fs *figures) {
 func ownerFigures(fs *figures, first, last Usage) {
 	var h Histogram
 	for micros, n := range last.RequestTimes {
-		if n -= first.RequestTimes[micros]; n > 0 {
+		n -= first.RequestTimes[micros]
+		if n > 0 {
 			_ = h.values().RecordValues(min(micros, longest.Microseconds()), n) // fails only out of range
 		}
 	}

@@ -86,7 +86,8 @@ func (h Histogram) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (h *Histogram) UnmarshalJSON(b []byte) (err error) {
 	var j histogramJSON
-	if err = json.Unmarshal(b, &j); err == nil && j.HDR != "" {
+	err = json.Unmarshal(b, &j)
+	if err == nil && j.HDR != "" {
 		h.hdr, err = hdrhistogram.Decode([]byte(j.HDR))
 	}
 	h.Failed = j.Failed

@@ -217,7 +217,8 @@ func inParallel(n int, f func(int)) {
 // await starts n calls that are expected to wait, ten in a millisecond: a burst of goroutines would hold up this process.
 func (s *stepScene) await(n int, call func(i int)) {
 	for i := range n {
-		if s.background.Go(func() { call(i) }); i%10 == 9 {
+		s.background.Go(func() { call(i) })
+		if i%10 == 9 {
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -309,7 +310,8 @@ func (s *stepScene) manyShardsOpen() func() {
 	s.unrelated = rowlock.Table(spared[0].Shards[0])
 	inParallel(s.size(400), func(int) {
 		conn, err := s.sys.Connect(s.ctx)
-		if s.check(err); err != nil {
+		s.check(err)
+		if err != nil {
 			return
 		}
 		for _, n := range spared {
@@ -344,7 +346,8 @@ func (s *stepScene) settlementStaysExact() func() {
 		for i := range calls {
 			keys := s.scattered(min(s.CallSize, rows-i*s.CallSize))
 			grant, err := t.Lock(s.ctx, largeTable, rowlock.Exclusive, intKeys(keys)...)
-			if s.noteAbort(err); err != nil {
+			s.noteAbort(err)
+			if err != nil {
 				return
 			} else if len(grant.Ranges) > 0 {
 				s.check(errors.New("the settlement was coarsened"))

@@ -120,7 +120,8 @@ func Load(paths ...string) (merged *Result, err error) {
 			return nil, err
 		}
 		r := &Result{}
-		if err = json.Unmarshal(b, r); err == nil && r.Config.Duration <= 0 {
+		err = json.Unmarshal(b, r)
+		if err == nil && r.Config.Duration <= 0 {
 			err = errors.New("it is not a saved run")
 		}
 		if merged == nil {

@@ -186,7 +186,8 @@ func (m *Meter) Report(o workload.Outcome) {
 	b := &m.batches[rand.N(len(m.batches))]
 	b.Lock()
 	defer b.Unlock()
-	if b.outcomes = append(b.outcomes, o); len(b.outcomes) >= 64 {
+	b.outcomes = append(b.outcomes, o)
+	if len(b.outcomes) >= 64 {
 		m.flush(b)
 	}
 }

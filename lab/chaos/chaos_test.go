@@ -57,7 +57,8 @@ func TestPromisesHoldUnderQuietFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if t.Log(r); !r.Held() {
+	t.Log(r)
+	if !r.Held() {
 		t.Fail()
 	}
 }
@@ -93,7 +94,8 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 		t.Fatal(err)
 	}
 	evidence := r.Report.Verdicts[check.LossReported].Evidence
-	if t.Logf("%d holders were overtaken", evidence); !r.Held() || evidence == 0 {
+	t.Logf("%d holders were overtaken", evidence)
+	if !r.Held() || evidence == 0 {
 		t.Fatal(r)
 	}
 }
@@ -184,7 +186,8 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
 			must := func(err error) {
-				if t.Helper(); err != nil {
+				t.Helper()
+				if err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -228,7 +231,8 @@ func TestALockLostWithItsOwnerIsReportedAndTheHistoryShowsIt(t *testing.T) {
 func TestALockLostUnderALongerLeaseIsReportedAndTheHistoryShowsIt(t *testing.T) {
 	t.Parallel()
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -98,7 +98,8 @@ func (r *run) startClient(c *client) (err error) {
 	started, ended := make(chan error), make(chan struct{})
 	go func() {
 		defer close(ended)
-		if local.RunChild(cmd, func(err error) { started <- err }); cmd.ProcessState == nil {
+		local.RunChild(cmd, func(err error) { started <- err })
+		if cmd.ProcessState == nil {
 			return
 		}
 		_ = history.Seal(path) // it may have died before it had a file

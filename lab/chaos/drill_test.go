@@ -20,7 +20,8 @@ func TestFailoverSparesBystanders(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if r.Limit *= 3; !r.Held() || r.Timeline[0].Count() == 0 {
+			r.Limit *= 3
+			if !r.Held() || r.Timeline[0].Count() == 0 {
 				t.Error(r)
 			}
 		})

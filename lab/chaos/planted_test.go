@@ -54,7 +54,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			wantFound(t, "the audit", found, bug.Lines["breaks"])
 			if *besideAudit {
 				was := runOldAudit(t, bug, dir, flags)
-				if wantFound(t, "lab/audit", was, bug.Lines["was"]); len(was) > 0 && len(found) == 0 {
+				wantFound(t, "lab/audit", was, bug.Lines["was"])
+				if len(was) > 0 && len(found) == 0 {
 					t.Error("only lab/audit caught it")
 				}
 			}

@@ -51,7 +51,8 @@ func (d Rolling) Run(ctx context.Context) (r *RollingResult, err error) {
 			var share sync.WaitGroup
 			share.Go(func() { settling = errors.Join(settling, r.settle(ctx, txn, d.Rows*int64(i+1)/int64(d.Nodes))) })
 			err := restartGently(ctx, s.Cluster, i)
-			if share.Wait(); err != nil {
+			share.Wait()
+			if err != nil {
 				return fmt.Errorf("restarting node %d: %w", i, err)
 			}
 			r.Restarts++

@@ -127,7 +127,8 @@ func (r *run) conduct(setup local.Config, settings history.Settings, live bool, 
 	if r.out, err = history.Create(filepath.Join(r.historyDir(), "faults"+history.Suffix), settings, history.ThisMachine()); err != nil {
 		return nil, err
 	}
-	if r.settings = settings; settings.Strict {
+	r.settings = settings
+	if settings.Strict {
 		r.out.WatchStarvation()
 	}
 	verdict := r.check
@@ -155,7 +156,8 @@ func (r *run) startCluster(setup local.Config, settings history.Settings) (err e
 	if r.cluster, err = local.Start(ctx, setup); err != nil {
 		return err
 	}
-	if r.admin, err = api.NewClient(r.cluster.Certs("admin")); err == nil && len(settings.Tables) > 0 {
+	r.admin, err = api.NewClient(r.cluster.Certs("admin"))
+	if err == nil && len(settings.Tables) > 0 {
 		err = traffic.Prepare(ctx, r.admin, r.cluster.Seeds()[0], settings)
 	}
 	if err != nil {

@@ -125,7 +125,8 @@ func roll(t *testing.T, from, to release) {
 		t.Fatal(err)
 	}
 	report, err := check.Run(t.Context(), merge, check.Config{Moves: true})
-	if t.Log(report); err != nil || !report.Held() || report.Verdicts[check.RealVictim].Evidence == 0 {
+	t.Log(report)
+	if err != nil || !report.Held() || report.Verdicts[check.RealVictim].Evidence == 0 {
 		t.Error("the promises did not hold, or were not tested", err)
 	}
 }
@@ -196,13 +197,15 @@ func TestAnUnknownVersionGetsOneErrorAndCostsNoLock(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*recovery)
 	defer cancel()
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	wantOneError := func(who string, out []byte) {
 		_, said, _ := strings.Cut(string(out), "rowlock: ")
-		if t.Logf("%s: %s", who, said); strings.Count(said, "\n") != 1 || !strings.Contains(said, "version "+unknown.String()) || !strings.Contains(said, "version "+wire.Spoken.String()) {
+		t.Logf("%s: %s", who, said)
+		if strings.Count(said, "\n") != 1 || !strings.Contains(said, "version "+unknown.String()) || !strings.Contains(said, "version "+wire.Spoken.String()) {
 			t.Errorf("%s does not name both versions in one line:\n%s", who, out)
 		}
 	}

@@ -58,7 +58,8 @@ func (tb *table) noteServed(k *call) {
 		s = &served{}
 		tb.served[k.txn.caller()] = s
 	}
-	if s.all.note(k); k.first && !k.txn.terms.Retry {
+	s.all.note(k)
+	if k.first && !k.txn.terms.Retry {
 		s.first.note(k)
 	}
 }

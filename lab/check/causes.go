@@ -119,7 +119,8 @@ func (c *Checker) judgeScene(e *history.Event) {
 		c.report.Scenes[e.Note] = count
 	}
 	count.Played++
-	if c.report.Verdicts[Scenes].Evidence++; e.More().Error == "" {
+	c.report.Verdicts[Scenes].Evidence++
+	if e.More().Error == "" {
 		return
 	}
 	p := period{e.Began(), e.At.Latest}
@@ -185,7 +186,8 @@ func (c *Checker) judgeAnswer(k *call, e *history.Event, p period) {
 	if k.queues() {
 		return
 	}
-	if c.report.Verdicts[NeverWaits].Evidence++; e.Waited > 0 {
+	c.report.Verdicts[NeverWaits].Evidence++
+	if e.Waited > 0 {
 		c.violate(NeverWaits, "it stood in a queue", k.ask, e)
 	} else if e.Outcome == history.Timeout {
 		c.accuse(NeverWaits, "it timed out", func() bool { return c.causes.during(p, anyFault) }, k.ask, e)

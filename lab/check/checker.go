@@ -168,7 +168,8 @@ func (c *Checker) advance(now clock.Time) {
 		_, judge := c.agenda.Pop()
 		judge()
 	}
-	if c.now = now; now >= c.nextScan && now != never {
+	c.now = now
+	if now >= c.nextScan && now != never {
 		c.nextScan = now.Add(scanEvery)
 		c.findStandingCycles()
 		c.findStranded()

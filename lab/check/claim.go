@@ -136,7 +136,8 @@ func (c *Checker) dropHolding(h *holding) {
 func (h *holding) noteAsked(span keyspace.Range, mode keyspace.Mode, entries int) {
 	all, e := &h.table.extents[h.index], extentOf(span)
 	all.lo, all.hi = min(all.lo, e.lo), max(all.hi, e.hi)
-	if h.entries += entries; mode.Writes() {
+	h.entries += entries
+	if mode.Writes() {
 		w := &h.writes[mode-keyspace.NoKeyUpdate]
 		widen(&w.hull, span, w.mode == 0)
 		w.mode = mode

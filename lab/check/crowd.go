@@ -70,7 +70,8 @@ func (g *crowd) join(k *call, nth int, now clock.Time) *member {
 	if k.members == nil {
 		k.members = make([]*member, len(k.ask.Keys))
 	}
-	if k.members[nth] = m; k.mayWait(now) {
+	k.members[nth] = m
+	if k.mayWait(now) {
 		m.met = []stretch{{g.roll, 0}}
 	}
 	return m
@@ -83,7 +84,8 @@ func (g *crowd) startRoll(now clock.Time) {
 		if m.crowd == nil {
 			continue
 		}
-		if g.roll.members = append(g.roll.members, m); m.mayWait(now) {
+		g.roll.members = append(g.roll.members, m)
+		if m.mayWait(now) {
 			m.met = append(m.met, stretch{g.roll, g.present})
 		}
 	}
@@ -108,7 +110,8 @@ func (c *Checker) leave(m *member) {
 	if m.held() {
 		g.ungrant(m.call)
 	}
-	if g.present--; g.present == 0 {
+	g.present--
+	if g.present == 0 {
 		c.keys.remove(g.slot)
 		c.keys.crowds.remove(g.slot.id)
 	}

@@ -233,7 +233,8 @@ func (c *Checker) judgeCycle(cycle []link) {
 	c.listWhenBroken("ENDED", cycle, standing.from)
 	var proof []*history.Event
 	for i, l := range cycle {
-		if l.waiter.reported = true; i < 8 {
+		l.waiter.reported = true
+		if i < 8 {
 			proof = append(proof, l.holder.ask, l.holder.answer, l.waiter.ask, l.waiter.txn.belief)
 		}
 	}
@@ -311,7 +312,8 @@ func (c *Checker) timeCycle(victim *call) (certain bool) {
 	if cycle == nil {
 		return false
 	}
-	if c.report.Verdicts[Broken].Evidence++; !victim.reported {
+	c.report.Verdicts[Broken].Evidence++
+	if !victim.reported {
 		c.judgeCycle(cycle)
 	}
 	if isOld && !victim.reported {

@@ -169,7 +169,8 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 	if e.Outcome != history.OK || called <= t.believedAt() {
 		return
 	}
-	if t.belief = e; len(t.open) > 0 && !t.stuck {
+	t.belief = e
+	if len(t.open) > 0 && !t.stuck {
 		t.stuck, c.stuck = true, append(c.stuck, t)
 	}
 	if t.lost != nil && t.lost.At.Latest < called {

@@ -42,7 +42,8 @@ func (f *fenceCache) warm(hashes []uint64) {
 
 // swap remembers the grant of a key, and passes the remembered grants that conflict with it to compare.
 func (f *fenceCache) swap(hash uint64, grant *pastGrant, compare func(*pastGrant)) {
-	if f.swaps++; f.swaps > len(f.slots)/4 && len(f.slots) < maxFenceSlots {
+	f.swaps++
+	if f.swaps > len(f.slots)/4 && len(f.slots) < maxFenceSlots {
 		f.grow()
 	}
 	i := hash & uint64(len(f.slots)-1)

@@ -93,7 +93,8 @@ func (gs *gates) of(ask *history.Event, yield func(*gate)) {
 // noteAnswer forgets a call that has proved not to have waited. A slow one may have, at an owner that has since failed.
 func (v *visitor) noteAnswer(e *history.Event) {
 	waited := e.Waited > 0 || e.At.Latest.Sub(v.asked) >= longAfter
-	if v.calls--; !v.waits {
+	v.calls--
+	if !v.waits {
 		return
 	}
 	v.waits = v.calls > 0
@@ -136,7 +137,8 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 		v = &visitor{id: ask.Txn, source: ask.Source, gone: never}
 		v.gates, gs.visitors[v.id] = v.firstGates[:0], v
 	}
-	if v.calls++; v.calls == 1 {
+	v.calls++
+	if v.calls == 1 {
 		v.asked = ask.At.Earliest
 	}
 	// A call for several keys of a sharded table counts as a holder in one shard while it waits in another.
@@ -149,7 +151,8 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 	gs.of(ask, func(g *gate) {
 		if !slices.Contains(v.gates, g) {
 			v.gates = append(v.gates, g)
-			if g.present.count++; v.waits {
+			g.present.count++
+			if v.waits {
 				g.waiting.count++
 			}
 		}
@@ -158,7 +161,8 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 
 func (gs *gates) remove(v *visitor) {
 	for _, g := range v.gates {
-		if g.present.lower(v.gone); v.waits {
+		g.present.lower(v.gone)
+		if v.waits {
 			g.waiting.lower(v.gone)
 		}
 	}

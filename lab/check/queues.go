@@ -33,7 +33,8 @@ func (c *Checker) judgePasses(k *call, end clock.Time) {
 	}
 	queued := end.Add(-k.waited())
 	if !k.granted() {
-		if queued = k.ask.At.Latest.Add(idleAfter + c.config.Stalls); k.mayAwait() || c.faultNear(period{k.asked, end}, outage) {
+		queued = k.ask.At.Latest.Add(idleAfter + c.config.Stalls)
+		if k.mayAwait() || c.faultNear(period{k.asked, end}, outage) {
 			return
 		}
 	}

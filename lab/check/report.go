@@ -128,7 +128,8 @@ func (c *Checker) violate(p Promise, why string, proof ...*history.Event) {
 	if c.config.List != nil {
 		c.list("BROKEN", v.Promise, why, summary(proof))
 	}
-	if v.Violations++; v.Violations > examples {
+	v.Violations++
+	if v.Violations > examples {
 		return
 	}
 	slices.SortStableFunc(proof, func(a, b *history.Event) int { return cmp.Compare(a.At.Earliest, b.At.Earliest) })

@@ -23,7 +23,8 @@ func TestTheListSaysHowLongALateCycleStoodInTheEnd(t *testing.T) {
 		"2100 A err nil\n2100 B err nil\n2200 T tick\n5010 B fails timeout\n6000 T tick") {
 		c.Add(e)
 	}
-	if c.Finish(); len(lines) != 2 || !strings.Contains(lines[0], "BROKEN") || !strings.Contains(lines[1], "stood for 5s") {
+	c.Finish()
+	if len(lines) != 2 || !strings.Contains(lines[0], "BROKEN") || !strings.Contains(lines[1], "stood for 5s") {
 		t.Errorf("%q", lines)
 	}
 }

@@ -98,7 +98,8 @@ func (c *Checker) lapse(p *pulse) clock.Time {
 func (c *Checker) noteLapses() (some bool) {
 	for source, p := range c.pulses {
 		p.lapsed = c.lapse(p)
-		if some = some || p.lapsed < c.now; p.dead && p.until.Add(linger) < c.now {
+		some = some || p.lapsed < c.now
+		if p.dead && p.until.Add(linger) < c.now {
 			delete(c.pulses, source)
 		}
 	}

@@ -85,7 +85,8 @@ func (c *Checker) delays() (all stalls) {
 	}
 	hosts := slices.Sorted(maps.Keys(longer))
 	for _, o := range c.stalls {
-		if all = append(all, o); min(o.to, c.now).Sub(o.from) <= time.Second {
+		all = append(all, o)
+		if min(o.to, c.now).Sub(o.from) <= time.Second {
 			continue
 		}
 		for _, host := range hosts {

@@ -87,7 +87,8 @@ func (c *Checker) queueOf(k *call, search int) (queue []*call, free clock.Time) 
 	queued, looked := k.servedAfter(strandedTicks), 0
 	for i := 0; i < len(queue); i++ {
 		for b := range queue[i].blockers {
-			if looked++; looked > longestQueue {
+			looked++
+			if looked > longestQueue {
 				return nil, never
 			}
 			switch cleared := c.cleared(b.txn); {

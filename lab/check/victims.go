@@ -38,7 +38,8 @@ func (c *Checker) judgeVictim(k *call) {
 		if !closes {
 			proof := []*history.Event{k.ask, k.answer}
 			for b := range k.blockers {
-				if proof = append(proof, b.ask, b.answer); len(proof) >= 8 {
+				proof = append(proof, b.ask, b.answer)
+				if len(proof) >= 8 {
 					break
 				}
 			}
@@ -61,7 +62,8 @@ func isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, by clock.Ti
 			return false
 		}
 		var span period
-		if t, span = t.waitFor(w[1]); t == nil {
+		t, span = t.waitFor(w[1])
+		if t == nil {
 			return false
 		}
 		common = period{max(common.from, span.from), min(common.to, span.to)}
@@ -110,7 +112,8 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 				closes = closes || slices.ContainsFunc(ring[:own], b.possiblyHeldDuring)
 			}
 			first = cmp.Or(first, b.txn)
-			if lone = lone && b.txn == first; closes && !lone {
+			lone = lone && b.txn == first
+			if closes && !lone {
 				break
 			}
 		}

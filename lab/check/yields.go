@@ -48,7 +48,8 @@ func (c *Checker) judgeYield(k *call) {
 	}
 	c.agenda.Add(wait.to, func() {
 		why := ""
-		switch c.report.Verdicts[RealYield].Evidence++; {
+		c.report.Verdicts[RealYield].Evidence++
+		switch {
 		case !t.terms.MayYield:
 			why = "without the option"
 		case t.terms.Raised:
@@ -73,7 +74,8 @@ func (c *Checker) judgeYield(k *call) {
 // heldUp reports whether the one that k yielded for may have waited for a lock of k's transaction. The word of that may
 // have been under way as k began.
 func (c *Checker) heldUp(k *call, wait period) bool {
-	if wait.from = wait.from.Add(-idleAfter - c.config.Stalls); c.faultNear(wait, stallLimit) {
+	wait.from = wait.from.Add(-idleAfter - c.config.Stalls)
+	if c.faultNear(wait, stallLimit) {
 		wait.from = 0
 	}
 	waiter := c.txns[k.answer.Terms.HeldUp]

@@ -62,7 +62,8 @@ func (s *screen) settled(o workload.Outcome) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.entries[o.Table] = 0; o.Err != nil {
+	s.entries[o.Table] = 0
+	if o.Err != nil {
 		s.rows[o.Table] = 0
 	}
 }

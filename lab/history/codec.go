@@ -65,7 +65,8 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 			int64(t.Obstacle.Client), int64(t.Obstacle.Seq), int64(t.HeldUp.Client), int64(t.HeldUp.Seq))
 	}
 	if e.Kind >= Stall && e.Host != 0 {
-		if b = appendInts(b, int64(e.Host)); e.Lease != 0 {
+		b = appendInts(b, int64(e.Host))
+		if e.Lease != 0 {
 			b = appendInts(b, int64(e.Lease))
 		}
 	}
@@ -236,12 +237,15 @@ func (c *codec) decode(b []byte, e *Event) error {
 	case Tick:
 		c.offset = offset{clock.Time(r.int()), time.Duration(r.int()), time.Duration(r.int()), r.int()}
 	}
-	if e.Terms = nil; e.Kind <= Answer && len(r.b) > 0 {
+	e.Terms = nil
+	if e.Kind <= Answer && len(r.b) > 0 {
 		e.Terms = &Terms{r.int() != 0, r.int() != 0, r.int() != 0, int(r.int()), r.int() != 0,
 			TxnID{uint64(r.int()), uint64(r.int())}, TxnID{uint64(r.int()), uint64(r.int())}}
 	}
-	if e.Host = c.host; e.Kind >= Stall && len(r.b) > 0 {
-		if e.Host = int32(r.int()); e.Kind == Tick {
+	e.Host = c.host
+	if e.Kind >= Stall && len(r.b) > 0 {
+		e.Host = int32(r.int())
+		if e.Kind == Tick {
 			c.host = e.Host
 		}
 		if len(r.b) > 0 {

@@ -67,7 +67,8 @@ func TestEventsComeBackWithoutAClose(t *testing.T) {
 			t.Fatalf("%d events, the last %+v", len(events), end)
 		}
 		for i, e := range events[:len(events)-1] {
-			if e.At = (Instant{}); !reflect.DeepEqual(*e, samples[i%len(samples)]) {
+			e.At = (Instant{})
+			if !reflect.DeepEqual(*e, samples[i%len(samples)]) {
 				t.Fatalf("event %d came back as %+v", i, *e)
 			}
 		}

@@ -119,7 +119,8 @@ func (m *Merge) add(path string) error {
 	if err != nil {
 		return err
 	}
-	if r.window = m.window; len(m.Paths) == 0 {
+	r.window = m.window
+	if len(m.Paths) == 0 {
 		m.Header = r.header
 	}
 	h := &head{source: r.source, batches: make(chan batch, 1)}
@@ -139,7 +140,8 @@ func (m *Merge) Next() (*Event, error) {
 			h.at = h.events[0].at
 			heap.Push(&m.heads, h)
 		}
-		if m.spent = m.spent[:0]; len(m.heads) > 0 && m.heads[0].at <= m.listed {
+		m.spent = m.spent[:0]
+		if len(m.heads) > 0 && m.heads[0].at <= m.listed {
 			return m.take(), nil
 		}
 		if m.listed == math.MaxInt64 {
@@ -155,7 +157,8 @@ func (m *Merge) Next() (*Event, error) {
 func (m *Merge) take() *Event {
 	h := m.heads[0]
 	e := h.events[0]
-	if h.events = h.events[1:]; len(h.events) > 0 {
+	h.events = h.events[1:]
+	if len(h.events) > 0 {
 		h.at = h.events[0].at
 		heap.Fix(&m.heads, 0)
 	} else if heap.Pop(&m.heads); !e.last {

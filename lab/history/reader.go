@@ -99,7 +99,8 @@ func (r *reader) Read(b []byte) (int, error) {
 		}
 	}
 	n, err := r.file.ReadAt(b[:min(int64(len(b)), r.end-r.at)], r.at)
-	if r.at += int64(n); errors.Is(err, io.EOF) {
+	r.at += int64(n)
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err

@@ -57,7 +57,8 @@ func (r *Recorder) someHolders() (some []*Txn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for t := range r.holders {
-		if some = append(some, t); len(some) == mostChecked {
+		some = append(some, t)
+		if len(some) == mostChecked {
 			break
 		}
 	}

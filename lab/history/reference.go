@@ -108,7 +108,8 @@ func ping(conn net.Conn) (name uint64, t clock.Time, err error) {
 	}
 	for err == nil {
 		var n int
-		if n, err = conn.Read(b); n == pingSize && binary.BigEndian.Uint64(b) == nonce {
+		n, err = conn.Read(b)
+		if n == pingSize && binary.BigEndian.Uint64(b) == nonce {
 			return binary.BigEndian.Uint64(b[8:]), clock.Time(binary.BigEndian.Uint64(b[16:])), nil
 		}
 	}

@@ -156,7 +156,8 @@ func (t *Txn) outcome(kind Kind, err error) Event {
 func (t *Txn) setHolding(holding bool) {
 	t.recorder.mu.Lock()
 	defer t.recorder.mu.Unlock()
-	if t.holding = holding; holding {
+	t.holding = holding
+	if holding {
 		t.recorder.holders[t] = true
 	} else {
 		delete(t.recorder.holders, t)
@@ -259,7 +260,8 @@ func (t *Txn) noteRelease() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.calls++ // so that a call which comes too late is not taken for the first of a new transaction
-	if t.released = true; t.holding {
+	t.released = true
+	if t.holding {
 		t.setHolding(false)
 	}
 	t.recorder.out.Add(&Event{Kind: Release, Txn: t.id})

@@ -48,7 +48,8 @@ func (d *diallers) of(c *net.TCPConn, hosts map[string]int) string {
 		if r := d.readings[host]; r.pid == pid && r.began.After(asked) {
 			continue
 		}
-		if d.readings[host] = readFiles(pid); d.readings[host].sockets[socket] {
+		d.readings[host] = readFiles(pid)
+		if d.readings[host].sockets[socket] {
 			return host
 		}
 	}

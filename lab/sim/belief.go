@@ -40,7 +40,8 @@ func (b *belief) allow(c *call) {
 	b.made, b.allowed = append(b.made, c.requests...), append(b.allowed, c.requests...)
 	for _, q := range c.requests {
 		b.asked[q.table][q.mode.Index()] |= q.keys
-		if b.entries[q.table] += q.keys.len(); c.op == lockRange {
+		b.entries[q.table] += q.keys.len()
+		if c.op == lockRange {
 			b.entries[q.table]++
 		}
 	}
@@ -128,7 +129,8 @@ func (r *run) judge(c *call) {
 func (r *run) judgeGrant(c *request, told *holder.Grant) {
 	t, tb, keys := c.txn, r.tables[c.table], c.keys
 	if c.op == lockAvailable {
-		if keys = setOf(c.Picked); keys&^c.keys != 0 || len(c.Picked) > c.limit || len(c.Picked) != keys.len() {
+		keys = setOf(c.Picked)
+		if keys&^c.keys != 0 || len(c.Picked) > c.limit || len(c.Picked) != keys.len() {
 			r.fail(OnlyAsked, "%s, with a limit of %d, took %v", c, c.limit, c.Picked)
 		}
 		if keys == 0 {
@@ -180,7 +182,8 @@ func (r *run) judgeFailure(c *call) {
 		r.judgeYield(c)
 	case errors.Is(err, holder.ErrUnavailable):
 		// Any node may be asked the way to a shard.
-		if r.counts.Unavailable++; !r.excused(t, t.hosts|r.nodeHosts()) {
+		r.counts.Unavailable++
+		if !r.excused(t, t.hosts|r.nodeHosts()) {
 			r.fail(Justified, "%s: %v", c, err)
 		}
 	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):

@@ -60,7 +60,8 @@ func (r *run) findEdges() {
 			}
 		}
 	}
-	if g.edges, g.spare = edges, old; !fresh {
+	g.edges, g.spare = edges, old
+	if !fresh {
 		return
 	}
 	for _, edges := range knots(where(edges, func(e edge) bool { return !e.soft })) {
@@ -145,7 +146,8 @@ func (r *run) checkChoice(a *ask) {
 		}
 	}
 	// One that has outgrown a verdict shows an old weight for a while. It must refuse what that leads to wrongly.
-	if a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges); !v.outgrew {
+	a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges)
+	if !v.outgrew {
 		r.fail(RightVictim, "%s", a.wrong)
 	}
 }
@@ -153,7 +155,8 @@ func (r *run) checkChoice(a *ask) {
 // judgeVictim follows a client's learning that t is one.
 func (r *run) judgeVictim(t *txn) {
 	r.counts.Victims++
-	if t.victim = t.asks[t.client.Reply.Id]; t.victim.wrong != "" {
+	t.victim = t.asks[t.client.Reply.Id]
+	if t.victim.wrong != "" {
 		r.fail(RightVictim, "%s", t.victim.wrong)
 	}
 	var report *deadlock.Error
@@ -288,7 +291,8 @@ func (r *run) auditQueues() {
 			if idle == nil {
 				idle = map[*ask]time.Duration{}
 			}
-			if idle[w.ask] = cmp.Or(r.graph.idle[w.ask], r.Now); r.Now-idle[w.ask] > 2*auditEvery {
+			idle[w.ask] = cmp.Or(r.graph.idle[w.ask], r.Now)
+			if r.Now-idle[w.ask] > 2*auditEvery {
 				r.fail(Live, "call %d of %s waits in table %d, where no holder is in anybody's way", w.ask.id, w.ask.txn, w.ask.table)
 			}
 		}

@@ -104,7 +104,8 @@ func (r *run) replace(c *world.Client) {
 	}
 	r.closing[c] = true
 	crash := func() { r.Crash(&c.Process, r.OneIn(2)).To = r.Now + c.Lease + time.Second }
-	if r.addClient(); !r.OneIn(3) {
+	r.addClient()
+	if !r.OneIn(3) {
 		crash()
 		return
 	}

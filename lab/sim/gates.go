@@ -27,7 +27,8 @@ func (r *run) auditGates() {
 			if since == nil {
 				since = map[*ask]time.Duration{}
 			}
-			if since[w.ask] = cmp.Or(r.keptOut[w.ask], r.Now); r.Now-since[w.ask] > gateBound {
+			since[w.ask] = cmp.Or(r.keptOut[w.ask], r.Now)
+			if r.Now-since[w.ask] > gateBound {
 				r.fail(Admitted, "call %d of %s stays outside table %d; it holds a lock: %t", w.ask.id, w.ask.txn, w.ask.table, holds)
 			}
 		}

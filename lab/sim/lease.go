@@ -46,7 +46,8 @@ func (r *run) ambushCommit(t *txn) time.Duration {
 
 // judgeRelease follows a Release that returned nil. Its caller takes that to mean that the locks lasted.
 func (r *run) judgeRelease(t *txn) {
-	if t.released = true; t.lost != "" {
+	t.released = true
+	if t.lost != "" {
 		r.fail(LossTold, "%s is told nil, but %s", t, t.lost)
 	}
 }
@@ -129,7 +130,8 @@ func (r *run) auditFailovers() {
 			if !silences(f, failover.A) || f.From > failover.From || f.To+4*f.Extra < since {
 				continue
 			}
-			if apart += min(f.To, failover.From) - f.From + 4*f.Extra; f.Kind == world.Crash {
+			apart += min(f.To, failover.From) - f.From + 4*f.Extra
+			if f.Kind == world.Crash {
 				apart = world.Forever
 			}
 		}

@@ -61,7 +61,8 @@ func newProfile(random *rand.Rand) profile {
 	}
 	// Holders pass a call until it is overdue, so it is mostly overdue calls that make cycles of queue order.
 	p.cluster.Bounds.Passes = oneOf[uint8](random, 0, 1, 1, 2)
-	if p.yields = random.IntN(2) == 0; random.IntN(3) == 0 {
+	p.yields = random.IntN(2) == 0
+	if random.IntN(3) == 0 {
 		p.cluster.Bounds.Permits, p.cluster.Bounds.Few = 1+random.IntN(3), 1+random.IntN(2)
 	}
 	if random.IntN(25) == 0 {

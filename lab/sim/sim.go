@@ -141,7 +141,8 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 		default:
 			violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
-		if counts = r.total(); violation == nil {
+		counts = r.total()
+		if violation == nil {
 			r.Close()
 		}
 	}()
@@ -177,7 +178,8 @@ func (r *run) play() {
 			continue
 		}
 		audited = r.Now
-		if r.audit(); r.Now < r.length || r.disturbed(r.Now, world.Everyone) {
+		r.audit()
+		if r.Now < r.length || r.disturbed(r.Now, world.Everyone) {
 			continue
 		}
 		promise, what := r.leftOver()
@@ -205,7 +207,8 @@ func (r *run) leftOver() (_ Promise, what string) {
 	served := 0
 	for _, n := range r.Nodes {
 		s := n.Owner.Stats(n.Clock())
-		if served += len(s.Shards); s.Txns > 0 || s.Waiters > 0 || s.Memory != 0 {
+		served += len(s.Shards)
+		if s.Txns > 0 || s.Waiters > 0 || s.Memory != 0 {
 			return Clean, fmt.Sprintf("%s has %d records, %d waiters and %d bytes", n.Name, s.Txns, s.Waiters, s.Memory)
 		}
 	}

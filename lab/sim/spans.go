@@ -121,7 +121,8 @@ func (r *run) auditSpans() {
 					hidden = map[hiddenWait]time.Duration{}
 				}
 				w := hiddenWait{q, o}
-				if hidden[w] = cmp.Or(r.hidden[w], r.Now); r.Now-hidden[w] > 4*auditEvery {
+				hidden[w] = cmp.Or(r.hidden[w], r.Now)
+				if r.Now-hidden[w] > 4*auditEvery {
 					r.fail(Visible, "%s waits for %s", q.call, o)
 				}
 			}
@@ -161,7 +162,8 @@ func (r *run) auditLongWaits() {
 		if kept == nil {
 			kept = map[*call]time.Duration{}
 		}
-		if kept[c] = cmp.Or(r.kept[c], r.Now); r.Now-kept[c] > yieldBound {
+		kept[c] = cmp.Or(r.kept[c], r.Now)
+		if r.Now-kept[c] > yieldBound {
 			r.fail(OtherKeys, "%s waits for %s, which is idle, and others wait for its parts", c, e.holder)
 		}
 	}

@@ -73,7 +73,8 @@ func Sweep(ctx context.Context, first uint64, seeds, parallel int) (total Counts
 			for i := lane; i < seeds && ctx.Err() == nil; i += parallel {
 				counts, violation := Run(first+uint64(i), nil)
 				mu.Lock()
-				if total.add(counts); violation != nil {
+				total.add(counts)
+				if violation != nil {
 					violations = append(violations, violation)
 				}
 				mu.Unlock()

@@ -85,7 +85,8 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
 	r.noteYieldRequest(t, m)
 	r.noteKept(t, m.Kept)
-	switch r.ambush(c, m); m.Op {
+	r.ambush(c, m)
+	switch m.Op {
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE:
 		keys, _ := keyspace.Unpack(nil, m.Keys)
 		set, mode, table := setOf(keys), keyspace.Mode(m.Mode), placeOf(keyspace.Table(m.Table))
@@ -182,7 +183,8 @@ func (r *run) look(n *world.Node) {
 			continue
 		}
 		s.holds, s.waits = s.holds[:0], s.waits[:0]
-		if v.open = n.Owner.Of(shard).Txns(shard, r.read); v.open && !(slices.Equal(v.holds, s.holds) && slices.Equal(v.waits, s.waits)) {
+		v.open = n.Owner.Of(shard).Txns(shard, r.read)
+		if v.open && !(slices.Equal(v.holds, s.holds) && slices.Equal(v.waits, s.waits)) {
 			v.holds, v.waits, s.holds, s.waits, changed = s.holds, s.waits, v.holds, v.waits, true
 		}
 	}
@@ -212,7 +214,8 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 		}
 		h, c := &s.holds[len(s.holds)-1], claimOf(spanOf(l.Keys), l.Mode)
 		h.records++
-		switch h.add(c); {
+		h.add(c)
+		switch {
 		case !l.IsRange:
 			h.exact.add(c)
 			return
@@ -222,7 +225,8 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 		default:
 			h.explicit.add(c)
 		}
-		if h.ranges++; c.written != 0 {
+		h.ranges++
+		if c.written != 0 {
 			h.writingRanges++
 		}
 	})
@@ -233,7 +237,8 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			need.add(claimOf(spanOf(cover), mode))
 			t.coarsens[a.table] = t.coarsens[a.table] || !a.passive
 		})
-		if a.outside = w.Outside; a.outside && !a.wasOutside {
+		a.outside = w.Outside
+		if a.outside && !a.wasOutside {
 			a.wasOutside = true
 			r.counts.KeptOut++
 		}
@@ -247,7 +252,8 @@ func (r *run) sumUp() {
 		t.has, t.exact, t.present = [maxTables]claim{}, [maxTables]keySet{}, false
 	}
 	appears := func(t *txn) {
-		if t.present = true; !slices.Contains(r.open, t) {
+		t.present = true
+		if !slices.Contains(r.open, t) {
 			r.open = append(r.open, t)
 		}
 	}

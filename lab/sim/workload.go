@@ -159,11 +159,13 @@ func (r *run) next(t *txn) {
 func (r *run) step(t *txn) {
 	if r.OneIn(3) {
 		until, err := t.client.Holder.HeldUntil(&t.Txn, t.client.Clock())
-		if r.checkErr(t, err); err == nil {
+		r.checkErr(t, err)
+		if err == nil {
 			t.certain, t.certainUntil = t.believed, until
 		}
 	}
-	if t.stepsLeft--; t.stepsLeft < 0 || t.cause != nil {
+	t.stepsLeft--
+	if t.stepsLeft < 0 || t.cause != nil {
 		r.end(t)
 		return
 	}
@@ -292,7 +294,8 @@ func (r *run) start(c *call) {
 	c.began, c.yielded = r.Now, t.yielded
 	switch {
 	case c.locks():
-		if t.allow(c); c.op == tryLock || c.op == lockAvailable {
+		t.allow(c)
+		if c.op == tryLock || c.op == lockAvailable {
 			t.awaits = nil // a call that cannot wait ends that for its whole transaction
 		}
 	case c.op == rollback:

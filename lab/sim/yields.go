@@ -48,7 +48,8 @@ type pace struct {
 func (t *txn) inherit(last *txn) {
 	t.Retry(&last.Txn)
 	t.Priority, t.MayYield, t.yielded, t.announced = last.Priority, last.MayYield, last.yielded, last.announced
-	if t.awaits = last.yieldedTo; t.awaits == nil && last.Awaits() {
+	t.awaits = last.yieldedTo
+	if t.awaits == nil && last.Awaits() {
 		t.awaits = last.awaits
 	}
 }
@@ -140,7 +141,8 @@ func (r *run) judgeYield(c *call) {
 		r.fail(RightYield, "%s, with priority %d, may not yield: %v", c, t.Priority, c.Err)
 	}
 	// Calls that were out together may be one yield.
-	if t.yieldedTo, t.yielded = y, max(t.yielded, c.yielded+1); max(t.yielded, t.announced) > mostYields {
+	t.yieldedTo, t.yielded = y, max(t.yielded, c.yielded+1)
+	if max(t.yielded, t.announced) > mostYields {
 		r.fail(RightYield, "%s yields a fourth time", c)
 	}
 	if r.txns[y.HeldUp.Holder] != t || !slices.ContainsFunc(t.blocked, func(b blocking) bool {

@@ -89,7 +89,8 @@ func retry(s *stage) {
 		s.cast = append(s.cast, t)
 		s.expect(always, attempts < 2, "the retry lost")
 		rival, theirs := rivals[attempts], s.table+keyspace.Table(2*attempts)
-		if attempts++; attempts == 1 {
+		attempts++
+		if attempts == 1 {
 			time.Sleep(2 * ms)
 			rivals = append(rivals, s.enter())
 			s.must(ask(rivals[1], exclusive(s.table+2, span(1, 4))))

@@ -31,7 +31,8 @@ func (n *network) obey(lines io.Reader) {
 		}
 		d, _ := time.ParseDuration(length)
 		n.mu.Lock()
-		if n.until.Store(kind, time.Now().Add(d)); kind == "cut" {
+		n.until.Store(kind, time.Now().Add(d))
+		if kind == "cut" {
 			for _, c := range n.conns {
 				c.Close()
 			}

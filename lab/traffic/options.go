@@ -70,7 +70,8 @@ func drawTxnOptions(o workload.Options, earlier *history.Txn) (options history.O
 		return options
 	}
 	sometimes := func() bool { return rand.IntN(8) == 0 }
-	if options.Yield = rand.IntN(2) == 0; sometimes() {
+	options.Yield = rand.IntN(2) == 0
+	if sometimes() {
 		options.Priority = rand.IntN(5) - 2
 	}
 	if sometimes() {

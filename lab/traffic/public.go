@@ -144,7 +144,8 @@ func (t *publicTxn) post(ctx context.Context, method string, request object) (r 
 		req.Header.Set("Content-Type", "application/json")
 		req.Header.Set("Connect-Timeout-Ms", fmt.Sprint(max(1, time.Until(end).Milliseconds())))
 		answer, err := t.http.Do(req)
-		if r = (reply{}); err == nil {
+		r = (reply{})
+		if err == nil {
 			err = json.NewDecoder(answer.Body).Decode(&r)
 			answer.Body.Close()
 		}

@@ -121,7 +121,8 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 		if t.Varied {
 			recorder.MoreOptions = drawTxnOptions
 		}
-		if shards = client.Shards(); t.Retry {
+		shards = client.Shards()
+		if t.Retry {
 			env.Clients = append(env.Clients, history.Retrier{Recorder: recorder})
 		} else {
 			env.Clients = append(env.Clients, recorder)
@@ -191,7 +192,8 @@ func (t Client) load(length time.Duration, shards int) workload.Workload {
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)
 		spread.Sharded = true
-		if load = append(load, spread); !t.NoTraps {
+		load = append(load, spread)
+		if !t.NoTraps {
 			load = append(load, shardedTangle{2 * callers})
 		}
 	}

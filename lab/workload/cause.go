@@ -53,7 +53,8 @@ func (o *Outcome) retry(ctx context.Context, c Client, options Options, attempt 
 			}
 			o.Retries[CauseOf(last)]++
 		}
-		if last = attempt(txn); errors.Is(last, rowlock.ErrYield) {
+		last = attempt(txn)
+		if errors.Is(last, rowlock.ErrYield) {
 			o.Yields++
 		}
 		return last

@@ -110,7 +110,8 @@ func (o *Obstacle) startLink(ctx context.Context, env *Env, link int, chain *syn
 	for i := range keys {
 		keys[i] = o.row(first + int64(i))
 	}
-	if _, outcome.Err = txn.Lock(ctx, o.Held.Table, keyspace.Exclusive, keys); outcome.Err != nil {
+	_, outcome.Err = txn.Lock(ctx, o.Held.Table, keyspace.Exclusive, keys)
+	if outcome.Err != nil {
 		return env.finish(ctx, txn, outcome)
 	}
 	chain.Go(func() {

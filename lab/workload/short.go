@@ -251,7 +251,8 @@ func (g *shortGenerator) lock(ctx context.Context, txn Txn, t *shortTxn) error {
 	}
 	for i, c := range t.calls {
 		grant, err := txn.Lock(ctx, c.table, c.mode, c.keys)
-		if t.noteCall(); err != nil {
+		t.noteCall()
+		if err != nil {
 			return err
 		}
 		t.noteGrant(i, grant)

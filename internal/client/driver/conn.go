@@ -75,7 +75,8 @@ func (c *conn) read() error {
 		if message, err = c.stream.Read(); err != nil {
 			return fmt.Errorf("the connection broke: %w", err)
 		}
-		if c.driver.With(receive); err != nil {
+		c.driver.With(receive)
+		if err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
 		if first {

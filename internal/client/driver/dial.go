@@ -105,7 +105,8 @@ func (d *Driver) attempt(addr string) (*transport.Conn, error) {
 	d.attempts.with(addr, func(t *target) { t.pending[own] = struct{}{} })
 	stream, err := d.open(ctx, addr, func() { d.attempts.with(addr, func(*target) { own.accepted = clock.Now() }) })
 	d.attempts.with(addr, func(t *target) {
-		if delete(t.pending, own); err == nil {
+		delete(t.pending, own)
+		if err == nil {
 			for other := range t.pending {
 				other.cancel(errNeedless)
 			}

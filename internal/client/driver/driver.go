@@ -121,7 +121,8 @@ func (d *Driver) tick() {
 		case <-timer.C:
 			d.With(func(h *holder.Holder, now clock.Time) {
 				h.Tick(now)
-				if d.asleep = h.Idle(); !d.asleep {
+				d.asleep = h.Idle()
+				if !d.asleep {
 					timer.Reset(holder.TickEvery)
 				}
 			})

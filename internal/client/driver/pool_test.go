@@ -111,7 +111,8 @@ func TestPoolGrowsAndShrinks(t *testing.T) {
 	if err := tryLock(t.Context(), first, 2); !errors.Is(err, holder.ErrConflict) {
 		t.Errorf("a driver that went out of use lost its lock: %v", err)
 	}
-	if p.Close(); owner.Stats().Txns != 0 {
+	p.Close()
+	if owner.Stats().Txns != 0 {
 		t.Errorf("Close left %d transactions", owner.Stats().Txns)
 	}
 }

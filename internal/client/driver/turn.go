@@ -52,7 +52,8 @@ func (d *Driver) takeTurn(mayYield bool) {
 	kick := d.asleep && !d.holder.Idle()
 	d.asleep = d.asleep && !kick
 	busy := d.holder.Busy()
-	if d.taken.Store(false); d.inbox.Load() != nil {
+	d.taken.Store(false)
+	if d.inbox.Load() != nil {
 		go d.takeTurn(false)
 	}
 

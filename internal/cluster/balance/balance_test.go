@@ -45,7 +45,8 @@ func settle(t rapid.TB, nodes []Node, shards []Shard) (moves int) {
 		if n == 0 {
 			n = apply(shards, ByLoad(nodes, shards))
 		}
-		if moves += n; n == 0 {
+		moves += n
+		if n == 0 {
 			return moves
 		}
 	}

@@ -120,7 +120,8 @@ func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record
 		if !known || last.revision != revisions[node.Addr] {
 			last = heartbeat{revisions[node.Addr], now}
 		}
-		if seen[node.Addr] = last; now.Sub(last.since) < heartbeatLimit {
+		seen[node.Addr] = last
+		if now.Sub(last.since) < heartbeatLimit {
 			alive = append(alive, node)
 		}
 	}

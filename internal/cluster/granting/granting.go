@@ -113,7 +113,8 @@ func (s *Service) tick() {
 	defer s.mu.Unlock()
 	s.follow()
 	s.grantor.Vouch(list, vouched)
-	if s.watch.Tick(inTouch, clock.Now()); len(s.watch.Overdue()) > 0 {
+	s.watch.Tick(inTouch, clock.Now())
+	if len(s.watch.Overdue()) > 0 {
 		s.suspect()
 	}
 }
@@ -157,7 +158,8 @@ func (s *Service) Refresh(ctx context.Context) error {
 	s.follow()
 	s.grantor.Confirm(sent)
 	if old := s.memberList; memberList.Revision > old.Revision && s.ctx.Err() == nil {
-		if s.memberList = memberList; memberList.Changed != old.Changed {
+		s.memberList = memberList
+		if memberList.Changed != old.Changed {
 			s.connectAll()
 		}
 	}
@@ -167,7 +169,8 @@ func (s *Service) Refresh(ctx context.Context) error {
 func (s *Service) connectAll() {
 	listed := map[string]bool{}
 	for _, m := range s.memberList.Members {
-		if listed[m.ID] = true; s.members[m.ID] == nil {
+		listed[m.ID] = true
+		if s.members[m.ID] == nil {
 			ctx, hangUp := context.WithCancel(s.ctx)
 			known := &member{Member: m, hangUp: hangUp}
 			s.members[m.ID] = known

@@ -27,7 +27,8 @@ func (s *Service) stayConnected(ctx context.Context, m *member) {
 		dial, cancel := context.WithTimeout(ctx, within)
 		link, err := s.cfg.Peers.DialLease(dial, s.cfg.Addr, m.Member)
 		timedOut := dial.Err() != nil
-		switch cancel(); {
+		cancel()
+		switch {
 		case err == nil:
 			s.serve(ctx, m, link)
 			within = dialWithin
@@ -75,7 +76,8 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	defer s.mu.Unlock()
 	s.follow()
 	now := clock.Now()
-	if m.quorum, m.loads = r.Quorum, r.Loads; !s.stranded(m, r) {
+	m.quorum, m.loads = r.Quorum, r.Loads
+	if !s.stranded(m, r) {
 		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
 	}
 	return s.grantor.Answer(r, now)

@@ -69,7 +69,8 @@ func (s *Service) poll(ctx context.Context) map[string]bool {
 	for answered := 1; answered <= len(list.Nodes); answered++ {
 		for _, id := range <-opinions {
 			if n, ours := votes[id]; ours {
-				if votes[id]++; n+1 >= list.Majority() {
+				votes[id]++
+				if n+1 >= list.Majority() {
 					overdue[id] = true
 				}
 			}

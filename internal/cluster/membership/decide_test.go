@@ -96,7 +96,8 @@ func TestAGenerationIsAboveEveryPlanThatWasAccepted(t *testing.T) {
 	for range 2 {
 		plan := Decide(states[0], states[1:], 0).Plan
 		for i, s := range states {
-			if s = s.Accept(plan); i == 4 {
+			s = s.Accept(plan)
+			if i == 4 {
 				s = s.Found()
 			}
 			states[i] = s.Stop(s.Attempt + "'")
@@ -142,7 +143,8 @@ func TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove(t *testing.T) {
 		states, before := moving(t)
 		for i := range 3 {
 			states[i] = states[i].Join("last").Vote()
-			if states[i].HasLeader = true; i >= saved {
+			states[i].HasLeader = true
+			if i >= saved {
 				states[i].Disk.Checkpoint = before
 			}
 		}
@@ -166,7 +168,8 @@ func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 		voters := []Party{states[0].Party(), states[1].Party(), states[2].Party()}
 		for i := range states {
 			states[i] = states[i].Join("last").Vote()
-			if states[i].Voters = voters; i >= 3-restarted {
+			states[i].Voters = voters
+			if i >= 3-restarted {
 				states[i] = states[i].Stop("later")
 			}
 		}

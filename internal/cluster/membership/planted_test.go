@@ -50,7 +50,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-seeds", "30000",
 				"-heal="+strconv.FormatBool(bug.want == "not healed")).CombinedOutput()
 			found := regexp.MustCompile(failure).Find(out)
-			if t.Logf("%s", found); found == nil {
+			t.Logf("%s", found)
+			if found == nil {
 				t.Errorf("it was not caught as %q:\n%s", bug.want, out)
 			}
 		})

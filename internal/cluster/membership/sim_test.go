@@ -28,7 +28,8 @@ func TestSeededSchedules(t *testing.T) {
 		if *seeds == 1 {
 			w.trace = t.Logf
 		}
-		if w.run(); w.broken != "" {
+		w.run()
+		if w.broken != "" {
 			t.Fatalf("seed %d, with %d coordinators: %s", seed, w.size, w.broken)
 		}
 		groups, moves, badDisks = groups+len(w.groups), moves+w.moves, badDisks+w.badDisks
@@ -81,7 +82,8 @@ func newWorld(seed uint64) *world {
 	for i := range w.size + 3 {
 		name := "n" + strconv.Itoa(i)
 		m := &machine{State: State{Node: record.Node{Name: name, Addr: name, Peer: name}}}
-		if w.machines = append(w.machines, m); i < w.size {
+		w.machines = append(w.machines, m)
+		if i < w.size {
 			first.Coordinators.Nodes = append(first.Coordinators.Nodes, m.Node)
 		}
 	}
@@ -98,7 +100,8 @@ func newWorld(seed uint64) *world {
 func (w *world) run() {
 	calm := 10 + w.IntN(150) // steps between faults
 	for range 4000 {
-		if w.step(); w.IntN(calm) == 0 {
+		w.step()
+		if w.IntN(calm) == 0 {
 			w.fault()
 		}
 	}
@@ -106,7 +109,8 @@ func (w *world) run() {
 	clear(w.cuts)
 	w.unlucky = nil
 	for _, m := range w.machines {
-		if m.frozenUntil = 0; !m.up {
+		m.frozenUntil = 0
+		if !m.up {
 			w.boot(m)
 		}
 	}
@@ -228,14 +232,16 @@ func (w *world) followEtcd(m *machine) {
 		return
 	}
 	g := w.group(m.Group)
-	if m.HasLeader = w.reaches(m, g); !m.HasLeader {
+	m.HasLeader = w.reaches(m, g)
+	if !m.HasLeader {
 		// The voters that it knows can elect a leader for just long enough to learn of the change that followed.
 		if w.reaches(m, &group{voters: m.Voters}) {
 			m.Voters = slices.Clone(g.voters)
 		}
 		return
 	}
-	if m.Voters = slices.Clone(g.voters); m.Phase == Voting {
+	m.Voters = slices.Clone(g.voters)
+	if m.Phase == Voting {
 		m.since = w.now
 	}
 	if !slices.Contains(g.voters, m.Party()) && !slices.Contains(g.learners, m.Party()) {
@@ -265,7 +271,8 @@ func (w *world) survey(m *machine, left []*machine, answers []State) {
 		if w.hears(m, left[0]) {
 			answers = append(answers, left[0].State)
 		}
-		if left = left[1:]; w.IntN(4) == 0 {
+		left = left[1:]
+		if w.IntN(4) == 0 {
 			m.next = func() { w.survey(m, left, answers) }
 			return
 		}
@@ -345,13 +352,15 @@ func (w *world) join(m *machine) {
 		return
 	}
 	w.remove(m, g, m.Node.Peer, func() {
-		if m.State, m.since = m.Join(g.name), w.now; !w.reaches(m, g) {
+		m.State, m.since = m.Join(g.name), w.now
+		if !w.reaches(m, g) {
 			w.stop(m)
 			return
 		}
 		g.learners = append(g.learners, m.Party())
 		m.next = func() {
-			if m.started, m.Voters = w.confirm(m, known) == g, slices.Clone(g.voters); !m.started {
+			m.started, m.Voters = w.confirm(m, known) == g, slices.Clone(g.voters)
+			if !m.started {
 				w.stop(m)
 			}
 		}
@@ -376,7 +385,8 @@ func (w *world) vote(m *machine) {
 
 func (w *world) fill(g *group, first record.Checkpoint) {
 	w.trace("%v %s is filled: voters %v, generation %d, floor %d", w.now, g.name, g.voters, first.Cluster.Generation, first.Cluster.Floor)
-	switch g.holds = first; {
+	g.holds = first
+	switch {
 	case w.anyDisks:
 	case first.Cluster.Floor < w.opened:
 		w.fail("fences fall: epochs up to %d were used, and %s starts above %d", w.opened, g.name, first.Cluster.Floor)
@@ -471,7 +481,8 @@ func (w *world) fault() {
 
 func (w *world) powerCut() {
 	for _, m := range w.machines {
-		if w.crash(m); !m.up {
+		w.crash(m)
+		if !m.up {
 			w.boot(m)
 		}
 	}

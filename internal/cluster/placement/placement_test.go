@@ -104,7 +104,8 @@ func TestAShardIsAssignedOnlyWithTheEndOfItsOwner(t *testing.T) {
 		t.Fatalf("after a failover, the shard is %+v", next)
 	}
 	after, err := before.Refresh(t.Context(), b.Store())
-	if must(t, err); len(after.Members) != 1 || after.Changed != next.Revision {
+	must(t, err)
+	if len(after.Members) != 1 || after.Changed != next.Revision {
 		t.Fatalf("the failover was at revision %d, and the member list is %+v", next.Revision, after)
 	}
 	if err := a.Wait(); !errors.Is(err, ErrEnded) {
@@ -134,7 +135,8 @@ func TestAMemberWritesOnlyWhenItsRecordChanges(t *testing.T) {
 	a.draining.Store(true)
 	must(t, a.Check(t.Context()))
 	after, err := before.Refresh(t.Context(), a.Store())
-	if must(t, err); !after.Members[0].Draining {
+	must(t, err)
+	if !after.Members[0].Draining {
 		t.Fatalf("the member list is %+v", after)
 	}
 }
@@ -263,7 +265,8 @@ func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 			cancel()
 		}
 		after, err := etcdtest.Store(t, foreign).Do(t.Context())
-		if must(t, err); after.Header.Revision != before.Header.Revision {
+		must(t, err)
+		if after.Header.Revision != before.Header.Revision {
 			t.Error("the foreign etcd was written to")
 		}
 	}

@@ -47,7 +47,8 @@ func (g graph) core() (left []int32) {
 	}
 	for i := 0; i < len(gone); i++ {
 		for _, h := range g[gone[i]] {
-			if behind[h]--; behind[h] == 0 {
+			behind[h]--
+			if behind[h] == 0 {
 				gone = append(gone, h)
 			}
 		}

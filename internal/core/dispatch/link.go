@@ -100,11 +100,13 @@ func (l *Link) greet(r *wire.Request, now clock.Time) {
 	if l.shards.InUse() > 1 {
 		l.promise.Store(new(promise)) // another owner may have a reason to give this client no lease
 	}
-	if l.deliver(0, r); !l.links[0].Open() {
+	l.deliver(0, r)
+	if !l.links[0].Open() {
 		return
 	}
 	l.hello = &wire.Hello{Token: slices.Clone(r.Hello.Token), Generation: r.Hello.Generation, LeaseNs: r.Hello.LeaseNs} // r is borrowed
-	if l.Extend(); len(l.links) > 1 {
+	l.Extend()
+	if len(l.links) > 1 {
 		l.Receive(&wire.Request{Op: wire.Op_RENEW, Sent: r.Sent, UnheardNs: r.UnheardNs}, now)
 	}
 }
@@ -141,7 +143,8 @@ func (l *Link) round(r *wire.Request, began clock.Time) {
 // Extend adds the owners that have come into use. It renews nothing, since the client may be dead.
 func (l *Link) Extend() {
 	for i := len(l.links); l.hello != nil && i < l.shards.InUse(); i++ {
-		if l.node.Owner(0); !l.links[0].Open() {
+		l.node.Owner(0)
+		if !l.links[0].Open() {
 			return
 		}
 		l.promise.CompareAndSwap(nil, new(promise)) // the first owner no longer speaks for the link alone

@@ -53,7 +53,8 @@ func newRig(t *testing.T, open int) *rig {
 }
 
 func (r *rig) must(err error) {
-	if r.Helper(); err != nil {
+	r.Helper()
+	if err != nil {
 		r.Fatal(err)
 	}
 }
@@ -158,7 +159,8 @@ func TestOneOwnerCanStopTheLeaseOfTheWholeLink(t *testing.T) {
 		}
 		r.lock(0)
 		trusted := r.trusted
-		if r.pass(7 * time.Millisecond); !r.holds(1) && trusted > r.now {
+		r.pass(7 * time.Millisecond)
+		if !r.holds(1) && trusted > r.now {
 			t.Errorf("the locks were taken while the client trusted them for %v more", trusted.Sub(r.now))
 		}
 	}

@@ -11,7 +11,8 @@ func TestDeleteAgreesWithSlices(t *testing.T) {
 	list := dice.Perm(1000)
 	for want := slices.Clone(list); len(want) > 0; {
 		i := dice.IntN(len(want))
-		if list, want = Delete(list, i), slices.Delete(want, i, i+1); !slices.Equal(list, want) {
+		list, want = Delete(list, i), slices.Delete(want, i, i+1)
+		if !slices.Equal(list, want) {
 			t.Fatalf("without element %d it is %v, want %v", i, list, want)
 		}
 	}

@@ -34,7 +34,8 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		}
 		if r.op != wire.Op_CHECK {
 			// A branch in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
-			if br.setEntries(reply.Retained); len(reply.Retained) == 0 && br.belief == held {
+			br.setEntries(reply.Retained)
+			if len(reply.Retained) == 0 && br.belief == held {
 				br.believe(none)
 			}
 		}
@@ -165,7 +166,8 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 	case h.now >= r.branch.shard.trustedUntil():
 		h.forgetAnswers(r) // too old a grant to be taken, but the call is behind nothing now, and must not yield for it
 	case h.vouched(r, reply):
-		if h.granted(r, reply); c.pending == 0 {
+		h.granted(r, reply)
+		if c.pending == 0 {
 			h.finish(c, nil)
 		} else {
 			h.finish(c, ErrWithdrawn)
@@ -187,15 +189,18 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
 	p.answer = answer{recordID: reply.RecordId, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
 	p.answer.ranges, p.answer.modes = unpackRanges(reply)
-	if p.ask.Waited += time.Duration(reply.WaitedNs); p.ask.table.IsSharded() {
+	p.ask.Waited += time.Duration(reply.WaitedNs)
+	if p.ask.table.IsSharded() {
 		br.noteEntries(p.ask.table, p.answer.entries)
 	}
-	if c.pending--; c.spans && !h.grantedProvisionally(r) {
+	c.pending--
+	if c.spans && !h.grantedProvisionally(r) {
 		return false
 	}
 	c.take()
 	c.lead, c.leadOnly = nil, false // doubt may hold the call up yet, but it awaits no part and so cannot yield
-	if h.setQueuing(t, c, queuing{}); t.reported {
+	h.setQueuing(t, c, queuing{})
+	if t.reported {
 		h.progressChanged(t) // to these shards too, if another call still waits
 	}
 	if c.op == wire.Op_LOCK_AVAILABLE {
@@ -217,7 +222,8 @@ func (c *Call) take() {
 		r.remove()
 		if c.op != wire.Op_LOCK_AVAILABLE || len(p.answer.picked) > 0 && !c.peeking {
 			br.believeIn(&p.answer)
-			if p.ask.noteFence(p.shard, p.answer.fence); c.spans {
+			p.ask.noteFence(p.shard, p.answer.fence)
+			if c.spans {
 				br.keep(r.id)
 			}
 		}
@@ -225,7 +231,8 @@ func (c *Call) take() {
 	}
 	for i := range c.asks {
 		if a := &c.asks[i]; a.table.IsSharded() {
-			if a.Entries = c.txn.entries(a.table); c.locksAnew(a.table) {
+			a.Entries = c.txn.entries(a.table)
+			if c.locksAnew(a.table) {
 				c.txn.tableLocks = append(c.txn.tableLocks, tableLock{a.table, a.mode, c.level})
 			}
 		}

@@ -29,7 +29,8 @@ func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode
 	if err := checkKeys(mode, keys...); err != nil {
 		return err
 	}
-	if c.limit = min(limit, len(keys)); limit < 0 {
+	c.limit = min(limit, len(keys))
+	if limit < 0 {
 		return fmt.Errorf("%w: the limit is %d", ErrInvalid, limit)
 	}
 	c.candidates = grow(c.candidates, len(keys))
@@ -57,7 +58,8 @@ func (c *Call) mostToTake(p *part) uint32 {
 // planRound makes the parts of the next round. There are none if the call is done.
 func (c *Call) planRound(shards int, peek bool) {
 	a, keys := &c.asks[0], c.candidates[:min(len(c.candidates), mostPerRound)]
-	switch c.unpack(); {
+	c.unpack()
+	switch {
 	case c.missing() == 0:
 		keys = nil
 	case !a.table.IsSharded():
@@ -96,7 +98,8 @@ func (c *Call) endRound(shards int) {
 		copy(c.candidates, found)
 	} else {
 		c.Picked, c.candidates = append(c.Picked, found...), c.candidates[c.round:]
-		if c.seenFree = max(c.seenFree-c.round, 0); short {
+		c.seenFree = max(c.seenFree-c.round, 0)
+		if short {
 			c.seenFree = 0 // others are taking the same keys
 		}
 	}

@@ -62,7 +62,8 @@ func (l *byAge) Push(x any) {
 func (l *byAge) Pop() any {
 	last := len(*l) - 1
 	x := (*l)[last]
-	if (*l)[last], *l = nil, (*l)[:last]; last == 0 {
+	(*l)[last], *l = nil, (*l)[:last]
+	if last == 0 {
 		*l = nil
 	}
 	return x
@@ -189,7 +190,8 @@ func (h *Holder) begin(t *Txn) {
 		h.resume(t)
 		return
 	}
-	if t.leaveBacklog(); t.reported {
+	t.leaveBacklog()
+	if t.reported {
 		h.progressChanged(t)
 	}
 	h.startCalls(t)

@@ -146,7 +146,8 @@ const maxRequests, maxParts = 1024, 2 * keyspace.MaxShards
 
 // SetLockAll makes c lock the keys of all the requests.
 func (c *Call) SetLockAll(shards int, requests []Request) error {
-	if c.reset(wire.Op_LOCK); len(requests) > maxRequests {
+	c.reset(wire.Op_LOCK)
+	if len(requests) > maxRequests {
 		return fmt.Errorf("%w: a call may have %d requests, and this has %d; put a table's keys into one request, or make several calls",
 			ErrLimit, maxRequests, len(requests))
 	}
@@ -167,7 +168,8 @@ func (c *Call) SetLockAll(shards int, requests []Request) error {
 		}
 		c.asks = append(c.asks, ask{table: r.Table, mode: r.Mode, from: from, to: len(c.chunks)})
 	}
-	if c.divide(); len(c.parts) > maxParts {
+	c.divide()
+	if len(c.parts) > maxParts {
 		return fmt.Errorf("%w: a call may have %d parts, one for each request and shard, and this has %d; make several calls",
 			ErrLimit, maxParts, len(c.parts))
 	}
@@ -314,7 +316,8 @@ func (c *Call) packFor(shard int, keys []keyspace.Key) {
 func fitInAChunk(keys []keyspace.Key) int {
 	size := 1
 	for n, k := range keys {
-		if size += k.Len() + 2; size > wire.MaxKeyBytes {
+		size += k.Len() + 2
+		if size > wire.MaxKeyBytes {
 			return n
 		}
 	}

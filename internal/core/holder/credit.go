@@ -170,7 +170,8 @@ func (h *Holder) noLongerAlone(t *Txn) {
 	}
 	r := t.branches[0].requests[0]
 	hurry := r.alone && r.putOff && r.branch.shard.bound
-	if r.alone = false; hurry {
+	r.alone = false
+	if hurry {
 		h.resend(r)
 	}
 }

@@ -28,7 +28,8 @@ func (h *Holder) Directory() Directory {
 // Learn takes in another Holder's Directory. A new Holder then needs no seed, which may have died
 // or may lead to another cluster by now: it follows only the cluster that the other does.
 func (h *Holder) Learn(d Directory, now clock.Time) {
-	if h.now = now; len(h.shards) == 0 {
+	h.now = now
+	if len(h.shards) == 0 {
 		h.join(d.cluster, d.shards)
 	}
 	h.route(d.routes)

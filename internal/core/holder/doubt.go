@@ -28,7 +28,8 @@ func (h *Holder) checkTrust(s *shard) {
 		}
 	}
 	if s.unchecked {
-		if s.doubtEnds = s.leasedUntil(); h.now >= s.keptUntil() {
+		s.doubtEnds = s.leasedUntil()
+		if h.now >= s.keptUntil() {
 			h.checkBranches(s)
 		}
 	}
@@ -68,7 +69,8 @@ func (h *Holder) resumeTrust(s *shard) {
 // endDoubt follows the owner's word that it has kept the locks of br.
 func (h *Holder) endDoubt(br *branch) {
 	t := br.txn
-	if br.believe(held); t.releasing {
+	br.believe(held)
+	if t.releasing {
 		h.release(br)
 		return
 	}

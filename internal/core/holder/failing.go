@@ -13,7 +13,8 @@ const defaultSlice = 256
 
 // failAll fails the calls of a transaction that has just ended, all but those that release it.
 func (h *Holder) failAll(t *Txn, err error) {
-	if t.failure = err; h.failSome(t) {
+	t.failure = err
+	if h.failSome(t) {
 		h.failing = append(h.failing, t)
 	}
 }
@@ -47,7 +48,8 @@ func (h *Holder) Busy() bool { return len(h.failing) > 0 }
 
 // Work does one short slice of what was put off so as not to hold up other transactions.
 func (h *Holder) Work(now clock.Time) {
-	if h.now = now; len(h.failing) > 0 && !h.failSome(h.failing[0]) {
+	h.now = now
+	if len(h.failing) > 0 && !h.failSome(h.failing[0]) {
 		h.failing[0], h.failing = nil, h.failing[1:]
 	}
 }

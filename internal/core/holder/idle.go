@@ -17,7 +17,8 @@ func (h *Holder) enforceIdleLimit(t *Txn, limit time.Duration) {
 	if t.idleSince == 0 || len(t.calls) > 0 || h.now.Sub(t.notified) > noticeGap {
 		t.idleSince = h.now
 	}
-	if t.notified = h.now; h.now.Sub(t.idleSince) >= limit {
+	t.notified = h.now
+	if h.now.Sub(t.idleSince) >= limit {
 		h.abort(t, fmt.Errorf("it sat idle for %v, the idle limit, while others waited for it", limit))
 	}
 }

@@ -77,7 +77,8 @@ func (l *Link) echoed(echo, now clock.Time) {
 		l.owedSince = 0
 	}
 	// A node with several owners may answer a later request first.
-	if l.heard = now; echo > l.echo {
+	l.heard = now
+	if echo > l.echo {
 		l.echo, l.advanced = echo, now
 	}
 }
@@ -102,7 +103,8 @@ func (h *Holder) dial(l *Link) {
 	}
 	// Quick while a lease can still be saved, then easy on a node that is down.
 	pause := 4 * TickEvery
-	if l.attempts++; l.attempts > 20 {
+	l.attempts++
+	if l.attempts > 20 {
 		pause = renewEvery
 	}
 	l.nextDial = h.now.Add(pause)
@@ -153,17 +155,20 @@ func (h *Holder) Unreachable() (all bool, why error) {
 
 // Disconnected reports that conn has failed.
 func (h *Holder) Disconnected(l *Link, conn Conn, err error, now clock.Time) {
-	if h.now = now; l.conn == conn {
+	h.now = now
+	if l.conn == conn {
 		h.drop(l, err)
 	}
 }
 
 func (h *Holder) drop(l *Link, why error) {
-	if l.trouble = why; l.welcomed {
+	l.trouble = why
+	if l.welcomed {
 		l.broke = h.now
 	}
 	needed := slices.ContainsFunc(l.shards, (*shard).inUse)
-	if h.hangup(l); needed {
+	h.hangup(l)
+	if needed {
 		h.dial(l)
 	}
 }
@@ -229,7 +234,8 @@ func (l *Link) renewAfter() time.Duration {
 
 // notePromise has the owner told if its lease is too short for this link's round trips. Only a reply that was asked for shows that.
 func (h *Holder) notePromise(l *Link, r *wire.Reply, began clock.Time) {
-	if l.promise = time.Duration(r.LeaseNs); l.promise >= min(h.config.Lease, DefaultLease) {
+	l.promise = time.Duration(r.LeaseNs)
+	if l.promise >= min(h.config.Lease, DefaultLease) {
 		l.promise = 0 // it is the client's own lease, or no shorter than those for which renewEvery is meant
 	}
 	asked := r.Kind == wire.Kind_RENEWED || r.Kind == wire.Kind_ANSWER
@@ -248,7 +254,8 @@ func (h *Holder) renew(l *Link) {
 
 // Receive handles one reply from conn.
 func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
-	if h.now = now; l.conn != conn {
+	h.now = now
+	if l.conn != conn {
 		return
 	}
 	switch {
@@ -264,7 +271,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	}
 	l.credit.receive(r, now)
 	l.overloaded = r.Overloaded
-	if l.echoed(clock.Time(r.Echo), now); l.silent(now) {
+	l.echoed(clock.Time(r.Echo), now)
+	if l.silent(now) {
 		h.renew(l) // even if it is idle, or it would stay under suspicion
 	}
 	if r.Kind == wire.Kind_WELCOME || r.Kind == wire.Kind_SERVING {
@@ -275,7 +283,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	h.receivePiggybacks(l, r)
 	switch r.Kind {
 	case wire.Kind_WELCOME, wire.Kind_SERVING:
-		if l.trouble = nil; r.Text != "" {
+		l.trouble = nil
+		if r.Text != "" {
 			l.trouble = errors.New(r.Text)
 		}
 		h.bindAll(l, r.Serving)

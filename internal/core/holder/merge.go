@@ -42,7 +42,8 @@ func (m *merge) take() (shard int, keys []keyspace.Key) {
 	here := slices.DeleteFunc(slices.Clone(*m), elsewhere)
 	for size := 1; len(here) > 0; here = slices.DeleteFunc(here, elsewhere) {
 		least := slices.MinFunc(here, func(a, b *cursor) int { return a.key().Compare(b.key()) }).key()
-		if size += least.Len() + 2; size > wire.MaxKeyBytes {
+		size += least.Len() + 2
+		if size > wire.MaxKeyBytes {
 			break
 		}
 		keys = append(keys, least)
@@ -66,7 +67,8 @@ func (c *cursor) skip(k keyspace.Key) {
 	if c.key() != k {
 		return
 	}
-	if c.keys = c.keys[1:]; len(c.keys) == 0 {
+	c.keys = c.keys[1:]
+	if len(c.keys) == 0 {
 		c.chunks = c.chunks[1:]
 	}
 }

@@ -19,7 +19,8 @@ func (h *Holder) gather(l *Link, t *Txn, r *wire.Request) {
 	if len(l.gathered) == 0 {
 		h.gathered = append(h.gathered, l)
 	}
-	if l.gathered = append(l.gathered, wire.Piggyback{uint64(r.Shard), r.Epoch, r.Id}); len(l.gathered) == wire.MaxPiggybacks {
+	l.gathered = append(l.gathered, wire.Piggyback{uint64(r.Shard), r.Epoch, r.Id})
+	if len(l.gathered) == wire.MaxPiggybacks {
 		h.sendGathered(l, t, r.Op)
 	}
 }

@@ -138,7 +138,8 @@ func (h *Holder) tendWaits(t *Txn) {
 	if old > 1 || old > 0 && (t.changed || t.forked != 0) {
 		h.fork(t)
 	}
-	if t.changed = t.changed && young > 0; young > 0 && (t.changed || old+young > 1) {
+	t.changed = t.changed && young > 0
+	if young > 0 && (t.changed || old+young > 1) {
 		h.watch(t)
 	}
 }

@@ -39,7 +39,8 @@ func (h *Holder) mayFit(r *request, limit int) bool {
 	if !a.table.IsSharded() {
 		return false
 	}
-	if t.spoilRecounts(); a.sum.counted || c.cannotFit(a, limit) {
+	t.spoilRecounts()
+	if a.sum.counted || c.cannotFit(a, limit) {
 		return false
 	}
 	h.dropRefused(r)
@@ -147,7 +148,8 @@ func (h *Holder) nextQuestion(c *Call) {
 		}
 		return
 	}
-	if n.total += n.missing + n.ranges; n.missing == 0 && (c.op != wire.Op_LOCK_RANGE || n.ranges == 0) {
+	n.total += n.missing + n.ranges
+	if n.missing == 0 && (c.op != wire.Op_LOCK_RANGE || n.ranges == 0) {
 		n.total = 0 // the call needs no room of its own
 	}
 	for i := range c.asks {
@@ -168,7 +170,8 @@ func (h *Holder) counted(r *request, reply *wire.Reply) {
 	} else if entries != n.entries {
 		n.spoilt = true // a grant came between two questions to one shard
 	}
-	if n.missing += int(reply.Entries); n.spoilt {
+	n.missing += int(reply.Entries)
+	if n.spoilt {
 		n.running = false
 		h.startRecount(c.txn)
 	} else {

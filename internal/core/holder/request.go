@@ -46,13 +46,15 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.finish(c, err)
 		return
 	}
-	if h.noLongerAlone(t); c.op == wire.Op_ROLLBACK {
+	h.noLongerAlone(t)
+	if c.op == wire.Op_ROLLBACK {
 		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
 		t.tableLocks = slices.DeleteFunc(t.tableLocks, func(l tableLock) bool { return l.level > c.level })
 		t.spoilRecounts()
 	}
 	// A backlog takes a holder only with its one call. That must leave after c is counted, or it would go straight back.
-	if h.addCall(t, c); t.heldBack != nil && len(t.branches) > 0 {
+	h.addCall(t, c)
+	if t.heldBack != nil && len(t.branches) > 0 {
 		t.leaveBacklog()
 		h.progressChanged(t)
 		h.proceed(t.calls[0])
@@ -61,7 +63,8 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.arrange(first)
 	}
 	if c.locks() {
-		if c.level, c.weight = t.level, t.Locked(); !h.awaitObstacle(c) && !h.holdBack(c) {
+		c.level, c.weight = t.level, t.Locked()
+		if !h.awaitObstacle(c) && !h.holdBack(c) {
 			h.proceed(c)
 		}
 		return
@@ -118,7 +121,8 @@ func (h *Holder) askPart(c *Call, p *part, passive bool) bool {
 	if r == nil {
 		return false
 	}
-	if r.part, r.passive, p.request, p.next = p, passive, r, p.from; p.ask.table.IsSharded() {
+	r.part, r.passive, p.request, p.next = p, passive, r, p.from
+	if p.ask.table.IsSharded() {
 		r.reserve = tally{p.ask.table, p.keys}
 	}
 	h.askFor(r)
@@ -151,7 +155,8 @@ func (h *Holder) newRequestOf(c *Call, shard int, op wire.Op) *request {
 // askFor is ask for a request of a call for locks.
 func (h *Holder) askFor(r *request) {
 	t := r.branch.txn
-	if h.ask(r); r.branch.shard.away {
+	h.ask(r)
+	if r.branch.shard.away {
 		h.progressChanged(t)
 	}
 	if len(t.calls) > 1 {
@@ -180,7 +185,8 @@ func (h *Holder) resend(r *request) {
 		return
 	}
 	t := r.branch.txn
-	if r.branch.forkedUpTo = 0; len(t.calls) > 1 {
+	r.branch.forkedUpTo = 0
+	if len(t.calls) > 1 {
 		t.changed = true
 		h.watch(t)
 	}
@@ -212,7 +218,8 @@ func (h *Holder) sendRequest(r *request) {
 			out.Part, out.More, out.Total, p.ask.sum.sent = uint32(p.next-p.from), p.next+1 < p.to, uint32(p.ask.sum.total), true
 			out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
 		}
-		if out.Alone, r.leftAlone = r.alone, r.alone; !r.alone {
+		out.Alone, r.leftAlone = r.alone, r.alone
+		if !r.alone {
 			h.weigh(t, out)
 			r.locked, out.Holds = out.Locked, br.hasLocks()
 		}
@@ -270,7 +277,8 @@ func (r *request) remove() {
 // Withdraw takes back a call whose caller is tired of waiting. If an owner can say who won the race, the call
 // finishes when it has; until then the caller may still Abandon it.
 func (h *Holder) Withdraw(c *Call, now clock.Time) {
-	switch h.now = now; {
+	h.now = now
+	switch {
 	case c.txn == nil:
 	case c.isFailing():
 		h.abandon(c, c.txn.failure)
@@ -290,7 +298,8 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 
 // Abandon finishes c, unless it has finished. What it asked for is withdrawn, rolled back or released in the background.
 func (h *Holder) Abandon(c *Call, now clock.Time) {
-	if h.now = now; c.txn != nil {
+	h.now = now
+	if c.txn != nil {
 		h.abandon(c, cmp.Or(c.failure, ErrWithdrawn))
 	}
 }
@@ -347,11 +356,13 @@ func (h *Holder) finish(c *Call, err error) {
 	if err == ErrWithdrawn && c.yield != nil {
 		err, t.gaveWayTo = c.yield, c.yieldedTo()
 	}
-	if h.setQueuing(t, c, queuing{}); t.reported {
+	h.setQueuing(t, c, queuing{})
+	if t.reported {
 		h.watch(t) // it may have been waiting for a shard
 	}
 	if len(t.calls) == 0 {
-		if t.pin = nil; t.tracker != nil {
+		t.pin = nil
+		if t.tracker != nil {
 			t.tracker.Reset()
 		}
 	}

@@ -44,7 +44,8 @@ func (h *Holder) stands(root deadlock.Root) bool {
 		return false
 	}
 	news, s := h.roots.news[root], &h.shards[root.Shard]
-	if h.want(s); s.bound && h.now >= news.askAgain {
+	h.want(s)
+	if s.bound && h.now >= news.askAgain {
 		news.askAgain = h.now.Add(wire.LongAfter)
 		h.noteRoot(root, news)
 		out := h.newRequest(wire.Op_CHECK_ROOT)

@@ -103,7 +103,8 @@ func (s *shard) inUse() bool {
 
 // want has Tick tend s from now on.
 func (h *Holder) want(s *shard) {
-	if s.lastUse = h.now; s.wanted {
+	s.lastUse = h.now
+	if s.wanted {
 		return
 	}
 	if h.Idle() {
@@ -174,7 +175,8 @@ func (s *shard) awaited() (branches []*branch) {
 
 func (h *Holder) noteDown(s *shard) {
 	if s.downSince == 0 && s.wanted {
-		if s.downSince = h.now; s.bound && s.link.silent(h.now) {
+		s.downSince = h.now
+		if s.bound && s.link.silent(h.now) {
 			// An idle link may have been silent for long, but nobody has tried another connection yet.
 			s.downSince = max(s.link.owedSince, h.now.Add(-silentAfter-TickEvery))
 		}
@@ -193,7 +195,8 @@ func (h *Holder) route(routes []*wire.Route) {
 			continue
 		}
 		h.unbind(s)
-		if s.epoch, s.link = r.Epoch, h.link(r.Addr); s.wanted {
+		s.epoch, s.link = r.Epoch, h.link(r.Addr)
+		if s.wanted {
 			h.dial(s.link)
 		}
 	}
@@ -282,7 +285,8 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	}
 	s.epoch, s.origin, s.link, s.bound, s.frozen = a.Epoch, a.Origin, l, true, a.Frozen
 	s.place, l.shards = len(l.shards), append(l.shards, s)
-	if s.resent = 0; h.resendAll(s) {
+	s.resent = 0
+	if h.resendAll(s) {
 		l.renewed = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply
 		s.resent = l.sent
@@ -293,7 +297,8 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	for _, w := range s.sortedWatches() {
 		h.sendWatch(w)
 	}
-	if h.setAway(s, false); s.backlog.line.Len() > 0 {
+	h.setAway(s, false)
+	if s.backlog.line.Len() > 0 {
 		h.serveBacklog(s)
 	}
 }

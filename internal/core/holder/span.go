@@ -93,7 +93,8 @@ func (h *Holder) chooseLead(c *Call) {
 
 func (h *Holder) setLead(c *Call, p *part, leadOnly bool) {
 	changed := c.lead != p
-	if c.lead, c.leadOnly = p, leadOnly; changed {
+	c.lead, c.leadOnly = p, leadOnly
+	if changed {
 		c.next, c.replaces, c.keepsShards = false, false, false
 		h.setQueuing(c.txn, c, queuing{})
 	}
@@ -116,7 +117,8 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		c.deepWaits++
 		h.setLead(c, p, true)
 	}
-	if h.chooseLead(c); p == c.lead {
+	h.chooseLead(c)
+	if p == c.lead {
 		if reply.Next && !c.next {
 			c.leadIsNext()
 		}
@@ -161,10 +163,12 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 	case r != nil && r.granted:
 		c := r.call
 		// Unless its lead waits, the call is about to return or to find one that does.
-		if r.part.contended = true; reply.Insists && c.queued {
+		r.part.contended = true
+		if reply.Insists && c.queued {
 			h.giveWay(c, r)
 		}
-		if h.arrange(c); r.op == wire.Op_WITHDRAW {
+		h.arrange(c)
+		if r.op == wire.Op_WITHDRAW {
 			h.letIn(r.branch)
 		}
 	case r == nil && reply.Insists:
@@ -217,7 +221,8 @@ func (r *request) setGranted(granted bool) {
 	if r.granted == granted {
 		return
 	}
-	if r.granted = granted; granted {
+	r.granted = granted
+	if granted {
 		r.branch.provisional++
 	} else {
 		r.branch.provisional--
@@ -263,7 +268,8 @@ func (h *Holder) trustsAll(c *Call) bool {
 	for i := range c.parts {
 		r := c.parts[i].request
 		if s := r.branch.shard; !s.bound || h.now >= s.trustedUntil() {
-			if h.forgetAnswers(r); s.bound {
+			h.forgetAnswers(r)
+			if s.bound {
 				h.resend(r)
 			}
 		}
@@ -274,7 +280,8 @@ func (h *Holder) trustsAll(c *Call) bool {
 // giveBack takes back a part, whether it waits or has been granted.
 func (h *Holder) giveBack(c *Call, p *part) {
 	r := p.request
-	if p.request, r.part = nil, nil; r.granted {
+	p.request, r.part = nil, nil
+	if r.granted {
 		c.pending++
 		c.txn.spoilRecounts()
 	}

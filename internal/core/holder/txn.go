@@ -172,7 +172,8 @@ func (h *Holder) removeBranch(br *branch) {
 	}
 	// The caller's garbage collector sets the tail of its waits, so the usual branch makes no garbage. One that never
 	// asked anything can go in the middle of a walk over its shard's branches, and is left to the collector.
-	if br.requests = nil; br.asked && len(h.unused) < maxUnusedBranches {
+	br.requests = nil
+	if br.asked && len(h.unused) < maxUnusedBranches {
 		*br = branch{}
 		h.unused = append(h.unused, br)
 	}
@@ -295,7 +296,8 @@ func (h *Holder) startRelease(c *Call) {
 		h.env.Ended(t)
 	}
 	h.addCall(t, c)
-	if h.releaseAll(t); ends {
+	h.releaseAll(t)
+	if ends {
 		h.failAll(t, errReleased) // afterwards, so that none of them needs a withdrawal of its own
 	}
 	h.finishReleases(t)
@@ -319,7 +321,8 @@ func (h *Holder) release(br *branch) {
 	if br.belief == doubted && br.txn.keptLocks() {
 		return // once the record has gone, the owner could no longer say whether the locks had lasted
 	}
-	if br.believe(releasing); !br.asked {
+	br.believe(releasing)
+	if !br.asked {
 		h.removeBranch(br)
 		return
 	}

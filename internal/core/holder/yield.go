@@ -191,7 +191,8 @@ func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 		return
 	}
 	w := &watch{shard: s, holder: holder}
-	if t.watching = (&watching{w, w.line.PushBack(t)}); s.watches == nil {
+	t.watching = (&watching{w, w.line.PushBack(t)})
+	if s.watches == nil {
 		s.watches = map[deadlock.TxnID]*watch{}
 	}
 	s.watches[holder] = w
@@ -201,7 +202,8 @@ func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 
 func (t *Txn) leaveWatch() *watch {
 	w := t.watching.watch
-	if w.line.Remove(t.watching.place); w.line.Len() == 0 {
+	w.line.Remove(t.watching.place)
+	if w.line.Len() == 0 {
 		delete(w.shard.watches, w.holder)
 	}
 	t.watching = nil
@@ -265,7 +267,8 @@ func (h *Holder) resume(t *Txn) {
 	} else {
 		t.leaveBacklog()
 	}
-	if t.awaits = nil; t.err == nil && (len(t.calls) > 1 || !h.holdBack(t.calls[0])) {
+	t.awaits = nil
+	if t.err == nil && (len(t.calls) > 1 || !h.holdBack(t.calls[0])) {
 		h.startCalls(t)
 	}
 }

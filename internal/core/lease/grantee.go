@@ -86,7 +86,8 @@ func byMajority(times []clock.Time) clock.Time {
 
 // Follow takes in the coordinators and the cluster's lease. It must be shown a map before anything in that map is claimed.
 func (g *Grantee) Follow(list List, coordinators []string, setting time.Duration) {
-	if g.setting = setting; list == g.list {
+	g.setting = setting
+	if list == g.list {
 		return
 	}
 	g.list, g.coordinators, g.due = list, nil, 0
@@ -184,7 +185,8 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	for _, c := range g.claims {
 		r.Claims = append(r.Claims, &wire.Claim{Shard: uint32(c.shard), Epoch: c.epoch, First: c.first})
 	}
-	if g.due = now.Add(slowest); len(g.claims) > 0 {
+	g.due = now.Add(slowest)
+	if len(g.claims) > 0 {
 		g.due = now.Add(g.interval())
 	}
 	return r
@@ -209,7 +211,8 @@ func (g *Grantee) Receive(addr string, r *wire.LeaseReply, now clock.Time) {
 	if from < 0 || (List{r.Group, int(r.Version)}) != g.list {
 		return
 	}
-	if g.coordinators[from].refused = r.Refused; r.Refused {
+	g.coordinators[from].refused = r.Refused
+	if r.Refused {
 		return
 	}
 	sent := clock.Time(r.Sent)
@@ -245,7 +248,8 @@ func (g *Grantee) extend(now clock.Time) {
 	if g.lapsed && now < until && now.Sub(g.until) > grace {
 		g.returns++
 	}
-	if g.until = max(g.until, until); now < g.until {
+	g.until = max(g.until, until)
+	if now < g.until {
 		g.lapsed = false
 	}
 }

@@ -91,7 +91,8 @@ func TestOnlyALapseThatCouldHaveLedToAFailoverCountsAsAReturn(t *testing.T) {
 	for lapse, want := range map[time.Duration]int{grace / 2: 0, grace + ms: 1} {
 		b := newBench()
 		b.now = b.Until().Add(lapse)
-		if b.run(time.Second, "a", "b"); b.Returns() != want {
+		b.run(time.Second, "a", "b")
+		if b.Returns() != want {
 			t.Errorf("%d returns after a lapse of %v", b.Returns(), lapse)
 		}
 	}
@@ -109,7 +110,8 @@ func TestACoordinatorDoesNotBlameOthersForItsOwnTrouble(t *testing.T) {
 	}
 	w.Expect("n", now)
 	w.Heard("n", Default, now)
-	if now = now.Add(time.Minute); run(Default, true) != nil {
+	now = now.Add(time.Minute)
+	if run(Default, true) != nil {
 		t.Error("its own pause counts")
 	}
 	if run(time.Minute, false) != nil || run(Default, true) != nil {

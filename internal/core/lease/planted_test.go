@@ -53,7 +53,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			os.WriteFile(changed, []byte(strings.Replace(string(source), bug.old, bug.new, 1)), 0o600)
 			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "SeededSchedules", ".", "-seeds", "100000").CombinedOutput()
 			found := regexp.MustCompile(`seed \d+: .*trusted.*`).Find(out)
-			if t.Logf("%s", found); found == nil {
+			t.Logf("%s", found)
+			if found == nil {
 				t.Errorf("it was not caught:\n%s", out)
 			}
 		})

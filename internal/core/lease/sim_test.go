@@ -162,7 +162,8 @@ func (s *schedule) follow(addr int) {
 
 func (s *schedule) restart(addr int) {
 	s.trace("coordinator %d starts", addr)
-	if s.at[addr] = (&simCoordinator{process: s.newProcess(), view: -1}); s.IntN(4) > 0 {
+	s.at[addr] = (&simCoordinator{process: s.newProcess(), view: -1})
+	if s.IntN(4) > 0 {
 		s.follow(addr)
 	}
 }
@@ -207,7 +208,8 @@ func (s *schedule) receive(n *simNode, from int, reply *wire.LeaseReply) {
 	for shard, record := range s.maps[n.view].shards {
 		t := &n.tables[shard]
 		if record.owner == n && t.epoch < record.epoch && n.Covers(shard) {
-			if t.epoch, t.serving = record.epoch, true; t.origin == 0 {
+			t.epoch, t.serving = record.epoch, true
+			if t.origin == 0 {
 				t.origin = record.epoch
 			}
 		} else if t.serving && lapsed && now < n.Until() {
@@ -286,7 +288,8 @@ func (s *schedule) changeList() {
 		m.Succession, m.chosenAt = m.Next(addresses(m.members)), s.now
 		m.members = s.Perm(simAddresses)[:1+2*s.IntN(2)]
 	case m.joining < 0:
-		if m.joining = s.IntN(simAddresses); slices.Contains(m.members, m.joining) {
+		m.joining = s.IntN(simAddresses)
+		if slices.Contains(m.members, m.joining) {
 			return
 		}
 		m.old, m.members = m.members, slices.Clone(m.members)
@@ -465,7 +468,8 @@ func TestSeededSchedules(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if t.Logf("%+v", all); *seeds > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes) < *seeds/2 {
+	t.Logf("%+v", all)
+	if *seeds > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes) < *seeds/2 {
 		t.Error("too little happened")
 	}
 }

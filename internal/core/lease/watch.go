@@ -57,11 +57,13 @@ func (w *Watch) Gone(id string) {
 // and counts afresh once it is back in touch with a majority of the coordinators.
 func (w *Watch) Tick(inTouch bool, now clock.Time) {
 	pause := now.Sub(w.ticked) - TickEvery
-	if w.ticked = now; inTouch && pause < TickEvery {
+	w.ticked = now
+	if inTouch && pause < TickEvery {
 		return
 	}
 	for _, n := range w.nodes {
-		if n.since = min(n.since.Add(pause), now); !inTouch {
+		n.since = min(n.since.Add(pause), now)
+		if !inTouch {
 			n.since = now
 		}
 	}

@@ -106,7 +106,8 @@ func (p permit) expected() bool { return p == taken || p == forfeited }
 // takePermit must come before the first grant to a newcomer. One that has waited inside is granted even if none is left.
 func (h *holding) takePermit() {
 	if g := h.gate; h.permit != exempt {
-		if h.permit = taken; g.permits > 0 {
+		h.permit = taken
+		if g.permits > 0 {
 			g.permits--
 		}
 	}
@@ -176,7 +177,8 @@ func (h *holding) count(n int) {
 
 // letInTo must follow when the holders of tb have changed.
 func (s *Shard) letInTo(tb *table) {
-	if s.letIn(tb.gate); tb.hotspot != nil {
+	s.letIn(tb.gate)
+	if tb.hotspot != nil {
 		s.letIn(&tb.hotspot.gate)
 	}
 }
@@ -219,7 +221,8 @@ func (c *call) countSide(n int) {
 	tb, s := c.holding.table, c.holding.txn.shard
 	switch g := c.holding.gate; c.side {
 	case inside:
-		if g.queued += n; g.queued >= g.few {
+		g.queued += n
+		if g.queued >= g.few {
 			g.limitPermits(2 * g.few)
 		}
 	case outside:
@@ -227,7 +230,8 @@ func (c *call) countSide(n int) {
 			g.closedAt, g.closedFor = s.config.Now(), tb.id
 		}
 		tb.keptOut, s.keptOut = tb.keptOut+n, s.keptOut+n
-		if g.keptOut += n; g.keptOut > 0 {
+		g.keptOut += n
+		if g.keptOut > 0 {
 			s.closed.add(g, &g.slot)
 		} else {
 			s.closed.remove(&g.slot)
@@ -238,7 +242,8 @@ func (c *call) countSide(n int) {
 
 // noteParked must follow when c has been parked inside.
 func (c *call) noteParked() {
-	if c.holding.gate.conflict = conflictTicks; c.stuck() {
+	c.holding.gate.conflict = conflictTicks
+	if c.stuck() {
 		c.setSide(uncounted)
 	} else {
 		c.setSide(inside)
@@ -276,7 +281,8 @@ func (c *call) goesBackOut(o obstacle) bool {
 // Holders, and calls that cannot wait, are never kept out, and could keep this one jammed for good.
 func (s *Shard) countPassOutside(g *gate) {
 	if c := g.outside.first(); c != nil {
-		if c.passedOutside++; c.passedOutside >= s.config.Bounds.passes() {
+		c.passedOutside++
+		if c.passedOutside >= s.config.Bounds.passes() {
 			c.passedOutside = 0
 			s.wake(c)
 		}
@@ -290,7 +296,8 @@ func (g *gate) tick() {
 	if g.holders[BlockedDeep] == 0 && !convoy {
 		// Nothing points to a jam, and any number of transactions may be open. Those that have met a conflict vouch for that.
 		// Those that run may only have been slow to meet theirs, so they count for little, and for nothing where others have.
-		if g.earn(g.holders[Blocked]); g.conflict == 0 {
+		g.earn(g.holders[Blocked])
+		if g.conflict == 0 {
 			g.permits += 2 + g.holders[Running]/8 // they are taken at once, so they may be more than can be saved up
 		}
 	}

@@ -109,7 +109,8 @@ func (w *world) noteState(t *mtxn) {
 	ledger.capped = ledger.capped || t.state == StuckDeep
 	t.wasDeep = t.wasDeep || t.owesPermit && len(t.held) > 0 && t.state == BlockedDeep && w.table.IsSharded()
 	if t.owesPermit && len(t.held) > 0 && !t.state.Active() && t.state != Long {
-		if t.owesPermit = false; t.state != StuckDeep {
+		t.owesPermit = false
+		if t.state != StuckDeep {
 			ledger.earn(1)
 		} else {
 			t.keepsPermit = true
@@ -127,7 +128,8 @@ func (w *world) checkGate() {
 		}
 	}
 	for _, c := range w.waiting {
-		if c.noteEntry(); c.outside() {
+		c.noteEntry()
+		if c.outside() {
 			wanted[c.txn.way()].keptOut++
 		} else if !c.real().stuck() {
 			wanted[c.txn.way()].queued++
@@ -139,7 +141,8 @@ func (w *world) checkGate() {
 	}
 	for by := range ways {
 		g, want, ledger := w.gate(by), wanted[by], w.ledgers[by]
-		if want.holders = w.holders(by); g == nil {
+		want.holders = w.holders(by)
+		if g == nil {
 			continue
 		}
 		if g.holders != want.holders || g.expected != want.expected || g.queued != want.queued || g.keptOut != want.keptOut {
@@ -193,7 +196,8 @@ func (w *world) checkOutside() {
 			w.Fatalf("call %d reserves something outside, or has lost its place", c.id)
 		}
 		seen[by] = true
-		if c.noteEntry(); c.passedOutside >= int(w.config.Bounds.Passes) {
+		c.noteEntry()
+		if c.passedOutside >= int(w.config.Bounds.Passes) {
 			w.Fatalf("call %d has been passed %d times outside", c.id, c.passedOutside)
 		}
 	}
@@ -205,7 +209,8 @@ func (w *world) tick() {
 	waited := bystander != nil && w.gate(tableGate).outside.first() != nil && w.gate(tableGate).closedTicks > 0
 	w.shard.Admit()
 	if waited && w.gate(tableGate).entering == nil {
-		if bystander.txn.exempt = true; w.gate(tableGate).outside.first() != nil {
+		bystander.txn.exempt = true
+		if w.gate(tableGate).outside.first() != nil {
 			w.Fatalf("call %d is kept out of a table in which nobody waits", bystander.id)
 		}
 	}
@@ -226,7 +231,8 @@ func (w *world) idle() {
 		}
 	}
 	for ticks := 0; w.gate(first.txn.way()).outside.first() == first.real(); ticks++ {
-		if w.tick(); ticks > longestRest {
+		w.tick()
+		if ticks > longestRest {
 			w.Fatalf("call %d is never let in", first.id)
 		}
 	}

@@ -42,7 +42,8 @@ func BenchmarkShort(b *testing.B) {
 			r := newRig(b, 10_000, 1<<32).withoutGates()
 			calls, open := make([][]keyspace.Key, c.open+5000), make([]*Txn, c.open)
 			for i := range calls {
-				if calls[i] = r.scattered(1+i%30, c.key); i < c.open {
+				calls[i] = r.scattered(1+i%30, c.key)
+				if i < c.open {
 					open[i] = r.open(Granted, calls[i]...)
 				}
 			}
@@ -206,7 +207,8 @@ func BenchmarkBlockers(b *testing.B) {
 	r := newRig(b, 10_000, 1<<32).withoutGates()
 	for i := range 20_000 {
 		keys := r.scattered(3, keyspace.Int)
-		if r.open(Granted, keys...); i%4 == 0 {
+		r.open(Granted, keys...)
+		if i%4 == 0 {
 			r.open(Waiting, sorted(append(r.scattered(2, keyspace.Int), keys[0]))...)
 		}
 	}

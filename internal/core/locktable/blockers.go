@@ -70,7 +70,8 @@ func (l *Listing) begin(p pass) { l.pass, l.mode, l.claim, l.search = p, 0, 0, s
 func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 	if l.table != tb {
 		l.table, l.patience = tb, tb.held.size()
-		if l.begin(ofWaiters); tb.wanted.size() > tb.held.size() {
+		l.begin(ofWaiters)
+		if tb.wanted.size() > tb.held.size() {
 			l.begin(amongRanges)
 		}
 	}
@@ -87,7 +88,8 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 		if c != nil && c.holding != nil && l.pass == ofWaiters {
 			return l.findHolders(c, yield)
 		}
-		if l.claim, l.search = l.claim+1, (search{}); c != nil && c.holding != nil {
+		l.claim, l.search = l.claim+1, (search{})
+		if c != nil && c.holding != nil {
 			return l.lookForWaiters(c, yield)
 		}
 	case l.mode+1 < keyspace.NumModes:

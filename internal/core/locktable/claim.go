@@ -29,7 +29,8 @@ func keysPiece(keys []keyspace.Key, mode keyspace.Mode) piece {
 // clip returns the part of p that lies in r, if there is any.
 func (p *piece) clip(r keyspace.Range) (piece, bool) {
 	part := *p
-	if part.span = intersect(p.span, r); part.span.Hi.Less(part.span.Lo) {
+	part.span = intersect(p.span, r)
+	if part.span.Hi.Less(part.span.Lo) {
 		return piece{}, false
 	}
 	if p.kind != exactKeys {
@@ -138,7 +139,8 @@ func (c *claim) meet(p *piece, visit visitor) bool {
 func (c *claim) merge(keys []keyspace.Key, visit visitor) bool {
 	at := 0
 	for _, k := range keys {
-		if at = c.search(at, k); c.key(at) == k && visit(c, only(k)) == stop {
+		at = c.search(at, k)
+		if c.key(at) == k && visit(c, only(k)) == stop {
 			return false
 		}
 	}

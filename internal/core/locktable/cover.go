@@ -73,7 +73,8 @@ func (s *Shard) cover(h *holding, a *ask, most int, modes ...keyspace.Mode) (c c
 				o.claims = append(o.claims, m.value)
 			}
 		}
-		if o.addClaims(); a.mode == mode {
+		o.addClaims()
+		if a.mode == mode {
 			o.addAsk(a)
 		}
 		ranges := slices.DeleteFunc(o.close(h), func(r keyspace.Range) bool { return c.absorbs(mode, r) })
@@ -257,7 +258,8 @@ func ruler(r keyspace.Range) func(lo, hi keyspace.Key) uint64 {
 	for shared < min(len(lo), len(hi)) && lo[shared] == hi[shared] {
 		shared++
 	}
-	if shared = min(shared, max(len(lo), len(hi))-8); shared <= 0 {
+	shared = min(shared, max(len(lo), len(hi))-8)
+	if shared <= 0 {
 		return func(lo, hi keyspace.Key) uint64 { return head(hi) - head(lo) }
 	}
 	var b []byte

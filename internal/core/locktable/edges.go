@@ -91,7 +91,8 @@ func (w *Walk) Step(t *Txn, edges []Edge) []Edge {
 			edges = w.readCall(s, &e, edges)
 			continue
 		}
-		if e--; e < 0 {
+		e--
+		if e < 0 {
 			break
 		}
 	}
@@ -103,7 +104,8 @@ func (c *call) hasNeed() bool { return c.holding != nil && c.age != 0 && !c.stal
 
 func (w *Walk) beginCall(t *Txn) {
 	i, _ := t.findCall(w.next)
-	if w.done = i == len(t.calls) || w.Call != 0 && t.calls[i].id != w.Call; w.done {
+	w.done = i == len(t.calls) || w.Call != 0 && t.calls[i].id != w.Call
+	if w.done {
 		return
 	}
 	c := t.calls[i]
@@ -147,7 +149,8 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 		return edges
 	}
 	if ahead == c {
-		if w.softMark = s.tick(); w.blocked {
+		w.softMark = s.tick()
+		if w.blocked {
 			w.last = c
 		}
 	}

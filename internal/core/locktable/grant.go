@@ -59,7 +59,8 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 		return made[i] == c
 	})
 	for i, r := range ranges {
-		if like.span = r; made[i] == nil {
+		like.span = r
+		if made[i] == nil {
 			made[i] = s.hold(h, &like, o)
 		}
 	}

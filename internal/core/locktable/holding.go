@@ -78,7 +78,8 @@ func (s *Shard) holding(t *Txn, id keyspace.Table, keys []keyspace.Key) *holding
 	if tb == nil {
 		tb = tables.Get().(*table)
 		tb.id, tb.treeOnly, s.tables[id] = id, false, tb
-		if tb.ownGate, tb.gate = s.config.Bounds.newGate(), &tb.ownGate; id.IsSharded() {
+		tb.ownGate, tb.gate = s.config.Bounds.newGate(), &tb.ownGate
+		if id.IsSharded() {
 			tb.gate = &s.shardedGate
 		}
 		s.mostTables = max(s.mostTables, len(s.tables))
@@ -89,7 +90,8 @@ func (s *Shard) holding(t *Txn, id keyspace.Table, keys []keyspace.Key) *holding
 	h.txn, h.table, h.counted = t, tb, Long
 	h.joinGate(keys)
 	s.used += holdingBytes
-	if t.holdings = append(t.holdings, h); t.byTable != nil {
+	t.holdings = append(t.holdings, h)
+	if t.byTable != nil {
 		t.byTable[id] = h
 	} else if len(t.holdings) > 16 {
 		t.byTable = map[keyspace.Table]*holding{}
@@ -113,7 +115,8 @@ func (s *Shard) freeHolding(h *holding) {
 }
 
 func (s *Shard) leaveTable(tb *table) {
-	if tb.users--; tb.users > 0 {
+	tb.users--
+	if tb.users > 0 {
 		return
 	}
 	delete(s.tables, tb.id)
@@ -142,7 +145,8 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o 
 		open := &h.open[mode.Index()]
 		c := *open
 		if c == nil || c.level != o.level || c.part != o.part || o.since != 0 && o.since < c.age || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
-			if c = s.hold(h, &p, o); !c.run {
+			c = s.hold(h, &p, o)
+			if !c.run {
 				*open = c
 			}
 		}
@@ -228,7 +232,8 @@ func (h *holding) conflict(need []piece) (where keyspace.Range, soft, found bool
 			if !c.mode.Conflicts(p.mode) {
 				return next
 			}
-			if where, soft, found = at, c.soft(), true; p.kind == exactKeys {
+			where, soft, found = at, c.soft(), true
+			if p.kind == exactKeys {
 				where.Hi = at.Lo
 			}
 			if soft {

@@ -48,11 +48,13 @@ func TestLargeIndexesFindEveryKey(t *testing.T) {
 				}
 				r.want(want, r.Lock(txn, &probe))
 				r.Release(txn)
-				if r.Work(); step%100 == 0 {
+				r.Work()
+				if step%100 == 0 {
 					r.drain()
 				}
 			}
-			if r.drain(); r.memory.Used() != 0 {
+			r.drain()
+			if r.memory.Used() != 0 {
 				t.Fatalf("%d bytes are left", r.memory.Used())
 			}
 		})

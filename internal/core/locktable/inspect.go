@@ -52,7 +52,8 @@ func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode) []HeldRange 
 	}
 	most := len(buf) + min(shownRanges, int(h.tally.ranges[mode.Index()]))
 	h.table.held.of(mode).ranges.meet(piece{span: h.bounds, kind: explicitRange}, own(h), func(c *claim, _ keyspace.Range) step {
-		if buf = append(buf, c.describe()); len(buf) == most {
+		buf = append(buf, c.describe())
+		if len(buf) == most {
 			return stop
 		}
 		return next
@@ -94,7 +95,8 @@ func (h *holding) describe() Holding {
 	for _, m := range shown {
 		c := m.value
 		d.Bounds = hull(d.Bounds, c.span)
-		if d.Bytes += c.bytes; !c.run {
+		d.Bytes += c.bytes
+		if !c.run {
 			d.Bytes += entryBytes * int64(c.len())
 		}
 		if c.kind != exactKeys && len(d.Ranges) < shownRanges {

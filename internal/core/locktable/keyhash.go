@@ -60,12 +60,14 @@ func topBit(n int) int { return 1 << (bits.Len(uint(n)) - 1) }
 // find returns the segment of a word, and the bucket that has it or else the empty one in which it would go.
 func (t *keyHash) find(word uint64) (seg, at int) {
 	hash, top := t.hash(word), topBit(len(t.segments))
-	if seg = int(hash>>32) & (2*top - 1); seg >= len(t.segments) {
+	seg = int(hash>>32) & (2*top - 1)
+	if seg >= len(t.segments) {
 		seg -= top
 	}
 	buckets := t.segments[seg].buckets
 	for at = int(hash); ; at++ {
-		if at &= len(buckets) - 1; buckets[at].at == 0 || buckets[at].word == word {
+		at &= len(buckets) - 1
+		if buckets[at].at == 0 || buckets[at].word == word {
 			return seg, at
 		}
 	}
@@ -97,7 +99,8 @@ func (t *keyHash) put(b bucket) bool {
 	}
 	seg.buckets[at] = b
 	// A small table is kept sparse: what its searches cost is mispredicted collisions, not cache misses.
-	if seg.used++; seg.used > len(seg.buckets)/8*7 || len(seg.buckets) < fullBuckets && seg.used > len(seg.buckets)/4 {
+	seg.used++
+	if seg.used > len(seg.buckets)/8*7 || len(seg.buckets) < fullBuckets && seg.used > len(seg.buckets)/4 {
 		t.rehash(i, 2*len(seg.buckets))
 	}
 	return true

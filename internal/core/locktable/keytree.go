@@ -322,7 +322,8 @@ func (t *keyTree) oldest(k keyspace.Key, f filter) *claim {
 		if !found {
 			break
 		}
-		if p = t.placeOf(e); p.key != k || p.age >= f.before {
+		p = t.placeOf(e)
+		if p.key != k || p.age >= f.before {
 			break
 		}
 		if c := t.claims[e.id]; f.passes(c) {

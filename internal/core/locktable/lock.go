@@ -159,7 +159,8 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 		return s.tryPassive(h, a, p, r.ID)
 	}
 	if !r.NoWait && !h.txn.holder {
-		if h.permit = noPermit; h.table.standsBy(0) {
+		h.permit = noPermit
+		if h.table.standsBy(0) {
 			h.permit = exempt
 		} else if h.gate.closed() {
 			return s.tryOutside(h, a, p, r.ID)
@@ -257,7 +258,8 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 		}
 		a := req.ask()
 		a.keys = sorted(a.keys)
-		if res = s.try(h, &a, &req); res.Status != Conflict {
+		res = s.try(h, &a, &req)
+		if res.Status != Conflict {
 			break
 		}
 	}

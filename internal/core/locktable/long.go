@@ -43,7 +43,8 @@ func (s *Shard) SetState(t *Txn, st State) {
 	}
 	t.state = st
 	for _, h := range t.holdings {
-		if s.reclassify(h); !(was.Active() && st.Active()) {
+		s.reclassify(h)
+		if !(was.Active() && st.Active()) {
 			h.emptyLines(s.wakeAll)
 		}
 	}
@@ -68,7 +69,8 @@ func (s *Shard) wakeParkedElsewhere(t *Txn) {
 		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.passive {
 			s.wake(c)
 		}
-		if looks--; looks == 0 {
+		looks--
+		if looks == 0 {
 			return stop
 		}
 		return next
@@ -116,11 +118,13 @@ func (c *call) outOfPatience() bool { return c.longHolders >= maxLongHolders }
 // noteCause reports whether c has become stuck, has ceased to be, or is stuck behind another holder or root.
 func (c *call) noteCause(why cause) (changed bool) {
 	was := c.cause
-	if c.cause.age = why.age; why.age == 0 {
+	c.cause.age = why.age
+	if why.age == 0 {
 		return was.age != 0 // it remembers the holder, which may turn slow again
 	}
 	c.wasStuck, c.cause.roots = true, why.roots
-	if c.cause.holder = why.holder; why.holder != was.holder && why.age > c.age && !c.outOfPatience() {
+	c.cause.holder = why.holder
+	if why.holder != was.holder && why.age > c.age && !c.outOfPatience() {
 		c.longHolders++
 	}
 	return was.age == 0 || why.holder != was.holder || why.roots != was.roots

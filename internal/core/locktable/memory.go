@@ -95,7 +95,8 @@ func cost(pieces []piece) (bytes int64) {
 	for i := range pieces {
 		keys := pieces[i].keys
 		tails := tailBytes(keys...)
-		if bytes += claimBytes + 8*roomyWords + (8+entryBytes)*int64(len(keys)) + tails; tails > 0 {
+		bytes += claimBytes + 8*roomyWords + (8+entryBytes)*int64(len(keys)) + tails
+		if tails > 0 {
 			bytes += keyBytes * int64(len(keys))
 		}
 	}

@@ -111,13 +111,15 @@ func TestShardsShareOneMemory(t *testing.T) {
 		shards.Go(func() {
 			defer r.Close()
 			for txn := r.Begin(); txn != nil; txn = r.Begin() {
-				if r.lock(txn, keyspace.Exclusive, r.scattered(30, keyspace.Int)...); r.calls%3 == 0 {
+				r.lock(txn, keyspace.Exclusive, r.scattered(30, keyspace.Int)...)
+				if r.calls%3 == 0 {
 					r.finish(txn)
 				}
 			}
 		})
 	}
-	if shards.Wait(); memory.Used() != 0 || memory.Peak() > limit || memory.Peak() < limit*9/10 {
+	shards.Wait()
+	if memory.Used() != 0 || memory.Peak() > limit || memory.Peak() < limit*9/10 {
 		t.Errorf("%d bytes are left, after a peak of %d", memory.Used(), memory.Peak())
 	}
 }
@@ -130,11 +132,13 @@ func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
 	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, -9, -5))
 	for status := Waiting; status == Waiting; {
 		keys := append([]keyspace.Key{keyspace.Int(-7), keyspace.Int(-1)}, r.scattered(28, keyspace.Int)...)
-		if status = OverMemory; r.memory.Used() < limit*95/100 {
+		status = OverMemory
+		if r.memory.Used() < limit*95/100 {
 			status = r.lock(r.Begin(), keyspace.Exclusive, keys...).Status
 		}
 	}
-	if r.finish(settlement); r.memory.Peak() > limit {
+	r.finish(settlement)
+	if r.memory.Peak() > limit {
 		t.Errorf("the peak was %d of %d bytes", r.memory.Peak(), limit)
 	}
 }
@@ -188,7 +192,8 @@ func TestSettlementOfEightMillionKeysStaysSmall(t *testing.T) {
 			for i := range rows / c.keys {
 				part := i % c.parts
 				res = r.Lock(txn, &Request{Table: 1, Mode: keyspace.Exclusive, Keys: ascending(keys, int64(2*i*c.keys)), Part: uint32(part), More: part < c.parts-1})
-				if r.drain(); res.Entries > budget+2 {
+				r.drain()
+				if res.Entries > budget+2 {
 					t.Fatalf("%+v", res)
 				}
 			}
@@ -199,7 +204,8 @@ func TestSettlementOfEightMillionKeysStaysSmall(t *testing.T) {
 			for _, k := range []int64{0, 1, rows + 1, 2*rows - 2} {
 				r.open(Waiting, keyspace.Int(k))
 			}
-			if r.finish(txn); len(r.granted) != 4 {
+			r.finish(txn)
+			if len(r.granted) != 4 {
 				t.Fatalf("%d of 4 calls were granted after the release", len(r.granted))
 			}
 		})

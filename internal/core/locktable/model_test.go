@@ -181,7 +181,8 @@ func (c *mcall) judge(limits Limits, sharded bool, cover mlocks) (v verdict) {
 		return verdict{after: held}
 	}
 	v.after = append(held.where(func(l mlock) bool { return !v.need.ranges().satisfy(l) }), v.need...)
-	if v.coarsens = !sharded && len(v.after.writing()) > 0 && (!v.after.fit(limits) || folded); !v.coarsens {
+	v.coarsens = !sharded && len(v.after.writing()) > 0 && (!v.after.fit(limits) || folded)
+	if !v.coarsens {
 		v.overLimit = v.after.counted() > limits.exact()
 		return v
 	}

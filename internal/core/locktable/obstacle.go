@@ -49,7 +49,8 @@ func (c *call) setScope(w scope) {
 	if c.scope.sealed() {
 		tb.sealed--
 	}
-	if c.scope = w; w.sealed() {
+	c.scope = w
+	if w.sealed() {
 		tb.sealed++
 	}
 }
@@ -117,7 +118,8 @@ func (c *call) findHolder(need []piece, o *obstacle) (found bool) {
 			if o.claim == nil || state > o.claim.holding.txn.state {
 				o.claim, o.key = held, at.Lo
 			}
-			if looks--; looks == 0 || state == Long {
+			looks--
+			if looks == 0 || state == Long {
 				return stop
 			}
 			return next
@@ -144,7 +146,8 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
 			o.claim, o.key = r, at.Lo
 		}
-		if o.scope.narrow(r.span); mode.Writes() {
+		o.scope.narrow(r.span)
+		if mode.Writes() {
 			o.scope.seal = mode
 			return stop
 		}

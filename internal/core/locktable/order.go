@@ -152,7 +152,8 @@ func (s *Shard) countPasses(c *call, need []piece) {
 	count := func(w *call) {
 		if w != nil && w.passedBy != grant && !w.overdue() {
 			w.passedBy = grant
-			if w.passed++; w.overdue() {
+			w.passed++
+			if w.overdue() {
 				s.wake(w)
 			}
 		}

@@ -187,7 +187,8 @@ func (w *world) checkStuck(c *mcall) {
 		w.Fatalf("call %d is %+v, and no holder in its way fits that and knows of it", c.id, q)
 	}
 	if i := slices.IndexFunc(w.txns, func(t *mtxn) bool { return t.real.ID == q.Holder }); q.Stuck && q.Holder != c.longHolder {
-		if c.longHolder = q.Holder; w.txns[i].firstGrant > c.aged {
+		c.longHolder = q.Holder
+		if w.txns[i].firstGrant > c.aged {
 			c.longHolders++
 		}
 	}
@@ -234,7 +235,8 @@ func (w *world) checkChains() {
 	for _, c := range w.waiting {
 		steps := 0
 		for o := c.real(); o != nil; o = o.next() {
-			if steps++; steps > int(w.calls) {
+			steps++
+			if steps > int(w.calls) {
 				w.Fatalf("call %d stands in a ring", c.id)
 			}
 		}

@@ -142,7 +142,8 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 		a.folded = nil
 	}
 	p.keys, p.addRange = a.keys, a.isRange && !h.owns(a, a.span)
-	if p.locked = a.locked + int64(fresh.all()); len(p.keys) == 0 && len(a.folded) == 0 && !p.addRange {
+	p.locked = a.locked + int64(fresh.all())
+	if len(p.keys) == 0 && len(a.folded) == 0 && !p.addRange {
 		return p
 	}
 	if p.addRange {
@@ -199,7 +200,8 @@ func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
 		larger, smaller = smaller, larger
 	}
 	addRange, room, kept := p.addRange, min(limits.Budget, limits.exact()-p.tally.sharing()), p.tally.entriesIn(smaller)
-	if s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room-kept), larger)); kept > 0 && !p.tally.fits(limits) {
+	s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room-kept), larger))
+	if kept > 0 && !p.tally.fits(limits) {
 		s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room/2-1), keyspace.Exclusive, keyspace.NoKeyUpdate))
 	}
 }

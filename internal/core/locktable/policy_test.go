@@ -67,7 +67,8 @@ func (r *rig) runHot(clients int, length time.Duration) (latencies steps) {
 	}
 	for underWay[0].next < length {
 		t, now := underWay[0], underWay[0].next
-		if underWay = underWay[1:]; len(t.calls) == 0 {
+		underWay = underWay[1:]
+		if len(t.calls) == 0 {
 			r.Release(t.Txn)
 			latencies = append(latencies, now-t.began)
 			answer(r.newHotTxn(now), now)
@@ -129,7 +130,8 @@ func (r *rig) settle(rows []int64, random bool) (t *Txn, held steps) {
 		sorted(keys)
 		held.time(func() {
 			res := r.lock(t, keyspace.Exclusive, keys...)
-			if r.want(Granted, res); res.Entries > r.limits.Budget+2 {
+			r.want(Granted, res)
+			if res.Entries > r.limits.Budget+2 {
 				r.Fatalf("%d entries are retained", res.Entries)
 			}
 		})
@@ -211,7 +213,8 @@ func TestAFoldedCallIsNotRefusedOnceAllItsKeysAreHeld(t *testing.T) {
 		r.want(Waiting, r.lock(txn, keyspace.Exclusive, ints(1, 2, 3, 4, 5)...))
 		r.want(Waiting, r.lock(txn, keyspace.NoKeyUpdate, ints(2, 3, 4, 5, 9)...))
 		r.config.Done = func(_ *Txn, _ uint64, res Result) { r.want(Granted, res) }
-		if r.finish(blocker); len(txn.calls) > 0 || txn.Entries(1) != 6 {
+		r.finish(blocker)
+		if len(txn.calls) > 0 || txn.Entries(1) != 6 {
 			t.Errorf("%d calls still wait, and %d entries are retained", len(txn.calls), txn.Entries(1))
 		}
 	}

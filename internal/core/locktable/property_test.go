@@ -190,7 +190,8 @@ func (w *world) run() {
 		}
 		w.noteCrowd()
 		w.noteObstacles()
-		if w.quiet = false; w.shard.HasWakeQueue() && !w.oneIn(4) {
+		w.quiet = false
+		if w.shard.HasWakeQueue() && !w.oneIn(4) {
 			for w.shard.LetGo(w.number(2)); w.shard.Work(); {
 			}
 			w.noteObstacles()
@@ -268,7 +269,8 @@ func (w *world) newCall(t *mtxn) (*mcall, Request) {
 	r := Request{ID: c.id, Table: w.table, Mode: w.modes[w.number(len(w.modes))], Level: c.level}
 	lo := w.number(len(w.keys))
 	hi := min(lo+w.number(len(w.keys)), len(w.keys)-1)
-	if r.IsRange = w.oneIn(5) && (!w.short || w.oneIn(4)) && !w.table.IsSharded(); r.IsRange {
+	r.IsRange = w.oneIn(5) && (!w.short || w.oneIn(4)) && !w.table.IsSharded()
+	if r.IsRange {
 		hi = lo + (hi-lo)/(1+w.number(3))
 		r.Range, c.asked = keyspace.Range{Lo: w.keys[lo], Hi: w.keys[hi]}, mlocks{{lo, hi, r.Mode, c.level, explicitRange}}
 		return c, r
@@ -323,7 +325,8 @@ func (w *world) lock(t *mtxn) {
 func (w *world) noteFolded(c *mcall) {
 	fresh := c.asked.unsatisfiedBy(c.txn.held)
 	if len(fresh) > w.limits.Budget && len(fresh.writing()) > 0 && !w.table.IsSharded() {
-		if c.folded = fresh; !w.limits.KeepGaps && len(fresh) > 2 {
+		c.folded = fresh
+		if !w.limits.KeepGaps && len(fresh) > 2 {
 			inner := fresh[1 : len(fresh)-1].hull()
 			inner.level, inner.kind = c.level, explicitRange
 			c.folded = mlocks{fresh[0], inner, fresh[len(fresh)-1]}
@@ -345,7 +348,8 @@ func (w *world) lockAvailable(t *mtxn) {
 	if res.Status == OverLimit {
 		return
 	}
-	if c.asked = nil; res.Status != Granted || len(picked) > limit || !slices.IsSorted(picked) {
+	c.asked = nil
+	if res.Status != Granted || len(picked) > limit || !slices.IsSorted(picked) {
 		w.Fatalf("picked %v: %v", picked, res.Status)
 	}
 	for i, l := range all {
@@ -400,11 +404,13 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 	if len(v.need) == 0 {
 		return
 	}
-	if w.grants++; t.firstGrant == 0 {
+	w.grants++
+	if t.firstGrant == 0 {
 		t.firstGrant = w.grants
 	}
 	if !t.holder {
-		if t.holder, t.owesPermit = true, !t.exempt; t.owesPermit {
+		t.holder, t.owesPermit = true, !t.exempt
+		if t.owesPermit {
 			w.ledgers[t.way()].earn(-1)
 		}
 	}
@@ -425,7 +431,8 @@ func (w *world) forget(c *mcall) {
 
 func (w *world) withdraw(c *mcall) {
 	w.Logf("call %d is withdrawn", c.id)
-	if w.forget(c); !w.shard.Withdraw(c.txn.real, c.id) || w.shard.Withdraw(c.txn.real, c.id) {
+	w.forget(c)
+	if !w.shard.Withdraw(c.txn.real, c.id) || w.shard.Withdraw(c.txn.real, c.id) {
 		w.Fatal("a call must be withdrawn exactly once")
 	}
 }
@@ -477,7 +484,8 @@ func (w *world) release(t *mtxn) {
 	}
 	ledger := &w.ledgers[t.way()]
 	w.shard.Release(t.real)
-	if t.held = nil; t.owesPermit && t.wasDeep && slices.ContainsFunc(w.waiting, (*mcall).outside) {
+	t.held = nil
+	if t.owesPermit && t.wasDeep && slices.ContainsFunc(w.waiting, (*mcall).outside) {
 		ledger.permits = max(ledger.permits-deepPenalty, -mostDebt)
 	} else if t.owesPermit {
 		ledger.earn(2)
@@ -521,7 +529,8 @@ func (w *world) move() {
 	w.shard = shard
 	w.openLedger() // permits do not move
 	for _, c := range w.waiting {
-		if c.aged, c.told, c.seen = w.grants, nil, c.real(); standingOf(c) != stood[c] {
+		c.aged, c.told, c.seen = w.grants, nil, c.real()
+		if standingOf(c) != stood[c] {
 			w.Fatalf("call %d stood %+v, and after the move %+v", c.id, stood[c], standingOf(c))
 		}
 		if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {

@@ -81,7 +81,8 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
 	stood := c.standing()
-	if c.noteCover(p); a.part != 0 && len(c.cover) > 0 {
+	c.noteCover(p)
+	if a.part != 0 && len(c.cover) > 0 {
 		c.holding.pin()
 	}
 	newCause := c.noteCause(o.cause())
@@ -99,13 +100,15 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 		s.wakeAll(&c.followers)
 	}
 	news := newCause || c.deep != o.deep() || c.standing() != stood
-	if c.deep = o.deep(); news && (c.holding.txn.holder || c.part != 0) && s.config.Queuing != nil {
+	c.deep = o.deep()
+	if news && (c.holding.txn.holder || c.part != 0) && s.config.Queuing != nil {
 		s.config.Queuing(c.holding.txn, c.id)
 	}
 	if o.claim == nil || c.behind != nil {
 		return
 	}
-	if s.contest(o.claim); !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
+	s.contest(o.claim)
+	if !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
 		s.config.Wanted(o.claim.holding.txn, c.holding.txn, c.stop())
 	}
 }
@@ -327,7 +330,8 @@ func (s *Shard) withdraw(c *call) {
 		c.setSide(uncounted)
 		h.table.inBand[c.band]--
 		h.txn.waiting--
-		if h.table.waiters--; h.table.waiters == 0 {
+		h.table.waiters--
+		if h.table.waiters == 0 {
 			s.contended.remove(&h.table.slot)
 		}
 	}
@@ -350,7 +354,8 @@ func (s *Shard) enqueue(c *call) {
 	c.age = s.tick()
 	s.youngest = c.age
 	h.txn.addCall(c)
-	if h.txn.waiting++; h.txn.waiting > 1 {
+	h.txn.waiting++
+	if h.txn.waiting > 1 {
 		s.forks.add(h.txn, &h.txn.forkSlot)
 	}
 	h.table.waiters++

@@ -106,7 +106,8 @@ func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	r.Work()
 	r.open(Waiting, keyspace.Int(crowd-1)) // free, but someone has been waiting for it
 	r.Release(holder)
-	if r.drain(); len(r.granted) != crowd+1 || slices.Index(r.granted, bystander) > 50 {
+	r.drain()
+	if len(r.granted) != crowd+1 || slices.Index(r.granted, bystander) > 50 {
 		t.Errorf("%d calls were granted, the bystander's as number %d", len(r.granted), slices.Index(r.granted, bystander))
 	}
 }
@@ -215,7 +216,8 @@ func TestAWakeQueueCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
 	r.finish(settlement)
 	looks := 0
 	for _, k := range keys[1:] {
-		if r.open(Waiting, k); r.nextDue() != nil {
+		r.open(Waiting, k)
+		if r.nextDue() != nil {
 			looks++
 		}
 		r.drain()
@@ -237,7 +239,8 @@ func TestAPassiveCallThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
 	if r.Shard, _, err = Import(r.config, state); err != nil {
 		t.Fatal(err)
 	}
-	if r.drain(); status != OverLimit {
+	r.drain()
+	if status != OverLimit {
 		t.Error("it was not refused")
 	}
 }

@@ -128,7 +128,8 @@ func (w *world) mayReserve(c *mcall) (locks mlocks) {
 	}
 	for _, scope := range scopes {
 		for _, l := range w.verdict(c).need {
-			if l.lo, l.hi = max(l.lo, scope.lo), min(l.hi, scope.hi); l.lo <= l.hi {
+			l.lo, l.hi = max(l.lo, scope.lo), min(l.hi, scope.hi)
+			if l.lo <= l.hi {
 				l.mode = min(l.mode, scope.mode)
 				locks = append(locks, l)
 			}
@@ -246,7 +247,8 @@ func (w *world) checkStamp(s sighting, hard bool, stamp uint32) {
 	if hard && w.lapsed[s] && old == stamp {
 		w.Fatalf("the edge of call %d lapsed and kept its stamp", s.call)
 	}
-	if w.lapsed[s] = seen && !hard; hard {
+	w.lapsed[s] = seen && !hard
+	if hard {
 		w.stamps[s] = stamp
 	}
 }
@@ -274,7 +276,8 @@ func (w *world) checkPairs(edges map[sighting]Edge) {
 			if walk.Among != nil {
 				alone.Keys = e.Keys // they may meet in several places
 			}
-			if got[pair(e)]++; e != alone {
+			got[pair(e)]++
+			if e != alone {
 				w.Fatalf("a walk over that call alone did not find %+v", e)
 			}
 		})

@@ -65,7 +65,8 @@ func (s *search) run(held *layer, need []piece, e *effort, meet finder) bool {
 func (l *lookup) run(indexes []index, r keyspace.Range, e *effort, meet finder) bool {
 	for ; l.index < len(indexes); *l = (lookup{index: l.index + 1}) {
 		for x := &indexes[l.index]; x.size > 0 && l.stage != noMoreStages; {
-			if l.paused = !l.runStage(x, r, e, meet); l.paused {
+			l.paused = !l.runStage(x, r, e, meet)
+			if l.paused {
 				return false
 			}
 			l.stage = l.nextStage(x, r)
@@ -110,7 +111,8 @@ func (l *lookup) runStage(x *index, r keyspace.Range, e *effort, meet finder) (o
 
 // offer shows c to meet if it has anything in r.
 func offer(c *claim, r keyspace.Range, e *effort, meet finder) {
-	if *e--; c == nil || c.holding == nil {
+	*e--
+	if c == nil || c.holding == nil {
 		return
 	}
 	if !c.run && !r.Covers(c.span) {

@@ -42,7 +42,8 @@ func (s *Shard) letBystandersIn() {
 	at := s.shardedGate.outside.last()
 	for looks := DefaultSlice; looks > 0 && at.call != nil; looks-- {
 		c := at.call
-		if at = at.prev; c.holding.table.standsBy(1) {
+		at = at.prev
+		if c.holding.table.standsBy(1) {
 			c.holding.permit = exempt
 			s.wake(c)
 		}

@@ -110,7 +110,8 @@ func (h *holding) save() savedHolding {
 	for _, m := range h.claims {
 		c := m.value
 		// A key that a part and another call were both granted is in one claim twice, once it has moved.
-		if keys = slices.Compact(sorted(c.appendKeys(keys[:0]))); c.kind != exactKeys {
+		keys = slices.Compact(sorted(c.appendKeys(keys[:0])))
+		if c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
 		}
 		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Keys: keyspace.Pack(nil, keys)}
@@ -168,7 +169,8 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 			return nil, errSnapshot
 		}
 		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
-		if t.shed = saved.Shed; saved.Forked {
+		t.shed = saved.Shed
+		if saved.Forked {
 			t.Fork()
 		}
 		for _, h := range saved.Holdings {
@@ -203,7 +205,8 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		if !ok || !h.table.held.conflicts(&p, others(h), func(*claim, keyspace.Range) step { return stop }) {
 			return errSnapshot
 		}
-		if s.reconcile(); !s.admit(cost([]piece{p}), 0) {
+		s.reconcile()
+		if !s.admit(cost([]piece{p}), 0) {
 			return errNoRoom
 		}
 		if c.Part != 0 && !s.restoreProvision(h, c.Part, p) {
@@ -243,7 +246,8 @@ func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {
 		return piece{span: r.Range, mode: c.Mode, kind: c.Kind}, r.valid()
 	}
 	var err error
-	if r.Keys, err = keyspace.Unpack(nil, c.Keys); err != nil || len(r.Keys) == 0 {
+	r.Keys, err = keyspace.Unpack(nil, c.Keys)
+	if err != nil || len(r.Keys) == 0 {
 		return p, false
 	}
 	return keysPiece(r.Keys, c.Mode), r.valid()
@@ -263,7 +267,8 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errSnapshot
 	}
 	p := s.plan(h, &a)
-	if s.reconcile(); !s.admit(a.cost()+2*cost(p.need), 0) {
+	s.reconcile()
+	if !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, passive: saved.Aside}
@@ -274,7 +279,8 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if stops, _ := keyspace.Unpack(nil, saved.Stops); keyspace.Ascending(stops) && !slices.ContainsFunc(stops, unneeded) {
 		c.stops = stops
 	}
-	if s.enqueue(c); c.passive {
+	s.enqueue(c)
+	if c.passive {
 		s.keepPassive(c, &a, p)
 	} else if saved.Outside && !t.holder {
 		s.keepOut(c, &a, p)

@@ -23,7 +23,8 @@ func (n *spanNode) refresh() *spanNode {
 		if kid == nil {
 			continue
 		}
-		if n.oldest = min(n.oldest, kid.oldest); n.reach.Less(kid.reach) {
+		n.oldest = min(n.oldest, kid.oldest)
+		if n.reach.Less(kid.reach) {
 			n.reach = kid.reach
 		}
 	}
@@ -106,7 +107,8 @@ func (n *spanNode) meet(p piece, f filter, visit visitor) bool {
 // count returns how many claims' bounds overlap r, but no more than most.
 func (n *spanNode) count(r keyspace.Range, most int) (found int) {
 	for ; n != nil && found < most && !n.reach.Less(r.Lo); n = n.right {
-		if found += n.left.count(r, most-found); r.Hi.Less(n.claim.span.Lo) {
+		found += n.left.count(r, most-found)
+		if r.Hi.Less(n.claim.span.Lo) {
 			break
 		}
 		if n.claim.span.Overlaps(r) {

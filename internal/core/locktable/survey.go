@@ -90,7 +90,8 @@ func (t *Txn) Blocks(buf []Block, call uint64, most int) []Block {
 			if !slices.ContainsFunc(buf[start:], func(o Block) bool { return o.Blocker == b.Blocker }) {
 				buf = append(buf, b)
 			}
-			if seen++; seen == shownConflicts || len(buf)-start == most {
+			seen++
+			if seen == shownConflicts || len(buf)-start == most {
 				return stop
 			}
 			return next
@@ -145,7 +146,8 @@ func (s *Shard) ClosedGates(yield func(ClosedGate) bool) {
 		for _, n := range g.holders {
 			d.Holders += n
 		}
-		if d.Waiting = d.Holders - g.holders[Running]; !yield(d) {
+		d.Waiting = d.Holders - g.holders[Running]
+		if !yield(d) {
 			return
 		}
 	}

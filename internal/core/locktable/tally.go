@@ -68,7 +68,8 @@ func (t *tally) addKeys(mode keyspace.Mode, n int, fresh keyCount) {
 }
 
 func (t *tally) addRanges(mode keyspace.Mode, k kind, n int) {
-	if t.ranges[mode.Index()] += int32(n); k == coarseRange {
+	t.ranges[mode.Index()] += int32(n)
+	if k == coarseRange {
 		t.coarse += int32(n)
 	}
 }

@@ -22,7 +22,8 @@ func (s *Shard) Rollback(t *Txn, level uint32) (more bool) {
 		if effort <= 0 {
 			return true
 		}
-		if effort = s.rollBack(h, level, effort); h.unexamined > 0 {
+		effort = s.rollBack(h, level, effort)
+		if h.unexamined > 0 {
 			return true
 		}
 	}
@@ -159,7 +160,8 @@ func (c *claim) removeIndexed(k keyspace.Key) {
 	if len(c.keys) > 0 {
 		at = slices.Index(c.keys, k)
 	}
-	if c.index.removeKey(c, at); at < last {
+	c.index.removeKey(c, at)
+	if at < last {
 		c.index.removeKey(c, last)
 		c.moveKeys(at, last, last+1)
 		c.index.addKey(c, at)

@@ -60,7 +60,8 @@ func (s *Shard) tidy(effort int) (spent int) {
 		c := s.dropped[len(s.dropped)-1]
 		if c.kind == exactKeys && !c.run {
 			each := c.index.keyEffort()
-			if spent += each * s.unindexKeys(c, (effort-spent)/each+1); c.len() > 0 {
+			spent += each * s.unindexKeys(c, (effort-spent)/each+1)
+			if c.len() > 0 {
 				break
 			}
 		}
@@ -118,7 +119,8 @@ func (s *Shard) expectRanges(tb *table, need []piece) {
 		if x.hash.used < minBuckets || !slices.ContainsFunc(need, reads) {
 			continue
 		}
-		if x.unordered = x.hash.used; x.hash.used < 12*segmentKeys {
+		x.unordered = x.hash.used
+		if x.hash.used < 12*segmentKeys {
 			x.unordered /= 64
 		}
 		s.unordered.add(x, &x.slot)

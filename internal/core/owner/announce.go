@@ -40,7 +40,8 @@ func (o *Owner) announceAll() {
 // announceSlice goes through the list of clients backwards, because a removal moves the last client into its place.
 func (o *Owner) announceSlice() (more bool) {
 	a := &o.announcing
-	if a.untold = min(a.untold, len(o.clientList)); a.untold == 0 {
+	a.untold = min(a.untold, len(o.clientList))
+	if a.untold == 0 {
 		a.untold, a.passOf = len(o.clientList), a.changes
 	}
 	for effort := o.config.Slice; effort > 0 && a.untold > 0; a.untold-- {

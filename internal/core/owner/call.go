@@ -242,7 +242,8 @@ func (o *Owner) chargePicks(rec *record) {
 func (o *Owner) answerWithdraw(l *Link, rec *record, r *wire.Request) {
 	reply := o.newAnswer(r.Txn, r.Id, wire.Status_WITHDRAWN)
 	if rec != nil {
-		if o.withdraw(rec, r.Id); rec.holds {
+		o.withdraw(rec, r.Id)
+		if rec.holds {
 			o.noteRollback(rec)
 		}
 		reply.RecordId, reply.Retained = rec.recordID, retainedIn(rec, keyspace.Table(r.Table))
@@ -341,7 +342,8 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 }
 
 func (o *Owner) packRanges(rec *record, table keyspace.Table) (ends, modes []byte) {
-	if o.ranges = rec.shard.locks.Ranges(rec.locks, table, o.ranges[:0]); len(o.ranges) == 0 {
+	o.ranges = rec.shard.locks.Ranges(rec.locks, table, o.ranges[:0])
+	if len(o.ranges) == 0 {
 		return nil, nil
 	}
 	o.keys, o.packed = o.keys[:0], o.packed[:0]

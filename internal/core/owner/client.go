@@ -174,7 +174,8 @@ type Promise struct{ Lease, Kept, Queued time.Duration }
 
 // Stamp puts p on r.
 func (p Promise) Stamp(r *wire.Reply) {
-	if r.LeaseNs, r.KeptMs, r.QueuedNs = int64(p.Lease), p.Kept.Milliseconds(), 0; p.Lease > 0 {
+	r.LeaseNs, r.KeptMs, r.QueuedNs = int64(p.Lease), p.Kept.Milliseconds(), 0
+	if p.Lease > 0 {
 		r.QueuedNs = int64(p.Queued)
 	}
 }
@@ -183,7 +184,8 @@ func (o *Owner) promise(l *Link) (p Promise) {
 	if !o.ignoresKill(l.client) {
 		p.Kept = max(0, min(l.lease, wire.MaxTrust))
 	}
-	if p.Lease = max(0, min(p.Kept, o.leaseEnd.Sub(l.heard))); l.credit.overloaded(o.now) {
+	p.Lease = max(0, min(p.Kept, o.leaseEnd.Sub(l.heard)))
+	if l.credit.overloaded(o.now) {
 		p.Queued = l.refund
 	}
 	return p
@@ -197,7 +199,8 @@ func (o *Owner) Renew(l *Link, r *wire.Request, now clock.Time) Promise {
 	if !l.Open() {
 		return Promise{}
 	}
-	if o.renew(l, r); r.Op == wire.Op_RENEW {
+	o.renew(l, r)
+	if r.Op == wire.Op_RENEW {
 		o.killKnown(l.client, r.Txn)
 	}
 	o.tellChanges(l)

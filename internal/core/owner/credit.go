@@ -105,10 +105,12 @@ func (o *Owner) lately(t clock.Time) bool { return t != 0 && o.now.Sub(t) < reme
 // after a break, hundreds come back at once with all that has piled up.
 func (o *Owner) openCredit(l *Link) {
 	c, last := l.credit, l.client.credit
-	if l.client.credit = c; c.exact > 0 {
+	l.client.credit = c
+	if c.exact > 0 {
 		return // another owner of the node has welcomed it
 	}
-	if c.exact = mostCredit; last != nil && last.overloaded(o.now.Add(-remembered)) {
+	c.exact = mostCredit
+	if last != nil && last.overloaded(o.now.Add(-remembered)) {
 		c.exact = float64(last.calls.Load())
 		set(&c.overloadedUntil, o.now.Add(remembered))
 	}
@@ -135,7 +137,8 @@ func (o *Owner) spend(l *Link, r *wire.Request) (owesReply bool) {
 		return false
 	}
 	c.adjust(r, o.now)
-	if o.limitCredit(l); c.overloaded(o.now) {
+	o.limitCredit(l)
+	if c.overloaded(o.now) {
 		o.lastOverloaded = o.now
 	}
 	return 2*c.spent.Add(1) >= int64(c.exact)
@@ -160,7 +163,8 @@ func (c *credit) adjust(r *wire.Request, now clock.Time) {
 	if now.Sub(s.last) > remembered || c.exact > s.credit+1 {
 		*s = shortage{first: now, credit: c.exact}
 	}
-	if s.last = now; now.Sub(s.first) >= overloadedAfter {
+	s.last = now
+	if now.Sub(s.first) >= overloadedAfter {
 		set(&c.overloadedUntil, now.Add(remembered))
 	}
 }

@@ -11,7 +11,8 @@ import (
 func callFor(o *Owner, l *Link, told *inbox, waited time.Duration, usesAll bool) *wire.Reply {
 	for i := range uint64(4000) {
 		r := lockKey(int64(l.client.id>>8+i), 1)
-		if r.Txn = 1 + i; usesAll {
+		r.Txn = 1 + i
+		if usesAll {
 			r.Unread = told.last().Credit - 1
 		}
 		l.NoteWait(waited)
@@ -54,7 +55,8 @@ func TestNoClientTalksDownTheCreditOfAnother(t *testing.T) {
 		for l, unread := range map[*Link]uint32{honest: 0, greedy: 1 << 31, late: 0, flooding: 1 << 31} {
 			r := lockKey(int64(l.client.id>>8+i), 1)
 			r.Txn = 1 + i
-			if r.Unread, r.Sent = unread, int64(now); l == late {
+			r.Unread, r.Sent = unread, int64(now)
+			if l == late {
 				r.Sent = -r.Sent
 			}
 			o.Receive(l, r, at(now))

@@ -72,7 +72,8 @@ func (o *Owner) takeUp(d *deferred) {
 	if s := o.servedFor(r); s != nil && !first.link.closed {
 		done := o.step(first.link, s, r)
 		o.sendPiggybacks(first.link)
-		if o.work(s); !done {
+		o.work(s)
+		if !done {
 			return
 		}
 	}

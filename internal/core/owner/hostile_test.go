@@ -135,7 +135,8 @@ func TestWhatAClientLeavesBehindDoesNotKeepItsConnection(t *testing.T) {
 		conn := weak.Make(in)
 		o.Receive(l, leave, at(0))
 		o.Disconnect(l)
-		if runtime.GC(); conn.Value() != nil {
+		runtime.GC()
+		if conn.Value() != nil {
 			t.Errorf("a %v keeps a closed connection in memory", leave.Op)
 		}
 		runtime.KeepAlive(o)
@@ -174,7 +175,8 @@ func TestWatchesLeaveRoomForLinks(t *testing.T) {
 	for o.config.Memory.Admits(watchBytes) {
 		o.config.Memory.Reserve(watchBytes)
 	}
-	if o.Receive(l, watchFor(1, 1), at(0)); in.last().Kind != wire.Kind_GONE {
+	o.Receive(l, watchFor(1, 1), at(0))
+	if in.last().Kind != wire.Kind_GONE {
 		t.Error("a watch was given memory that no transaction could have")
 	}
 }

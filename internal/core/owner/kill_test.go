@@ -24,7 +24,8 @@ func newKillScene(t *testing.T, o *Owner) *killScene {
 	s := &killScene{Owner: o}
 	s.link, s.in = connect(o, 1, at(0))
 	o.Receive(s.link, lockKey(1, 1), at(0))
-	if s.id = o.shards[0].records[0].id(); !o.Kill(s.id, "stuck", at(0)) {
+	s.id = o.shards[0].records[0].id()
+	if !o.Kill(s.id, "stuck", at(0)) {
 		t.Fatal("there was nothing to kill")
 	}
 	return s
@@ -66,7 +67,8 @@ func TestAClientThatIgnoresAKillLosesItsTrustAndThenTheLocks(t *testing.T) {
 	if s.in.replies[0].LeaseNs+s.in.last().LeaseNs > 0 || s.renew(s.id.Seq+1) > 0 {
 		t.Fatalf("a new link, or word of another kill, earned a lease: %v", s.in.replies)
 	}
-	if s.runUntil(5*time.Second, 0); s.holds() || at(s.elapsed) <= s.trusted {
+	s.runUntil(5*time.Second, 0)
+	if s.holds() || at(s.elapsed) <= s.trusted {
 		t.Fatalf("after %v: holds %v, trusted for another %v", s.elapsed, s.holds(), s.trusted.Sub(at(s.elapsed)))
 	}
 	if s.in.closed || s.renew(0) == 0 {
@@ -80,10 +82,12 @@ func TestAClientThatLearnsOfAKillLateIsServedAtOnceAndHasTimeToUndo(t *testing.T
 	if s.renew(0) > 0 || s.renew(s.id.Seq) == 0 || s.in.closed {
 		t.Fatalf("it was sent %v", s.in.last())
 	}
-	if s.runUntil(4900*time.Millisecond, 0); !s.holds() {
+	s.runUntil(4900*time.Millisecond, 0)
+	if !s.holds() {
 		t.Fatalf("the lock went after %v", s.elapsed)
 	}
-	if s.runUntil(7*time.Second, s.id.Seq); s.holds() {
+	s.runUntil(7*time.Second, s.id.Seq)
+	if s.holds() {
 		t.Fatal("saying so again and again keeps the lock")
 	}
 }
@@ -108,7 +112,8 @@ func TestAKillWaitsOutTheLeaseThatAShardsLastOwnerGave(t *testing.T) {
 	if err := s.Stage(snapshot, now); err != nil || s.Open(1, 2, true, now) != nil || len(s.recordsOf(s.id)) != 2 {
 		t.Fatal("the move failed", err)
 	}
-	if s.runUntil(7*time.Second, 0); s.holds() || at(s.elapsed) <= trusted {
+	s.runUntil(7*time.Second, 0)
+	if s.holds() || at(s.elapsed) <= trusted {
 		t.Fatalf("after %v: holds %v, trusted for another %v", s.elapsed, s.holds(), trusted.Sub(at(s.elapsed)))
 	}
 }

@@ -141,7 +141,8 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
 	o.chargePicks(rec)
 	o.setSettlement(rec, saved.Settlement)
-	if rec.holds = locks.HoldsAny(); rec.holds && locks.State() != locktable.Long {
+	rec.holds = locks.HoldsAny()
+	if rec.holds && locks.State() != locktable.Long {
 		o.restartTimer(rec) // its client will say again how it is getting on
 	}
 	rec.began = o.now.Add(-time.Duration(saved.AgeNs))

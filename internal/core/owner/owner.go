@@ -228,7 +228,8 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.stepForPiggybacks(l, r)
 	}
 	o.sendPiggybacks(l)
-	if l.unanswered++; l.unanswered > mostUnanswered || owesReply && l.credit.spent.Load() > 0 {
+	l.unanswered++
+	if l.unanswered > mostUnanswered || owesReply && l.credit.spent.Load() > 0 {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
 }

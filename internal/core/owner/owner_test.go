@@ -93,7 +93,8 @@ func TestAMoveKeepsHoldersUntilTheirLeaseEnds(t *testing.T) {
 	to.Receive(waiter, lockKey(1, 2), at(900*time.Millisecond))
 	for now := time.Second; in.last().Kind != wire.Kind_ANSWER && now < 2*time.Second; now += 100 * time.Millisecond {
 		to.Tick(at(now))
-		if to.Work(at(now)); in.last().Kind == wire.Kind_ANSWER && now <= time.Second {
+		to.Work(at(now))
+		if in.last().Kind == wire.Kind_ANSWER && now <= time.Second {
 			t.Fatal("granted within the holder's lease")
 		}
 	}
@@ -211,7 +212,8 @@ func FuzzProbe(f *testing.F) {
 // Its waiter is granted and its release acknowledged only after the last slice, and meanwhile it costs no detection message.
 func TestALargeTransactionIsReleasedInSlices(t *testing.T) {
 	o := New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20), Slice: 1})
-	if o.SetLease(at(time.Hour), at(0)); o.Open(0, 1, false, at(0)) != nil {
+	o.SetLease(at(time.Hour), at(0))
+	if o.Open(0, 1, false, at(0)) != nil {
 		t.Fatal("the shard did not open")
 	}
 	large, told := connect(o, 1, at(0))
@@ -224,7 +226,8 @@ func TestALargeTransactionIsReleasedInSlices(t *testing.T) {
 	o.Receive(waiter, lockKey(1, 1), at(0))
 	told.replies = nil
 	o.Receive(large, &wire.Request{Op: wire.Op_RELEASE, Id: 11, Txn: 1, Epoch: 1}, at(0))
-	if o.Tick(at(10 * time.Millisecond)); len(told.replies) > 0 {
+	o.Tick(at(10 * time.Millisecond))
+	if len(told.replies) > 0 {
 		t.Fatalf("while it still blocks the waiter, it is sent %v", told.replies)
 	}
 	for o.Busy() {

@@ -46,7 +46,8 @@ func (o *Owner) notifyForNewWaits() {
 			}
 			o.afford(walk.Done())
 			o.work(rec.shard) // reading the edges can let a call pass
-			if effort -= 8 + spent; rec.shard.task.queued {
+			effort -= 8 + spent
+			if rec.shard.task.queued {
 				return // that was a whole slice
 			}
 		}
@@ -56,7 +57,8 @@ func (o *Owner) notifyForNewWaits() {
 // notifyBlockers is the round that makes up for lost probes, and finds the cycles that no new wait closed.
 // One that has too many blockers to finish in time goes on, in place of the next.
 func (o *Owner) notifyBlockers() {
-	if o.relay.Forget(); !o.afford(len(o.unlisted) == 0 && len(o.unnotified) == 0) {
+	o.relay.Forget()
+	if !o.afford(len(o.unlisted) == 0 && len(o.unnotified) == 0) {
 		return
 	}
 	for _, s := range o.shards {
@@ -136,7 +138,8 @@ func (o *Owner) probe(rec *record, p *wire.Probe) {
 		}
 	case len(rec.waiting) > 0:
 		slow := deadlock.CallsForSweep(p, o.now.Sub(rec.waiting[0].since))
-		if o.wantsSweep = o.wantsSweep || slow; !slow || !p.Fresh { // a fresh one was only to save time
+		o.wantsSweep = o.wantsSweep || slow
+		if !slow || !p.Fresh { // a fresh one was only to save time
 			o.search(rec, locktable.Walk{}, p)
 		}
 	}

@@ -99,8 +99,10 @@ func (o *Owner) reviewHolders() {
 			continue
 		}
 		state := locktable.Long
-		if rec.timer.stop(); rec.said.Active() && rec.said != locktable.Running {
-			if o.restartTimer(rec); o.hears(rec.client) {
+		rec.timer.stop()
+		if rec.said.Active() && rec.said != locktable.Running {
+			o.restartTimer(rec)
+			if o.hears(rec.client) {
 				state = rec.said
 			}
 		}
@@ -165,7 +167,8 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	reply := o.newReply(wire.Kind_QUEUED)
 	q := rec.locks.Queuing(w.id)
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
-	if reply.Confined, reply.Replaces, reply.Next, reply.Outside = q.Confined, q.Replaces, q.Next, q.Outside; q.Stuck {
+	reply.Confined, reply.Replaces, reply.Next, reply.Outside = q.Confined, q.Replaces, q.Next, q.Outside
+	if q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
 		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {
 			reply.Obstacle.Root = holder.root.Wire()
@@ -193,7 +196,8 @@ func (o *Owner) admit() {
 	closed := o.closed
 	o.closed, o.nextAdmit = nil, o.now.Add(admitEvery)
 	for _, s := range closed {
-		if s.closed = false; o.serves(s) {
+		s.closed = false
+		if o.serves(s) {
 			s.locks.Admit()
 			o.schedule(s)
 		}

@@ -167,7 +167,8 @@ func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
 	}
 	w := rec.waiting[i]
 	rec.waiting = fifo.Delete(rec.waiting, i)
-	if rec.shard.waiting--; !w.passive {
+	rec.shard.waiting--
+	if !w.passive {
 		rec.lastCall = o.now
 		o.noteWaited(o.now.Sub(w.since))
 	}
@@ -182,7 +183,8 @@ func (o *Owner) withdraw(rec *record, id uint64) waitingCall {
 func (o *Owner) fork(rec *record, r *wire.Request) {
 	rec.locks.Fork()
 	// Only its first call can have been alone.
-	if rec.weigh(r); len(rec.waiting) > 0 && !rec.waiting[0].told {
+	rec.weigh(r)
+	if len(rec.waiting) > 0 && !rec.waiting[0].told {
 		o.tellQueued(rec, &rec.waiting[0])
 	}
 	// A lock that it has gained elsewhere can close a cycle through a call that has been waiting here.

@@ -6,7 +6,8 @@ import "rowlock/internal/net/wire"
 // It is acknowledged only when the last of its calls and locks has gone, so rule 16 holds however large it is.
 func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) (done bool) {
 	if rec != nil {
-		if o.gatherWakeQueue(rec); !o.end(rec) {
+		o.gatherWakeQueue(rec)
+		if !o.end(rec) {
 			return false
 		}
 	}
@@ -55,7 +56,8 @@ func (o *Owner) reapSlice() (more bool) {
 	for effort := o.config.Slice; effort > 0 && r.left > 0; effort-- {
 		switch c := o.clientList[r.left-1]; {
 		case len(c.list) <= r.spared:
-			if r.left, r.spared = r.left-1, 0; c.link == nil && len(c.list) == 0 {
+			r.left, r.spared = r.left-1, 0
+			if c.link == nil && len(c.list) == 0 {
 				o.forgetClient(r.left)
 			}
 		case o.now < c.expires:
@@ -66,10 +68,12 @@ func (o *Owner) reapSlice() (more bool) {
 			// Its waiting calls go too, and only a new connection makes it ask again.
 			o.refuse(c.link, "the client's lease ran out")
 			rec := c.list[len(c.list)-1-r.spared]
-			if o.schedule(rec.shard); rec.ending == nil {
+			o.schedule(rec.shard)
+			if rec.ending == nil {
 				o.counts.Reaped++
 			}
-			if effort -= 4; !o.end(rec) {
+			effort -= 4
+			if !o.end(rec) {
 				return true
 			}
 		}

@@ -98,7 +98,8 @@ func (o *Owner) readEdgesForProbes(rec *record, walk *locktable.Walk) (edges []l
 	resumed := walk.Begun()
 	edges = o.readEdges(rec, walk)
 	rec.fans = len(edges) > 1 || resumed || !walk.Done()
-	if effort = len(edges); !walk.Done() {
+	effort = len(edges)
+	if !walk.Done() {
 		effort = o.config.Slice
 	}
 	if rec.fans { // one edge is free, or a burst of calls behind a settlement would call for a sweep

@@ -57,7 +57,8 @@ func (s *Shared) takeTally(client uint64) *tally {
 func (s *Shared) dropTally(client uint64, memory *locktable.Memory) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tallies[client].owners--; s.tallies[client].owners == 0 {
+	s.tallies[client].owners--
+	if s.tallies[client].owners == 0 {
 		s.tallies[client].freeRoom(memory)
 		delete(s.tallies, client)
 	}

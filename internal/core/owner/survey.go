@@ -108,7 +108,8 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 		if o.surveyRecord(v, s.records[v.left-1]) {
 			return true
 		}
-		if v.left, v.at = v.left-1, (deadlock.TxnID{}); v.left == 0 {
+		v.left, v.at = v.left-1, (deadlock.TxnID{})
+		if v.left == 0 {
 			v.shard++
 		}
 	}
@@ -132,7 +133,8 @@ func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
 		tables = rec.locks.Tables()
 	}
 	i := v.item
-	switch v.item++; {
+	v.item++
+	switch {
 	case i < tables:
 		o.surveyHolding(v, rec, i)
 	case v.Waits && i-tables < len(rec.waiting):

@@ -159,7 +159,8 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 			j.add(rec, e)
 		}
 	}
-	if j.room -= taken; j.room == 0 || j.walk.Done() {
+	j.room -= taken
+	if j.room == 0 || j.walk.Done() {
 		j.waiter = bookmark{}
 	}
 	if j.room == 0 && !j.walk.Done() && len(j.Request.Wide) == 0 {

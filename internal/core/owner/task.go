@@ -54,7 +54,8 @@ type slicer struct {
 func (o *Owner) newSlicer() *slicer { return &slicer{owner: o} }
 
 func (s *slicer) did(effort int) {
-	if s.effort += effort; s.effort >= s.owner.config.Slice {
+	s.effort += effort
+	if s.effort >= s.owner.config.Slice {
 		s.effort = 0
 		s.owner.concurrently(func() {})
 	}

@@ -71,7 +71,8 @@ func (o *Owner) letWakeQueueGo(s *shard) {
 func (o *Owner) tendWakeQueues() {
 	wakeQueues := o.wakeQueues[:0]
 	for _, s := range o.wakeQueues {
-		if o.work(s); s.locks.HasWakeQueue() {
+		o.work(s)
+		if s.locks.HasWakeQueue() {
 			wakeQueues = append(wakeQueues, s)
 		} else {
 			s.pace = pace{}

@@ -182,7 +182,8 @@ func (o *Owner) letReturn() {
 	}
 	for len(o.returning) > 0 && o.now >= o.nextReturn {
 		w := o.nextReturning()
-		if o.config.Memory.Free(watchBytes); w.link.closed {
+		o.config.Memory.Free(watchBytes)
+		if w.link.closed {
 			continue // nobody comes back, so it takes no turn
 		}
 		gap := max(longestWakeGap, w.link.credit.leastGap())

@@ -25,7 +25,8 @@ func TestAClientSpeaksOnlyOfItsOwnYield(t *testing.T) {
 	}}
 	lock(holder, "refund")
 	progress(wire.Progress_YIELDING)
-	if o.Receive(holder, forged, at(0)); len(o.Yields()) > 0 {
+	o.Receive(holder, forged, at(0))
+	if len(o.Yields()) > 0 {
 		t.Fatalf("it held up nobody, and is remembered as %+v", o.Yields())
 	}
 	lock(waiter, "payment")

@@ -104,7 +104,8 @@ func (c *Conn) write() (more bool) {
 	if _, err := c.stream.Write(*b); err != nil {
 		c.Close()
 	}
-	if *b = (*b)[:0]; cap(*b) <= keptBuffer {
+	*b = (*b)[:0]
+	if cap(*b) <= keptBuffer {
 		buffers.Put(b)
 	}
 	c.mu.Lock()
@@ -184,7 +185,8 @@ func (c *Conn) Close() { _ = c.socket.Close() }
 // Free is the last thing that the reader does with a connection that it has given to a Poller.
 func (c *Conn) Free() {
 	c.Close()
-	if c.AwaitSent(); c.socket.file != nil {
+	c.AwaitSent()
+	if c.socket.file != nil {
 		c.socket.file.close()
 	}
 }

@@ -112,7 +112,8 @@ func FuzzRead(f *testing.F) {
 					return
 				}
 			}
-			if rest = rest[headerLen:]; len(message) > wire.MaxRequest || !bytes.HasPrefix(rest, message) {
+			rest = rest[headerLen:]
+			if len(message) > wire.MaxRequest || !bytes.HasPrefix(rest, message) {
 				t.Fatalf("read %x from %x", message, rest)
 			}
 			rest = rest[len(message):]

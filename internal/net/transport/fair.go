@@ -52,7 +52,8 @@ func (s *Share) next() *Share {
 		return nil
 	}
 	child, inOrder := s.byTime[0], s.owed < 0
-	if s.level = max(s.level, child.had); inOrder {
+	s.level = max(s.level, child.had)
+	if inOrder {
 		child = s.oldest
 	}
 	s.remove(child)
@@ -61,7 +62,8 @@ func (s *Share) next() *Share {
 	if child.reader == nil {
 		leaf = child.next()
 	}
-	if child.waiting = child.oldest != nil; child.waiting {
+	child.waiting = child.oldest != nil
+	if child.waiting {
 		s.append(child)
 	} else {
 		heap.Remove(&s.byTime, child.index)
@@ -73,7 +75,8 @@ func (s *Share) next() *Share {
 func (s *Share) charge(took time.Duration) {
 	for ; s.parent != nil; s = s.parent {
 		p := s.parent
-		if s.had = min(s.had+took, p.level+mostDebt); s.waiting {
+		s.had = min(s.had+took, p.level+mostDebt)
+		if s.waiting {
 			heap.Fix(&p.byTime, s.index)
 		}
 		switch {
@@ -88,7 +91,8 @@ func (s *Share) charge(took time.Duration) {
 }
 
 func (s *Share) append(child *Share) {
-	if child.older, child.newer = s.newest, nil; s.newest == nil {
+	child.older, child.newer = s.newest, nil
+	if s.newest == nil {
 		s.oldest = child
 	} else {
 		s.newest.newer = child

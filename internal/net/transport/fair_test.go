@@ -19,7 +19,8 @@ type turnConn struct {
 }
 
 func (r *turnRig) add(caller *Share, count int, cost, rest time.Duration) (c *turnConn) {
-	if caller.parent = &r.callers; r.conns == nil {
+	caller.parent = &r.callers
+	if r.conns == nil {
 		r.conns = map[*Share]*turnConn{}
 	}
 	for range count {
@@ -61,7 +62,8 @@ func TestAFloodDelaysAThinConnectionByAFewTurns(t *testing.T) {
 		}
 		r.add(flooder, 1000, time.Millisecond, 0)
 		thin := r.add(other, 1, 10*time.Microsecond, 200*time.Millisecond)
-		if r.run(20 * time.Second); thin.waited > 3*time.Millisecond {
+		r.run(20 * time.Second)
+		if thin.waited > 3*time.Millisecond {
 			t.Errorf("with the flood's certificate: %t; it waited for %v", sameCaller, thin.waited)
 		}
 	}
@@ -71,7 +73,8 @@ func TestCallersThatWantMoreGetEqualTime(t *testing.T) {
 	r := new(turnRig)
 	r.add(new(Share), 1000, 5*time.Millisecond, 0)
 	single := r.add(new(Share), 1, 100*time.Microsecond, 0)
-	if r.run(10 * time.Second); single.used < 4900*time.Millisecond || single.used > 5100*time.Millisecond {
+	r.run(10 * time.Second)
+	if single.used < 4900*time.Millisecond || single.used > 5100*time.Millisecond {
 		t.Errorf("one cheap connection had %v of 10 s, beside a thousand costly ones", single.used)
 	}
 }
@@ -81,7 +84,8 @@ func TestAConnectionThatHasHadMuchStillGetsItsTurn(t *testing.T) {
 	r, caller := new(turnRig), new(Share)
 	r.add(caller, 200, 100*time.Microsecond, 0)
 	costly := r.add(caller, 1, 10*time.Millisecond, 0)
-	if r.run(10 * time.Second); costly.waited == 0 || costly.waited > 60*time.Millisecond {
+	r.run(10 * time.Second)
+	if costly.waited == 0 || costly.waited > 60*time.Millisecond {
 		t.Errorf("it waited for %v", costly.waited)
 	}
 }

@@ -55,7 +55,8 @@ func NewPoller() *Poller {
 		return nil
 	}
 	p := &Poller{epoll: epoll, readers: map[int32]*reader{}}
-	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil || p.watch(p.wake, unix.EPOLLIN) != nil {
+	p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil || p.watch(p.wake, unix.EPOLLIN) != nil {
 		unix.Close(epoll)
 		return nil
 	}
@@ -189,7 +190,8 @@ func (p *Poller) beginTurn() *reader {
 		p.running.Go(p.catchUp)
 	}
 	r := p.callers.next().reader
-	if p.waiting--; r.file.drained {
+	p.waiting--
+	if r.file.drained {
 		r.file.readable, r.file.drained = true, false
 		r.conn.arrived, r.arrived = r.arrived, 0
 	}
@@ -280,7 +282,8 @@ func (s *socket) detach() bool {
 }
 
 func (f *file) read(b []byte) (int, error) {
-	if f.drained = !f.readable; f.drained {
+	f.drained = !f.readable
+	if f.drained {
 		return 0, errDrained
 	}
 	f.readable = false

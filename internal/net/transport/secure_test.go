@@ -25,7 +25,8 @@ type shredder struct {
 func (s shredder) Write(b []byte) (int, error) {
 	for rest := b; len(rest) > 0; {
 		n, err := s.Conn.Write(rest[:min(len(rest), 1+s.random.IntN(s.most))])
-		if rest = rest[n:]; err != nil {
+		rest = rest[n:]
+		if err != nil {
 			return 0, err
 		}
 		time.Sleep(20 * time.Microsecond)
@@ -55,14 +56,16 @@ func TestThePollerReadsTLSHoweverItIsCut(t *testing.T) {
 			// Nothing is read back until all is written, so the echoes pile up in the other direction.
 			for rest := stream; len(rest) > 0; {
 				n, err := client.Write(rest[:min(len(rest), c.record)])
-				if rest = rest[n:]; err != nil {
+				rest = rest[n:]
+				if err != nil {
 					t.Fatal(err)
 				}
 			}
 			echoed := new(bytes.Buffer)
 			for buffer := make([]byte, 64<<10); echoed.Len() < len(greeting)+len(stream); {
 				n, err := client.Read(buffer)
-				if echoed.Write(buffer[:n]); err != nil {
+				echoed.Write(buffer[:n])
+				if err != nil {
 					t.Fatalf("after %d of %d bytes: %v", echoed.Len(), len(stream), err)
 				}
 			}

@@ -31,7 +31,8 @@ import (
 )
 
 func must(t *testing.T, err error) {
-	if t.Helper(); err != nil {
+	t.Helper()
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -63,7 +64,8 @@ func served(t *testing.T, n local.Node, dir string) string {
 		}
 	}
 	client, err := rowlock.Dial(t.Context(), []string{n.Addr}, rowlock.WithTLS(certstest.Presenting(t, dir)))
-	if note("link", err == nil); err == nil {
+	note("link", err == nil)
+	if err == nil {
 		client.Close()
 	}
 	note("addr", status(web(t, dir), "GET", "https://"+n.Addr+"/healthz") != 0)

@@ -78,7 +78,8 @@ const (
 )
 
 func check(t *testing.T, err error) {
-	if t.Helper(); err != nil {
+	t.Helper()
+	if err != nil {
 		t.Fatal(err)
 	}
 }
@@ -266,7 +267,8 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 				err := transact(ctx, rand.Int64())
 				mu.Lock()
 				defer mu.Unlock()
-				if times[way] = append(times[way], time.Since(began)); err != nil {
+				times[way] = append(times[way], time.Since(began))
+				if err != nil {
 					failures[way] = append(failures[way], err)
 				}
 			})
@@ -276,7 +278,8 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 	p99 := map[string]time.Duration{}
 	for way, all := range times {
 		slices.Sort(all)
-		if p99[way] = all[len(all)*99/100].Round(10 * time.Microsecond); len(failures[way]) > 0 {
+		p99[way] = all[len(all)*99/100].Round(10 * time.Microsecond)
+		if len(failures[way]) > 0 {
 			b.t.Errorf("%d of %d transactions that use %s failed, the first with: %v", len(failures[way]), len(all), way, failures[way][0])
 		}
 	}
@@ -292,7 +295,8 @@ func (b *bystanders) scrape() string {
 	var page []byte
 	if err == nil {
 		defer response.Body.Close()
-		if page, err = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		page, err = io.ReadAll(response.Body)
+		if response.StatusCode != http.StatusOK {
 			err = fmt.Errorf("%s: %s", response.Status, page)
 		}
 	}

@@ -66,7 +66,8 @@ func (c *webConn) Read(b []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if c.started, c.http2 = true, string(start) == http2Preface[:len(start)]; c.http2 {
+		c.started, c.http2 = true, string(start) == http2Preface[:len(start)]
+		if c.http2 {
 			if err := c.account.own.Grow(http2Cost); err != nil {
 				return 0, err
 			}

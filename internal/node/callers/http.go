@@ -151,12 +151,14 @@ func (w *answerWriter) Write(b []byte) (int, error) {
 	w.charge.EndTurn()
 	if more := len(b) - max(w.paid, smallWrite); more > 0 {
 		// The bytes exist already, so it is too late to refuse them.
-		if w.paid = len(b); w.charge.Grow(2*int64(more)) != nil {
+		w.paid = len(b)
+		if w.charge.Grow(2*int64(more)) != nil {
 			w.conn.account.close(evicted)
 		}
 	}
 	w.flushed = false
-	if w.written += len(b); w.written > smallWrite/2 { // less goes into the server's buffer
+	w.written += len(b)
+	if w.written > smallWrite/2 { // less goes into the server's buffer
 		defer w.watch().Stop()
 	}
 	return w.ResponseWriter.Write(b)

@@ -63,7 +63,8 @@ func (o *offenders) note(a *account, why offence) {
 		r = &record{Offender: key}
 		o.records[key] = r
 	}
-	if r.Times, r.last = r.Times+1, now; now >= max(r.logAgain, o.logFree) {
+	r.Times, r.last = r.Times+1, now
+	if now >= max(r.logAgain, o.logFree) {
 		r.logAgain, o.logFree = now.Add(logAgainAfter), now.Add(logGap)
 		// The log may be on a disk that has stalled.
 		go o.log.Warn("limiting a caller", "caller", r.Caller, "from", a.from.String(), "reason", r.Reason, "in", a.pool.what, "times", r.Times)

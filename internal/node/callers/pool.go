@@ -134,7 +134,8 @@ func (a *account) request(bytes int64) *Charge {
 	c := &Charge{account: a, since: clock.Now()}
 	a.charges[c] = struct{}{}
 	c.set(bytes, revocable)
-	if a.pool.makeRoom(nil); a.hangUp == nil {
+	a.pool.makeRoom(nil)
+	if a.hangUp == nil {
 		return nil
 	}
 	return c
@@ -233,11 +234,13 @@ func (c *Charge) Unreserve() {
 
 func (c *Charge) unreserve() {
 	a := c.account
-	if c.since = clock.Now(); c.kind == revocable || a.hangUp == nil {
+	c.since = clock.Now()
+	if c.kind == revocable || a.hangUp == nil {
 		return
 	}
 	c.set(c.bytes, revocable)
-	if a.waiting--; a.waiting == 0 {
+	a.waiting--
+	if a.waiting == 0 {
 		a.own.set(a.own.bytes, revocable)
 		a.own.since = c.since
 	}
@@ -287,7 +290,8 @@ func (a *account) closeLocked(why offence) {
 	if why != "" {
 		a.pool.offenders.note(a, why)
 		now, stalled := clock.Now(), a.stalled() > 0
-		if a.hangUp(stalled && now < a.caller.suspectUntil); stalled {
+		a.hangUp(stalled && now < a.caller.suspectUntil)
+		if stalled {
 			a.caller.suspectUntil = now.Add(suspectFor)
 		}
 	}

@@ -85,7 +85,8 @@ func (s *stranger) Read(b []byte) (n int, err error) {
 		defer func() { err = cmp.Or(err, s.takeTurn(false)) }()
 	}
 	n, err = s.Conn.Read(b[:min(len(b), s.left)])
-	if s.left -= n; err == nil {
+	s.left -= n
+	if err == nil {
 		err = s.account.own.Grow(2 * int64(n))
 	}
 	return n, err
@@ -133,7 +134,8 @@ const shift = time.Millisecond
 
 func (t *handshakeTurns) end(took time.Duration) {
 	if t.rests {
-		if t.worked += took; t.worked >= shift {
+		t.worked += took
+		if t.worked >= shift {
 			t.worked = 0
 			time.Sleep(shift)
 		}

@@ -51,7 +51,8 @@ func TestAWebPageCannotReachEtcd(t *testing.T) {
 		r.Header.Set("X-Etcd-Cluster-ID", members.Header.Get("X-Etcd-Cluster-ID"))
 		r.Header.Set("X-Server-Version", version.Version)
 		r.Header.Set("X-Min-Cluster-Version", version.MinClusterVersion)
-		if r.Host = page.host; page.origin != "" {
+		r.Host = page.host
+		if page.origin != "" {
 			r.Header.Set("Origin", page.origin)
 		}
 		if response, err := webClient("", false).Do(r); err == nil {
@@ -116,7 +117,8 @@ func TestEveryWaitForACallerHasADeadline(t *testing.T) {
 		},
 	} {
 		waiting.Go(func() {
-			if untilClosed(); ctx.Err() != nil {
+			untilClosed()
+			if ctx.Err() != nil {
 				t.Errorf("the node put up with %s for a minute", name)
 			}
 		})

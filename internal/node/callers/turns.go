@@ -44,7 +44,8 @@ func (q *queue) next() (request chan struct{}) {
 		return request
 	}
 	child := slices.MinFunc(q.children, func(a, b *queue) int { return cmp.Compare(a.had, b.had) })
-	if request, q.level = child.next(), child.had; child.empty() {
+	request, q.level = child.next(), child.had
+	if child.empty() {
 		q.children = slices.DeleteFunc(q.children, func(c *queue) bool { return c == child })
 	}
 	return request

@@ -70,7 +70,8 @@ const (
 func (b *chargedBody) Read(p []byte) (int, error) {
 	b.charge.EndTurn()
 	n, err := b.ReadCloser.Read(p)
-	if b.read += n; n > 0 && b.read > freeBytes {
+	b.read += n
+	if n > 0 && b.read > freeBytes {
 		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil {
 			return 0, exhausted(refused)
 		}

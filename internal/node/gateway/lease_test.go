@@ -151,10 +151,12 @@ func TestAnUnusedGatewayOpensNoLink(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	})}})
 	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: "unknown"})), connect.CodeAborted)
-	if time.Sleep(100 * time.Millisecond); dials.Load() != 0 {
+	time.Sleep(100 * time.Millisecond)
+	if dials.Load() != 0 {
 		t.Fatal("it dialled before any transaction began")
 	}
-	if begin(t, locks, 0); dials.Load() == 0 {
+	begin(t, locks, 0)
+	if dials.Load() == 0 {
 		t.Fatal("it began a transaction without dialling")
 	}
 }

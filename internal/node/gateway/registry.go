@@ -77,7 +77,8 @@ func (r *registry) finish(s *session, failed bool) bool {
 		queue, keep, kept = &r.failed, keepFailed, s
 	}
 	r.finished[s.handle] = kept
-	if *queue = append(*queue, s.handle); len(*queue) > keep {
+	*queue = append(*queue, s.handle)
+	if len(*queue) > keep {
 		delete(r.finished, (*queue)[0])
 		*queue = (*queue)[1:]
 	}

@@ -202,7 +202,8 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		}
 		if err != nil {
 			renewal.Ended = "ended"
-			if reasons++; reasons <= maxReasons {
+			reasons++
+			if reasons <= maxReasons {
 				renewal.Ended = brief(err)
 			}
 		}

@@ -51,7 +51,8 @@ func TestCallersMeetTheSameLocksAsGoClients(t *testing.T) {
 		t.Fatalf("the fences of keys 1, 2 and 1 are %v", f)
 	}
 	must(locks.Validate(ctx, &pb.ValidateRequest{Txn: txn}))(t)
-	if must(locks.Release(ctx, &pb.ReleaseRequest{Txn: txn}))(t); held(t, c, table, 1) {
+	must(locks.Release(ctx, &pb.ReleaseRequest{Txn: txn}))(t)
+	if held(t, c, table, 1) {
 		t.Fatal("the range outlived its release")
 	}
 }
@@ -142,7 +143,8 @@ func TestFailuresHaveStandardCodesAndCostNoLock(t *testing.T) {
 	wantCode(t, second(locks.LockRange(soon(t), &pb.LockRangeRequest{Txn: txn, Mode: pb.Mode_SHARED})), connect.CodeInvalidArgument)
 	// Only the node that began a transaction can say that its locks are gone.
 	wantCode(t, second(locksAt(t, shared.Nodes()[1].HTTP).Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
-	if must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t); !held(t, c, table, 1) {
+	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t)
+	if !held(t, c, table, 1) {
 		t.Fatal("the transaction lost its lock")
 	}
 }
@@ -192,12 +194,14 @@ func TestALateUnlockFreesNothingTakenAfterIt(t *testing.T) {
 	lock := exclusive(txn, table, 1, 2)
 	must(locks.Lock(ctx, lock))(t)
 	unlock := &pb.UnlockRequest{Txn: txn, Rollbacks: 1, Savepoint: savepoint, Table: lock.Table, Keys: lock.Keys[:1]}
-	if must(locks.Unlock(ctx, unlock))(t); held(t, c, table, 1) || !held(t, c, table, 2) {
+	must(locks.Unlock(ctx, unlock))(t)
+	if held(t, c, table, 1) || !held(t, c, table, 2) {
 		t.Fatal("key 1 should be free, and 2 held")
 	}
 	lock.Rollbacks = 1
 	must(locks.Lock(ctx, lock))(t)
-	if must(locks.Unlock(ctx, unlock))(t); !held(t, c, table, 1) {
+	must(locks.Unlock(ctx, unlock))(t)
+	if !held(t, c, table, 1) {
 		t.Fatal("the repeated unlock has freed a later lock")
 	}
 }
@@ -283,7 +287,8 @@ func TestACallerThatFillsItsShareCanStillRenewAndRelease(t *testing.T) {
 	var err error
 	idle := begin(t, locks, minute)
 	for open := 0; err == nil; open++ {
-		if _, err = locks.Begin(t.Context(), &pb.BeginRequest{LeaseMs: minute}); open > memory/4/2048 {
+		_, err = locks.Begin(t.Context(), &pb.BeginRequest{LeaseMs: minute})
+		if open > memory/4/2048 {
 			t.Fatalf("%d transactions are open", open)
 		}
 	}

@@ -94,7 +94,8 @@ func (s *session) reap() {
 // end stops all further promises. The first cause stays. s.mu is held.
 func (s *session) end(cause error) {
 	if s.ended == nil {
-		if s.ended = s.txn.Err(); !errors.Is(s.ended, rowlock.ErrAborted) {
+		s.ended = s.txn.Err()
+		if !errors.Is(s.ended, rowlock.ErrAborted) {
 			s.ended = cause
 		}
 	}
@@ -160,7 +161,8 @@ func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error
 		until = s.expires
 	}
 	trust := max(0, clock.Discount(until.Sub(arrived)))
-	if covered = !until.Before(s.promised); covered {
+	covered = !until.Before(s.promised)
+	if covered {
 		s.promised = until
 	}
 	return uint32(trust.Milliseconds()), covered, nil

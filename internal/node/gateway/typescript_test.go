@@ -112,7 +112,8 @@ func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
 		}
 	}
 
-	if t.Log(all.said); aborted == 0 {
+	t.Log(all.said)
+	if aborted == 0 {
 		t.Error("the owner's death cost no transaction its locks")
 	}
 	for account, list := range all.relied {

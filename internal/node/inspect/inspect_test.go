@@ -36,7 +36,8 @@ func newScene(t *testing.T, cluster *local.Cluster) *scene {
 }
 
 func (s *scene) must(err error) {
-	if s.Helper(); err != nil {
+	s.Helper()
+	if err != nil {
 		s.Fatal(err)
 	}
 }
@@ -72,7 +73,8 @@ func (s *scene) awaitWaiting(calls int) api.Waits {
 	defer cancel()
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		w, err := s.Waits(ctx, s.addr, api.Query{})
-		if s.must(err); w.TotalWaiting == calls {
+		s.must(err)
+		if w.TotalWaiting == calls {
 			// The count may have been reached while that survey was under way.
 			w, err = s.Waits(ctx, s.addr, api.Query{})
 			s.must(err)
@@ -168,7 +170,8 @@ func followChain(s *scene) {
 	}
 	w, err := s.Waits(s.Context(), s.addr, api.Query{Label: "leaf"})
 	s.must(err)
-	if s.wantChains(w, "root/2 >middle/1 >>leaf/0"); len(w.Links) != 3 {
+	s.wantChains(w, "root/2 >middle/1 >>leaf/0")
+	if len(w.Links) != 3 {
 		s.Errorf("the filter left %d links", len(w.Links))
 	}
 }
@@ -186,7 +189,8 @@ func followHiddenLink(s *scene) {
 	s.awaitWaiting(300)
 	s.ask(middle, a, 1)
 	w := s.awaitWaiting(301)
-	if s.wantChains(w, "root/301 >middle/200"); len(w.Links) > api.DefaultLimit || w.Links[0].Unsure {
+	s.wantChains(w, "root/301 >middle/200")
+	if len(w.Links) > api.DefaultLimit || w.Links[0].Unsure {
 		s.Errorf("%d links, from %+v", len(w.Links), w.Links[0])
 	}
 }
@@ -200,7 +204,8 @@ func followQueue(s *scene) {
 	s.awaitWaiting(1)
 	go s.client.Begin(rowlock.WithLabel("reader")).Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
 	w := s.awaitWaiting(2)
-	if s.wantChains(w, "root/2 >writer/1 >>reader/0"); len(w.Links) != 3 || w.Links[1].Wait.Queued || !w.Links[2].Wait.Queued {
+	s.wantChains(w, "root/2 >writer/1 >>reader/0")
+	if len(w.Links) != 3 || w.Links[1].Wait.Queued || !w.Links[2].Wait.Queued {
 		s.Errorf("no holder is in the reader's way, so its wait alone is only a place in a queue: %+v", w.Links)
 	}
 }
@@ -220,7 +225,8 @@ func showYields(s *scene) {
 	await := func(yielded int) (w api.Waits) {
 		s.Helper()
 		for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-			if w = s.awaitWaiting(0); yielded == 0 && len(w.Links) == 0 || len(w.Links) == 1 && w.Links[0].Yielded == yielded {
+			w = s.awaitWaiting(0)
+			if yielded == 0 && len(w.Links) == 0 || len(w.Links) == 1 && w.Links[0].Yielded == yielded {
 				return w
 			} else if time.Since(start) > 30*time.Second {
 				s.Fatalf("want %d that have yielded, and got %+v", yielded, w.Links)
@@ -228,7 +234,8 @@ func showYields(s *scene) {
 		}
 	}
 	w := await(5)
-	if s.wantChains(w, "settlement/0"); len(w.Yields) != 5 {
+	s.wantChains(w, "settlement/0")
+	if len(w.Yields) != 5 {
 		s.Fatalf("got %+v", w.Yields)
 	}
 	y := w.Yields[0]
@@ -237,7 +244,8 @@ func showYields(s *scene) {
 		s.Errorf("the latest yield is %+v", y)
 	}
 	w, err := s.Waits(s.Context(), s.addr, api.Query{Label: "refund 2"})
-	if s.must(err); len(w.Yields) != 1 || len(w.Links) != 0 {
+	s.must(err)
+	if len(w.Yields) != 1 || len(w.Links) != 0 {
 		s.Errorf("the filter left %+v", w)
 	}
 	giveUp()
@@ -254,13 +262,15 @@ func rememberDeadlock(s *scene) {
 		s.Fatal(err)
 	}
 	list, err := s.Deadlocks(s.Context(), s.addr, api.Query{Table: b.String()})
-	if s.must(err); len(list.Deadlocks) != 1 {
+	s.must(err)
+	if len(list.Deadlocks) != 1 {
 		s.Fatalf("got %+v", list)
 	}
 	if d := list.Deadlocks[0]; d.Length != 2 || d.Cycle[0].Waiter != small.ID().String() || d.Cycle[1].Label != "large" {
 		s.Errorf("got %+v", d)
 	}
-	if list, err = s.Deadlocks(s.Context(), s.addr, api.Query{Label: "nobody"}); err != nil || len(list.Deadlocks) != 0 {
+	list, err = s.Deadlocks(s.Context(), s.addr, api.Query{Label: "nobody"})
+	if err != nil || len(list.Deadlocks) != 0 {
 		s.Errorf("got %+v, %v", list, err)
 	}
 }
@@ -295,7 +305,8 @@ func rankKeys(s *scene) {
 	s.awaitWaiting(3)
 	s.must(<-s.ask(growing, table+1, 60, 70, 80, 90, 99))
 	top, err = s.Top(s.Context(), s.addr, api.Query{Table: "602"})
-	if s.must(err); len(top.Keys) != 1 || top.Keys[0].Keys.String() != "[10, 99]" || top.Keys[0].Waiting != 1 || top.Keys[0].Recent != 1 {
+	s.must(err)
+	if len(top.Keys) != 1 || top.Keys[0].Keys.String() != "[10, 99]" || top.Keys[0].Waiting != 1 || top.Keys[0].Recent != 1 {
 		s.Errorf("got %+v", top.Keys)
 	}
 	s.must(growing.Release(s.Context()))
@@ -303,7 +314,8 @@ func rankKeys(s *scene) {
 	a, b, _ := s.tablesApart()
 	s.must(<-s.ask(s.hold("spread", a, 1, 2, 3), b, 1, 2, 3, 4, 5, 6))
 	top, err = s.Top(s.Context(), s.addr, api.Query{Limit: 2})
-	if s.must(err); len(top.Txns) != 2 || top.Txns[0].Locked != 9 || top.Txns[0].Entries != 5 || top.Txns[0].Table != b.String() {
+	s.must(err)
+	if len(top.Txns) != 2 || top.Txns[0].Locked != 9 || top.Txns[0].Entries != 5 || top.Txns[0].Table != b.String() {
 		s.Errorf("the largest has 9 keys on two nodes, in 5 entries: %+v", top.Txns)
 	}
 }
@@ -325,7 +337,8 @@ func nameSilentNode(s *scene) {
 	s.must(s.cluster.Signal(silent, syscall.SIGSTOP))
 	defer s.cluster.Kill(silent)
 	w, err := s.Waits(s.Context(), s.addr, api.Query{})
-	if s.must(err); !slices.Equal(w.Unanswered, []string{"n1"}) || len(w.Links) != 2 || !w.Links[0].Unsure {
+	s.must(err)
+	if !slices.Equal(w.Unanswered, []string{"n1"}) || len(w.Links) != 2 || !w.Links[0].Unsure {
 		s.Errorf("the root may be waiting on n1, which is silent: got %+v", w)
 	}
 }

@@ -49,7 +49,8 @@ func (s *scene) kill(id string, nodes int) (await func()) {
 	}()
 	return func() {
 		s.Helper()
-		if s.must(<-outcome); len(killed.Found) != nodes || len(killed.Remaining)+len(killed.Unanswered) > 0 {
+		s.must(<-outcome)
+		if len(killed.Found) != nodes || len(killed.Remaining)+len(killed.Unanswered) > 0 {
 			s.Errorf("got %+v", killed)
 		}
 		s.Logf("the locks were gone after %.0f ms", killed.TookMs)
@@ -224,7 +225,8 @@ func TestTheIdleLimitEndsOnlyWhoIsIdleEverywhereAndInTheWay(t *testing.T) {
 		start := time.Now() // the owner counts from when it saw the call, which is before that returns
 		idle := s.hold("idle", 2, key)
 		for granted := s.ask(s.client.Begin(), 2, key); len(granted) == 0; time.Sleep(20 * time.Millisecond) {
-			if s.must(<-s.ask(busy, 1, 0)); time.Since(start) > 30*time.Second {
+			s.must(<-s.ask(busy, 1, 0))
+			if time.Since(start) > 30*time.Second {
 				t.Fatal("the idle transaction lives on")
 			}
 		}

@@ -15,7 +15,8 @@ func TestARemovedCoordinatorIsNotTakenAtItsWord(t *testing.T) {
 		quorum, want bool
 	}{{"chosen", true, true}, {"retiring", true, true}, {"removed", true, false}, {"unknown to an old list", false, true}} {
 		s := api.Status{Quorum: c.quorum, Nodes: []api.NodeStatus{{Addr: c.addr, Coordinator: true, Stats: &api.Stats{Coordinator: true}}}}
-		if judge(&s, m, placement.MemberList{}); s.Nodes[0].Coordinator != c.want {
+		judge(&s, m, placement.MemberList{})
+		if s.Nodes[0].Coordinator != c.want {
 			t.Errorf("%s: it is shown as a coordinator: %v", c.addr, !c.want)
 		}
 	}

@@ -60,7 +60,8 @@ func TestMetrics(t *testing.T) {
 	var page string
 	await := func(line string) {
 		for start := time.Now(); !strings.Contains(page, "\n"+line+"\n"); page = get(t, site+"/metrics") {
-			if time.Sleep(10 * time.Millisecond); time.Since(start) > 30*time.Second {
+			time.Sleep(10 * time.Millisecond)
+			if time.Since(start) > 30*time.Second {
 				t.Fatalf("no %q in:\n%s", line, page)
 			}
 		}
@@ -99,7 +100,8 @@ func TestAConvoyAYieldAndAJam(t *testing.T) {
 	await := func(pattern string) (page string) {
 		t.Helper()
 		for start := time.Now(); !regexp.MustCompile(`\nrowlock_` + pattern + `\n`).MatchString(page); {
-			if time.Sleep(10 * time.Millisecond); time.Since(start) > 30*time.Second {
+			time.Sleep(10 * time.Millisecond)
+			if time.Since(start) > 30*time.Second {
 				t.Fatalf("no %q in:\n%s", pattern, page)
 			}
 			page = get(t, "http://"+cluster.Nodes()[0].HTTP+"/metrics")

@@ -94,7 +94,8 @@ func TestAFatProbeCostsNobodyTheirLink(t *testing.T) {
 	if !maps.Equal(before, links()) {
 		t.Error("a link was closed")
 	}
-	if cancel(); !errors.Is(<-outcome, context.Canceled) {
+	cancel()
+	if !errors.Is(<-outcome, context.Canceled) {
 		t.Error("the waiting call did not wait")
 	}
 }

@@ -76,7 +76,8 @@ func (l *link) Owner(i int) (*owner.Owner, clock.Time) {
 		if l.held != nil {
 			l.dirty = l.held.release(l.dirty)
 		}
-		if l.held, l.now = w, w.lockSoon(l.now); w.owner.Stalled(l.now) && !l.leaving {
+		l.held, l.now = w, w.lockSoon(l.now)
+		if w.owner.Stalled(l.now) && !l.leaving {
 			l.flushAll()
 			time.Sleep(time.Millisecond)
 			l.now = clock.Now()
@@ -213,7 +214,8 @@ func (l *link) handle(message []byte) error {
 	}()
 	l.heard.Store(int64(began))
 	waited := l.conn.Waited(began)
-	if l.state.NoteWait(waited); waited > floodWait {
+	l.state.NoteWait(waited)
+	if waited > floodWait {
 		l.caller.NoteSlowed()
 	}
 	for more := true; more; message, more = l.conn.Next() {
@@ -223,7 +225,8 @@ func (l *link) handle(message []byte) error {
 		}
 		l.state.Receive(request, l.now)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
-		if n++; request.Op == wire.Op_LOOKUP || n%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
+		n++
+		if request.Op == wire.Op_LOOKUP || n%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
 			break
 		}
 	}

@@ -62,7 +62,8 @@ func newRigOf(t *testing.T, config Config) *rig {
 }
 
 func (r *rig) must(err error) {
-	if r.Helper(); err != nil {
+	r.Helper()
+	if err != nil {
 		r.Fatal(err)
 	}
 }
@@ -104,7 +105,8 @@ func (l *rawLink) await(kind wire.Kind) *wire.Reply {
 		message, err := l.conn.Read()
 		l.must(err)
 		var reply wire.Reply
-		if l.must(reply.UnmarshalVT(message)); reply.Kind == kind {
+		l.must(reply.UnmarshalVT(message))
+		if reply.Kind == kind {
 			return &reply
 		}
 	}
@@ -232,7 +234,8 @@ func TestOtherProtocolsShareThePort(t *testing.T) {
 	r := newRig(t)
 	response, err := http.Get("http://" + r.addr)
 	r.must(err)
-	if response.Body.Close(); response.StatusCode != http.StatusNotFound {
+	response.Body.Close()
+	if response.StatusCode != http.StatusNotFound {
 		t.Fatal(response.Status)
 	}
 }

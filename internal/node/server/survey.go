@@ -51,12 +51,14 @@ func (w *worker) inSlices(ctx context.Context, turn chan struct{}, least time.Du
 				more = step(o, last)
 			}
 		})
-		if between(); !more {
+		between()
+		if !more {
 			return nil
 		} else if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if runtime.Gosched(); n%slicesPerSleep == 0 {
+		runtime.Gosched()
+		if n%slicesPerSleep == 0 {
 			time.Sleep(rest)
 		}
 	}

@@ -124,7 +124,8 @@ func (w *worker) concurrently(work func()) clock.Time {
 		w.worked = 0
 	}
 	w.unlock()
-	if work(); tired {
+	work()
+	if tired {
 		time.Sleep(rest)
 	} else {
 		runtime.Gosched()
@@ -146,7 +147,8 @@ func (w *worker) run() {
 		now := w.lock()
 		for w.wake, w.worked = 0, 0; ; now = w.concurrently(func() {}) {
 			w.owner.Tick(now)
-			if w.owner.Work(now); !w.owner.Busy() {
+			w.owner.Work(now)
+			if !w.owner.Busy() {
 				break
 			}
 		}

@@ -48,7 +48,8 @@ func TestSeveralWorkersAreOneNode(t *testing.T) {
 		t.Errorf("the node's figures are %+v", stats)
 	}
 	held, v := 0, &owner.Survey{Holdings: true}
-	if r.must(r.server.Survey(t.Context(), v, func() { held += len(v.Held) })); held != shards+1 {
+	r.must(r.server.Survey(t.Context(), v, func() { held += len(v.Held) }))
+	if held != shards+1 {
 		t.Errorf("a survey found %d holdings", held)
 	}
 	r.server.Sweep(t.Context(), &wire.SweepRequest{Gather: true})

@@ -36,7 +36,8 @@ var (
 
 // Add counts n units of work.
 func Add(n int) {
-	if step.Work += n; step.Work > Bound && step.Stack == nil {
+	step.Work += n
+	if step.Work > Bound && step.Stack == nil {
 		step.Stack = debug.Stack()
 	}
 	if step.Work > 1000*Bound {
@@ -71,7 +72,8 @@ func End() {
 	if !On {
 		return
 	}
-	if Most = max(Most, step.Work); step.Work > Bound {
+	Most = max(Most, step.Work)
+	if step.Work > Bound {
 		panic(new(step))
 	}
 	Begin()

@@ -27,7 +27,8 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 			for i := range granted {
 				txn := d.begin(d.Clients[0])
 				txn.lock(table, keyspace.Exclusive, i, func(err error) {
-					if granted[i] = d.Now; err != nil {
+					granted[i] = d.Now
+					if err != nil {
 						t.Errorf("call %d: %v", i, err)
 					}
 					txn.release()
@@ -68,11 +69,13 @@ func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
 
 			began, took := d.Now, time.Duration(0)
 			d.begin(client).lock(0, keyspace.Exclusive, 1, func(err error) {
-				if took = d.Now - began; err != nil {
+				took = d.Now - began
+				if err != nil {
 					t.Error(err)
 				}
 			})
-			if d.run(10 * time.Second); ended > 0 || took == 0 || took > 250*time.Millisecond {
+			d.run(10 * time.Second)
+			if ended > 0 || took == 0 || took > 250*time.Millisecond {
 				t.Fatalf("%d waiters were refused, and a call for a free key took %v", ended, took)
 			}
 		})
@@ -106,7 +109,8 @@ func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
 	retry, passed := d.begin(client), -1
 	retry.Retry(&first.Txn)
 	retry.lock(0, keyspace.Exclusive, 0, func(err error) { passed = must(len(others), err) })
-	if d.run(time.Second); passed != 0 || len(others) < 500 {
+	d.run(time.Second)
+	if passed != 0 || len(others) < 500 {
 		t.Errorf("the retry came after %d of %d that began later", passed, len(others))
 	}
 }

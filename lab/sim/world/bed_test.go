@@ -119,7 +119,8 @@ func (d *bed) ring(n int, closing func(members []*txn, tables []int)) {
 		closed := d.Now
 		for i, t := range members {
 			t.lock(tables[(i+1)%n], keyspace.Exclusive, 0, func(err error) {
-				if t.release(); errors.Is(err, deadlock.Err) || errors.Is(err, holder.ErrUnavailable) {
+				t.release()
+				if errors.Is(err, deadlock.Err) || errors.Is(err, holder.ErrUnavailable) {
 					d.broken = append(d.broken, d.Now-closed)
 				}
 			})
@@ -129,7 +130,8 @@ func (d *bed) ring(n int, closing func(members []*txn, tables []int)) {
 		members[i] = d.begin(d.anyClient())
 		tables[i] = 64*int(d.seq) + d.Rand.IntN(64)
 		members[i].lock(tables[i], keyspace.Exclusive, 0, func(error) {
-			if held++; held == n {
+			held++
+			if held == n {
 				closeRing()
 			}
 		})

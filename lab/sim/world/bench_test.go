@@ -137,7 +137,8 @@ func BenchmarkRingUnderAFault(b *testing.B) {
 						f.start(d, all[0].client, ownerOf(tables[0]))
 					}
 				})
-				if d.run(2 * time.Millisecond); members == nil {
+				d.run(2 * time.Millisecond)
+				if members == nil {
 					continue // it used one of the first three nodes
 				}
 				began := d.Faults[0].From

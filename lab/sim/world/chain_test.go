@@ -48,11 +48,13 @@ func TestAStarvedClientSpendsLessOnAChainAndStillHearsOfItsRing(t *testing.T) {
 		return d.messages - before
 	}
 	usual, starved := messagesIn(d.run), messagesIn(starve)
-	if t.Logf("%d messages, and %d when starved", usual, starved); starved > usual/3 {
+	t.Logf("%d messages, and %d when starved", usual, starved)
+	if starved > usual/3 {
 		t.Error("that is too many")
 	}
 	waitForNext(n - 1)
-	if starve(2 * time.Second); victims != 1 {
+	starve(2 * time.Second)
+	if victims != 1 {
 		t.Errorf("%d victims after 2 s", victims)
 	}
 }

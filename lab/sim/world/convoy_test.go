@@ -28,7 +28,8 @@ func newConvoy() *convoy { return &convoy{bed: newBed(1, 400*time.Microsecond), 
 // post does what Run does.
 func (c *convoy) post(client *Client, earlier *txn, table, row int, then func()) {
 	t := c.begin(client)
-	if t.MayYield = true; earlier != nil {
+	t.MayYield = true
+	if earlier != nil {
 		t.Retry(&earlier.Txn)
 	}
 	again := func(err error) {
@@ -135,7 +136,8 @@ func TestBystandersDoNotFeelALongWait(t *testing.T) {
 			}
 			yields := c.yields
 			end()
-			if c.run(4 * time.Second); c.waiting > 0 || c.yields > yields+yields/10 {
+			c.run(4 * time.Second)
+			if c.waiting > 0 || c.yields > yields+yields/10 {
 				t.Errorf("%d still wait; %d had yielded, and then %d more", c.waiting, yields, c.yields-yields)
 			}
 		})

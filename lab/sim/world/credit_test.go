@@ -25,7 +25,8 @@ func TestAThousandThinClientsAreNotRefusedWhileThereIsCapacity(t *testing.T) {
 	o := newCrowd(1000)
 	o.Nodes[1].Cost = 100 * time.Microsecond
 	count := o.offer(o.Clients, 1800, overloadLasts)
-	if o.run(overloadLasts + time.Second); o.done < count || o.slowest > 200*time.Millisecond {
+	o.run(overloadLasts + time.Second)
+	if o.done < count || o.slowest > 200*time.Millisecond {
 		t.Errorf("%d of %d done, the slowest in %v; %v", o.done, count, o.slowest, o)
 	}
 }
@@ -39,7 +40,8 @@ func TestABusyClientFarAwayIsNotHeldBackByIdleOnes(t *testing.T) {
 	count := o.offer(far, 20_000, 4*time.Second)
 	o.run(3 * time.Second)
 	o.slowest = 0
-	if o.run(2 * time.Second); o.done < count || o.slowest > 250*time.Millisecond {
+	o.run(2 * time.Second)
+	if o.done < count || o.slowest > 250*time.Millisecond {
 		t.Errorf("%d of %d done, the slowest of the last second in %v; %v", o.done, count, o.slowest, o)
 	}
 }
@@ -51,7 +53,8 @@ func TestAFloodFromOneClientDelaysAnotherByLittle(t *testing.T) {
 	o.run(2 * time.Second)
 	other := &overload{bed: o.bed, slow: o.slow, other: o.other}
 	count := other.offer(o.Clients[1:2], 500, 3*time.Second)
-	if o.run(overloadLasts); o.refused == 0 || other.done < count || other.slowest > 50*time.Millisecond {
+	o.run(overloadLasts)
+	if o.refused == 0 || other.done < count || other.slowest > 50*time.Millisecond {
 		t.Errorf("%d of the flood were refused; %d of the other's %d done, the slowest in %v", o.refused, other.done, count, other.slowest)
 	}
 }
@@ -72,7 +75,8 @@ func TestABacklogThatShrinksIsNotRefused(t *testing.T) {
 			o.After(time.Duration(i)*overloadLasts/9000, func() { o.transact(o.Clients[i%4], false) })
 		}
 		pile(o)
-		if o.run(2 * overloadLasts); o.refused > 0 || o.done < 9000 {
+		o.run(2 * overloadLasts)
+		if o.refused > 0 || o.done < 9000 {
 			t.Errorf("%s: %d done; %v", name, o.done, o)
 		}
 	}
@@ -105,7 +109,8 @@ func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
 	f.run(5 * time.Millisecond)
 	f.observer = f
 	txn.release()
-	if f.run(5 * time.Millisecond); f.count != 2*len(f.Nodes) || txn.client.Holder.Open() > 0 {
+	f.run(5 * time.Millisecond)
+	if f.count != 2*len(f.Nodes) || txn.client.Holder.Open() > 0 {
 		t.Errorf("%d frames for %d nodes, and %d transactions are still open", f.count, len(f.Nodes), txn.client.Holder.Open())
 	}
 }
@@ -132,7 +137,8 @@ func TestAnOverloadNeverCutsALockAvailableShort(t *testing.T) {
 			})
 		})
 	}
-	if o.run(3 * time.Second); whole < 100 || o.refused == 0 {
+	o.run(3 * time.Second)
+	if whole < 100 || o.refused == 0 {
 		t.Errorf("%d calls succeeded; %v", whole, o)
 	}
 }

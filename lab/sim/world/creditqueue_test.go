@@ -51,7 +51,8 @@ func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
 	blocker.release()
 	o.run(200 * time.Millisecond)
 	c.After(0, func() { c.Holder.Withdraw(call, c.Clock()) })
-	if o.run(time.Second); outcome != nil {
+	o.run(time.Second)
+	if outcome != nil {
 		t.Errorf("a call that holds its key ended with: %v", outcome)
 	}
 }
@@ -74,7 +75,8 @@ func TestAPausedClientDoesNotBlameTheOwnerForItsWaitInTheCreditQueue(t *testing.
 		})
 	}
 	o.After(time.Millisecond, func() { o.Pause(&c.Process, 2*time.Second) })
-	if o.run(3 * time.Second); granted < len(txns) {
+	o.run(3 * time.Second)
+	if granted < len(txns) {
 		t.Errorf("%d calls of %d ended", granted, len(txns))
 	}
 }
@@ -103,7 +105,8 @@ func TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner(t *testing.T) {
 			}
 			o.run(overloadLasts)
 			err := idle.client.Holder.Err(&idle.Txn, idle.client.Clock())
-			if o.dialled += o.World.dialled; err != nil || o.aborted > 0 || o.dialled > 0 || o.share() < 0.8*capacity {
+			o.dialled += o.World.dialled
+			if err != nil || o.aborted > 0 || o.dialled > 0 || o.share() < 0.8*capacity {
 				t.Fail()
 			}
 			t.Logf("an idle holder's Err is %v; %.2f of the owner's capacity done, %v", err, o.share()/capacity, o)
@@ -115,7 +118,8 @@ func (o *overload) lockAtOnce(t *txn, tables ...int) {
 	open, failure := len(tables), error(nil)
 	for _, table := range tables {
 		t.lock(table, keyspace.Exclusive, int(t.Seq), func(err error) {
-			if open, failure = open-1, errors.Join(failure, err); open == 0 {
+			open, failure = open-1, errors.Join(failure, err)
+			if open == 0 {
 				o.conclude(t, failure)
 			}
 		})
@@ -147,7 +151,8 @@ func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testin
 		for key, txn := range txns {
 			txn.lock(o.slow, keyspace.Exclusive, key, func(err error) { o.conclude(txn, err) })
 		}
-		if o.run(3 * time.Second); o.done < len(txns) {
+		o.run(3 * time.Second)
+		if o.done < len(txns) {
 			t.Errorf("round trips of %v: %d done, %v", roundTrip, o.done, o)
 		}
 	}

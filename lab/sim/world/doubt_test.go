@@ -28,7 +28,8 @@ func TestARollbackThatEmptiesAShardInDoubtLeavesNoCallWaiting(t *testing.T) {
 		client.After(0, func() { d.Pause(&client.Process, 600*time.Millisecond) })
 		released := false
 		x.start(release, nil, func(err error) { released = err == nil })
-		if d.run(5 * time.Second); !released {
+		d.run(5 * time.Second)
+		if !released {
 			t.Errorf("seed %d: Release did not return nil: %v", seed, release.Err)
 		}
 	}

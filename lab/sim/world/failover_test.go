@@ -53,19 +53,22 @@ func TestLostShardsAreBackInTime(t *testing.T) {
 	} {
 		for seed := range uint64(5) {
 			d := newBed(seed, time.Millisecond)
-			if d.run(d.Between(0, 100*time.Millisecond)); c.settlement {
+			d.run(d.Between(0, 100*time.Millisecond))
+			if c.settlement {
 				d.settle(0)
 			}
 			began, waiting := d.Now, c.owners
 			for table, n := range d.Nodes[:c.owners] {
 				c.fail(d, n)
 				d.begin(d.Clients[0]).lock(table, keyspace.Exclusive, 0, func(err error) {
-					if waiting--; err != nil || d.Now-began > c.within {
+					waiting--
+					if err != nil || d.Now-began > c.within {
 						t.Errorf("%s, seed %d: %v after %v", c.name, seed, err, d.Now-began)
 					}
 				})
 			}
-			if d.run(4 * time.Second); waiting > 0 || d.failovers() != c.owners {
+			d.run(4 * time.Second)
+			if waiting > 0 || d.failovers() != c.owners {
 				t.Errorf("%s, seed %d: %d still wait, after %d failovers", c.name, seed, waiting, d.failovers())
 			}
 		}
@@ -89,7 +92,8 @@ func TestShortTroubleAbortsNobody(t *testing.T) {
 		d := newBed(1, time.Millisecond)
 		held := []*txn{d.begin(d.Clients[0])}
 		held[0].lock(0, keyspace.Exclusive, 0, func(error) {})
-		if d.run(time.Second); c.settlement {
+		d.run(time.Second)
+		if c.settlement {
 			held = append(held, d.settle(0))
 		}
 		c.trouble(d)
@@ -117,7 +121,8 @@ func TestAClientFarAwayIsServed(t *testing.T) {
 		})
 		d.run(500 * time.Millisecond)
 	}
-	if d.run(3 * time.Second); granted < 20 {
+	d.run(3 * time.Second)
+	if granted < 20 {
 		t.Errorf("%d of 20 calls were granted", granted)
 	}
 }

@@ -82,7 +82,8 @@ func TestSmallHoldersThatEndTogetherDoNotBuryASlowOwner(t *testing.T) {
 	}
 	o.run(5 * time.Second)
 	lost := idle()
-	if o.dialled += o.World.dialled; lost > 0 || o.dialled > 0 || o.done < 20_000 {
+	o.dialled += o.World.dialled
+	if lost > 0 || o.dialled > 0 || o.done < 20_000 {
 		t.Fail()
 	}
 	t.Logf("%d idle holders lost their locks, and %d waiters were granted; %v", lost, o.done, o)

@@ -28,7 +28,8 @@ func newHerd(waiters int, waited time.Duration) *herd {
 		h.After(waited/2*time.Duration(key)/time.Duration(waiters), func() {
 			w := h.begin(h.anyClient())
 			w.lock(h.slow, keyspace.Exclusive, key, func(err error) {
-				if w.release(); err == nil {
+				w.release()
+				if err == nil {
 					h.granted, h.last = h.granted+1, h.Now
 				}
 			})
@@ -74,7 +75,8 @@ func TestAHerdIsHeldBackNoLongerThanItNeeds(t *testing.T) {
 		h := newHerd(c.waiters, c.waited)
 		released := h.Now
 		h.settlement.release()
-		if h.run(2 * time.Second); h.granted < c.waiters || h.last-released > c.limit {
+		h.run(2 * time.Second)
+		if h.granted < c.waiters || h.last-released > c.limit {
 			t.Errorf("%+v: %d were granted, the last after %v", c, h.granted, h.last-released)
 		}
 	}
@@ -85,7 +87,8 @@ func TestANewcomerHurriesTheOneOfAHerdThatItQueuesBehind(t *testing.T) {
 	h.settlement.release()
 	h.run(10 * time.Millisecond)
 	h.timed(19_999)
-	if h.run(2 * time.Second); h.done != 1 || h.slowest > 5*time.Millisecond {
+	h.run(2 * time.Second)
+	if h.done != 1 || h.slowest > 5*time.Millisecond {
 		t.Errorf("%d done, in %v", h.done, h.slowest)
 	}
 }
@@ -96,7 +99,8 @@ func TestTheHerdBehindADeadClientGoesAtOnce(t *testing.T) {
 	waiter, granted := h.begin(h.Clients[1]), false
 	waiter.lock(h.slow, keyspace.Exclusive, 1e6, func(err error) { granted = err == nil })
 	h.Crash(&h.settlement.client.Process, true)
-	if h.run(2 * time.Second); !granted {
+	h.run(2 * time.Second)
+	if !granted {
 		t.Error("the last waiter has not been granted")
 	}
 }
@@ -118,7 +122,8 @@ func TestOneOfAHerdDoesNotKeepAFreeKeyFromThoseWhoCannotWait(t *testing.T) {
 			invalid = try.SetAvailable(64, table, keyspace.Exclusive, 1, []keyspace.Key{free})
 		}
 		h.begin(h.Clients[3]).start(try, invalid, func(err error) { got = err == nil && skipping == (len(try.Picked) == 1) })
-		if h.run(5 * time.Millisecond); !got {
+		h.run(5 * time.Millisecond)
+		if !got {
 			t.Errorf("skipping: %t; it did not get the key: %v", skipping, try.Err)
 		}
 	}
@@ -136,7 +141,8 @@ func TestAShortRangeThatEndsMeanwhileDoesNotStampedeAHerd(t *testing.T) {
 	h.timed(2e6)
 	h.run(5 * time.Millisecond)
 	short.release()
-	if h.run(time.Second); h.done != 2001 || h.slowest > 10*time.Millisecond {
+	h.run(time.Second)
+	if h.done != 2001 || h.slowest > 10*time.Millisecond {
 		t.Errorf("%d done, the slowest in %v", h.done, h.slowest)
 	}
 }

@@ -155,7 +155,8 @@ func (l *ledger) arrive(rate float64) {
 func (l *ledger) measure(length time.Duration) (rate float64, p99 time.Duration) {
 	l.done, l.failed, l.waits = 0, 0, nil
 	l.run(length)
-	if slices.Sort(l.waits); l.done > 0 {
+	slices.Sort(l.waits)
+	if l.done > 0 {
 		p99 = l.waits[l.done*99/100]
 	}
 	return float64(l.done) / length.Seconds(), p99
@@ -201,7 +202,8 @@ func TestMoreCallersDoNotLowerTheRate(t *testing.T) {
 				l.addCallers(more)
 				l.run(time.Second / 2)
 				rate, _ := l.measure(time.Second)
-				if callers += more; rate < 0.8*best {
+				callers += more
+				if rate < 0.8*best {
 					t.Errorf("%d callers complete %.0f a second, and fewer completed %.0f", callers, rate, best)
 				}
 				best = max(best, rate)
@@ -234,7 +236,8 @@ func TestTransactionsThatConflictWithNothingAreAllLetIn(t *testing.T) {
 	for key := range 100_000 {
 		d.begin(d.anyClient()).lock(0, keyspace.Exclusive, key, func(err error) { granted += must(1, err) })
 	}
-	if d.run(1500 * time.Millisecond); granted < 100_000 {
+	d.run(1500 * time.Millisecond)
+	if granted < 100_000 {
 		t.Errorf("only %d hold their locks", granted)
 	}
 }
@@ -318,7 +321,8 @@ func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
 	attempt = func(steps []statement) {
 		txn := l.begin(l.anyClient())
 		txn.run(steps, func(err error) {
-			if txn.release(); err != nil {
+			txn.release()
+			if err != nil {
 				l.After(l.Between(0, 5*time.Millisecond), func() { attempt(steps) })
 			} else {
 				transfers++

@@ -36,7 +36,8 @@ func TestAClientThatMissedAKillCarriesOnAtOnce(t *testing.T) {
 			txn.release()
 		})
 	}
-	if d.run(50 * time.Millisecond); len(outcomes) != 2 || !errors.Is(outcomes[0], deadlock.Err) || outcomes[1] != nil {
+	d.run(50 * time.Millisecond)
+	if len(outcomes) != 2 || !errors.Is(outcomes[0], deadlock.Err) || outcomes[1] != nil {
 		t.Errorf("the pair's calls ended with %v", outcomes)
 	}
 	if err := client.Holder.Err(&killed.Txn, client.Clock()); !errors.Is(err, holder.ErrAborted) {

@@ -356,7 +356,8 @@ func TestLargeUnlock(t *testing.T) {
 			c := new(holder.Call)
 			l.await(nil, l.start(w, c, c.SetUnlock(l.Shards, 0, level, batch)))
 		}
-		if l.await(nil, freed...); kept.ended {
+		l.await(nil, freed...)
+		if kept.ended {
 			t.Errorf("a key that was not unlocked was granted, or refused: %v", kept.err)
 		}
 	})
@@ -446,7 +447,8 @@ func TestLargeCallIsRefused(t *testing.T) {
 			keys[i] = keyspace.Bytes(fmt.Appendf(nil, "%-1024d", i))
 		}
 		began := l.Now
-		if l.await(holder.ErrLimit, l.lock(l.begin(l.Clients[0]), keyspace.Sharded(1), keyspace.Shared, keys...)); l.Now-began > 50*time.Millisecond {
+		l.await(holder.ErrLimit, l.lock(l.begin(l.Clients[0]), keyspace.Sharded(1), keyspace.Shared, keys...))
+		if l.Now-began > 50*time.Millisecond {
 			t.Errorf("it took %v", l.Now-began)
 		}
 	})

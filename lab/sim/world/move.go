@@ -76,7 +76,8 @@ func (m *move) stage(encoded []byte) {
 	}
 	var err error
 	n.inSlices(m.shard, func() { err = n.Owner.assign(m.shard).Stage(&snapshot, n.Clock()) }, func() {
-		if w.Logf("%s stages shard %d: %v", n.Name, m.shard, err); err != nil {
+		w.Logf("%s stages shard %d: %v", n.Name, m.shard, err)
+		if err != nil {
 			return
 		}
 		n.epochs[m.shard] = snapshot.Epoch
@@ -107,7 +108,8 @@ func (n *Node) inSlices(shard int, long, then func()) {
 		}
 		n.suspend = func() { yield(struct{}{}) }
 		_, more := next()
-		if n.suspend = nil; more {
+		n.suspend = nil
+		if more {
 			n.After(n.world.Between(0, 100*time.Microsecond), resume)
 			return
 		}
@@ -133,7 +135,8 @@ func (m *move) decide(next *incarnation) {
 	if m.decided {
 		return
 	}
-	if m.decided = true; m.isOn() {
+	m.decided = true
+	if m.isOn() {
 		m.from.Owner.Of(m.shard).StopVouching(m.shard, m.from.Clock())
 		m.from.grantee.Forget(m.shard)
 	}

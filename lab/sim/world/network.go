@@ -63,13 +63,15 @@ func (p *pipe) pump() {
 		p.to.After(time.Millisecond, p.pumpOnce)
 		return
 	}
-	if p.inTurn = !p.inTurn && p.to.Cost > 0; p.inTurn {
+	p.inTurn = !p.inTurn && p.to.Cost > 0
+	if p.inTurn {
 		p.to.After(p.to.work(), p.pumpOnce)
 		return
 	}
 	b := p.packets[0].bytes
 	p.arrived = max(p.arrived, p.held, p.packets[0].due)
-	if p.packets = p.packets[1:]; len(p.packets) > 0 {
+	p.packets = p.packets[1:]
+	if len(p.packets) > 0 {
 		p.to.After(max(0, p.packets[0].due-w.Now), p.pumpOnce)
 	}
 	if b == nil {
@@ -152,7 +154,8 @@ func (w *World) connect(c *Client, n *Node, took time.Duration) {
 		w.Logf("%s sees #%d end", c.Name, k.number)
 		c.Holder.Disconnected(k.near, (*clientEnd)(k), errBroken, c.Clock())
 	}
-	if k.near = c.Holder.Connected(n.Name, (*clientEnd)(k), took, c.Clock()); k.near == nil {
+	k.near = c.Holder.Connected(n.Name, (*clientEnd)(k), took, c.Clock())
+	if k.near == nil {
 		return
 	}
 	w.conns = append(w.conns, k)

@@ -157,7 +157,8 @@ func (n *Node) ask() {
 			w.Post(&c.Process, &n.Process, func() {
 				n.unanswered[c]--
 				returns := n.grantee.Returns()
-				if n.grantee.Receive(name, reply, n.Clock()); n.grantee.Returns() > returns {
+				n.grantee.Receive(name, reply, n.Clock())
+				if n.grantee.Returns() > returns {
 					n.checkOnce()
 				}
 				n.Owner.setLease(n.grantee.Until(), n.Clock())

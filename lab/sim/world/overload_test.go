@@ -85,11 +85,13 @@ func (o *overload) transact(c *Client, later bool) {
 }
 
 func (o *overload) conclude(t *txn, err error) {
-	switch t.release(); {
+	t.release()
+	switch {
 	case err == nil:
 		o.done++
 	case errors.Is(err, holder.ErrUnavailable):
-		if o.refused++; o.onRefusal != nil {
+		o.refused++
+		if o.onRefusal != nil {
 			o.onRefusal(err)
 		}
 	default:
@@ -106,9 +108,11 @@ func (o *overload) plant(size, firstKey int) {
 		o.openRings++
 		for i, t := range members {
 			t.lock(table(i+1), keyspace.Exclusive, firstKey-(i+1)%size, func(err error) {
-				if t.release(); err != nil && open {
+				t.release()
+				if err != nil && open {
 					open, o.openRings = false, o.openRings-1
-					if o.rings = append(o.rings, o.Now-closed); errors.Is(err, holder.ErrAborted) && !errors.Is(err, deadlock.Err) {
+					o.rings = append(o.rings, o.Now-closed)
+					if errors.Is(err, holder.ErrAborted) && !errors.Is(err, deadlock.Err) {
 						o.aborted++
 					}
 				}

@@ -30,7 +30,8 @@ func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
 				w := o.begin(o.anyClient())
 				o.After(o.Between(0, time.Second), func() {
 					w.lock(o.slow, keyspace.Shared, 0, func(err error) {
-						if w.release(); err == nil {
+						w.release()
+						if err == nil {
 							granted++
 						}
 					})
@@ -55,7 +56,8 @@ func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
 			node.Cost = 0
 			blocker.release()
 			o.run(10 * time.Second)
-			if o.dialled = o.World.dialled - dialled; held != nil || granted < waiters || o.dialled > len(o.Clients) ||
+			o.dialled = o.World.dialled - dialled
+			if held != nil || granted < waiters || o.dialled > len(o.Clients) ||
 				o.aborted > 0 || len(o.rings) < 100 || slices.Max(o.rings) > 2*time.Second {
 				t.Fail()
 			}
@@ -77,7 +79,8 @@ func TestClientsDoNotDialASlowOwnerToDeath(t *testing.T) {
 	o.Pause(&node.Process, 500*time.Millisecond)
 	o.run(overloadLasts)
 	lost := idle()
-	if o.dialled += o.World.dialled; lost > 0 || o.aborted > 0 {
+	o.dialled += o.World.dialled
+	if lost > 0 || o.aborted > 0 {
 		t.Fail()
 	}
 	t.Logf("%d idle holders lost their locks; %.2f of its capacity done, %v", lost, o.share(), o)
@@ -107,7 +110,8 @@ func TestASlowerRouteRefusesNobody(t *testing.T) {
 			o.After(o.Between(0, overloadLasts), func() { o.transact(o.anyClient(), i%2 == 0) })
 		}
 		o.Slow(o.Nodes[1].Host, Everyone, extra, 5*time.Second)
-		if o.run(2 * overloadLasts); o.done < 24_000 {
+		o.run(2 * overloadLasts)
+		if o.done < 24_000 {
 			t.Errorf("up to %v longer each way: %d done, the slowest in %v; %v", extra, o.done, o.slowest, o)
 		}
 	}
@@ -145,7 +149,8 @@ func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
 		o.run(phase)
 		eachConn(func(k *conn) { k.down.sever(0) })
 		node.refusesUntil = o.Now + 990*time.Millisecond
-		if o.run(3 * time.Second); idle() > 0 {
+		o.run(3 * time.Second)
+		if idle() > 0 {
 			t.Errorf("idle holders lost their locks to a break %v later", phase)
 		}
 	}
@@ -160,7 +165,8 @@ func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
 		late.MayYield = true
 		d.Slow(late.client.Host, Everyone, d.Between(500*time.Millisecond, 1500*time.Millisecond), 4*time.Second)
 		late.lock(0, keyspace.Exclusive, 0, func(err error) {
-			if late.release(); err != nil {
+			late.release()
+			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
 		})
@@ -190,7 +196,8 @@ func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
 		idle.release()
 		d.run(10 * time.Millisecond)
 		rival.lock(0, keyspace.Exclusive, 0, func(error) { rival.release() })
-		if d.run(10 * time.Second); granted != 2 {
+		d.run(10 * time.Second)
+		if granted != 2 {
 			t.Errorf("seed %d: %d of 2 calls were granted", seed, granted)
 		}
 	}
@@ -218,7 +225,8 @@ func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
 	holder.lock(here, keyspace.Exclusive, 1, count)
 	o.run(3 * time.Second)
 	blocker.release()
-	if o.run(time.Second); granted != 5 {
+	o.run(time.Second)
+	if granted != 5 {
 		t.Errorf("%d of 5 calls were granted", granted)
 	}
 }

@@ -86,7 +86,8 @@ func TestWideCallsThatAllMoveOnAtOnceCostNoLease(t *testing.T) {
 		}
 		o.run(3 * time.Second)
 		bystander.release()
-		if o.run(3 * time.Second); o.aborted > 0 {
+		o.run(3 * time.Second)
+		if o.aborted > 0 {
 			t.Errorf("with %d clients: %v", clients, o)
 		}
 	}
@@ -113,7 +114,8 @@ func (o *overload) wantCycleAheadBroken(t *testing.T) {
 	o.run(time.Second)
 	a.lock(o.other, keyspace.Exclusive, 1, func(error) {})
 	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 0), keyIn(63, 1e6))
-	if o.run(2 * time.Second); a.lost() || !b.lost() {
+	o.run(2 * time.Second)
+	if a.lost() || !b.lost() {
 		t.Errorf("A lost: %t, B lost: %t; %v", a.lost(), b.lost(), o)
 	}
 }
@@ -125,7 +127,8 @@ func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
 		o.makeOwnersFast()
 		o.run(5 * time.Second)
 		broken := o.plantCycleAhead()
-		if o.run(time.Second); !broken() {
+		o.run(time.Second)
+		if !broken() {
 			t.Errorf("%+v: B alone should have lost", jam)
 		}
 	}
@@ -146,7 +149,8 @@ func TestAGrantThatClosesACycleAheadIsSeen(t *testing.T) {
 	o.run(2 * time.Second)
 	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))
 	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 2e6))
-	if o.run(500 * time.Millisecond); a.lost() || !b.lost() {
+	o.run(500 * time.Millisecond)
+	if a.lost() || !b.lost() {
 		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
 	}
 }
@@ -222,7 +226,8 @@ func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
 			between = append(between, keyIn(1+shard, 3e6))
 		}
 		broken := o.plantCycleAhead(between...)
-		if o.run(2 * time.Second); !broken() {
+		o.run(2 * time.Second)
+		if !broken() {
 			t.Errorf("%+v: the cycle stands", burst)
 		}
 	}
@@ -234,13 +239,15 @@ func TestNorDoTensOfThousandsOfParts(t *testing.T) {
 	for _, held := range []bool{false, true} {
 		keys := keysOfOneOwner()
 		o, bystander := newJamOn(keys, 8, 9000)
-		if o.makeOwnersFast(); held {
+		o.makeOwnersFast()
+		if held {
 			bystander.lockSpread(keyspace.Exclusive, func(error) {}, keys...)
 		}
 		o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
 		o.run(3 * time.Second)
 		broken := o.plantCycleAhead()
-		if o.run(time.Second); !broken() || o.aborted+o.refused > 0 {
+		o.run(time.Second)
+		if !broken() || o.aborted+o.refused > 0 {
 			t.Errorf("held: %t, broken: %t; %v", held, broken(), o)
 		}
 	}
@@ -260,7 +267,8 @@ func TestACallEndsBesideOneThatWaits(t *testing.T) {
 	o.run(207 * time.Millisecond)
 	o.Pause(&o.Nodes[5].Process, 102*time.Millisecond)
 	o.After(100*time.Millisecond, bystander.release)
-	if o.run(time.Second); !granted {
+	o.run(time.Second)
+	if !granted {
 		t.Error("the wide call was not granted")
 	}
 }
@@ -287,7 +295,8 @@ func TestCallsThatMoveOnDoNotBuryTheirOwner(t *testing.T) {
 	o.run(time.Second)
 	o.Nodes[0].Cost = 25 * time.Microsecond
 	bystander.release()
-	if o.run(3 * time.Second); o.aborted > 0 {
+	o.run(3 * time.Second)
+	if o.aborted > 0 {
 		t.Error(o)
 	}
 }
@@ -304,7 +313,8 @@ func TestBlockingNoticesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
 	o.jam(keys, 2000)
 	o.run(2 * time.Second)
 	a.lockSpread(keyspace.Exclusive, func(error) {}, keys[0], keyIn(63, 1e6))
-	if o.run(time.Second); a.lost() || !b.lost() {
+	o.run(time.Second)
+	if a.lost() || !b.lost() {
 		t.Errorf("A lost: %t, B lost: %t", a.lost(), b.lost())
 	}
 }
@@ -321,7 +331,8 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 		o.run(2 * time.Second)
 		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
 		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
-		if o.run(time.Second); a.lost() || !b.lost() || o.aborted > 0 {
+		o.run(time.Second)
+		if a.lost() || !b.lost() || o.aborted > 0 {
 			t.Errorf("with %d clients, A lost: %t, B lost: %t; %v", clients, a.lost(), b.lost(), o)
 		}
 	}
@@ -354,7 +365,8 @@ func integers(n int) (keys []keyspace.Key) {
 func (d *bed) roundTrips(t *testing.T, c *holder.Call, invalid error) int {
 	x, began, took := d.begin(d.Clients[0]), d.Now, time.Duration(0)
 	x.start(c, invalid, func(err error) {
-		if took = d.Now - began; err != nil {
+		took = d.Now - began
+		if err != nil {
 			t.Error(err)
 		}
 		x.release()
@@ -398,7 +410,8 @@ func TestAWideCallAmongHotKeysDoesNotStarve(t *testing.T) {
 	}
 	d.run(20 * time.Millisecond)
 	d.begin(d.Clients[0]).lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, keys...)
-	if d.run(100 * time.Millisecond); !granted {
+	d.run(100 * time.Millisecond)
+	if !granted {
 		t.Error("it has not been granted")
 	}
 }
@@ -420,11 +433,13 @@ func TestACallThatIsHeldUpOnlyByDoubtDoesNotYield(t *testing.T) {
 	x.lockSpread(keyspace.Exclusive, func(err error) { returned, outcome = true, err }, first, lead)
 	d.run(5 * time.Millisecond)
 	blocker.release()
-	if d.run(20 * time.Millisecond); returned {
+	d.run(20 * time.Millisecond)
+	if returned {
 		t.Fatalf("it returned in doubt: %v", outcome)
 	}
 	rival.lockSpread(keyspace.Exclusive, ignore, first)
-	if d.run(2 * time.Second); !returned || outcome != nil {
+	d.run(2 * time.Second)
+	if !returned || outcome != nil {
 		t.Errorf("returned %v, with %v", returned, outcome)
 	}
 }

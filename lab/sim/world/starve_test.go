@@ -38,7 +38,8 @@ func TestAWriterGetsThroughReadersThatGoFirst(t *testing.T) {
 		reader, heldUp, key, later := d.begin(d.anyClient()), d.begin(d.anyClient()), int(d.seq), writing
 		reader.lock(elsewhere, keyspace.Exclusive, key, func(error) {
 			reader.lock(table, keyspace.Shared, 0, func(error) {
-				if d.After(200*time.Millisecond, reader.release); later && !written {
+				d.After(200*time.Millisecond, reader.release)
+				if later && !written {
 					passed++
 				}
 			})

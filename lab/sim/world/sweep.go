@@ -40,7 +40,8 @@ func (n *Node) sweepEagerly() {
 
 func (n *Node) sweep() {
 	w, s := n.world, &n.sweeper
-	if s.asked = s.busy; s.busy {
+	s.asked = s.busy
+	if s.busy {
 		return
 	}
 	s.busy = true
@@ -59,7 +60,8 @@ func (n *Node) sweep() {
 		}
 		s.rest = sweep.Rest(s.rest)
 		n.After(s.rest, func() {
-			if s.busy = false; sweep.Found() || s.asked {
+			s.busy = false
+			if sweep.Found() || s.asked {
 				n.sweep()
 			}
 		})
@@ -87,14 +89,16 @@ func (n *Node) sweepStep(owners []*Node, requests []*wire.SweepRequest, then fun
 			o.answerSweep(jobs, 0, func() {
 				w.Post(&o.Process, &n.Process, func() {
 					replies[i] = o.Owner.shards.SweepReply(jobs)
-					if awaited--; awaited == 0 {
+					awaited--
+					if awaited == 0 {
 						finish()
 					}
 				})
 			})
 		})
 	}
-	if n.After(deadlock.SweepPatience, finish); awaited == 0 {
+	n.After(deadlock.SweepPatience, finish)
+	if awaited == 0 {
 		finish()
 	}
 }
@@ -105,7 +109,8 @@ func (n *Node) answerSweep(jobs []owner.SweepJob, i int, done func()) {
 	if !n.Owner.all[i].Sweep(&jobs[i], n.Clock()) {
 		i++
 	}
-	if n.Sweeping = false; i < len(jobs) {
+	n.Sweeping = false
+	if i < len(jobs) {
 		n.After(n.world.Between(0, 20*time.Microsecond), func() { n.answerSweep(jobs, i, done) })
 	} else {
 		done()

@@ -97,7 +97,8 @@ func TestALongRingOnASlowNetworkIsBrokenInTime(t *testing.T) {
 	for end := d.Now + 2*time.Second; len(d.broken) == 0 && d.Now < end; {
 		d.Step()
 	}
-	if d.run(100 * time.Millisecond); len(d.broken) != 1 || d.broken[0] > time.Second {
+	d.run(100 * time.Millisecond)
+	if len(d.broken) != 1 || d.broken[0] > time.Second {
 		t.Fatalf("the victims came after %v", d.broken)
 	}
 }
@@ -153,7 +154,8 @@ func TestAStandingChainIsCheap(t *testing.T) {
 	d.chain(1000)
 	d.run(time.Second)
 	forming := d.messages
-	if d.run(2 * time.Second); forming > 75_000 || (d.messages-forming)/2 > 22_000 {
+	d.run(2 * time.Second)
+	if forming > 75_000 || (d.messages-forming)/2 > 22_000 {
 		t.Fatalf("%d messages in the first second, and then %d in each", forming, (d.messages-forming)/2)
 	}
 }
@@ -169,7 +171,8 @@ func TestALongRingBehindALongChainIsBrokenWithoutSweeps(t *testing.T) {
 		last, _ := d.chain(400)
 		d.run(time.Second + d.Between(0, time.Second))
 		d.ring(100, func(_ []*txn, tables []int) { last.lock(tables[0], keyspace.Exclusive, 0, func(error) {}) })
-		if d.run(2 * time.Second); len(d.broken) != 1 {
+		d.run(2 * time.Second)
+		if len(d.broken) != 1 {
 			t.Errorf("the victims came after %v", d.broken)
 		}
 		t.Log(d.broken)

@@ -60,7 +60,8 @@ func TestAVerdictThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
 				granted++
 			}
 		})
-		if d.run(2 * time.Second); a.lost() || !b.lost() || granted != 1 {
+		d.run(2 * time.Second)
+		if a.lost() || !b.lost() || granted != 1 {
 			t.Errorf("with a stall of %d ms: A lost: %t, B lost: %t, A has its key: %t", stall, a.lost(), b.lost(), granted == 1)
 		}
 	}
@@ -88,7 +89,8 @@ func TestMembersThatKeepGainingKeysCannotOutgrowEveryVerdict(t *testing.T) {
 		for members == nil || len(d.broken) == 0 && d.Now < closed+2*time.Second {
 			d.Step()
 		}
-		if d.run(time.Second); len(d.broken) != 1 {
+		d.run(time.Second)
+		if len(d.broken) != 1 {
 			t.Errorf("the victims of a ring of %d came after %v", n, d.broken)
 		}
 		t.Log(n, d.broken)
@@ -111,7 +113,8 @@ func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
 		d.Step()
 	}
 	d.take(a, tables[0], 2, 3, 4)
-	if d.run(450 * time.Millisecond); !b.lost() {
+	d.run(450 * time.Millisecond)
+	if !b.lost() {
 		t.Fatal("A has not outgrown its verdict")
 	}
 
@@ -119,7 +122,8 @@ func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
 	d.take(a, tables[0], 5, 6, 7, 8)
 	c.lock(tables[0], keyspace.Exclusive, 8, func(error) {})
 	a.lock(tables[2], keyspace.Exclusive, 1, func(error) {})
-	if d.run(2 * time.Second); a.lost() || !c.lost() {
+	d.run(2 * time.Second)
+	if a.lost() || !c.lost() {
 		t.Errorf("A, with 8 keys, lost: %t; C, with 6, lost: %t", a.lost(), c.lost())
 	}
 }

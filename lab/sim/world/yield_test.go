@@ -49,7 +49,8 @@ func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
 
 	var outcome error
 	x.lock(0, keyspace.Exclusive, 12, func(err error) { outcome = err })
-	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
+	d.run(time.Second)
+	if !errors.Is(outcome, holder.ErrYield) {
 		t.Errorf("the call has not yielded: %v", outcome)
 	}
 }
@@ -70,7 +71,8 @@ func TestNobodyYieldsToAShardThatOnlyHasToBeDialledAgain(t *testing.T) {
 			d.begin(d.Clients[1]).lock(0, keyspace.Exclusive, 1, ignore)
 			x.lock(1, keyspace.Exclusive, 1, func(err error) { outcome = err })
 		})
-		if d.run(time.Second); outcome != nil {
+		d.run(time.Second)
+		if outcome != nil {
 			t.Errorf("seed %d: %v", seed, outcome)
 		}
 	}
@@ -95,10 +97,12 @@ func TestCallsOnASilentConnectionCostNoDetectionMessage(t *testing.T) {
 			}
 		})
 	}
-	if d.run(150 * time.Millisecond); d.messages > 0 {
+	d.run(150 * time.Millisecond)
+	if d.messages > 0 {
 		t.Errorf("%d detection messages", d.messages)
 	}
-	if d.run(2 * time.Second); granted != 2 {
+	d.run(2 * time.Second)
+	if granted != 2 {
 		t.Errorf("%d of the 2 calls were granted", granted)
 	}
 }
@@ -122,7 +126,8 @@ func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
 	d.After(time.Millisecond, func() { d.Pause(&client.Process, 600*time.Millisecond) })
 	idle.release()
 	d.After(10*time.Millisecond, func() { d.begin(d.Clients[2]).lock(0, keyspace.Exclusive, 0, ignore) })
-	if d.run(2 * time.Second); !errors.Is(outcome, holder.ErrWithdrawn) {
+	d.run(2 * time.Second)
+	if !errors.Is(outcome, holder.ErrWithdrawn) {
 		t.Errorf("the call returned %v", outcome)
 	}
 }
