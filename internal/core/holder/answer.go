@@ -25,22 +25,8 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		h.removeBranch(br)
 		h.finishReleases(t)
 	case wire.Op_CHECK, wire.Op_ROLLBACK, wire.Op_UNLOCK:
-		if !h.vouched(r, reply) {
-			return
-		}
-		r.remove()
-		if r.op == wire.Op_ROLLBACK {
-			br.level = max(r.level, br.pendingLevel())
-		}
-		if r.op != wire.Op_CHECK {
-			// A branch in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
-			br.setEntries(reply.Retained)
-			if len(reply.Retained) == 0 && br.belief == held {
-				br.believe(none)
-			}
-		}
-		if c != nil {
-			h.finishIfAnswered(c)
+		if h.vouched(r, reply) {
+			h.confirmed(r, reply)
 		}
 	case wire.Op_WITHDRAW:
 		h.withdrawn(r, reply)
@@ -53,6 +39,25 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		h.counted(r, reply)
 	default:
 		h.lockAnswered(r, reply)
+	}
+}
+
+// confirmed ends a check, a rollback or an unlock.
+func (h *Holder) confirmed(r *request, reply *wire.Reply) {
+	br, c := r.branch, r.call
+	r.remove()
+	if r.op == wire.Op_ROLLBACK {
+		br.level = max(r.level, br.pendingLevel())
+	}
+	if r.op != wire.Op_CHECK {
+		br.setEntries(reply.Retained)
+		// A branch in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
+		if len(reply.Retained) == 0 && br.belief == held {
+			br.believe(none)
+		}
+	}
+	if c != nil {
+		h.finishIfAnswered(c)
 	}
 }
 
@@ -122,7 +127,10 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 	switch {
 	case r.granted:
 	case reply.Status == wire.Status_OK:
-		if h.vouched(r, reply) && h.granted(r, reply) {
+		if !h.vouched(r, reply) {
+			return
+		}
+		if whole := h.granted(r, reply); whole {
 			h.proceed(c)
 		}
 	case reply.Status == wire.Status_STAGED:
@@ -131,12 +139,13 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 			h.transmit(r)
 		}
 	case reply.Status == wire.Status_DEADLOCK:
-		if !h.judged(c, reply.Probe) {
+		if victim := h.judged(c, reply.Probe); !victim {
 			h.forgetAnswers(r)
 			r.remove()
 			h.askPart(c, p, r.passive)
 		}
-	case reply.Status == wire.Status_OVER_LIMIT && h.mayFit(r, int(reply.Entries)):
+	case reply.Status == wire.Status_OVER_LIMIT:
+		h.overLimit(r, reply)
 	default:
 		h.dropRefused(r)
 		h.fail(c, failure(p.ask.table, reply))
@@ -194,8 +203,10 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 		br.noteEntries(p.ask.table, p.answer.entries)
 	}
 	c.pending--
-	if c.spans && !h.grantedProvisionally(r) {
-		return false
+	if c.spans {
+		if last := h.grantedProvisionally(r); !last {
+			return false
+		}
 	}
 	c.take()
 	c.lead, c.leadOnly = nil, false // doubt may hold the call up yet, but it awaits no part and so cannot yield
@@ -220,7 +231,7 @@ func (c *Call) take() {
 		p := &c.parts[i]
 		r, br := p.request, p.request.branch
 		r.remove()
-		if c.op != wire.Op_LOCK_AVAILABLE || len(p.answer.picked) > 0 && !c.peeking {
+		if c.gainsLocksBy(p) {
 			br.believeIn(&p.answer)
 			p.ask.noteFence(p.shard, p.answer.fence)
 			if c.spans {
@@ -238,6 +249,11 @@ func (c *Call) take() {
 		}
 	}
 	c.txn.noteSafety()
+}
+
+// gainsLocksBy is false for a granted part only if LockAvailable found no key free there, or only looked.
+func (c *Call) gainsLocksBy(p *part) bool {
+	return c.op != wire.Op_LOCK_AVAILABLE || len(p.answer.picked) > 0 && !c.peeking
 }
 
 // detach lets the requests of c go on without it.

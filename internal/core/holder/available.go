@@ -103,5 +103,7 @@ func (c *Call) endRound(shards int) {
 			c.seenFree = 0 // others are taking the same keys
 		}
 	}
-	c.planRound(shards, c.asks[0].table.IsSharded() && short && c.seenFree == 0 && len(c.candidates) > c.missing())
+	hasChoice := len(c.candidates) > c.missing()
+	peek := c.asks[0].table.IsSharded() && short && c.seenFree == 0 && hasChoice
+	c.planRound(shards, peek)
 }

@@ -341,7 +341,9 @@ func (c *Call) awaited() *request {
 		return c.lead.request
 	}
 	for _, r := range c.requests {
-		if !r.granted && (r.op != wire.Op_WITHDRAW || r.part != nil || c.failure != nil) {
+		// A call goes on without waiting to hear that a part has been given back, unless it is failing.
+		givenBack := r.op == wire.Op_WITHDRAW && r.part == nil && c.failure == nil
+		if !r.granted && !givenBack {
 			return r
 		}
 	}

@@ -53,7 +53,10 @@ func (c *credit) receive(r *wire.Reply, now clock.Time) {
 	}
 	if read == len(c.unread) {
 		c.unread, c.limit = c.unread[:0], int(r.Credit)
-	} else if c.unread = c.unread[read:]; now.Sub(c.unread[0]) < longUnread || int(r.Credit) < c.limit {
+		return
+	}
+	c.unread = c.unread[read:]
+	if keepsUp := now.Sub(c.unread[0]) < longUnread; keepsUp || int(r.Credit) < c.limit {
 		c.limit = int(r.Credit)
 	}
 }
@@ -95,7 +98,11 @@ func (h *Holder) lineFor(r *request) *line {
 		return nil
 	case br.asked && r.call != nil && r.call.spans:
 		return h.lineForPart(r)
-	case br.asked || r.alone || l.hasCredit(h.now) && !br.requests[0].putOff:
+	case br.asked: // it has begun here, and to hold it back would keep others waiting
+		return nil
+	case r.alone: // it has waited in the backlog already
+		return nil
+	case l.hasCredit(h.now) && !br.requests[0].putOff:
 		return nil
 	}
 	return &l.credit.queue
@@ -123,9 +130,12 @@ func (h *Holder) spendCredit(l *Link) {
 	c := &l.credit
 	for left := defaultSlice; left > 0 && l.hasCredit(h.now); c.turns, left = c.turns+1, left-1 {
 		r := c.queue.oldest()
-		if (r == nil || c.turns%newcomersTurn == 0) && h.sendNewcomer(c) {
-			continue
-		} else if r == nil {
+		if r == nil || c.turns%newcomersTurn == 0 {
+			if sent := h.sendNewcomer(c); sent {
+				continue
+			}
+		}
+		if r == nil {
 			c.shortage = shortage{}
 			return
 		}

@@ -65,3 +65,22 @@ func (h *Holder) pruneLinks() {
 	}
 	h.pruneAt = 2 * len(h.linkList)
 }
+
+// lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind.
+func (h *Holder) lookup(shards []uint32) {
+	if h.now < h.nextLookup {
+		return
+	}
+	h.nextLookup = h.now.Add(2 * TickEvery)
+	for range h.linkList {
+		h.turn = (h.turn + 1) % len(h.linkList)
+		if l := h.linkList[h.turn]; l.welcomed && l.trouble == nil && !l.silent(h.now) {
+			r := h.newRequest(wire.Op_LOOKUP)
+			r.Shards = shards
+			h.send(l, r)
+			return
+		}
+	}
+	h.turn = (h.turn + 1) % len(h.linkList)
+	h.dial(h.linkList[h.turn])
+}

@@ -98,8 +98,9 @@ func (h *Holder) finishIfAnswered(c *Call) {
 	}
 	t := c.txn
 	c.answered = true
-	// Reading the clock can abort the transaction, which finishes c.
-	if t.Safe(h.now) || h.ended(t) == nil && t.doubt() == nil {
+	if t.Safe(h.now) {
+		h.finish(c, nil)
+	} else if err := h.ended(t); err == nil && t.doubt() == nil { // ended can abort t, which finishes c
 		h.finish(c, nil)
 	}
 }

@@ -14,7 +14,7 @@ const defaultSlice = 256
 // failAll fails the calls of a transaction that has just ended, all but those that release it.
 func (h *Holder) failAll(t *Txn, err error) {
 	t.failure = err
-	if h.failSome(t) {
+	if more := h.failSome(t); more {
 		h.failing = append(h.failing, t)
 	}
 }
@@ -49,7 +49,10 @@ func (h *Holder) Busy() bool { return len(h.failing) > 0 }
 // Work does one short slice of what was put off so as not to hold up other transactions.
 func (h *Holder) Work(now clock.Time) {
 	h.now = now
-	if len(h.failing) > 0 && !h.failSome(h.failing[0]) {
+	if len(h.failing) == 0 {
+		return
+	}
+	if more := h.failSome(h.failing[0]); !more {
 		h.failing[0], h.failing = nil, h.failing[1:]
 	}
 }

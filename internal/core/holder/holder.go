@@ -1,14 +1,3 @@
-// Package holder is a client's half of the protocol: its transactions, the way to each shard, and how long
-// it may trust what it was granted.
-//
-// It does no I/O and reads no clock. An event and the time go in, and actions come out through Env and Conn.
-// One event is handled at a time.
-//
-// It never learns what a transaction holds, only where it has asked (a branch, noted before anything is sent),
-// and it releases by transaction. So an unknown outcome needs no resolving, and a settlement costs it nothing.
-//
-// A request goes only to a node that has announced the shard's epoch on the present connection, and stays with
-// its branch until it is answered. Whenever a shard is announced anew, all that is unanswered goes again, in order.
 package holder
 
 import (
@@ -132,7 +121,8 @@ func (h *Holder) Tick(now clock.Time) {
 	var missing []uint32
 	// Tending a shard can add others.
 	for i := 0; i < len(h.wanted); i++ {
-		if s := h.wanted[i]; !h.tend(s) {
+		s := h.wanted[i]
+		if healthy := h.tend(s); !healthy {
 			missing = append(missing, s.number)
 		}
 	}
@@ -166,7 +156,8 @@ func (h *Holder) excusePause(pause time.Duration) {
 
 // Close aborts every transaction and starts to release them. Open reaches 0 when that is done.
 func (h *Holder) Close(now clock.Time) {
-	for h.now, h.closed = now, true; h.Busy(); {
+	h.now, h.closed = now, true
+	for h.Busy() {
 		h.Work(now)
 	}
 	for _, s := range h.wanted {

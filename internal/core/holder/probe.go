@@ -69,7 +69,8 @@ func (h *Holder) startProbes(gap time.Duration) {
 		}
 		if p := t.tracker.Start(self, false, h.now); p != nil {
 			cost := max(1, t.waitingBranches())
-			p.Crowded, share = crowded || len(h.probeLine)*cost > startsPerTick*longestLine, share-cost
+			p.Crowded = crowded || len(h.probeLine)*cost > startsPerTick*longestLine
+			share -= cost
 			h.sendProbe(t, p)
 		}
 	}
@@ -95,12 +96,21 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 		if br.asked && (p.Confirmation != nil || !br.waitingAt()) {
 			h.letIn(br) // a passive part here may be waiting for credit, and can be followed or chosen only once it has left
 		}
-		if p.Confirmation == nil && br.waitingAt() || p.Confirmation != nil && br.shard.number == p.Hop.GetShard() {
+		if br.isNextFor(p) {
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
 			h.sendFor(br, out)
 		}
 	}
+}
+
+// isNextFor reports whether p goes on to the shard of br. A search goes to wherever the transaction waits,
+// and a confirmation back to where the search came from.
+func (br *branch) isNextFor(p *wire.Probe) bool {
+	if p.Confirmation != nil {
+		return br.shard.number == p.Hop.GetShard()
+	}
+	return br.waitingAt()
 }
 
 // answerTime is how long a call may be out before it is taken for one that waits. An overloaded owner gets longer,

@@ -107,7 +107,8 @@ func (h *Holder) report(t *Txn, p progress) {
 	for _, br := range t.branches {
 		br.unsure = br.unsure || newRoot && br.reported
 		switch s := br.shard; {
-		case !br.hasLocks() && br.provisional == 0 || t.releasing || br.progress == p.state && !br.unsure:
+		case t.releasing || !br.hasLocks() && br.provisional == 0: // nobody waits for it there
+		case br.progress == p.state && !br.unsure: // that owner knows
 		case s.open(h.now):
 			br.progress, br.reported, br.unsure = p.state, true, false
 			out := h.newRequest(wire.Op_PROGRESS)

@@ -33,17 +33,18 @@ type recount struct {
 	total    int
 }
 
-// mayFit follows a refusal of r for the exact limit. It reports whether its call is to try again.
-func (h *Holder) mayFit(r *request, limit int) bool {
+// overLimit handles a refusal of r for the exact limit. If what was refused was only a guess, its call tries again.
+func (h *Holder) overLimit(r *request, reply *wire.Reply) {
 	c, a, t := r.call, r.part.ask, r.branch.txn
-	if !a.table.IsSharded() {
-		return false
+	if a.table.IsSharded() {
+		t.spoilRecounts()
 	}
-	t.spoilRecounts()
-	if a.sum.counted || c.cannotFit(a, limit) {
-		return false
-	}
+	final := !a.table.IsSharded() || a.sum.counted || c.cannotFit(a, int(reply.Entries))
 	h.dropRefused(r)
+	if final {
+		h.fail(c, failure(a.table, reply))
+		return
+	}
 	h.giveBackAll(c)
 	if c.op == wire.Op_LOCK_AVAILABLE && c.seenFree == 0 {
 		c.planRound(len(h.shards), true) // only the keys that it can have count
@@ -52,7 +53,6 @@ func (h *Holder) mayFit(r *request, limit int) bool {
 		c.recount = &recount{table: a.table}
 		h.startRecount(t)
 	}
-	return true
 }
 
 // cannotFit reports whether the keys of an ask pass the limit by themselves, so that no count could help it.

@@ -48,12 +48,27 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 	}
 	h.noLongerAlone(t)
 	if c.op == wire.Op_ROLLBACK {
-		h.failCalls(t, errRolledBack, func(o *Call) bool { return o.locks() && o.level > c.level })
-		t.tableLocks = slices.DeleteFunc(t.tableLocks, func(l tableLock) bool { return l.level > c.level })
-		t.spoilRecounts()
+		h.forgetAbove(t, c.level)
 	}
-	// A backlog takes a holder only with its one call. That must leave after c is counted, or it would go straight back.
 	h.addCall(t, c)
+	h.reviewFirstCall(t)
+	if c.locks() {
+		h.startLock(c)
+	} else {
+		h.askBranches(c)
+	}
+}
+
+// forgetAbove is the client's own part of a rollback.
+func (h *Holder) forgetAbove(t *Txn, level uint32) {
+	h.failCalls(t, errRolledBack, func(c *Call) bool { return c.locks() && c.level > level })
+	t.tableLocks = slices.DeleteFunc(t.tableLocks, func(l tableLock) bool { return l.level > level })
+	t.spoilRecounts()
+}
+
+// reviewFirstCall follows addCall, since some ways to wait are only for a transaction's one call.
+// It cannot come before, or a holder that leaves its backlog would go straight back.
+func (h *Holder) reviewFirstCall(t *Txn) {
 	if t.heldBack != nil && len(t.branches) > 0 {
 		t.leaveBacklog()
 		h.progressChanged(t)
@@ -62,13 +77,22 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		first.exposed = true
 		h.arrange(first)
 	}
-	if c.locks() {
-		c.level, c.weight = t.level, t.Locked()
-		if !h.awaitObstacle(c) && !h.holdBack(c) {
-			h.proceed(c)
-		}
+}
+
+// startLock sends a call for locks, unless it has to wait in the client first.
+func (h *Holder) startLock(c *Call) {
+	c.level, c.weight = c.txn.level, c.txn.Locked()
+	if waits := h.awaitObstacle(c); waits {
 		return
 	}
+	if waits := h.holdBack(c); !waits {
+		h.proceed(c)
+	}
+}
+
+// askBranches sends an unlock, a rollback or a check to the shards that it concerns.
+func (h *Holder) askBranches(c *Call) {
+	t := c.txn
 	if c.op == wire.Op_UNLOCK {
 		h.askToUnlock(c)
 	}
@@ -148,7 +172,8 @@ func (h *Holder) newRequestOf(c *Call, shard int, op wire.Op) *request {
 	if r.branch != nil {
 		r = new(request)
 	}
-	*r = request{branch: br, call: c, op: op, level: c.level, since: h.now, alone: !br.asked && len(c.requests) == 0 && len(t.branches) == 1 && len(t.calls) == 1}
+	first, onlyCall := !br.asked && len(t.branches) == 1 && len(c.requests) == 0, len(t.calls) == 1
+	*r = request{branch: br, call: c, op: op, level: c.level, since: h.now, alone: first && onlyCall}
 	return r
 }
 
@@ -207,30 +232,45 @@ func (h *Holder) transmit(r *request) {
 }
 
 func (h *Holder) sendRequest(r *request) {
-	br := r.branch
 	out := h.newRequest(r.op)
 	out.Id, out.Level = r.id, r.level
-	if c, t := r.call, br.txn; c != nil && c.locks() && r.op != wire.Op_WITHDRAW {
-		if p := r.part; p == nil {
-			out.Table, out.Mode, out.Level, out.Keys = uint64(c.recount.table), uint32(c.recount.mode), c.recount.level, c.recount.question
-		} else {
-			out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
-			out.Part, out.More, out.Total, p.ask.sum.sent = uint32(p.next-p.from), p.next+1 < p.to, uint32(p.ask.sum.total), true
-			out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
-		}
-		out.Alone, r.leftAlone = r.alone, r.alone
-		if !r.alone {
-			h.weigh(t, out)
-			r.locked, out.Holds = out.Locked, br.hasLocks()
-		}
-		out.NoWait, out.Label, out.MayYield, out.Traced = c.noWait, t.Label, t.mayYield(), c.Traced
-	} else if r.op == wire.Op_WITHDRAW {
+	switch {
+	case r.op == wire.Op_WITHDRAW:
 		out.Table = uint64(r.reserve.table)
-	} else if r.op == wire.Op_UNLOCK {
+	case r.op == wire.Op_UNLOCK:
 		out.Table, out.Keys = uint64(r.reserve.table), r.unlocks
+	case r.call != nil && r.call.locks():
+		r.describeKeys(out)
+		h.describeTxn(r, out)
 	}
-	r.sent, r.putOff, r.since, br.asked = true, false, h.now, true
-	h.sendFor(br, out)
+	r.sent, r.putOff, r.since, r.branch.asked = true, false, h.now, true
+	h.sendFor(r.branch, out)
+}
+
+// describeKeys puts in out the next chunk of a part, or the question of a recount.
+func (r *request) describeKeys(out *wire.Request) {
+	c, p := r.call, r.part
+	out.NoWait, out.Traced = c.noWait, c.Traced
+	if p == nil {
+		n := c.recount
+		out.Table, out.Mode, out.Level, out.Keys = uint64(n.table), uint32(n.mode), n.level, n.question
+		return
+	}
+	out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
+	out.Part, out.More = uint32(p.next-p.from), p.next+1 < p.to
+	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
+	out.Total, p.ask.sum.sent = uint32(p.ask.sum.total), true
+}
+
+// describeTxn puts in out what an owner must know of a transaction in order to queue it, and to choose it as a victim.
+func (h *Holder) describeTxn(r *request, out *wire.Request) {
+	t := r.branch.txn
+	out.Label, out.MayYield = t.Label, t.mayYield()
+	out.Alone, r.leftAlone = r.alone, r.alone
+	if !r.alone {
+		h.weigh(t, out)
+		r.locked, out.Holds = out.Locked, r.branch.hasLocks()
+	}
 }
 
 // sendFor addresses out to the shard of br, and drops it if that is not bound.

@@ -246,9 +246,10 @@ func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 		if int(a.Shard) >= len(h.shards) || a.Epoch == 0 {
 			continue
 		}
-		// A node that goes by two addresses has fenced the older connection.
 		s := &h.shards[a.Shard]
-		if a.Epoch > s.epoch || a.Epoch == s.epoch && (!s.bound || l.generation > s.link.generation) {
+		// A node that goes by two addresses has fenced the older connection.
+		newerLink := !s.bound || l.generation > s.link.generation
+		if a.Epoch > s.epoch || a.Epoch == s.epoch && newerLink {
 			h.bind(s, l, a)
 		} else if a.Epoch == s.epoch && a.Frozen {
 			s.frozen = true
@@ -286,12 +287,15 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	s.epoch, s.origin, s.link, s.bound, s.frozen = a.Epoch, a.Origin, l, true, a.Frozen
 	s.place, l.shards = len(l.shards), append(l.shards, s)
 	s.resent = 0
-	if h.resendAll(s) {
+	if sent := h.resendAll(s); sent {
 		l.renewed = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply
 		s.resent = l.sent
-	} else if s.downSince = 0; s.inUse() {
-		h.renew(l)
+	} else {
+		s.downSince = 0
+		if s.inUse() {
+			h.renew(l)
+		}
 	}
 	h.resumeTrust(s)
 	for _, w := range s.sortedWatches() {

@@ -158,7 +158,8 @@ func (r *request) countWithdrawal(sign int) {
 	t := r.branch.txn
 	if r.op != wire.Op_WITHDRAW || r.reserve.keys == 0 {
 		return
-	} else if t.withdrawing == nil {
+	}
+	if t.withdrawing == nil {
 		t.withdrawing = map[keyspace.Table]int{}
 	}
 	t.withdrawing[r.reserve.table] += sign * r.reserve.keys

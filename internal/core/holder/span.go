@@ -49,14 +49,29 @@ func (h *Holder) arrange(c *Call) bool {
 	pastLead := false
 	for i := range c.parts {
 		p := &c.parts[i]
-		wanted := p == c.lead || (!c.leadOnly || c.keptWithLead(p)) && !(pastLead && p.contended) || p.awaitsAdmission()
+		wanted := c.wants(p, pastLead)
 		pastLead = pastLead || p == c.lead
 		if p.request != nil && p.request.passive == wanted {
 			h.giveBack(c, p)
 		}
-		if p.request == nil && (wanted || c.exposed && c.waits()) && !h.askPart(c, p, !wanted) {
-			return false
+		if p.request == nil && (wanted || c.exposed && c.waits()) {
+			if goesOn := h.askPart(c, p, !wanted); !goesOn {
+				return false
+			}
 		}
+	}
+	return true
+}
+
+// wants reports whether c should hold or reserve p just now. If not, p is passive or not asked for at all (rule 5).
+func (c *Call) wants(p *part, pastLead bool) bool {
+	switch {
+	case p == c.lead, p.awaitsAdmission():
+		return true
+	case pastLead && p.contended: // rule 2
+		return false
+	case c.leadOnly: // rule 3
+		return c.keptWithLead(p)
 	}
 	return true
 }
@@ -127,7 +142,8 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	if reply.Replaces && r.branch.provisional > 0 {
 		h.expose(c) // its owner has pinned those grants
 	}
-	return h.arrange(c) && p == c.lead && p.request == r
+	goesOn := h.arrange(c)
+	return goesOn && p == c.lead && p.request == r
 }
 
 // leadIsNext has the parts that were given back asked for once more. The lead is about to be granted, and may be a hot key:
@@ -187,13 +203,18 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 // giveWay follows when r, which has been granted, is on a cycle. Two calls that cross within one table can both give way,
 // and cross again, for ever. So a call that has done it before tosses a coin: it may leave its lead instead, and queue for r.
 func (h *Holder) giveWay(c *Call, r *request) {
-	const golden = 0x9E3779B97F4A7C15
 	c.gaveWay++
-	if p := r.part; c.gaveWay > 2 && (r.id*golden^uint64(h.now))*golden>>63 == 1 {
+	if p := r.part; c.gaveWay > 2 && h.toss(r) {
 		h.giveBack(c, p)
 		h.setLead(c, p, true)
 	}
 	c.leadOnly, c.keepsShards = true, false
+}
+
+// toss is a coin that a replay repeats.
+func (h *Holder) toss(r *request) bool {
+	const golden = 0x9E3779B97F4A7C15 // Fibonacci hashing: every bit of the input reaches the top bit
+	return (r.id*golden^uint64(h.now))*golden>>63 == 1
 }
 
 // keep notes that a provisional grant has become final. Its owner is told with the next message. That may be lost,
@@ -235,8 +256,11 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 	r.setGranted(true)
 	p.contended = false
 	last := c.pending == 0
-	if last && h.trustsAll(c) {
-		return true
+	if last {
+		h.askAgainIfUntrusted(c)
+		if c.pending == 0 {
+			return true
+		}
 	}
 	rearrange := p == c.lead || last || c.leadOnly
 	if len(p.answer.ranges) > 0 && !p.ask.table.IsSharded() {
@@ -249,7 +273,11 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 	if p == c.lead {
 		h.setLead(c, nil, false)
 	}
-	if (!rearrange || h.arrange(c)) && t.reported {
+	goesOn := true
+	if rearrange {
+		goesOn = h.arrange(c)
+	}
+	if goesOn && t.reported {
 		h.progressChanged(t)
 	}
 	return false
@@ -263,8 +291,8 @@ func (h *Holder) expose(c *Call) {
 	c.exposed = true
 }
 
-// trustsAll reports whether every grant of c is sure to stand. It asks again for any that is not.
-func (h *Holder) trustsAll(c *Call) bool {
+// askAgainIfUntrusted makes each part of c pending again whose grant is not sure to stand.
+func (h *Holder) askAgainIfUntrusted(c *Call) {
 	for i := range c.parts {
 		r := c.parts[i].request
 		if s := r.branch.shard; !s.bound || h.now >= s.trustedUntil() {
@@ -274,7 +302,6 @@ func (h *Holder) trustsAll(c *Call) bool {
 			}
 		}
 	}
-	return c.pending == 0
 }
 
 // giveBack takes back a part, whether it waits or has been granted.

@@ -77,7 +77,7 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	}
 	mayYield, yields := t.mayYield(), t.yields
 	for _, c := range slices.Clone(t.calls) {
-		if c.txn != t || !c.locks() || c.awaited() == nil && t.heldBack == nil || c.failure != nil && c.yield == nil {
+		if c.txn != t || !c.couldYield() { // an earlier one's end may have ended it
 			continue
 		}
 		silent := h.unanswered(c)
@@ -96,6 +96,12 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			h.Withdraw(c, h.now)
 		}
 	}
+}
+
+// couldYield reports whether c still waits for locks, at an owner or in a backlog, and is failing for no other reason.
+func (c *Call) couldYield() bool {
+	waits := c.locks() && (c.awaited() != nil || c.txn.heldBack != nil)
+	return waits && (c.failure == nil || c.yield != nil)
 }
 
 // awaitedAt returns where c has a request out, or waits in the backlog, and for what.
@@ -191,7 +197,7 @@ func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 		return
 	}
 	w := &watch{shard: s, holder: holder}
-	t.watching = (&watching{w, w.line.PushBack(t)})
+	t.watching = &watching{w, w.line.PushBack(t)}
 	if s.watches == nil {
 		s.watches = map[deadlock.TxnID]*watch{}
 	}
@@ -268,7 +274,12 @@ func (h *Holder) resume(t *Txn) {
 		t.leaveBacklog()
 	}
 	t.awaits = nil
-	if t.err == nil && (len(t.calls) > 1 || !h.holdBack(t.calls[0])) {
+	if t.err != nil {
+		return
+	}
+	if len(t.calls) > 1 {
+		h.startCalls(t)
+	} else if waits := h.holdBack(t.calls[0]); !waits {
 		h.startCalls(t)
 	}
 }
