@@ -21,8 +21,8 @@ import (
 //     That does not go for a node at which the client may still have locks, where every moment counts against their lease.
 //  2. Once an attempt succeeds the others are given up.
 const (
-	handshakePatience = time.Second // as long as TCP waits for the answer to a SYN
-	connectTimeout    = 3 * time.Second
+	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
+	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
 	// An attempt that is given up loses its place in the node's queue, so this is long enough for several thousand to go first.
 	handshakeTimeout = 10 * time.Second
 )

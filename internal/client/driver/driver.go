@@ -1,7 +1,13 @@
 // Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
 //
-// One goroutine at a time has the holder, and runs the others' steps along with its own (turn.go).
-// Each connection has a goroutine that makes it (dial.go) and reads its replies. A process that one holder cannot keep up with gets several (pool.go).
+//  1. One goroutine at a time has the holder, which is called having the turn. It runs the others' steps along with its own (turn.go).
+//  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write.
+//  3. Each connection has a goroutine that makes it (dial.go) and reads its replies (conn.go).
+//  4. A holder with nothing to do gets no ticks, so an idle client uses no CPU and sends nothing.
+//  5. A process that one holder cannot keep up with gets several (pool.go).
+//
+// So an uncontended lock involves two goroutines. The caller puts its [Call] in the inbox, takes the turn, runs the holder, writes the
+// request and sleeps. The connection's goroutine reads the reply, takes the turn, runs the holder and wakes the caller.
 package driver
 
 import (
@@ -131,7 +137,8 @@ func (d *Driver) tick() {
 }
 
 // closePatience is how long Close waits for owners to confirm that the open transactions are released.
-const closePatience = 500 * time.Millisecond
+// After a third of the lease, it may as well leave the rest to that.
+const closePatience = wire.DefaultLease / 3
 
 func (d *Driver) close() {
 	var open int

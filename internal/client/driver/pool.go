@@ -9,13 +9,17 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
 )
 
 const (
 	// The pool uses as few drivers as keep each at work for less than this share of the time.
-	mostBusy    = 0.8
-	reviewEvery = 100 * time.Millisecond
-	maxDrivers  = 16
+	// Past it, the wait for a turn grows quickly.
+	mostBusy = 0.8
+	// That is thousands of turns at a busy driver, and yet a rise in load is met before any wait is long.
+	reviewEvery = wire.LongAfter
+	// Each is one more link at every node, and a machine of 32 cores would use no more.
+	maxDrivers = 16
 )
 
 // A Pool lets a process use more than the one core that a Driver can. Its drivers are separate clients to the nodes,

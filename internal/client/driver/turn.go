@@ -2,7 +2,6 @@ package driver
 
 import (
 	"cmp"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
@@ -12,11 +11,11 @@ import (
 // idle most of the time, and replies and renewals fall behind the very callers that wait for them. So nobody waits
 // for the holder. A step goes into the inbox, and whoever has the turn runs all that is there.
 
-// roundsPerTurn keeps a goroutine from serving the others for good.
+// roundsPerTurn keeps a goroutine from serving the others for good. Handing the turn on costs a wake-up, so it is more than one.
 const roundsPerTurn = 3
 
 // A turn that takes longer than this was paused, which is no sign that there is much to do.
-const longestTurn = 20 * time.Millisecond
+const longestTurn = holder.TickEvery
 
 // With calls f with the holder to itself, perhaps on another goroutine.
 func (d *Driver) With(f func(*holder.Holder, clock.Time)) {

@@ -10,12 +10,12 @@ import (
 const (
 	// SweepPatience is how long each step of a sweep waits for an owner before it goes on without. It outlasts one lost packet,
 	// and three steps of it leave room in the 2 s of rule 12.
-	SweepPatience = 400 * time.Millisecond
+	SweepPatience = wire.CycleBound / 5
 
 	// After a sweep that found a cycle, its victims get a few round trips in which to release.
 	shortestRest = 20 * time.Millisecond
 	// longestRest and three steps must fit in those 2 s too.
-	longestRest = 500 * time.Millisecond
+	longestRest = wire.CycleBound / 4
 	// These are about ten times what a sweep costs its leader.
 	restPerOwner, restPerWaiter = time.Millisecond, 40 * time.Microsecond
 )
@@ -135,7 +135,7 @@ const (
 	longPath = 16 // hops; most cycles are shorter
 
 	// Short chains come and go all the time, and a sweep reads every call that waits behind a settlement. So it takes both.
-	suspectPath, suspectWait = 2, 100 * time.Millisecond
+	suspectPath, suspectWait = 2, wire.LongAfter
 )
 
 // CallsForSweep reports whether a search may be on a cycle that probes are slow to break. It has come to a call that has waited so long.

@@ -9,8 +9,8 @@ import (
 
 const (
 	// A transaction that blocks others on many shards is notified by each, and needs one probe for them all.
-	// Rounds of blocking notices are 250 ms apart, so every other one starts a probe.
-	roundGap = 400 * time.Millisecond
+	// This has every other round of blocking notices start one, even if it comes a little early.
+	roundGap = 2*wire.Round - wire.LongAfter
 	// Back pointers last at least this long, unless there are too many. It limits the time that a lap may take.
 	backPointerLife = 30 * time.Second
 	maxBackPointers = 4096 // twice this many take about a megabyte

@@ -11,8 +11,8 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// roundEvery is the most by which a client's lease can end sooner than it would with one owner.
-const roundEvery = 20 * time.Millisecond
+// roundEvery is the most by which a client's lease can end sooner than it would with one owner. The client looks no more often.
+const roundEvery = wire.Tick
 
 // bytesPerOwner is about what each owner keeps for a link and its client.
 const bytesPerOwner = 512

@@ -17,4 +17,5 @@ func Delete[T any](list []T, i int) []T {
 	return list[1:]
 }
 
+// long is about where moving a whole list begins to cost more than the allocations that a moving start brings.
 const long = 64

@@ -20,8 +20,8 @@ type picking struct {
 	seenFree   int // how many of the first a peek has found free
 }
 
-// mostPerRound bounds the step that packs a round.
-const mostPerRound = 2048
+// mostPerRound bounds the step that packs a round. It is about as many integers as fit one request.
+const mostPerRound = keysPerRequest
 
 // SetAvailable makes c lock the first limit keys that are free.
 func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) error {

@@ -1,13 +1,17 @@
 package holder
 
-import "time"
+import (
+	"time"
+
+	"rowlock/internal/net/wire"
+)
 
 const (
-	firstBackoff = 500 * time.Microsecond
+	firstBackoff = 500 * time.Microsecond // about a round trip, in which the survivor finishes
 	// Backing off is all that thins a crowd whose members keep deadlocking, so it can grow long.
 	// After any other failure it stays short, to notice soon that the shard is back.
 	lastBackoff   = 2 * time.Second
-	outageBackoff = 200 * time.Millisecond
+	outageBackoff = 2 * wire.LongAfter
 	// In a crowd each attempt is slow, so doubling alone would take many seconds to thin it.
 	// A victim stays away many times as long as it stood in queues, not counting what is usual without a crowd.
 	crowdFactor = 32

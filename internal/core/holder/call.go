@@ -98,8 +98,8 @@ type chunk struct {
 	keys       int
 }
 
-// maxKeptKeys bounds the buffers that a reused Call keeps.
-const maxKeptKeys = 2048
+// keysPerRequest is about how many integers fit one. Work on so many keys is a short step, and a Call that is used again keeps room for no more.
+const keysPerRequest = wire.MaxKeyBytes / 8
 
 func (c *Call) reset(op wire.Op) {
 	c.unpack()
@@ -116,7 +116,7 @@ func (c *Call) unpack() {
 
 // Trim lets go of the buffers of a big call.
 func (c *Call) Trim() {
-	if cap(c.keys) > maxKeptKeys || cap(c.packed) > 2*wire.MaxKeyBytes || cap(c.parts)+cap(c.asks) > 4*keyspace.DefaultShards {
+	if cap(c.keys) > keysPerRequest || cap(c.packed) > 2*wire.MaxKeyBytes || cap(c.parts)+cap(c.asks) > 4*keyspace.DefaultShards {
 		c.keys, c.packed, c.chunks, c.parts, c.asks = nil, nil, nil, nil, nil
 	}
 	c.candidates = nil
@@ -202,8 +202,8 @@ func (c *Call) divide() {
 
 // appendInPieces is append for a call of any size.
 func appendInPieces(to, keys []keyspace.Key) []keyspace.Key {
-	for to = grow(to, len(keys)); len(keys) > maxKeptKeys; keys = keys[maxKeptKeys:] {
-		to = append(to, keys[:maxKeptKeys]...)
+	for to = grow(to, len(keys)); len(keys) > keysPerRequest; keys = keys[keysPerRequest:] {
+		to = append(to, keys[:keysPerRequest]...)
 		runtime.Gosched()
 	}
 	return append(to, keys...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -13,11 +14,12 @@ import (
 // So do the parts of a call that spans shards. Whatever else a transaction sends never waits, nor
 // does one that has locked many keys: there are few, and each has much to lose. overload.go says who is refused.
 const (
-	heavy = 1000
+	heavy = keyspace.ManyKeys
 	// The credit queue goes first, since work that is begun should be finished. Those that hold nothing get one turn
 	// in this many, so that they do not starve.
 	newcomersTurn = 4
 	// While calls go unread for this long, more credit is of no use: the client or the network is behind, which the owner cannot see.
+	// It is longer than any round trip.
 	longUnread = 250 * time.Millisecond
 )
 

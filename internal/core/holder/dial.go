@@ -20,7 +20,7 @@ const (
 	// so hundreds of clients that took a slow one for silent would keep it too busy ever to answer.
 	dialAfter = 2 * silentAfter
 	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
-	lastChance = 750 * time.Millisecond
+	lastChance = DefaultLease / 2
 )
 
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.

@@ -9,6 +9,7 @@ import (
 
 // A transaction can have any number of calls out when it ends, and while the Holder fails them it renews no lease.
 // So a step fails only so many. The others stay with their transaction until Work comes to them, and ask for nothing more.
+// A slice takes some tens of microseconds, as an owner's does, and bounds the other loops over calls too.
 const defaultSlice = 256
 
 // failAll fails the calls of a transaction that has just ended, all but those that release it.

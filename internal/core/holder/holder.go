@@ -9,22 +9,23 @@ import (
 )
 
 const (
-	// DefaultLease leaves half a second of the 2 s in which a dead member's cycle must end.
-	DefaultLease = 1500 * time.Millisecond
+	// DefaultLease is for Config.Lease.
+	DefaultLease = wire.DefaultLease
 	// TickEvery is how often Tick must be called while the Holder is not Idle.
-	TickEvery = 20 * time.Millisecond
+	TickEvery = wire.Tick
 	// WithdrawPatience is how long a caller waits after Withdraw, to hear whether the grant won the race, before Abandon.
-	WithdrawPatience = 150 * time.Millisecond
+	// An owner that has not answered by then is slow by any measure.
+	WithdrawPatience = 3 * wire.LongAfter / 2
 
 	renewEvery = wire.RenewEvery
 	// A node that has owed an answer this long is sent no new transactions, and is soon dialled again:
 	// TCP would take over a second to retransmit.
 	silentAfter = 300 * time.Millisecond
 	// After this long without a shard, a transaction that holds locks elsewhere stops waiting for it.
-	// It is past the second that a broken connection may take, and short of the lease.
-	giveUpAfter = 1250 * time.Millisecond
-	// Or this long, if its owner is catching up. That is short of the 2 s that a cycle may last.
-	giveUpAtLast = 1750 * time.Millisecond
+	// It is past what a broken connection may take, and short of the lease.
+	giveUpAfter = (wire.LongestBreak + DefaultLease) / 2
+	// Or this long, if its owner is catching up. That is short of what a cycle may last.
+	giveUpAtLast = (DefaultLease + wire.CycleBound) / 2
 	// An aborted transaction keeps its locks this long, to undo its work. The contract allows a second,
 	// and the release must fit in that too: at a busy owner one has taken 150 ms.
 	undoGrace = 820 * time.Millisecond

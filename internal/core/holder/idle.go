@@ -3,10 +3,12 @@ package holder
 import (
 	"fmt"
 	"time"
+
+	"rowlock/internal/net/wire"
 )
 
-// Owners notify a blocker every 250 ms. After this long without a blocking notice, it had stopped blocking.
-const noticeGap = time.Second
+// Owners notify a blocker in every round, though a busy one may skip a few. After this long without a blocking notice, it had stopped blocking.
+const noticeGap = 4 * wire.Round
 
 // enforceIdleLimit ends a transaction that has kept others waiting for the whole limit, and made no call in that time.
 // An owner cannot judge that: a transaction that is quiet there may be busy, or waiting, somewhere else.

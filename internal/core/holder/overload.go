@@ -3,7 +3,6 @@ package holder
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
@@ -18,13 +17,14 @@ import (
 //  3. It sheds for shedFor, and then the overload must show itself again as in 1. Refusals that come soon are no evidence:
 //     they would be made of any burst too, and so go on for ever.
 const (
-	longestBurst = 500 * time.Millisecond
+	// No probe sees a call in the credit queue, so it may use up only a part of the time that its cycle has.
+	longestBurst = wire.CycleBound / 4
 	// While a link sheds, a newcomer waits for about a tick. One that has begun gets a few round trips at a starved owner.
-	newcomersPatience = 25 * time.Millisecond
+	newcomersPatience = 5 * TickEvery / 4
 	holdersPatience   = wire.LongAfter
 	// Holders are refused soon for twice as long, which outlasts both a fresh look at the overload and a broken connection.
 	// A cycle that has waited for longestBurst and then meets a break is not broken in time.
-	shedFor = 2 * time.Second
+	shedFor = 2 * wire.LongestBreak
 	// While a link sheds, its backlogs hold so many times its credit. That lasts the owner through a stall of the client.
 	backlogPerCredit = 4
 )

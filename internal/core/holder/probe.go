@@ -11,10 +11,10 @@ import (
 // Periodic probes start at ticks, and only so many at each. A long chain would otherwise keep thousands going,
 // and the grants that end it would queue behind them. A tick that is late shows that the client is short of CPU.
 const (
-	startsPerTick     = 64
-	startsPerLateTick = 1
+	startsPerTick     = 64 // 3,200 a second, a sixth of what one owner's allowance pays for
+	startsPerLateTick = 1  // so that the line still moves
 	lateTick          = TickEvery * 3 / 2
-	// A line that would take more ticks than this calls for a sweep.
+	// A line that would take more ticks than this, which is over a round, calls for a sweep.
 	longestLine = 16
 )
 

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"maps"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
@@ -13,8 +12,9 @@ import (
 // that began it had gone, and all who wait for them as well. No gate takes that for a jam, and newcomers would join it for good.
 // Therefore each report names the root of its chain, and a client asks whether that is still there.
 
-// rootMemory is how long an owner's word that a root has gone is believed. The same holder can turn long again.
-const rootMemory = time.Second
+// rootMemory is how long an owner's word that a root has gone is believed. The same holder can turn long again,
+// so it must be forgotten, but not before a deadlock's members have all reported and been probed.
+const rootMemory = wire.CycleBound / 2
 
 // roots is what a client knows of those that its transactions have lately been stuck behind.
 type roots struct {

@@ -159,6 +159,7 @@ func (h *Holder) branch(t *Txn, s *shard) *branch {
 	return br
 }
 
+// maxUnusedBranches covers those of a thousand short transactions, and takes about a megabyte.
 const maxUnusedBranches = 4096
 
 func (h *Holder) removeBranch(br *branch) {

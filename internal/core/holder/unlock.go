@@ -10,7 +10,7 @@ import (
 
 // MaxUnlock is the most keys that one call should unlock. All its requests leave in one step,
 // so that none can come after a later call for the same keys, and free what that was granted.
-const MaxUnlock = 4096
+const MaxUnlock = 2 * keysPerRequest
 
 // SetUnlock makes c free what was locked of some keys above a savepoint's level. They may come in any order, and are not kept.
 func (c *Call) SetUnlock(shards int, table keyspace.Table, level uint32, keys []keyspace.Key) error {

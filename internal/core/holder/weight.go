@@ -1,15 +1,13 @@
 package holder
 
 import (
-	"time"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
 
 // pinFor is as long as a cycle may stand. Only how soon a victim is found depends on it, not how many there are.
-const pinFor = 2 * time.Second
+const pinFor = wire.CycleBound
 
 // A pin keeps a transaction's weight still after it has outgrown a verdict. Otherwise one that goes on
 // gaining keys through other calls could outgrow them all, and its cycle would stand.

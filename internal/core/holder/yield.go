@@ -34,7 +34,7 @@ func (e *YieldError) Error() string {
 
 func (e *YieldError) Unwrap() error { return ErrYield }
 
-// maxYields keeps a transaction from starving: after so many, counting those of earlier attempts, it waits like any other.
+// maxYields keeps a transaction from starving: after so many, counting those of earlier attempts, it waits like any other (rule 24).
 const maxYields = 3
 
 func (t *Txn) mayYield() bool {

@@ -1,4 +1,10 @@
-// Package keyspace names what can be locked: keys, ranges, tables, and the shard that each lives in.
+// Package keyspace names what can be locked, and how: keys, ranges, tables and modes. Clients and owners must agree on all of it.
+//
+//  1. Keys are ordered as byte strings, and [Int] keeps the order of integers. A [Range] includes both its ends.
+//  2. A key's shard follows from the key, its table and the number of shards, with no lookup. So [Key.Hash] may never change.
+//  3. [Mode] alone says which modes conflict.
+//
+// With 64 shards, all of table 70 lives in shard 6, and its ranges can be locked there. The keys of Sharded(70) are spread over all 64.
 package keyspace
 
 import (
@@ -9,7 +15,7 @@ import (
 	"strings"
 )
 
-// MaxKeyLen is the length of the longest key, in bytes.
+// MaxKeyLen is the length of the longest key, in bytes, as the contract has it.
 const MaxKeyLen = 1024
 
 // A Key is an ordered byte string. Keys can be compared with ==.

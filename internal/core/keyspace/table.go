@@ -8,6 +8,10 @@ const DefaultShards, MaxShards = 64, 4096
 // DefaultBudget applies where neither the table nor the cluster sets one.
 const DefaultBudget = 10_000
 
+// ManyKeys is how many a transaction must have locked in order to count as large. It then has much to lose, so it never
+// yields (rule 24 of the contract) and never waits for credit.
+const ManyKeys = DefaultBudget / 10
+
 // A Table is a number. The top bit marks a sharded table.
 type Table uint64
 

@@ -55,7 +55,7 @@ import "time"
 const (
 	// Default is the cluster's lease unless an operator sets another, from Min to Max.
 	Default = 500 * time.Millisecond
-	Min     = 300 * time.Millisecond
+	Min     = 300 * time.Millisecond // any shorter, and one lost packet would end it
 	// Max is a constant, because a coordinator that starts cannot know what the setting was.
 	Max = 3 * time.Second
 	// Long is the least that a node asks for while a short lease would cost more than a quick failover saves.

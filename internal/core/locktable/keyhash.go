@@ -38,7 +38,7 @@ const (
 	// once, and a few short transactions could use up the memory that was kept for thousands.
 	fullBuckets = 4096
 	segmentKeys = 1400 // on average; the segment that splits next has up to twice as many
-	minBuckets  = 128
+	minBuckets  = 128  // a table starts small, since a shard can have thousands
 	bucketBytes = int64(unsafe.Sizeof(bucket{}))
 )
 

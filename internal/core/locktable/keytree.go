@@ -55,6 +55,7 @@ type keyNode struct {
 	pivots  []place
 }
 
+// fanout keeps a tree of millions of keys four levels deep, and an insertion within a kilobyte or two.
 const fanout = 64
 
 // A node and its arrays are one object, which saves a cache miss on each level.

@@ -10,7 +10,7 @@ import (
 // which has a clock, lets them go. Meanwhile they keep their ages and their reservations.
 
 // Whoever has no range and fewer keys than this may be passing on a hot key, and that must not wait.
-const leastWakeQueueKeys = 1000
+const leastWakeQueueKeys = keyspace.ManyKeys
 
 // Gather moves the calls that wait for t into the wake queue, if t is large or evenIfSmall is set, and reports whether there
 // were any. Release must follow.

@@ -45,7 +45,7 @@ func (o *Owner) announceSlice() (more bool) {
 		a.untold, a.passOf = len(o.clientList), a.changes
 	}
 	for effort := o.config.Slice; effort > 0 && a.untold > 0; a.untold-- {
-		effort -= 8 + o.tellChanges(o.clientList[a.untold-1].link)
+		effort -= messageEffort + o.tellChanges(o.clientList[a.untold-1].link)
 	}
 	return a.untold > 0 || a.passOf != a.changes
 }

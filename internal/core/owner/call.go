@@ -90,6 +90,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
 		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Passive: r.Passive,
 	}
+	inEveryShard := r.Op == wire.Op_LOCK_RANGE && req.Table.IsSharded()
 	switch {
 	case err != nil:
 		return nil, err.Error()
@@ -99,7 +100,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 		return nil, fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
 	case len(r.Label) > wire.MaxLabel:
 		return nil, "the label is too long"
-	case !(r.Op == wire.Op_LOCK_RANGE && req.Table.IsSharded()) && !s.contains(req.Table, keys, o.config.Shards):
+	case !inEveryShard && !s.contains(req.Table, keys, o.config.Shards):
 		return nil, "the keys belong to another shard"
 	}
 	switch r.Op {
@@ -193,7 +194,8 @@ func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) 
 	o.send(w.link, reply)
 }
 
-// maxPicks is how many of a transaction's LOCK_AVAILABLE calls are remembered in case they come again.
+// maxPicks is how many of a transaction's LOCK_AVAILABLE calls are remembered in case they come again. Only those that
+// were unanswered when a connection broke do, and a worker has one or two out at a time.
 const maxPicks = 16
 
 func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limit int) {
@@ -227,13 +229,14 @@ func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limi
 	o.send(l, reply)
 }
 
-const pickBytes = 4
+// What a remembered position takes, and a wire.Picks beside its positions.
+const pickBytes, picksBytes = 4, 96
 
 // chargePicks makes lock memory pay for rec's picks, which outlive a rollback of their keys.
 func (o *Owner) chargePicks(rec *record) {
 	var bytes int64
 	for _, p := range rec.picks {
-		bytes += 96 + pickBytes*int64(cap(p.Picked))
+		bytes += picksBytes + pickBytes*int64(cap(p.Picked))
 	}
 	o.config.Memory.Free(rec.picksCharged - bytes)
 	rec.picksCharged = bytes
@@ -255,7 +258,7 @@ func (o *Owner) answerWithdraw(l *Link, rec *record, r *wire.Request) {
 func (o *Owner) rollBack(l *Link, rec *record, r *wire.Request) (done bool) {
 	// Done again after later calls, it would free their locks too.
 	if rec != nil && r.Id > rec.lastID {
-		if rec.shard.locks.Rollback(rec.locks, r.Level) {
+		if more := rec.shard.locks.Rollback(rec.locks, r.Level); more {
 			return false
 		}
 		o.endWatches(rec)
@@ -279,9 +282,11 @@ func (o *Owner) unlock(l *Link, s *shard, rec *record, r *wire.Request) {
 	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
 	if rec != nil {
 		// Done again after later calls, it would free their locks too.
-		if r.Id > rec.lastID && s.locks.Unlock(rec.locks, req.Table, req.Keys, r.Level) {
-			o.endWatches(rec)
-			o.noteRollback(rec)
+		if r.Id > rec.lastID {
+			if freed := s.locks.Unlock(rec.locks, req.Table, req.Keys, r.Level); freed {
+				o.endWatches(rec)
+				o.noteRollback(rec)
+			}
 		}
 		reply.RecordId, reply.Retained = rec.recordID, retained(rec)
 	}

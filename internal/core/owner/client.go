@@ -8,7 +8,8 @@ import (
 )
 
 // reapGrace lets a client that has lost its lease tell its transactions before anyone else gets their locks.
-const reapGrace = 50 * time.Millisecond
+// It finds that out at its next tick, which may be more than a tick late.
+const reapGrace = 5 * wire.Tick / 2
 
 // A Conn is where a link's replies go. None of its methods may block or call the Owner.
 type Conn interface {
@@ -119,8 +120,12 @@ func (o *Owner) renew(l *Link, r *wire.Request) {
 }
 
 // A client counts its lease from when it sent a request, so a queue here would come out of the time that it has for a break.
-// An overloaded owner gives that back, up to this much. Any other leaves it as slack.
-const mostRefund = 300 * time.Millisecond
+// An overloaded owner gives that back, up to what the lease has to spare beside a break and the wait for a renewal.
+// Any other leaves it as slack.
+//
+// A lease may only be extended by time that has certainly passed, so this is read off the two clocks. The wait that credit
+// follows (Link.NoteWait) would not do: it is that of the oldest request in the socket, and too long for those behind it.
+const mostRefund = wire.DefaultLease - wire.LongestBreak - wire.RenewEvery
 
 // Disconnect closes l. Its client keeps its locks and its places in queues until its lease ends.
 func (o *Owner) Disconnect(l *Link) {

@@ -42,6 +42,7 @@ type WaitSample struct {
 
 // Finding what a call waits for costs a search, so only the first few of each window pay, and stand for the rest.
 const (
+	// That is 320 searches a second at most, and still enough to rank the hottest keys.
 	sampleWindow     = 100 * time.Millisecond
 	samplesPerWindow = 32
 	// SampledFor is how far back the samples are sure to reach.

@@ -34,25 +34,26 @@ const (
 	// A link keeps no more than twice what it has had out lately, or an equal part of unusedCredit if that is more.
 	// All links may spend what they have just when the node stalls.
 	unusedCredit = 2048
-	mostCredit   = 1 << 15
-	demandPeriod = 250 * time.Millisecond
+	mostCredit   = 1 << 15                // with a round trip of 100 ms, that is still over 300,000 calls a second
+	demandPeriod = 250 * time.Millisecond // longer than any round trip, so that it sees a whole one
 
 	// A link with one call of credit, which can shrink no further, pauses after each for so many times the excess of its wait.
 	// Even so, a thousand links leave an owner that can serve 2,500 calls a second with a queue of only 0.1 s.
 	pausePerExcess = 4
-	longestPause   = 400 * time.Millisecond
+	longestPause   = 2 * wire.RenewEvery // the renewals that pass meanwhile cost the owner more than the call would
 
 	// A link is overloaded once its calls have been late and short of credit for longer than a stall or a burst explains.
 	overloadedAfter = 250 * time.Millisecond
 	// That is remembered for two of the longest pauses, and more.
-	remembered = time.Second
+	remembered = 5 * longestPause / 2
 
 	// Requests that would stand in the node's queue anyway are gathered by their client for a quarter of that time, to
 	// share a packet. No timer is good for less than the least.
 	leastLinger, mostLinger = 500 * time.Microsecond, 3 * time.Millisecond
 
 	// Calls that the owner lets go by itself spend no credit. So many go in the time that their link's requests wait, which
-	// keeps that wait to what they cost together. The least gap is a few times what one costs a fast owner, with its release.
+	// keeps that wait to what they cost together. The least gap is a few times what one costs a fast owner, with its release,
+	// and at the most a thousand still go each second.
 	letGoPerWait      = 256
 	leastGap, mostGap = 20 * time.Microsecond, time.Millisecond
 )

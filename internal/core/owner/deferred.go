@@ -30,13 +30,18 @@ func (o *Owner) putOff(l *Link, r *wire.Request) {
 	request.encoded, _ = r.MarshalVT()
 	bytes := 2*int64(unsafe.Sizeof(request)) + int64(len(request.encoded))
 	if d.bytes+bytes > freeDeferredBytes {
-		if !o.config.Memory.Admits(bytes) || !o.config.Memory.Reserve(bytes) {
+		if fits := o.reserve(bytes); !fits {
 			o.refuse(l, "the node has no lock memory left for requests that wait for a large rollback or release")
 			return
 		}
 		request.charged = bytes
 	}
 	d.requests, d.bytes = append(d.requests, request), d.bytes+bytes
+}
+
+// reserve takes lock memory, unless even a short transaction would be refused as much.
+func (o *Owner) reserve(bytes int64) (fits bool) {
+	return o.config.Memory.Admits(bytes) && o.config.Memory.Reserve(bytes)
 }
 
 // deferredOf returns the deferred requests of a transaction in a shard, and starts their task if there are none yet.

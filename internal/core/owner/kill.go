@@ -2,7 +2,6 @@ package owner
 
 import (
 	"slices"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
@@ -10,7 +9,8 @@ import (
 )
 
 // killPatience is how long a client has to say that it knows of a kill, and then how long to release by itself.
-const killPatience = 2 * time.Second
+// Either outlasts a broken connection.
+const killPatience = 2 * wire.LongestBreak
 
 type killing struct {
 	id     deadlock.TxnID

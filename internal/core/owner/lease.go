@@ -4,18 +4,22 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
 const (
 	// settlementKeys is how many keys a transaction must have locked in a shard to be worth a slower failover.
-	settlementKeys = 10_000
-	// slowRemembered is how long one slow round trip keeps the node's lease long.
+	// It is where coarsening begins by default.
+	settlementKeys = keyspace.DefaultBudget
+	// slowRemembered is how long one slow round trip keeps the node's lease long. The long lease itself ends the complaints,
+	// so this must be several times its length, or the two would take turns.
 	slowRemembered = 5 * time.Second
 )
 
 // stallPatience is how long after it has noticed a lapse a node waits for a renewal before it sends its clients away.
-const stallPatience = 250 * time.Millisecond
+// That is a few requests for a renewal, and leaves the clients most of the break that they can survive.
+const stallPatience = wire.LongestBreak / 4
 
 const noLease = "the node cannot renew its lease: no majority of the coordinators answers it"
 

@@ -1,15 +1,3 @@
-// Package owner is a node's half of the protocol: it turns the requests on its links into steps of its
-// lock tables, and keeps the leases and epochs that make their answers safe to believe.
-//
-// It does no I/O and reads no clock. An event and the time go in, and replies come out through Conn.
-// One event is handled at a time, and none for long (see task).
-//
-// Three rules keep a client from believing in a lock that is gone:
-//
-//  1. Every reply carries a lease, which ends before the client's locks are reaped and before the node's own does.
-//  2. That lease covers only the shards last announced on the same connection.
-//  3. Whenever a request may have been dropped, its connection is closed or its epoch is over. So the client sends
-//     again everything that is unanswered, in order, and nothing can overtake what was dropped.
 package owner
 
 import (
@@ -23,9 +11,6 @@ import (
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
-
-// round is how often holders are notified, and what has expired is looked for.
-const round = 250 * time.Millisecond
 
 // Config is what never changes while a node runs.
 type Config struct {
@@ -84,7 +69,7 @@ type Owner struct {
 	announcing announcing
 	reaping    reaping
 
-	lastLate       clock.Time // when a request was last read later than leastTarget
+	lastLate       clock.Time // when a request was last read later than targetOfOne
 	lastOverloaded clock.Time // and when one last came on a link that is overloaded
 
 	relay      *deadlock.Relay
@@ -190,7 +175,7 @@ func (o *Owner) Tick(now clock.Time) {
 	o.resumeNotices()
 	o.notifyForNewWaits()
 	if now >= o.nextRound {
-		o.nextRound = now.Add(round)
+		o.nextRound = now.Add(wire.Round)
 		o.notifyBlockers()
 		o.enforceKills()
 	}
@@ -229,13 +214,14 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 	}
 	o.sendPiggybacks(l)
 	l.unanswered++
-	if l.unanswered > mostUnanswered || owesReply && l.credit.spent.Load() > 0 {
+	untoldCredit := owesReply && l.credit.spent.Load() > 0 // no reply has just told it
+	if untoldCredit || l.unanswered > mostUnanswered {
 		o.send(l, o.newReply(wire.Kind_RENEWED))
 	}
 }
 
 // Calls that wait get no reply, and a client must not take a node that is reading thousands of them for a silent one.
-// Nor must it run out of credit.
+// Nor must it run out of credit. One reply in so many costs next to nothing.
 const mostUnanswered = 64
 
 // servedFor returns the shard that r is for, or nil if r is to be dropped.
@@ -248,7 +234,9 @@ func (o *Owner) servedFor(r *wire.Request) *shard {
 
 func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
 	if s := o.servedFor(r); s != nil {
-		if l.client.deferred[recordKey(r.Txn, s.number)] != nil || !o.step(l, s, r) {
+		if l.client.deferred[recordKey(r.Txn, s.number)] != nil {
+			o.putOff(l, r) // it must not overtake those
+		} else if done := o.step(l, s, r); !done {
 			o.putOff(l, r)
 		}
 		o.work(s)
@@ -258,14 +246,14 @@ func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
 // step does what r asks, or one slice of that, and reports whether r is done with.
 func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	rec := l.client.records[recordKey(r.Txn, s.number)]
-	if rec != nil && rec.ending != nil {
-		return false // what is left of it must not be taken for the whole
-	}
 	if rec != nil {
+		if rec.ending != nil {
+			return false // what is left of it must not be taken for the whole
+		}
 		rec.steerWakeQueue()
-	}
-	if rec != nil && len(r.Kept) > 0 {
-		o.keep(rec, r)
+		if len(r.Kept) > 0 {
+			o.keep(rec, r)
+		}
 	}
 	switch r.Op {
 	case wire.Op_KEEP:

@@ -23,8 +23,9 @@ func (w newWait) stands() bool {
 	return w.call == 0 && len(w.record.waiting) > 0 || w.record.waitingCall(w.call) != nil
 }
 
-// mostNewWaits bounds a list that a client can lengthen for nothing, by asking again. It is far more than probes could serve in time.
-const mostNewWaits = 1 << 16
+// mostNewWaits bounds a list that a client can lengthen for nothing, by asking again. It has room for all the calls of one transaction,
+// which is far more than probes could serve in time.
+const mostNewWaits = wire.MaxWaiting
 
 // noteNewWait has a call's blockers notified soon, or else leaves its cycles to a sweep.
 func (o *Owner) noteNewWait(rec *record, call uint64) {
@@ -33,9 +34,13 @@ func (o *Owner) noteNewWait(rec *record, call uint64) {
 	}
 }
 
+func (o *Owner) newWaitIsDue() bool {
+	return len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay
+}
+
 // notifyForNewWaits does one slice. When very many calls begin to wait at once, Tick is due again straight away.
 func (o *Owner) notifyForNewWaits() {
-	for effort := o.config.Slice; effort > 0 && len(o.newWaits) > 0 && o.now.Sub(o.newWaits[0].since) >= probeDelay; effort-- {
+	for effort := o.config.Slice; effort > 0 && o.newWaitIsDue(); effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
 		if rec := w.record; w.stands() && o.serves(rec.shard) && o.mayProbe(rec.fans) {
@@ -46,7 +51,7 @@ func (o *Owner) notifyForNewWaits() {
 			}
 			o.afford(walk.Done())
 			o.work(rec.shard) // reading the edges can let a call pass
-			effort -= 8 + spent
+			effort -= messageEffort + spent
 			if rec.shard.task.queued {
 				return // that was a whole slice
 			}
@@ -73,12 +78,12 @@ func (o *Owner) notifyBlockers() {
 
 // resumeNotices does one slice of the round's blocking notices, if that is allowed.
 func (o *Owner) resumeNotices() {
-	for effort := o.config.Slice; effort > 0 && len(o.unnotified) > 0 && o.blockingNotices.Allows(o.now); o.unnotified = o.unnotified[1:] {
-		effort--
+	for effort := o.config.Slice; effort > 0 && len(o.unnotified) > 0 && o.blockingNotices.Allows(o.now); effort-- {
 		if rec := o.reopen(o.unnotified[0]); rec != nil {
 			o.notify(rec, false, &o.blockingNotices)
 			o.remindWanted(rec)
 		}
+		o.unnotified = o.unnotified[1:]
 	}
 }
 
@@ -132,7 +137,10 @@ func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
 func (o *Owner) probe(rec *record, p *wire.Probe) {
 	switch {
 	case p.Confirmation != nil:
-		if o.mayProbe(false) && !o.confirm(rec, p) {
+		if !o.mayProbe(false) {
+			return
+		}
+		if forwarded := o.confirm(rec, p); !forwarded {
 			// Its search took only the first way that it found to rec, and another may be part of a cycle that still stands.
 			o.notify(rec, true, &o.probes)
 		}

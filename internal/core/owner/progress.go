@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"time"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/locktable"
@@ -140,7 +138,7 @@ func (o *Owner) tellAgain(rec *record, w *waitingCall) {
 }
 
 // mostUntold is where pacing ends. A call that has been withdrawn keeps its place in that list, and no longer pays for it.
-const mostUntold = 1 << 16
+const mostUntold = mostNewWaits
 
 func (o *Owner) tellUntold() {
 	for effort := o.config.Slice; effort > 0 && len(o.untold) > 0; effort-- {
@@ -182,8 +180,8 @@ func describeStop(waiter *record, holder deadlock.TxnID, at locktable.Stop) dead
 	return deadlock.Wait{Waiter: waiter.id(), Holder: holder, Label: waiter.label, Table: at.Table, Mode: at.Mode, Keys: at.Keys}
 }
 
-// admitEvery is how often newcomers are let into a table that no holder leaves.
-const admitEvery = 10 * time.Millisecond
+// admitEvery is how often newcomers are let into a table that no holder leaves. Ten such ticks pass before a holder turns long.
+const admitEvery = wire.LongAfter / 10
 
 // noteClosed has Tick admit to the tables of s, for as long as calls are kept out of any.
 func (o *Owner) noteClosed(s *shard) {

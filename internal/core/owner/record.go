@@ -97,6 +97,7 @@ func (rec *record) id() deadlock.TxnID { return deadlock.TxnID{Client: rec.clien
 
 func recordOf(t *locktable.Txn) *record { return t.Data.(*record) }
 
+// maxUnusedRecords covers the short transactions that are open at a busy owner, so that those make no garbage.
 const maxUnusedRecords = 1024
 
 func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn) *record {

@@ -7,7 +7,7 @@ import "rowlock/internal/net/wire"
 func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) (done bool) {
 	if rec != nil {
 		o.gatherWakeQueue(rec)
-		if !o.end(rec) {
+		if over := o.end(rec); !over {
 			return false
 		}
 	}
@@ -17,7 +17,8 @@ func (o *Owner) answerRelease(l *Link, rec *record, r *wire.Request) (done bool)
 
 // end does one slice of releasing rec, and reports whether that was all. If not, a task does the rest.
 func (o *Owner) end(rec *record) (over bool) {
-	if !rec.shard.locks.Dismantle(rec.locks, func(call uint64) { o.stopWaiting(rec, call) }) {
+	more := rec.shard.locks.Dismantle(rec.locks, func(call uint64) { o.stopWaiting(rec, call) })
+	if !more {
 		rec.shard.locks.Release(rec.locks)
 		o.endWatches(rec)
 		o.forget(rec)
@@ -47,7 +48,7 @@ type reaping struct {
 }
 
 func (o *Owner) reap() {
-	o.nextReap, o.reaping.left, o.reaping.spared = o.now.Add(round), len(o.clientList), 0
+	o.nextReap, o.reaping.left, o.reaping.spared = o.now.Add(wire.Round), len(o.clientList), 0
 	o.run(&o.reaping.task)
 }
 
@@ -73,7 +74,7 @@ func (o *Owner) reapSlice() (more bool) {
 				o.counts.Reaped++
 			}
 			effort -= 4
-			if !o.end(rec) {
+			if over := o.end(rec); !over {
 				return true
 			}
 		}

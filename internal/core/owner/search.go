@@ -14,9 +14,11 @@ import (
 // Those under way wait their turn, because they must break the cycles that no sweep can see.
 
 const (
-	edgeCost     = 10 * time.Microsecond // for reading one, whether or not the probe crosses it
-	overdraft    = 100 * time.Millisecond
-	maxPostponed = 1024 // of each length
+	edgeCost = deadlock.MessageCost / 5 // for reading one, whether or not the probe crosses it
+	// A probe that does not multiply may overdraw the allowance by so many messages: see mayProbe.
+	overdraft = 2000 * deadlock.MessageCost
+	// So many searches of each length wait. One that is dropped is started again by a later round.
+	maxPostponed = 1024
 )
 
 // A postponed search goes on from where its walk has got to.
@@ -110,7 +112,7 @@ func (o *Owner) readEdgesForProbes(rec *record, walk *locktable.Walk) (edges []l
 
 // resumeSearches does one slice of those that were postponed, if that is allowed.
 func (o *Owner) resumeSearches() {
-	for effort := o.config.Slice; effort > 0 && o.probes.Allows(o.now); effort -= 8 {
+	for effort := o.config.Slice; effort > 0 && o.probes.Allows(o.now); effort -= messageEffort {
 		line := o.postponed.shortest()
 		if line == nil {
 			return

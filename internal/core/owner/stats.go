@@ -89,11 +89,12 @@ type Deadlock struct {
 	*deadlock.Error
 }
 
-const maxDeadlocks = 64
+// recent is how many deadlocks, and how many yields, are kept for operators: more than they would read at once.
+const recent = 64
 
 func (o *Owner) remember(e *deadlock.Error) {
 	o.counts.Deadlocks++
-	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-maxDeadlocks):], Deadlock{o.now, e})
+	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-recent):], Deadlock{o.now, e})
 }
 
 // Deadlocks returns the most recent ones, oldest first.

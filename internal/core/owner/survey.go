@@ -85,8 +85,8 @@ type Obstacle struct {
 }
 
 const (
-	shownBlockers = 8  // of one call
-	skippedAtOnce = 32 // records that are of no interest
+	shownBlockers = 8  // of one call; a range can have 100,000
+	skippedAtOnce = 32 // records that are of no interest, which take about as long as describing one
 )
 
 // Survey takes one step, which describes at most one holding or one call, and reports whether there are more.
@@ -105,7 +105,7 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 		if v.left == 0 || v.left > len(s.records) {
 			v.left = len(s.records)
 		}
-		if o.surveyRecord(v, s.records[v.left-1]) {
+		if found := o.surveyRecord(v, s.records[v.left-1]); found {
 			return true
 		}
 		v.left, v.at = v.left-1, (deadlock.TxnID{})
@@ -120,9 +120,14 @@ func (v *Survey) concerns(s *shard, shards int) bool {
 	return (v.Holdings || s.waiting+s.watches > 0) && (v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number)
 }
 
+func (v *Survey) selects(rec *record) bool {
+	hasItems := v.Holdings || len(rec.waiting)+len(rec.watches) > 0
+	return hasItems && (v.Txns == nil || v.Txns[rec.id()]) && strings.Contains(rec.label, v.Label)
+}
+
 // surveyRecord looks at the next item of rec, and reports whether there was one.
 func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
-	if !v.Holdings && len(rec.waiting)+len(rec.watches) == 0 || v.Txns != nil && !v.Txns[rec.id()] || !strings.Contains(rec.label, v.Label) {
+	if !v.selects(rec) {
 		return false
 	}
 	if v.at != rec.id() {
@@ -149,7 +154,10 @@ func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
 
 func (o *Owner) surveyHolding(v *Survey, rec *record, i int) {
 	table := rec.locks.TableAt(i)
-	if v.Table != nil && *v.Table != table || o.now.Sub(rec.began) < v.Older || v.Key != nil && !rec.locks.Holds(table, *v.Key) {
+	if v.Table != nil && *v.Table != table || o.now.Sub(rec.began) < v.Older {
+		return
+	}
+	if v.Key != nil && !rec.locks.Holds(table, *v.Key) {
 		return
 	}
 	if h, ok := rec.locks.HoldingAt(i); ok {

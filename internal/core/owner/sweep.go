@@ -11,8 +11,8 @@ import (
 // A reply holds about maxGathered edges, shared out among the waiters. Any part of the graph has only real cycles,
 // and each sweep takes another part.
 const (
-	maxGathered = 1 << 17
-	leastShare  = 4
+	maxGathered = 1 << 17 // a few megabytes, which can be sent and read within deadlock.SweepPatience
+	leastShare  = 4       // edges of one call, however many wait; most have just one
 )
 
 // WantsSweep reports whether probes have been too slow since it was last called.

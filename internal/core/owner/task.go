@@ -10,6 +10,9 @@ type task struct {
 	queued bool
 }
 
+// messageEffort is what one message counts for in a slice, where a claim or a call counts 1.
+const messageEffort = 8
+
 // Busy reports whether Work has something to do.
 func (o *Owner) Busy() bool { return len(o.tasks) > 0 && o.resumeBy == 0 }
 
@@ -25,7 +28,7 @@ func (o *Owner) Work(now clock.Time) {
 
 // run does one slice of t at once, and leaves the rest to Work.
 func (o *Owner) run(t *task) {
-	if t.slice() {
+	if more := t.slice(); more {
 		o.enqueue(t)
 	}
 }
@@ -63,7 +66,7 @@ func (s *slicer) did(effort int) {
 
 // work does one slice of what a shard's lock table has put off, such as a mass wake-up.
 func (o *Owner) work(s *shard) {
-	if o.workSlice(s) {
+	if more := o.workSlice(s); more {
 		o.schedule(s)
 	}
 }

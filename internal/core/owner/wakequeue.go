@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 )
 
 // The calls that have piled up behind a settlement are granted over a while. All at once, they and whatever their
@@ -12,7 +13,7 @@ const (
 	// They go this many times as fast as they came, but all within longestSpread. A cycle of queue order
 	// can be hidden among them for that long, and must still be found in 2 s.
 	wakeQueueSpeedup = 4
-	longestSpread    = time.Second
+	longestSpread    = wire.CycleBound / 2
 
 	// Whoever has had no call for this long is not passing on a hot key.
 	longestHandOver = time.Second
@@ -20,7 +21,7 @@ const (
 	longestWakeGap = 125 * time.Microsecond // so few, so far apart, disturb nobody
 	wakeQueueStep  = time.Millisecond       // the longest time between two steps, if no request brings one
 	// Making up for a longer stall would only cause the next.
-	mostOverdue = 4 * time.Millisecond
+	mostOverdue = 4 * wakeQueueStep
 )
 
 // A pace is how a shard's wake queue is let go.
@@ -39,7 +40,10 @@ func (o *Owner) gatherWakeQueue(rec *record) {
 	}
 	// Many small transactions that end together make a wake queue too, but only an owner that is short of time needs to care.
 	small := o.lately(o.lastLate) && o.now.Sub(rec.lastCall) > longestHandOver
-	if s.waiting < 2 || spread < wakeQueueStep || !s.locks.Gather(rec.locks, small) {
+	if s.waiting < 2 || spread < wakeQueueStep {
+		return
+	}
+	if gathered := s.locks.Gather(rec.locks, small); !gathered {
 		return
 	}
 	gap := max(min(spread/time.Duration(s.waiting), longestWakeGap), 1)

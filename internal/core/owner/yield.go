@@ -50,8 +50,6 @@ type Yield struct {
 	Stuck deadlock.Wait
 }
 
-const maxYields = 64
-
 // noteYield believes one YIELD for each WANTED, so that a client cannot invent yields and push out those of others.
 // Who yielded and who waited are this node's own knowledge. Only the obstacle is the client's word.
 func (o *Owner) noteYield(rec *record, obstacle *wire.Obstacle) {
@@ -63,7 +61,7 @@ func (o *Owner) noteYield(rec *record, obstacle *wire.Obstacle) {
 	y := Yield{At: o.now, HeldUp: deadlock.WaitOf(rec.heldUp), Shard: int(obstacle.GetShard()), Stuck: stuck}
 	rec.heldUp = nil
 	o.counts.Yields++
-	o.yields = append(o.yields[max(0, len(o.yields)+1-maxYields):], y)
+	o.yields = append(o.yields[max(0, len(o.yields)+1-recent):], y)
 }
 
 // Yields returns the most recent ones, oldest first.
@@ -78,7 +76,7 @@ type watch struct {
 	total  int // how many wait in all, by the client's word; only operators are shown it
 }
 
-const watchBytes = 64
+const watchBytes = 64 // a watch, and its part of the spare room in a list
 
 func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning)), int(r.Total)}
@@ -90,8 +88,8 @@ func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 	if rec != nil {
 		o.dropClosedWatches(rec)
 	}
-	switch {
-	case !o.config.Memory.Admits(watchBytes) || !o.config.Memory.Reserve(watchBytes):
+	switch fits := o.reserve(watchBytes); {
+	case !fits:
 		o.tellGone(w) // they come back too soon, and wait in the queue
 	case rec != nil:
 		rec.watches, s.watches = append(rec.watches, w), s.watches+1
@@ -146,6 +144,7 @@ func (o *Owner) endWatches(rec *record) {
 }
 
 // mostReturning is one link's share of the line. A client can invent obstacles, and must not fill that line, or the node's memory.
+// An honest one has a watch for each settlement that has just ended, which is a few.
 const mostReturning = 64
 
 func (o *Owner) queueReturn(w watch) {

@@ -1,7 +1,14 @@
 // Package transport carries messages over TCP or TLS, each behind its length.
 //
-// On a thin link a message costs system calls and thread wake-ups, not bytes. So nothing here hands a message
-// to another goroutine: whoever queues one also writes it, and a write never blocks.
+// When a link carries few messages, each costs system calls and thread wake-ups, not bytes. The rules follow from that:
+//
+//  1. Nothing hands a message to another goroutine. Whoever queues one also writes it, with all others that have been queued.
+//  2. A write never blocks. What the kernel will not take is kept, and [Conn.Unsent] says how much that is (socket.go).
+//  3. A node reads all its connections on one thread, and on more only while that one is behind ([Poller]).
+//  4. Connections take turns by the time that they have cost, so one that floods delays only itself ([Share]).
+//
+// For example, a node that finds thirty requests in a socket reads them with one system call, queues thirty replies,
+// and sends them with one more. A connection begins with a greeting that settles the protocol's version (handshake.go).
 package transport
 
 import (
@@ -19,7 +26,7 @@ import (
 )
 
 const (
-	headerLen  = 4
+	headerLen  = 4        // the length of a message, most significant byte first
 	readBuffer = 20 << 10 // holds the largest request
 	keptBuffer = 64 << 10 // a write buffer that has grown past this is left to the collector
 )

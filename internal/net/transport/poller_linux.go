@@ -220,7 +220,7 @@ func (p *Poller) endTurn(r *reader, took time.Duration, err error) {
 // It does not yield meanwhile: whoever took the core would keep it for milliseconds.
 const (
 	spinFor  = 50 * time.Microsecond
-	maxHaste = 32
+	maxHaste = 32 // so some tens of messages decide it, and one pause does not
 )
 
 func (p *Poller) wait(events *events) (n int) {

@@ -1,21 +1,28 @@
-// Package wire holds the messages between clients and nodes, generated from proto/rowlock/wire,
-// and the few numbers that both sides must agree on.
+// Package wire holds the messages between clients and nodes, and the numbers that both sides must agree on: sizes here, and
+// times in timing.go. The messages are generated from proto/rowlock/wire, whose comments are the protocol's reference.
+//
+// A link carries [Request]s one way and [Reply]s the other, both in order. A short transaction on a new link is this:
+//
+//	HELLO    token, lease                    WELCOME   the shards that the node serves, with their epochs
+//	LOCK     txn, id, shard, epoch, keys     ANSWER    id, OK, fence
+//	RELEASE  txn, id, shard, epoch           ANSWER    id, OK
+//
+// Every request carries the client's clock. Every reply echoes the latest, with the lease and the credit that count from it.
+// Fields are only ever added: CONTRIBUTING.md has the rules, and [Version] names what a peer must understand.
 package wire
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	fmt "fmt"
-	"time"
 )
 
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
 const (
-	MaxKeyBytes = 16 << 10 // the packed keys of one request
+	MaxKeyBytes = 16 << 10 // the packed keys of one request: 1,600 integers, or 15 of the longest
 	MaxRequest  = MaxKeyBytes + 1<<10
 	MaxReply    = 4 << 20 // the routes of 4,096 shards, with long host names
-	MaxLabel    = 128
-	TokenLen    = 16
+	MaxLabel    = 128     // it is sent with every call
+	TokenLen    = 16      // too many to guess
 )
 
 // MaxTables is how many tables one transaction may use in one shard. Some replies list them all,
@@ -26,29 +33,15 @@ const MaxTables = 4096
 // and moves that whenever one of them ends.
 const MaxWaiting = 1 << 16
 
-// The lease that a client may ask for, and the longest that it trusts one reply whatever it asked.
-const (
-	MinLease = 500 * time.Millisecond
-	MaxLease = time.Hour
-	MaxTrust = 2 * time.Second
-)
-
-// LongAfter is how long a transaction may keep others waiting, or a call go without any word, before that wait is a long one.
-// It is far above the holds of short transactions and the stalls of a busy machine, and it is all that bystanders lose.
-const LongAfter = 100 * time.Millisecond
-
-// MaxKept is how many ids one request lists as kept.
+// MaxKept is how many ids one request lists as kept, so that they fit in it beside its keys. The rest go with the next.
 const MaxKept = 16
 
-// MaxReturning is how many transactions that have yielded come back for one GONE.
+// MaxReturning is how many transactions that have yielded come back for one GONE. So many at once make no jam.
 const MaxReturning = 16
-
-// RenewEvery is how often an idle lease is renewed at the least, so that one second without a connection always fits in what is left.
-const RenewEvery = 200 * time.Millisecond
 
 // A fence is the shard's epoch above a count of its grants, so it rises across owners with no disk or clock.
 const (
-	FenceCountBits = 43
+	FenceCountBits = 43                         // three months at a million grants a second in one shard, which leaves a million epochs
 	MaxEpoch       = 1<<(63-FenceCountBits) - 1 // the last whose fences fit an int64
 )
 
@@ -56,14 +49,6 @@ const (
 // since holding that back would only keep others waiting.
 func (r *Request) SpendsCredit() bool {
 	return r.Op == Op_PROGRESS || (!r.Holds || r.Provisional) && (r.Op == Op_LOCK || r.Op == Op_LOCK_RANGE || r.Op == Op_LOCK_AVAILABLE)
-}
-
-// CheckLease says why a client may not ask for lease, if it may not.
-func CheckLease(lease time.Duration) error {
-	if lease < MinLease || lease > MaxLease {
-		return fmt.Errorf("a lease of %v is not between %v and %v", lease, MinLease, MaxLease)
-	}
-	return nil
 }
 
 // ClientID returns the public id of the client that knows token.

@@ -1,8 +1,12 @@
 // Package server gives package owner its sockets and its clock.
 //
-// A node's shards are shared out among several owners, each behind a mutex of its own (worker.go). The poller reads a connection
-// that is ready, takes for each request the mutex of its shard's owner (link.go, and package dispatch), and then writes the replies:
-// to that client, and to any other whose call it has just let through. It uses one thread, and more only while that one is behind.
+//  1. A node's shards are shared out among several owners, each behind a mutex of its own (worker.go, and package dispatch).
+//  2. No system call is made under such a mutex. Replies are queued, and written when it has been let go.
+//  3. Nobody keeps one for long. A link's turn ends by the clock, and deferred work, surveys and sweeps go in slices.
+//  4. A link's buffers are charged to lock memory, and a client that does not read its replies is not read from (link.go).
+//
+// For example, A's release arrives while B waits for its key. The poller reads A's connection, takes the mutex of the shard's
+// owner and hands it the request. The owner queues A's answer and B's grant. The poller lets go of the mutex, and writes both.
 package server
 
 import (

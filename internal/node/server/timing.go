@@ -9,7 +9,7 @@ import (
 // A timing counts requests by their time inside the node, in buckets an eighth of a doubling wide.
 type timing [64 << stepBits]atomic.Int64
 
-const stepBits = 3
+const stepBits = 3 // eight steps to a doubling
 
 func (t *timing) note(took time.Duration, requests int) {
 	micros := uint64(took/time.Microsecond) + 1
