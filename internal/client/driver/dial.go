@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
 	"sync"
 	"time"
@@ -41,6 +42,11 @@ type target struct {
 	hurryEnd clock.Time // until when locks may outlive the last of those
 }
 
+// idle reports whether t is as good as new.
+func (t *target) idle(now clock.Time) bool {
+	return len(t.pending) == 0 && t.open == 0 && now >= t.hurryEnd
+}
+
 type attempt struct {
 	cancel   context.CancelCauseFunc
 	accepted clock.Time // 0 until the node's kernel has answered
@@ -53,6 +59,9 @@ func (a *attempts) with(addr string, f func(*target)) {
 		a.byAddr = map[string]*target{}
 	}
 	if a.byAddr[addr] == nil {
+		// Nodes may get a new address with every restart.
+		now := clock.Now()
+		maps.DeleteFunc(a.byAddr, func(_ string, t *target) bool { return t.idle(now) })
 		a.byAddr[addr] = &target{pending: map[*attempt]struct{}{}}
 	}
 	f(a.byAddr[addr])

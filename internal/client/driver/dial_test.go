@@ -3,8 +3,12 @@ package driver
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +59,20 @@ func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
 	}
 	if older, newer := <-older, <-newer; older != nil || newer != errNeedless {
 		t.Errorf("the attempt that was answered returned %v, and the other %v", older, newer)
+	}
+}
+
+func TestAddressesThatAreOutOfUseAreForgotten(t *testing.T) {
+	d := newDriver(Config{Dial: func(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") }})
+	defer d.cancel()
+	d.attempts.with("connected", func(t *target) { t.open++ })
+	d.attempts.with("dialled", func(t *target) { t.pending[new(attempt)] = struct{}{} })
+	d.attempts.with("leased", func(t *target) { t.hurryEnd = clock.Now().Add(time.Hour) })
+	for port := range 100 {
+		_, _ = d.attempt(fmt.Sprint("node:", port))
+	}
+	if got, want := slices.Sorted(maps.Keys(d.attempts.byAddr)), []string{"connected", "dialled", "leased", "node:99"}; !slices.Equal(got, want) {
+		t.Errorf("it remembers %v, and should remember %v", got, want)
 	}
 }
 
