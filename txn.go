@@ -101,7 +101,8 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error {
 	if invalid != nil {
 		return invalid
-	} else if t.tracer != nil && t.tracer.Traces(ctx) {
+	}
+	if t.tracer != nil && t.tracer.Traces(ctx) {
 		return t.traced(ctx, call)
 	}
 	return t.doInTime(ctx, call)

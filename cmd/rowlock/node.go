@@ -64,6 +64,16 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.BoolVar(&logJSON, "log-json", false, "log JSON, not key=value")
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the `level` to log from: debug, info, warn or error")
 
+	networkFlags(cmd, &cfg)
+	clusterFlags(cmd, &cfg.Shards, &cfg.Defaults.Budget, &cfg.Defaults.ExactLimit)
+	configurable(cmd)
+	cmd.MarkFlagRequired("dir")
+	root.AddCommand(cmd)
+}
+
+// networkFlags say where a node listens, and whom it lets in.
+func networkFlags(cmd *cobra.Command, cfg *node.Config) {
+	f := cmd.Flags()
 	f.StringVar(&cfg.Listen.Addr, "listen", defaultAddr, "where it listens for clients and other nodes")
 	f.StringVar(&cfg.Certs, "certs", "", "a `folder` from \"rowlock certs node\": every port then speaks mutual TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can connect is an admin")
@@ -76,9 +86,4 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringVar(&cfg.Advertise.HTTP, "http-advertise", "", "how others reach --http")
 	f.StringVar(&cfg.Advertise.Etcd, "etcd-advertise", "", "how others reach --etcd-listen")
 	f.StringVar(&cfg.Advertise.Peer, "peer-advertise", "", "how others reach --peer-listen")
-
-	clusterFlags(cmd, &cfg.Shards, &cfg.Defaults.Budget, &cfg.Defaults.ExactLimit)
-	configurable(cmd)
-	cmd.MarkFlagRequired("dir")
-	root.AddCommand(cmd)
 }

@@ -41,8 +41,9 @@ func (n *node) goesBy(host string) bool {
 		name, _, _ := split(*addr)
 		return same(name)
 	}
-	return same(machine) || slices.ContainsFunc(n.cfg.Advertise.all(), at) || slices.ContainsFunc(n.cfg.HTTPNames, same) ||
-		n.network.certs != nil && n.network.certs.Leaf().VerifyHostname(host) == nil
+	configured := slices.ContainsFunc(n.cfg.Advertise.all(), at) || slices.ContainsFunc(n.cfg.HTTPNames, same)
+	certified := n.network.certs != nil && n.network.certs.Leaf().VerifyHostname(host) == nil
+	return same(machine) || configured || certified
 }
 
 // freshCredentials are gRPC's own, made anew for each connection so that they follow the CA bundle.

@@ -114,7 +114,8 @@ func (c *Call) waitsInBacklog(s *shard, now clock.Time) bool {
 		return false
 	}
 	t := c.txn
-	return t.mayYield() && len(t.calls) == 1 && !t.sharded && !c.spans && t.holdsBeside(s) && !t.hasBranch(s)
+	simple := len(t.calls) == 1 && !t.sharded && !c.spans
+	return simple && t.mayYield() && t.holdsBeside(s) && !t.hasBranch(s)
 }
 
 func (t *Txn) hasBranch(s *shard) bool {

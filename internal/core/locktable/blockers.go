@@ -58,9 +58,12 @@ func (l *Listing) Step(yield func(*Txn)) {
 		t := s.forks[l.forks-1].value
 		if l.call >= len(t.calls) {
 			l.forks, l.call = l.forks-1, 0
-		} else if l.call++; t.calls[l.call-1].followers.first() != nil {
+			continue
+		}
+		if t.calls[l.call].followers.first() != nil {
 			once(t)
 		}
+		l.call++
 	}
 }
 

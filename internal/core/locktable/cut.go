@@ -32,7 +32,10 @@ func covering(ranges []keyspace.Range, r keyspace.Range) int {
 
 // takes reports whether the cut takes all that c has in r.
 func (x *cut) takes(c *claim, r keyspace.Range) bool {
-	return x.cover.replaces(c.mode) || x.cover.absorbs(c.mode, r) || x.concerns(c) && (x.everywhere || x.span.Covers(r))
+	if x.cover.replaces(c.mode) || x.cover.absorbs(c.mode, r) {
+		return true
+	}
+	return x.concerns(c) && (x.everywhere || x.span.Covers(r))
 }
 
 // concerns reports whether c is of the modes and levels that the cut names.

@@ -144,7 +144,7 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o 
 		p, tails := keysPiece(part, mode), tailBytes(part...)
 		open := &h.open[mode.Index()]
 		c := *open
-		if c == nil || c.level != o.level || c.part != o.part || o.since != 0 && o.since < c.age || len(part) >= minRun || c.len() >= maxClaim/8 || tails > 0 && len(c.words) > 0 {
+		if c == nil || !c.sharesOrigin(o) || !c.hasRoomFor(part, tails) {
 			c = s.hold(h, &p, o)
 			if !c.run {
 				*open = c
@@ -154,6 +154,19 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o 
 		h.bounds = hull(h.bounds, p.span)
 		h.resize(len(part))
 	}
+}
+
+// sharesOrigin reports whether keys that came so would be rolled back and given back together with c, and are no older.
+func (c *claim) sharesOrigin(o origin) bool {
+	older := o.since != 0 && o.since < c.age
+	return c.level == o.level && c.part == o.part && !older
+}
+
+// hasRoomFor reports whether keys may be added to c, which is open. Enough for a run get a claim of their own,
+// and long keys cannot join those that are stored as words.
+func (c *claim) hasRoomFor(keys []keyspace.Key, tails int64) bool {
+	mixes := tails > 0 && len(c.words) > 0
+	return len(keys) < minRun && c.len() < maxClaim/8 && !mixes
 }
 
 // hold gives h a new claim.

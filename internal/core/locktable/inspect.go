@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	shownRanges = 16
+	shownRanges = 16   // an operator reads no more
 	shownClaims = 4096 // the most that HoldingAt looks at in one table
 )
 

@@ -115,8 +115,9 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 }
 
 func (c *call) continuedBy(r *Request) bool {
-	return r.Part == c.parts && r.valid() && r.Table == c.holding.table.id && r.Mode == c.mode && r.Level == c.level &&
-		len(r.Keys) > 0 && c.last.Less(r.Keys[0])
+	sameCall := r.Table == c.holding.table.id && r.Mode == c.mode && r.Level == c.level
+	comesNext := r.Part == c.parts && len(r.Keys) > 0 && c.last.Less(r.Keys[0])
+	return sameCall && comesNext && r.valid()
 }
 
 // stage adds a part to c. What is sure to be coarsened is folded now, so that a call of any size takes little memory.

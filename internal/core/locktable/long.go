@@ -132,7 +132,9 @@ func (c *call) noteCause(why cause) (changed bool) {
 
 // dueScope returns where c, which has just been parked on o, may reserve.
 func (c *call) dueScope(o obstacle) scope {
-	if c.stuck() && (!o.scope.confined || o.instead) && (!c.outOfPatience() || o.scope.empty) {
+	rangeDecides := o.scope.confined && !o.instead     // rule 6 comes first
+	reservesAll := c.outOfPatience() && !o.scope.empty // rule 7 has ended
+	if c.stuck() && !rangeDecides && !reservesAll {
 		return scope{span: only(o.key), confined: true, stuck: true, empty: o.scope.empty}
 	}
 	return o.scope

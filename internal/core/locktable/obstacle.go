@@ -76,25 +76,33 @@ func (c *call) obstacle(need []piece) (o obstacle) {
 		o.scope.narrow(need[0].span) // so that a further range over the same keys changes nothing: see confine
 	}
 	first := c.goesFirst(need)
-	if first && o.claim == nil && c.findHolder(need, &o) {
-		return o
+	if first && o.claim == nil {
+		if found := c.findHolder(need, &o); found {
+			return o
+		}
 	}
 	if !o.scope.sealed() && !c.passes && tb.reserved.size() > 0 {
 		c.findCallAhead(need, &o)
 	}
 	if !first && o.claim == nil {
 		c.findHolder(need, &o)
-	} else if (!first || o.scope.confined) && c.holding.txn.holder && o.claim.call != nil && o.cause().age == 0 {
+		return o
+	}
+	holdersUnseen := !first || o.scope.confined
+	if holdersUnseen && c.holding.txn.holder && o.isMovingQueue() {
 		return c.slowHolderOr(need, o)
 	}
 	return o
 }
 
+// isMovingQueue reports whether o is a call ahead that is not stuck.
+func (o *obstacle) isMovingQueue() bool { return o.claim.call != nil && o.cause().age == 0 }
+
 // slowHolderOr returns a slow holder in the way of c, if there is one, in place of the call ahead that o names.
 // That queue may be waiting for this very transaction, and would seem to move for as long as the slow holder stays.
 func (c *call) slowHolderOr(need []piece, o obstacle) obstacle {
 	slow := obstacle{scope: o.scope, instead: true}
-	if !c.findHolder(need, &slow) || slow.cause().age == 0 {
+	if found := c.findHolder(need, &slow); !found || slow.cause().age == 0 {
 		return o
 	}
 	// A call that is stuck reserves the key that stops it, but under rule 10 only if that lies in every range in its way.

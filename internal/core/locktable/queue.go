@@ -142,15 +142,16 @@ func (s *Shard) join(c *call, o obstacle, newCause bool) {
 }
 
 const (
-	defaultCrowd = 32 // waiting calls in one table
-	maxStops     = 64
+	defaultCrowd = 32 // waiting calls in one table; calm traffic has fewer
+	maxStops     = 64 // a call for more keys could be stopped that often, so it reserves them all at once
 )
 
 // noteStop keeps a call that joins a crowd from reserving any keys but those that have stopped it, and reports
 // whether that has changed. Reserving them all would put everyone who wants any of them behind its longest queue,
 // and after a stall that convoy drains more slowly than new calls arrive. It is stopped at most once by each key.
 func (s *Shard) noteStop(c *call, p *plan, o obstacle, changed bool) bool {
-	simple := o.claim != nil && !o.scope.confined && onlyKeys(p.need) && len(p.keys) <= maxStops && !c.goesFirst(p.need) && !c.outOfPatience()
+	fewKeys := o.claim != nil && !o.scope.confined && onlyKeys(p.need) && len(p.keys) <= maxStops
+	simple := fewKeys && !c.goesFirst(p.need) && !c.outOfPatience()
 	switch joins := c.need == nil && (c.stops != nil || c.holding.table.waiters > s.crowd); {
 	case !joins && c.stops == nil:
 		return false
@@ -284,7 +285,11 @@ func (s *Shard) replanAfterGain(h *holding) {
 	}
 	room := s.config.Limits(h.table.id).Budget - h.tally.counted()
 	for _, c := range h.txn.calls {
-		if c.holding == h && (c.behind != nil || c.accompanies || c.isRange || c.cover != nil || len(c.keys) > room) {
+		if c.holding != h {
+			continue
+		}
+		onHolder, staysExact := c.behind == nil && !c.accompanies, !c.isRange && c.cover == nil && len(c.keys) <= room
+		if !onHolder || !staysExact {
 			s.outdate(c)
 		}
 	}

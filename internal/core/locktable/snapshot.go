@@ -239,7 +239,10 @@ func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {
 	r := Request{Table: id, Mode: c.Mode, IsRange: c.Kind != exactKeys}
 	if r.IsRange {
 		ranges, ok := unpackRanges(c.Keys)
-		if !ok || !c.Mode.Valid() || c.Kind != explicitRange && (c.Kind != coarseRange || !c.Mode.Writes() || c.Level != 0) {
+		if !ok || !c.Mode.Valid() {
+			return p, false
+		}
+		if coarse := c.Kind == coarseRange && c.Mode.Writes() && c.Level == 0; !coarse && c.Kind != explicitRange {
 			return p, false
 		}
 		r.Range = ranges[0]
@@ -263,7 +266,10 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	r := Request{ID: saved.ID, Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Provisional: saved.Provisional}
 	a := r.ask()
 	a.folded, a.locked = ranges[1:], saved.Locked
-	if !r.valid() || len(a.folded) > 0 && (!a.mode.Writes() || a.isRange || saved.Table.IsSharded()) {
+	if !r.valid() {
+		return errSnapshot
+	}
+	if canCoarsen := a.mode.Writes() && !a.isRange && !saved.Table.IsSharded(); len(a.folded) > 0 && !canCoarsen {
 		return errSnapshot
 	}
 	p := s.plan(h, &a)

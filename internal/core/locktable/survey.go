@@ -26,6 +26,7 @@ func (t *Txn) HoldingAt(i int) (Holding, bool) {
 	return Holding{}, false
 }
 
+// spreadKeys are enough to show an operator where in a table a holder is at work.
 const spreadKeys = 32
 
 // SampleAt appends to buf at most 32 exact keys from all over that holding, in no order and perhaps twice.

@@ -117,7 +117,8 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 }
 
 func (v *Survey) concerns(s *shard, shards int) bool {
-	return (v.Holdings || s.waiting+s.watches > 0) && (v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number)
+	hasTable := v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number
+	return hasTable && (v.Holdings || s.waiting+s.watches > 0)
 }
 
 func (v *Survey) selects(rec *record) bool {

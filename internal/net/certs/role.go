@@ -75,6 +75,7 @@ func require(least Role) func(tls.ConnectionState) error {
 // Refused reports whether err is one side's verdict on the other's TLS, which trying again will not change.
 func Refused(err error) bool {
 	op, _ := errors.AsType[*net.OpError](err)
-	return op != nil && op.Op == "remote error" || errors.Is(err, errRole) ||
-		errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError))
+	byPeer := op != nil && op.Op == "remote error"
+	byUs := errors.Is(err, errRole) || errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError))
+	return byPeer || byUs
 }

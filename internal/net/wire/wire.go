@@ -48,7 +48,13 @@ const (
 // SpendsCredit reports whether r brings an owner new work. What keeps, ends or adds to locks that are held there is free,
 // since holding that back would only keep others waiting.
 func (r *Request) SpendsCredit() bool {
-	return r.Op == Op_PROGRESS || (!r.Holds || r.Provisional) && (r.Op == Op_LOCK || r.Op == Op_LOCK_RANGE || r.Op == Op_LOCK_AVAILABLE)
+	switch r.Op {
+	case Op_LOCK, Op_LOCK_RANGE, Op_LOCK_AVAILABLE:
+		return !r.Holds || r.Provisional
+	case Op_PROGRESS:
+		return true
+	}
+	return false
 }
 
 // ClientID returns the public id of the client that knows token.

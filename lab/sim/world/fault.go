@@ -156,7 +156,10 @@ func (w *World) Stall(d time.Duration) {
 
 func (w *World) blockedUntil(from, to Hosts) (until time.Duration) {
 	for _, f := range w.Faults {
-		if f.To > w.Now && (f.Kind == Partition && f.joins(to, from) || (f.Kind == Partition || f.Kind == OneWay) && f.joins(from, to)) {
+		if f.To <= w.Now || f.Kind != Partition && f.Kind != OneWay {
+			continue
+		}
+		if f.joins(from, to) || f.Kind == Partition && f.joins(to, from) {
 			until = max(until, f.To)
 		}
 	}

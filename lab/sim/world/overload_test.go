@@ -126,7 +126,10 @@ func (o *overload) plant(size, firstKey int) {
 			if err != nil {
 				members[i].release()
 				o.After(20*time.Millisecond, func() { take(i) })
-			} else if missing--; missing == 0 {
+				return
+			}
+			missing--
+			if missing == 0 {
 				closeRing()
 			}
 		})
