@@ -80,7 +80,7 @@ func (c *conn) read() error {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
 		if first {
-			signal(c.driver.answer)
+			c.driver.answer.Send()
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 
 // connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
 func (d *Driver) connect(addr string) {
-	defer signal(d.answer)
+	defer d.answer.Send()
 	began := time.Now()
 	stream, err := d.attempt(addr)
 	if err == errNeedless {

@@ -25,6 +25,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/notify"
 )
 
 // Config is what never changes while a Driver runs.
@@ -44,9 +45,9 @@ type Driver struct {
 	ctx     context.Context // ends when the driver has closed
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	kick    chan struct{}
-	busy    chan struct{} // the holder has put work off
-	answer  chan struct{} // a dial has failed, or a node has spoken for the first time
+	kick    notify.Signal
+	busy    notify.Signal // the holder has put work off
+	answer  notify.Signal // a dial has failed, or a node has spoken for the first time
 
 	attempts attempts
 
@@ -63,7 +64,7 @@ type Driver struct {
 
 // newDriver returns a Driver that does nothing until tick runs.
 func newDriver(config Config) *Driver {
-	d := &Driver{config: config, kick: make(chan struct{}, 1), busy: make(chan struct{}, 1), answer: make(chan struct{}, 1)}
+	d := &Driver{config: config, kick: notify.New(), busy: notify.New(), answer: notify.New()}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	token := make([]byte, wire.TokenLen)
 	_, _ = rand.Read(token) // it never fails
@@ -102,13 +103,6 @@ func (d *Driver) ID() uint64 { return d.holder.ID() }
 
 // Shards returns how many shards the cluster has.
 func (d *Driver) Shards() int { return d.shards }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
 
 // tick gives the holder the time for as long as it has any use for it.
 func (d *Driver) tick() {

@@ -61,10 +61,10 @@ func (d *Driver) takeTurn(mayYield bool) {
 		c.done <- struct{}{}
 	}
 	if kick {
-		signal(d.kick)
+		d.kick.Send()
 	}
 	if busy {
-		signal(d.busy)
+		d.busy.Send()
 	}
 	for _, c := range dirty {
 		c.flush(mayYield)

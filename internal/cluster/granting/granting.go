@@ -1,5 +1,12 @@
 // Package granting gives a coordinator's lease.Grantor and lease.Watch their connections and their clock.
-// Nothing between a request and its reply waits for etcd or for a disk.
+//
+//  1. Nothing between a request and its reply waits for etcd or for a disk. The map and the members are read beside that.
+//  2. The coordinator dials each node, at the port that clients use. So a node that clients cannot reach gets no lease (link.go).
+//  3. The Watch is the only judge of which nodes are silent. A node is ended only if a majority of the coordinators
+//     find it overdue at one time, just after etcd has shown that it takes writes (overdue.go).
+//
+// For example, a node is killed. Each coordinator's connection to it ends, and the next dial is refused, so each finds it overdue at
+// once. The controller asks for a [Service.Verdict], which polls the others, and gives the node's shards away while its lease runs out.
 package granting
 
 import (
@@ -12,9 +19,10 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/node/api"
+	"rowlock/internal/notify"
 )
 
-// memberListEvery is how often a coordinator asks etcd whether the members have changed.
+// memberListEvery is how often a coordinator asks etcd whether the members have changed. A node that joins waits that long for its first lease.
 const memberListEvery = 100 * time.Millisecond
 
 // Config describes the node that grants.
@@ -31,7 +39,7 @@ type Service struct {
 	cfg       Config
 	stop      context.CancelFunc
 	ctx       context.Context
-	suspicion chan struct{}
+	suspicion notify.Signal
 	links     sync.WaitGroup
 
 	mu         sync.Mutex
@@ -52,7 +60,7 @@ type member struct {
 
 // New returns a Service that promises nothing until it is run. Retire and Supersede must be able to reach it from before then.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, suspicion: make(chan struct{}, 1), members: map[string]*member{}}
+	s := &Service{cfg: cfg, suspicion: notify.New(), members: map[string]*member{}}
 	s.ctx, s.stop = context.WithCancel(cfg.In.Context())
 	return s
 }
@@ -115,14 +123,7 @@ func (s *Service) tick() {
 	s.grantor.Vouch(list, vouched)
 	s.watch.Tick(inTouch, clock.Now())
 	if len(s.watch.Overdue()) > 0 {
-		s.suspect()
-	}
-}
-
-func (s *Service) suspect() {
-	select {
-	case s.suspicion <- struct{}{}:
-	default:
+		s.suspicion.Send()
 	}
 }
 

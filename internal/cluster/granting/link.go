@@ -53,7 +53,7 @@ func (s *Service) noteGone(m *member) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.watch.Gone(m.ID)
-	s.suspect()
+	s.suspicion.Send()
 }
 
 func (s *Service) serve(ctx context.Context, m *member, link *api.LeaseLink) {

@@ -23,6 +23,7 @@ import (
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/notify"
 )
 
 // Config is what never changes while a Server runs.
@@ -62,7 +63,7 @@ type Server struct {
 	running sync.WaitGroup
 
 	surveying   chan struct{} // one at a time
-	sweepWanted chan struct{}
+	sweepWanted notify.Signal
 
 	timing timing
 
@@ -84,7 +85,7 @@ func New(config Config) *Server {
 		config:      config,
 		closed:      make(chan struct{}),
 		surveying:   make(chan struct{}, 1),
-		sweepWanted: make(chan struct{}, 1),
+		sweepWanted: notify.New(),
 		memory:      locktable.NewMemory(config.LockMemory),
 		links:       map[*link]struct{}{},
 	}

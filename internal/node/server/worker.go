@@ -8,12 +8,13 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
+	"rowlock/internal/notify"
 )
 
 // A worker runs one owner, which has some of the node's shards.
 type worker struct {
 	server   *Server
-	kick     chan struct{}
+	kick     notify.Signal
 	sweeping chan struct{} // one at a time
 
 	mu    sync.Mutex
@@ -35,7 +36,7 @@ func mostWorkers() int {
 
 func (s *Server) newWorker(shared *owner.Shared) *worker {
 	c := &s.config
-	w := &worker{server: s, kick: make(chan struct{}, 1), sweeping: make(chan struct{}, 1)}
+	w := &worker{server: s, kick: notify.New(), sweeping: make(chan struct{}, 1)}
 	w.owner = owner.New(owner.Config{
 		Cluster: c.Cluster, Former: c.Former, Shards: c.Shards, Memory: s.memory, Shared: shared, Secret: c.Secret, Seed: rand.Uint64(),
 		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns, Concurrently: w.concurrently,
@@ -94,19 +95,12 @@ func (w *worker) release(dirty []*link) []*link {
 	sweep := w.owner.WantsSweep()
 	w.mu.Unlock()
 	if kick {
-		signal(w.kick)
+		w.kick.Send()
 	}
 	if sweep {
-		signal(w.server.sweepWanted)
+		w.server.sweepWanted.Send()
 	}
 	return dirty
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 // Deferred work rests after so long. Giving up the mutex between slices is not enough: on a node with few cores,
