@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/lab/chaos"
 	"rowlock/lab/cores"
 	"rowlock/lab/history"
@@ -65,9 +66,10 @@ func faultCommand() *cobra.Command {
 	var length time.Duration
 	var part int32
 	var harm history.Harm
+	clients := traffic.Client{Budget: keyspace.DefaultBudget}
 	cmd := &cobra.Command{
 		Use:   "fault NAME --out FILE" + history.Suffix,
-		Short: "Record a fault that comes from outside, for clients that run the audit",
+		Short: "Record a fault that comes from outside",
 		Long: "Start it just before the fault. The fault is taken to last until this ends, after --duration or at a signal,\n" +
 			"so leave it running until the cluster has recovered. Without further flags the fault may cost nothing but time.",
 		Args: cobra.ExactArgs(1),
@@ -80,7 +82,7 @@ func faultCommand() *cobra.Command {
 			if harm.Aborts && part < 0 {
 				return errors.New("--silence needs --part")
 			}
-			out, err := history.Create(path, traffic.Client{Audit: traffic.Audit{On: true}}.Settings(), clock)
+			out, err := history.Create(path, clients.Settings(), clock)
 			if err != nil {
 				return err
 			}
@@ -93,6 +95,7 @@ func faultCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&path, "out", "", "the new history file")
 	f.StringVar(&clockAddr, "clock", "", "as for record")
+	f.BoolVar(&clients.Audit.On, "audit", true, "whether the clients run the audit")
 	f.DurationVar(&length, "duration", time.Hour, "the longest that it lasts")
 	f.IntSliceVar(&harm.Shards, "loses", nil, "the `shards` that may lose their locks")
 	f.StringSliceVar(&harm.Nodes, "ends", nil, "the HTTP `addresses` of the nodes that it ends or pauses")
