@@ -125,7 +125,17 @@ func (c *Checker) firstInTheWay(k *call) *claim {
 
 // leftNothing reports whether k met a conflict, or yielded with an answer from its owner.
 func (c *Checker) leftNothing(k *call) bool {
-	yielded := k.answer.Outcome == history.Yield && k.answer.Terms.Obstacle != history.TxnID{}
-	return (yielded || k.answer.Outcome == history.Conflict) &&
-		!c.faultNear(period{k.asked, k.answer.At.Latest}, stallLimit) && k.answer.At.Latest > c.now.Add(-linger/2) // faults are forgotten
+	wait := period{k.asked, k.answer.At.Latest}
+	answered := k.answer.Outcome == history.Conflict || k.answer.Outcome == history.Yield && c.ownerAnswered(k, wait)
+	return answered && !c.faultNear(wait, stallLimit) && wait.to > c.now.Add(-linger/2) // faults are forgotten
+}
+
+// ownerAnswered reports whether a call that yielded, with no fault near, must have waited for its owner to confirm the withdrawal.
+// Its client does not wait for a shard that is moving, nor for an owner that is silent for longAfter (rule 5).
+func (c *Checker) ownerAnswered(k *call, wait period) bool {
+	if k.answer.Terms.Obstacle == (history.TxnID{}) || c.config.Moves {
+		return false
+	}
+	mayHaveStalled := c.config.Stalls > 0 || c.causes.starved(wait, 0)
+	return k.promptYield || !mayHaveStalled
 }

@@ -61,15 +61,17 @@ func TestScripts(t *testing.T) {
 }
 
 func judge(t *testing.T, script string) *Report {
-	settings := history.Settings{Default: history.Limits{Budget: 3}}
+	settings, stalls := history.Settings{Default: history.Limits{Budget: 3}}, time.Duration(0)
 	if first, rest, _ := strings.Cut(script, "\n"); strings.HasPrefix(first, "lease ") {
 		settings.Lease, script = milliseconds(t, strings.Fields(first)[1]), rest
 	} else if strings.HasPrefix(first, "shards ") {
 		settings.Shards, script = int(number(t, strings.Fields(first)[1])), rest
+	} else if strings.HasPrefix(first, "stalls ") {
+		stalls, script = milliseconds(t, strings.Fields(first)[1]), rest
 	} else if first == "strict" {
 		settings.Strict, script = true, rest
 	}
-	c := New(Config{Settings: settings})
+	c := New(Config{Settings: settings, Stalls: stalls})
 	for _, e := range parse(t, script) {
 		c.Add(e)
 	}

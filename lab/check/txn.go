@@ -74,6 +74,7 @@ type call struct {
 	first       bool   // of its transaction
 	opening     bool   // it was asked before its transaction had been granted anything
 	overtaken   bool   // it is a first call that others passed over, with no fault near
+	promptYield bool   // it yielded within longAfter of the first moment at which it could have been told to
 	waits       bool   // it is in txn.waits
 	reported    bool   // as part of a cycle that stood too long
 	excused     bool   // as part of one that stood over 2 s

@@ -39,6 +39,9 @@ func (c *Checker) judgeYield(k *call) {
 	if k.asked > t.yielded { // calls that were out together may have yielded as one
 		t.yields, t.yielded = t.yields+1, wait.to
 	}
+	if waiter := c.txns[k.answer.Terms.HeldUp]; waiter != nil {
+		k.promptYield = wait.to.Sub(max(k.asked, waiter.began)) < longAfter
+	}
 	yields, keys := t.yields, t.keysHeld(k.asked)
 	for b := range k.holders {
 		if c.idleSince(b.txn) < c.now {
