@@ -48,7 +48,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [exact-keys](exact-keys.md) | a hash table, an ordered tree, and sorted runs |
 | [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
 | [hot-keys](hot-keys.md) | replaced: first come, first served |
-| [jams](jams.md) | holders go first, and newcomers are admitted by credit |
+| [jams](jams.md) | holders go first, and newcomers need a permit |
+| [hotspots](hotspots.md) | a jam among a few keys gets a gate of its own |
 | [yielding](yielding.md) | a transaction that is stuck steps aside for those whom it holds up |
 | [herds](herds.md) | a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | one covering range, or several |

@@ -1,12 +1,12 @@
-# Jams: holders go first, and newcomers are admitted by credit
+# Jams: holders go first, and newcomers need a permit
 
 - **Problem.** A short fault, or just a thousand callers, left a jam that never cleared: `deep` completed 14,690 transactions a second from 100 callers, 368 from 1,000 and 25 from 10,000.
 - **Options.** Let holders go first, with bounded passing; or that and admission, which costs messages and can keep out a newcomer whose keys are free.
-- **Choice.** Both. A table keeps newcomers out while its holders wait for holders that wait, and lets them in by credit.
+- **Choice.** Both. A table keeps newcomers out while its holders wait for holders that wait, and lets them in by permits, which this page often calls credit.
 - **Deciding number.** `deep` from 1,000 callers: 11,100 to 13,000 a second with admission, and 480 to 585 without.
-- **Status.** It stands. Three jams that it did not clear were found and mended later, as told below. A burst still takes seconds: see the end.
+- **Status.** It stands. Three jams that it did not clear were found and mended later, as told below, and a jam among a few keys now has [a gate of its own](hotspots.md). A burst still takes seconds: see the end.
 
-*The code of what lost.* The variants that this page names (`no-admission`, `any-depth`, `late-queued`, `no-stops`) are behind a switch in d87e4bd, and keys that pass a range in 97898bc. The model's rules, the cures for a convoy, and the variants for spanning calls and sharded tables have no commit.
+*The code of what lost.* The variants that this page names (`no-admission`, `any-depth`, `late-queued`, `no-stops`) are behind a switch in d87e4bd, keys that pass a range in 97898bc, and the variants for sharded tables in 3bc24d5. The model's rules, the cures for a convoy, and the variants for spanning calls have no commit.
 
 ## What a jam is
 
@@ -140,11 +140,25 @@ At first any deep wait cost credit, and calm `skewed` had a p99 of 59 ms in plac
 | --- | --- | --- |
 | before these changes | 2 to 3 s | seconds |
 | nobody walks past | 1 to 3 s | seconds |
-| **as chosen** | 6 to 7 s | under 10 ms |
+| as first chosen | 6 to 7 s | under 10 ms |
 | only past a gate that has deep waits or a debt, with a credit of 16 | 1 s or less | 368 ms |
 | only past a gate that has been closed for 20 ms, not counting calls outside as waiting, with a credit of 16 | 1 to 3 s | 13 ms |
 
-We kept the rule that spares the other table entirely. The last row is nearly as good there and much quicker, and deserves a proper trial. None of these losers was committed.
+At first we kept the rule that spares the other table entirely. Then we gave the last row a proper trial, beside every way that we could think of to do without a rule.
+3bc24d5 has them all, and `admission_trial_test.go` to run them. These are transactions a second in the first two seconds of a burst on sharded tables, in simulated time:
+
+| a sharded gate | name | the burst | what else happened |
+| --- | --- | --- | --- |
+| as first chosen | | 95, 99 | |
+| is one for each table | `per-table` | 84, 73 | after a stall the jam never clears |
+| is shared, with permits for each table | `own-credit` | 242, 224 | the other table waits 3.5 s |
+| **lets a table walk past only once the gate is jammed, in debt, or has stayed closed** | `after-tick` | 10,197, 16,407 | the other table's p99 is 10 ms |
+| has the same rules as a whole table's, and those take the penalty too | `one-rule` | | `skewed --private` falls from 15,000 a second to 8,900 |
+| has only its permits, and no test for a jam | `no-jam-test` | 456, 2,214 | |
+| has no penalty, or sends nobody back out | `no-penalty`, `no-return` | | small tables stay jammed |
+
+So no rule could go. On real processes, `deep --sharded --callers 3000 --duration 6s --warmup 0s` had completed 152 and 2,079 a second, and now completes 9,572, 10,537 and 10,610.
+The gate must have stayed closed for two ticks. With one tick it was 5,620 and 6,079, since a real burst takes longer to arrive than a simulated one.
 
 ## Smaller choices
 
@@ -160,7 +174,7 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 
 ## What is left
 
-- A knot comes apart one cycle at a time. After a burst of 10,000 callers on sharded tables or far away, of 100,000 anywhere, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores, and on sharded tables, it has been over 6 s.
+- A knot comes apart one cycle at a time. After a burst of 10,000 callers far away, of 100,000 anywhere, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
 - With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.
