@@ -58,8 +58,16 @@ On real processes, three runs of each in turn, on a busy machine:
 We first blamed keys that push each other out of the table of fingerprints, but one 64 times as large did no better. Now the second gate counts the first one's deep waits as evidence too, and the pile is served at about 16,500.
 It does not count them in its *share*, or a first gate that is busy and healthy could keep it shut for ever. The design without this is `own-evidence`.
 
+## When to forget
+
+At first a table dropped its hotspot as soon as nobody was using it. With the accounts spread over 64 tables that happened again and again before a table had learnt its few,
+and in a simulated run of 12 s the others' p99 was over 100 ms in three seconds, at worst 432 ms. Now the hotspot lasts until its gate has saved up all its permits, and that is one second, at 121 ms.
+
 ## What is left
 
+- **Many-key transactions that overload their hottest keys for good still slow their whole table.** Simulated ones made one to three calls of up to 30 keys, at two or three times what the hottest key could carry.
+  Of those that wanted none of the hottest three keys, 70 to 100% took over 100 ms, with one gate or two. It did not help to take as hot only the keys that calls wait for, nor only calls whose keys are all hot.
+  Most of them come to the hot key in a later call, and no gate can know that at the first.
 - For the first half second or so the table does not know its hot keys, and the others wait up to some tens of milliseconds.
 - Whoever wants a key that a jammed transaction has lately held stands in the jam's line, although that key may be free.
 - A jam whose members begin with a key of their own still closes the first gate. So does one on a sharded table.

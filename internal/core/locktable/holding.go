@@ -119,6 +119,7 @@ func (s *Shard) leaveTable(tb *table) {
 	if tb.users > 0 {
 		return
 	}
+	s.dropHotspot(tb)
 	delete(s.tables, tb.id)
 	s.used -= tableBytes
 	tables.Put(tb)

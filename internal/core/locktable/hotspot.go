@@ -76,21 +76,29 @@ func (s *Shard) noteHotKeys(h *holding) {
 	}
 }
 
-// leaveGate must come before h is freed. When the jam is over the keys are forgotten, or the next one would take their users with it.
+// leaveGate must come before h is freed. The jam is over once the hotspot has saved up all its permits again.
+// Its keys are then forgotten, or the next jam would take their users with it.
 func (s *Shard) leaveGate(h *holding) {
 	tb, spot := h.table, h.table.hotspot
 	if spot == nil {
 		return
 	}
-	if h.gate == &spot.gate {
+	cameByIt := h.gate == &spot.gate
+	if cameByIt {
 		spot.users--
 	}
+	over := spot.gate.permits >= spot.gate.mostPermits && !tb.gate.jammed()
 	switch {
-	case tb.gate.jammed():
-	case spot.users == 0:
+	case over && spot.users == 0:
+		s.dropHotspot(tb)
+	case over && cameByIt:
+		clear(spot.keys[:]) // so that its users will leave
+	}
+}
+
+func (s *Shard) dropHotspot(tb *table) {
+	if tb.hotspot != nil {
 		tb.hotspot = nil
 		s.used -= hotspotBytes
-	case h.gate == &spot.gate && spot.gate.permits >= spot.gate.mostPermits:
-		clear(spot.keys[:]) // so its users will leave
 	}
 }
