@@ -2,8 +2,19 @@
 
 One file for each key decision. Each opens with five lines: the problem, the options, the choice, the deciding number, and whether it still stands.
 Then it names the commits that have the code of what lost, or says that there is none, and goes on to every option's numbers and the wrong guesses.
-A file keeps the words and the paths of its day.
+A file keeps the words and the paths of its day; the [glossary](../docs/glossary.md#older-words) has the present words.
 Figures here are those that the decision was made on, often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Where to begin
+
+Read [the architecture](../docs/architecture.md) first. Then these ten, in this order, tell why the system has its shape. The [index](#index) has all, by subject.
+
+1. [exact-keys](exact-keys.md) and [queues](queues.md): how one shard keeps its locks, and who is served next.
+2. [yielding](yielding.md) and [jams](jams.md): why a bystander does not wait for a settlement, or for a crowd.
+3. [finding-cycles](finding-cycles.md): why there is no central detector of deadlocks.
+4. [leases-on-the-link](leases-on-the-link.md) and [leases-from-memory](leases-from-memory.md): why a lock is never held twice, and a failover is quick.
+5. [credit](credit.md): what happens under more load than a node can serve.
+6. [simulator](simulator.md) and [missing-a-lost-lock](missing-a-lost-lock.md): how all that is checked, and how the checks once missed a bug.
 
 ## Why several machines
 
@@ -108,6 +119,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [protocol-versions](protocol-versions.md) | each side names a range, and a node that fits nowhere stays out |
 | [trust-model](trust-model.md) | who may do what |
 | [callers](callers.md) | charge everything to its caller, and take back what waits for it |
+| [words-and-constants](words-and-constants.md) | the field's words, times derived from the contract, and what has grown |
 | **Checking** | |
 | [simulator](simulator.md) | an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |

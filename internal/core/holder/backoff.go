@@ -15,7 +15,7 @@ const (
 	// In a crowd each attempt is slow, so doubling alone would take many seconds to thin it.
 	// A victim stays away many times as long as it stood in queues, not counting what is usual without a crowd.
 	crowdFactor = 32
-	usualWait   = 5 * time.Millisecond
+	usualWait   = 5 * time.Millisecond // a few short transactions ahead of it
 )
 
 // A Backoff spaces the attempts of one transaction. Each method returns the longest that it should now pause.

@@ -72,7 +72,10 @@ func (l *Link) reviewShortage(now clock.Time) {
 	s.since, s.reviewed = cmp.Or(s.since, now), now
 	if now.Sub(s.since) < longestBurst {
 		s.burst = max(s.burst, waiting)
-	} else if l.overloaded && waiting > s.burst+s.burst/4 {
+		return
+	}
+	// A backlog that is draining can still gain a little from one tick to the next.
+	if grows := waiting > s.burst+s.burst/4; grows && l.overloaded {
 		l.shedUntil = now.Add(shedFor)
 	}
 }

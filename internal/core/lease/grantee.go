@@ -20,7 +20,7 @@ const (
 	// For starvedFor it asks for Long, and if it is held up again meanwhile, for so many times that delay.
 	// One delay alone is as a rule a pause, and a failover after it should not take three seconds.
 	starvedFactor = 10
-	starvedFor    = 10 * time.Second
+	starvedFor    = 10 * time.Second // several of the longest leases, so that a second delay falls within it
 )
 
 // A Grantee is one node's lease. It lasts as long as the node's lock server does, since what clients were told outlives an incarnation.

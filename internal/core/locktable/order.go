@@ -17,7 +17,7 @@ const (
 	overdue             // all later calls
 	bands
 
-	bandAges = 1 << 61
+	bandAges = 1 << 61 // the ages of one band; those of all fit a word
 	// latest is the age of a call that has not had to wait yet.
 	latest = bandAges - 1
 )

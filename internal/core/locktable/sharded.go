@@ -16,7 +16,7 @@ import "cmp"
 const (
 	// The permits hold steady when one holder in five has been in a deep wait.
 	deepPenalty = 3
-	// The clock pays off one at each tick.
+	// The clock pays off one at each tick, so a debt keeps a gate shut for a sixth of a second at most.
 	mostDebt = 16
 )
 

@@ -89,7 +89,8 @@ func (o *Owner) resumeNotices() {
 
 // listSlice goes on with the search for this round's blockers.
 func (o *Owner) listSlice() (more bool) {
-	for shards := 8; shards > 0 && len(o.unlisted) > 0; shards-- {
+	const shardsPerSlice = 8 // most have a few waiters, and are listed at once
+	for shards := shardsPerSlice; shards > 0 && len(o.unlisted) > 0; shards-- {
 		if s := o.unlisted[0]; o.serves(s) {
 			if o.listing.Done() {
 				o.listing = s.locks.ListBlockers()

@@ -91,7 +91,7 @@ func (o *Owner) reviewHolders() {
 		if rec == nil || o.now < rec.timer.ends {
 			return
 		}
-		effort -= 4 + rec.locks.Tables() // one that turns long is also searched for waiters
+		effort -= recordEffort + rec.locks.Tables() // one that turns long is also searched for waiters
 		if !rec.shard.serving {
 			o.restartTimer(rec)
 			continue

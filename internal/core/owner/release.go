@@ -73,7 +73,7 @@ func (o *Owner) reapSlice() (more bool) {
 			if rec.ending == nil {
 				o.counts.Reaped++
 			}
-			effort -= 4
+			effort -= recordEffort
 			if over := o.end(rec); !over {
 				return true
 			}

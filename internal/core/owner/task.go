@@ -10,8 +10,8 @@ type task struct {
 	queued bool
 }
 
-// messageEffort is what one message counts for in a slice, where a claim or a call counts 1.
-const messageEffort = 8
+// What a message, and a change to a whole record, count for in a slice, where a claim or a call counts 1.
+const messageEffort, recordEffort = 8, 4
 
 // Busy reports whether Work has something to do.
 func (o *Owner) Busy() bool { return len(o.tasks) > 0 && o.resumeBy == 0 }

@@ -219,8 +219,8 @@ func (p *Poller) endTurn(r *reader, took time.Duration, err error) {
 // in three come within spinFor of the last, the poller looks for the next one that long before it sleeps.
 // It does not yield meanwhile: whoever took the core would keep it for milliseconds.
 const (
-	spinFor  = 50 * time.Microsecond
-	maxHaste = 32 // so some tens of messages decide it, and one pause does not
+	spinFor  = 50 * time.Microsecond // about what a wake-up takes
+	maxHaste = 32                    // so some tens of messages decide it, and one pause does not
 )
 
 func (p *Poller) wait(events *events) (n int) {

@@ -12,8 +12,8 @@ import (
 // A survey holds the mutex for surveySlice at a time, and then lets in whoever waits. On a node so
 // overloaded that a turn comes only after many milliseconds, it takes a twentieth of that, or it would never end.
 const (
-	surveySlice        = 100 * time.Microsecond
-	longestSurveySlice = 2 * time.Millisecond
+	surveySlice        = longestTurn / 2 // so that looking at a node delays a request less than another link does
+	longestSurveySlice = 20 * surveySlice
 	// Only a sleep lets a node with one core poll its sockets, and a sleep takes a millisecond.
 	slicesPerSleep = 4
 )
