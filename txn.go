@@ -80,6 +80,9 @@ func (t *Txn) LockTable(ctx context.Context, table Table, mode Mode) (Grant, err
 // LockAvailable locks and returns the first keys that it can have without waiting, in the order given and at most
 // limit of them, as SKIP LOCKED does. If passing the budget would mean waiting for others in the gaps,
 // it takes only the keys that fit.
+//
+// It can take several rounds, on a sharded table or with thousands of candidates. If one of them fails, or the context ends,
+// after it has taken some keys, it returns those with no error. So a short answer does not prove that the rest are held: ask again.
 func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit int, keys ...Key) ([]Key, Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
