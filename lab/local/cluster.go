@@ -1,4 +1,11 @@
-// Package local runs a cluster of real node processes on this machine.
+// Package local runs a cluster of real node processes on this machine, for "rowlock up", benchmarks and tests.
+//
+// The nodes are the real binary, with real folders and free loopback ports. So a fault is a real one too:
+//
+//	c, err := local.Start(ctx, local.Config{Binary: binary, Dir: dir, Nodes: 3})
+//	defer c.Stop()
+//	client, err := rowlock.Dial(ctx, c.Seeds())
+//	c.Kill(0)
 package local
 
 import (

@@ -4,6 +4,13 @@
 // An oracle watches every step. From the owners it takes only which locks and waiting calls each has, and the
 // replacement that a call awaits; from the clients, until when each trusts its locks. What was asked and granted
 // it learns as an application would, and it works out conflicts and wait-for edges by itself.
+//
+// A run ends at the first [Promise] that is broken, and its seed repeats it exactly:
+//
+//	rowlock-lab sim --seeds 100000    names each seed that breaks one
+//	rowlock-lab sim --seed 42         prints every message and fault of that seed
+//
+// An oracle that cannot fail proves nothing. So testdata/planted holds bugs, each with the promise that it must be seen to break.
 package sim
 
 import (
@@ -115,11 +122,11 @@ func vary(c *world.Config, seed uint64) {
 	}
 	c.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
 	if seed >= firstRestlessSeed {
-		c.Window, c.Lateness = int(seed%3), 20*time.Millisecond
+		c.MostCredit, c.Lateness = int(seed%3), 20*time.Millisecond
 	} else if seed >= firstSlicedSeed {
 		c.Slice, c.EagerSweeps = 1+int(seed%4), seed%5 == 0
 	} else if seed >= firstNarrowSeed {
-		c.Window = 1 + int(seed%2)
+		c.MostCredit = 1 + int(seed%2)
 	}
 }
 

@@ -2,7 +2,7 @@ package owner
 
 import "rowlock/internal/net/wire"
 
-// One RELEASE or CHECK may name several shards. Their answers ride together in one reply, which is sent in the same step:
+// One RELEASE or CHECK may name several shards. Their answers travel together in one reply, which is sent in the same step:
 // the lease on a later one could make the answer to a CHECK look current when it is not.
 
 // stepForPiggybacks does what r asks in the further shards that it names.

@@ -60,7 +60,7 @@ func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
 			d.run(10 * time.Millisecond)
 			ended := 0
 			for i := range 15_000 {
-				// The first 3,000 are enough to fill the window.
+				// The first 3,000 are enough to use up the credit.
 				client.After(time.Duration(i)*time.Nanosecond+time.Duration(max(i-3000, 0))*gap, func() {
 					d.begin(client).lock(0, keyspace.Shared, 0, func(error) { ended++ })
 				})

@@ -18,13 +18,13 @@ type Client struct {
 	Reply  wire.Reply              // the one being handled
 	Heard  map[Hosts]time.Duration // when each machine's last reply came
 
-	window          int // Config.Window when it started
+	mostCredit      int // Config.MostCredit when it started
 	asleep, working bool
 }
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.
 func (w *World) AddClient(lease time.Duration) *Client {
-	c, i := &Client{Lease: lease, window: w.Window, Heard: map[Hosts]time.Duration{}}, len(w.Clients)
+	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
 	config := holder.Config{Lease: lease, Slice: w.Slice}
 	for len(config.Token) < wire.TokenLen {

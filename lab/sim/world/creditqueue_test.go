@@ -12,11 +12,11 @@ import (
 	"rowlock/lab/suite"
 )
 
-// newNarrow returns a client whose windows take one call, and which is connected to the owners of both tables.
+// newNarrow returns a client whose links have credit for one call, and which is connected to the owners of both tables.
 func newNarrow(lease time.Duration) (*overload, *Client) {
 	o := &overload{bed: newBed(1, 10*time.Millisecond)}
 	o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
-	o.Window = 1
+	o.MostCredit = 1
 	c := o.AddClient(lease)
 	o.run(time.Second)
 	o.transact(c, true)
@@ -126,7 +126,7 @@ func (o *overload) lockAtOnce(t *txn, tables ...int) {
 	}
 }
 
-// The calls that pile up while a connection is away for a second meet a window that has been narrowed for a herd.
+// The calls that pile up while a connection is away for a second meet a link whose credit has been cut while a wake queue was let go.
 func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond} {
 		o := &overload{bed: newBed(1, roundTrip)}

@@ -142,7 +142,7 @@ func must[T any](v T, err error) T {
 func (w *World) connect(c *Client, n *Node, took time.Duration) {
 	w.dialled++
 	k := &conn{number: w.dialled, client: c, node: n}
-	k.far = dispatch.NewLink((*nodeEnd)(k), n.Owner.shards, c.window)
+	k.far = dispatch.NewLink((*nodeEnd)(k), n.Owner.shards, c.mostCredit)
 	k.up = pipe{from: &c.Process, to: &n.Process, receive: k.request, pumpOnce: k.up.pump}
 	k.down = pipe{from: &n.Process, to: &c.Process, receive: k.reply, pumpOnce: k.down.pump}
 	k.up.stalled = func() bool { return n.Owner.stalled(n.Clock()) }

@@ -338,7 +338,7 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 	}
 }
 
-// Those that are passive all go again on a new connection, and no window holds them back.
+// Passive parts all go again on a new connection. Thousands of them must not cost an idle holder of that client its lease.
 func TestPassivePartsAreSentAgainWithinALease(t *testing.T) {
 	keys := keysOfOneOwner()
 	o, bystander := newJamOn(keys, 1, 6000)

@@ -1,6 +1,12 @@
 // Package world runs the production owners, holders and leases in one goroutine, in virtual time. It supplies what their
 // shells and etcd supply in a real cluster: clocks, connections and placement, and the faults of each.
-// All chance comes from one seed, so a run can be repeated exactly.
+//
+//  1. All chance comes from one seed, so a run can be repeated exactly.
+//  2. No process can read the true time. Each has a clock of its own.
+//  3. It judges nothing, and only shows an [Observer] what happens. Package sim is one.
+//
+// The tests here are the other use of it: scenes too large for a random seed to draw, such as a long ring or an overload.
+// A scene makes a World, starts calls on its clients, and calls [World.Step] until enough virtual time has passed.
 package world
 
 import (
@@ -27,7 +33,7 @@ type Config struct {
 	Limits          func(keyspace.Table) locktable.Limits
 	EagerSweeps     bool          // every node sweeps all the time, and not just when probes are slow
 	Lateness        time.Duration // owners are told that each request has waited so much longer than it has
-	Window          int           // unless 0, the most credit that a client gets from one owner
+	MostCredit      int           // unless 0, the most credit that a client gets from one owner
 	Owners          int           // of each node; 0 for one
 	Slice           int           // as in owner.Config and holder.Config
 	Bounds          locktable.Bounds
