@@ -37,6 +37,31 @@ type credit struct {
 	again    line
 	backlogs []*shard // those that have one, in the order of their turns
 	turns    int
+
+	probesLeft int // how many more PROBED replies the owner has been told that it may send
+	probesRead uint64
+}
+
+// Probes have credit in the other direction. In a tangle each one that a client passes on comes back as many, from owners that
+// together are faster than it. The answers to its renewals would queue behind them until its lease ran out.
+// probeCredit is a millisecond of a client's work, so dozens of owners can use theirs at once, even on a client that is starved.
+const probeCredit = 256
+
+// giveProbeCredit tops it up with whatever request leaves next, once half has been used.
+func (c *credit) giveProbeCredit(r *wire.Request) {
+	r.ProbeCredit = 0
+	if c.probesLeft <= probeCredit/2 {
+		c.probesLeft, r.ProbeCredit = probeCredit, c.probesRead+probeCredit
+	}
+}
+
+// countProbe sends a request of its own if the probes that were read have led to none.
+func (h *Holder) countProbe(l *Link) {
+	l.credit.probesRead++
+	l.credit.probesLeft--
+	if l.credit.probesLeft <= probeCredit/4 {
+		h.send(l, h.newRequest(wire.Op_RENEW))
+	}
 }
 
 func (c *credit) spend(r *wire.Request) {

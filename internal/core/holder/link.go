@@ -94,6 +94,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	if r.SpendsCredit() {
 		l.credit.spend(r)
 	}
+	l.credit.giveProbeCredit(r)
 	r.ShortLease, l.short = l.short, false
 	switch r.Op {
 	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:
@@ -154,6 +155,9 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		if t := h.txns[r.Txn]; t != nil {
 			h.receiveFor(t, l, r)
 		}
+	}
+	if r.Kind == wire.Kind_PROBED {
+		h.countProbe(l)
 	}
 	h.spendCredit(l)
 }

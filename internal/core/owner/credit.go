@@ -65,6 +65,9 @@ type credit struct {
 	waited          atomic.Int64 // the time.Duration for which the latest request did
 	overloadedUntil atomic.Int64 // a clock.Time
 
+	// Of PROBED replies: how many the link has carried, and how many its client is ready for, if it has said.
+	probes, probeLimit atomic.Uint64
+
 	// These belong to whoever reads the link.
 	exact    float64
 	demand   demand
@@ -193,3 +196,8 @@ func (c *credit) leastGap() time.Duration {
 
 // probeCost is what a message of deadlock detection is charged. It rises on a link that is behind.
 func (c *credit) probeCost() time.Duration { return max(deadlock.MessageCost, c.leastGap()/2) }
+
+// takesProbes reports whether the client has read nearly all the probes that it was sent.
+func (c *credit) takesProbes() bool {
+	return c == nil || c.probeLimit.Load() == 0 || c.probes.Load() < c.probeLimit.Load()
+}

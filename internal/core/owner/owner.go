@@ -193,6 +193,9 @@ func (o *Owner) Receive(l *Link, r *wire.Request, now clock.Time) {
 		o.refuse(l, "a link begins with one HELLO")
 		return
 	}
+	if r.ProbeCredit != 0 {
+		l.credit.probeLimit.Store(r.ProbeCredit)
+	}
 	if r.Op == wire.Op_HELLO {
 		o.hello(l, r)
 		return

@@ -124,6 +124,9 @@ func (o *Owner) tell(to *record, reply *wire.Reply) {
 	if l := to.client.link; l != nil && o.afford(!l.conn.Congested()) {
 		reply.Txn = to.txn
 		o.counts.Probes++
+		if reply.Kind == wire.Kind_PROBED {
+			l.credit.probes.Add(1)
+		}
 		o.send(l, reply)
 	}
 }

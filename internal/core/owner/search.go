@@ -68,6 +68,10 @@ func (o *Owner) search(rec *record, walk locktable.Walk, p *wire.Probe) (effort 
 		var edges []locktable.Edge
 		edges, effort = o.readEdgesForProbes(rec, &walk)
 		for _, e := range edges {
+			// One that comes home is worth its place in any queue.
+			if to := recordOf(e.Blocker); rec.fans && to.id() != deadlock.IDOf(p.Origin) && !o.afford(to.client.credit.takesProbes()) {
+				continue
+			}
 			if next := o.relay.Cross(p, describe(rec, e), rec.fans); next != nil {
 				o.forwardProbe(recordOf(e.Blocker), next)
 			}

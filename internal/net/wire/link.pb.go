@@ -548,6 +548,8 @@ type Request struct {
 	Unread uint32 `protobuf:"varint,70,opt,name=unread,proto3" json:"unread,omitempty"`
 	// And how long ago the first of them left. That is about a round trip, on a link that is short of credit.
 	UnreadMs uint32 `protobuf:"varint,135,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
+	// With any request: once this connection has carried so many PROBED replies in all, send none that can multiply. 0 changes nothing.
+	ProbeCredit uint64 `protobuf:"varint,73,opt,name=probe_credit,json=probeCredit,proto3" json:"probe_credit,omitempty"`
 	// RELEASE and CHECK: the same for the transaction's other shards at this node, each a packed Piggyback of shard, epoch and id.
 	Also          []byte `protobuf:"bytes,72,opt,name=also,proto3" json:"also,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -839,6 +841,13 @@ func (x *Request) GetUnread() uint32 {
 func (x *Request) GetUnreadMs() uint32 {
 	if x != nil {
 		return x.UnreadMs
+	}
+	return 0
+}
+
+func (x *Request) GetProbeCredit() uint64 {
+	if x != nil {
+		return x.ProbeCredit
 	}
 	return 0
 }
@@ -1548,7 +1557,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\x91\b\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xb4\b\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1589,7 +1598,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"shortLease\x12\x16\n" +
 	"\x06traced\x18n \x01(\bR\x06traced\x12\x16\n" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x1c\n" +
-	"\tunread_ms\x18\x87\x01 \x01(\rR\bunreadMs\x12\x12\n" +
+	"\tunread_ms\x18\x87\x01 \x01(\rR\bunreadMs\x12!\n" +
+	"\fprobe_credit\x18I \x01(\x04R\vprobeCredit\x12\x12\n" +
 	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"y\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +

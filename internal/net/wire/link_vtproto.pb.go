@@ -221,6 +221,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.ProbeCredit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeCredit))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Also) > 0 {
 		i -= len(m.Also)
 		copy(dAtA[i:], m.Also)
@@ -1311,6 +1318,9 @@ func (m *Request) SizeVT() (n int) {
 	l = len(m.Also)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProbeCredit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeCredit))
 	}
 	if m.Provisional {
 		n += 3
@@ -2650,6 +2660,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Also = []byte{}
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCredit", wireType)
+			}
+			m.ProbeCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeCredit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
@@ -5505,6 +5534,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Also = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCredit", wireType)
+			}
+			m.ProbeCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeCredit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)

@@ -54,6 +54,18 @@ func TestATangleAndARingBesideItAreBrokenInTime(t *testing.T) {
 	}
 }
 
+// Sixteen owners can send probes far faster than two such clients read them.
+func TestATangleCostsSlowClientsNoLease(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.Clients = d.Clients[:2]
+	for _, c := range d.Clients {
+		c.Cost = 100 * time.Microsecond
+	}
+	if _, left, last := d.tangle(500); left > 0 || last > 2*time.Second {
+		t.Errorf("%d were aborted or still wait, and the last victim came after %v", left, last)
+	}
+}
+
 // separateNodes cuts every node off from the others, so that no sweep sees a whole cycle. Leases and links go on.
 func (d *bed) separateNodes() {
 	const nodes = Etcd<<17 - 2
