@@ -85,15 +85,15 @@ func toJSON(k keyspace.Key) jsonKey {
 type reply struct {
 	Txn, ID, Code, Message string
 	Savepoint              int
-	TrustMs                time.Duration
-	Renewals               []struct{ TrustMs time.Duration }
+	TrustMs                int64
+	Renewals               []struct{ TrustMs int64 }
 	Keys                   []jsonKey
 	Grant                  struct {
 		Fence    int64 `json:",string"`
 		Fences   []json.Number
 		Ranges   []struct{ Lo, Hi jsonKey }
 		Entries  int
-		WaitedMs time.Duration
+		WaitedMs int64
 	}
 	Details []struct {
 		Debug struct {
@@ -171,7 +171,7 @@ func (t *publicTxn) note(r reply, status int, asked time.Time) error {
 	if len(r.Renewals) > 0 {
 		r.TrustMs = r.Renewals[0].TrustMs
 	}
-	if until := asked.Add(r.TrustMs * ms); until.After(t.trusted) {
+	if until := asked.Add(time.Duration(r.TrustMs) * ms); until.After(t.trusted) {
 		t.trusted = until
 	}
 	return nil
@@ -259,7 +259,7 @@ func (t *publicTxn) Do(ctx context.Context, c history.Call) (g history.Grant, _ 
 	if err != nil {
 		return g, err
 	}
-	g.Fence, g.Entries, g.Waited = r.Grant.Fence, r.Grant.Entries, r.Grant.WaitedMs*ms
+	g.Fence, g.Entries, g.Waited = r.Grant.Fence, r.Grant.Entries, time.Duration(r.Grant.WaitedMs)*ms
 	for _, held := range r.Grant.Ranges {
 		g.Ranges = append(g.Ranges, keyspace.Range{Lo: keyspace.Int(held.Lo.Int), Hi: keyspace.Int(held.Hi.Int)})
 		g.RangeModes = append(g.RangeModes, writer)
