@@ -69,6 +69,7 @@ func TestWithoutFencesAPauseLosesMoney(t *testing.T) {
 }
 
 func TestOnlyATimeoutEndsADeadlockAcrossTwoDatabases(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	const timeout, lockNotAvailable = 3 * time.Second, "55P03"
 	d, err := showDeadlock(t.Context(), "rowlock", timeout, t.Output())

@@ -51,6 +51,7 @@ func (c cluster) copyDisk(i int) (restore func()) {
 }
 
 func TestMovingEveryCoordinatorAbortsNobody(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 6})
 	check := c.occupy(6)
@@ -110,6 +111,7 @@ func TestAnOldDiskOfTheOnlyCoordinatorStartsNoSecondCluster(t *testing.T) {
 }
 
 func TestTheOnlyCoordinatorIsRecoveredAtItsOwnAddress(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 2})
 	fences := c.fences(2)
@@ -245,6 +247,7 @@ func TestAllDisksGoingBackTogetherLookLikeAPowerLoss(t *testing.T) {
 }
 
 func TestTwoEmptyDisksOfThreeWaitForRecovery(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
 	wantKept := c.makeHistory(3)

@@ -156,6 +156,7 @@ func TestAnEmptiedCoordinatorThatStartsFirstFoundsNoSecondCluster(t *testing.T) 
 
 // A member at another port would stay among the voters for good, since a coordinator removes only those at its own.
 func TestACoordinatorWithOtherPortsDoesNotVoteAndSaysWhy(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c, ps, join := byHand(t)
 	ps[2].kill()

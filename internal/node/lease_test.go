@@ -48,6 +48,7 @@ func (c cluster) logged(node int, text string) bool {
 }
 
 func TestWhileEtcdIsAwayEveryoneKeepsServingAndAFailoverWaits(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
 	lost := rowlock.Table(c.status().Nodes[3].Shards[0])

@@ -102,6 +102,7 @@ func TestAPausedClientIsToldOfItsLostLocks(t *testing.T) {
 
 // This seed gives its clients leases of 0.5, 1.5 and 1.7 s, and pauses the last for 2.4 s.
 func TestPromisesHoldWithOptionsDrawnAtRandom(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 78, Live: io.Discard, Kinds: []string{"pause-client", "partition-client"},
 		Nodes: 3, Clients: 3, Shards: 16, Rate: 400, Faults: 4, Gap: 2 * time.Second, Stalls: 2 * time.Second, Varied: true})

@@ -25,6 +25,14 @@ func Long(t testing.TB) {
 	}
 }
 
+// Seeds returns how many of a search's seeds to try: all, or in the quick suite the first fifth.
+func Seeds(all int) int {
+	if quick() {
+		return (all + 4) / 5
+	}
+	return all
+}
+
 func quick() bool { return !longTag && flag.Lookup("test.run").Value.String() == "" }
 
 // Check is [rapid.Check], for so many rounds of different cases. The quick suite runs only the first round.

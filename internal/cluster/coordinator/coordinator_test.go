@@ -26,6 +26,7 @@ import (
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
+	"rowlock/lab/suite"
 )
 
 func must(t *testing.T, err error) {
@@ -250,6 +251,7 @@ func remove(t *testing.T, by *rig, id uint64) {
 
 // etcd learns of its removal only from a peer. This member is never reached by one, and its own messages are lost.
 func TestANodeVotesAgainAfterAMemberThatNobodyEverReached(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	rigs := voters(t, 3)
 	r := rigs[2]

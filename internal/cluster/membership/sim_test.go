@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
+	"rowlock/lab/suite"
 )
 
 var (
@@ -23,7 +24,8 @@ var (
 // late messages, bad disks and moves. The steps between them are those of package coordinator, and any may be delayed.
 func TestSeededSchedules(t *testing.T) {
 	var groups, moves, badDisks int
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	schedules := suite.Seeds(*seeds)
+	for seed := *firstSeed; seed < *firstSeed+schedules; seed++ {
 		w := newWorld(uint64(seed))
 		if *seeds == 1 {
 			w.trace = t.Logf
@@ -34,7 +36,7 @@ func TestSeededSchedules(t *testing.T) {
 		}
 		groups, moves, badDisks = groups+len(w.groups), moves+w.moves, badDisks+w.badDisks
 	}
-	t.Logf("%d schedules had %d raft groups, %d moves and %d bad disks", *seeds, groups, moves, badDisks)
+	t.Logf("%d schedules had %d raft groups, %d moves and %d bad disks", schedules, groups, moves, badDisks)
 }
 
 // A group models etcd. It can commit while a majority of its voters run.

@@ -12,6 +12,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 var (
@@ -451,12 +452,13 @@ func TestSeededSchedules(t *testing.T) {
 	if *seeds == 1 {
 		trace = t.Logf
 	}
+	schedules := suite.Seeds(*seeds)
 	var mu sync.Mutex
 	var all counts
 	var workers sync.WaitGroup
 	for worker, of := 0, runtime.GOMAXPROCS(0); worker < of; worker++ {
 		workers.Go(func() {
-			for seed := *first + worker; seed < *first+*seeds && !t.Failed(); seed += of {
+			for seed := *first + worker; seed < *first+schedules && !t.Failed(); seed += of {
 				s := runSchedule(seed, trace)
 				if s.broken != "" {
 					t.Errorf("seed %d: %s", seed, s.broken)
@@ -469,7 +471,7 @@ func TestSeededSchedules(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%+v", all)
-	if *seeds > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes) < *seeds/2 {
+	if schedules > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes) < schedules/2 {
 		t.Error("too little happened")
 	}
 }

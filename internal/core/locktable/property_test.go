@@ -59,6 +59,7 @@ func universe(n int, long bool) (keys []keyspace.Key) {
 
 // A shard runs on one goroutine, so this is not built for the race detector, which would only make it ten times slower.
 func TestAgreesWithTheModel(t *testing.T) {
+	suite.Long(t)
 	for name, size := range map[string]struct{ keys, budget int }{"tiny": {6, 3}, "small": {20, 9}, "runs": {300, 200}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

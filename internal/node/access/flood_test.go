@@ -21,6 +21,7 @@ import (
 	"rowlock/lab/bench"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // The node may open few files, so that a flood of several times as many is quick to make.
@@ -65,6 +66,7 @@ func flood(ctx context.Context, addr string, insider *tls.Config, opened *atomic
 }
 
 func TestAFloodLeavesANightRunning(t *testing.T) {
+	suite.Long(t)
 	for _, secure := range []bool{false, true} {
 		t.Run(fmt.Sprint("TLS=", secure), func(t *testing.T) {
 			c := localtest.Start(t, local.Config{TLS: secure, Shards: 8, Wrap: func(_ int, argv []string) []string {

@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 const hostile = `<img src=x onerror=a()>`
@@ -126,6 +127,7 @@ func stage(t *testing.T, client *rowlock.Client) *rowlock.Txn {
 }
 
 func TestConsole(t *testing.T) {
+	suite.Long(t)
 	chromium := localtest.Tool(t, "chromium", "chromium")
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Shards: 6, Budget: 2})
 	client, err := rowlock.Dial(t.Context(), cluster.Seeds(), rowlock.WithLease(time.Minute))

@@ -347,6 +347,7 @@ func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
 
 // At the start of a burst nobody waits in any table yet. If that let its members past the gate, their knot would last 7 s.
 func TestABurstOnShardedTablesMakesNoLastingKnot(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	const peak = 16_000
 	l := newLedger("deep", 200*time.Microsecond)
