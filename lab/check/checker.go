@@ -189,7 +189,7 @@ func (c *Checker) endSource(e *history.Event) {
 			for _, call := range t.open {
 				c.judgeWait(call)
 			}
-			t.open = nil
+			t.open, t.orphaned = nil, t.open
 			c.retireAfter(t, until)
 		}
 	}

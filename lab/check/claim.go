@@ -237,7 +237,7 @@ func (cl *claim) blockedBy(o *claim, now clock.Time) {
 	if cl.kind != reach {
 		return
 	}
-	for _, k := range cl.txn.open { // any of them may be the one that coarsens
+	for _, k := range cl.txn.unanswered() { // any of them may be the one that coarsens
 		if k != cl.call && k.holding == cl.holding && k.mayWait(now) {
 			k.listed = append(k.listed, o)
 		}

@@ -113,7 +113,7 @@ func (c *Checker) stakeKeys(k *call) {
 // caresWhichKey reports whether a judgement may yet ask which keys of a call were in a range's way. If not, one stands
 // for all: a settlement that starts again passes millions of keys under the range that it failed to release.
 func (r *claim) caresWhichKey(now clock.Time) bool {
-	return r.kind != coarsened && (r.judged >= now || len(r.txn.open) > 0)
+	return r.kind != coarsened && (r.judged >= now || len(r.txn.unanswered()) > 0)
 }
 
 func (c *Checker) dropKey(k *call, nth int, hash uint64) {

@@ -15,6 +15,7 @@ type txn struct {
 	via            string // the node of its public API, if any
 	holdings       []*holding
 	open           []*call    // asked and not answered
+	orphaned       []*call    // those that were open when its process ended, and may still stand in their queues
 	waits          []*call    // those that met another claim while they may have waited
 	holds          bool       // it has been granted something
 	holdsSince     clock.Time // and has rolled nothing back since; else never
@@ -48,6 +49,13 @@ type txn struct {
 
 	firstHoldings [3]*holding
 	firstOpen     [1]*call
+}
+
+func (t *txn) unanswered() []*call {
+	if t.orphaned != nil {
+		return t.orphaned
+	}
+	return t.open
 }
 
 // believedAt is the time until which t certainly counted on its locks.
