@@ -16,8 +16,8 @@ import (
 	"rowlock/lab/planted"
 )
 
-// lastWithAudit is the last commit that has lab/audit, which had a recorder, a checker and a driver of its own.
-const lastWithAudit = "714492e"
+// lastWithAudit has lab/audit as it was last, with a recorder, a checker and a driver of its own.
+const lastWithAudit = "abb602b"
 
 var (
 	bugs        = flag.String("bugs", "testdata/planted/*", "the files of the bugs to plant")
@@ -31,6 +31,7 @@ var (
 // A file there is as package planted says, with these lines too:
 //
 //	flags FLAGS, for the audit, if it needs more than one node and no faults
+//	ledger, if it is in a call or a mode that only the traffic of plain `rowlock-lab chaos` has
 //	breaks what must be found: the start of a promise, "scene NAME", or "problem TEXT"
 //	was CHECK, of lab/audit, that must find it under -beside-audit
 //
@@ -45,12 +46,17 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(filepath.Base(file), func(t *testing.T) {
 			t.Parallel()
 			bug, dir := planted.Read(t, file), t.TempDir()
+			output(t, tree, "go", "build", "-buildvcs=false", "-overlay", planted.Overlay(t, bug.Sources), "-o", dir, "./cmd/...")
+			if bug.Lines["ledger"] != nil {
+				flags := strings.Fields("--seed 1 --nodes 3 --shards 16 --sharded --rate 400 --faults 1 --kinds drain-node")
+				wantFound(t, "chaos", runScript(t, dir, flags), bug.Lines["breaks"])
+				return
+			}
 			flags := strings.Fields("--nodes 1 --kinds none --rate 800 --duration 4s " + strings.Join(bug.Lines["flags"], " "))
 			if bug.Lines["was"] == nil {
 				flags, bug.Lines["breaks"] = strings.Fields("--nodes 3 --rate 800 --duration 1m"), nil
 			}
-			output(t, tree, "go", "build", "-buildvcs=false", "-overlay", planted.Overlay(t, bug.Sources), "-o", dir, "./cmd/...")
-			found := runAudit(t, dir, flags)
+			found := runScript(t, dir, append([]string{"audit", "--tls=false"}, flags...))
 			wantFound(t, "the audit", found, bug.Lines["breaks"])
 			if *besideAudit {
 				was := runOldAudit(t, bug, dir, flags)
@@ -73,14 +79,14 @@ func wantFound(t *testing.T, who string, found, wanted []string) {
 	}
 }
 
-func runAudit(t *testing.T, dir string, flags []string) (found []string) {
-	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "rowlock-lab"), append([]string{"chaos", "audit", "--json", "--tls=false", "--dir", filepath.Join(dir, "run")}, flags...)...)
+func runScript(t *testing.T, dir string, flags []string) (found []string) {
+	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "rowlock-lab"), slices.Concat([]string{"chaos"}, flags, []string{"--json", "--dir", filepath.Join(dir, "run")})...)
 	var live strings.Builder
 	cmd.Stderr = &live
 	out, _ := cmd.Output()
 	var r Result
 	if err := json.Unmarshal(out, &r); err != nil {
-		t.Fatalf("the audit gave no verdict: %v\n%s", err, &live)
+		t.Fatalf("the run gave no verdict: %v\n%s", err, &live)
 	}
 	for _, v := range r.Report.Verdicts {
 		if v.Violations > 0 {
