@@ -16,7 +16,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/cores"
-	"rowlock/lab/exclusion"
 	"rowlock/lab/workload"
 )
 
@@ -134,7 +133,11 @@ func (r runner) newResult(start clock.Time) *Result {
 }
 
 func (r runner) measure(ctx context.Context, start clock.Time) (*Result, error) {
-	checker, meter := exclusion.New(), &Meter{Detailed: presetNamed(r.Workload).isRough()}
+	checker, err := newRecording()
+	if err != nil {
+		return nil, err
+	}
+	meter := &Meter{Detailed: presetNamed(r.Workload).isRough()}
 	env := &workload.Env{Seed: r.Seed, Report: meter.Report}
 	for _, c := range r.clients {
 		env.Clients = append(env.Clients, checker.Wrap(c))
