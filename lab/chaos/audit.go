@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"rowlock/internal/core/holder"
@@ -131,8 +130,7 @@ func (a audit) drive(deck []auditFault, length time.Duration) error {
 	}
 	a.end = time.Now()
 	for _, c := range a.clients {
-		process, _ := c.current()
-		_ = process.Signal(syscall.SIGTERM) // one that has ended has been reported
+		c.stop()
 	}
 	if err := a.awaitClients(); err != nil {
 		return err

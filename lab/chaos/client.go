@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"rowlock"
@@ -39,6 +40,7 @@ type client struct {
 	input   io.Writer
 	ended   chan struct{}
 	killed  bool
+	stopped bool
 	starts  uint64
 }
 
@@ -105,7 +107,9 @@ func (r *run) startClient(c *client) (err error) {
 		_ = history.Seal(path) // it may have died before it had a file
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !cmd.ProcessState.Success() && !c.killed {
+		// One that has only just started does not yet handle the SIGTERM by which an audit ends.
+		stoppedEarly := c.stopped && cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM
+		if !cmd.ProcessState.Success() && !c.killed && !stoppedEarly {
 			r.problem("client %s ended by itself (%v): %.2000s", c.name, cmd.ProcessState, stderr)
 		}
 	}()
@@ -122,6 +126,14 @@ func (c *client) current() (*os.Process, <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.process, c.ended
+}
+
+// stop asks c to let its transactions finish, and end.
+func (c *client) stop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stopped = true
+	_ = c.process.Signal(syscall.SIGTERM) // one that has ended has been reported
 }
 
 func (c *client) kill() {
