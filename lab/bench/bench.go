@@ -15,6 +15,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/bench/exclusion"
 	"rowlock/lab/cores"
 	"rowlock/lab/workload"
 )
@@ -133,11 +134,7 @@ func (r runner) newResult(start clock.Time) *Result {
 }
 
 func (r runner) measure(ctx context.Context, start clock.Time) (*Result, error) {
-	checker, err := newRecording()
-	if err != nil {
-		return nil, err
-	}
-	meter := &Meter{Detailed: presetNamed(r.Workload).isRough()}
+	checker, meter := exclusion.New(), &Meter{Detailed: presetNamed(r.Workload).isRough()}
 	env := &workload.Env{Seed: r.Seed, Report: meter.Report}
 	for _, c := range r.clients {
 		env.Clients = append(env.Clients, checker.Wrap(c))

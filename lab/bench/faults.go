@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
+	"rowlock/lab/bench/exclusion"
 	"rowlock/lab/workload"
 )
 
@@ -69,7 +70,7 @@ type disturbance struct {
 }
 
 // prepare does all that must precede the run, such as locking an obstacle's rows. The disturbance must be closed.
-func (d *disturbance) prepare(ctx context.Context, checker *recording) error {
+func (d *disturbance) prepare(ctx context.Context, checker *exclusion.Checker) error {
 	d.Start, d.End, d.obstacle = d.faultAt(), d.faultAt()+d.StallFor, d.Config.obstacle()
 	switch {
 	case len(d.WillLose) > 0:
@@ -145,7 +146,7 @@ func (d *disturbance) holdHottestKeys(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-func (d *disturbance) prepareObstacle(ctx context.Context, checker *recording) error {
+func (d *disturbance) prepareObstacle(ctx context.Context, checker *exclusion.Checker) error {
 	holder, pause := d.env.Clients[0], func() (resume func()) { return func() {} }
 	if d.Obstacle == pausedClient {
 		if d.sys.Cluster == nil {

@@ -4,6 +4,9 @@
 // conflicting notes at once mean that the service granted both. The one excuse is that either
 // transaction has been told that it lost its locks. There are no false alarms, and the check is
 // cheap enough to stay on; but it sees only this process, and misses overlaps shorter than a round trip.
+//
+// It is a benchmark's guard against measuring a service that locks nothing, and no test of rowlock relies on it.
+// Package check is the judge of promises, but recording for it would slow the generator: see journal/one-checker.md.
 package exclusion
 
 import (
