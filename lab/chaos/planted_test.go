@@ -33,7 +33,7 @@ var (
 //	flags FLAGS, for the audit, if it needs more than one node and no faults
 //	ledger, if it is in a call or a mode that only the traffic of plain `rowlock-lab chaos` has
 //	breaks what must be found: the start of a promise, "scene NAME", or "problem TEXT"
-//	was CHECK, of lab/audit, that must find it under -beside-audit
+//	was CHECK, of lab/audit, that must find it under -beside-audit, if any did
 //
 // The simulator's bugs will do too, with -bugs '../sim/testdata/planted/*' -beside-audit. They are given every fault for a minute,
 // and only need to be caught if lab/audit catches them.
@@ -53,7 +53,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return
 			}
 			flags := strings.Fields("--nodes 1 --kinds none --rate 800 --duration 4s " + strings.Join(bug.Lines["flags"], " "))
-			if bug.Lines["was"] == nil {
+			if filepath.Dir(file) != "testdata/planted" {
 				flags, bug.Lines["breaks"] = strings.Fields("--nodes 3 --rate 800 --duration 1m"), nil
 			}
 			found := runScript(t, dir, append([]string{"audit", "--tls=false"}, flags...))
