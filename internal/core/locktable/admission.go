@@ -15,7 +15,8 @@ import (
 //     wait. Those who only queue for a hot key do not count: that queue moves as fast as it can.
 //  2. While the gate has no permit. That a holder is blocked is known only a round trip or two after its grant, and a burst
 //     would be in by then. So each newcomer that is granted takes one permit, and brings back two when it finishes, as in
-//     TCP's slow start. A gate can save up mostPermits, but only a few while the table is contended, and two while it is jammed.
+//     TCP's slow start. A gate can save up mostPermits, but each call that has to queue inside costs it a quarter of its savings,
+//     down to a few. So the more often a table's transactions meet, the smaller the burst that it lets in. A jammed one saves two.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.
 // A holder that becomes stuck returns its permit: at once, or if it is StuckDeep when it leaves. So a convoy closes the gate
@@ -31,7 +32,6 @@ type gate struct {
 	first   *gate // if this is a hotspot's, its table's
 
 	holders  [Long]int // by state
-	queued   int       // calls that wait inside, and not for something long
 	permits  int       // below zero, it is in debt
 	expected int       // active holders that will bring permits back
 
@@ -202,7 +202,7 @@ func (s *Shard) entered(g *gate, c *call) {
 	}
 }
 
-// A side is where a waiting call is counted.
+// A side is where a call waits, as its gate sees it.
 type side uint8
 
 const (
@@ -212,41 +212,39 @@ const (
 )
 
 func (c *call) setSide(to side) {
-	c.countSide(-1)
+	c.countOutside(-1)
 	c.side = to
-	c.countSide(+1)
+	c.countOutside(+1)
 }
 
-func (c *call) countSide(n int) {
-	tb, s := c.holding.table, c.holding.txn.shard
-	switch g := c.holding.gate; c.side {
-	case inside:
-		g.queued += n
-		if g.queued >= g.few {
-			g.limitPermits(2 * g.few)
-		}
-	case outside:
-		if g.keptOut == 0 && s.config.Now != nil {
-			g.closedAt, g.closedFor = s.config.Now(), tb.id
-		}
-		tb.keptOut, s.keptOut = tb.keptOut+n, s.keptOut+n
-		g.keptOut += n
-		if g.keptOut > 0 {
-			s.closed.add(g, &g.slot)
-		} else {
-			s.closed.remove(&g.slot)
-			g.closedTicks = 0
-		}
+func (c *call) countOutside(n int) {
+	if c.side != outside {
+		return
+	}
+	g, tb, s := c.holding.gate, c.holding.table, c.holding.txn.shard
+	if g.keptOut == 0 && s.config.Now != nil {
+		g.closedAt, g.closedFor = s.config.Now(), tb.id
+	}
+	tb.keptOut, s.keptOut = tb.keptOut+n, s.keptOut+n
+	g.keptOut += n
+	if g.keptOut > 0 {
+		s.closed.add(g, &g.slot)
+	} else {
+		s.closed.remove(&g.slot)
+		g.closedTicks = 0
 	}
 }
 
 // noteParked must follow when c has been parked inside.
 func (c *call) noteParked() {
-	c.holding.gate.conflict = conflictTicks
-	if c.stuck() {
+	g := c.holding.gate
+	g.conflict = conflictTicks
+	switch {
+	case c.stuck():
 		c.setSide(uncounted)
-	} else {
+	case c.side != inside:
 		c.setSide(inside)
+		g.limitPermits(max(g.permits*3/4, 2*g.few))
 	}
 }
 

@@ -82,11 +82,14 @@ func (w *world) bystander() *mcall {
 type ledger struct {
 	gate          *gate
 	permits, most int
-	capped        bool // the gate may have had a reason to give some up
+	capped        bool // the gate may have had a reason to give any number up
+	top           int  // the most that it has had
+	conflict      bool // a call may have had to queue, which costs only those above twice a few
 }
 
 func (l *ledger) earn(n int) {
 	l.permits = min(max(l.permits+n, min(l.permits, 0)), max(l.most, l.permits))
+	l.top = max(l.top, l.permits)
 }
 
 func (w *world) openLedger() {
@@ -98,7 +101,9 @@ func (w *world) openLedger() {
 
 func (w *world) noteContention() {
 	for by := range ways {
-		w.ledgers[by].capped = w.ledgers[by].capped || w.jammed(by) || len(w.waiting) >= w.config.Bounds.Few
+		l := &w.ledgers[by]
+		l.capped, l.top = l.capped || w.jammed(by), max(l.top, l.permits)
+		l.conflict = l.conflict || len(w.waiting) > 0
 	}
 }
 
@@ -131,8 +136,6 @@ func (w *world) checkGate() {
 		c.noteEntry()
 		if c.outside() {
 			wanted[c.txn.way()].keptOut++
-		} else if !c.real().stuck() {
-			wanted[c.txn.way()].queued++
 		}
 	}
 	cold, hot := wanted[tableGate].keptOut, wanted[hotGate].keptOut
@@ -145,7 +148,7 @@ func (w *world) checkGate() {
 		if g == nil {
 			continue
 		}
-		if g.holders != want.holders || g.expected != want.expected || g.queued != want.queued || g.keptOut != want.keptOut {
+		if g.holders != want.holders || g.expected != want.expected || g.keptOut != want.keptOut {
 			w.Fatalf("the gate counts %+v, want %+v", *g, want)
 		}
 		most := ledger.permits
@@ -154,7 +157,11 @@ func (w *world) checkGate() {
 		} else if w.jammed(by) {
 			most = min(most, jammedPermits)
 		}
-		if g.permits > most || g.permits < most && !ledger.capped {
+		least := most
+		if ledger.conflict {
+			least -= max(ledger.top-2*w.config.Bounds.Few, 0)
+		}
+		if g.permits > most || g.permits < least && !ledger.capped {
 			w.Fatalf("the gate has %d permits, want %d", g.permits, most)
 		}
 	}
