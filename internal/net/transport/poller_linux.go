@@ -110,8 +110,6 @@ const (
 	behind = 8
 	// A thread that is at work looks for new arrivals this often, which is about a hundred times what that costs.
 	pollEvery = 50 * time.Microsecond
-	// And it lets other goroutines run this often. Go would preempt it only after 10 ms, and mostly while handle holds a mutex.
-	yieldEvery = time.Millisecond
 )
 
 type events [128]unix.EpollEvent
@@ -146,8 +144,8 @@ func (p *Poller) serve(events *events, n int) (open bool) {
 		began := now
 		now, n = clock.Now(), 0
 		took := now.Sub(began)
-		if now.Sub(yielded) >= yieldEvery {
-			runtime.Gosched()
+		if now.Sub(yielded) >= YieldEvery {
+			p.yield()
 			now = clock.Now()
 			yielded = now
 		}
@@ -157,6 +155,14 @@ func (p *Poller) serve(events *events, n int) (open bool) {
 		p.mu.Lock()
 		p.announce(events[:n], now) // first, since a turn counts against its connection only if others have been waiting
 		p.endTurn(r, took, err)
+	}
+}
+
+func (p *Poller) yield() {
+	if threads := 1 + int(p.extra.Load()); threads < runtime.GOMAXPROCS(0) {
+		runtime.Gosched()
+	} else {
+		YieldToNetwork()
 	}
 }
 

@@ -51,7 +51,7 @@ type pool struct {
 	size      int64
 	fileBytes int64 // the least that a connection is charged, so that the pool is full before its files run out
 	offenders *offenders
-	turns     turns // only for HTTP
+	turns     *turns // only for HTTP
 
 	mu      sync.Mutex
 	used    int64
@@ -62,7 +62,7 @@ type pool struct {
 
 func newPool(what string, size, files int64, offenders *offenders) *pool {
 	return &pool{what: what, size: size, fileBytes: size / max(files, 1), offenders: offenders,
-		turns:   turns{free: max(1, runtime.GOMAXPROCS(0)-1)}, // the last core is for leases and links
+		turns:   newTurns(runtime.GOMAXPROCS(0)),
 		callers: map[string]*caller{}, unused: map[*account]func() time.Duration{}}
 }
 

@@ -1,16 +1,23 @@
 package callers
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
+	"os"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"rowlock/internal/net/transport"
 	"rowlock/lab/suite"
 )
 
@@ -124,4 +131,46 @@ func TestAPoolStaysWithinItsSizeAndLeaksNothing(t *testing.T) {
 			t.Fatalf("%d bytes are still charged: %v", b.used, b.sums)
 		}
 	})
+}
+
+// A lease's renewal is such a message. The test counts turns, and so does not depend on the machine's speed.
+func TestAMessageIsReadWithinAFewTurnsOnOneCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	in, out, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer in.Close()
+	defer out.Close()
+	const turnsPerYield = 10
+	b := newBench(1<<20, 1<<20)
+	var turns atomic.Int64
+	var done atomic.Bool
+	var flood sync.WaitGroup
+	for range 300 {
+		request := b.connect("flood", "").request(1)
+		flood.Go(func() {
+			for !done.Load() {
+				request.TakeTurn()
+				if n := turns.Add(1); n%100 == 0 {
+					out.Write(binary.BigEndian.AppendUint64(nil, uint64(n)))
+				}
+				for began := time.Now(); time.Since(began) < transport.YieldEvery/turnsPerYield; {
+				}
+				request.EndTurn()
+			}
+		})
+	}
+	var delays []int64
+	for message := make([]byte, 8); len(delays) < 21; {
+		if _, err := io.ReadFull(in, message); err != nil {
+			t.Fatal(err)
+		}
+		delays = append(delays, turns.Load()-int64(binary.BigEndian.Uint64(message)))
+	}
+	done.Store(true)
+	flood.Wait()
+	if median := slices.Sorted(slices.Values(delays))[len(delays)/2]; median > 3*turnsPerYield {
+		t.Errorf("messages waited for %v turns", delays)
+	}
 }

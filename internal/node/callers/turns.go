@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
 )
 
 // turns share out the cores among requests, by fair queueing: the next goes to the caller that has had the least time,
@@ -18,7 +19,13 @@ type turns struct {
 	mu      sync.Mutex
 	free    int
 	callers queue
+
+	oneCore bool       // no core can be set aside for leases and links, so the only turn makes way for them
+	yielded clock.Time // when it last did; this belongs to whoever has that turn
 }
+
+// newTurns leaves the last core to leases and links.
+func newTurns(cores int) *turns { return &turns{free: max(1, cores-1), oneCore: cores == 1} }
 
 // A queue is a connection's, a caller's, or that of all callers. It is in its parent for as long as any request waits in it.
 type queue struct {
@@ -57,7 +64,7 @@ func (c *Charge) TakeTurn() {
 	if c.turnBegan != 0 {
 		return
 	}
-	a, t := c.account, &c.account.pool.turns
+	a, t := c.account, c.account.pool.turns
 	t.mu.Lock()
 	if t.free > 0 {
 		t.free--
@@ -75,6 +82,11 @@ func (c *Charge) TakeTurn() {
 		<-granted
 	}
 	c.turnBegan = clock.Now()
+	if t.oneCore && c.turnBegan.Sub(t.yielded) >= transport.YieldEvery {
+		transport.YieldToNetwork()
+		c.turnBegan = clock.Now()
+		t.yielded = c.turnBegan
+	}
 }
 
 // crowd is how many of a caller's connections must wait for a turn before that is worth telling an operator.
@@ -85,7 +97,7 @@ func (c *Charge) EndTurn() {
 	if c.turnBegan == 0 {
 		return
 	}
-	a, t, took := c.account, &c.account.pool.turns, clock.Now().Sub(c.turnBegan)
+	a, t, took := c.account, c.account.pool.turns, clock.Now().Sub(c.turnBegan)
 	c.turnBegan = 0
 	t.mu.Lock()
 	defer t.mu.Unlock()
