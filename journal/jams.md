@@ -160,6 +160,20 @@ At first we kept the rule that spares the other table entirely. Then we gave the
 So no rule could go. On real processes, `deep --sharded --callers 3000 --duration 6s --warmup 0s` had completed 152 and 2,079 a second, and now completes 9,572, 10,537 and 10,610.
 The gate must have stayed closed for two ticks. With one tick it was 5,620 and 6,079, since a real burst takes longer to arrive than a simulated one.
 
+## A gate's savings follow its conflicts
+
+A gate used to keep its 256 permits until eight calls queued at once. In `deep` that seldom happens, though one call in five meets another. So after a hiccup of 0.1 s, eight gates let in the whole burst, and it made a knot.
+We saw that as a relapse in a real run, just after the pile of a minute's stall had been worked off. Now each call that has to queue costs the gate a part of its savings, and the count of queued calls has gone. In simulated time:
+
+| a gate saves less | 2,000 more callers at a round trip of 2 ms: the rate in the next half second, in five runs | the p99 in the two half seconds after a hiccup at 11,000 a second |
+| --- | --- | --- |
+| once eight calls queue (4436cc7) | 810 to 1,380 | 426 and 384 ms |
+| by an eighth for each conflict | 2,870 to 5,740 | 98 and 11 ms |
+| by that, and once eight calls queue | 2,918 to 5,740 | 98 and 11 ms |
+| **by a quarter for each conflict** | 5,146 to 6,366 | 81 and 13 ms |
+
+Before the burst the rate was 4,450. The p99 of calm traffic was the same under all four, in five kinds of load.
+
 ## Smaller choices
 
 - **Report a wait at once.** Leaving out those under 2 ms (`late-queued`) saves messages, and did as well at 1,000 callers on real processes (11,000 to 11,700). In simulated time, before there was credit, it gave 4,600 against 13,600. Reporting its end only at the next tick halved the rate after a private lock.
@@ -174,7 +188,8 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 
 ## What is left
 
-- A knot comes apart one cycle at a time. After a burst of 10,000 callers far away, of 100,000 anywhere, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
+- A knot comes apart one cycle at a time. After a burst of very many callers at tables that have met no conflict yet, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
+- Each time that the holder of a hot key turns long, or ceases to be, every call in that key's queue is looked at again. On starved machines, where many holders take over 100 ms, that took half of an owner's core with 5,000 in the queues.
 - With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.
