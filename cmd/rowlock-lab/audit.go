@@ -14,7 +14,6 @@ import (
 	"rowlock/lab/cores"
 	"rowlock/lab/history"
 	"rowlock/lab/traffic"
-	"rowlock/lab/workload"
 )
 
 const crowdsUsage = "also play the scenes with backlogs and retries"
@@ -63,14 +62,13 @@ func floodCommand() *cobra.Command {
 
 func faultCommand() *cobra.Command {
 	var path, clockAddr string
-	var length time.Duration
 	var part int32
-	var harm history.Harm
+	var fault chaos.OutsideFault
 	clients := traffic.Client{Budget: keyspace.DefaultBudget}
 	cmd := &cobra.Command{
 		Use:   "fault NAME --out FILE" + history.Suffix,
 		Short: "Record a fault that comes from outside",
-		Long: "Start it just before the fault. The fault is taken to last until this ends, after --duration or at a signal,\n" +
+		Long: "Start it less than a second before the fault. The fault is taken to last until this ends, after --duration or at a signal,\n" +
 			"so leave it running until the cluster has recovered. Without further flags the fault may cost nothing but time.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -78,30 +76,29 @@ func faultCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			harm.Aborts = harm.Silence > 0
-			if harm.Aborts && part < 0 {
+			fault.Name, fault.Host, fault.Aborts = args[0], part+1, fault.Silence > 0
+			if fault.Aborts && part < 0 {
 				return errors.New("--silence needs --part")
 			}
 			out, err := history.Create(path, clients.Settings(), clock)
 			if err != nil {
 				return err
 			}
-			out.Add(&history.Event{Kind: history.Stall, Note: args[0], Host: part + 1, Details: &history.Details{Harm: &harm}})
-			workload.Sleep(cmd.Context(), length)
-			out.Add(&history.Event{Kind: history.Unstall, Note: args[0]})
-			return out.Close()
+			return errors.Join(fault.Record(cmd.Context(), out), out.Close())
 		},
 	}
 	f := cmd.Flags()
 	f.StringVar(&path, "out", "", "the new history file")
 	f.StringVar(&clockAddr, "clock", "", "as for record")
 	f.BoolVar(&clients.Audit.On, "audit", true, "whether the clients run the audit")
-	f.DurationVar(&length, "duration", time.Hour, "the longest that it lasts")
-	f.IntSliceVar(&harm.Shards, "loses", nil, "the `shards` that may lose their locks")
-	f.StringSliceVar(&harm.Nodes, "ends", nil, "the HTTP `addresses` of the nodes that it ends or pauses")
+	f.DurationVar(&fault.Length, "duration", time.Hour, "the longest that it lasts")
+	f.IntSliceVar(&fault.Shards, "loses", nil, "the `shards` that may lose their locks")
+	f.StringSliceVar(&fault.Seeds, "addr", nil, "the `addresses` of some nodes, to see through them that those shards grant again within 6 s")
+	f.StringVar(&fault.Certs, "certs", "", "with --addr: the folder of a client's certificate")
+	f.StringSliceVar(&fault.Nodes, "ends", nil, "the `addresses` of the nodes that it ends, pauses or cuts off, as the clients have them in --addr and --api")
 	f.Int32Var(&part, "part", -1, "the client that it strikes")
-	f.DurationVar(&harm.Silence, "silence", 0, "for how long that client is kept from every node")
-	f.BoolVar(&harm.Several, "several", false, "it is several faults at once")
+	f.DurationVar(&fault.Silence, "silence", 0, "for how long that client is kept from every node")
+	f.BoolVar(&fault.Several, "several", false, "it is several faults at once")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }

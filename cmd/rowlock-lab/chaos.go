@@ -107,7 +107,7 @@ func recordCommand() *cobra.Command {
 			if t.Reference, err = reference(clockAddr); err != nil {
 				return err
 			}
-			t.Audit.Faults = cmd.InOrStdin()
+			t.Audit.Faults, t.Audit.Watch = cmd.InOrStdin(), clockAddr != ""
 			if !prepared {
 				if err := traffic.Prepare(cmd.Context(), api.Client{}, t.Seeds[0], t.Settings()); err != nil {
 					return err

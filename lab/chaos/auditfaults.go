@@ -127,11 +127,7 @@ func (a audit) timeFailover(b *blow, inject func() error) func() error {
 		defer client.Close()
 		var late error
 		var timing sync.WaitGroup
-		timing.Go(func() {
-			if took, err := client.awaitShards(ctx, b.owned); err != nil || took > failoverLimit {
-				late = errors.Join(fmt.Errorf("the failover took %v, and may take %v", took, failoverLimit), err)
-			}
-		})
+		timing.Go(func() { late = lateFailover(client.awaitShards(ctx, b.owned)) })
 		err = inject()
 		timing.Wait()
 		return errors.Join(err, late)

@@ -126,6 +126,10 @@ func (c *Checker) judgeScene(e *history.Event) {
 	p := period{e.Began(), e.At.Latest}
 	c.accuse(Scenes, "in "+e.Note+", "+e.More().Error, func() bool {
 		excused := e.More().Slow && (c.causes.during(p, anyFault) || c.causes.starved(p, 0))
+		if node := e.More().Via; node != "" {
+			struck := func(f *fault) bool { return f.strikesClient(e.Host, node) }
+			excused = c.causes.during(p, struck) || p.length() >= harmfulStarvation && c.causes.starved(p, harmfulStarvation)
+		}
 		if excused {
 			count.Excused++
 		} else {

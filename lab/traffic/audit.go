@@ -44,6 +44,7 @@ type Audit struct {
 	On     bool
 	Crowds bool      // also play the scenes that more than double the load
 	API    []string  // the nodes' HTTP addresses, to run transactions through the public API too
+	Watch  bool      // also see that each of the Seeds stays up, where no driver has their processes
 	Flood  int       // also begin this many transactions a second at one owner
 	Faults io.Reader // if set, has lines such as "cut 900ms": see network
 }
@@ -120,6 +121,9 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 	}
 	for i := range committers {
 		loop(64+i, a.commitSlowly)
+	}
+	for i := 0; t.Audit.Watch && i < len(t.Seeds); i++ {
+		loop(192+i, func(*rand.Rand) { a.seeNode(t.Seeds[i]) })
 	}
 	if len(t.Audit.API) > 0 {
 		callers, err := a.newCallers()
