@@ -128,5 +128,6 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins and many runs: four found, two of them defects of the system |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |
 | [checking-queues](checking-queues.md) | holding real processes to the rules of queues and yielding |
+| [one-checker](one-checker.md) | one recorder, checker and driver for real processes, and the planted bugs that show nothing was lost |
 | [checking-the-promises](checking-the-promises.md) | an independent check |
 | [checked-from-outside](checked-from-outside.md) | the same for queues, yielding and short leases, with a load of its own: it found a jam |

@@ -4,7 +4,7 @@
 - **Options.** Smaller structures and reading ahead; cutting the history by time; dividing it by table; or one checker for each side of key zero.
 - **Choice.** Smaller structures, reading ahead, and the two sides. A fault also excuses fewer late cycles than it did.
 - **Deciding number.** A soak of 30 minutes is checked in 24 minutes, where it took an hour. The aim was 10.
-- **Status.** It stands.
+- **Status.** The smaller structures and the excuses stand. The two sides and most of the reading ahead [were removed](one-checker.md#one-side).
 
 *The code of what lost.* The cut by time is in 95a5948. Huge pages alone and `GOGC=200` were settings, and have no commit. The division by table was not built.
 

@@ -4,7 +4,7 @@
 - **Options.** Excuse every first call's wait and every yield, or demand evidence for each from the record.
 - **Choice.** Demand evidence: a crowd for a wait with free keys, and a waiter and a long obstacle for a yield.
 - **Deciding number.** The evidence found two defects in the first few runs. The blanket excuses would have passed both.
-- **Status.** It stands.
+- **Status.** It stands, in [the one checker that remains](one-checker.md).
 
 *The code of what lost.* The blanket excuses were not built, so they have no commit.
 

@@ -4,7 +4,7 @@
 - **Options.** Rely on those checkers, or have someone write another from the requirements and the documents alone. Only the second was tried.
 - **Choice.** An independent check, which used only the public client, the public API and the command line, and was repeated after each round of fixes.
 - **Deciding number.** It found the 16 bugs [listed below](#bugs), two of them double holds.
-- **Status.** It is a record of the runs up to 6cba69c. [checked-from-outside](checked-from-outside.md) has the later ones.
+- **Status.** It is a record of the runs up to 6cba69c. [checked-from-outside](checked-from-outside.md) has the later ones. Its scenes and limits are now those of [`rowlock-lab chaos audit`](one-checker.md).
 
 *The code of what lost.* No design lost here. The check as this page describes it is in 3df8beb.
 

@@ -1,0 +1,122 @@
+# One recorder, one checker and one driver for real processes
+
+- **Problem.** The lab had four checkers of exclusion, three finders of cycles, two recorders and four drivers. Each new rule had to be taught to all of them, and `LockTable` had been taught to no checker of real processes.
+- **Options.** Keep `lab/audit`, which was independent but knew only 64 keys and two modes. Or keep `lab/check`, which keeps up with the main job, and teach it what only the audit knew.
+- **Choice.** `lab/history`, `lab/check` and `lab/chaos` remain, beside the simulator and its oracle. The benchmark keeps its own guard on exclusion.
+- **Deciding number.** Of 32 bugs planted in the real code, the audit that remains catches all, and the removed one caught 31.
+- **Status.** It stands. The lab did not get smaller by much: see [what it cost](#what-it-cost).
+
+*The code of what lost.* `lab/audit` is in abb602b, beside what replaced it, and `lab/drill` in 8cb2199. The benchmark that is judged by `lab/check` is dccfb8c. The checker with two sides is in 60feaa9.
+
+## What moved where
+
+| was | is |
+| --- | --- |
+| the audit's 19 scenes, random transactions, slow commits, callers in JSON and flood | `lab/traffic`, with the same keys, rates and limits. The scene "census" is now "sharded limit" |
+| its 20 faults, and `flood.sh` | `chaos audit` and `chaos flood` |
+| its record, and its common clock | `lab/history`, whose events got `Details`: what a fault may cost, a scene's outcome, `HeldUntil`, a victim's cycle |
+| "no abort without a cause", "unavailable for a reason", "limit for a reason", "never waits" and the scenes | four more promises of `lab/check`, which only a *strict* history is held to |
+| its limits on a cycle: no excuse for one fault, and a long lease only for as much as it is longer | the same, in a strict history |
+| its tests of excuses | histories in `lab/check/testdata/causes` |
+| "failover in 6 s" and "no node dies unasked" | the driver probes the lost shards and watches its processes. On separate machines `chaos fault` and `chaos record` do |
+| its 21 lies, told between the client and the record | bugs that are planted in the real code, so that any checker can be shown them |
+| the drills | `chaos failover` and `chaos rolling`, unchanged |
+| its test from another module | `lab/contract` |
+
+Three things differ. The audit no longer starts its cluster by `rowlock up`, nor kills and drains by the command line: it calls what those call.
+The parts of the fault "several" now strike at once, where they came half a second apart. And on separate machines a dial that times out is tried once more,
+where it used to be excused if any other client had got through meanwhile.
+
+What is lost is independence. The audit was written from the documents by someone who had not read the code, and it found 16 bugs.
+Its scenes keep that origin, but its judge is gone. Each later [check from outside](checked-from-outside.md) has to bring its own.
+
+## The planted bugs
+
+    go test -tags planted -run Planted -parallel 3 -timeout 1h -v ./lab/chaos -beside-audit
+
+That builds each bug into the client or the nodes, and runs both audits on it with the same flags. The table has the checks that each bug's file requires. Most bugs break others too.
+
+| bug | `lab/audit` found | `chaos audit` finds |
+| --- | --- | --- |
+| `endless-doubt` | doubt ends with the lease | a lost lock is always reported |
+| `endless-passing` | scene passing | scene passing |
+| `extra-key` | blocked for a reason; range is the smallest cover; scene coarsening; scene outside | nothing blocks after its release; a range is the smallest; scene coarsening; scene outside |
+| `false-abort` | no abort without a cause; abort is final | only a fault of its own; a lost lock is always reported |
+| `false-limit` | limit for a reason | a call is refused only for a reason |
+| `false-unavailable` | unavailable for a reason | a call is refused only for a reason |
+| `false-victim` | victim on a real cycle | a victim was on a real cycle |
+| `false-yield` | yield held someone up; yield was stuck | a yield was allowed |
+| `late-release` | blocked for a reason | nothing blocks after its release |
+| `late-rollback` | scene savepoint | nothing blocks after its release; scene savepoint |
+| `late-withdrawal` | scene withdrawal; scene starvation | scene withdrawal; scene starvation |
+| `long-held-until` | exclusion | no two hold a key in conflict |
+| `long-trust` | exclusion | no two hold a key in conflict |
+| `many-entries` | bound | at most the budget |
+| `memory-without-limit` | the cluster recovers | the driver: twice the lock memory |
+| `no-grace` | scene grace; scene kill | scene grace; scene kill |
+| `no-priority` | scene victim | scene victim |
+| `no-restore` | fences rise | fences rise |
+| `no-sharded-limit` | scene census | scene sharded limit |
+| `node-dies` | no node dies unasked | the driver: ended by itself |
+| `retry-is-young` | scene retry | scene retry |
+| `run-keeps-its-locks` | scene upgraders | scene upgraders |
+| `shared-for-exclusive` | exclusion; scene upgrade; scene lease | no two hold a key in conflict; scene upgrade; scene lease |
+| `silent-release` | release tells of a loss | a lost lock is always reported |
+| `slow-failover` | **nothing** | the driver: the failover took |
+| `slow-victim` | cycle broken in 2 s | a deadlock is broken within 2 s |
+| `stale-fence` | fences rise | fences rise |
+| `stale-sharded-fence` | fences rise | fences rise |
+| `try-waits` | never waits; scene skip locked; scene release | TryLock and LockAvailable never wait; scene skip locked; scene release |
+| `unknown-error` | errors are of a known kind | a call is refused only for a reason |
+| `wrong-cycle` | victim on a real cycle | a victim was on a real cycle |
+| `wrong-yields` | yield is allowed; scene yielding | a yield was allowed; scene yielding |
+
+The removed audit missed `slow-failover` in both of two runs. It took any grant of the shard for the end of a failover, and that bug delays only the clients that had waited.
+`run-keeps-its-locks` was first expected to break "nothing blocks after its release" too. It does not, because the 23 others that wait are also in each other's way.
+
+Six more bugs are in calls and modes that the audit never had. Plain `rowlock-lab chaos` catches each.
+
+| bug | is caught by |
+| --- | --- |
+| `lockall-weak`, `table-lock-weak`, `table-lock-sharded-weak`, `unlock-everything`, `missing-conflict` | no two hold a key in conflict |
+| `unlock-nothing` | nothing blocks after its release |
+
+## Two false alarms
+
+Both showed while a fault test was run many times on a busy machine, and both were the checker's mistake. A fault test that fails now keeps its history, since that of the first failure was lost.
+
+- **A range that had grown.** A transaction held a shared range and then locked its table shared, which absorbs the range. The checker still held a delete that waited for it to the first range. That failed 2 runs of 32, and none of 72 after 328b179.
+- **A yield without an answer.** A client gives up on an owner that is silent for 100 ms, and its error still names the obstacle. The checker took that name for proof that the call had left nothing.
+  It failed that test twice, and showed within a minute once the nodes were stopped for 200 ms at a time. Since d8acf65 a run that declares stalls demands that only of a yield within 100 ms, and one in which shards move does not demand it.
+
+## One side
+
+The checker used to [divide a history](a-faster-checker.md) at key zero, for two cores. A table lock covers both sides, so that could not stay, and the prefetching and the huge pages went with it.
+A history of 940,000 transactions takes 12.5 to 13.8 s, where it took 11.7 to 13.2, and a sixth less CPU.
+
+## The benchmark's guard
+
+`rowlock bench` notes grants in memory, so that it never reports the speed of a service that locks nothing. A trial recorded its calls and ran `lab/check` afterwards.
+It caught the same impostors, but the generator then measured its own recorder. These are alternate runs of `rowlock bench uniform --duration 4s`, on 18 cores that were busy with other work:
+
+| | transactions a second | the generator's CPU for each, µs |
+| --- | --- | --- |
+| the guard | 112,000, 91,000, 40,000 | 57, 57, 59 |
+| recorded and checked | 42,000, 43,000, 41,000 | 78, 82, 62 |
+
+So the guard stays, as `lab/bench/exclusion`. It is a third checker of exclusion, of 250 lines, and finds no cycles.
+
+## What it cost
+
+Lines of Go, without tests:
+
+| | 3df8beb | 60feaa9, just before | after |
+| --- | --- | --- | --- |
+| recorders, checkers, drivers and traffic of real processes | 9,186 | 11,015 | 10,777 |
+| the simulator | 2,815 | 4,293 | 4,374 |
+| benchmarks, workloads and peers | 3,553 | 5,980 | 6,302 |
+| the whole lab | 17,266 | 23,317 | 23,504 |
+
+We had guessed that deleting the audit would save most of its 3,300 lines. But only about a third of them were a second recorder and judge. The rest were scenes, faults and
+rules that nothing else had, and they had to be kept. The checker also learned `LockTable`, `LockAvailable`, `RollbackTo` and the fences of sharded tables.
+What was saved is that a new rule is now taught to one checker of real processes, and not two.
