@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -26,7 +27,7 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 
 // FreezeVouching is Freeze for a shard whose move may take longer than its clients' leases. Its requests are dropped too, but until
 // StopVouching replies go on renewing the trust in it. The price is that a dead client's locks last longer,
-// for the next owner must allow for the most that any client can have been promised meanwhile.
+// for the next owner must allow for the most that each client can have been promised meanwhile.
 func (o *Owner) FreezeVouching(number int, now clock.Time) (*wire.Snapshot, error) {
 	return o.freeze(number, true, now)
 }
@@ -55,11 +56,17 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 	for _, t := range txns {
 		saved := o.save(recordOf(t), work)
 		if vouch {
-			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(wire.MaxTrust+reapGrace))
+			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(recordOf(t).client.longestPromise()+reapGrace))
 		}
 		snapshot.Records = append(snapshot.Records, saved)
 	}
 	return snapshot, nil
+}
+
+// longestPromise is how far one reply can reach. To allow for more would keep a cycle with a dead client past its 2 s.
+// A client that came with a shard, and has not connected since, may have any lease.
+func (c *client) longestPromise() time.Duration {
+	return min(cmp.Or(c.lease, wire.MaxTrust), wire.MaxTrust)
 }
 
 // finishEndings releases the transactions of s that are half released. The next owner would take what is left of one for the whole.

@@ -149,3 +149,22 @@ func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
 		t.Errorf("the lock was taken: %v, and its first holder has ended with %v", taken, held.Cause())
 	}
 }
+
+// Only the end of its lease breaks a cycle that a dead client is on, and the cycle may close as the shard opens.
+func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	dead, table := d.Clients[0], 0
+	d.begin(dead).lock(table, keyspace.Exclusive, 0, ignore)
+	d.run(10 * time.Millisecond)
+	d.MoveHeavy(time.Second, table, d.Nodes[1], func(_, _ *Node) {})
+	d.run(500 * time.Millisecond)
+	d.Crash(&dead.Process, true)
+
+	opened, freed := Forever, Forever
+	d.begin(d.Clients[1]).lock(table, keyspace.Exclusive, 1, func(err error) { opened = must(d.Now, err) })
+	d.begin(d.Clients[1]).lock(table, keyspace.Exclusive, 0, func(err error) { freed = must(d.Now, err) })
+	d.run(5 * time.Second)
+	if lasted := freed - opened; lasted < dead.Lease-100*time.Millisecond || lasted > dead.Lease+200*time.Millisecond {
+		t.Errorf("its lock lasted %v after the move, under a lease of %v", lasted, dead.Lease)
+	}
+}
