@@ -19,7 +19,7 @@ import (
 //  2. Credit protects the shard's owner, but not the hot keys that they go on to. So after an outage they go as they began,
 //     only faster, and newcomers line up behind them until none is left.
 //  3. Holders join only while the shard is away. Later ones go straight there and pass them, so they stay for at most
-//     longestBurst once it is back. From then on they wait for credit like any other holder.
+//     longestBurst once it is back. From then on they get the link's credit first, ahead of those later ones.
 type backlog struct {
 	line byAge
 	// Of *heldBack, in the order in which they joined: those that hold locks, and those that neither do nor are Persistent.
@@ -160,15 +160,23 @@ func (b *backlog) startReplay(now clock.Time) {
 // tendBacklog is called at each tick. An owner that was only silent announces nothing when it is back,
 // so until then the replay starts afresh every time.
 func (h *Holder) tendBacklog(s *shard) {
-	switch b := &s.backlog; {
-	case b.line.Len() == 0:
-	case !s.answers(h.now):
-		b.startReplay(h.now)
-	case h.now.Sub(b.served) >= longestBurst:
-		for left := defaultSlice; left > 0 && b.holders.Len() > 0; left-- {
+	if s.backlog.line.Len() > 0 && !s.answers(h.now) {
+		s.backlog.startReplay(h.now)
+	}
+}
+
+// beginOverdueHolders is rule 3. It returns how many it has begun, which is at most a slice.
+func (h *Holder) beginOverdueHolders(l *Link) (begun int) {
+	c := &l.credit
+	// Backwards, since a backlog that empties leaves the list.
+	for i := len(c.backlogs) - 1; i >= 0; i = min(i, len(c.backlogs)) - 1 {
+		s := c.backlogs[i]
+		b := &s.backlog
+		for ; b.holders.Len() > 0 && h.now.Sub(b.served) >= longestBurst && begun < defaultSlice && s.open(h.now); begun++ {
 			h.begin(b.holders.Front().Value.(*heldBack).txn)
 		}
 	}
+	return begun
 }
 
 func (t *Txn) leaveBacklog() {

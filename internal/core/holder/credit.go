@@ -155,7 +155,7 @@ func (h *Holder) lineForPart(r *request) *line {
 // spendCredit sends those that wait for a link's credit. It stops after one slice, and the next reply brings the next.
 func (h *Holder) spendCredit(l *Link) {
 	c := &l.credit
-	for left := defaultSlice; left > 0 && l.hasCredit(h.now); c.turns, left = c.turns+1, left-1 {
+	for left := defaultSlice - h.beginOverdueHolders(l); left > 0 && l.hasCredit(h.now); c.turns, left = c.turns+1, left-1 {
 		r := c.queue.oldest()
 		if r == nil || c.turns%newcomersTurn == 0 {
 			if sent := h.sendNewcomer(c); sent {

@@ -157,3 +157,34 @@ func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testin
 		}
 	}
 }
+
+// The holders in the credit queue came after the shard was back, so one that has sat out its time in the backlog goes first.
+func TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain(t *testing.T) {
+	o, c := newNarrow(holder.DefaultLease)
+	holders := make([]*txn, 80)
+	o.Partition(c.Host, o.Nodes[1].Host, 3*time.Second)
+	back := Forever
+	for i := range 200 {
+		o.begin(c).lock(o.slow, keyspace.Exclusive, i, func(error) { back = min(back, o.Now) })
+	}
+	o.run(1500 * time.Millisecond)
+	for i := range holders {
+		holders[i] = o.begin(c)
+		holders[i].MayYield = true
+		holders[i].lock(o.other, keyspace.Exclusive, i, ignore)
+	}
+	o.run(1400 * time.Millisecond)
+	granted := Forever
+	holders[0].lock(o.slow, keyspace.Exclusive, 1000, func(err error) { granted = must(o.Now, err) })
+	for back == Forever {
+		o.Step()
+	}
+	o.run(300 * time.Millisecond)
+	for i, later := range holders[1:] {
+		later.lock(o.slow, keyspace.Exclusive, 1001+i, ignore)
+	}
+	o.run(5 * time.Second)
+	if granted > back+600*time.Millisecond {
+		t.Errorf("the holder was granted %v after the shard was back", granted-back)
+	}
+}
