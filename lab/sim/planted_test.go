@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -35,13 +36,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				wantLongStep(t, sources, seeds)
 				return
 			}
-			overlay := planted.Overlay(t, sources)
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestEveryPromiseHolds", ".", "-seeds", seeds).CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+, at \S+ s, broke "`+regexp.QuoteMeta(promise)+`".*`).FindAll(out, -1)
-			if len(caught) == 0 {
-				t.Fatalf("no seed broke %q:\n%.2000s", promise, out)
-			}
-			t.Logf("caught by %d of %s seeds, first by %s", len(caught), seeds, caught[0])
+			wantBroken(t, sources, promise, seeds)
 		})
 	}
 }
@@ -64,6 +59,28 @@ func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
 		}
 		t.Logf("%s: %s", name, caught)
 	}
+}
+
+// wantBroken begins with a small part of the seeds, which is enough for most bugs.
+func wantBroken(t *testing.T, sources map[string]string, promise, seeds string) {
+	all, err := strconv.Atoi(seeds)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tests := filepath.Join(t.TempDir(), "sim.test")
+	out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", tests, "-overlay", planted.Overlay(t, sources), "-vet=off").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	broke := regexp.MustCompile(`seed \d+, at \S+ s, broke "` + regexp.QuoteMeta(promise) + `".*`)
+	for _, part := range []int{all / 20, all / 4, all} {
+		out, _ = exec.CommandContext(t.Context(), tests, "-test.run", "TestEveryPromiseHolds", "-test.timeout", "10m", "-seeds", strconv.Itoa(part)).CombinedOutput()
+		if caught := broke.FindAll(out, -1); len(caught) > 0 {
+			t.Logf("caught %d times with -seeds %d, first by %s", len(caught), part, caught[0])
+			return
+		}
+	}
+	t.Fatalf("no seed broke %q:\n%.2000s", promise, out)
 }
 
 func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
