@@ -124,14 +124,16 @@ type queues struct{}
 func (queues) Run(ctx context.Context, env *workload.Env) {
 	const lanes = 4
 	// The checker judges these rules only well clear of faults, and on a busy machine it takes a holder for idle only after 2 s.
-	// Random draws seldom put so slow a convoy in the calm at the end.
+	// Random draws seldom put so slow a convoy in the calm at the end. There are several, since a stall can spoil one.
 	var last sync.WaitGroup
 	defer last.Wait()
-	last.Go(func() {
-		if workload.Sleep(ctx, env.End.Sub(clock.Now())-time.Second) {
-			newPlot(ctx, env).convoy(1, history.Options{Yield: true}, 2500*ms, 5*time.Second)
-		}
-	})
+	for _, beforeEnd := range []time.Duration{2000 * ms, 1500 * ms, 1000 * ms, 500 * ms} {
+		last.Go(func() {
+			if workload.Sleep(ctx, env.End.Sub(clock.Now())-beforeEnd) {
+				newPlot(ctx, env).convoy(1, history.Options{Yield: true}, 2500*ms, 5*time.Second)
+			}
+		})
+	}
 	var yielded [lanes]*history.Txn
 	repeat(ctx, env, lanes, func(lane int, r *rand.Rand, _ *history.Txn) {
 		p := newPlot(ctx, env)
