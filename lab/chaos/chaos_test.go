@@ -5,13 +5,16 @@ package chaos
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +32,12 @@ import (
 	"rowlock/lab/traffic"
 	"rowlock/lab/workload"
 )
+
+// Each test runs a cluster and its clients, and this one process carries the proxies of all. Ten at once starved it under the race detector.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", strconv.Itoa(min(3, runtime.GOMAXPROCS(0))))
+	m.Run()
+}
 
 // quietKinds leave every process running, and most of the network whole.
 var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packets", "dead-port"}
