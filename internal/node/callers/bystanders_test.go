@@ -38,6 +38,9 @@ var (
 	otherCores = flag.String("offender-cores", "", "likewise for the offender")
 )
 
+// The bystanders hold locks in one table and take them in another, of the same shard.
+const workTable, heldTable = 2, 2 + 64
+
 const offenderEnv = "ROWLOCK_TEST_OFFENDER"
 
 func TestMain(m *testing.M) {
@@ -61,12 +64,19 @@ func TestNoOffenceHarmsABystander(t *testing.T) {
 	but := func(left func(offence) bool) []offence { return slices.DeleteFunc(slices.Clone(offences), left) }
 	stalls := but(func(o offence) bool { return o.flood })
 	t.Run("all stalls", func(t *testing.T) { offend(t, ownCertificate, stalls...) })
-	t.Run("all stalls and floods", func(t *testing.T) { offend(t, ownCertificate, offences...) })
+	t.Run("all stalls and floods", func(t *testing.T) {
+		offend(t, ownCertificate, but(func(o offence) bool { return o.forged })...)
+	})
 	// A flood cannot be told from the honest load of those with the same certificate, and no such protection is promised.
 	t.Run("all stalls with the bystanders' certificate and address", func(t *testing.T) { offend(t, sameCertificate, stalls...) })
 	t.Run("all stalls without TLS from the bystanders' address", func(t *testing.T) {
 		offend(t, noCertificate, but(func(o offence) bool { return o.flood || o.byStranger })...)
 	})
+	// The offender needs cores of its own for these. Otherwise it starves the node and the bystanders' process, which no node can prevent.
+	if *otherCores != "" {
+		t.Run("all forgeries", func(t *testing.T) { offend(t, ownCertificate, but(func(o offence) bool { return !o.forged })...) })
+		t.Run("everything", func(t *testing.T) { offend(t, ownCertificate, offences...) })
+	}
 }
 
 type disguise int
@@ -109,6 +119,7 @@ func offend(t *testing.T, as disguise, chosen ...offence) {
 		check(t, cluster.Authority().Issue(o.Certs, certs.Identity{Role: certs.Client, Name: "offender"}, time.Hour))
 	}
 	b := newBystanders(t, node, cluster.Certs("client"))
+	b.mayBeRefused = slices.ContainsFunc(chosen, func(o offence) bool { return o.fills })
 	stillHeld := b.hold()
 	var calm map[string]time.Duration
 	if *offendFor > 0 {
@@ -116,13 +127,18 @@ func offend(t *testing.T, as disguise, chosen ...offence) {
 	}
 	stop := o.start(t)
 	offended := b.work(cmp.Or(*offendFor, 3*time.Second))
-	// On a slow machine the offence takes longer to reach a limit.
-	localtest.Eventually(t, "the metrics and the log name "+named, func() bool {
+	isNamed := func() bool {
 		log, _ := os.ReadFile(node.Log)
 		quoted := regexp.QuoteMeta(strings.Trim(strconv.Quote(named), `"`))
-		return t.Failed() || regexp.MustCompile(`\nrowlock_caller_limited_total\{caller="`+regexp.QuoteMeta(strings.ReplaceAll(named, `"`, `\"`))).MatchString(b.scrape()) &&
+		return regexp.MustCompile(`\nrowlock_caller_limited_total\{caller="`+regexp.QuoteMeta(strings.ReplaceAll(named, `"`, `\"`))).MatchString(b.scrape()) &&
 			regexp.MustCompile(`limiting a caller.* caller="?`+quoted).Match(log)
-	})
+	}
+	if chosen[0].forged {
+		t.Logf("named: %t", isNamed())
+	} else {
+		// On a slow machine the offence takes longer to reach a limit.
+		localtest.Eventually(t, "the metrics and the log name "+named, func() bool { return t.Failed() || isNamed() })
+	}
 	stillHeld()
 	stop()
 
@@ -184,6 +200,8 @@ type bystanders struct {
 	site, certs string
 	native      *rowlock.Client
 	public      map[string]pb.LocksClient
+	// For want of lock memory.
+	mayBeRefused bool
 }
 
 func newBystanders(t *testing.T, node local.Node, certs string) *bystanders {
@@ -194,21 +212,24 @@ func newBystanders(t *testing.T, node local.Node, certs string) *bystanders {
 	return &bystanders{t, site, certs, native, map[string]pb.LocksClient{
 		"gRPC": pb.NewLocksClient(webClient(certs, true), site, connect.WithGRPC()),
 		"JSON": pb.NewLocksClient(webClient(certs, false), site, connect.WithProtoJSON()),
-	}}
+	}, false}
+}
+
+func (b *bystanders) wrong(err error) bool {
+	return err != nil && !(b.mayBeRefused && strings.Contains(err.Error(), "short of lock memory"))
 }
 
 // hold takes a lock in each way and keeps it alive, until the function that it returns has checked that none was lost.
 func (b *bystanders) hold() (stillHeld func()) {
-	const table = 1
 	ctx, stop := context.WithTimeout(b.t.Context(), 2**offendFor+2*localtest.Patience)
 	txn := b.native.Begin()
-	_, err := txn.Lock(ctx, table, rowlock.Exclusive, rowlock.Int(0))
+	_, err := txn.Lock(ctx, heldTable, rowlock.Exclusive, rowlock.Int(0))
 	check(b.t, err)
 	validate := map[string]func() error{"Go": func() error { return txn.Validate(ctx) }}
 	for way, locks := range b.public {
 		begun, err := locks.Begin(ctx, &pb.BeginRequest{})
 		check(b.t, err)
-		_, err = locks.Lock(ctx, exclusive(begun.Txn, table, int64(len(validate))))
+		_, err = locks.Lock(ctx, exclusive(begun.Txn, heldTable, int64(len(validate))))
 		check(b.t, err)
 		go func() {
 			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -228,17 +249,17 @@ func (b *bystanders) hold() (stillHeld func()) {
 			}
 		}
 		rival := b.native.Begin()
-		if taken, _, err := rival.LockAvailable(ctx, table, rowlock.Exclusive, 3, rowlock.Int(0), rowlock.Int(1), rowlock.Int(2)); len(taken) > 0 || err != nil {
+		if taken, _, err := rival.LockAvailable(ctx, heldTable, rowlock.Exclusive, 3, rowlock.Int(0), rowlock.Int(1), rowlock.Int(2)); len(taken) > 0 || b.wrong(err) {
 			b.t.Errorf("a rival was granted %v of the holders' keys: %v", taken, err)
 		}
 	}
 }
 
-// work begins 200 short transactions a second in each way, and scrapes the metrics meanwhile. It returns the p99 of each way.
+// work begins 200 short transactions a second in each way, and scrapes the metrics and closes rings meanwhile. It returns the p99 of each way.
 func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 	ways := map[string]func(context.Context, int64) error{"Go": func(ctx context.Context, key int64) error {
 		txn := b.native.Begin()
-		_, err := txn.Lock(ctx, 2, rowlock.Exclusive, rowlock.Int(key))
+		_, err := txn.Lock(ctx, workTable, rowlock.Exclusive, rowlock.Int(key))
 		return errors.Join(err, txn.Release(ctx))
 	}}
 	for way, locks := range b.public {
@@ -247,7 +268,7 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 			if err != nil {
 				return err
 			}
-			_, locked := locks.Lock(ctx, exclusive(begun.Txn, 2, key))
+			_, locked := locks.Lock(ctx, exclusive(begun.Txn, workTable, key))
 			_, released := locks.Release(ctx, &pb.ReleaseRequest{Txn: begun.Txn})
 			return errors.Join(locked, released)
 		}
@@ -256,10 +277,20 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 	defer cancel()
 	var running sync.WaitGroup
 	var mu sync.Mutex
+	var slowestRing time.Duration
 	times, failures, ticks := map[string][]time.Duration{}, map[string][]error{}, time.Tick(5*time.Millisecond)
 	for tick, end := int64(0), time.Now().Add(duration); (<-ticks).Before(end); tick++ {
 		if tick%100 == 0 {
 			running.Go(func() { b.scrape() })
+			running.Go(func() {
+				took, err := b.ring(ctx)
+				mu.Lock()
+				defer mu.Unlock()
+				slowestRing = max(slowestRing, took)
+				if b.wrong(err) {
+					b.t.Errorf("a ring of two: %v", err)
+				}
+			})
 		}
 		for way, transact := range ways {
 			running.Go(func() {
@@ -268,13 +299,14 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 				mu.Lock()
 				defer mu.Unlock()
 				times[way] = append(times[way], time.Since(began))
-				if err != nil {
+				if b.wrong(err) {
 					failures[way] = append(failures[way], err)
 				}
 			})
 		}
 	}
 	running.Wait()
+	b.t.Logf("the slowest ring took %v", slowestRing.Round(time.Millisecond))
 	p99 := map[string]time.Duration{}
 	for way, all := range times {
 		slices.Sort(all)
@@ -284,6 +316,29 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 		}
 	}
 	return p99
+}
+
+// ring closes a cycle across two shards, which takes probes to find, and returns how long it stood.
+func (b *bystanders) ring(ctx context.Context) (time.Duration, error) {
+	txns, key := []*rowlock.Txn{b.native.Begin(), b.native.Begin()}, rowlock.Int(rand.Int64())
+	for i, txn := range txns {
+		defer txn.Release(ctx)
+		if _, err := txn.Lock(ctx, rowlock.Table(workTable+i), rowlock.Exclusive, key); err != nil {
+			return 0, err
+		}
+	}
+	closed, ended := time.Now(), make(chan error, len(txns))
+	for i, txn := range txns {
+		go func() {
+			_, err := txn.Lock(ctx, rowlock.Table(workTable+1-i), rowlock.Exclusive, key)
+			ended <- err
+		}()
+	}
+	err := <-ended
+	if errors.Is(err, rowlock.ErrDeadlock) {
+		return time.Since(closed), nil
+	}
+	return 0, cmp.Or(err, errors.New("a call on the cycle was granted"))
 }
 
 // scrape uses a new connection each time.

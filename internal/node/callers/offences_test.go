@@ -41,6 +41,10 @@ type offence struct {
 	byStranger  bool
 	// A flood is of whole requests, whose answers are read. It gets all the CPU that is to spare, so it does raise the p99 of others.
 	flood bool
+	// One that fills lock memory gets others' new locks refused, which no node prevents. They must keep what they hold.
+	fills bool
+	// A forger's. The node may well keep up with its few links, and names only a caller that it has had to hold back.
+	forged bool
 }
 
 var offences = []offence{
@@ -75,6 +79,17 @@ var offences = []offence{
 	{name: "wide calls", connections: 32, commit: offender.lockWidely, flood: true},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
 	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
+	{name: "costly requests on one link", connections: 1, commit: forge((*forger).askCostly), flood: true, forged: true},
+	{name: "costly requests on many links", connections: 16, commit: forge((*forger).askCostly), flood: true, forged: true},
+	{name: "links that lie about credit", connections: 50, commit: forge((*forger).lieAboutCredit), flood: true, forged: true},
+	{name: "links that flap", connections: 2, commit: forge((*forger).flap), flood: true, forged: true},
+	{name: "tangled links", connections: 8, commit: forge((*forger).tangle), flood: true, forged: true},
+	{name: "links that pester", connections: 8, commit: forge((*forger).pester), flood: true, forged: true},
+	{name: "links that stampede", connections: 2, commit: forge((*forger).stampede), flood: true, forged: true},
+	{name: "overfull requests on links", connections: 16, commit: forge((*forger).overfillRequests), flood: true, forged: true},
+	{name: "deferred rollbacks", connections: 4, commit: forge((*forger).deferRollbacks), flood: true, fills: true, forged: true},
+	{name: "abandoned clients", connections: 16, commit: forge((*forger).abandon), flood: true, fills: true, forged: true},
+	{name: "filled memory", connections: 1, commit: forge((*forger).fillMemory), flood: true, fills: true, forged: true},
 	{name: "stalled handshakes", connections: 3000, commit: offender.stallHandshake, byStranger: true},
 	{name: "endless probes", connections: 200, commit: offender.probe, byStranger: true},
 }
@@ -230,23 +245,23 @@ func (o offender) hoard(ctx context.Context, i int) {
 }
 
 // dialLink returns nil if it fails.
-func (o offender) dialLink(ctx context.Context, i int) *transport.Conn {
+func (o offender) dialLink(ctx context.Context, i int) (_ *transport.Conn, client uint64) {
 	conn := o.dial(ctx, i, o.Addr)
 	if conn == nil {
-		return nil
+		return nil, 0
 	}
 	link, err := transport.Client(ctx, conn, presenting(o.Certs))
 	if err != nil {
-		return nil
+		return nil, 0
 	}
 	token := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(i)), uint64(time.Now().UnixNano()))
 	link.Queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, Generation: 1, LeaseNs: int64(time.Hour)}})
-	return link
+	return link, wire.ClientID(token)
 }
 
 // floodLink sends requests as fast as the node takes them, and reads the replies.
 func (o offender) floodLink(ctx context.Context, i int) {
-	link := o.dialLink(ctx, i)
+	link, _ := o.dialLink(ctx, i)
 	if link == nil {
 		return
 	}
@@ -262,7 +277,7 @@ func (o offender) floodLink(ctx context.Context, i int) {
 }
 
 func (o offender) leaveLinkUnread(ctx context.Context, i int) {
-	link := o.dialLink(ctx, i)
+	link, _ := o.dialLink(ctx, i)
 	if link == nil {
 		return
 	}
