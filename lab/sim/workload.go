@@ -334,6 +334,7 @@ func (r *run) Finished(finished *holder.Call) {
 		r.fail(NoPanic, "%s returns twice", c)
 	}
 	c.done, c.ended, c.txn.calls = true, r.Now, slices.DeleteFunc(c.txn.calls, func(o *call) bool { return o == c })
+	c.txn.lastCallEnded = r.Now
 	r.judge(c)
 	if c.then != nil {
 		c.then()

@@ -31,6 +31,8 @@ type conduct struct {
 
 	overdue          *ask // the call that should yield, as of the last audit
 	dueAt, clearedAt time.Duration
+	metIdle          bool // since dueAt, one of that call's holders has been idle for long, and not just between two calls
+	lastCallEnded    time.Duration
 }
 
 type blocking struct {
@@ -185,9 +187,12 @@ func (r *run) auditYields() {
 		}
 		calm := t.cause == nil && !t.client.Dead && !r.disturbed(r.Now-yieldBound, world.Everyone)
 		if a := r.dueYield(t); a != t.overdue || !calm {
-			t.overdue, t.dueAt = a, r.Now
-		} else if a != nil && r.Now-t.dueAt > yieldBound {
-			r.fail(DueYield, "call %d of %s waits for an idle holder, and others wait for it", a.id, t)
+			t.overdue, t.dueAt, t.metIdle = a, r.Now, false
+		} else if a != nil {
+			t.metIdle = t.metIdle || r.waitsForIdle(a)
+			if t.metIdle && r.Now-t.dueAt > yieldBound {
+				r.fail(DueYield, "call %d of %s waits for an idle holder, and others wait for it", a.id, t)
+			}
 		}
 		if !calm || !t.Awaits() || len(t.calls) == 0 || r.isThere(t.awaits) {
 			t.clearedAt = r.Now
@@ -218,6 +223,13 @@ func (r *run) dueYield(t *txn) *ask {
 		}
 	}
 	return nil
+}
+
+// waitsForIdle tells one holder that is idle from a succession of them, each of which an audit has caught between two calls.
+func (r *run) waitsForIdle(a *ask) bool {
+	return slices.ContainsFunc(r.graph.edges, func(e edge) bool {
+		return e.ask == a && len(e.holder.calls) == 0 && r.Now-e.holder.lastCallEnded > wire.LongAfter
+	})
 }
 
 // queues reports whether the call that e leads from stands in a line that can move, and is still wanted.
