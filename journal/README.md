@@ -101,6 +101,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [large-steps](large-steps.md) | make the work unnecessary, slice the rest, and count every step |
 | [backlogs](backlogs.md) | a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
+| [backlogs-by-age](backlogs-by-age.md) | oldest work first, at one and a half times its pace; the failover runs and the soaks |
 | [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
 | [credit](credit.md) | the owner says how much may be sent, and when it is overloaded |
 | [fewer-frames](fewer-frames.md) | one release for a node; answers do not wait for a ride |

@@ -4,7 +4,7 @@
 - **Options.** For a late verdict: a binding vote, or a write that the node can void. For an external etcd: a longer mandate, or grantors that vouch for each other. For the times: a shorter default, or less lengthening.
 - **Choice.** The node voids the verdict, the grantors vouch unanimously, a long lease is 1.2 s and not 1.5, and only a second delay lengthens it further. The default stays at 0.5 s.
 - **Deciding number.** The slowest transaction after a settlement's owner is killed takes 1.72 s where it took 2.03, and a deaf owner is replaced in 1.84 s where it took 2.6.
-- **Status.** It stands. The slowest transaction still misses its 0.6 s after a kill, and its 1 s after a pause by up to 0.07 s. The cause is known, and is below.
+- **Status.** It stands. The slowest transaction and the calls that were passed over are mended in [backlogs-by-age](backlogs-by-age.md).
 
 *The code of what lost.* The code before all three changes is in 8babbec. The binding vote and the longer mandates were not built, and the orders of the backlog have no commit.
 
@@ -43,7 +43,7 @@ The simulator now fails a run in which a node that wanted a long lease is replac
 
 ## Why the slowest transaction takes 1.3 times the outage
 
-[The table](../docs/performance.md#a-failover) shows it for every fault, while the longest single call is as long as the outage. A backlog is replayed at three times the speed at which it came, so it lasts for a third of the outage.
+It did so for every fault: 0.62 to 1.09 s after a kill, and up to 1.07 s after a pause or a cut, while the longest single call was as long as the outage. A backlog is replayed at three times the speed at which it came, so it lasts for a third of the outage.
 A transaction that has already waited and then joins a backlog goes to its end. We let those go to the front, in three steps, on one machine with a killed owner:
 
 | who goes to the front | the slowest transaction, in each run |

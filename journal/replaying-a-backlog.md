@@ -4,7 +4,7 @@
 - **Options.** Send them all; trickle them beside new calls; refuse them; replay them in order at a fixed speed; or at a speed that follows how long other calls take.
 - **Choice.** The last, between 1.5 and 4 times as fast as they came.
 - **Deciding number.** The bystanders' p99 was 1.7 to 3.3 ms with a paced replay, against 115 to 169 ms with all at once.
-- **Status.** The replay stands. Its varying speed is replaced by a fixed one: see [credit](credit.md).
+- **Status.** The replay stands. Its varying speed is replaced by a fixed one: see [credit](credit.md). [backlogs-by-age](backlogs-by-age.md) has the present order and pace.
 
 *The code of what lost.* Sending them all is in 7d00d2f, and both kinds of replay are in a34806e. The other two options were not built.
 
