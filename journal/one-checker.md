@@ -117,6 +117,6 @@ Lines of Go, without tests:
 | benchmarks, workloads and peers | 3,553 | 5,980 | 6,302 |
 | the whole lab | 17,266 | 23,317 | 23,504 |
 
-We had guessed that deleting the audit would save most of its 3,300 lines. But only about a third of them were a second recorder and judge. The rest were scenes, faults and
+We had guessed that deleting the audit would save most of its 3,300 lines. But only about two fifths of them were a second recorder and judge. The rest were scenes, faults and
 rules that nothing else had, and they had to be kept. The checker also learned `LockTable`, `LockAvailable`, `RollbackTo` and the fences of sharded tables.
 What was saved is that a new rule is now taught to one checker of real processes, and not two.
