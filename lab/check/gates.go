@@ -177,7 +177,7 @@ func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 	if !k.opening || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
-	since := k.asked.Add(-jamMemory)
+	since := k.asked.Add(-jamMemory - c.config.Stalls) // on a machine that stalls, those let in take longer to finish
 	c.gates.of(k.ask, func(g *gate) {
 		crowded = crowded || g.waiting.highSince(since) || g.present.highSince(since) && !k.overtaken
 	})
