@@ -174,3 +174,15 @@ func TestATransactionIsPromisedNothingBeforeItsFirstLock(t *testing.T) {
 		t.Fatal("its first grant brought no trust")
 	}
 }
+
+// A node that holds a settlement has a longer lease than the others. A grant there once promised all that it could,
+// and the transaction's next grant, at another node, was held back for 0.4 s.
+func TestAGrantPromisesNoMoreThanAnyOwnerHasLeft(t *testing.T) {
+	t.Parallel()
+	locks := sharedLocks(t)
+	txn, sent := begin(t, locks, minute), time.Now()
+	trust := time.Duration(must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t).TrustMs) * time.Millisecond
+	if left := time.Until(sent.Add(trust)); left > 300*time.Millisecond {
+		t.Errorf("it is promised a further %v", left)
+	}
+}

@@ -76,7 +76,7 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 	grants, took, err := call(s.txn, requests)
 	if err == nil {
 		s.holds.CompareAndSwap(false, took)
-		trustMs, err = s.promiseAll(arrivalOf(ctx).at)
+		trustMs, err = s.promiseAll(arrivalOf(ctx).at, grantTrust)
 	} else if errors.Is(err, rowlock.ErrYield) {
 		s.yielded.Store(true)
 	}
@@ -198,7 +198,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		renewal := &pb.Renewal{}
 		s, err := g.resume(ctx, handle)
 		if err == nil {
-			renewal.TrustMs, _, err = s.promise(arrived)
+			renewal.TrustMs, _, err = s.promise(arrived, s.lease)
 		}
 		if err != nil {
 			renewal.Ended = "ended"
@@ -219,7 +219,7 @@ func (g service) Validate(ctx context.Context, r *pb.ValidateRequest) (*pb.Valid
 	} else if err := s.txn.Validate(ctx); err != nil {
 		return nil, status(s.explain(err))
 	}
-	trust, err := s.promiseAll(arrivalOf(ctx).at)
+	trust, err := s.promiseAll(arrivalOf(ctx).at, s.lease)
 	return &pb.ValidateResponse{TrustMs: trust}, status(err)
 }
 

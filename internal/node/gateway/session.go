@@ -139,9 +139,13 @@ func (s *session) explain(err error) error {
 	return err
 }
 
-// promise returns how many milliseconds after its request's arrival the caller may trust its locks.
+// grantTrust is the most that a grant promises. It is what any owner in good health has left of the default lease, so the
+// transaction's next grant is not held back. That would be for up to 0.4 s, with its keys taken, if the first owner had the longer lease.
+const grantTrust = 300 * time.Millisecond
+
+// promise returns how many milliseconds after its request's arrival the caller may trust its locks, which is at most so long from now.
 // It also reports whether every earlier promise holds for all that the transaction has now.
-func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error) {
+func (s *session) promise(arrived time.Time, most time.Duration) (ms uint32, covered bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended != nil {
@@ -160,11 +164,14 @@ func (s *session) promise(arrived time.Time) (ms uint32, covered bool, err error
 	} else if s.expires.Before(until) {
 		until = s.expires
 	}
-	trust := max(0, clock.Discount(until.Sub(arrived)))
 	covered = !until.Before(s.promised)
-	if covered {
+	if limit := time.Now().Add(most); limit.Before(until) {
+		until = limit
+	}
+	if until.After(s.promised) {
 		s.promised = until
 	}
+	trust := max(0, clock.Discount(until.Sub(arrived)))
 	return uint32(trust.Milliseconds()), covered, nil
 }
 
@@ -175,9 +182,9 @@ func inDoubt(err error) bool {
 
 // promiseAll is promise after a grant. The new lock may be in a shard whose lease ends before
 // an instant already promised. That lease is then renewed or runs out, in under a second.
-func (s *session) promiseAll(arrived time.Time) (uint32, error) {
+func (s *session) promiseAll(arrived time.Time, most time.Duration) (uint32, error) {
 	for {
-		if ms, covered, err := s.promise(arrived); covered || err != nil {
+		if ms, covered, err := s.promise(arrived, most); covered || err != nil {
 			return ms, err
 		}
 		time.Sleep(5 * time.Millisecond)
