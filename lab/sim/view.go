@@ -288,7 +288,7 @@ func (r *run) checkHold(h *hold) {
 	written := h.exact.written.len() + 2*h.writingRanges
 	sharded := r.tables[h.table].id.IsSharded()
 	// The keys of a sharded table are summed over its shards in checkStanding. Beside them, LockTable leaves a range for each mode.
-	if all > limits.ExactLimit+2 || sharded && h.ranges > keyspace.NumModes || !sharded && written > limits.Budget+2 {
+	if all > limits.ExactLimit+2 || sharded && h.ranges > keyspace.NumModes+t.overlappingTableLocks(h.table) || !sharded && written > limits.Budget+2 {
 		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", t, all, h.table, written, limits)
 	}
 	extra := h.unexplained() | h.coarse.beyond(t.mayCover(h.table))
@@ -298,6 +298,18 @@ func (r *run) checkHold(h *hold) {
 	if extra != 0 {
 		r.fail(OnlyAsked, "%s holds %v in table %d", t, extra, h.table)
 	}
+}
+
+// overlappingTableLocks counts the calls of LockTable that began while another was out. Either may be given back, so each
+// has a range of its own, which counts as two keys (rule 9).
+func (t *txn) overlappingTableLocks(table int) (n int) {
+	for i, q := range t.made {
+		wasOut := func(o *request) bool { return o.op == lockTable && o.table == table && (!o.done || o.ended > q.began) }
+		if q.op == lockTable && q.table == table && slices.ContainsFunc(t.made[:i], wasOut) {
+			n++
+		}
+	}
+	return n
 }
 
 // unexplained returns the keys of h, apart from coarsened ranges, that no call gives it a right to.
