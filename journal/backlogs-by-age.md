@@ -13,6 +13,15 @@
 [Letting retries go to the front](leases-finished.md#why-the-slowest-transaction-takes-13-times-the-outage) had met the targets, but after a long outage nearly everyone is a retry, and the replay would have lost its pace.
 In the order of age it keeps that: the replay moves through the times at which the work began, and whoever it has passed already goes at once.
 The oldest then goes first at any pace. So a slower replay costs the slowest transaction nothing, and puts less load on the hot keys that everyone else needs too.
+The figures on which the pace was chosen were not kept. These are from afterwards, with a paused owner on one machine, three times each in turn:
+
+| | the slowest transaction, s | the others' worst half second, p99 in ms | the pile was gone after, s |
+| --- | --- | --- | --- |
+| as they joined, at 3 times | 0.97, 0.91, 0.97 | 12, 24, 34 | 0.24, 0.19, 0.29 |
+| by age, at 3 times | 0.74, 0.74, 0.77 | 20, 47, 17 | 0.19, 0.13, 0.22 |
+| **by age, at 1.5 times** | 0.75, 0.74, 0.77 | 42, 13, 16 | 0.40, 0.58, 0.59 |
+
+So the order is a clear gain, and **the slower pace shows none here**. We keep it for the sake of the busiest table on separate machines, where even 1.5 times was too much for slow clients (see below).
 
 The price is paid by new work for that shard, which lines up until the replay has caught up: for twice the outage, where it was half of it. Its wait falls all the while, from two thirds of the outage.
 
@@ -71,6 +80,7 @@ Seven four-core nodes and four four-core machines ran `rowlock-lab chaos record 
 
 Checking takes longer than such a run, and our time on the machines ended first. No node crashed, and after the first run all shards served and nothing was left over.
 [An earlier soak](earlier-runs-at-scale.md#1000-faults-with-leases-from-memory) on such machines failed 0.085% and 2.0%. It had fewer and milder faults, and we did not run it again, so we cannot say how much of the difference is the code's.
+On one machine, at 30,000 a second with those transfers, round trips of 3 to 6 ms and one owner killed, its code and this fared alike: 77 to 203 failed, against 102 to 184, in three runs each.
 
 The pile stood at the gates of the two busiest tables: 89,000 calls at one, while one of its 348 holders was waiting. Those tables seem to have too little to spare, at these round trips, to make up for the time that faults take.
 The clients had up to 250,000 goroutines, which slows them and so makes that worse. Two attempts with two-core nodes were given up after some minutes, since those were short of CPU. The first had no second gate, and fared no differently.
@@ -81,4 +91,4 @@ It now goes first, and in the simulator such a call takes under 0.6 s where it t
 ## What the simulator found
 
 - **Seed 2000040040: a cycle stood for 2.1 s.** One member's client was dead, and a [heavy move](heavy-moves.md) had given every client 2 s of lease at the new owner. Each now gets its own lease, which is all that it can have been promised.
-- **Seeds 1000003555, 4000019507 and 5000009741** were the oracle's mistakes. It had looked for a failed call's remains in a lock table that was gone, had held a `LockAvailable` at one silent shard to the rule for calls that span shards, and had taken a succession of busy holders for one that was idle.
+- **Seeds 1000003555, 4000019507, 5000009741 and 67735** were the oracle's mistakes. It had looked for a failed call's remains in a lock table that was gone, had held a `LockAvailable` at one silent shard to the rule for calls that span shards, had taken a succession of busy holders for one that was idle, and had not allowed a range for each of five calls of `LockTable` that were out together.
