@@ -84,6 +84,7 @@ func TestAPausedClientDoesNotBlameTheOwnerForItsWaitInTheCreditQueue(t *testing.
 // Transactions that make two calls at once have no place in a backlog, and need not hold anything yet.
 func TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, order := range []string{"other, slow", "slow, other", "other, then slow twice"} {
 		t.Run(order, func(t *testing.T) {
 			o := &overload{bed: newBed(1, time.Millisecond)}

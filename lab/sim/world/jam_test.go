@@ -193,6 +193,7 @@ var jams = []struct {
 // In order of arrival and without admission, 1,000 callers complete a twentieth of what 100 do.
 func TestMoreCallersDoNotLowerTheRate(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, c := range jams {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

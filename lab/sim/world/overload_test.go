@@ -148,6 +148,7 @@ func (o *overload) String() string {
 
 func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, clients := range []int{4, 200} {
 		for _, later := range []bool{false, true} {
 			for _, factor := range []float64{1.2, 2, 4} {

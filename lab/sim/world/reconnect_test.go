@@ -17,6 +17,7 @@ import (
 // keep it from the calls that close cycles, nor make its clients take it for silent and begin once more.
 func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, waiters := range []int{20_000, 80_000} {
 		t.Run(fmt.Sprint(waiters), func(t *testing.T) {
 			o := &overload{bed: newBed(1, time.Millisecond)}

@@ -68,6 +68,7 @@ func (o *overload) jam(keys []keyspace.Key, calls int) {
 
 func TestPassivePartsDoNotBuryTheOwners(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, clients := range []int{1, 16} {
 		o, bystander := newJam(clients, 3000)
 		o.run(4 * time.Second)
@@ -79,6 +80,7 @@ func TestPassivePartsDoNotBuryTheOwners(t *testing.T) {
 
 func TestWideCallsThatAllMoveOnAtOnceCostNoLease(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, clients := range []int{16, 200} {
 		o, bystander := newJam(clients, 3000)
 		for _, n := range o.Nodes {
@@ -95,12 +97,14 @@ func TestWideCallsThatAllMoveOnAtOnceCostNoLease(t *testing.T) {
 
 func TestAJamOfOneClientHidesNoCycle(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	o, _ := newJam(1, 3000)
 	o.wantCycleAheadBroken(t)
 }
 
 func TestNorDoesOneOfManyClients(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	o, _ := newJam(200, 3000)
 	o.makeOwnersFast()
 	o.run(4 * time.Second)
@@ -158,6 +162,7 @@ func TestAGrantThatClosesACycleAheadIsSeen(t *testing.T) {
 // All the jam's calls block a writer, and then go.
 func TestACycleIsFoundAfterAJamOfBlockers(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	o, bystander := newJam(24, 2400)
 	o.makeOwnersFast()
 	o.begin(o.Clients[0]).lock(o.other, keyspace.Exclusive, 0, func(error) {})
@@ -218,6 +223,7 @@ func (o *overload) makeOwnersFast() {
 
 func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, burst := range []struct{ calls, shardsBetween int }{{1000, 62}, {10_000, 0}} {
 		o, _ := newJam(1, burst.calls)
 		o.makeOwnersFast()
@@ -236,6 +242,7 @@ func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
 // All of the jam block a writer. Their later parts find free keys, or else a holder.
 func TestNorDoTensOfThousandsOfParts(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, held := range []bool{false, true} {
 		keys := keysOfOneOwner()
 		o, bystander := newJamOn(keys, 8, 9000)
@@ -304,6 +311,7 @@ func TestCallsThatMoveOnDoNotBuryTheirOwner(t *testing.T) {
 // B has long been waiting for A, so only the periodic blocking notices tell A that it blocks someone. Each part of the jam waits for a holder too.
 func TestBlockingNoticesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	o, keys, _ := newLoneOwner(1)
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[0])
 	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(63, 1e6))

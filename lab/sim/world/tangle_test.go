@@ -77,6 +77,7 @@ func (d *bed) separateNodes() {
 // This is what the order of postponed probes, the overdraft and the shortcut in package owner are for.
 func TestATangleAndARingBesideItAreBrokenWithoutSweeps(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.separateNodes()
 	if _, left, last := d.tangle(1000); left > 0 || last > 2*time.Second {
