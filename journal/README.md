@@ -71,6 +71,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Deadlocks** | |
 | [finding-cycles](finding-cycles.md) | probes, not detectors |
 | [tangles](tangles.md) | a sweep on demand, and a cap on probes |
+| [credit-for-probes](credit-for-probes.md) | a slow client says how many probes it can read |
 | [sweeps-first](sweeps-first.md) | probes stay first, with less rationing; and deadlocks when packets are lost |
 | [spanning-calls](spanning-calls.md) | ask every shard at once, wait in one order, and give back what others want |
 | [scouts](scouts.md) | replaced: a sharded call that waits shows where it will go next |
