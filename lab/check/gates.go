@@ -13,7 +13,8 @@ import (
 // wait at once, and a burst 16 transactions. The sharded tables of one shard count as one, and there it takes a quarter of that.
 const (
 	leastJam, leastBurst = 8, 16
-	// jamMemory is how long a table may stay wary of newcomers: they come a few at a time until some have finished.
+	// A table stays wary of newcomers until that crowd has finished (rule 4), for only those who finish give it permits.
+	// jamMemory is how much longer it may take to let in those that it has kept outside, a few at a time.
 	jamMemory = time.Second
 )
 
@@ -32,38 +33,50 @@ type gateID struct {
 
 type gate struct {
 	present, waiting level // transactions, and those of them that may be waiting as holders
+	arrivals         int
 }
 
-// A level is a count, and when it was last high enough to explain a wait.
+// A level is a count, and what is left of the last crowd that made it high enough to explain a wait.
 type level struct {
-	count, high int
-	wasHigh     clock.Time
+	count, high     int
+	newest, staying int        // which arrival was the last of that crowd, and how many of them are still present
+	wasHigh         clock.Time // or when one of them last left
 }
 
-func (l *level) note(now clock.Time) {
+// note must come before l's count is lowered, if those that it counts are evidence.
+func (g *gate) note(l *level, now clock.Time) {
 	if l.count >= l.high {
-		l.wasHigh = max(l.wasHigh, now)
+		l.wasHigh, l.newest, l.staying = max(l.wasHigh, now), g.arrivals, g.present.count
 	}
 }
 
-func (l *level) lower(now clock.Time) {
-	l.note(now)
-	l.count--
+func (l *level) noteLeaving(arrival int, now clock.Time) {
+	if arrival <= l.newest {
+		l.wasHigh, l.staying = max(l.wasHigh, now), l.staying-1
+	}
 }
 
-func (l *level) highSince(t clock.Time) bool { return l.count >= l.high || l.wasHigh > t }
+func (l *level) highSince(t clock.Time) bool {
+	return l.count >= l.high || l.staying > 0 || l.wasHigh > t
+}
+
+// A visit is a transaction's at one gate.
+type visit struct {
+	*gate
+	arrival int
+}
 
 // A visitor is a transaction, as the gates see it.
 type visitor struct {
 	id     history.TxnID
 	source int
-	gates  []*gate
+	gates  []visit
 	calls  int        // those not seen to be granted, or refused for a conflict
 	waits  bool       // one of them may be waiting while it holds locks
 	asked  clock.Time // since when it has had such calls
 	gone   clock.Time
 
-	firstGates [3]*gate
+	firstGates [3]visit
 }
 
 func newGates(shards int) gates {
@@ -100,7 +113,7 @@ func (v *visitor) noteAnswer(e *history.Event) {
 	v.waits = v.calls > 0
 	for _, g := range v.gates {
 		if waited {
-			g.waiting.note(e.At.Latest)
+			g.note(&g.waiting, e.At.Latest)
 		}
 		if !v.waits {
 			g.waiting.count--
@@ -149,8 +162,9 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 		}
 	}
 	gs.of(ask, func(g *gate) {
-		if !slices.Contains(v.gates, g) {
-			v.gates = append(v.gates, g)
+		if !slices.ContainsFunc(v.gates, func(at visit) bool { return at.gate == g }) {
+			g.arrivals++
+			v.gates = append(v.gates, visit{g, g.arrivals})
 			g.present.count++
 			if v.waits {
 				g.waiting.count++
@@ -161,10 +175,14 @@ func (gs *gates) enter(v *visitor, ask *history.Event) {
 
 func (gs *gates) remove(v *visitor) {
 	for _, g := range v.gates {
-		g.present.lower(v.gone)
+		g.note(&g.present, v.gone)
 		if v.waits {
-			g.waiting.lower(v.gone)
+			g.note(&g.waiting, v.gone)
+			g.waiting.count--
 		}
+		g.present.count--
+		g.present.noteLeaving(g.arrival, v.gone)
+		g.waiting.noteLeaving(g.arrival, v.gone)
 	}
 	v.gates = nil
 	delete(gs.visitors, v.id)
@@ -177,7 +195,7 @@ func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 	if !k.opening || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
-	since := k.asked.Add(-jamMemory - c.config.Stalls) // on a machine that stalls, those let in take longer to finish
+	since := k.asked.Add(-jamMemory)
 	c.gates.of(k.ask, func(g *gate) {
 		crowded = crowded || g.waiting.highSince(since) || g.present.highSince(since) && !k.overtaken
 	})
