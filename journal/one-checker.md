@@ -81,13 +81,17 @@ Six more bugs are in calls and modes that the audit never had. Plain `rowlock-la
 | `lockall-weak`, `table-lock-weak`, `table-lock-sharded-weak`, `unlock-everything`, `missing-conflict` | no two hold a key in conflict |
 | `unlock-nothing` | nothing blocks after its release |
 
-## Two false alarms
+## Five false alarms
 
-Both showed while a fault test was run many times on a busy machine, and both were the checker's mistake. A fault test that fails now keeps its history, since that of the first failure was lost.
+They showed while fault tests were run many times on a busy machine, and each was the checker's mistake. A fault test that fails now keeps its history, since that of the first failure was lost.
 
 - **A range that had grown.** A transaction held a shared range and then locked its table shared, which absorbs the range. The checker still held a delete that waited for it to the first range. That failed 2 runs of 32, and none of 72 after 328b179.
 - **A yield without an answer.** A client gives up on an owner that is silent for 100 ms, and its error still names the obstacle. The checker took that name for proof that the call had left nothing.
   It failed that test twice, and showed within a minute once the nodes were stopped for 200 ms at a time. Since d8acf65 a run that declares stalls demands that only of a yield within 100 ms, and one in which shards move does not demand it.
+- **A yield to a shard that was already silent.** A call that names no obstacle had to have waited 100 ms, unless the history had a fault. With the nodes stopped in the same way, 7 runs of 10 had one that had waited 25 to 90 ms. A run that declares stalls now allows it.
+- **A gate that was still short of permits.** A first call could wait with its keys free only within a second of a crowd. But a gate earns permits as transactions finish, and two starved runs had such a wait 1.1 and about 5 s later.
+  The first cure, e3068cd, added the declared stalls to that time, which was too little for the later one. Now the second counts from when the last of that crowd has left, which is what rule 4 says. In four histories that leaves at most 1% fewer calls as evidence.
+- **A short answer from `LockAvailable`.** Rule 2 lets a fault end it between two rounds, and the scene "skip locked" did not, in either audit. That one answer is now excused under a fault.
 
 ## One side
 

@@ -101,7 +101,7 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 func (c *Checker) wasStuck(k *call, wait period) bool {
 	named, away := k.answer.Terms.Obstacle, c.config.Moves || c.faultNear(wait, outage)
 	if named == (history.TxnID{}) {
-		return away || wait.to.Sub(wait.from) >= longAfter
+		return away || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
 	}
 	long := func(t *txn) bool {
 		return away || wait.to.Sub(t.began) >= longAfter ||
