@@ -159,9 +159,14 @@ const (
 	begunLeaves = 16
 )
 
+func (a *account) fits(bytes int64, k kind, leaves int64) bool {
+	p := a.pool
+	return p.sums[k]+bytes+(a.caller.sums[k]+bytes+(a.sums[k]+bytes)/2)/leaves <= p.size/8*ceilings[k].eighths
+}
+
 func (a *account) mayReserve(bytes int64, k kind, leaves int64) error {
 	p := a.pool
-	for p.sums[k]+bytes+(a.caller.sums[k]+bytes+(a.sums[k]+bytes)/2)/leaves > p.size/8*ceilings[k].eighths {
+	for !a.fits(bytes, k, leaves) {
 		if !p.closeUnused() {
 			p.offenders.note(a, refused)
 			return fmt.Errorf("%w for %s, of which %s has %d%%: use fewer at once, or more nodes, or give it more lock memory and open files",
@@ -195,7 +200,8 @@ func (c *Charge) Grow(bytes int64) error {
 	return nil
 }
 
-// Reserve keeps a call and its connection from being revoked, until Unreserve. It fails with ErrFull.
+// Reserve keeps a call and its connection from being revoked, until Unreserve. It fails with ErrFull, but only for a caller
+// that has most of the room. The call of any other stays revocable and goes on, or a flood that filled the room would get it refused.
 func (c *Charge) Reserve() error { return c.reserve(calls) }
 
 func (c *Charge) reserve(k kind) error {
@@ -208,6 +214,9 @@ func (c *Charge) reserve(k kind) error {
 	bytes := c.bytes
 	if a.waiting == 0 && c != &a.own {
 		bytes += a.own.bytes
+	}
+	if k == calls && !a.fits(bytes, k, newLeaves) && a.caller.sums[k]+bytes < a.pool.sums[k]/2 {
+		return nil
 	}
 	if err := a.mayReserve(bytes, k, newLeaves); err != nil {
 		return err

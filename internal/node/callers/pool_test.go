@@ -88,6 +88,22 @@ func TestOneCallerMayReserveNearlyAllAndOthersStillFindRoom(t *testing.T) {
 	}
 }
 
+func TestOnlyTheCallerThatHasFilledTheRoomForCallsIsRefused(t *testing.T) {
+	const size, each = 800_000, 100
+	b := newBench(size, size)
+	greedy, other := b.connect("greedy", "greedy"), b.connect("other", "other")
+	for greedy.request(each).Reserve() == nil {
+	}
+	for taken := 0; taken < size/4; taken += each {
+		if err := other.request(each).Reserve(); err != nil {
+			t.Fatalf("after %d bytes: %v", taken, err)
+		}
+	}
+	if b.sums[calls] > size/2 || len(b.closed) > 0 {
+		t.Errorf("calls have reserved %d bytes, and %v were closed", b.sums[calls], b.closed)
+	}
+}
+
 func TestAPoolStaysWithinItsSizeAndLeaksNothing(t *testing.T) {
 	suite.Check(t, 1, func(t *rapid.T) {
 		b, bytes := newBench(1000, 100), rapid.Int64Range(1, 300)
