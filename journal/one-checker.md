@@ -3,7 +3,7 @@
 - **Problem.** The lab had four checkers of exclusion, three finders of cycles, two recorders and four drivers. Each new rule had to be taught to all of them, and `LockTable` had been taught to no checker of real processes.
 - **Options.** Keep `lab/audit`, which was independent but knew only 64 keys and two modes. Or keep `lab/check`, which keeps up with the main job, and teach it what only the audit knew.
 - **Choice.** `lab/history`, `lab/check` and `lab/chaos` remain, beside the simulator and its oracle. The benchmark keeps its own guard on exclusion.
-- **Deciding number.** Of 32 bugs planted in the real code, the audit that remains catches all, and the removed one caught 31.
+- **Deciding number.** Of 50 bugs planted in the real code, the audit that remains caught all, and the removed one 48.
 - **Status.** It stands. The lab did not get smaller by much: see [what it cost](#what-it-cost).
 
 *The code of what lost.* `lab/audit` is in abb602b, beside what replaced it, and `lab/drill` in 8cb2199. The benchmark that is judged by `lab/check` is dccfb8c. The checker with two sides is in 60feaa9.
@@ -73,6 +73,26 @@ That builds each bug into the client or the nodes, and runs both audits on it wi
 
 The removed audit missed `slow-failover` in both of two runs. It took any grant of the shard for the end of a failover, and that bug delays only the clients that had waited.
 `run-keeps-its-locks` was first expected to break "nothing blocks after its release" too. It does not, because the 23 others that wait are also in each other's way.
+
+Eighteen of the simulator's bugs, which are deeper in the nodes and the client, were given a minute of every fault (`-bugs '../sim/testdata/planted/*'`). The audit that remains caught all 18, and the removed one 17.
+Each ran once, on a busy machine. The simulator's other 29 were not tried.
+
+| bug | `lab/audit` found | `chaos audit` found |
+| --- | --- | --- |
+| `conflicts-ignored`, `grant-before-the-old-lease-ends`, `lost-lock-not-told`, `stale-replacement` | exclusion | no two hold a key in conflict |
+| `a-longer-lease-hides-a-loss`, `late-victim-succeeds` | release tells of a loss | a lost lock is always reported |
+| `fences-restart` | fences rise | fences rise |
+| `per-call-budget` | bound | at most the budget |
+| `table-lock` | failover in 6 s; the cluster recovers | a range is the smallest |
+| `never-reaped` | blocked for a reason | nothing blocks after its release or its lease |
+| `move-aborts` | no abort without a cause | only a fault of its own client or shards aborts anyone |
+| `edges-stored-at-enqueue` | cycle broken in 2 s | a deadlock is broken within 2 s |
+| `no-confirmation` | victim on a real cycle | a victim was on a real cycle |
+| `oldest-is-the-victim`, `retry-at-once` | scenes victim and yielding | the same |
+| `yield-with-priority`, `yields-forgotten` | yield is allowed | a yield was allowed |
+| `never-wanted` | **nothing** | a yield that is due comes within 1 s |
+
+The flood was run once in its new form. It had 709,355 transactions, where the old had about 700,000, and every promise held. No bug was planted for it: its one excuse, an overloaded node, has histories on both sides in `lab/check/testdata/causes`.
 
 Six more bugs are in calls and modes that the audit never had. Plain `rowlock-lab chaos` catches each.
 
