@@ -34,12 +34,12 @@ across the renaming. Across the later changes to conditions and constants we com
 
 Lines are those of Go files, with comments and blanks, and without tests and generated code.
 
-| | at 3df8beb | when this was written |
+| | at 3df8beb | at 19a6f6d |
 | --- | --- | --- |
-| lines of the core | 11,206 | 17,826 |
+| lines of the core | 11,206 | 17,896 |
 | lines of coordination | 3,508 | 3,917 |
-| lines of the lab | 17,266 | 23,361 |
-| independent constants | 175 | 184 |
+| lines of the lab | 17,266 | 23,551 |
+| independent constants | 175 | 185 |
 | derived constants | 23 | 77 |
 
 The core is `keyspace`, `locktable`, `deadlock`, `owner` and `holder`, and now all of `internal/core`, which adds `lease`, `dispatch` and `fifo`.
