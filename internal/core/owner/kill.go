@@ -29,10 +29,22 @@ func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) bool {
 		return false
 	}
 	if o.killing(id) == nil {
-		o.killed = append(o.killed, killing{id: id, reason: reason, since: now, due: now.Add(killPatience + wire.MaxTrust + reapGrace)})
+		o.killed = append(o.killed, o.newKilling(id, reason))
 	}
 	o.enforceKills()
 	return true
+}
+
+func (o *Owner) newKilling(id deadlock.TxnID, reason string) killing {
+	return killing{id: id, reason: reason, since: o.now, due: o.now.Add(killPatience + wire.MaxTrust + reapGrace)}
+}
+
+// killAfresh must follow each new record. A client that had no branch of the transaction, as when that waited in a backlog,
+// has said that it knows and has ended nothing. On that word the new locks would go while it trusted them.
+func (o *Owner) killAfresh(id deadlock.TxnID) {
+	if k := o.killing(id); k != nil && k.known {
+		*k = o.newKilling(id, k.reason)
+	}
 }
 
 func (o *Owner) killing(id deadlock.TxnID) *killing {

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,5 +116,21 @@ func TestAKillWaitsOutTheLeaseThatAShardsLastOwnerGave(t *testing.T) {
 	s.runUntil(7*time.Second, 0)
 	if s.holds() || at(s.elapsed) <= trusted {
 		t.Fatalf("after %v: holds %v, trusted for another %v", s.elapsed, s.holds(), trusted.Sub(at(s.elapsed)))
+	}
+}
+
+// A client answers a kill even if the transaction then stands in a backlog, where it is not ended, and asks for locks later.
+func TestAKillThatItsClientDidNotActOnIsToldAgain(t *testing.T) {
+	s := newKillScene(t, serving(t, time.Hour))
+	s.renew(s.id.Seq)
+	s.Receive(s.link, &wire.Request{Op: wire.Op_RELEASE, Txn: s.id.Seq, Id: 2, Epoch: s.shards[0].epoch}, at(0))
+	again := lockKey(1, 1)
+	again.Id, s.in.replies = 3, nil
+	s.Receive(s.link, again, at(0))
+
+	s.runUntil(10*time.Second, 0)
+	told := slices.ContainsFunc(s.in.replies, func(r *wire.Reply) bool { return r.Kind == wire.Kind_KILL })
+	if !told || s.holds() || at(s.elapsed) <= s.trusted {
+		t.Fatalf("after %v: told %v, holds %v, trusted for another %v", s.elapsed, told, s.holds(), s.trusted.Sub(at(s.elapsed)))
 	}
 }

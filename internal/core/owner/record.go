@@ -112,6 +112,7 @@ func (o *Owner) newRecord(c *client, s *shard, txn uint64, locks *locktable.Txn)
 	s.records, c.list = append(s.records, rec), append(c.list, rec)
 	c.records[recordKey(txn, s.number)] = rec
 	c.tally.records.Add(1)
+	o.killAfresh(rec.id())
 	return rec
 }
 
