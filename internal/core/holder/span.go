@@ -187,11 +187,15 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 		if r.op == wire.Op_WITHDRAW {
 			h.letIn(r.branch)
 		}
-	case r == nil && reply.Insists:
-		// The call has returned, so the cycle is a real one. If the part has been given back instead, the owner ignores this.
+	case r == nil:
+		// The call has returned, and the word of that may have been lost. Without it the owner would never ask for a yield.
+		// If it insists, the cycle is a real one and cannot wait. If the part has been given back instead, the owner ignores this.
 		for _, br := range t.branches {
-			if br.shard.number == reply.Shard {
-				br.keep(reply.Id)
+			if br.shard.number != reply.Shard {
+				continue
+			}
+			br.keep(reply.Id)
+			if reply.Insists {
 				out := h.newRequest(wire.Op_KEEP)
 				out.Id = reply.Id
 				h.sendFor(br, out)
