@@ -20,7 +20,9 @@ func (h *hold) firm() claim {
 	}
 	var granted claim
 	for _, q := range h.txn.allowed {
-		if q.table == h.table && (!q.spans || q.done && q.Err == nil || q.kept || q.op == lockAvailable) {
+		if q.table == h.table && q.op == lockAvailable && q.done && q.Err == nil {
+			granted.add(claimOf(setOf(q.Picked), q.mode)) // another call may have a provisional grant of one that it passed over
+		} else if q.table == h.table && (!q.spans || q.done && q.Err == nil || q.kept || q.op == lockAvailable) {
 			granted.add(q.claim())
 		}
 	}
