@@ -90,5 +90,9 @@ It now goes first, and in the simulator such a call takes under 0.6 s where it t
 
 ## What the simulator found
 
+- **Seed 4000090739: a killed transaction's lock could be freed while its client trusted it.** An operator killed a transaction that had only a copy of its record left, from a move that had failed. It was back in a backlog,
+  where its client does not look for it, so the client said that it knew and ended nothing. The owner took that word for the transaction's next record too. A new record now starts the kill afresh.
+- **Seed 1000089930: a yield never came.** The word that a provisional grant was kept had been lost in a move, and was repeated only for a cycle. Now it is repeated whenever the owner shows that it has not heard.
 - **Seed 2000040040: a cycle stood for 2.1 s.** One member's client was dead, and a [heavy move](heavy-moves.md) had given every client 2 s of lease at the new owner. Each now gets its own lease, which is all that it can have been promised.
-- **Seeds 1000003555, 4000019507, 5000009741 and 67735** were the oracle's mistakes. It had looked for a failed call's remains in a lock table that was gone, had held a `LockAvailable` at one silent shard to the rule for calls that span shards, had taken a succession of busy holders for one that was idle, and had not allowed a range for each of five calls of `LockTable` that were out together.
+- **Seeds 1000003555, 4000019507, 5000009741, 67735 and 3000089278** were the oracle's mistakes. It had looked for a failed call's remains in a lock table that was gone, had held a `LockAvailable` at one silent shard to the rule for calls that span shards, had taken a succession of busy holders for one that was idle, had not allowed a range for each of five calls of `LockTable` that were out together, and had taken a key that `LockAvailable` passed over for one that it held.
+- **Seed 1000091035 is open.** A member of a cycle was deaf for 1.6 s and connected again just inside its lease. That range of seeds leaves cycles to the sweep, which did not come in the 0.4 s that were left.
