@@ -190,6 +190,7 @@ We hoped to delete the rule by which a newcomer in a crowd reserves only the key
 
 - A knot comes apart one cycle at a time. After a burst of very many callers at tables that have met no conflict yet, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
 - Each time that the holder of a hot key turns long, or ceases to be, every call in that key's queue is looked at again. On starved machines, where many holders take over 100 ms, that took half of an owner's core with 5,000 in the queues.
+  We tried putting those looks behind all others, and not cutting a gate's permits while calls wait outside. On a busy machine neither showed a gain, in three and seven runs, and neither was committed.
 - With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.
