@@ -13,11 +13,12 @@ import (
 // A Call is a holder.Call that a goroutine can wait for.
 type Call struct {
 	holder.Call
-	done  chan struct{}
-	timer *time.Timer                      // stopped, or nil, unless its caller is waiting
-	txn   *holder.Txn                      // until it is started
-	step  func(*holder.Holder, clock.Time) // to run instead
-	next  *Call                            // in Driver.inbox
+	done    chan struct{}
+	timer   *time.Timer                      // stopped, or nil, unless its caller is waiting
+	txn     *holder.Txn                      // until it is started
+	step    func(*holder.Holder, clock.Time) // to run instead
+	receive func(clock.Time)                 // or this, which needs no closure for each step
+	next    *Call                            // in Driver.inbox
 }
 
 var calls = sync.Pool{New: func() any {

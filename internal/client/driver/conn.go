@@ -51,36 +51,31 @@ func (c *conn) flush(mayYield bool) {
 	}
 }
 
-func (c *conn) read() error {
-	var (
-		reply   wire.Reply
-		message []byte
-		err     error
-	)
-	// It takes one message, and those that arrived with it.
-	receive := func(h *holder.Holder, now clock.Time) {
-		before := len(c.driver.finished)
-		for more := true; more; message, more = c.stream.Next() {
-			reply = wire.Reply{}
-			if err = reply.UnmarshalVT(message); err != nil {
-				return
-			}
-			h.Receive(c.link, c, &reply, now)
-		}
-		c.busy.Store(len(c.driver.finished)-before >= busyBatch)
-		c.linger.Store(reply.LingerNs)
-		c.lingerUntil.Store(int64(now.Add(holder.TickEvery)))
+// read returns when the connection has ended.
+func (c *conn) read() (err error) {
+	if d := c.driver; d.readers != nil {
+		err = d.readers.Join(c.stream, c.receive)
+	} else {
+		err = c.stream.InSteps(d.receive, c.receive)
 	}
-	for first := true; ; first = false {
-		if message, err = c.stream.Read(); err != nil {
-			return fmt.Errorf("the connection broke: %w", err)
-		}
-		c.driver.With(receive)
-		if err != nil {
+	return fmt.Errorf("the connection broke: %w", err)
+}
+
+// receive is a transport.Handler. It takes one message, and those that arrived with it.
+func (c *conn) receive(message []byte, now clock.Time) error {
+	d, reply := c.driver, &c.driver.reply
+	before := len(d.finished)
+	for more := true; more; message, more = c.stream.Next() {
+		*reply = wire.Reply{}
+		if err := reply.UnmarshalVT(message); err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
-		if first {
-			c.driver.answer.Send()
-		}
+		d.holder.Receive(c.link, c, reply, now)
 	}
+	c.busy.Store(len(d.finished)-before >= busyBatch)
+	c.linger.Store(reply.LingerNs)
+	if first := c.lingerUntil.Swap(int64(now.Add(holder.TickEvery))) == 0; first {
+		d.answer.Send()
+	}
+	return nil
 }

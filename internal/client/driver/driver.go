@@ -2,12 +2,12 @@
 //
 //  1. One goroutine at a time has the holder, which is called having the turn. It runs the others' steps along with its own (turn.go).
 //  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write.
-//  3. Each connection has a goroutine that makes it (dial.go) and reads its replies (conn.go).
+//  3. Each connection has a goroutine that makes it (dial.go). One goroutine reads the replies on all of them (conn.go).
 //  4. A holder with nothing to do gets no ticks, so an idle client uses no CPU and sends nothing.
 //  5. A process that one holder cannot keep up with gets several (pool.go).
 //
 // So an uncontended lock involves two goroutines. The caller puts its [Call] in the inbox, takes the turn, runs the holder, writes the
-// request and sleeps. The connection's goroutine reads the reply, takes the turn, runs the holder and wakes the caller.
+// request and sleeps. The reader reads the reply, takes the turn, runs the holder and wakes the caller.
 package driver
 
 import (
@@ -24,6 +24,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/notify"
 )
@@ -45,27 +46,32 @@ type Driver struct {
 	ctx     context.Context // ends when the driver has closed
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	readers *transport.Group // nil with config.Dial, whose caller may want to watch or close its connections
 	kick    notify.Signal
 	busy    notify.Signal // the holder has put work off
 	answer  notify.Signal // a dial has failed, or a node has spoken for the first time
 
 	attempts attempts
 
-	worked atomic.Int64 // how long its turns have taken since the pool last looked
+	worked atomic.Int64 // how long its turns and its reads have taken since the pool last looked
 
 	inbox atomic.Pointer[Call] // newest first
 	taken atomic.Bool          // someone has the turn, and with it the fields below
 
 	holder   *holder.Holder
-	asleep   bool    // no ticks until a kick
-	dirty    []*conn // those that need a flush or a close after the turn
-	finished []*Call // those whose callers are to be woken then
+	reply    wire.Reply // scratch space
+	asleep   bool       // no ticks until a kick
+	dirty    []*conn    // those that need a flush or a close after the turn
+	finished []*Call    // those whose callers are to be woken then
 }
 
 // newDriver returns a Driver that does nothing until tick runs.
 func newDriver(config Config) *Driver {
 	d := &Driver{config: config, kick: notify.New(), busy: notify.New(), answer: notify.New()}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
+	if config.Dial == nil {
+		d.readers = transport.NewGroup(d.receive)
+	}
 	token := make([]byte, wire.TokenLen)
 	_, _ = rand.Read(token) // it never fails
 	seeds := slices.Clone(config.Seeds)
@@ -149,6 +155,9 @@ func (d *Driver) close() {
 		h.Hangup(now)
 	})
 	d.running.Wait()
+	if d.readers != nil {
+		d.readers.Close()
+	}
 }
 
 // env is the Driver as the holder sees it, during a step.

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"cmp"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
@@ -22,6 +23,16 @@ func (d *Driver) With(f func(*holder.Holder, clock.Time)) {
 	c := NewCall()
 	defer c.Free()
 	c.step = f
+	d.submit(c, false)
+	<-c.done
+}
+
+// receive is a transport.Step. One goroutine does all the reading, so that too counts towards the need for another driver.
+func (d *Driver) receive(handleAll func(clock.Time), reading time.Duration) {
+	d.worked.Add(int64(min(reading, longestTurn)))
+	c := NewCall()
+	defer c.Free()
+	c.receive = handleAll
 	d.submit(c, false)
 	<-c.done
 }
@@ -78,12 +89,16 @@ func (d *Driver) runInbox() (now clock.Time) {
 		c.next, oldest, c = oldest, c, c.next
 	}
 	for now = clock.Now(); oldest != nil; {
-		c, t, step := oldest, oldest.txn, oldest.step
-		oldest, c.next, c.txn, c.step = c.next, nil, nil, nil
-		if step != nil {
+		c, t, step, receive := oldest, oldest.txn, oldest.step, oldest.receive
+		oldest, c.next, c.txn, c.step, c.receive = c.next, nil, nil, nil, nil
+		switch {
+		case receive != nil:
+			receive(now)
+			d.finished = append(d.finished, c)
+		case step != nil:
 			step(d.holder, now)
 			d.finished = append(d.finished, c)
-		} else {
+		default:
 			d.holder.Start(t, &c.Call, now)
 		}
 	}

@@ -4,7 +4,8 @@
 //
 //  1. Nothing hands a message to another goroutine. Whoever queues one also writes it, with all others that have been queued.
 //  2. A write never blocks. What the kernel will not take is kept, and [Conn.Unsent] says how much that is (socket.go).
-//  3. A node reads all its connections on one thread, and on more only while that one is behind ([Poller]).
+//  3. A node reads all its connections on one thread, and on more only while that one is behind ([Poller]). A client reads its own
+//     on one goroutine ([Group]).
 //  4. Connections take turns by the time that they have cost, so one that floods delays only itself ([Share]).
 //
 // For example, a node that finds thirty requests in a socket reads them with one system call, queues thirty replies,
@@ -58,6 +59,7 @@ type Conn struct {
 	limit   int
 	version uint8
 	arrived clock.Time // see Waited
+	large   []byte     // what has arrived of a frame that is too big for the read buffer; its capacity is the whole
 
 	mu      sync.Mutex
 	queued  *[]byte // from buffers; nil if there is nothing
@@ -129,6 +131,9 @@ func (c *Conn) AwaitSent() { c.socket.awaitSent() }
 
 // Read blocks for the next message. Its bytes are valid until the next Read or Next.
 func (c *Conn) Read() ([]byte, error) {
+	if c.large != nil {
+		return c.readLarge()
+	}
 	header, err := c.in.Peek(headerLen)
 	if err != nil {
 		return nil, err
@@ -139,9 +144,8 @@ func (c *Conn) Read() ([]byte, error) {
 	}
 	total := headerLen + int(size)
 	if total > readBuffer {
-		frame := make([]byte, total)
-		_, err := io.ReadFull(c.in, frame)
-		return frame[headerLen:], err
+		c.large = make([]byte, 0, total)
+		return c.readLarge()
 	}
 	frame, err := c.in.Peek(total)
 	if err != nil {
@@ -149,6 +153,18 @@ func (c *Conn) Read() ([]byte, error) {
 	}
 	_, _ = c.in.Discard(total)
 	return frame[headerLen:], nil
+}
+
+// readLarge can be called again after a temporary error.
+func (c *Conn) readLarge() ([]byte, error) {
+	frame := c.large
+	n, err := io.ReadFull(c.in, frame[len(frame):cap(frame)])
+	if err != nil {
+		c.large = frame[:len(frame)+n]
+		return nil, err
+	}
+	c.large = nil
+	return frame[headerLen:cap(frame)], nil
 }
 
 func (c *Conn) each(handle func([]byte) error) error {
@@ -189,7 +205,7 @@ func (c *Conn) Stream() net.Conn { return c.stream }
 // Close drops the connection, with whatever is not written yet.
 func (c *Conn) Close() { _ = c.socket.Close() }
 
-// Free is the last thing that the reader does with a connection that it has given to a Poller.
+// Free is the last thing that the reader does with a connection that it has given to a Poller or a Group.
 func (c *Conn) Free() {
 	c.Close()
 	c.AwaitSent()

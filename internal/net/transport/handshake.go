@@ -30,7 +30,7 @@ var (
 // Client opens a link over c, with TLS unless config is nil. When it succeeds the node's process is alive;
 // the node has not yet been told who is calling. It closes c if it fails.
 func Client(ctx context.Context, c net.Conn, config *tls.Config) (*Conn, error) {
-	s := &socket{Conn: c}
+	s := &socket{Conn: c, dialled: true}
 	stream := net.Conn(s)
 	if config != nil {
 		config = config.Clone()

@@ -249,8 +249,10 @@ func (p *Poller) wait(events *events) (n int) {
 }
 
 // poll is wait that never blocks.
-func (p *Poller) poll(events *events) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(events)), uintptr(len(events)), 0, 0, 0)
+func (p *Poller) poll(events *events) int { return pollNow(p.epoll, events[:]) }
+
+func pollNow(epoll int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}

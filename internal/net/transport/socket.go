@@ -11,12 +11,13 @@ import (
 // left to a goroutine. It lies below TLS, which could not resume a write that was cut short.
 type socket struct {
 	net.Conn
-	eager  atomic.Bool
-	unsent atomic.Int64
+	dialled bool // this is the client's end
+	eager   atomic.Bool
+	unsent  atomic.Int64
 
 	mu       sync.Mutex
 	direct   *direct // nil unless the connection is a plain file descriptor
-	file     *file   // not nil once a Poller reads it, in place of Conn
+	file     *file   // not nil once a Poller or a Group reads it, in place of Conn
 	closed   bool
 	pending  []byte
 	draining chan struct{} // not nil while the goroutine runs; closed when it ends
@@ -51,6 +52,9 @@ func (s *socket) Write(b []byte) (int, error) {
 	rest := b
 	if s.draining == nil {
 		if s.file != nil {
+			if s.dialled {
+				s.direct.acks.keepDelayed(uintptr(s.file.fd))
+			}
 			rest = b[tryWrite(uintptr(s.file.fd), b):]
 		} else if s.direct != nil {
 			rest = b[s.direct.write(b):]

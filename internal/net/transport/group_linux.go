@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rowlock/internal/clock"
+)
+
+// A Group reads the connections of one client on a single goroutine, which waits for an epoll of its own as others wait for a socket.
+//
+// With a goroutine for each connection, the Go runtime wakes a thread for each that has a reply, and a wake-up
+// costs more than a reply does. Unlike a Poller it keeps no thread: the process is somebody else's,
+// and on a quiet link the thread that finds a reply can go on to run its caller.
+type Group struct {
+	step    Step
+	epoll   int
+	file    *os.File // the same, in the runtime's hands; nil if the system could not provide one
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	members map[int32]*member // by file descriptor
+
+	ready []*member // belongs to the goroutine
+}
+
+type member struct {
+	conn    *Conn
+	handle  Handler
+	ended   chan error
+	message []byte // the next to be handled, if err is nil
+	err     error  // errDrained between steps
+}
+
+// perStep is how many connections are handled in one step. Each may bring a read buffer's worth of replies.
+const perStep = 8
+
+// NewGroup returns a Group that handles messages only within calls of step.
+func NewGroup(step Step) *Group {
+	g := &Group{step: step, members: map[int32]*member{}}
+	var err error
+	if g.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return g
+	}
+	_ = unix.SetNonblock(g.epoll, true) // or the runtime will not watch it
+	file := os.NewFile(uintptr(g.epoll), "links")
+	if file.SetDeadline(time.Time{}) != nil { // that is how to ask whether it does
+		_ = file.Close()
+		return g
+	}
+	g.file = file
+	g.running.Go(g.run)
+	return g
+}
+
+// Close may be called once every Join has returned.
+func (g *Group) Close() {
+	if g.file != nil {
+		_ = g.file.Close()
+		g.running.Wait()
+	}
+}
+
+// Join has handle called with each message that arrives on c, until that or the connection fails. Then it frees c.
+// It takes the socket away from the net.Conn that c was made from, and closes that.
+func (g *Group) Join(c *Conn, handle Handler) error {
+	if g.file == nil || !c.socket.detach() {
+		return c.InSteps(g.step, handle)
+	}
+	defer c.Free()
+	m, fd := &member{conn: c, handle: handle, ended: make(chan error, 1)}, c.socket.file.fd
+	m.message, m.err = c.Read() // epoll will not announce what c has buffered already
+	if m.err == nil {
+		g.step(m.handleAll, 0)
+	}
+	if m.err != errDrained {
+		return m.err
+	}
+	g.mu.Lock()
+	err := unix.EpollCtl(g.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
+	if err == nil {
+		g.members[int32(fd)] = m
+	}
+	g.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return <-m.ended
+}
+
+func (g *Group) run() {
+	handleAll := func(now clock.Time) {
+		for _, m := range g.ready {
+			m.handleAll(now)
+		}
+	}
+	raw, _ := g.file.SyscallConn() // it fails only for a nil file
+	_ = raw.Read(func(uintptr) (done bool) {
+		for g.findReady(); len(g.ready) > 0; g.findReady() {
+			began := clock.Now()
+			for _, m := range g.ready {
+				m.read()
+			}
+			g.step(handleAll, clock.Now().Sub(began))
+			g.dismissFailed()
+		}
+		return false // wait for more, until the file is closed
+	})
+}
+
+// findReady never blocks. The kernel lets the connections that stay ready take turns.
+func (g *Group) findReady() {
+	var events [perStep]unix.EpollEvent
+	n := pollNow(g.epoll, events[:])
+	clear(g.ready)
+	g.ready = g.ready[:0]
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, e := range events[:n] {
+		g.ready = append(g.ready, g.members[e.Fd])
+	}
+}
+
+// read makes the one system call for this step, and makes it before the step, which others may be waiting for.
+func (m *member) read() {
+	m.conn.socket.file.readable = true
+	m.message, m.err = m.conn.Read()
+	m.conn.socket.file.readable = false
+}
+
+func (m *member) handleAll(now clock.Time) {
+	for m.err == nil {
+		if m.err = m.handle(m.message, now); m.err == nil {
+			m.message, m.err = m.conn.Read()
+		}
+	}
+}
+
+func (g *Group) dismissFailed() {
+	for _, m := range g.ready {
+		if m.err == errDrained {
+			continue
+		}
+		fd := m.conn.socket.file.fd
+		g.mu.Lock()
+		_ = unix.EpollCtl(g.epoll, unix.EPOLL_CTL_DEL, fd, nil)
+		delete(g.members, int32(fd))
+		g.mu.Unlock()
+		m.ended <- m.err
+	}
+}

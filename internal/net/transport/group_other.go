@@ -1,0 +1,15 @@
+//go:build !linux
+
+package transport
+
+// A Group has each connection read by its own goroutine on this system.
+type Group struct{ step Step }
+
+// NewGroup returns a Group that handles messages only within calls of step.
+func NewGroup(step Step) *Group { return &Group{step} }
+
+// Close does nothing.
+func (*Group) Close() {}
+
+// Join is Conn.InSteps.
+func (g *Group) Join(c *Conn, handle Handler) error { return c.InSteps(g.step, handle) }
