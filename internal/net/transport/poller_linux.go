@@ -26,7 +26,6 @@ type Poller struct {
 	parker      *parker
 	running     sync.WaitGroup
 	extra       atomic.Int32 // threads in catchUp
-	haste       int          // rises while messages follow each other closely
 
 	mu      sync.Mutex
 	readers map[int32]*reader // by file descriptor
@@ -221,29 +220,11 @@ func (p *Poller) endTurn(r *reader, took time.Duration, err error) {
 	}
 }
 
-// Waking a thread takes longer than serving a request, and the sender pays for part of it. So while two messages
-// in three come within spinFor of the last, the poller looks for the next one that long before it sleeps.
-// It does not yield meanwhile: whoever took the core would keep it for milliseconds.
-const (
-	spinFor  = 50 * time.Microsecond // about what a wake-up takes
-	maxHaste = 32                    // so some tens of messages decide it, and one pause does not
-)
-
-func (p *Poller) wait(events *events) (n int) {
-	began := clock.Now()
-	for n == 0 && p.haste > maxHaste/2 && runtime.NumCPU() > 1 && clock.Now().Sub(began) < spinFor {
-		n = p.poll(events)
-	}
-	if n == 0 {
-		n = p.parker.park(events)
-	}
+// wait does not spin before it sleeps. That would cost a night a tenth more CPU, and leave its p99 as it is.
+func (p *Poller) wait(events *events) int {
+	n := p.parker.park(events)
 	if n == 0 {
 		n, _ = unix.EpollWait(p.epoll, events[:], -1) // it fails only when a signal interrupts it
-	}
-	if clock.Now().Sub(began) <= spinFor {
-		p.haste = min(p.haste+1, maxHaste)
-	} else {
-		p.haste = max(p.haste-2, 0)
 	}
 	return max(n, 0)
 }
