@@ -4,7 +4,7 @@
 - **Options.** A goroutine for each link; an event loop with a queue; one thread that polls all links; or that thread with a short spin before it sleeps.
 - **Choice.** One polling thread, which spins for 50 µs while messages come that close together.
 - **Deciding number.** A transaction of `night` costs the nodes 66 µs, against 147, and the bystanders' p99 is 2.5 ms, against 3.4.
-- **Status.** The polling thread stands. The single mutex is replaced by [a-nodes-cores](a-nodes-cores.md).
+- **Status.** The polling thread stands. The single mutex is replaced by [a-nodes-cores](a-nodes-cores.md), and [the spin is gone](one-reader.md).
 
 *The code of what lost.* A goroutine for each link is behind a switch in ad333a7, the event loop and the writing threads in 4f66a31, and the client's six variants in 40af650.
 

@@ -67,7 +67,7 @@ func compareCommand() *cobra.Command {
 	f.StringVar(&first, "first", "", "the first version's `binary`, or any other earlier one, to run beside it")
 	f.StringSliceVar(&skip, "skip", nil, "`systems` to leave out, such as postgres-advisory")
 	f.IntVar(&c.Rounds, "rounds", 3, "runs of each system")
-	f.DurationVar(&c.Duration, "duration", 5*time.Second, "length of each run that has none of its own")
+	f.DurationVar(&c.Duration, "duration", 3*time.Second, "length of each run that has none of its own")
 	f.StringVar(&c.ServerCores, "server-cores", servers, "as for rowlock bench")
 	f.StringVar(&c.GeneratorCores, "generator-cores", generator, "as for rowlock bench")
 	f.BoolVar(&c.KeepAwake, "keep-awake", servers != "", "as for rowlock bench")

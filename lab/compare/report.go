@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"rowlock/lab/bench"
@@ -40,7 +41,7 @@ func (s Suite) Report(w io.Writer, rounds Rounds) {
 	defer table.Flush()
 	for _, t := range s.trials {
 		systems := rounds.systems(t)
-		fmt.Fprintf(table, "\n%s: bench %s\n", t.name, t.args)
+		fmt.Fprintf(table, "\n%s: bench %s\n", t.name, strings.Replace(t.args, unpinned, "", 1))
 		for _, system := range systems {
 			fmt.Fprintf(table, "\t%s", system)
 		}

@@ -35,6 +35,9 @@ type target struct {
 }
 
 const (
+	// The main job is measured as anyone would run it, on all the cores.
+	unpinned = " --server-cores= --generator-cores= --keep-awake=false"
+
 	latency    = "bystander_p50_us bystander_p99_us bystander_p999_us worst_second_p99_us lateness_p99_us call_p50_us call_p99_us in_owner_p50_us in_owner_p99_us server_cpu_per_txn_us client_cpu_per_txn_us failed"
 	throughput = "txn_per_s bystander_p99_us server_cores server_cpu_per_txn_us client_cores failed"
 	bulk       = "lock_s release_us entries_retained server_cpu_s server_rss_growth_mib client_rss_growth_mib"
@@ -45,8 +48,8 @@ const (
 // Suites are all that can be run. The first Standard of them give the figures of docs/performance.md.
 var Suites = []Suite{
 	{"night", []trial{
-		{name: "night", systems: "rowlock first baseline echo", args: "night --no-day --duration 20s", shown: latency + " peak_lock_memory_mib server_peak_rss_mib"},
-		{name: "day", systems: "rowlock", args: "day --duration 20s", shown: latency},
+		{name: "night", systems: "rowlock first baseline echo", args: "night --no-day --duration 15s" + unpinned, shown: latency + " peak_lock_memory_mib server_peak_rss_mib"},
+		{name: "day", systems: "rowlock", args: "day --duration 15s" + unpinned, shown: latency},
 	}, []target{
 		{what: "p99 over the day's", figure: "night/rowlock/bystander_p99_us", over: "day/rowlock/bystander_p99_us", atMost: 1.25},
 		{what: "p99 over the echo's", figure: "night/rowlock/bystander_p99_us", over: "night/echo/bystander_p99_us", atMost: 2},
@@ -56,13 +59,13 @@ var Suites = []Suite{
 		{what: "failed transactions", figure: "night/rowlock/failed"},
 	}},
 	{"rough-night", []trial{
-		{name: "rough-night", systems: "rowlock first baseline", args: "rough-night --duration 20s", seconds: 20,
+		{name: "rough-night", systems: "rowlock first baseline", args: "rough-night --duration 20s" + unpinned, seconds: 20,
 			shown: "elsewhere_p99_us elsewhere_worst_second_p99_us elsewhere_failed elsewhere_percent bystander_p99_us worst_second_p99_us stall_s yields_per_1000 bystander_failed failed"},
 	}, []target{
 		{what: "failed transactions", figure: "rough-night/rowlock/failed"},
 	}},
 	{"convoy", []trial{
-		{name: "convoy", systems: "rowlock first baseline", args: "convoy --no-day --fault-at 3s --stall 12s --duration 17s",
+		{name: "convoy", systems: "rowlock first baseline", args: "convoy --no-day --fault-at 3s --stall 12s --duration 17s" + unpinned,
 			shown: "during_p99_us before_p99_us after_worst_second_p99_us waiters waiters_done_s bystander_failed waiter_failed"},
 	}, []target{
 		{what: "p99 while the waiters wait, over that before", figure: "convoy/rowlock/during_p99_us", over: "convoy/rowlock/before_p99_us", atMost: 2},
@@ -200,7 +203,7 @@ func series(name, systems, args, shown string, values ...int) (trials []trial) {
 // It is taken over the second half of a run, since a jam takes time to form.
 func callersSuite(name, workload string) Suite {
 	const rate = "/rowlock/second_half_txn_per_s"
-	s := Suite{Name: name, trials: series(workload, "rowlock first baseline", workload+" --duration 10s --warmup 500ms --callers",
+	s := Suite{Name: name, trials: series(workload, "rowlock first baseline", workload+unpinned+" --duration 10s --warmup 500ms --callers",
 		"second_half_txn_per_s txn_per_s longest_call_us failed", 100, 1000, 10_000, 100_000)}
 	fewer := s.trials[0].name + rate
 	for _, t := range s.trials[1:] {
