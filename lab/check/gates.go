@@ -13,9 +13,12 @@ import (
 // wait at once, and a burst 16 transactions. The sharded tables of one shard count as one, and there it takes a quarter of that.
 const (
 	leastJam, leastBurst = 8, 16
-	// A table stays wary of newcomers until that crowd has finished (rule 4), for only those who finish give it permits.
+	// A table may stay wary of newcomers until that crowd has finished (rule 4), since most permits come from those who finish.
 	// jamMemory is how much longer it may take to let in those that it has kept outside, a few at a time.
 	jamMemory = time.Second
+	// longestStay is for how long after a crowd its last members can explain a wait. The owner's clock gives permits too, at least
+	// every 5 s. Without this bound, a settlement that had once seen a crowd would excuse every first call until it ended.
+	longestStay = 10 * time.Second
 )
 
 // gates know how crowded each table has been.
@@ -39,25 +42,28 @@ type gate struct {
 // A level is a count, and what is left of the last crowd that made it high enough to explain a wait.
 type level struct {
 	count, high     int
-	newest, staying int        // which arrival was the last of that crowd, and how many of them are still present
-	wasHigh         clock.Time // or when one of them last left
+	newest, staying int // which arrival was the last of that crowd, and how many of them are still present
+	wasHigh         clock.Time
+	lastLeft        clock.Time // when one of them did, if that is later
 }
 
 // note must come before l's count is lowered, if those that it counts are evidence.
 func (g *gate) note(l *level, now clock.Time) {
 	if l.count >= l.high {
-		l.wasHigh, l.newest, l.staying = max(l.wasHigh, now), g.arrivals, g.present.count
+		l.wasHigh, l.lastLeft = max(l.wasHigh, now), max(l.lastLeft, now)
+		l.newest, l.staying = g.arrivals, g.present.count
 	}
 }
 
 func (l *level) noteLeaving(arrival int, now clock.Time) {
 	if arrival <= l.newest {
-		l.wasHigh, l.staying = max(l.wasHigh, now), l.staying-1
+		l.lastLeft, l.staying = max(l.lastLeft, now), l.staying-1
 	}
 }
 
-func (l *level) highSince(t clock.Time) bool {
-	return l.count >= l.high || l.staying > 0 || l.wasHigh > t
+// highSince reports whether l has been high since t. So it has if some of a crowd have been there since, which formed at most stay before.
+func (l *level) highSince(t clock.Time, stay time.Duration) bool {
+	return l.count >= l.high || (l.staying > 0 || l.lastLeft > t) && l.wasHigh > t.Add(-stay)
 }
 
 // A visit is a transaction's at one gate.
@@ -195,9 +201,12 @@ func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 	if !k.opening || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
-	since := k.asked.Add(-jamMemory)
+	since, stay := k.asked.Add(-jamMemory), longestStay
+	if c.config.Strict {
+		stay = 0 // only a starved machine has been seen to need any, and an audit needs idle cores
+	}
 	c.gates.of(k.ask, func(g *gate) {
-		crowded = crowded || g.waiting.highSince(since) || g.present.highSince(since) && !k.overtaken
+		crowded = crowded || g.waiting.highSince(since, stay) || g.present.highSince(since, stay) && !k.overtaken
 	})
 	return crowded
 }

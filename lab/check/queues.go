@@ -123,10 +123,11 @@ func (c *Checker) firstInTheWay(k *call) *claim {
 	return nil
 }
 
-// leftNothing reports whether k met a conflict, or yielded with an answer from its owner.
+// leftNothing reports whether k met a conflict, or yielded with an answer from its owner. A strict history expects that of ErrLimit too.
 func (c *Checker) leftNothing(k *call) bool {
 	wait := period{k.asked, k.answer.At.Latest}
-	answered := k.answer.Outcome == history.Conflict || k.answer.Outcome == history.Yield && c.ownerAnswered(k, wait)
+	refused := k.answer.Outcome == history.Conflict || k.answer.Outcome == history.Limit && c.config.Strict
+	answered := refused || k.answer.Outcome == history.Yield && c.ownerAnswered(k, wait)
 	return answered && !c.faultNear(wait, stallLimit) && wait.to > c.now.Add(-linger/2) // faults are forgotten
 }
 

@@ -44,7 +44,7 @@ func (c *Checker) judgeVictim(k *call) {
 				}
 			}
 			c.violate(RealVictim, fmt.Sprintf("%v was aborted, but was on no possible cycle of two or more", t.id), proof...)
-		} else if told := k.answer.More(); told.Cycle != nil && !isPossible(t, told.Cycle, told.Unlisted, wait.to) {
+		} else if told := k.answer.More(); (told.Cycle != nil || c.config.Strict) && !isPossible(t, told.Cycle, told.Unlisted, wait.to) {
 			c.violate(RealVictim, fmt.Sprintf("the cycle that %v was told of cannot have stood", t.id), k.ask, k.answer)
 		}
 		c.countVictim(k, ring)
