@@ -36,6 +36,7 @@ type Reference struct {
 	name     string
 	driftPPM int64
 	read     func() (clock.Time, error)
+	local    func() clock.Time // the clock of this process that events are stamped by
 }
 
 // measure reads the reference between two readings of the local clock, which bounds the offset whatever the delays were.
@@ -50,9 +51,13 @@ func (r *Reference) measure(now func() clock.Time) (offset, error) {
 }
 
 // ThisMachine is the reference for processes that all run here: the kernel's monotonic clock.
+//
+// Events are stamped by Go's clock, which is that one too. clock.Now will not do: it can step forward by up to a millisecond when it
+// corrects itself, and until the next tick a Release would then seem to come after the grant that it caused.
 func ThisMachine() *Reference {
 	host, _ := os.Hostname()
-	return &Reference{name: "machine " + host, read: machineTime}
+	start := time.Now()
+	return &Reference{name: "machine " + host, read: machineTime, local: func() clock.Time { return clock.Time(time.Since(start)) }}
 }
 
 func machineTime() (clock.Time, error) {
@@ -97,7 +102,7 @@ func Remote(conn net.Conn, patience time.Duration) (*Reference, error) {
 		return t, err
 	}
 	// NTP slews a monotonic clock by up to 500 ppm, and the two may be slewed apart.
-	return &Reference{name: fmt.Sprintf("remote %x", name), driftPPM: 1000, read: read}, nil
+	return &Reference{name: fmt.Sprintf("remote %x", name), driftPPM: 1000, read: read, local: clock.Now}, nil
 }
 
 func ping(conn net.Conn) (name uint64, t clock.Time, err error) {

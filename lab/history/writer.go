@@ -30,7 +30,7 @@ type Writer struct {
 
 // Create starts a history at path, which should end in Suffix.
 func Create(path string, s Settings, reference *Reference) (*Writer, error) {
-	return create(path, s, reference, clock.Now)
+	return create(path, s, reference, reference.local)
 }
 
 func create(path string, s Settings, reference *Reference, now func() clock.Time) (*Writer, error) {
@@ -60,7 +60,7 @@ func create(path string, s Settings, reference *Reference, now func() clock.Time
 // Add records e as happening now. An error is kept for Close, and ends the history.
 func (w *Writer) Add(e *Event) { w.AddSince(e, 0) }
 
-// AddSince also sets how long ago the call or the scene that e describes began.
+// AddSince also sets how long ago the call or the scene that e describes began, by clock.Now.
 func (w *Writer) AddSince(e *Event, called clock.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -69,7 +69,8 @@ func (w *Writer) AddSince(e *Event, called clock.Time) {
 	}
 	now := w.now()
 	if called != 0 {
-		e.Ago = now.Sub(called) + w.codec.offset.drift(now.Sub(called))
+		ago := clock.Now().Sub(called) // read after now, so that the beginning is never put too late
+		e.Ago = ago + w.codec.offset.drift(ago)
 	}
 	w.buf = w.codec.append(w.buf[:0], now, e)
 	w.err = w.out.record(w.buf)
@@ -80,13 +81,13 @@ func (w *Writer) AddSince(e *Event, called clock.Time) {
 func (w *Writer) WatchStarvation() {
 	w.ticking.Go(func() {
 		for {
-			from := w.now()
+			from := clock.Now()
 			select {
 			case <-w.stop:
 				return
 			case <-time.After(TickEvery / 20):
 			}
-			if w.now().Sub(from) > TickEvery {
+			if clock.Now().Sub(from) > TickEvery {
 				w.AddSince(&Event{Kind: Starved}, from)
 			}
 		}
