@@ -113,6 +113,22 @@ They showed while fault tests were run many times on a busy machine, and each wa
   The first cure, e3068cd, added the declared stalls to that time, which was too little for the later one. Now the second counts from when the last of that crowd has left, which is what rule 4 says. In four histories that leaves at most 1% fewer calls as evidence.
 - **A short answer from `LockAvailable`.** Rule 2 lets a fault end it between two rounds, and the scene "skip locked" did not, in either audit. That one answer is now excused under a fault.
 
+## A second reading
+
+A second reader, who had written none of this, compared the scenes, faults, limits and excuses of the two audits, and showed both of them eight of the bugs above. Both caught all eight.
+The scenes and their limits are the same. But the claim that nothing was lost did not quite hold: the checker that remained was looser in three places, and is now as strict in an audit as the removed one was.
+
+- **A victim's error without its cycle** (rule 15) passed. The new bug `no-cycle-told` was caught only by the removed audit, and is now caught by both. So is the reader's other bug, `try-is-a-victim`.
+- **A call that failed with `ErrLimit`** still explained another's wait for its keys, though it must leave nothing.
+- **One member of a crowd that stayed**, such as a settlement, excused every wait of a first call in its table for as long as it ran. An audit again allows only a second after the crowd.
+  Other runs allow its last members 10 s, where the two false alarms above needed 1.2 and 3.8.
+
+With those changes an audit of 783,000 transactions under faults had no alarm. Two differences remain. A `TryLock` that is refused near a fault need not have left nothing,
+and a retry after a yield that times out is not taken to have been blocked. The scenes check both when no fault is near.
+
+The reading also met a sixth false alarm, of a double grant by 160 µs. `clock.Now` had corrected itself by 495 µs in one client, whose events were placed that much late until its next tick.
+On one machine, events are now stamped by Go's own clock. On separate machines, and in the earlier release's client of the upgrade test, this can still happen: two successive ticks of that file then disagree.
+
 ## One side
 
 The checker used to [divide a history](a-faster-checker.md) at key zero, for two cores. A table lock covers both sides, so that could not stay, and the prefetching and the huge pages went with it.
