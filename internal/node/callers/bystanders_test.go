@@ -34,6 +34,7 @@ import (
 var (
 	offendFor  = flag.Duration("offend-for", 0, "commit each offence for this long, not 3 s, and also compare the bystanders' p99 with that before")
 	lockMemory = flag.Int64("lock-memory", 64<<20, "of the node that is offended, in bytes")
+	workRate   = flag.Int("bystander-rate", 200, "transactions a second, in each of their three ways")
 	nodeCores  = flag.String("node-cores", "", "run the node on these cores, as taskset lists them")
 	otherCores = flag.String("offender-cores", "", "likewise for the offender")
 )
@@ -255,7 +256,7 @@ func (b *bystanders) hold() (stillHeld func()) {
 	}
 }
 
-// work begins 200 short transactions a second in each way, and scrapes the metrics and closes rings meanwhile. It returns the p99 of each way.
+// work begins short transactions in each way, and scrapes the metrics and closes rings meanwhile. It returns the p99 of each way.
 func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 	ways := map[string]func(context.Context, int64) error{"Go": func(ctx context.Context, key int64) error {
 		txn := b.native.Begin()
@@ -278,7 +279,7 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 	var running sync.WaitGroup
 	var mu sync.Mutex
 	var slowestRing time.Duration
-	times, failures, ticks := map[string][]time.Duration{}, map[string][]error{}, time.Tick(5*time.Millisecond)
+	times, failures, ticks := map[string][]time.Duration{}, map[string][]error{}, time.Tick(time.Second/time.Duration(*workRate))
 	for tick, end := int64(0), time.Now().Add(duration); (<-ticks).Before(end); tick++ {
 		if tick%100 == 0 {
 			running.Go(func() { b.scrape() })

@@ -32,7 +32,7 @@ type queue struct {
 	had      time.Duration
 	level    time.Duration // what the child that was chosen last had had by then
 	children []*queue
-	requests []chan struct{} // only in a connection's
+	requests []chan clock.Time // only in a connection's
 }
 
 func (q *queue) empty() bool { return len(q.children)+len(q.requests) == 0 }
@@ -45,7 +45,7 @@ func (q *queue) join(child *queue) {
 }
 
 // next removes the request whose turn it is. q must not be empty.
-func (q *queue) next() (request chan struct{}) {
+func (q *queue) next() (request chan clock.Time) {
 	if len(q.requests) > 0 {
 		request, q.requests = q.requests[0], q.requests[1:]
 		return request
@@ -69,8 +69,9 @@ func (c *Charge) TakeTurn() {
 	if t.free > 0 {
 		t.free--
 		t.mu.Unlock()
+		c.turnBegan = clock.Now()
 	} else {
-		granted := make(chan struct{})
+		granted := make(chan clock.Time, 1)
 		t.callers.join(&a.caller.queue)
 		a.caller.queue.join(&a.queue)
 		a.queue.requests = append(a.queue.requests, granted)
@@ -79,15 +80,21 @@ func (c *Charge) TakeTurn() {
 		if crowds {
 			a.pool.offenders.note(a, slowed)
 		}
-		<-granted
+		// The turn counts from when it was passed on, not from when this goroutine runs. On busy cores that is most of a short
+		// turn, and a flood of those would otherwise get dozens for each of an honest caller's.
+		c.turnBegan = <-granted
 	}
-	c.turnBegan = clock.Now()
 	if t.oneCore && c.turnBegan.Sub(t.yielded) >= transport.YieldEvery {
+		paused := clock.Now()
 		transport.YieldToNetwork()
-		c.turnBegan = clock.Now()
-		t.yielded = c.turnBegan
+		t.yielded = clock.Now()
+		c.turnBegan = c.turnBegan.Add(t.yielded.Sub(paused))
 	}
 }
+
+// longestTurn bounds what one is held against its caller, since it may have met a collection or a pause of the process.
+// It is about what the largest request takes to decode.
+const longestTurn = 50 * time.Millisecond
 
 // crowd is how many of a caller's connections must wait for a turn before that is worth telling an operator.
 const crowd = 64
@@ -97,7 +104,8 @@ func (c *Charge) EndTurn() {
 	if c.turnBegan == 0 {
 		return
 	}
-	a, t, took := c.account, c.account.pool.turns, clock.Now().Sub(c.turnBegan)
+	a, t, now := c.account, c.account.pool.turns, clock.Now()
+	took := min(now.Sub(c.turnBegan), longestTurn)
 	c.turnBegan = 0
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -107,5 +115,5 @@ func (c *Charge) EndTurn() {
 	}
 	a.caller.queue.had += took
 	a.queue.had += took
-	close(t.callers.next())
+	t.callers.next() <- now
 }
