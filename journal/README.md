@@ -13,7 +13,7 @@ Read [the architecture](../docs/architecture.md) first. Then these ten, in this 
 2. [yielding](yielding.md) and [jams](jams.md): why a bystander does not wait for a settlement, or for a crowd.
 3. [finding-cycles](finding-cycles.md): why there is no central detector of deadlocks.
 4. [leases-on-the-link](leases-on-the-link.md) and [leases-from-memory](leases-from-memory.md): why a lock is never held twice, and a failover is quick.
-5. [credit](credit.md): what happens under more load than a node can serve.
+5. [credit](credit.md) and [credit-by-wait](credit-by-wait.md): what happens under more load than a node can serve.
 6. [simulator](simulator.md) and [missing-a-lost-lock](missing-a-lost-lock.md): how all that is checked, and how the checks once missed a bug.
 
 ## Why several machines
@@ -105,7 +105,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
 | [backlogs-by-age](backlogs-by-age.md) | oldest work first, at one and a half times its pace; the failover runs and the soaks |
 | [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
-| [credit](credit.md) | the owner says how much may be sent, and when it is overloaded |
+| [credit](credit.md) | the owner says how much may be sent; replaced: one pool for all links |
+| [credit-by-wait](credit-by-wait.md) | links are read fairly, and each one's credit follows its own wait |
 | [fewer-frames](fewer-frames.md) | one release for a node; answers do not wait for a ride |
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
@@ -122,6 +123,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [protocol-versions](protocol-versions.md) | each side names a range, and a node that fits nowhere stays out |
 | [trust-model](trust-model.md) | who may do what |
 | [callers](callers.md) | charge everything to its caller, and take back what waits for it |
+| [attacking-the-callers](attacking-the-callers.md) | a second attacker: full memory, small nodes, forged messages |
 | [words-and-constants](words-and-constants.md) | the field's words, times derived from the contract, and what has grown |
 | **Checking** | |
 | [simulator](simulator.md) | an oracle that sees everything |

@@ -4,7 +4,7 @@
 - **Options.** A quota for each address and each kind of thing, as before; the limits of `net/http` alone; or one pool in which whatever waits for a caller can be taken back.
 - **Choice.** The pool, charged to certificates, with fair turns on the cores. `go doc ./internal/node/callers` has the rule, and [trust.md](../docs/trust.md) its limits.
 - **Deciding number.** With answers left unread, a node grew to 2,006 MiB within seconds and every holder lost its lock. Now it stays at 142 MiB for a minute, and nobody loses one.
-- **Status.** It stands.
+- **Status.** It stands. [A second independent test](attacking-the-callers.md) found five more defects, and has the later figures. Links are now read as [credit-by-wait](credit-by-wait.md) says.
 
 *The code of what lost.* The quotas are in 3df8beb. The limits of `net/http` alone were not built.
 
@@ -78,9 +78,9 @@ nothing and freed nobody's lock: some millions on links, and 37 million straight
 Watches could also take the lock memory that is kept for links, and those of closed links kept their turns. The first fix for one of the lists weeded it in one go,
 and the simulator's meter caught that as too long a step.
 
-What is still missed is in [trust.md](../docs/trust.md#what-is-not-prevented). The others' p99 was 8 to 130 ms under most floods on links, 214 ms when 200 links claimed that they were short of credit,
+These were still missed then. The others' p99 was 8 to 130 ms under most floods on links, 214 ms when 200 links claimed that they were short of credit,
 and 410 to 640 ms under costly requests, with 35 to 55% of their transactions refused. The likely cause is that one caller may have 131 ms of each round,
-and that the time which it takes without spending credit shrinks everyone's. Credit by certificate would be the thing to try.
+and that the time which it takes without spending credit shrinks everyone's. [Credit for each link](credit-by-wait.md) has since mended that.
 
 ## What it costs
 

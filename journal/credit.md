@@ -4,11 +4,11 @@
 - **Options.** Keep those windows; use a fixed one; or let the owner say in each reply how much may be sent.
 - **Choice.** Credit. The owner sizes one pool from its own idle time and its own count of calls, and says when it is overloaded. One function refuses, and only on that word.
 - **Deciding number.** 200 clients near the limit of one core: a p99 of 38 to 72 ms and none refused, against 138 to 713 ms and some refused in one run of three.
-- **Status.** It stands. **The rate at twice the peak is no better than it was**, and far from the 0.9 that was the aim. **The flood with breaks still fails half its runs.**
+- **Status.** Credit stands. Its one pool, sized from idle time, is replaced by [credit for each link](credit-by-wait.md), which also has the later figures for overload and for the flood with breaks.
 
 *The code of what lost.* The clients' windows are in f1a230e. The fixed window has no commit.
 
-`owner/credit.go` and `holder/credit.go` have the rules. The windows are at f1a230e, and [overload.md](overload.md) tells their story. Credit came in bd37db1.
+At 4a4d989, `owner/credit.go` and `holder/credit.go` have these rules. The windows are at f1a230e, and [overload.md](overload.md) tells their story. Credit came in bd37db1.
 A fixed window is `owner.Link.MostCredit` with the pool ignored: one line in `giveCredit`, which was never committed.
 
 ## Figures
@@ -81,7 +81,7 @@ It is [the same check](checking-the-promises.md#an-overloaded-owner), which had 
 | b09df69 | 16, two at once | 12 | 0 | **6 runs**, up to 3.2 s | 0 |
 | b09df69, on a busy machine | 6, two at once | 8 | 0 | **4 runs**, up to 2.3 s | 0 |
 
-**So it still fails half the time, but no longer by lost leases.** In one of the last eight, 32 calls were also given up as "does not answer".
+**So it still failed half the time, but no longer by lost leases.** [It now passes](credit-by-wait.md#the-flood-with-breaks). In one of the last eight, 32 calls were also given up as "does not answer".
 
 We traced only the cycle of 2.06 s. It closed 0.1 s before one member's process was cut off for 0.9 s, and the other's was cut off 0.1 s after that ended. A starved owner does not always find a cycle in such a gap.
 Others may have been hidden at the gate, where a call waits for 0.5 s, or for up to 1.25 s across a break. Sending its edges ahead of it was not tried.
