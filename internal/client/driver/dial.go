@@ -15,17 +15,22 @@ import (
 )
 
 // The holder asks for another attempt every 80 ms until one succeeds, because TCP takes a second to send a lost SYN again.
-// But an attempt that has reached the node costs it a handshake, about a millisecond with TLS. A thousand clients that
-// began together would each add to its queue faster than it drains, for ever. So the driver keeps two rules:
+// But an attempt that reaches the node costs it ten packets, and about a millisecond with TLS. Hundreds of clients that find
+// it slow would add to its queue faster than it drains, for ever. So the driver keeps three rules. The first two are waived
+// while the client's lease there may still be saved, when every moment counts.
 //
-//  1. While the node has accepted an attempt and has yet to answer it, the next waits for handshakePatience.
-//     That does not go for a node at which the client may still have locks, where every moment counts against their lease.
-//  2. Once an attempt succeeds the others are given up.
+//  1. Each attempt that is still under way doubles the wait for the next. Once the node's kernel has accepted one,
+//     that wait is at least handshakePatience.
+//  2. A connection that was slow to make will be slow to answer. It is given patiencePerHandshake times as long before
+//     another is tried, or each would be replaced before the node had read anything from it.
+//  3. Once an attempt succeeds the others are given up.
 const (
 	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
 	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
 	// An attempt that is given up loses its place in the node's queue, so this is long enough for several thousand to go first.
 	handshakeTimeout = 10 * time.Second
+	// A new connection needs a round trip for its HELLO and one for the requests that go again, while the queue may double.
+	patiencePerHandshake = 4
 )
 
 var errNeedless = errors.New("another attempt has succeeded")
@@ -39,16 +44,15 @@ type attempts struct {
 type target struct {
 	pending  map[*attempt]struct{}
 	open     int        // connections
-	hurryEnd clock.Time // until when locks may outlive the last of those
+	trialEnd clock.Time // until when rule 2 spares the latest of those
 }
 
 // idle reports whether t is as good as new.
-func (t *target) idle(now clock.Time) bool {
-	return len(t.pending) == 0 && t.open == 0 && now >= t.hurryEnd
-}
+func (t *target) idle() bool { return len(t.pending) == 0 && t.open == 0 }
 
 type attempt struct {
 	cancel   context.CancelCauseFunc
+	began    clock.Time
 	accepted clock.Time // 0 until the node's kernel has answered
 }
 
@@ -60,22 +64,22 @@ func (a *attempts) with(addr string, f func(*target)) {
 	}
 	if a.byAddr[addr] == nil {
 		// Nodes may get a new address with every restart.
-		now := clock.Now()
-		maps.DeleteFunc(a.byAddr, func(_ string, t *target) bool { return t.idle(now) })
+		maps.DeleteFunc(a.byAddr, func(_ string, t *target) bool { return t.idle() })
 		a.byAddr[addr] = &target{pending: map[*attempt]struct{}{}}
 	}
 	f(a.byAddr[addr])
 }
 
-// inQueue reports whether rule 1 holds back another attempt.
+// inQueue reports whether rule 1 or 2 holds back another attempt.
 func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 	a.with(addr, func(t *target) {
-		if t.open > 0 || now < t.hurryEnd {
-			return
-		}
+		queued = t.open > 0 && now < t.trialEnd
+		oldest, latest := now, clock.Time(0)
 		for p := range t.pending {
+			oldest, latest = min(oldest, p.began), max(latest, p.began)
 			queued = queued || p.accepted != 0 && now.Sub(p.accepted) < handshakePatience
 		}
+		queued = queued || now.Sub(latest) < latest.Sub(oldest)
 	})
 	return queued
 }
@@ -97,20 +101,21 @@ func (d *Driver) connect(addr string) {
 		}
 	})
 	if c.link != nil {
-		d.attempts.with(addr, func(t *target) { t.open++ })
+		trial := min(patiencePerHandshake*time.Since(began), handshakeTimeout)
+		d.attempts.with(addr, func(t *target) { t.open, t.trialEnd = t.open+1, clock.Now().Add(trial) })
 		err = c.read()
-		d.attempts.with(addr, func(t *target) { t.open, t.hurryEnd = t.open-1, clock.Now().Add(d.config.Lease) })
+		d.attempts.with(addr, func(t *target) { t.open-- })
 		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 	} else if err == nil {
 		stream.Close()
 	}
 }
 
-// attempt is open under rule 2.
+// attempt is open under rule 3.
 func (d *Driver) attempt(addr string) (*transport.Conn, error) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	defer cancel(nil)
-	own := &attempt{cancel: cancel}
+	own := &attempt{cancel: cancel, began: clock.Now()}
 	d.attempts.with(addr, func(t *target) { t.pending[own] = struct{}{} })
 	stream, err := d.open(ctx, addr, func() { d.attempts.with(addr, func(*target) { own.accepted = clock.Now() }) })
 	d.attempts.with(addr, func(t *target) {

@@ -48,10 +48,6 @@ func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
 	if d.attempts.inQueue(addr, clock.Now().Add(handshakePatience)) {
 		t.Error("it would never dial again, though the connection may be dead")
 	}
-	d.attempts.with(addr, func(t *target) { t.hurryEnd = soon + 1 })
-	if d.attempts.inQueue(addr, soon) {
-		t.Error("it would wait while a lease runs out")
-	}
 
 	_, _, newer := queue()
 	if _, err := transport.NewIncoming(node).Link(unread{node, io.MultiReader(bytes.NewReader(first), node)}); err != nil {
@@ -62,16 +58,41 @@ func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
 	}
 }
 
+func TestAttemptsThatAreUnderWayDoubleTheWaitForTheNext(t *testing.T) {
+	var a attempts
+	var began []time.Duration
+	for since := time.Duration(0); since < connectTimeout; since += 100 * time.Millisecond {
+		if now := clock.Time(time.Hour).Add(since); !a.inQueue("node:1", now) {
+			a.with("node:1", func(t *target) { t.pending[&attempt{began: now}] = struct{}{} })
+			began = append(began, since/time.Millisecond)
+		}
+	}
+	if want := []time.Duration{0, 100, 200, 400, 800, 1600}; !slices.Equal(began, want) {
+		t.Errorf("attempts began after %d ms, and should have after %d", began, want)
+	}
+}
+
+// A node whose queue is a second long would otherwise see each connection replaced before it had read anything from it.
+func TestAConnectionThatWasSlowToMakeIsSparedOnlyWhileItIsOpen(t *testing.T) {
+	var a attempts
+	const now = clock.Time(time.Hour)
+	a.with("node:1", func(t *target) { t.open, t.trialEnd = 1, now+1 })
+	during, after := a.inQueue("node:1", now), a.inQueue("node:1", now+1)
+	a.with("node:1", func(t *target) { t.open = 0 })
+	if closed := a.inQueue("node:1", now); !during || after || closed {
+		t.Errorf("held back during its trial: %v; after it: %v; once it had closed: %v", during, after, closed)
+	}
+}
+
 func TestAddressesThatAreOutOfUseAreForgotten(t *testing.T) {
 	d := newDriver(Config{Dial: func(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") }})
 	defer d.cancel()
 	d.attempts.with("connected", func(t *target) { t.open++ })
 	d.attempts.with("dialled", func(t *target) { t.pending[new(attempt)] = struct{}{} })
-	d.attempts.with("leased", func(t *target) { t.hurryEnd = clock.Now().Add(time.Hour) })
 	for port := range 100 {
 		_, _ = d.attempt(fmt.Sprint("node:", port))
 	}
-	if got, want := slices.Sorted(maps.Keys(d.attempts.byAddr)), []string{"connected", "dialled", "leased", "node:99"}; !slices.Equal(got, want) {
+	if got, want := slices.Sorted(maps.Keys(d.attempts.byAddr)), []string{"connected", "dialled", "node:99"}; !slices.Equal(got, want) {
 		t.Errorf("it remembers %v, and should remember %v", got, want)
 	}
 }

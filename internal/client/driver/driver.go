@@ -168,7 +168,8 @@ func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.
 func (e *env) Ended(t *holder.Txn) { e.config.Ended(t) }
 
 func (e *env) Dial(addr string) {
-	if e.ctx.Err() == nil && !e.attempts.inQueue(addr, clock.Now()) {
+	mayDial := e.holder.MaySaveLease(addr) || !e.attempts.inQueue(addr, clock.Now())
+	if mayDial && e.ctx.Err() == nil {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
 	}
 }

@@ -29,8 +29,23 @@ func (l *Link) needsDial(now clock.Time) bool {
 	if l.conn == nil {
 		return true
 	}
-	longSilent, catchingUp := l.silent(now) && now.Sub(l.owedSince) > dialAfter, now.Sub(l.advanced) <= wire.LongAfter
-	return longSilent && !catchingUp
+	longSilent := l.silent(now) && now.Sub(l.owedSince) > dialAfter
+	return longSilent && !l.catchingUp(now)
+}
+
+// catchingUp reports whether late replies keep coming. Those to requests from before the silence may be all that a break
+// has left on the way back. One to a later request shows that the connection works, though a thin link has few to show.
+func (l *Link) catchingUp(now clock.Time) bool {
+	if l.echo > l.owedSince {
+		return now.Sub(l.advanced) <= dialAfter
+	}
+	return now.Sub(l.advanced) <= wire.LongAfter
+}
+
+// MaySaveLease reports whether the node at addr has answered a request of the last lease. If not, there is no hurry to reach it.
+func (h *Holder) MaySaveLease(addr string) bool {
+	l := h.links[addr]
+	return l != nil && l.echo != 0 && h.now.Sub(l.echo) < h.config.Lease
 }
 
 func (h *Holder) dial(l *Link) {
