@@ -110,6 +110,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [fewer-frames](fewer-frames.md) | one release for a node; answers do not wait for a ride |
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
+| [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
+| [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |

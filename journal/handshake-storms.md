@@ -4,7 +4,7 @@
 - **Options.** Have clients dial less; have the node give handshakes less of its time; or have it skip those whose clients have gone.
 - **Choice.** The first two. A client dials once a second while its handshake queues, and on one core handshakes rest for as long as they work.
 - **Deciding number.** On a third of a core, 30% of the transactions of clients that were already connected were refused. Now none are, at a p99 of 26 to 36 ms.
-- **Status.** It stands. [docs/scale.md](../docs/scale.md) has the run on separate machines.
+- **Status.** It stands, and [dial-storms](dial-storms.md) adds to it. On separate machines [it is not enough](runs-at-scale.md#1000-tls-clients) for an owner with a seventh of a core.
 
 *The code of what lost.* 1f9e42e has the client's change alone, and its parent has neither. Skipping was not built.
 

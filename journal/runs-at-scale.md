@@ -1,0 +1,69 @@
+# The runs on 220 machines
+
+- **Problem.** Credit, yielding and leases from memory had been measured on one machine, and on a dozen. The ledger has 200.
+- **Options.** Tune credit until one-core owners carry the ledger's load, or report what they carry. Have rowlock split a busy table, or leave that to the database.
+- **Choice.** Credit stays as it is, and the database splits. The one change was to [how clients dial](dial-storms.md).
+- **Deciding number.** With far more credit, 21,400 of 30,000 transactions a second completed, against 24,900. In 16 partitions, 26% failed of a load that one owner carried.
+- **Status.** It stands. [docs/scale.md](../docs/scale.md) has the figures, and this file what lies behind them.
+
+*The code of what lost.* The trials of credit changed three constants and added a floor, and have no commit. rowlock's own splitting was not built.
+
+| runs | commit | machines |
+| --- | --- | --- |
+| two tables, partitions, and 2 to 32 owners | 9a4bd60 | 8 four-core or 32 one-core owners, one-core coordinators, 20 four-core clients |
+| the trials of credit | e671021 | the 32 one-core owners |
+| 197 owners, failover without TLS, the long night, and 1,024 shards | 3851d12 | two-core coordinators, 20 three-core clients |
+| 1,000 nodes, failover with TLS, and the second night | 8a541ca with the change of 63a8032 | the same |
+
+These machines were about three times slower than [the earlier ones](earlier-runs-at-scale.md) with 197 owners: the echo's p99 at 40,000 a second was 238 and 274 ms, against 84 to 92.
+The host took 30% of a busy one-core machine, and up to a whole core of some clients'. So the 24% that were refused cannot be set against the 2 to 9% of the first version, which we did not run beside it.
+The first runs on two tables still had settlements of 8M and 3M rows, which cannot end in 10 s at 8 ms a call. Those are the runs at 40,000, and the one at 20,000 whose p99 was 2.9 s.
+The later ones on those owners had a lock timeout of 2 s, which failed the transactions that waited for a settlement, as it should.
+
+## More credit does not help
+
+On 32 one-core owners rowlock refused 13% of 20,000 a second, where the echo carried 40,000. The busiest node used 16% of its core, two fifths of that in system calls and a sixth in the lock table.
+We supposed that credit had fallen too low for calls to share packets. These are single runs of 10 s at 30,000 a second.
+
+| | completed a second | refused, of 300,000 | never finished |
+| --- | --- | --- | --- |
+| as it is | 24,900 | 48,100 | 0 |
+| a queue may add half a round trip, not an eighth | 25,400 | 42,800 | 0 |
+| a whole round trip, eight times the target, and 16 calls at least for each link | 21,400 | 4,200 | **34,700** |
+| the echo, with a p99 of 369 ms | 29,700 | 0 | 0 |
+
+Our reading is that more credit moves the queue from the clients, where a transaction holds nothing, into the network, where it holds its keys. Five shorter trials, one with a linger of 15 ms, were spoilt by a warm-up that overran.
+
+## Two tables
+
+A profile of the busiest owner at 40,000 a second had 1.56 cores in use. 39% was `lockSoon`, where the threads that read links spin for the shard's mutex, and 35% was `Shard.Work`, half of it in `findCallAhead`.
+The table had 447 holders, 5,200 calls waiting inside, and 12,200 awaiting admission. The hottest key had 329 waiters.
+In the simulator, where nothing costs CPU, the same load completes 37,000 a second. The likely cause is that slow holders come to count as long, and that each such change has a key's whole queue looked at again. No cure was tried.
+
+## The long night
+
+It was to last 30 minutes at 40,000 a second, with settlements of 8M and 3M rows. **It failed, and we stopped it after 21 minutes.**
+
+| minutes | what happened |
+| --- | --- |
+| 0 to 8 | The busiest owners were overloaded. The busiest came to have 35,000 waiting calls, of which about 9,000 waited for the settlement. |
+| 9 | That owner served no more calls, because of [a storm of dials](dial-storms.md). We had just asked all nodes for their status, which may have set it off. Its clients' leases ran out. |
+| 10 | An owner with little to do went without its lease for 0.15 s, and was not replaced. |
+| 17 | The coordinators replaced the busiest owner, although its process ran: **one false failover**. |
+| 20 | The second owner served no calls either, and the clients had all but stopped. |
+
+There was time for only 434 s with the mended client. 19.6% were refused, and the busiest owner had 1,700 to 3,800 waiting calls whenever we looked. We stopped it for a second on purpose, after 70 s.
+Half a minute before the end the provider took away twelve machines, one of them a client's, whose figures are missing. No node on any other machine lost its lease or was replaced.
+The large settlement was aborted once because its lease ran out, most likely in our pause, and was refused once as an overload.
+
+## 1,000 nodes
+
+- With 1,024 shards, the coordinators' machines were full, and shards were still being placed after 40 s. Every node is told of every shard, which is a million records.
+- The first recorded night had equal capacities, so the lowest 42 shards went to the seven machines with six nodes. Several nodes there were replaced, and 70% of the short transactions failed.
+  13 checks held. The other reported 115 yields as needless. The three that it printed were yields to a shard that did not answer, and the history knew only of the one failover that we had caused. We did not go through the rest.
+- The first attempt with TLS was spoilt by our script, which failed to start one coordinator. In the second the three were at 70% of a core, besides the tunnel, and had no quorum after 30 s.
+
+## 1,000 TLS clients
+
+At 4,000 a second, before the change to dialling, **nothing** completed in the 10 s that were measured, after a warm-up of 10 s. After it, 2,600 a second completed from a cold start, in a run of 25 s without a fault, but the busiest owners never caught up.
+They had 14 to 21% of a core each. The run that gave the failover time has a quarter of that load, spread evenly, so that each owner meets about 30 new clients a second.
