@@ -74,6 +74,7 @@ type standing struct {
 	exact    [maxTables]keySet // the keys of that which lie in no range
 	present  bool              // it holds or awaits something
 	involved int               // the last version in which it waited or blocked someone, plus one
+	lately   time.Duration     // when it was last seen to do so
 	victim   *ask              // the call that an owner has failed
 	coarsens [maxTables]bool   // it has held or awaited a replacement there
 	outgrew  bool              // it has asked again after a verdict
@@ -119,6 +120,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	}
 }
 
+// slicedRound is time for some tens of an owner's steps, which follow each other by a microsecond while it has work that is due.
+const slicedRound = 50 * time.Microsecond
+
 // Replied is for world.Observer.
 func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
@@ -130,7 +134,9 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		// A confirmation that ends is answered, to a client that was waiting when it sent that.
 		// So is the word that a grant on a cycle is kept.
 		answers := m.Kind == wire.Kind_BLOCKING && n.Request.Txn == m.Txn && (n.Request.Probe.GetConfirmation() != nil || n.Request.Op == wire.Op_KEEP)
-		if !answers && t.involved != r.version+1 {
+		// A round lists the blockers and then notifies them. In tiny slices that takes several steps, and a wait may end in between.
+		listed := m.Kind == wire.Kind_BLOCKING && !m.Fresh && r.Slice != 0 && r.Now-t.lately <= slicedRound
+		if !answers && !listed && t.involved != r.version+1 {
 			r.probed = append(r.probed, t)
 		}
 	case m.Status == wire.Status_DEADLOCK:
@@ -189,6 +195,11 @@ func (r *run) look(n *world.Node) {
 		}
 	}
 	if changed {
+		for _, t := range r.open {
+			if t.involved == r.version+1 {
+				t.lately = r.Now
+			}
+		}
 		r.version++
 		r.sumUp()
 		r.findEdges()
