@@ -67,6 +67,12 @@ func (h *Holder) startProbes(gap time.Duration) {
 		if self == nil {
 			continue
 		}
+		if t.missedProbes {
+			// The top member of its cycle may not try again for two rounds, and a long break leaves only one. A fresh probe passes every rank.
+			t.missedProbes = false
+			share -= max(1, t.waitingBranches())
+			h.sendProbe(t, t.tracker.Start(self, true, h.now))
+		}
 		if p := t.tracker.Start(self, false, h.now); p != nil {
 			cost := max(1, t.waitingBranches())
 			p.Crowded = crowded || len(h.probeLine)*cost > startsPerTick*longestLine

@@ -314,6 +314,7 @@ func (h *Holder) resendAll(s *shard) bool {
 		for _, r := range br.requests {
 			all, r.putOff = append(all, r), false
 		}
+		br.txn.missedProbes = br.txn.missedProbes || br.asked
 		h.reportAgain(br)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })

@@ -53,12 +53,13 @@ type Txn struct {
 	awaits    *obstacle     // that of an earlier attempt, until it has gone
 	watching  *watching
 
-	watched bool
-	changed bool // it gained a lock or a call while another call was out, which can close a cycle
-	tracker *deadlock.Tracker
-	inLine  bool // it is in Holder.probeLine
-	pin     *pin
-	forked  clock.Time // when owners were last sent a FORK
+	watched      bool
+	changed      bool // it gained a lock or a call while another call was out, which can close a cycle
+	tracker      *deadlock.Tracker
+	inLine       bool // it is in Holder.probeLine
+	missedProbes bool // one of its connections has been replaced since it last started a probe
+	pin          *pin
+	forked       clock.Time // when owners were last sent a FORK
 
 	// Most transactions' lists fit here.
 	branchList [3]*branch

@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // apart returns a table on each of n owners.
@@ -125,5 +126,29 @@ func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
 	d.run(2 * time.Second)
 	if a.lost() || !c.lost() {
 		t.Errorf("A, with 8 keys, lost: %t; C, with 6, lost: %t", a.lost(), c.lost())
+	}
+}
+
+// A client may connect again 1.7 s into a break, if it does not know that it holds anything at that owner.
+// That leaves its cycles one round, and not the two that may pass before their top member's next probe.
+func TestACycleIsBrokenWithinARoundOfABreaksEnd(t *testing.T) {
+	const deaf = 900 * time.Millisecond
+	d := newBed(1, time.Millisecond)
+	tables := d.apart(2)
+	for key := 1; key <= 40; key++ { // each at another point of the rounds, and with other ranks
+		a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		d.take(a, tables[0], key)
+		d.take(b, tables[1], key)
+		b.lock(tables[0], keyspace.Exclusive, key, func(error) {})
+		d.run(d.Between(wire.Round, 3*wire.Round))
+		d.Deafen(d.etcd.shards[tables[1]].owner.node.Host, b.client.Host, deaf)
+		a.lock(tables[1], keyspace.Exclusive, key, func(error) {})
+		d.run(deaf + wire.Round + 4*wire.Tick)
+		if a.lost() == b.lost() {
+			t.Errorf("in cycle %d, A lost: %t, B lost: %t", key, a.lost(), b.lost())
+		}
+		a.release()
+		b.release()
+		d.run(time.Second)
 	}
 }
