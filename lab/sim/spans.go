@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 	"rowlock/lab/sim/world"
 )
 
@@ -84,8 +85,17 @@ func (r *run) checkGone(c *call, promise Promise) {
 
 // someViewIsStale reports whether a shard is between two owners. Its view then shows a lock table that may be gone, for as long
 // as the lease of the earlier owner runs, which can be after the faults have ended. What it shows is judged once it is open again.
-func (r *run) someViewIsStale() bool {
-	return slices.ContainsFunc(r.views, func(v view) bool { return v.node != nil && (v.node.Dead || !v.open) })
+func (r *run) someViewIsStale() bool { return slices.ContainsFunc(r.views, view.stale) }
+
+func (v view) stale() bool { return v.node != nil && (v.node.Dead || !v.open) }
+
+// hasNoOwner reports whether all the keys of q lie in such shards, so that no owner could know of its wait.
+func (r *run) hasNoOwner(q *request) bool {
+	tb := r.tables[q.table]
+	return !slices.ContainsFunc(tb.keys, func(k keyspace.Key) bool {
+		asked := !tb.id.IsSharded() || q.keys>>numberOf(k)&1 != 0
+		return asked && !r.views[tb.id.ShardOf(k, r.Shards)].stale()
+	})
 }
 
 // spanBound is how long after a fault the owners may be wrong about the parts of a call.
@@ -111,7 +121,7 @@ func (r *run) auditSpans() {
 			if !mayRemain && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
-			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable {
+			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) {
 				continue
 			}
 			for _, o := range r.open {
