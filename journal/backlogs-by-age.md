@@ -95,4 +95,8 @@ It now goes first, and in the simulator such a call takes under 0.6 s where it t
 - **Seed 1000089930: a yield never came.** The word that a provisional grant was kept had been lost in a move, and was repeated only for a cycle. Now it is repeated whenever the owner shows that it has not heard.
 - **Seed 2000040040: a cycle stood for 2.1 s.** One member's client was dead, and a [heavy move](heavy-moves.md) had given every client 2 s of lease at the new owner. Each now gets its own lease, which is all that it can have been promised.
 - **Seeds 1000003555, 4000019507, 5000009741, 67735 and 3000089278** were the oracle's mistakes. It had looked for a failed call's remains in a lock table that was gone, had held a `LockAvailable` at one silent shard to the rule for calls that span shards, had taken a succession of busy holders for one that was idle, had not allowed a range for each of five calls of `LockTable` that were out together, and had taken a key that `LockAvailable` passed over for one that it held.
-- **Seed 1000091035 is open.** A member of a cycle was deaf for 1.6 s and connected again just inside its lease. That range of seeds leaves cycles to the sweep, which did not come in the 0.4 s that were left.
+- **Seed 1000091035: a cycle stood for just over 2 s.** A member was deaf for 1.6 s, and connected again just after the top member's probe had been lost. The next was half a second away.
+  We first blamed the sweep, but probes run in that range of seeds too. The member had a range that it did not know of, from a part that coarsened and was given back. So no lease of its own aborted it, and no sweep saw its call, which was still alone.
+  Notifying the blockers of a call that is asked again cured the seed. It did not cure a break at the range's owner, where 12 of 250 cycles passed 2 s.
+  Now a transaction whose connection was replaced starts a fresh probe at its next blocking notice. The slowest of those 250 takes 1.97 s, which leaves little room for a long round trip.
+- **Seeds 3000506957 and 1000516684** were the oracle's mistakes too. It had objected to a blocking notice a microsecond after the waiter had gone, in a round that took several steps, and had expected an owner to know of a wait in a shard that had no owner.

@@ -73,7 +73,8 @@
 // Back pointers cut off only paths to where the probe has already been by a way at least as hard.
 // So it comes home, round this cycle or another through the top member, and that one is broken. The probe and
 // its confirmation use just the links that renew the leases of the cycle's own locks and calls: if they cannot
-// get round, one of those leases runs out, and that ends the cycle.
+// get round, one of those leases runs out, and that ends the cycle. A client that connects again just in time
+// has missed probes, so each of its transactions answers its next blocking notice with a fresh one too.
 //
 // That holds while the caps allow: an owner's Allowance, and the number of probes that a client starts at each tick.
 // A probe that meets either waits its turn, and a sweep follows within half a second. A sweep also follows a periodic probe
