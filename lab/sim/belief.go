@@ -8,6 +8,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
@@ -252,7 +253,14 @@ func (r *run) checkErr(t *txn, err error) {
 }
 
 // ClientStepped is for world.Observer.
-func (r *run) ClientStepped(*world.Client) { r.checkBeliefs() }
+func (r *run) ClientStepped(c *world.Client) {
+	// It asks again after a verdict that it refuses, but that request may have to wait for credit.
+	if m := &c.Reply; m.Status == wire.Status_DEADLOCK {
+		t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
+		t.outgrew = t.outgrew || t.cause == nil && t.asks[m.Id].wanted()
+	}
+	r.checkBeliefs()
+}
 
 // checkBeliefs looks at what every client would answer if it were asked at this instant, paused or not.
 func (r *run) checkBeliefs() {

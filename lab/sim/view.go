@@ -77,7 +77,7 @@ type standing struct {
 	lately   time.Duration     // when it was last seen to do so
 	victim   *ask              // the call that an owner has failed
 	coarsens [maxTables]bool   // it has held or awaited a replacement there
-	outgrew  bool              // it has asked again after a verdict
+	outgrew  bool              // it has refused a verdict
 	place    int               // in the graph being built
 }
 
@@ -99,7 +99,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 				return !slices.ContainsFunc(c.requests, func(q *request) bool { return q.table == table && q.mode == mode && set&^q.keys == 0 })
 			})}
 			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
-				t.asks[m.Id].earlier, t.outgrew = t.asks[c.Reply.Id].edges, true
+				t.asks[m.Id].earlier = t.asks[c.Reply.Id].edges
 				r.counts.Outgrown++
 			}
 		}

@@ -186,6 +186,9 @@ func (k *conn) reply(b []byte) {
 	}
 	c.Heard[k.node.Host] = c.world.Now
 	c.Holder.Receive(k.near, (*clientEnd)(k), r, c.Clock())
+	if r.Status == wire.Status_DEADLOCK {
+		c.world.observer.ClientStepped(c) // while it can still see which verdict that was
+	}
 	*r = wire.Reply{}
 }
 
