@@ -99,5 +99,5 @@ It now goes first, and in the simulator such a call takes under 0.6 s where it t
   We first blamed the sweep, but probes run in that range of seeds too. The member had a range that it did not know of, from a part that coarsened and was given back. So no lease of its own aborted it, and no sweep saw its call, which was still alone.
   Notifying the blockers of a call that is asked again cured the seed. It did not cure a break at the range's owner, where 12 of 250 cycles passed 2 s.
   Now a transaction whose connection was replaced starts a fresh probe at its next blocking notice. The slowest of those 250 takes 1.97 s, which leaves little room for a long round trip.
-- **Seeds 3000506957, 1000516684 and 2000601457** were the oracle's mistakes too. It had objected to a blocking notice a microsecond after the waiter had gone, in a round that took several steps, had expected an owner to know of a wait in a shard that had no owner,
-  and had not seen that a transaction refused a verdict, because its next request waited for credit.
+- **Seeds 3000506957, 1000516684, 2000601457 and 4000603034** were the oracle's mistakes too. It had objected to a blocking notice a microsecond after the waiter had gone, in a round that took several steps, had expected an owner to know of a wait in a shard that had no owner,
+  had not seen that a transaction refused a verdict, because its next request waited for credit, and had taken a call for a waiter that was far over the limit and stood behind three recounts.

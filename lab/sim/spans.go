@@ -98,6 +98,12 @@ func (r *run) hasNoOwner(q *request) bool {
 	})
 }
 
+// cannotFit reports whether q alone passes the exact limit of a sharded table. It awaits a refusal then, and no holder.
+func (r *run) cannotFit(q *request) bool {
+	tb := r.tables[q.table]
+	return tb.id.IsSharded() && !q.isRange() && q.keys.len() > tb.limits.ExactLimit
+}
+
 // spanBound is how long after a fault the owners may be wrong about the parts of a call.
 const spanBound = time.Second
 
@@ -121,7 +127,7 @@ func (r *run) auditSpans() {
 			if !mayRemain && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
-			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) {
+			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) || r.cannotFit(q) {
 				continue
 			}
 			for _, o := range r.open {
