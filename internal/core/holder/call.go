@@ -209,12 +209,12 @@ func appendInPieces(to, keys []keyspace.Key) []keyspace.Key {
 	return append(to, keys...)
 }
 
-// grow is slices.Grow for a call of any size.
+// grow is slices.Grow for a call of any size. It at least doubles, since a LockAll grows its bytes for each of a thousand requests.
 func grow[T any](s []T, n int) []T {
 	if len(s)+n <= cap(s) {
 		return s
 	}
-	return append(make([]T, 0, len(s)+n), s...)
+	return append(make([]T, 0, len(s)+max(n, len(s))), s...)
 }
 
 // packByShard packs keys by shard and then in order. It hashes each just once, which for a long one costs far more than comparing it.
