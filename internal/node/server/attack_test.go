@@ -293,10 +293,19 @@ func TestAskingForLongListsStaysWithinLockMemory(t *testing.T) {
 	}
 	for range 20 {
 		time.Sleep(50 * time.Millisecond)
-		if grown := heap() - before; grown > memory {
+		if grown := r.heapAtRest() - before; grown > memory {
 			t.Fatalf("the heap grew by %d bytes", grown)
 		}
 	}
+}
+
+// heapAtRest holds the owners still. Go counts all that is allocated during a collection as live, garbage too.
+func (r *rig) heapAtRest() int64 {
+	for _, w := range r.server.workers {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+	}
+	return heap()
 }
 
 // A short request can take long, as the rollback of a million locks does. Here the table's limits are slow to look up.
