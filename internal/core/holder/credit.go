@@ -12,7 +12,8 @@ import (
 // Each owner says how many calls it may be sent that it has not read yet (see owner/credit.go). A transaction's first call to
 // a shard waits for that credit: in the shard's backlog if it is the first of all, and otherwise in the link's credit queue.
 // So do the parts of a call that spans shards. Whatever else a transaction sends never waits, nor
-// does one that has locked many keys: there are few, and each has much to lose. overload.go says who is refused.
+// does one that has locked many keys, unless it has several calls out and they span shards: there are few, and each has much to lose.
+// overload.go says who is refused.
 const (
 	heavy = keyspace.ManyKeys
 	// The credit queue goes first, since work that is begun should be finished. Those that hold nothing get one turn
@@ -120,8 +121,10 @@ func (l *line) oldest() *request {
 // lineFor returns where r has to wait for credit, or nil if it may be sent now.
 func (h *Holder) lineFor(r *request) *line {
 	br, l := r.branch, r.branch.shard.link
+	// Each of many wide calls could have thousands of parts, and the link's renewals would queue behind them all.
+	oneOfMany := r.call != nil && r.call.spans && len(br.txn.calls) > 1
 	switch {
-	case br.txn.Locked() >= heavy:
+	case br.txn.Locked() >= heavy && !oneOfMany:
 		return nil
 	case br.asked && r.call != nil && r.call.spans:
 		return h.lineForPart(r)
