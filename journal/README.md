@@ -2,7 +2,7 @@
 
 One file for each key decision. Each opens with five lines: the problem, the options, the choice, the deciding number, and whether it still stands.
 Then it names the commits that have the code of what lost, or says that there is none, and goes on to every option's numbers and the wrong guesses.
-A file keeps the words and the paths of its day; the [glossary](../docs/glossary.md#older-words) has the present words.
+A file keeps the words and the paths of its day; [the list at the end](#older-words) has the present words.
 Figures here are those that the decision was made on, often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Where to begin
@@ -138,3 +138,26 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-checker](one-checker.md) | one recorder, checker and driver for real processes, and the planted bugs that show nothing was lost |
 | [checking-the-promises](checking-the-promises.md) | an independent check |
 | [checked-from-outside](checked-from-outside.md) | the same for queues, yielding and short leases, with a load of its own: it found a jam |
+
+## Older words
+
+The [glossary](../docs/glossary.md) defines the present ones.
+
+| then | now |
+| --- | --- |
+| aloof | lead-only |
+| census | recount, in a client; the member list, in a coordinator |
+| credit, at a table's gate | permits |
+| crumb | back pointer |
+| gate, at a link | credit queue |
+| herd | wake queue. The benchmark `herd` keeps the name, for the thundering herd that it sets off |
+| keeper | a coordinator's supervisor |
+| nudge | blocking notice |
+| rider | piggyback |
+| stake | branch |
+| stand aside | to be passive |
+| story | the report of a cycle that a probe carries |
+| tenure | a record's id |
+| window | scope, in the lock table; at a link, what credit has replaced |
+
+*Heir*, *scout*, *ease*, *strained*, *swamped* and *yardstick* belonged to mechanisms that are gone. The files on those explain them.
