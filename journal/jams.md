@@ -186,11 +186,36 @@ Before the burst the rate was 4,450. The p99 of calm traffic was the same under 
 *Excuses* have gone: under load an owner let a call pass the queue if its transaction blocked someone, up to 1,024 times. Holders now pass anyway.
 We hoped to delete the rule by which a newcomer in a crowd reserves only the keys that have stopped it. Without it (`no-stops`) `skewed` completed 13,100 a second from 1,000 callers, against 18,400, so it stays.
 
+## Every shape, at the end of the round
+
+These are single runs of e8ba09d on 12 cores, while the machine's others were busy. The rate is that of the second half of a run of 5 or 6 s, since the start from cold is slow: see below.
+
+| `deep`, transactions a second | 100 callers | thousands of callers | the same over the whole run |
+| --- | --- | --- | --- |
+| as it is | 13,300 | 16,200 from 1,000, and 14,600 from 10,000 | 13,200 and 9,500 |
+| beside 100,000 idle holders | | 16,100 from 3,000 | 15,800 |
+| beside a settlement and its waiters | | 16,100 | 15,400 |
+| after a private lock | | 11,100 | 10,800 |
+| on sharded tables | 10,500 | 12,400 | 10,000 |
+| with a round trip of 2 ms | 2,650 | 3,640 | 2,110 |
+
+| a stall | the pile | was served at, a second | was gone after, s | the p99 was back after, s |
+| --- | --- | --- | --- | --- |
+| `skewed`, a hot table's owner killed | 391 | 6,700 | 0.09 | 0.52 |
+| the same after a private lock | 1,483 | 4,400 | 0.97 | 1.5 |
+| `skewed` over even tables, an owner cut off for 5 s | 4,081 | 14,200 | 0.43 | 0.96 |
+| `deep` at 11,000 a second, hot keys held idle for 3 s | 31,627 | 15,100 | 7.6 | 8.0 |
+| the same for a minute, at 675d770 | 111,099 | 15,000 | 22.7 | 26, but for one slow second 50 s later |
+
+In the last row nothing at all completed during the stall, since nobody may yield there and every transaction soon needs one that is stuck.
+
 ## What is left
 
 - A knot comes apart one cycle at a time. After a burst of very many callers at tables that have met no conflict yet, or a stall of seconds in which nobody may yield, the first 1 to 4 s are slow. On starved cores it has been over 6 s.
 - Each time that the holder of a hot key turns long, or ceases to be, every call in that key's queue is looked at again. On starved machines, where many holders take over 100 ms, that took half of an owner's core with 5,000 in the queues.
   We tried putting those looks behind all others, and not cutting a gate's permits while calls wait outside. On a busy machine neither showed a gain, in three and seven runs, and neither was committed.
+- A call that has waited outside costs its owner more. In the simulator, working off a pile of 90,000 took 41 µs of an owner's time for each transaction, against 18 µs when calm.
+  So an owner that is half full may never catch up. That may be what [the soak at 40,000 a second](backlogs-by-age.md#at-40000-a-second-missed) ran into, but it has not been shown.
 - With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
 [performance.md](../docs/performance.md#on-a-rough-night) has the figures.

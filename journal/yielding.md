@@ -66,3 +66,19 @@ Thousands of waiting shared ranges that all overlap are harmless while they wait
 
 We took it for a matter of CPU, and half of it was. The other half was our own pacing. The readers were let go 125 µs apart, so some reader always held the rows, and each was older than the writer that waited.
 Letting *every* call that was stuck give way cured it as well, but brought jams back: after a simulated stall `skewed` stood nearly still for 3 s, where it had recovered at once, and after a private lock it never did.
+
+## Every obstacle, at the end of the round
+
+These are runs of `convoy --stall 8s` at e8ba09d, on 12 cores while the machine's others were busy. That moved the p99 between 1.5 and 8 ms with no obstacle at all, so they cannot show a ratio of 1.25.
+No bystander or waiter failed in any but the last row.
+
+| the obstacle | the bystanders' p99 before, ms | while the waiters wait | their worst second after | the last waiter's commit, s after the release |
+| --- | --- | --- | --- | --- |
+| a settlement, for one in 20 | 3.7 | 3.0 | 5.8 | 1.0 |
+| the same, waited for by ranges | 4.2 | 3.7 | 4.7 | 1.0 |
+| an idle transaction, through a chain of three | 3.5 | 5.5 | 7.3 | 0.04 |
+| a paused client | 7.3 | 3.0 | 2.4 | 0.02 |
+| a shard that is away, three times | 2.4, 3.5, 8.0 | 40, 7.5, 7.4 | 21, 45, 17 | 0.2 |
+| a settlement, for one in 20 that may not yield, three times | 1.7, 1.5, 1.6 | about 4,500 wanted their keys, and timed out | 811 to 1,106 | 1.6 to 1.8 |
+
+A client takes 100 ms to decide that a silent shard is away, and those who want its waiters' keys wait for that. In the last row the others' median rose by 2.2, 1.1 and 1.2 times.
