@@ -20,8 +20,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +42,7 @@ import (
 	"rowlock/internal/node/server"
 	"rowlock/internal/node/shards"
 	"rowlock/internal/node/sweeper"
+	"rowlock/internal/notify"
 )
 
 var errRecovered = errors.New("its cluster has been recovered under a new ID")
@@ -77,15 +81,31 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer release()
-	for {
-		if err := runOnce(ctx, cfg); !errors.Is(err, errRecovered) {
-			return err
+	ended, overdue := make(chan error, 1), notify.New()
+	go func() {
+		err := errRecovered
+		for errors.Is(err, errRecovered) {
+			err = runOnce(ctx, cfg, func() { time.AfterFunc(closeWithin, overdue.Send) })
 		}
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-overdue:
+		var stacks strings.Builder
+		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder never fails
+		cfg.Log.Error("a part of this node has not closed; please report this", "goroutines", stacks.String())
+		return fmt.Errorf("the node was still closing %v after its hand-over, and ends regardless", closeWithin)
 	}
 }
 
+// closeWithin is how long a node that has handed over waits for its own parts, which as a rule close in milliseconds.
+// It may be killed at any time without harm, so none of them is worth holding up a restart for.
+const closeWithin = 10 * time.Second
+
 // runOnce runs a node for as long as its cluster keeps its ID.
-func runOnce(ctx context.Context, cfg Config) error {
+func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 	disk, err := readDisk(cfg)
 	if err != nil {
 		return err
@@ -110,6 +130,7 @@ func runOnce(ctx context.Context, cfg Config) error {
 	n.restart = end
 	defer context.AfterFunc(ctx, func() {
 		n.leave(life)
+		handedOver()
 		end(nil)
 	})()
 	err = n.run(life)
