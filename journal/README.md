@@ -132,7 +132,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
-| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins and many runs: four found, two of them defects of the system |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins, many runs and starved cores: what two searches found, and what remains |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |
 | [checking-queues](checking-queues.md) | holding real processes to the rules of queues and yielding |
 | [one-checker](one-checker.md) | one recorder, checker and driver for real processes, and the planted bugs that show nothing was lost |

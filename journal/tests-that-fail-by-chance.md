@@ -30,3 +30,28 @@ No limit was changed. Only the last is a change to a test.
 
 **Wrong guesses.** We expected trouble from memory limits and from the ledger's pauses. With the collector left to Go, a settlement grew its owner by 16 MiB of the 32 allowed, in each of three kinds of run.
 The other figures that we logged stayed within half of their limits, or were set by the code and not by the machine. The exception is the locks of a paused caller or a lost gateway, which go after up to 1.48 s of 2: the lease is 1.5.
+
+## A second search
+
+This time each test ran in a process of its own, some 6,000 runs in all and 2,400 of them under the race detector, on cores that carried five to ten times as much work as they could do.
+Whole runs of `go test ./...` on two cores found what that did not, because there a test shares its cores with the linker and with another package.
+Two habits paid. Profile a failure that looks like starvation before believing that: two of these were queues without a bound. And read the counts in a run that passes.
+
+| test | what was seen | cause | cure |
+| --- | --- | --- | --- |
+| two tests of a tangle | lost leases in 12 of 24 starved runs | Probes queued ahead of the renewals | [Credit for probes](credit-for-probes.md). 0 of 12. |
+| a huge `LockAll` costs nobody else a lock | failed 4 of 17 whole runs | A transaction with many keys ignored its credit, so 20,000 parts queued ahead of the renewals. Packing a call also took quadratic time | **Only partly cured** (9242d2a, e94905a): starved, it failed 2 of 20 against 11 of 20. See below. |
+| stopping every node at once | hung once, in some 30 whole runs | **Not found.** Some 250 runs of that test alone did not repeat it | A node ends 10 s after its hand-over whatever it is waiting for, and logs its goroutines (8c4f4d2). |
+| long lists stay within lock memory | passed its limit once | Garbage made during a collection counts as live: 6 MiB in one sample, and under 2 in the next | The test holds the owners still while it measures. |
+| faults put every promise to the test | had no evidence for one, once | All of it came from one convoy for each client, at the very end | Four convoys. |
+| a rolling restart aborts nothing | lost leases twice, under the race detector | Its client needs most of a core there, and shared its process with nine other fault tests | Three run at once, and in CI nothing runs beside them. |
+
+The last three changed a test, and none changed a limit.
+
+**What remains of the huge `LockAll`.** A branch's requests leave in order, so whatever must be sent at once takes along all of that branch's parts that wait for credit (`letIn`).
+We believe that this is how a refused call's withdrawal lets thousands go: in one failure 18,000 were unread against a credit of 1. It costs the locks of those who share that client, or that certificate in the public API.
+
+**What still needs its cores.** The floods in package `callers` begin transactions at a fixed rate. On twelve idle cores the bystanders' p99 is a sixth of their lease, and with ten times too little CPU they lose it.
+`TestAChainHasNoVictim` also lost its leases once, when four packages had about one core among them.
+
+**The quick suite.** Every test together needs about 1,400 s of CPU. With the long ones [left to CI](../lab/suite/suite.go), `go test ./...` takes 205 to 230 s on two cores.
