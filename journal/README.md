@@ -113,6 +113,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
+| [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first; replaced: let one trigger judge |

@@ -218,4 +218,4 @@ In the last row nothing at all completed during the stall, since nobody may yiel
   So an owner that is half full may never catch up. That may be what [the soak at 40,000 a second](backlogs-by-age.md#at-40000-a-second-missed) ran into, but it has not been shown.
 - With short ranges among the calls, the simulated rate fell from 167,000 a second with 1,000 callers to 82,000 with 10,000. Newcomers' ranges reserve all their keys, and those behind them stand in order of arrival.
 
-[performance.md](../docs/performance.md#on-a-rough-night) has the figures.
+[performance.md](earlier-runs-on-one-machine.md#on-a-rough-night) has the figures.

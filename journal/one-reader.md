@@ -4,7 +4,7 @@
 - **Options.** Spin for longer in the node, or not at all; read all of a client's links on one goroutine; or miss the cache less.
 - **Choice.** One reader for each client, which waits in Go's runtime. The node's poller no longer spins.
 - **Deciding number.** `night` has a p99 of 3.2 ms for 71 µs of the servers' CPU and 186 of the generator's. 3df8beb has 3.5 ms, 76 and 234.
-- **Status.** It stands. **`uniform` is still about a fifth slower than at 3df8beb.**
+- **Status.** It stands. **`uniform` is still about a quarter slower than at 3df8beb.**
 
 *The code of what lost.* The spin is in 42c2933, and a goroutine for each link in its parent. Fetching buckets ahead is in 0731905. The other variants changed one constant or a few lines, and have no commit.
 
@@ -79,6 +79,8 @@ That was not kept: a turn is how long a caller that floods can make a bystander 
 | --- | --- | --- | --- | --- |
 | four processes, on 7 cores each | 1.00, 0.89, 0.79 | 3.1, 1.5, 1.1 | 0.04 | 0 |
 | one process, on the same 28 | **0**, 0.81, 0.85 | 4,030, 28, 27 | 1.4, 0.05, 0.08 | 0 |
+
+At 8a541ca, four processes gave 0.72, 0.92 and 0.97: the node completed 87,000 a second each time, and it was the peak that varied.
 
 In the run that completed nothing in its two seconds, one process was to begin 211,000 transactions a second. It fell four seconds behind while the owner was half idle.
 Calls are refused only on an owner's word that it is overloaded, so a client that is itself the bottleneck sheds nothing.

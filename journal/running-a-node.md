@@ -63,7 +63,7 @@ remaining thread's time was its reads, and another quarter cache misses on keys,
 
 A transaction's lock and release take 4.3 µs of a node in all, a third of it in system calls: 230,000 transactions a second on one core (`uniform`, one run, an 8-core
 virtual machine). One mutex lets clients, leases and shards be a single state machine, which is what the simulator drives. When many links are ready at once, more threads
-share their system calls, which gains little ([performance.md](../docs/performance.md#misses)). What cannot be short, such as waking 50,000 calls, is cut into slices with requests in between.
+share their system calls, which gains little ([performance.md](earlier-runs-on-one-machine.md#misses)). What cannot be short, such as waking 50,000 calls, is cut into slices with requests in between.
 
 ## The client
 

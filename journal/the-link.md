@@ -25,7 +25,7 @@ DRPC was not built.
     ROWLOCK_LINK=grpc rowlock bench day --nodes 1 --clients 200 --rate 7000        # thin
     ROWLOCK_LINK=grpc yardstick echo ...                                           # the same, locking nothing
 
-Servers on 4 cores; medians and ranges of three runs of 2 to 4 s, saved in `docs/figures/link.csv`.
+Servers on 4 cores; medians and ranges of three runs of 2 to 4 s, saved in `figures/link.csv`.
 
 | links | server | | thousand txn/s | server µs a txn | client µs a txn |
 | --- | --- | --- | --- | --- | --- |

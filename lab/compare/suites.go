@@ -189,7 +189,7 @@ var Suites = []Suite{
 }
 
 // Standard is how many of Suites run when none is named.
-const Standard = 13
+const Standard = 14
 
 // series returns a trial for each value of the flag that args ends in.
 func series(name, systems, args, shown string, values ...int) (trials []trial) {
