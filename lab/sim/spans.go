@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
@@ -127,7 +128,7 @@ func (r *run) auditSpans() {
 			if !mayRemain && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
-			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) || r.cannotFit(q) {
+			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) {
 				continue
 			}
 			for _, o := range r.open {
@@ -140,7 +141,11 @@ func (r *run) auditSpans() {
 				}
 				w := hiddenWait{q, o}
 				hidden[w] = cmp.Or(r.hidden[w], r.Now)
-				if r.Now-hidden[w] > 4*auditEvery {
+				patience := 4 * auditEvery
+				if r.cannotFit(q) {
+					patience = wire.CycleBound // its refusal waits for the recounts ahead of it, but must come before a cycle would be overdue
+				}
+				if r.Now-hidden[w] > patience {
 					r.fail(Visible, "%s waits for %s", q.call, o)
 				}
 			}
