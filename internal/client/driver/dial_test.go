@@ -14,6 +14,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
 )
 
 func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
@@ -57,6 +58,37 @@ func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
 		t.Errorf("the attempt that was answered returned %v, and the other %v", older, newer)
 	}
 }
+
+func TestNoQueueHoldsBackADialWhileALeaseMayBeSaved(t *testing.T) {
+	dials := 0
+	d := newDriver(Config{Lease: time.Second, Dial: func(context.Context, string) (net.Conn, error) {
+		dials++
+		return nil, errors.New("refused")
+	}})
+	defer d.cancel()
+	const addr = "node:1"
+	answered, link := clock.Now(), new(mute)
+	l := d.holder.Connected(addr, link, 0, answered)
+	d.attempts.with(addr, func(t *target) { t.open, t.trialEnd = 1, answered.Add(time.Hour) })
+	dialAfter := func(wait time.Duration) {
+		welcome := &wire.Reply{Kind: wire.Kind_WELCOME, Cluster: &wire.Cluster{Id: "test/1", Shards: 1}, Echo: int64(answered)}
+		d.holder.Receive(l, link, welcome, answered.Add(wait))
+		(*env)(d).Dial(addr)
+		d.running.Wait()
+	}
+	if dialAfter(d.config.Lease - 1); dials != 1 {
+		t.Fatal("it would wait while a lease runs out")
+	}
+	if dialAfter(d.config.Lease); dials != 1 {
+		t.Error("it would add to the node's queue though the lease is over")
+	}
+}
+
+// mute is a connection on which nothing gets through.
+type mute struct{}
+
+func (*mute) Send(*wire.Request) {}
+func (*mute) Close()             {}
 
 func TestAttemptsThatAreUnderWayDoubleTheWaitForTheNext(t *testing.T) {
 	var a attempts
