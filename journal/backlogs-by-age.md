@@ -25,6 +25,18 @@ So the order is a clear gain, and **the slower pace shows none here**. We keep i
 
 The price is paid by new work for that shard, which lines up until the replay has caught up: for twice the outage, where it was half of it. Its wait falls all the while, from two thirds of the outage.
 
+### Three times again: better on a rough night, and not kept
+
+That price shows in the headline. 83f54a9 has the pace of 3, and ran in turn with its parent on a quiet 32-core virtual machine, in `rough-night --duration 20s`:
+
+| pace | all bystanders' p99, ms | the p99 of those who need no lost shard, ms | their worst half second, ms |
+| --- | --- | --- | --- |
+| 1.5 | 185, 291, 197, 319 | 3.3, 3.2, 2.9, 2.8 | 16, 7.2, 14, 7.2 |
+| 3 | 196, 114, 121, 9.9 | 3.1, 2.7, 2.7, 2.9 | 6.8, 8.2, 6.7, 9.0 |
+
+But with it `TestAnOverloadedOwnerHidesNoCycleAhead` fails. There 200 clients start at an owner with twice the load that it can carry. They take it for silent, replay their backlogs at it, and one gives it up as unavailable.
+So the pace stays at 1.5. What is wanted is a quick replay at a shard's *new* owner, which is idle, and a slow one at an owner that was only behind. The client does not yet tell those apart.
+
 ## The table, and one machine that stalled
 
 [The table](../docs/performance.md#a-failover) is of 4927f12 with a first form of [the second gate](hotspots.md), on 12 four-core virtual machines. The two fixes below came later.
@@ -101,3 +113,4 @@ It now goes first, and in the simulator such a call takes under 0.6 s where it t
   Now a transaction whose connection was replaced starts a fresh probe at its next blocking notice. The slowest of those 250 takes 1.97 s, which leaves little room for a long round trip.
 - **Seeds 3000506957, 1000516684, 2000601457 and 4000603034** were the oracle's mistakes too. It had objected to a blocking notice a microsecond after the waiter had gone, in a round that took several steps, had expected an owner to know of a wait in a shard that had no owner,
   had not seen that a transaction refused a verdict, because its next request waited for credit, and had taken a call for a waiter that was far over the limit and stood behind three recounts.
+- **Seed 5000822926 still fails,** alone among the last 268,000. An owner names a victim that the oracle does not think the weakest. The client refuses that verdict, and nobody is wrongly aborted. It may be the oracle's mistake, but it has not been traced to the end.

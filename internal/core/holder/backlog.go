@@ -72,7 +72,7 @@ func (l *byAge) Pop() any {
 const (
 	// The oldest waits no longer under a slow replay than under a quick one, and everyone else has less load to put up with.
 	// But newcomers wait until it has caught up, so what came during a long outage is replayed within longestReplay.
-	leastSpeedup  = 3
+	leastSpeedup  = 1.5
 	longestReplay = time.Second          // as long as a wake queue takes
 	longestGap    = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
 )
