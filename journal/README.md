@@ -139,6 +139,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-checker](one-checker.md) | one recorder, checker and driver for real processes, and the planted bugs that show nothing was lost |
 | [checking-the-promises](checking-the-promises.md) | an independent check |
 | [checked-from-outside](checked-from-outside.md) | the same for queues, yielding and short leases, with a load of its own: it found a jam |
+| [checked-before-release](checked-before-release.md) | every promise again on the final code, on one machine and on ten |
 
 ## Older words
 

@@ -4,7 +4,7 @@
 - **Options.** Trust the project's own checkers, or write a load and a checker apart from them. Only the second was tried.
 - **Choice.** A load and a checker of their own, against the public client and the command line. They are not kept in the repository.
 - **Deciding number.** No promise of safety broke in 16.7 million transactions. But on eight machines, 109,000 calls still waited 40 s after 12 s of packet loss had ended.
-- **Status.** That jam is mended, and the check was repeated after the last fixes: see the end. It leaves the slow failovers open.
+- **Status.** That jam is mended, and the check was repeated after the last fixes: see the end. It leaves the slow failovers open. [checked-before-release](checked-before-release.md) has the check of the final code.
 
 *The code of what lost.* No design lost here. Each run below names its commit.
 
