@@ -83,6 +83,7 @@ These remain:
 - **A lengthened lease misses the targets.** An owner that had just joined, or had lately been paused or late, took 1.2 to 1.5 s to replace, and 2.1 s soon after 10% loss. Two failovers of each whole run met that. At 40,000 a second on twelve cores, 2 and 4 of 7 were too slow, and took up to 2.6 s, or 6.6 s on top of a backlog.
 - **On one machine the others' p99 passes three times its usual** in 2 to 5 of 17 failovers. At 6,000 a second it reached 35 ms, against 2 to 6. At 40,000 it did so in 2 and 4 of 7, and reached 0.4 s when no backlog was left from before.
 - **A large backlog drains steadily, but slowly.** At 40,000 a second, p99 was back 9 s after the ten machines' coordinators had restarted. On twelve cores the slowest transaction took 10, 11 and 15 s after a full stop of 4 s, and in two runs of three p99 was not back 5 s after the busiest client's pause.
+  That is not new: after four such pauses each, in alternate runs, p99 was back in 0.8 to 5.8 s at `e5e9628`, and in 0.8 to 3.5 s at `8c4f4d2`.
 - **Lost packets are felt.** At 2% loss p99 was 0.3 to 1.5 s. At 10% the slowest transaction took 8.9 s. It was back within about a second of the loss's end, where the machine was not starved.
 - **Starved of CPU, it does not recover.** With a load of 230 on 18 cores, 6,000 a second fell behind after a full stop, and stayed behind. Leases ran out, and 24,000 calls of `Run` reached their deadline. Nothing was held twice.
 
