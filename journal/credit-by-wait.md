@@ -3,7 +3,7 @@
 - **Problem.** One pool of credit, sized from the node's idle time, was shared by all links. So one link's costly requests got everyone refused, and a node that was merely busy with small packets counted as overloaded.
 - **Options.** Keep the pool, and share it by certificate; or have no pool, read links fairly by the time that they cost, and let each link's credit follow its own wait.
 - **Choice.** No pool. The link that floods is the one that waits, so it alone loses its credit and is told that the node is overloaded.
-- **Deciding number.** Under one link's costly requests the others' p99 was 410 to 640 ms, with up to 55% refused. It is now 1.2 ms in Go and 5.8 ms in gRPC, with none refused. The flood with breaks passes 10 runs of 10; it failed half its runs.
+- **Deciding number.** Under one link's costly requests the others' p99 was 410 to 640 ms, with up to 55% refused. It is now 1.2 ms in Go and 5.8 ms in gRPC, with none refused. The flood with breaks passed 10 runs of 10, and on later code 5 of 6; it had failed half its runs.
 - **Status.** It stands. **At twice the peak from one client process, the rate is still well short of 0.9 of the peak.**
 
 *The code of what lost.* The pool is in 4a4d989, and [credit.md](credit.md) tells its story. Shedding that renewed itself is in 60feaa9. A pool shared by certificate was not built.
@@ -28,6 +28,8 @@ Each run had six cores of a 32-core virtual machine, and two ran at once. Every 
 | 8663643, before it was rebased | 4 | 4 | 0 | 0 | 0 | 0 |
 | 9a4bd60 | 4 | 4 | 0 | 0 | 0 | 0 |
 | 30f9a09, before it was rebased | 10 | **10** | 0 | 0 | 0 | 0 |
+
+**At ab922f6 it passed 5 runs of 6,** as `rowlock-lab chaos flood`, while the whole test suite ran on the machine's other cores. In the first, one cycle of 1,987 stood for 2.05 s. That has not been traced.
 
 Both failures at 60feaa9 were the system's, and 8663643 mends them.
 
