@@ -30,6 +30,9 @@ func (o *Owner) end(rec *record) (over bool) {
 			if rec.ending != e {
 				return false // it has been released, and the record may be another's
 			}
+			if o.shards[rec.shard.number] != rec.shard {
+				return false // its shard is being dropped, and the records of those who wait for it may have gone
+			}
 			o.schedule(rec.shard)
 			return !o.end(rec)
 		}

@@ -33,6 +33,9 @@ type shard struct {
 	calls   uint64
 }
 
+// staged reports whether s has come from elsewhere and is not yet open. Some transactions in its lock table may have no record yet.
+func (s *shard) staged() bool { return s.leasesLeft != nil }
+
 func (s *shard) nextFence() int64 {
 	s.fence++
 	if uint64(s.fence>>wire.FenceCountBits) != s.epoch {

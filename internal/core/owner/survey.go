@@ -22,6 +22,7 @@ type Filter struct {
 
 // A Survey walks a node's transactions in small steps, between which the node carries on.
 // It sees whatever lasts from its first step to its last, perhaps twice, and may see anything else.
+// A shard that is moving is its last owner's to show until it opens.
 type Survey struct {
 	Filter
 	Holdings, Samples, Waits bool // what to look for
@@ -97,7 +98,7 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 			return false
 		}
 		s := o.shards[v.shard]
-		if s == nil || !v.concerns(s, len(o.shards)) || len(s.records) == 0 {
+		if s == nil || s.staged() || !v.concerns(s, len(o.shards)) || len(s.records) == 0 {
 			v.shard, v.left = v.shard+1, 0
 			continue
 		}

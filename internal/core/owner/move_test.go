@@ -1,0 +1,87 @@
+package owner
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// interrupted returns an owner that calls between after each slice of a move, as a real node lets other events in.
+func interrupted(between func(*Owner)) (o *Owner) {
+	o = New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 24), Slice: 1, Concurrently: func(work func()) clock.Time {
+		work()
+		between(o)
+		return at(0)
+	}})
+	o.SetLease(at(time.Hour), at(0))
+	return o
+}
+
+func TestAShardCanBeLookedAtInEverySliceOfAMove(t *testing.T) {
+	const txns = 20
+	look := func(o *Owner) {
+		for v := (&Survey{Holdings: true, Samples: true, Waits: true}); o.Survey(v, at(0)); {
+		}
+		for j := (&SweepJob{Request: &wire.SweepRequest{Gather: true}}); o.Sweep(j, at(0)); {
+		}
+		o.Stats(at(0))
+		o.Jams(at(0))
+		o.Tick(at(0))
+		o.Work(at(0))
+	}
+	from, to := interrupted(look), interrupted(look)
+	if err := from.Open(0, 1, false, at(0)); err != nil {
+		t.Fatal(err)
+	}
+	l, _ := connect(from, 1, at(0))
+	for id := range uint64(2 * txns) { // each takes a key, and then the older half and the younger half wait for the middle one
+		r := lockKey(int64(id), 1)
+		if id >= txns {
+			r = lockKey(txns/2, 1)
+		}
+		r.Txn, r.Id = 1+id%txns, 1+id
+		from.Receive(l, r, at(0))
+	}
+	snapshot, err := from.Freeze(0, at(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := to.Stage(snapshot, at(0)); err != nil || to.Open(0, 2, true, at(0)) != nil {
+		t.Fatal("the move failed", err)
+	}
+	v := &Survey{Holdings: true}
+	for to.Survey(v, at(0)) {
+	}
+	if len(v.Held) != txns {
+		t.Errorf("once it is open, %d of %d holders are shown", len(v.Held), txns)
+	}
+	from.Drop(0, at(0))
+	to.Drop(0, at(0))
+}
+
+// Its lock table would call back about transactions whose records have gone, or are already someone else's.
+func TestAReleaseUnderWayStopsWhenItsShardIsDropped(t *testing.T) {
+	var s *shard
+	var before int64
+	o := interrupted(func(o *Owner) {
+		if o.Work(at(0)); len(s.records) > 0 && s.locks.Memory() != before {
+			t.Fatal("the lock table of a half dropped shard has changed")
+		}
+	})
+	if err := o.Open(0, 1, false, at(0)); err != nil {
+		t.Fatal(err)
+	}
+	l, _ := connect(o, 1, at(0))
+	for id := range uint64(20) { // one takes ten tables, and another waits in each
+		r := lockKey(1, 1)
+		r.Txn, r.Id, r.Table = 1+id/10*id, 1+id, id%10
+		o.Receive(l, r, at(0))
+	}
+	o.Receive(l, &wire.Request{Op: wire.Op_RELEASE, Id: 21, Txn: 1, Epoch: 1}, at(0))
+	s = o.shards[0]
+	before = s.locks.Memory()
+	o.Drop(0, at(0))
+}
