@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"rowlock"
 	"rowlock/internal/cluster/membership"
@@ -296,5 +297,25 @@ func TestANodeHoldsEtcdsPortsBeforeItIsACoordinator(t *testing.T) {
 	if l, err := net.Listen("tcp", c.Nodes()[3].Listen.Peer); err == nil {
 		l.Close()
 		t.Error("the peer port of a node that is no coordinator was free")
+	}
+}
+
+// The coordinators are lost, and the operator recovers the cluster on a node that has run all the while, with every setting in force.
+func TestRecoveryKeepsTheSettingsThatARunningNodeHasInForce(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.setBudget("7", 70)
+	c.command("lease", "--addr", c.addr(0), "2s")
+	c.wantBudget(3, "7", 70)
+	time.Sleep(2 * time.Second) // ample for any disk
+
+	c.kill(0, 1, 2)
+	c.command("recover", c.addr(3), "--stopped", "n0,n1,n2")
+	c.status()
+	c.wantBudget(3, "7", 70)
+	tables, err := c.admin.Tables(t.Context(), c.addr(3))
+	c.must(err)
+	if tables.Lease() != 2*time.Second {
+		t.Errorf("the lease went from 2s to %v", tables.Lease())
 	}
 }
