@@ -26,3 +26,22 @@ begin
     end if;
     return null;
 end $$;
+
+-- rowlock_install guards a table and all that are below it. A trigger for each statement fires only for the table that the
+-- statement names, so the rows have one too. Partitions inherit that kind and no other, whenever they are made.
+create or replace function rowlock_install(top regclass) returns void language plpgsql as $$
+declare
+    guarded regclass;
+    inherits_triggers boolean;
+begin
+    for guarded, inherits_triggers in
+        with recursive tree(id) as (select top::oid union select inhrelid from pg_inherits join tree on inhparent = tree.id)
+        select id, relispartition from tree join pg_class on pg_class.oid = tree.id
+    loop
+        execute format('create or replace trigger rowlock_guard before update or delete or truncate on %s execute function rowlock_guard()', guarded);
+        if not inherits_triggers then
+            execute format($sql$create or replace trigger rowlock_guard_rows after update or delete on %s for each row
+                when (current_setting('rowlock.fenced', true) is distinct from 'on') execute function rowlock_guard()$sql$, guarded);
+        end if;
+    end loop;
+end $$;

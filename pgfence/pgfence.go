@@ -28,7 +28,7 @@
 //     a sharded table. A write needs a [Stamp], which remembers each row's own.
 //   - Letting a write succeed for some of its rows. If any row has been stamped again or deleted, the statement fails,
 //     and so does the transaction that it is in.
-//   - A writer that knows nothing of fences. After [Table.Install], an UPDATE or DELETE from elsewhere is refused.
+//   - A writer that knows nothing of fences. After [Table.Install], an UPDATE, DELETE or TRUNCATE from elsewhere is refused.
 //   - Repeating work that has committed, because Release then said that the locks were lost. See [Run].
 //
 // # What is left to you
@@ -71,12 +71,15 @@ type Table[ID any] struct {
 //go:embed functions.sql
 var functions string
 
-// Install gives the table a column named fence, and a trigger that refuses every UPDATE and DELETE but this package's.
-// Calling it again changes nothing.
+// Install gives the table a column named fence, and triggers that refuse every UPDATE, DELETE and TRUNCATE but this package's,
+// in its partitions and the tables that inherit from it too. Calling it again is harmless.
+//
+// Call it again after adding a partition or a table that inherits. PostgreSQL gives a new partition the guard against
+// UPDATE and DELETE by itself, but not that against TRUNCATE, and it gives a table that inherits neither.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
 	_, err := db.Exec(ctx, functions+fmt.Sprintf(`
 		alter table %[1]s add column if not exists fence bigint not null default 0;
-		create or replace trigger rowlock_guard before update or delete on %[1]s execute function rowlock_guard();`, t.Name))
+		select rowlock_install($name$%[1]s$name$);`, t.Name))
 	return err
 }
 

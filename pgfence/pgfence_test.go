@@ -74,6 +74,22 @@ func (b bank) wantStale(err error) {
 	}
 }
 
+func (b bank) exec(sql string) {
+	b.Helper()
+	_, err := b.db.Exec(b.Context(), sql)
+	b.must(err)
+}
+
+// wantNoFence checks that the guard refuses each statement.
+func (b bank) wantNoFence(statements ...string) {
+	b.Helper()
+	for _, sql := range statements {
+		if _, err := b.db.Exec(b.Context(), sql); err == nil || !strings.Contains(err.Error(), "has no fence") {
+			b.Fatalf("%s: got %v, want it refused for having no fence", sql, err)
+		}
+	}
+}
+
 // wantBalances checks the first accounts.
 func (b bank) wantBalances(want ...int64) {
 	b.Helper()
@@ -148,6 +164,37 @@ var scenes = map[string]func(bank){
 				}
 			}
 		}
+	},
+	"a writer without fences is refused in a partition, also in one that is added later": func(b bank) {
+		b.exec(`drop table accounts;
+			create table accounts (id bigint primary key, balance bigint not null) partition by range (id);
+			create table low partition of accounts for values from (0) to (10) partition by range (id);
+			create table lowest partition of low for values from (0) to (2);
+			create table lower partition of low for values from (2) to (10)`)
+		b.must(errors.Join(accounts.Install(b.Context(), b.db), accounts.Install(b.Context(), b.db)))
+		b.exec("create table later partition of accounts for values from (10) to (20); insert into accounts values (1, 10), (11, 110)")
+		stamp := b.read(1, 11)
+		b.wantNoFence("update lowest set balance = balance + 1000", "delete from lowest", "update low set id = 5", "truncate lowest", "truncate low",
+			"insert into lowest values (1, 0) on conflict (id) do update set balance = 0", "update later set balance = 0", "delete from later")
+		b.must(accounts.Install(b.Context(), b.db))
+		b.wantNoFence("truncate later")
+		b.wantBalances(10, 110)
+		b.must(b.write(8, stamp))
+		b.must(b.delete(b.read(1)))
+		b.wantBalances(8)
+	},
+	"a writer without fences is refused in a table that inherits, and in the table above": func(b bank) {
+		b.exec(`create table closed () inherits (accounts); insert into closed values (0, 5);
+			create table everything (id bigint not null); alter table accounts inherit everything`)
+		defer b.exec("drop table everything cascade")
+		b.must(accounts.Install(b.Context(), b.db))
+		b.wantNoFence("update closed set balance = 0", "truncate closed", "delete from everything where id = 1", "truncate everything")
+		b.must(b.write(8, b.read(0)))
+		b.wantBalances(8, 10)
+	},
+	"the table cannot be truncated": func(b bank) {
+		b.wantNoFence("truncate accounts")
+		b.wantBalances(10)
 	},
 	"a missing row and a missing grant are errors": func(b bank) {
 		_, _, noRow := pgfence.Read(b.Context(), b.db, accounts, b.grant(1, 99), []int64{1, 99}, "balance", pgx.RowTo[int64])
