@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/examples/ledger/books"
+	"rowlock/examples/ledger/twophase"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
 	"rowlock/lab/suite"
@@ -85,5 +87,41 @@ func TestRowlockBreaksTheSameDeadlock(t *testing.T) {
 	check(t, err)
 	if d.broken == 0 || len(d.states) > 0 {
 		t.Fatalf("%+v", d)
+	}
+}
+
+// Repeating a transfer by its name is how a caller learns its outcome after a crash. The repeat then sees its own debit.
+func TestACommittedTransferIsNeverReportedAsRefused(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
+	defer cancel()
+	sc := defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(ctx, sc, t.Output())
+	defer s.close()
+	check(t, err)
+	l, hangUp, err := s.openLedger(ctx, 1, nil)
+	check(t, err)
+	defer hangUp()
+
+	const from, to, amount = 4, 5, opening * 3 / 5
+	check(t, l.Transfer(ctx, "rent", from, to, amount))
+	again := l.Transfer(ctx, "rent", from, to, amount)
+	var balance int64
+	check(t, s.servers[from%databases].QueryRow(ctx, "select balance from accounts where id = $1", from).Scan(&balance))
+	if again != nil || balance != opening-amount {
+		t.Fatalf("the repeat says %q, and the payer's balance has gone from %d to %d", again, opening, balance)
+	}
+	if err := l.Transfer(ctx, "more rent", from, to, amount); !errors.Is(err, books.ErrFunds) {
+		t.Fatalf("a transfer that overdraws got %v", err)
+	}
+
+	// The repeat may also get as far as its commit, and fail there before it meets its name.
+	repeat := s.servers.Do(ctx, "rent", from%databases, func(tx *twophase.Tx) error {
+		tx.AtCommit(to % databases).Queue("select 1 / 0")
+		return nil
+	})
+	if repeat != nil {
+		t.Fatalf("a repeat that failed in its commit says %q", repeat)
 	}
 }

@@ -41,9 +41,28 @@ type Tx struct {
 	last    []pgx.Batch     // by server: see AtCommit
 }
 
-// Do calls f, and commits what it did if it returns nil. After an error nothing has committed, unless ctx has ended.
+// ErrUnknown means that an attempt failed, and that its home could not say whether an earlier one had committed.
+var ErrUnknown = errors.New("it is not known whether the work has been done before")
+
+// Do calls f, and commits what it did if it returns nil. After an error nothing has committed, unless ctx has ended or it is [ErrUnknown].
 // Work with a given name commits at most once, provided that it always has the same home. Doing it again returns nil.
 func (s Servers) Do(ctx context.Context, work string, home int, f func(*Tx) error) error {
+	err := s.attempt(ctx, work, home, f)
+	if err == nil {
+		return nil
+	}
+	// A repeat can fail for having seen its own earlier commit, as a transfer that has used up the balance does.
+	// Looking before the attempt would miss a commit that was still under way.
+	var done bool
+	if unknown := s[home].QueryRow(ctx, "select exists (select from decisions where work = $1)", work).Scan(&done); unknown != nil {
+		return fmt.Errorf("%w: %w, after an attempt that ended with: %v", ErrUnknown, unknown, err)
+	} else if done {
+		return nil
+	}
+	return err
+}
+
+func (s Servers) attempt(ctx context.Context, work string, home int, f func(*Tx) error) error {
 	tx := &Tx{servers: s, work: work, home: home, attempt: fmt.Sprintf("ledger %d %s", home, rand.Text()),
 		parts: make([]*pgxpool.Conn, len(s)), last: make([]pgx.Batch, len(s))}
 	defer tx.rollBack(ctx)
