@@ -1,13 +1,22 @@
 package node_test
 
 import (
+	"context"
+	"os"
+	"os/exec"
+	"regexp"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"rowlock"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // occupy gives each of the first n tables a holder and a waiter. The function
@@ -109,6 +118,97 @@ func TestAStoppingNodeHandsOverAHeavyShard(t *testing.T) {
 	c.term(index(c.owner(0, 7).Node))
 	c.must(txn.Validate(t.Context()))
 	check()
+}
+
+// A drain leaves a heavy shard behind, and the controller then proposes its move ever more seldom.
+func TestANodeThatWasDrainedFirstStillHandsOverAHeavyShard(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 6, Budget: 10_000_000})
+	txn := c.holdMany(7, 1_200_000)
+	owner := index(c.owner(0, 7).Node)
+	t.Log("the drain said:", c.admin.Drain(t.Context(), c.addr(owner), api.Drain{}))
+	for began := time.Now(); time.Since(began) < 25*time.Second; time.Sleep(50 * time.Millisecond) {
+		if log, _ := os.ReadFile(c.Nodes()[owner].Log); strings.Count(string(log), "would wait for too long") >= 7 {
+			break
+		}
+	}
+	c.must(txn.Validate(t.Context()))
+	c.term(owner)
+	c.must(txn.Validate(t.Context()))
+}
+
+// Four nodes have no room for the shard, and come first in the balancer's order.
+func TestAStoppingNodeFindsTheNodeThatHasRoom(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 1, Budget: 10_000_000, Args: func(i int) []string {
+		if i == 0 || i == 5 {
+			return nil
+		}
+		return []string{"--lock-memory", "4MiB"}
+	}})
+	if o := c.owner(0, 0); o.Node != "n0" {
+		t.Skipf("the shard is at %+v", o)
+	}
+	txn := c.holdMany(0, 600_000)
+	c.term(0)
+	c.must(txn.Validate(t.Context()))
+}
+
+// Whether a stop met the fault depended on the phase of two timers, so one node is stopped after another.
+func TestANodeHandsOverWhileSettingsAreChanged(t *testing.T) {
+	suite.Long(t)
+	const nodes = 26
+	c := start(t, local.Config{Nodes: nodes, Coordinators: 3, Shards: nodes})
+	txn := c.dial().Begin()
+	for table := range rowlock.Table(nodes) {
+		_, err := txn.Lock(t.Context(), table, rowlock.Exclusive, rowlock.Int(1))
+		c.must(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
+	var script sync.WaitGroup
+	defer script.Wait()
+	defer cancel()
+	for table := range 64 {
+		script.Go(func() {
+			for budget := 1; ctx.Err() == nil; budget++ {
+				c.admin.SetTable(ctx, c.addr(table%3), api.TableChange{Table: itoa(100 + table), Budget: &budget})
+			}
+		})
+	}
+	for i, first := 3, time.Now(); i < nodes && time.Since(first) < 65*time.Second; i++ {
+		time.Sleep(200 * time.Millisecond)
+		began := time.Now()
+		c.term(i)
+		// A node gives up after 8 s. To come near that with one small shard is the same fault.
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("n%d stopped after %v", i, took)
+		}
+		c.must(txn.Validate(ctx))
+	}
+}
+
+// The cluster is ready without a node that has stopped, so the manual's check must ask that very node.
+func TestTheManualsCheckBetweenUpgradesWaitsForTheRestartedNode(t *testing.T) {
+	t.Parallel()
+	manual, err := os.ReadFile("../../docs/operations.md")
+	check := regexp.MustCompile(`until (rowlock status.*?); do `).FindSubmatch(manual)
+	if check == nil {
+		t.Fatal("the manual has no such check", err)
+	}
+	c := start(t, local.Config{Nodes: 4})
+	passes := func() bool {
+		sh := exec.Command("sh", "-c", strings.NewReplacer("rowlock", localtest.Binary(t), "NODE:7400", c.addr(3)).Replace(string(check[1])))
+		sh.Env = append(os.Environ(), "ROWLOCK_ADDR="+c.addr(0))
+		return sh.Run() == nil
+	}
+	c.eventually("the check passes", passes)
+	c.term(3)
+	c.status() // waits until the others are ready
+	if passes() {
+		t.Error("the check passes although the node has not started again")
+	}
 }
 
 func TestStoppingEveryNodeAtOnceDoesNotHang(t *testing.T) {

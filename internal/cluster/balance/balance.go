@@ -41,7 +41,8 @@ type Node struct {
 type Shard struct {
 	Owner  int
 	Load   float64
-	Pinned bool // it may not move, or be given an owner, just now
+	Pinned bool  // it may not move, or be given an owner, just now
+	Tried  []int // nodes that have failed to take it, which Place tries last
 }
 
 // Nobody owns a shard that is new, or whose owner is gone.
@@ -96,10 +97,10 @@ func (p *plan) utilization(node int, more float64) float64 {
 }
 
 // best returns the node that should take a shard with the given load, or Nobody.
-func (p *plan) best(load float64) int {
+func (p *plan) best(load float64, except ...int) int {
 	best := Nobody
 	for i, n := range p.nodes {
-		if n.Leaving || n.Cordoned || n.Capacity == 0 {
+		if n.Leaving || n.Cordoned || n.Capacity == 0 || slices.Contains(except, i) {
 			continue
 		}
 		if best == Nobody {
@@ -135,7 +136,11 @@ func Place(nodes []Node, shards []Shard) []Move {
 		if s.Pinned || !needsOwner {
 			continue
 		}
-		if to := p.best(s.Load); to != Nobody {
+		to := p.best(s.Load, s.Tried...)
+		if to == Nobody {
+			to = p.best(s.Load)
+		}
+		if to != Nobody {
 			p.move(i, to)
 		}
 	}

@@ -9,6 +9,9 @@
 //  3. A round does only the most urgent kind of change: owners for the shards that have none or whose node is draining;
 //     else moves that even out counts; else moves that relieve busy nodes.
 //  4. A move that has failed may have frozen its shard, so neither the shard nor the receiver is tried again at once.
+//     Nodes that have not yet failed to take that shard are tried first.
+//  5. A node that is stopping waits only seconds. So its shards' earlier failures are forgotten, and the pause
+//     grows only once every receiver has been tried.
 //
 // For example, a node dies and returns:
 //
@@ -85,8 +88,7 @@ func (c *controller) round(ctx context.Context) error {
 	overdue := c.service.Verdict(ctx)
 	memberList := c.service.MemberList()
 	m, _ := c.in.View.Map()
-	// A map that is later than the member list may name members that the member list does not. A failover cannot wait for that to pass.
-	mayBalance := c.service.Controls() && m.Version == memberList.Version
+	mayBalance := c.service.Controls() && inStep(m, memberList) // a failover cannot wait for that
 	if len(overdue) == 0 && !mayBalance {
 		return nil
 	}
@@ -108,6 +110,13 @@ func (c *controller) round(ctx context.Context) error {
 		c.log.Warn("a majority of the coordinators find a node overdue", "lost", lost.Name, "incarnation", lost.ID, "shards", len(m.Owned(lost.ID)))
 	}
 	return c.service.Refresh(ctx)
+}
+
+// inStep reports whether the map has every change that the member list has, and can name no member that the list does not.
+// Only shards name members. To want the same version would stop all moves for as long as settings keep changing.
+func inStep(m *placement.Map, memberList placement.MemberList) bool {
+	later := func(s record.Shard) bool { return s.Revision > memberList.Version }
+	return m.Version >= memberList.Version && !slices.ContainsFunc(m.Shards, later)
 }
 
 func (c *controller) observe(memberList placement.MemberList, m *placement.Map, overdue map[string]record.Member) round {

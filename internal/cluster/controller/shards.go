@@ -26,9 +26,32 @@ const (
 type history struct {
 	load     float64
 	target   string // the ID to which a move was proposed
-	failures int
-	pinned   clock.Time // until when it stays put
-	reported bool       // as out of epochs
+	failures failures
+	reported bool // as out of epochs
+}
+
+// failures are the moves of a shard that have failed under one owner, since that last began or ceased to drain or to stop.
+type failures struct {
+	owner     ownerState
+	receivers []string // their IDs
+	doublings int
+	pinned    clock.Time // until when the shard stays put
+}
+
+type ownerState struct {
+	id                 string
+	draining, stopping bool
+}
+
+func (f *failures) note(receiver string, now clock.Time) {
+	untried := !slices.Contains(f.receivers, receiver)
+	if untried {
+		f.receivers = append(f.receivers, receiver)
+	}
+	f.pinned = now.Add(firstBackoff << f.doublings)
+	if hurried := untried && f.owner.stopping; !hurried {
+		f.doublings = min(f.doublings+1, maxDoublings)
+	}
 }
 
 // place is rule 3.
@@ -72,23 +95,30 @@ func (c *controller) place(r round) []placement.Change {
 
 func orphan(s balance.Shard) bool { return s.Owner == balance.Nobody }
 
-// reviewMoves is rule 4.
+// reviewMoves is rules 4 and 5.
 func (c *controller) reviewMoves(r round) {
 	maps.DeleteFunc(c.cordoned, func(_ string, until clock.Time) bool { return until < r.now })
 	for i, s := range r.Shards {
 		h := &c.shards[i]
+		if owner := r.stateOf(s.Owner.ID); owner != h.failures.owner {
+			h.failures = failures{owner: owner}
+		}
 		if h.target == "" || s.Next.ID != "" {
 			continue
 		}
-		if s.Owner.ID == h.target {
-			h.failures = 0
-		} else {
-			h.pinned = r.now.Add(firstBackoff << min(h.failures, maxDoublings))
-			h.failures++
+		if s.Owner.ID != h.target {
+			h.failures.note(h.target, r.now)
 			c.cordoned[h.target] = r.now.Add(cordonFor)
 		}
 		h.target = ""
 	}
+}
+
+func (r round) stateOf(id string) ownerState {
+	if i, ok := r.index[id]; ok {
+		return ownerState{id, r.members[i].Draining, r.members[i].Leaving}
+	}
+	return ownerState{}
 }
 
 func (c *controller) reportOutOfEpochs(r round) {
@@ -112,11 +142,16 @@ func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 			shards[i] = balance.Shard{Owner: balance.Nobody, Load: c.shards[i].load, Pinned: s.OutOfEpochs(r.floor)}
 			continue
 		}
-		pinned := !r.fit[owner] || s.Next.ID != "" || r.now < c.shards[i].pinned || s.OutOfEpochs(r.floor)
+		pinned := !r.fit[owner] || s.Next.ID != "" || r.now < c.shards[i].failures.pinned || s.OutOfEpochs(r.floor)
 		if next, ok := r.index[s.Next.ID]; ok {
 			owner = next // count a move under way as done
 		}
 		shards[i] = balance.Shard{Owner: owner, Load: c.shards[i].load, Pinned: pinned}
+		for _, id := range c.shards[i].failures.receivers {
+			if node, ok := r.index[id]; ok {
+				shards[i].Tried = append(shards[i].Tried, node)
+			}
+		}
 	}
 	return nodes, shards
 }
