@@ -1,6 +1,7 @@
 package rowlock_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 func unlock(t testing.TB, txn *rowlock.Txn, since rowlock.Savepoint, table rowlock.Table, want error, keys ...int64) {
@@ -149,4 +152,59 @@ func TestUnlockOfManyKeysLeavesARange(t *testing.T) {
 	tryLock(t, b, table, rowlock.KeyShare, nil, many[1:]...)
 	tryLock(t, b, table, rowlock.Shared, rowlock.ErrConflict, 15)
 	release(t, a, b)
+}
+
+// ErrInvalid says that nothing has changed. The last of these keys is too long.
+func TestAnUnlockThatIsInvalidFreesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	c, table := dial(t, cluster), newTable()
+	var keys []rowlock.Key
+	for n := range int64(5000) {
+		keys = append(keys, rowlock.Int(n))
+	}
+	txn := c.Begin()
+	since := txn.Savepoint()
+	if _, err := txn.Lock(soon(t), table, rowlock.Exclusive, keys...); err != nil {
+		t.Fatal(err)
+	}
+	err := txn.Unlock(soon(t), since, table, append(keys, rowlock.Bytes(make([]byte, 1025)))...)
+	wantErr(t, err, rowlock.ErrInvalid)
+	wantErr(t, txn.Validate(soon(t)), nil)
+	if _, err := c.Begin().TryLock(soon(t), table, rowlock.Exclusive, keys[0]); !errors.Is(err, rowlock.ErrConflict) {
+		t.Errorf("Unlock failed with ErrInvalid and Validate returned nil, and yet another's TryLock of key 0 got: %v", err)
+	}
+}
+
+// By rule 25 it is ErrInvalid while a call for locks in that table is out. Here such a call begins while the Unlock is under way.
+func TestAnUnlockThatMeetsACallIsWholeOrNothing(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	c := dial(t, cluster)
+	var keys []rowlock.Key
+	for n := range int64(9000) {
+		keys = append(keys, rowlock.Int(n))
+	}
+	for range 100 {
+		table, txn, blocker, other := newTable(), c.Begin(), c.Begin(), c.Begin()
+		lock(t, blocker, table, rowlock.Exclusive, -1)
+		since := txn.Savepoint()
+		if _, err := txn.Lock(soon(t), table, rowlock.Exclusive, keys...); err != nil {
+			t.Fatal(err)
+		}
+		unlocked := make(chan error, 1)
+		go func() { unlocked <- txn.Unlock(soon(t), since, table, keys...) }()
+		// Another worker of the same transaction makes a call, which waits.
+		wantErr(t, other.Validate(soon(t)), nil)
+		lock(t, other, newTable(), rowlock.Exclusive, 0)
+		waiting := start(t, txn, table, rowlock.Exclusive, -1)
+		err := <-unlocked
+		if errors.Is(err, rowlock.ErrInvalid) {
+			if _, err := other.TryLock(soon(t), table, rowlock.Exclusive, keys[0]); !errors.Is(err, rowlock.ErrConflict) {
+				t.Fatalf("Unlock failed with ErrInvalid and Err is %v, and yet another's TryLock of key 0 got: %v", txn.Err(), err)
+			}
+		}
+		release(t, txn, blocker, other)
+		<-waiting
+	}
 }

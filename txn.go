@@ -165,25 +165,19 @@ func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
 // the savepoint stays, in the mode that it had then. Once it has returned nil, what it freed blocks nobody and no longer
 // counts against the budget. A key inside a range that the transaction holds stays held, and that is no error.
 //
-// It fails with ErrInvalid while a call for locks in that table is out. After any other error, do not rely
-// on the keys: they are freed in the background, or else by Release.
+// It fails with ErrInvalid while a call for locks in that table is out, and has then freed nothing, however many keys it names.
+// A call that begins while it is under way comes after all of it. After any other error, do not rely on the keys:
+// they are freed in the background, or else by Release.
 func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...Key) error {
 	if since.txn != t {
 		return errForeignSavepoint
 	}
 	call := driver.NewCall()
 	defer call.Free()
-	for more := true; more; more = len(keys) > 0 {
-		n := min(len(keys), holder.MaxUnlock)
-		if err := call.SetUnlock(t.driver.Shards(), table, since.level, keys[:n]); err != nil {
-			return err
-		}
-		if err := t.driver.Do(ctx, &t.state, call); err != nil {
-			return err
-		}
-		keys = keys[n:]
+	if err := call.SetUnlock(t.driver.Shards(), table, since.level, keys); err != nil {
+		return err
 	}
-	return nil
+	return t.driver.Do(ctx, &t.state, call)
 }
 
 // Done returns a channel that is closed when the transaction is aborted or released.

@@ -57,6 +57,9 @@ func (h *Holder) confirmed(r *request, reply *wire.Reply) {
 		}
 	}
 	if c != nil {
+		if c.op == wire.Op_UNLOCK && len(c.requests) == 0 {
+			h.askToUnlock(c, unlockBatch)
+		}
 		h.finishIfAnswered(c)
 	}
 }
@@ -88,7 +91,7 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 	case br.belief != none && reply.RecordId != br.recordID:
 		h.lose(br, fmt.Errorf("shard %d no longer has its locks", br.shard.number))
 		return false
-	case h.now >= br.shard.keptUntil(), br.belief == none && h.now >= br.shard.trustedUntil():
+	case h.now >= br.shard.link.kept, br.belief == none && !br.shard.vouchesForGrants(h.now):
 		// The answer is older than its lease, so it may no longer be true. Asking again is harmless,
 		// and for a first grant it is better than beginning in doubt, which could end in an abort.
 		if r.op == wire.Op_ROLLBACK || r.op == wire.Op_UNLOCK {
@@ -172,7 +175,7 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 			h.fail(c, ErrWithdrawn)
 		}
 	case reply.Status != wire.Status_OK || c == nil || r.part == nil:
-	case h.now >= r.branch.shard.trustedUntil():
+	case !r.branch.shard.vouchesForGrants(h.now):
 		h.forgetAnswers(r) // too old a grant to be taken, but the call is behind nothing now, and must not yield for it
 	case h.vouched(r, reply):
 		h.granted(r, reply)

@@ -48,6 +48,8 @@ type Call struct {
 	picking
 	yield   *YieldError // set once it is being withdrawn in order to yield
 	recount *recount    // set while its keys are being counted
+
+	nextChunk int // of an unlock: the first that has yet to be asked for
 }
 
 // A Request is some keys of one table, in one mode.

@@ -24,7 +24,8 @@
 //  2. A request goes only to a node that has announced the shard's epoch on the present connection. It stays with its branch until
 //     it is answered. Whenever the shard is announced anew, all that is unanswered goes again, in order.
 //  3. A release drops its branch's unanswered requests, and follows on the same link those that have left. So no grant outlives it.
-//  4. A lease counts from when the request was sent, not from when the reply came. A first grant is believed only if that lease still runs.
+//  4. A lease counts from when the request was sent, not from when the reply came. A first grant is believed only if the lease
+//     of its own connection still runs.
 //  5. From the instant that the owner's promise ends, the transaction is in doubt, and no call of it succeeds until the owner
 //     has said that it kept the locks. If it has not, or the client's own lease ends first, the transaction is aborted.
 //  6. New work waits in the client, where it holds up nobody, until its shard is there and the link has credit.

@@ -123,6 +123,9 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 		l.welcomed, l.attempts, l.dialFailed = true, 0, false
 	}
+	if h.hangUpFenced(l, r.Serving); l.conn == nil {
+		return
+	}
 	l.credit.receive(r, now)
 	l.overloaded = r.Overloaded
 	l.echoed(clock.Time(r.Echo), now)

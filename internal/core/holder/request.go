@@ -82,6 +82,7 @@ func (h *Holder) reviewFirstCall(t *Txn) {
 // startLock sends a call for locks, unless it has to wait in the client first.
 func (h *Holder) startLock(c *Call) {
 	c.level, c.weight = c.txn.level, c.txn.Locked()
+	h.completeUnlocks(c)
 	if waits := h.awaitObstacle(c); waits {
 		return
 	}
@@ -94,7 +95,7 @@ func (h *Holder) startLock(c *Call) {
 func (h *Holder) askBranches(c *Call) {
 	t := c.txn
 	if c.op == wire.Op_UNLOCK {
-		h.askToUnlock(c)
+		h.startUnlock(c)
 	}
 	h.together(t, wire.Op_CHECK, func() {
 		for _, br := range t.branches {
@@ -118,6 +119,9 @@ func (h *Holder) addCall(t *Txn, c *Call) {
 }
 
 func (t *Txn) removeCall(c *Call) {
+	if c.op == wire.Op_UNLOCK {
+		t.largeUnlocks = slices.DeleteFunc(t.largeUnlocks, func(u *Call) bool { return u == c })
+	}
 	if i, found := slices.BinarySearchFunc(t.calls, c.serial, func(c *Call, serial uint64) int { return cmp.Compare(c.serial, serial) }); found {
 		t.calls = fifo.Delete(t.calls, i)
 	}

@@ -21,6 +21,8 @@ type shard struct {
 	place  int   // in link.shards, if so
 	frozen bool  // as in wire.Served
 
+	generation uint64 // of the newest connection that has announced the epoch, or 0
+
 	away      bool       // it has not been healthy for awayAfter
 	tried     bool       // its first connection has been made, or has failed
 	trusted   clock.Time // what earlier connections promised
@@ -55,6 +57,10 @@ func (s *shard) trustedUntil() clock.Time {
 	}
 	return s.trusted
 }
+
+// vouchesForGrants reports whether what has been granted on the present connection still stands. An owner that takes a lock away
+// only undertakes to end the connection. So the promise of another connection says nothing: it may have been made afterwards.
+func (s *shard) vouchesForGrants(now clock.Time) bool { return s.bound && now < s.link.trusted }
 
 func (s *shard) keptUntil() clock.Time {
 	if s.bound {
@@ -195,6 +201,9 @@ func (h *Holder) route(routes []*wire.Route) {
 			continue
 		}
 		h.unbind(s)
+		if r.Epoch > s.epoch {
+			s.generation = 0
+		}
 		s.epoch, s.link = r.Epoch, h.link(r.Addr)
 		if s.wanted {
 			h.dial(s.link)
@@ -241,15 +250,31 @@ func (h *Holder) unbindMissing(l *Link, served []*wire.Served) {
 	}
 }
 
+// hangUpFenced looks for a node that goes by two addresses. An epoch has one owner, so of two connections that announce it,
+// the newer has fenced the older. What that still delivers is older than all that has been done since, and must not be read.
+func (h *Holder) hangUpFenced(l *Link, served []*wire.Served) {
+	for _, a := range served {
+		if int(a.Shard) >= len(h.shards) {
+			continue
+		}
+		switch s := &h.shards[a.Shard]; {
+		case a.Epoch != s.epoch:
+		case l.generation < s.generation:
+			h.hangup(l)
+			return
+		case s.bound && s.link != l:
+			h.hangup(s.link)
+		}
+	}
+}
+
 func (h *Holder) bindAll(l *Link, served []*wire.Served) {
 	for _, a := range served {
 		if int(a.Shard) >= len(h.shards) || a.Epoch == 0 {
 			continue
 		}
 		s := &h.shards[a.Shard]
-		// A node that goes by two addresses has fenced the older connection.
-		newerLink := !s.bound || l.generation > s.link.generation
-		if a.Epoch > s.epoch || a.Epoch == s.epoch && newerLink {
+		if a.Epoch > s.epoch || a.Epoch == s.epoch && !s.bound {
 			h.bind(s, l, a)
 		} else if a.Epoch == s.epoch && a.Frozen {
 			s.frozen = true
@@ -286,7 +311,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	}
 	s.epoch, s.origin, s.link, s.bound, s.frozen = a.Epoch, a.Origin, l, true, a.Frozen
 	s.place, l.shards = len(l.shards), append(l.shards, s)
-	s.resent = 0
+	s.generation, s.resent = l.generation, 0
 	if sent := h.resendAll(s); sent {
 		l.renewed = h.now
 		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply

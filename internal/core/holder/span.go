@@ -24,7 +24,7 @@ import (
 //
 // A provisional grant stays among its branch's requests, and is asked for again on a new connection like any other. So the
 // transaction need not believe in it, and is not aborted if it is lost. An owner takes no lock away without ending the
-// connection or the epoch, so a grant that came on the present connection is good for as long as the shard is trusted.
+// connection or the epoch, so a grant that came on the present connection is good for as long as that connection is trusted.
 type span struct {
 	spans                 bool  // the call has several parts
 	lead                  *part // nil while none is known to wait
@@ -299,7 +299,7 @@ func (h *Holder) expose(c *Call) {
 func (h *Holder) askAgainIfUntrusted(c *Call) {
 	for i := range c.parts {
 		r := c.parts[i].request
-		if s := r.branch.shard; !s.bound || h.now >= s.trustedUntil() {
+		if s := r.branch.shard; !s.vouchesForGrants(h.now) {
 			h.forgetAnswers(r)
 			if s.bound {
 				h.resend(r)

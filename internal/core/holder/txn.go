@@ -43,6 +43,8 @@ type Txn struct {
 
 	tableLocks []tableLock // on sharded tables
 
+	largeUnlocks []*Call // those of its calls that leave in several batches
+
 	sharded   bool // it has called on a sharded table, so some call may have a recount
 	waits     waits
 	said      wire.Progress // as last reported
@@ -291,6 +293,8 @@ func (h *Holder) takeLocks(t *Txn) {
 
 func (h *Holder) startRelease(c *Call) {
 	t := c.txn
+	// After a pause this can come before the tick that ends the grace. Promises no longer cover a victim that has also been killed.
+	h.endGraceIfOver(t)
 	ends := h.ended(t) == nil
 	if ends {
 		t.err, t.failure = errReleased, errReleased
@@ -362,9 +366,15 @@ func (h *Holder) tendTxn(t *Txn) {
 		h.startRecount(t)
 		h.tendWaits(t)
 	case t.releasing:
-	case h.now >= t.releaseAt:
-		h.takeLocks(t)
-	default:
+	case !h.endGraceIfOver(t):
 		h.watch(t)
 	}
+}
+
+// endGraceIfOver takes the locks of an aborted transaction whose time to undo has passed, and reports whether it has.
+func (h *Holder) endGraceIfOver(t *Txn) (over bool) {
+	if over = t.err != nil && h.now >= t.releaseAt; over {
+		h.takeLocks(t)
+	}
+	return over
 }

@@ -2,15 +2,16 @@ package holder
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
-// MaxUnlock is the most keys that one call should unlock. All its requests leave in one step,
-// so that none can come after a later call for the same keys, and free what that was granted.
-const MaxUnlock = 2 * keysPerRequest
+// An unlock of any size is one call, which is checked once, before anything is sent. It leaves in batches of about so many keys,
+// so as not to hold up the others on its links.
+const unlockBatch = 2 * keysPerRequest
 
 // SetUnlock makes c free what was locked of some keys above a savepoint's level. They may come in any order, and are not kept.
 func (c *Call) SetUnlock(shards int, table keyspace.Table, level uint32, keys []keyspace.Key) error {
@@ -21,22 +22,44 @@ func (c *Call) SetUnlock(shards int, table keyspace.Table, level uint32, keys []
 
 // checkUnlock refuses an unlock beside a call for locks in its table, which takes for granted the keys that were held when it came.
 func (t *Txn) checkUnlock(c *Call) error {
-	inTable := func(a ask) bool { return a.table == c.asks[0].table }
-	if c.op == wire.Op_UNLOCK && slices.ContainsFunc(t.calls, func(o *Call) bool { return o.locks() && slices.ContainsFunc(o.asks, inTable) }) {
+	if c.op == wire.Op_UNLOCK && slices.ContainsFunc(t.calls, func(o *Call) bool { return o.locks() && o.names(c.asks[0].table) }) {
 		return fmt.Errorf("%w: Unlock must wait until the transaction's calls on table %s have returned", ErrInvalid, c.asks[0].table)
 	}
 	return nil
 }
 
-// askToUnlock sends the keys of c to the shards that may have something to free. The requests can outlive c, and keep its keys.
-func (h *Holder) askToUnlock(c *Call) {
-	for n, p := range c.chunks {
-		i := slices.IndexFunc(c.txn.branches, func(br *branch) bool { return int(br.shard.number) == p.shard })
-		if i >= 0 && c.txn.branches[i].mayHoldAbove(c.level) {
-			c.lent = true
-			h.ask(&request{branch: c.txn.branches[i], call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(n)})
+// askToUnlock sends about so many more keys of c, to the shards that may have something to free.
+// The requests can outlive c, and keep its keys.
+func (h *Holder) askToUnlock(c *Call, keys int) {
+	t := c.txn
+	for ; keys > 0 && c.nextChunk < len(c.chunks); c.nextChunk++ {
+		p := c.chunks[c.nextChunk]
+		i := slices.IndexFunc(t.branches, func(br *branch) bool { return int(br.shard.number) == p.shard })
+		if i >= 0 && t.branches[i].mayHoldAbove(c.level) {
+			c.lent, keys = true, keys-p.keys
+			h.ask(&request{branch: t.branches[i], call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(c.nextChunk)})
 		}
 	}
+}
+
+func (h *Holder) startUnlock(c *Call) {
+	if h.askToUnlock(c, unlockBatch); c.nextChunk < len(c.chunks) {
+		c.txn.largeUnlocks = append(c.txn.largeUnlocks, c)
+	}
+}
+
+// completeUnlocks must come before a call for locks begins. It sends all that is left of the unlocks in its tables,
+// which would otherwise come after it, and free what it was granted.
+func (h *Holder) completeUnlocks(c *Call) {
+	for _, u := range c.txn.largeUnlocks {
+		if c.names(u.asks[0].table) {
+			h.askToUnlock(u, math.MaxInt)
+		}
+	}
+}
+
+func (c *Call) names(table keyspace.Table) bool {
+	return slices.ContainsFunc(c.asks, func(a ask) bool { return a.table == table })
 }
 
 // mayHoldAbove reports whether the owner may have granted something since the savepoint of that level.

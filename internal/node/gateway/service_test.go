@@ -386,3 +386,20 @@ func nodesCPU(t testing.TB) (seconds float64) {
 	}
 	return seconds
 }
+
+// locks.proto: after INVALID_ARGUMENT "the transaction lives on, with all that it held before". The TypeScript library relies on that.
+func TestAnUnlockThatIsRefusedFreesNothing(t *testing.T) {
+	locks, table := sharedLocks(t), newTable()
+	txn := begin(t, locks, minute)
+	since := must(locks.Savepoint(soon(t), &pb.SavepointRequest{Txn: txn}))(t).Savepoint
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: since, Rollbacks: 1, Table: table}
+	for key := range int64(5000) {
+		unlock.Keys = append(unlock.Keys, keys(key)...)
+	}
+	unlock.Keys = append(unlock.Keys, &pb.Key{Bytes: make([]byte, 1025)})
+	wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeInvalidArgument)
+	if !held(t, native(t, shared), table, 1) {
+		t.Fatal("the Unlock was refused as invalid, and yet another can lock key 1. Validate says:", second(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn})))
+	}
+}

@@ -1,0 +1,9 @@
+package holder
+
+import "rowlock/internal/clock"
+
+// PromiseElsewhere leaves a shard as if another connection had promised it until then.
+func (h *Holder) PromiseElsewhere(shard int, until clock.Time) {
+	s := &h.shards[shard]
+	s.trusted, s.kept, s.leased = until, until, until
+}
