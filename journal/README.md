@@ -129,6 +129,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [attacking-the-callers](attacking-the-callers.md) | a second attacker: full memory, small nodes, forged messages |
 | [words-and-constants](words-and-constants.md) | the field's words, times derived from the contract, and what has grown |
 | **Checking** | |
+| [promises](promises.md) | what the brief and the documents promised at 01b90d7, which every later check is held to |
+| [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |
 | [simulator](simulator.md) | an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
