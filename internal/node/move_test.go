@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"regexp"
@@ -85,6 +86,52 @@ func TestDrainingMovesShardsAndLeavesACoordinatorItsVote(t *testing.T) {
 	c.must(c.admin.Drain(t.Context(), leader.Addr, api.Drain{Undo: true}))
 	c.awaitEven()
 	check()
+}
+
+// The payment has two records of most of its keys, and the readers around it spread those over the leaves of the key tree.
+func TestADrainAfterAnOverlappingLockAllGivesNoKeyTwice(t *testing.T) {
+	t.Parallel()
+	const table = rowlock.Table(1)
+	c := start(t, local.Config{Nodes: 2, Shards: 2})
+	ctx, client := t.Context(), c.dial()
+	every := func(step, from, to int64) (keys []rowlock.Key) {
+		for k := from; k <= to; k += step {
+			keys = append(keys, rowlock.Int(k))
+		}
+		return keys
+	}
+	read := func(keys []rowlock.Key) *rowlock.Txn {
+		txn := client.Begin()
+		_, err := txn.Lock(ctx, table, rowlock.Shared, keys...)
+		c.must(err)
+		return txn
+	}
+	var leaving []*rowlock.Txn
+	for from := int64(0); from < 500; from += 50 {
+		leaving = append(leaving, read(every(1, from, from+49)))
+	}
+	payment := client.Begin()
+	_, err := payment.LockAll(ctx,
+		rowlock.Request{Table: table, Mode: rowlock.Shared, Keys: every(10, 0, 400)},
+		rowlock.Request{Table: table, Mode: rowlock.Shared, Keys: every(10, 10, 400)})
+	c.must(err)
+	_, err = payment.Lock(ctx, table, rowlock.Exclusive, rowlock.Int(1000)) // any later call says that the parts are kept
+	c.must(err)
+	for from := int64(1); from < 500; from += 50 {
+		read(every(2, from, from+49))
+	}
+
+	c.must(c.admin.Drain(ctx, c.addr(index(c.owner(0, table).Node)), api.Drain{}))
+	for _, txn := range append(leaving, payment) {
+		c.must(txn.Release(ctx))
+	}
+	for _, k := range every(2, 1, 499) {
+		writer := client.Begin()
+		if _, err := writer.TryLock(ctx, table, rowlock.Exclusive, k); !errors.Is(err, rowlock.ErrConflict) {
+			t.Fatalf("a reader holds key %v, and a writer's TryLock returned %v", k, err)
+		}
+		c.must(writer.Release(ctx))
+	}
 }
 
 func TestAMoveToASilentNodeAbortsNobody(t *testing.T) {

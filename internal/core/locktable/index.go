@@ -14,6 +14,10 @@ const (
 	maxClaim   = 4096 // the most keys in one claim
 )
 
+// brokenIndex begins the message of a panic. A removal that took whatever it found could take another transaction's lock,
+// and the key would be granted twice. A node that ends only aborts its transactions, and tells them so.
+const brokenIndex = "locktable: broken index: "
+
 // An index finds claims of one mode by key. A range is in ranges. The keys of a big call are in runs, by their bounds
 // alone, unless too many runs overlap there. Any other key is in hash or in the tree.
 type index struct {

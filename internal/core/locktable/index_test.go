@@ -1,7 +1,9 @@
 package locktable
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"rowlock/internal/core/keyspace"
@@ -57,6 +59,33 @@ func TestLargeIndexesFindEveryKey(t *testing.T) {
 			if r.memory.Used() != 0 {
 				t.Fatalf("%d bytes are left", r.memory.Used())
 			}
+		})
+	}
+}
+
+func TestABrokenIndexPanicsAndTakesNobodysEntry(t *testing.T) {
+	for name, breakIt := range map[string]func(r *rig, key, run, span *claim){
+		"a key is removed twice":   func(_ *rig, key, _, _ *claim) { key.index.removeKey(key, 0); key.index.removeKey(key, 0) },
+		"a key is added twice":     func(r *rig, key, _, _ *claim) { r.copyKeys(key, keysEvery(1, 1, 1), 0) },
+		"a claim lacks the key":    func(r *rig, key, _, _ *claim) { r.thin(key, keysEvery(1, 3, 3)) },
+		"a run lacks the key":      func(r *rig, _, run, _ *claim) { r.thin(run, keysEvery(1, 100, 101)) },
+		"a range is removed twice": func(_ *rig, _, _, span *claim) { span.index.ranges.remove(span).remove(span) },
+		"a slot is another's":      func(_ *rig, key, run, _ *claim) { key.holding.claims.remove(&run.slot) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1000, 1<<30)
+			r.limits.KeepGaps = true // so that the keys are in the tree
+			txns := []*Txn{r.Begin(), r.Begin(), r.Begin()}
+			r.want(Granted, r.lock(txns[0], keyspace.Shared, keysEvery(1, 1, 2)...))
+			r.want(Granted, r.lock(txns[1], keyspace.Shared, keysEvery(2, 100, 400)...))
+			r.want(Granted, r.lockRange(txns[2], keyspace.Shared, 500, 600))
+			claimOf := func(i int) *claim { return txns[i].find(1).claims[0].value }
+			defer func() {
+				if p := recover(); !strings.HasPrefix(fmt.Sprint(p), brokenIndex) {
+					t.Errorf("the panic was %v", p)
+				}
+			}()
+			breakIt(r, claimOf(0), claimOf(1), claimOf(2))
 		})
 	}
 }

@@ -192,6 +192,9 @@ func (t *keyTree) insert(c *claim, at int) {
 		n = n.kids[i]
 	}
 	i := t.search(n.entries, &p)
+	if i < len(n.entries) && n.entries[i].id == c.id && c.key(int(n.entries[i].at)) == p.key {
+		panic(brokenIndex + "a claim has one key twice")
+	}
 	n.entries = n.entries[:len(n.entries)+1]
 	copy(n.entries[i+1:], n.entries[i:])
 	n.entries[i] = entry{head(p.key), c.id, uint32(at)}
@@ -217,7 +220,11 @@ func (t *keyTree) split(n *keyNode, i int) {
 
 // remove takes out key number at of c.
 func (t *keyTree) remove(c *claim, at int) {
-	t.removeFrom(t.root, &place{c.key(at), c.age, c.id})
+	if t.root == nil {
+		panic(brokenIndex + "a key to be removed is not in the tree")
+	}
+	k := c.key(at)
+	t.removeFrom(t.root, &place{k, c.age, c.id}, entry{head(k), c.id, uint32(at)})
 	for len(t.root.kids) == 1 {
 		top := t.root
 		t.root = top.kids[0]
@@ -229,14 +236,17 @@ func (t *keyTree) remove(c *claim, at int) {
 	}
 }
 
-func (t *keyTree) removeFrom(n *keyNode, p *place) {
+func (t *keyTree) removeFrom(n *keyNode, p *place, e entry) {
 	if n.kids == nil {
 		i := t.search(n.entries, p)
+		if i == len(n.entries) || n.entries[i] != e {
+			panic(brokenIndex + "a key to be removed is not in the tree")
+		}
 		n.entries = append(n.entries[:i], n.entries[i+1:]...)
 		return
 	}
 	i := n.kidFor(p)
-	t.removeFrom(n.kids[i], p)
+	t.removeFrom(n.kids[i], p, e)
 	if n.kids[i].size() < fanout/4 {
 		t.rebalance(n, max(i-1, 0))
 	}

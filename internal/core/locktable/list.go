@@ -76,6 +76,9 @@ func (r *slotSet[T]) remove(at *slot) {
 	if *at == 0 {
 		return
 	}
+	if (*r)[*at-1].slot != at {
+		panic(brokenIndex + "a member to be removed is not in its slot")
+	}
 	last := (*r)[len(*r)-1]
 	(*r)[*at-1], *last.slot = last, *at
 	*at = 0

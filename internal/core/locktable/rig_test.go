@@ -47,6 +47,40 @@ func (r *rig) lockRange(t *Txn, mode keyspace.Mode, lo, hi int64) Result {
 	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, IsRange: true, Range: keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(hi)}})
 }
 
+// lockAll is what an owner sees of a LockAll whose requests name one table: a provisional part for each, all kept afterwards.
+func (r *rig) lockAll(t *Txn, mode keyspace.Mode, level uint32, requests ...[]keyspace.Key) {
+	first := r.calls + 1
+	for _, keys := range requests {
+		r.calls++
+		r.want(Granted, r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys, Level: level, Provisional: true}))
+	}
+	for id := first; id <= r.calls; id++ {
+		r.Keep(t, id)
+	}
+}
+
+func (r *rig) tryLock(t *Txn, mode keyspace.Mode, keys ...keyspace.Key) Result {
+	r.calls++
+	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys, NoWait: true})
+}
+
+// move hands the shard to another owner, and returns its transactions there, in the order of Export.
+func (r *rig) move() []*Txn {
+	_, state := r.Export()
+	return r.takeOver(state)
+}
+
+func (r *rig) takeOver(state []byte) []*Txn {
+	r.Close()
+	moved, txns, err := Import(r.config, state)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Shard = moved
+	r.drain()
+	return txns
+}
+
 func (r *rig) want(status Status, res Result) {
 	if res.Status != status {
 		r.Helper()
@@ -75,6 +109,14 @@ func (r *rig) drain() {
 func ascending(keys []keyspace.Key, from int64) []keyspace.Key {
 	for i := range keys {
 		keys[i] = keyspace.Int(from + 2*int64(i))
+	}
+	return keys
+}
+
+// keysEvery returns every so many numbers from one up to another.
+func keysEvery(step, from, to int64) (keys []keyspace.Key) {
+	for k := from; k <= to; k += step {
+		keys = append(keys, keyspace.Int(k))
 	}
 	return keys
 }

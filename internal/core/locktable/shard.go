@@ -155,7 +155,10 @@ func (t *Txn) addCall(c *call) {
 }
 
 func (t *Txn) removeCall(c *call) {
-	i, _ := t.findCall(c.id)
+	i, found := t.findCall(c.id)
+	if !found || t.calls[i] != c {
+		panic(brokenIndex + "a call to be removed is not among its transaction's")
+	}
 	t.calls = fifo.Delete(t.calls, i)
 }
 

@@ -109,18 +109,47 @@ func (h *holding) save() savedHolding {
 	var keys []keyspace.Key
 	for _, m := range h.claims {
 		c := m.value
-		// A key that a part and another call were both granted is in one claim twice, once it has moved.
-		keys = slices.Compact(sorted(c.appendKeys(keys[:0])))
+		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Part: c.savedPart()}
+		keys = sorted(c.appendKeys(keys[:0]))
 		if c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
+		} else if h.tally.twice {
+			keys = h.withoutTwins(keys, claim, c.slot)
 		}
-		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Keys: keyspace.Pack(nil, keys)}
-		if c.provisional() {
-			claim.Part = c.part
+		if len(keys) > 0 {
+			claim.Keys = keyspace.Pack(nil, keys)
+			saved.Claims = append(saved.Claims, claim)
 		}
-		saved.Claims = append(saved.Claims, claim)
 	}
 	return saved
+}
+
+// savedPart is the part that a snapshot names for c. A grant that has been kept is like any other.
+func (c *claim) savedPart() uint64 {
+	if c.provisional() {
+		return c.part
+	}
+	return 0
+}
+
+// withoutTwins removes from the ascending keys those that h has in a claim before the given slot which is saved just like theirs.
+// Two parts that were granted one key have a record each, and once they are kept nothing in a snapshot tells those apart.
+// They could then come into one claim, which no index can hold. Version 0.1.0 neither leaves twins out nor expects them, so both ends do this.
+func (h *holding) withoutTwins(keys []keyspace.Key, like savedClaim, before slot) []keyspace.Key {
+	var twins []keyspace.Key
+	p := keysPiece(keys, like.Mode)
+	h.meet(&p, func(c *claim, at keyspace.Range) step {
+		if c.kind == exactKeys && c.slot < before && c.mode == like.Mode && c.level == like.Level && c.savedPart() == like.Part {
+			twins = append(twins, at.Lo)
+			return nextKey
+		}
+		return next
+	})
+	twins = sorted(twins)
+	return slices.DeleteFunc(keys, func(k keyspace.Key) bool {
+		_, found := slices.BinarySearchFunc(twins, k, keyspace.Key.Compare)
+		return found
+	})
 }
 
 func (c *call) save() savedCall {
@@ -217,9 +246,13 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 			h.tally.addRanges(p.mode, p.kind, 1)
 			continue
 		}
-		fresh := s.notExact(h, p.keys)
-		s.holdKeys(h, p.keys, p.mode, origin{level: c.Level, part: c.Part})
-		h.tally.addKeys(p.mode, len(p.keys), fresh)
+		keys, fresh := p.keys, s.notExact(h, p.keys)
+		if fresh.all() < len(keys) {
+			keys = h.withoutTwins(keys, c, math.MaxInt32)
+			fresh = s.notExact(h, keys)
+		}
+		s.holdKeys(h, keys, p.mode, origin{level: c.Level, part: c.Part})
+		h.tally.addKeys(p.mode, len(keys), fresh)
 	}
 	s.reclassify(h)
 	return nil

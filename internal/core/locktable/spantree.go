@@ -59,6 +59,8 @@ func (n *spanNode) split(c *claim) (before, after *spanNode) {
 
 func (n *spanNode) remove(c *claim) *spanNode {
 	switch {
+	case n == nil:
+		panic(brokenIndex + "a claim to be removed is not among the spans")
 	case n.claim == c:
 		return n.left.join(n.right)
 	case spanLess(c, n.claim):

@@ -144,6 +144,9 @@ func (s *Shard) thin(c *claim, gone []keyspace.Key) {
 func (c *claim) removeFromRun(gone []keyspace.Key) {
 	to := c.search(0, gone[0])
 	for i, from := 0, to+1; i < len(gone); i++ {
+		if from > c.len() || c.key(from-1) != gone[i] {
+			panic(brokenIndex + "a key to be removed is not in its run")
+		}
 		end := c.len()
 		if i+1 < len(gone) {
 			end = c.search(from, gone[i+1])
@@ -159,6 +162,9 @@ func (c *claim) removeIndexed(k keyspace.Key) {
 	at, last := slices.Index(c.words, head(k)), c.len()-1
 	if len(c.keys) > 0 {
 		at = slices.Index(c.keys, k)
+	}
+	if at < 0 {
+		panic(brokenIndex + "a key to be removed is not in its claim")
 	}
 	c.index.removeKey(c, at)
 	if at < last {

@@ -136,7 +136,9 @@ func (s *Shard) order(effort int) {
 			continue
 		}
 		before, b := x.heapBytes(), x.hash.pick(keyspace.Mix(s.tick()))
-		x.hash.remove(x.claims[b.id], int(b.at-1))
+		if !x.hash.remove(x.claims[b.id], int(b.at-1)) {
+			panic(brokenIndex + "a key is not in its bucket")
+		}
 		x.insert(x.claims[b.id], int(b.at-1))
 		x.unordered--
 		s.used += x.heapBytes() - before
