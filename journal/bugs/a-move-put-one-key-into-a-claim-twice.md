@@ -12,4 +12,4 @@ Every removal from an index now checks that it has found the very entry, and pan
 
 **Cost.** Writing and reading the snapshot of a transaction that holds some key in two claims looks its keys up once more. A broken index now ends the node. The format is the same. A move between two nodes of 0.1.0 during an upgrade still has the bug.
 
-**Test.** `TestAReleaseAfterAMoveFreesItsOwnKeysAndNoOthers`, `TestAnUnlockAfterAMoveFreesAKeyThatWasGrantedTwice` and `TestASnapshotIsWrittenWithoutTwinsAndReadWithThem` in `internal/core/locktable/snapshot_test.go`, `TestABrokenIndexPanicsAndTakesNobodysEntry` in `internal/core/locktable/index_test.go`, and `TestADrainAfterAnOverlappingLockAllGivesNoKeyTwice` in `internal/node/move_test.go`.
+**Test.** `TestAReleaseAfterAMoveFreesItsOwnKeysAndNoOthers`, `TestAnUnlockAfterAMoveFreesAKeyThatWasGrantedTwice` and `TestASnapshotIsWrittenWithoutTwinsAndReadWithThem` in `internal/core/locktable/snapshot_test.go`, `TestABrokenIndexPanicsAndTakesNobodysEntry` in `internal/core/locktable/index_test.go`, and `TestADrainAfterAnOverlappingLockAllGivesNoKeyTwice` in `internal/node/move_test.go`. `TestPartsMovesAndFullMemoryKeepTheIndexesTrue` in `internal/core/locktable/parts_test.go` draws overlapping parts, full memory, surveys and a move at any step, and audits every index after each. Without the fix it finds the bug within its first hundred schedules.
