@@ -12,7 +12,10 @@ package inspect
 
 import (
 	"context"
+	"fmt"
+	"log"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -63,7 +66,13 @@ func askAll[T any](ctx context.Context, nodes []api.NodeStatus, within time.Dura
 	for i, n := range nodes {
 		slots <- struct{}{}
 		wg.Go(func() {
-			defer func() { <-slots }()
+			defer func() {
+				if p := recover(); p != nil { // net/http recovers only on the request's own goroutine
+					log.Printf("panic in a question to %s: %v\n%s", n.Name, p, debug.Stack())
+					errs[i] = fmt.Errorf("panic: %v", p)
+				}
+				<-slots
+			}()
 			ctx, cancel := context.WithTimeout(ctx, within)
 			defer cancel()
 			all[i], errs[i] = ask(ctx, n.Addr)

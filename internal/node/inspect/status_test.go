@@ -1,7 +1,9 @@
 package inspect
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -19,5 +21,19 @@ func TestARemovedCoordinatorIsNotTakenAtItsWord(t *testing.T) {
 		if s.Nodes[0].Coordinator != c.want {
 			t.Errorf("%s: it is shown as a coordinator: %v", c.addr, !c.want)
 		}
+	}
+}
+
+func TestAPanicInAQuestionCostsOnlyItsAnswer(t *testing.T) {
+	nodes := []api.NodeStatus{{}, {}}
+	nodes[1].Name, nodes[1].Addr = "n1", "broken"
+	answers, _, unanswered := askAll(t.Context(), nodes, time.Minute, func(_ context.Context, addr string) (bool, error) {
+		if addr == "broken" {
+			panic("planted")
+		}
+		return true, nil
+	})
+	if len(answers) != 1 || len(unanswered) != 1 || unanswered[0] != "n1" {
+		t.Errorf("got %v, and no answer from %v", answers, unanswered)
 	}
 }

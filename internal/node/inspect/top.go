@@ -86,7 +86,7 @@ func newTopList(srv *server.Server, f owner.Filter, limit int) *topList {
 		return l // a sample does not say whose wait it was
 	}
 	samples := make([]owner.WaitSample, 0, owner.MaxWaitSamples)
-	srv.Each(func(o *owner.Owner, _ clock.Time) { samples = o.WaitSamples(samples) })
+	srv.Look(func(o *owner.Owner, _ clock.Time) { samples = o.WaitSamples(samples) })
 	since := clock.Now().Add(-owner.SampledFor)
 	for _, s := range samples {
 		if s.At > since && meets(f, s.Table, s.Claim) {

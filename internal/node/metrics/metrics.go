@@ -12,8 +12,11 @@ package metrics
 
 import (
 	"bytes"
+	"errors"
+	"log"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -80,6 +83,13 @@ type collector func() Node
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (read collector) Collect(ch chan<- prometheus.Metric) {
+	// The registry calls this on a goroutine of its own, where a panic would end the node.
+	defer func() {
+		if p := recover(); p != nil {
+			log.Printf("panic in a scrape of the metrics: %v\n%s", p, debug.Stack()) // where net/http reports one
+			ch <- prometheus.NewInvalidMetric(prometheus.NewDesc("rowlock_scrape", "", nil, nil), errors.New("the scrape panicked; see the node's log"))
+		}
+	}()
 	n, out := read(), sink(ch)
 	out.add(prometheus.GaugeValue, "build_info", "The node's name and version.", 1,
 		prometheus.Labels{"node": n.Name, "version": n.Version, "goversion": runtime.Version()})

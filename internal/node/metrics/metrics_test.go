@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/node/metrics"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 )
@@ -152,5 +154,22 @@ func TestEveryAlertHasItsSection(t *testing.T) {
 		if !strings.Contains(guide, "\n### "+alert[1]+"\n") {
 			t.Errorf("the guide does not say what to do about %s", alert[1])
 		}
+	}
+}
+
+func TestAPanicInAScrapeCostsOnlyThatScrape(t *testing.T) {
+	broken := true
+	handler := metrics.Handler(func() metrics.Node {
+		if broken {
+			panic("planted")
+		}
+		return metrics.Node{}
+	})
+	for _, want := range []int{http.StatusInternalServerError, http.StatusOK} {
+		page := httptest.NewRecorder()
+		if handler.ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil)); page.Code != want {
+			t.Errorf("got %d, want %d: %s", page.Code, want, page.Body)
+		}
+		broken = false
 	}
 }

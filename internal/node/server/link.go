@@ -212,6 +212,7 @@ func (l *link) handle(message []byte) error {
 		l.end()
 		l.server.timing.note(clock.Now().Sub(began), n)
 	}()
+	defer endOnPanic()
 	l.heard.Store(int64(began))
 	waited := l.conn.Waited(began)
 	l.state.NoteWait(waited)

@@ -4,6 +4,7 @@
 //  2. No system call is made under such a mutex. Replies are queued, and written when it has been let go.
 //  3. Nobody keeps one for long. A link's turn ends by the clock, and deferred work, surveys and sweeps go in slices.
 //  4. A link's buffers are charged to lock memory, and a client that does not read its replies is not read from (link.go).
+//  5. A panic in a step that can change locks ends the node. One in a step that only looks at them costs just its request.
 //
 // For example, A's release arrives while B waits for its key. The poller reads A's connection, takes the mutex of the shard's
 // owner and hands it the request. The owner queues A's answer and B's grant. The poller lets go of the mutex, and writes both.
@@ -101,6 +102,13 @@ func New(config Config) *Server {
 func (s *Server) Each(f func(*owner.Owner, clock.Time)) {
 	for _, w := range s.workers {
 		w.with(f)
+	}
+}
+
+// Look is Each for an f that changes nothing. A panic in Each ends the node, while one in Look reaches its caller.
+func (s *Server) Look(f func(*owner.Owner, clock.Time)) {
+	for _, w := range s.workers {
+		w.look(f)
 	}
 }
 

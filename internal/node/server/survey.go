@@ -20,10 +20,10 @@ const (
 
 // Survey runs v to its end. After each slice it calls found, without the mutex, and then empties v's findings.
 func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) error {
-	step := func(o *owner.Owner, now clock.Time) bool { return o.Survey(v, now) }
 	for _, w := range s.workers[:s.shards.InUse()] {
 		v.Rewind()
-		err := w.inSlices(ctx, s.surveying, surveySlice, step, func() {
+		step := func(o *owner.Owner, _ clock.Time) bool { return o.Survey(v, w.now) } // the time that look has told it
+		err := inSlices(ctx, w.look, s.surveying, surveySlice, step, func() {
 			found()
 			v.Forget()
 		})
@@ -34,8 +34,9 @@ func (s *Server) Survey(ctx context.Context, v *owner.Survey, found func()) erro
 	return nil
 }
 
-// inSlices calls step until it reports that there is no more, and between after each slice.
-func (w *worker) inSlices(ctx context.Context, turn chan struct{}, least time.Duration, step func(*owner.Owner, clock.Time) bool, between func()) error {
+// inSlices calls step until it reports that there is no more, and between after each slice. hold is a worker's with or look.
+func inSlices(ctx context.Context, hold func(func(*owner.Owner, clock.Time)), turn chan struct{}, least time.Duration,
+	step func(*owner.Owner, clock.Time) bool, between func()) error {
 	// One at a time, so that any number of them take less than half of the mutex's time.
 	select {
 	case turn <- struct{}{}:
@@ -45,7 +46,7 @@ func (w *worker) inSlices(ctx context.Context, turn chan struct{}, least time.Du
 	}
 	more, last := true, clock.Now()
 	for n := 1; ; n++ {
-		w.with(func(o *owner.Owner, start clock.Time) {
+		hold(func(o *owner.Owner, start clock.Time) {
 			slice := min(max(start.Sub(last)/20, least), longestSurveySlice)
 			for last = start; more && last.Sub(start) < slice; last = clock.Now() {
 				more = step(o, last)

@@ -23,7 +23,7 @@ func (s *Server) Sweep(ctx context.Context, r *wire.SweepRequest) *wire.SweepRep
 	for i := range jobs {
 		w, job := s.workers[i], &jobs[i]
 		sweeping.Go(func() {
-			_ = w.inSlices(ctx, w.sweeping, sweepSlice, func(o *owner.Owner, now clock.Time) bool { return o.Sweep(job, now) }, func() {})
+			_ = inSlices(ctx, w.with, w.sweeping, sweepSlice, func(o *owner.Owner, now clock.Time) bool { return o.Sweep(job, now) }, func() {})
 		})
 	}
 	sweeping.Wait()

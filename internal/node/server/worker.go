@@ -1,8 +1,10 @@
 package server
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -44,11 +46,33 @@ func (s *Server) newWorker(shared *owner.Shared) *worker {
 	return w
 }
 
-// with calls f with the owner to itself.
+// with calls f with the owner to itself. If f panics, the node ends.
 func (w *worker) with(f func(*owner.Owner, clock.Time)) {
+	defer endOnPanic()
+	now := w.lock()
+	f(w.owner, now)
+	w.unlock()
+}
+
+// look is with for an f that changes nothing. A panic in that leaves the owner whole, so it is the caller's to recover from.
+func (w *worker) look(f func(*owner.Owner, clock.Time)) {
 	now := w.lock()
 	defer w.unlock()
+	func() {
+		defer endOnPanic()
+		w.owner.Stalled(now) // what the time alone changes must not be left to f
+	}()
 	f(w.owner, now)
+}
+
+// endOnPanic is deferred by whatever changes an owner. Half a step can leave a key free that is held, so the mutex is kept, and
+// the panic is raised again where nothing can recover from it, as net/http would for an operator's kill or a shard that arrives.
+func endOnPanic() {
+	if p := recover(); p != nil {
+		report := fmt.Sprintf("%v\n\n%s", p, debug.Stack())
+		go func() { panic(report) }()
+		select {}
+	}
 }
 
 func (w *worker) lock() clock.Time {
