@@ -53,6 +53,8 @@ type Config struct {
 	Shards   int
 	Defaults record.Settings
 
+	EpochFences int64 // as in owner.Config: only tests set it
+
 	Version string // of the program
 	Log     *slog.Logger
 }

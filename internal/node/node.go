@@ -170,7 +170,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, Former: cluster.Former, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
-		MaxTxns: n.cfg.MaxTxns, IdleLimit: n.cfg.IdleLimit, Log: n.log})
+		MaxTxns: n.cfg.MaxTxns, IdleLimit: n.cfg.IdleLimit, EpochFences: n.cfg.EpochFences, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)
 	n.tasks.Go(func() { n.lease.TellServer(ctx, srv, n.log) })

@@ -85,3 +85,28 @@ func TestAReleaseUnderWayStopsWhenItsShardIsDropped(t *testing.T) {
 	before = s.locks.Memory()
 	o.Drop(0, at(0))
 }
+
+func TestAShardWhoseNextEpochIsLateStopsBeforeItsFencesRunOut(t *testing.T) {
+	o := serving(t, time.Hour)
+	l, in := connect(o, 1, at(0))
+	o.Receive(l, lockKey(1, 1), at(0))
+	if len(o.Worn()) > 0 {
+		t.Fatal("a new epoch is worn")
+	}
+	o.shards[0].fence = 2<<wire.FenceCountBits - 1
+	next := lockKey(2, 1)
+	next.Id = 2
+	o.Receive(l, next, at(0))
+	if r := in.last(); r.Kind != wire.Kind_SERVING || !r.Serving[0].Frozen || r.LeaseNs == 0 || len(o.Worn()) != 1 {
+		t.Fatalf("the client is told %v, and %v are worn", r, o.Worn())
+	}
+
+	if _, err := o.Freeze(0, at(0)); err != nil || o.Open(0, 2, true, at(0)) != nil {
+		t.Fatal("the next epoch did not begin", err)
+	}
+	next.Epoch = 2
+	o.Receive(l, next, at(0))
+	if r := in.last(); r.Fence <= 2<<wire.FenceCountBits || r.Locked != 2 || len(o.Worn()) > 0 {
+		t.Errorf("the call is answered with %v, and %v are worn", r, o.Worn())
+	}
+}

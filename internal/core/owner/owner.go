@@ -28,6 +28,8 @@ type Config struct {
 	// Slice is about how many claims, calls or clients one step of a task deals with. 0 is the default; the simulator narrows it.
 	Slice  int
 	Bounds locktable.Bounds // zero, except in tests
+	// EpochFences is how many fences an epoch is taken to have. It is 0, for all that fit, except in tests.
+	EpochFences int64
 	// Concurrently lets the Owner handle other events, runs work meanwhile, and returns the time once the caller has the Owner to itself again.
 	// work touches nothing that an event changes. If it is nil, nothing comes in between.
 	Concurrently func(work func()) clock.Time
@@ -105,6 +107,7 @@ const DefaultMaxTxns = 1_000_000
 func New(config Config) *Owner {
 	config.MaxTxns = cmp.Or(config.MaxTxns, DefaultMaxTxns)
 	config.Slice = cmp.Or(config.Slice, locktable.DefaultSlice)
+	config.EpochFences = cmp.Or(config.EpochFences, 1<<wire.FenceCountBits)
 	o := &Owner{
 		config: config,
 		Shared: cmp.Or(config.Shared, NewShared()),
@@ -236,6 +239,7 @@ func (o *Owner) servedFor(r *wire.Request) *shard {
 }
 
 func (o *Owner) stepIfServed(l *Link, r *wire.Request) {
+	o.stopIfSpent(o.shard(int(r.Shard)))
 	if s := o.servedFor(r); s != nil {
 		if l.client.deferred[recordKey(r.Txn, s.number)] != nil {
 			o.putOff(l, r) // it must not overtake those

@@ -39,10 +39,30 @@ func (s *shard) staged() bool { return s.leasesLeft != nil }
 func (s *shard) nextFence() int64 {
 	s.fence++
 	if uint64(s.fence>>wire.FenceCountBits) != s.epoch {
-		// Years away at any rate, and a restart brings a new epoch.
-		panic("owner: the epoch has run out of fences")
+		panic("owner: the epoch has run out of fences") // stopIfSpent comes long before
 	}
 	return s.fence
+}
+
+func (s *shard) fencesUsed() int64 { return (1<<wire.FenceCountBits - 1) & s.fence }
+
+// Worn lists the shards that have used half of their epoch's fences. Each should be frozen, and opened with its locks under the next epoch.
+func (o *Owner) Worn() (numbers []int) {
+	for _, s := range o.shards {
+		if s != nil && s.vouched && s.fencesUsed() >= o.config.EpochFences/2 {
+			numbers = append(numbers, s.number)
+		}
+	}
+	return numbers
+}
+
+// stopIfSpent is for a shard whose next epoch is very late. It takes no more requests, and its locks can still be trusted, as after
+// FreezeVouching. The eighth of the fences that is left is far more than the step under way can use.
+func (o *Owner) stopIfSpent(s *shard) {
+	if s != nil && s.serving && s.fencesUsed() >= o.config.EpochFences-o.config.EpochFences/8 {
+		s.serving = false
+		o.announce(s.number)
+	}
 }
 
 func (s *shard) contains(table keyspace.Table, keys []keyspace.Key, shards int) bool {

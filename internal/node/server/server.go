@@ -37,6 +37,8 @@ type Config struct {
 	IdleLimit  time.Duration // as in owner.Config
 	MaxTxns    int           // likewise
 	Log        *slog.Logger
+
+	EpochFences int64 // as in owner.Config
 }
 
 // The owner's figures.
@@ -174,6 +176,12 @@ func (s *Server) Freeze(shard int, vouch bool) (_ []byte, err error) {
 		return nil, err
 	}
 	return snapshot.MarshalVT()
+}
+
+// Worn is owner.Owner.Worn.
+func (s *Server) Worn() (shards []int) {
+	s.Look(func(o *owner.Owner, _ clock.Time) { shards = append(shards, o.Worn()...) })
+	return shards
 }
 
 // StopVouching is owner.Owner.StopVouching.

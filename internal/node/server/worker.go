@@ -41,7 +41,7 @@ func (s *Server) newWorker(shared *owner.Shared) *worker {
 	w := &worker{server: s, kick: notify.New(), sweeping: make(chan struct{}, 1)}
 	w.owner = owner.New(owner.Config{
 		Cluster: c.Cluster, Former: c.Former, Shards: c.Shards, Memory: s.memory, Shared: shared, Secret: c.Secret, Seed: rand.Uint64(),
-		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns, Concurrently: w.concurrently,
+		IdleLimit: c.IdleLimit, MaxTxns: c.MaxTxns, EpochFences: c.EpochFences, Concurrently: w.concurrently,
 	})
 	return w
 }

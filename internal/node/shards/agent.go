@@ -79,6 +79,7 @@ func New(cfg Config) *Agent {
 // Run returns once the incarnation has ended and the server holds nothing.
 func (a *Agent) Run() {
 	var workers sync.WaitGroup
+	workers.Go(a.renewEpochs)
 	before := &placement.Map{Shards: make([]record.Shard, len(a.slots))}
 	for a.ctx.Err() == nil {
 		m, changed := a.latest()
