@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -132,6 +133,106 @@ func TestFencesRiseOverAnOldDiskThatIsMoreThanTheMarginBehind(t *testing.T) {
 	c.waitsFor(0, "n1", 0, 2)
 	c.start(1)
 	c.fencesRose(fences)
+}
+
+// joinOnly gives every node the first n as its seeds, as the documents advise for the coordinators.
+func joinOnly(n int) func(int, []string) []string {
+	return func(_ int, argv []string) []string {
+		i := slices.Index(argv, "--join") + 1
+		seeds := strings.Split(argv[i], ",")
+		argv[i] = strings.Join(seeds[:min(n, len(seeds))], ",")
+		return argv
+	}
+}
+
+// outrunMargin moves the only shard until its epoch is beyond what a new raft group skips.
+func (c cluster) outrunMargin() {
+	c.Helper()
+	for c.owner(0, 0).Epoch < record.EpochMargin+10 {
+		owner := c.addr(index(c.owner(0, 0).Node))
+		c.must(errors.Join(c.admin.Drain(c.Context(), owner, api.Drain{}), c.admin.Drain(c.Context(), owner, api.Drain{Undo: true})))
+	}
+}
+
+// n0 is the only coordinator, and comes back with an old folder. n1 has run all the while, and n0 does not know of it.
+func TestAnOldFolderCatchesUpFromARunningNode(t *testing.T) {
+	suite.Long(t)
+	for name, prepare := range map[string]func(cluster){
+		"that has saved it all": func(cluster) {},
+		"whose disk is full": func(c cluster) {
+			c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(c.Nodes()[1].Dir, "node.json.new"), 0o700) == nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 2, Shards: 1, Wrap: joinOnly(1)})
+			goBack := c.copyDisk(0)
+			prepare(c)
+			c.setBudget("7", 70)
+			c.outrunMargin()
+			old := c.dial()
+			txn, fence := c.hold(old, 0)
+			c.must(txn.Release(t.Context()))
+
+			c.kill(0)
+			goBack()
+			c.start(0)
+			if _, next := c.hold(c.dialVia(0), 0); next <= fence {
+				t.Errorf("the fence went from %#x to %#x", fence, next)
+			}
+			c.status()
+			c.wantBudget(0, "7", 70)
+			c.hold(old, 1)
+		})
+	}
+}
+
+// startWithoutTheNodeThatKnowsBetter has n0 start from an old folder, and serve, before n1 is back.
+// It returns a client from before, and the last fence that this had.
+func startWithoutTheNodeThatKnowsBetter(t *testing.T, restarts bool) (c cluster, old *rowlock.Client, fence int64) {
+	c = start(t, local.Config{Nodes: 2, Shards: 1})
+	goBack := c.copyDisk(0)
+	c.setBudget("7", 70)
+	c.outrunMargin()
+	old = c.dial()
+	txn, fence := c.hold(old, 0)
+	c.must(txn.Release(t.Context()))
+
+	c.must(c.Signal(1, syscall.SIGSTOP))
+	c.kill(0)
+	goBack()
+	c.start(0)
+	c.hold(c.dialVia(0), 2)
+	if restarts {
+		c.kill(1)
+		c.start(1)
+	} else {
+		c.must(c.Signal(1, syscall.SIGCONT))
+	}
+	return c, old, fence
+}
+
+func TestEpochsRiseAboveThoseOfANodeThatTurnsUpLate(t *testing.T) {
+	suite.Long(t)
+	for name, restarts := range map[string]bool{"from a pause": false, "with its folder": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, old, fence := startWithoutTheNodeThatKnowsBetter(t, restarts)
+			if _, next := c.hold(old, 0); next <= fence {
+				t.Errorf("the fence went from %#x to %#x", fence, next)
+			}
+			c.hold(c.dialVia(1), 1)
+		})
+	}
+}
+
+func TestSettingsComeBackWithANodeThatTurnsUpLate(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c, old, _ := startWithoutTheNodeThatKnowsBetter(t, false)
+	c.hold(old, 0)
+	c.status()
+	c.wantBudget(0, "7", 70)
 }
 
 // Two of three disks take no more writes, and then the third is lost.

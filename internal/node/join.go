@@ -97,11 +97,20 @@ func (n *node) hasQuorum() bool {
 	return in != nil && in.HasQuorum()
 }
 
+// hearsEtcd is hasQuorum, but sooner false.
+func (n *node) hearsEtcd() bool {
+	in := n.incarnation()
+	return in != nil && in.AnsweredWithin(coordinator.CallAfter)
+}
+
 // connect waits for a quorum of an etcd that holds this node's cluster.
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
 	err = n.retryUntilQuorum(ctx, func(ctx context.Context) error {
 		c, err := n.supervisor.Refresh(ctx)
 		cluster = c.Cluster
+		if err == nil || errors.Is(err, coordinator.ErrDisk) {
+			n.epochs.join(c)
+		}
 		if errors.Is(err, coordinator.ErrDisk) {
 			n.log.Error("cannot save a checkpoint", "err", err) // an owner needs no disk
 			return nil
@@ -159,13 +168,14 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	// If several disks have gone back in time, this node may be the only one to remember these epochs.
 	m, _ := in.View.Map()
 	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
+	n.epochs.sawInForce(m.Checkpoint(cluster))
 	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
 	return nil
 }
 
 func (n *node) member() record.Member {
 	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
-		Returns: n.lease.Returns(), Versions: wire.Spoken}
+		Forgotten: n.epochs.forgotten.Load(), Returns: n.lease.Returns(), Versions: wire.Spoken}
 }
 
 // endOnNewGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.

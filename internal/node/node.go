@@ -68,6 +68,7 @@ type node struct {
 	drained  atomic.Bool // by an operator
 	stopping atomic.Bool
 	floor    atomic.Uint64 // record.Member.Floor
+	epochs   epochMemory
 	moves    shards.MoveStats
 }
 
@@ -120,10 +121,11 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
-		Draining: n.draining, Backup: n.readBackup}
+		Draining: n.draining, Backup: n.readBackup, Map: n.lastMap}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
-		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Log: n.log})
+		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
+	n.epochs.sawOnDisk(disk.Checkpoint)
 	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -164,6 +166,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	if !n.cfg.external() {
 		n.tasks.Go(func() { n.rediscover(ctx) })
+		n.tasks.Go(func() { n.greeter.CallCoordinators(ctx, n.hearsEtcd) })
 	}
 	cluster, err := n.connect(ctx)
 	if err != nil {
@@ -207,6 +210,16 @@ func (n *node) incarnation() *placement.Incarnation {
 		return a.In
 	}
 	return nil
+}
+
+// lastMap returns the latest incarnation's cluster and map, or a nil map before the first.
+func (n *node) lastMap() (record.Cluster, *placement.Map) {
+	in := n.incarnation()
+	if in == nil {
+		return record.Cluster{}, nil
+	}
+	m, _ := in.View.Map()
+	return in.Cluster(), m
 }
 
 // owners lists the addresses of the nodes that have shards, in an order that all agree on.

@@ -6,8 +6,8 @@
 //
 //  1. Every coordinator runs it. Any of them fails over, so that none need be elected first, and only the first that is fit does the rest.
 //  2. Safety does not need it to be alone: each of its writes is conditional on what it had read.
-//  3. A round does only the most urgent kind of change: owners for the shards that have none or whose node is draining;
-//     else moves that even out counts; else moves that relieve busy nodes.
+//  3. A round does only the most urgent kind of change: new epochs for the shards whose own were used in a history that etcd has forgotten;
+//     else owners for the shards that have none or whose node is draining; else moves that even out counts; else moves that relieve busy nodes.
 //  4. A move that has failed may have frozen its shard, so neither the shard nor the receiver is tried again at once.
 //     Nodes that have not yet failed to take that shard are tried first.
 //  5. A node that is stopping waits only seconds. So its shards' earlier failures are forgotten, and the pause
@@ -80,6 +80,8 @@ type round struct {
 	fit      []bool                   // by index: it asks for its lease on time, and its node has no newer incarnation
 	fitNodes int
 	floor    uint64
+	// forgotten is the highest record.Member.Forgotten, and at most floor.
+	forgotten uint64
 }
 
 func (c *controller) round(ctx context.Context) error {
@@ -128,7 +130,8 @@ func (c *controller) observe(memberList placement.MemberList, m *placement.Map, 
 	slices.SortFunc(r.members, func(a, b record.Member) int { return record.CompareNames(a.Name, b.Name) })
 	newest := map[string]int64{}
 	for i, m := range r.members {
-		r.index[m.ID], r.floor, newest[m.Addr] = i, max(r.floor, m.Floor), max(newest[m.Addr], m.Joined)
+		r.index[m.ID], r.floor, newest[m.Addr] = i, max(r.floor, m.Floor, m.Forgotten), max(newest[m.Addr], m.Joined)
+		r.forgotten = max(r.forgotten, m.Forgotten)
 		if m.Joined > c.joined {
 			c.joined, c.membersChanged = m.Joined, r.now
 		}

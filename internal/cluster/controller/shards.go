@@ -58,6 +58,9 @@ func (f *failures) note(receiver string, now clock.Time) {
 func (c *controller) place(r round) []placement.Change {
 	c.reviewMoves(r)
 	c.reportOutOfEpochs(r)
+	if changes := c.raise(r); len(changes) > 0 {
+		return changes
+	}
 	nodes, shards := c.model(r)
 	moves := balance.Place(nodes, shards)
 	if len(moves) == 0 && slices.ContainsFunc(shards, func(s balance.Shard) bool { return orphan(s) && !s.Pinned }) {
@@ -89,6 +92,20 @@ func (c *controller) place(r round) []placement.Change {
 	if len(moves) > 0 {
 		c.moved = r.now
 		go c.log.Info("placing shards", "empty", orphans, "planned_moves", len(moves)-orphans) // a failover waits for no disk
+	}
+	return changes
+}
+
+// raise is for a node that turns up after old folders have started etcd, and remembers higher epochs than they did.
+func (c *controller) raise(r round) (changes []placement.Change) {
+	for i, s := range r.Shards {
+		if _, alive := r.index[s.Owner.ID]; alive && s.Epoch <= r.forgotten && !s.OutOfEpochs(r.floor) {
+			changes = append(changes, placement.Raise(i, s, r.floor))
+		}
+	}
+	if len(changes) > 0 {
+		c.log.Error("a node remembers epochs that the coordinators' folders had lost: fences have fallen, and settings may have gone back; "+
+			"starting shards again above those epochs, which aborts their transactions", "shards", len(changes), "epochs_above", r.floor)
 	}
 	return changes
 }

@@ -125,7 +125,7 @@ func awaitMove(self State) Decision {
 	return because(Wait, "it takes the place of %s once a majority of the old coordinators have saved that", self.Disk.Coordinators.Move.From.Name)
 }
 
-// plan is rules 2 and 4. The first party makes the plan, so that there is as a rule only one.
+// plan is rules 2, 4 and 8. The first party makes the plan, so that there is as a rule only one.
 func plan(self State, states []State) Decision {
 	list, p := self.Disk.Coordinators, &Plan{From: self.Disk.Checkpoint}
 	var parties []State
@@ -150,6 +150,8 @@ func plan(self State, states []State) Decision {
 	case count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
 		return because(Wait, "too few coordinators have their data folders to be sure of the last epoch, for those of %s are empty: "+
 			"start them with their own folders, or run \"rowlock recover\"", strings.Join(empty, ", "))
+	case slices.ContainsFunc(parties, func(s State) bool { return s.Listening }):
+		return because(Wait, "the coordinators are about to start etcd afresh, once any node that knows better has had the time to say so")
 	case parties[0].Node.Addr != self.Node.Addr:
 		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))
 	}

@@ -29,6 +29,8 @@
 //  6. The incoming coordinator of a move neither joins nor finishes the move until a majority of the old list have saved the new one.
 //     The move is not finished while the group has a single voter.
 //  7. A cluster's only coordinator is never moved. It starts alone, and no disk of its own could tell it that it had been.
+//  8. No plan is made until each party has listened for a while, and learnt from every node in reach that knows better.
+//     The proofs below do not need that. It is for when more disks are bad than they allow.
 //
 // # There is one group at a time
 //

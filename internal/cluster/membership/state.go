@@ -22,8 +22,16 @@ func (d Disk) Learn(c record.Checkpoint) Disk {
 		return Disk{Checkpoint: c}
 	case own == c.Cluster.ID && c.After(d.Checkpoint):
 		return d.Overwrite(c)
+	case own == c.Cluster.ID:
+		d.Epoch = max(d.Epoch, c.Epoch) // once disks have gone back, the latest checkpoint need not have the highest epoch
 	}
 	return d
+}
+
+// Lacks reports whether the disk has anything to learn from c. It does not look at c's tables.
+func (d Disk) Lacks(c record.Checkpoint) bool {
+	next := d.Learn(c)
+	return next.Cluster.ID != d.Cluster.ID || next.After(d.Checkpoint) || next.Epoch > d.Epoch
 }
 
 // Overwrite takes in a checkpoint of its own cluster even if it seems older, and forgets no epoch and no generation.
@@ -82,6 +90,9 @@ type State struct {
 	Phase   Phase  `json:"phase"`
 	Group   string `json:"group,omitempty"` // unless it is idle
 	Plan    *Plan  `json:"plan,omitempty"`  // while it has accepted one, or is founding
+
+	// Listening means that it is idle, and that a node which knows better may not have had the time to tell it (rule 8).
+	Listening bool `json:"listening,omitempty"`
 
 	// These are its member's view, which may lag.
 	Voters    []Party `json:"voters,omitempty"`

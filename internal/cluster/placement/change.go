@@ -32,6 +32,11 @@ func Assign(shard int, old record.Shard, lost record.Member, to record.Owner, fl
 		exists(memberPrefix+to.ID), notWrittenAfter(memberPrefix+old.Owner.ID, lost.Revision))
 }
 
+// Raise has a shard's owner begin it again, empty, under an epoch above floor. Its locks have fences that were used before.
+func Raise(shard int, old record.Shard, floor uint64) Change {
+	return replace(shard, old, record.Shard{Owner: old.Owner, Epoch: max(old.Epoch, floor) + 1}, exists(memberPrefix+old.Owner.ID))
+}
+
 // End ends an incarnation that a majority of the coordinators have found overdue since its record was read.
 // A node that comes back writes its record again, so this does nothing if it arrives after that.
 func End(lost record.Member) Change {

@@ -201,9 +201,12 @@ func (in *Incarnation) Check(ctx context.Context) error {
 }
 
 // HasQuorum reports whether a quorum of etcd has lately answered it.
-func (in *Incarnation) HasQuorum() bool {
+func (in *Incarnation) HasQuorum() bool { return in.AnsweredWithin(QuorumLasts) }
+
+// AnsweredWithin is HasQuorum with another limit.
+func (in *Incarnation) AnsweredWithin(limit time.Duration) bool {
 	last, _ := in.lastCheck()
-	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < QuorumLasts
+	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < limit
 }
 
 // Context ends when the incarnation does, with the reason as its cause.

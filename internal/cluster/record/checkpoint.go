@@ -20,8 +20,11 @@ type Checkpoint struct {
 }
 
 // After reports whether c is from later in its cluster's history than other.
-func (c Checkpoint) After(other Checkpoint) bool {
-	return cmp.Or(cmp.Compare(c.Cluster.Generation, other.Cluster.Generation), cmp.Compare(c.Revision, other.Revision)) > 0
+func (c Checkpoint) After(other Checkpoint) bool { return c.Compare(other) > 0 }
+
+// Compare orders the checkpoints of one history, the earliest first.
+func (c Checkpoint) Compare(other Checkpoint) int {
+	return cmp.Or(cmp.Compare(c.Cluster.Generation, other.Cluster.Generation), cmp.Compare(c.Revision, other.Revision))
 }
 
 // Recovered returns the first checkpoint of a cluster that takes the place of c's, under a new id and with other coordinators.

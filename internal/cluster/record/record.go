@@ -64,6 +64,10 @@ type Member struct {
 	Floor    uint64  `json:"floor,omitempty"`   // it has reason to think that epochs up to this were used and forgotten
 	Returns  int     `json:"returns,omitempty"` // lease.Grantee.Returns: it is here only to make the node write the record again
 
+	// Forgotten is the highest epoch that it may have seen in another history than this etcd's. As a rule every shard is above that.
+	// One that is not must be given a new epoch, because nodes and clients ignore an epoch that is lower than one they know.
+	Forgotten uint64 `json:"forgotten,omitempty"`
+
 	// What a later version adds between nodes may be used once every member speaks it.
 	Versions wire.Versions `json:"versions"`
 

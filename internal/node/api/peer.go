@@ -16,6 +16,8 @@ import (
 type Greeting struct {
 	Name string `json:"name"` // of the cluster that the caller is for
 	Addr string `json:"addr"`
+	// Has is the caller's latest checkpoint, without its tables. It asks for an answer that is as brief.
+	Has *record.Checkpoint `json:"has,omitempty"`
 }
 
 // A Hello answers a Greeting. By it a new node joins, one that was away finds the coordinators, and those agree on what to do.
@@ -24,6 +26,16 @@ type Hello struct {
 	Name    string         `json:"name"` // of the cluster that it is for, even while it belongs to none
 	Leaving bool           `json:"leaving,omitempty"`
 	Backup  *record.Backup `json:"backup,omitempty"` // what "rowlock restore" has left in its folder
+	// Seen is the checkpoint that it has in force, if its folder is behind that.
+	Seen *record.Checkpoint `json:"seen,omitempty"`
+}
+
+// Latest returns all that the node knows of its cluster.
+func (h Hello) Latest() record.Checkpoint {
+	if h.Seen == nil {
+		return h.Disk.Checkpoint
+	}
+	return h.Disk.Learn(*h.Seen).Checkpoint
 }
 
 // Hello greets the node at addr, whatever its cluster. The caller must check which that is.

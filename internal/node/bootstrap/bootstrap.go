@@ -83,14 +83,15 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 			return api.Founded{}, api.Invalid(fmt.Errorf("%s %w (%s)", h.Node.Name, discovery.ErrOtherCluster, id))
 		}
 	}
-	reached, _ := c.Greet(ctx, slices.Concat(c.Known(), r.Coordinators))
-	reached = append(reached, api.Hello{Report: c.Supervisor.Report()})
+	reached, _ := c.Greet(ctx, slices.Concat(c.Known(), c.Witnesses(), r.Coordinators))
+	own, _ := c.Hello(ctx, api.Greeting{}) // only a node without a cluster can fail to answer
+	reached = append(reached, own)
 	for _, h := range reached {
 		if h.Serves() {
 			return api.Founded{}, api.Invalid(fmt.Errorf("the cluster has a quorum, as %s sees it, and needs no recovery", h.Node.Name))
 		}
-		latest = latest.Learn(h.Disk.Checkpoint)
-		latest.Epoch = max(latest.Epoch, h.Disk.Epoch, c.Floor())
+		latest = latest.Learn(h.Latest())
+		latest.Epoch = max(latest.Epoch, c.Floor())
 	}
 	old := latest.Coordinators.All()
 	if err := checkGivenUp(old, nodesOf(named), nodesOf(slices.Concat(reached, named)), r.Stopped); err != nil {

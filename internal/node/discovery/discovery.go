@@ -9,6 +9,7 @@
 //  1. A greeting only asks. A node learns from the answers to its own, and from a greeting no more than one address to try.
 //  2. A node with an empty folder takes the first cluster that it meets with the name that it was started for.
 //     From then on it believes only nodes of that ID, or of one that "rowlock recover" has put in its place.
+//  3. A node without a quorum calls every coordinator, and says how far it has got. One that is behind asks it for the rest (canvass.go).
 package discovery
 
 import (
@@ -26,6 +27,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/certs"
@@ -47,9 +49,11 @@ type Greeter struct {
 	Supervisor *coordinator.Supervisor
 	Peers      api.Client
 	Draining   func() bool
-	Backup     func() (*record.Backup, error) // what "rowlock restore" has left, or nil
+	Backup     func() (*record.Backup, error)          // what "rowlock restore" has left, or nil
+	Map        func() (record.Cluster, *placement.Map) // the node's last view of etcd; the map is nil if it has had none
 
 	lastCaller atomic.Pointer[string]
+	informants informants
 }
 
 // Hello answers a greeting.
@@ -61,6 +65,14 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Supervisor.Report()}
 	if h.Disk.Cluster.ID == "" {
 		h.Backup, err = g.Backup()
+	} else if cluster, m := g.Map(); m != nil {
+		if seen := m.Checkpoint(cluster); h.Disk.Lacks(seen) {
+			h.Seen = &seen
+		}
+	}
+	if from.Has != nil {
+		g.noteCaller(from)
+		h = brief(h)
 	}
 	return h, err
 }
@@ -87,6 +99,10 @@ type Answer struct {
 
 // Ask greets several nodes at once. It yields the answers as they come, and believes none of them.
 func (g *Greeter) Ask(ctx context.Context, addrs []string) iter.Seq[Answer] {
+	return g.ask(ctx, addrs, nil)
+}
+
+func (g *Greeter) ask(ctx context.Context, addrs []string, has *record.Checkpoint) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, greetWithin)
 		defer cancel()
@@ -98,7 +114,7 @@ func (g *Greeter) Ask(ctx context.Context, addrs []string) iter.Seq[Answer] {
 				if addr == g.Self.Addr {
 					a.Hello, a.Err = g.Hello(ctx, api.Greeting{})
 				} else {
-					a.Hello, a.Err = g.Peers.Hello(ctx, addr, api.Greeting{Name: g.Cluster, Addr: g.Self.Addr})
+					a.Hello, a.Err = g.Peers.Hello(ctx, addr, api.Greeting{Name: g.Cluster, Addr: g.Self.Addr, Has: has})
 				}
 				answers <- a
 			}()
@@ -140,7 +156,7 @@ func (g *Greeter) learn(a Answer) error {
 	if theirs.Name() != g.Cluster {
 		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, g.Cluster)
 	}
-	if err := g.Supervisor.Learn(a.Disk.Checkpoint); err != nil {
+	if err := g.Supervisor.Learn(a.Latest()); err != nil {
 		return err
 	}
 	if own := g.Supervisor.Disk().Cluster.ID; own != theirs.ID {

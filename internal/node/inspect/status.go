@@ -119,7 +119,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	var floor uint64
 	alive := map[string]bool{}
 	for _, member := range memberList.Members {
-		floor, alive[member.ID] = max(floor, member.Floor), true
+		floor, alive[member.ID] = max(floor, member.Floor, member.Forgotten), true
 	}
 	var notVoting, notJoined []string
 	for i, n := range s.Nodes {

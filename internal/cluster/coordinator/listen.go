@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
+)
+
+// A coordinator cannot list the nodes that may know better than its folder, since some may have joined after that was written.
+// So they call it, and it waits for long enough that each has done so (rule 8 of package membership).
+const (
+	// CallAfter is how long a node goes without an answer from etcd before it calls the coordinators. That is two of its checks.
+	CallAfter = time.Second
+	// CallEvery is how often it then calls.
+	CallEvery = 250 * time.Millisecond
+	// listenFor leaves time for a second call, if the first was lost.
+	listenFor = CallAfter + 2*CallEvery
+)
+
+// A canvass is one call of Config.Canvass that began when the coordinator had been without a quorum for listenFor.
+type canvass struct{ attempt string }
+
+// listen canvasses for as long as this node is a coordinator that does not serve.
+func (sv *Supervisor) listen(ctx context.Context) {
+	for served := clock.Now(); clock.Sleep(ctx, pollEvery) == nil; {
+		self, began := sv.Report(), clock.Now()
+		if self.Serves() || !record.Among(self.Disk.Coordinators.All(), self.Node.Addr) {
+			served = began
+			continue
+		}
+		if began.Sub(served) < listenFor {
+			continue // the callers are remembered, and most waits are over sooner
+		}
+		sv.cfg.Canvass(ctx)
+		sv.listened.Store(&canvass{attempt: self.Attempt})
+	}
+}

@@ -1,0 +1,99 @@
+package discovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
+)
+
+// maxAsked is how many of the nodes that know better are asked for their tables at once. A thousand may all know the same.
+const maxAsked = 3
+
+// informants are the nodes that have said that they know better, by address, each with what it said. There is one entry at most for a node.
+type informants struct {
+	mu  sync.Mutex
+	has map[string]record.Checkpoint
+}
+
+func (in *informants) add(addr string, has record.Checkpoint) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.has == nil {
+		in.has = map[string]record.Checkpoint{}
+	}
+	in.has[addr] = has
+}
+
+func (in *informants) take() map[string]record.Checkpoint {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	has := in.has
+	in.has = nil
+	return has
+}
+
+// brief leaves out the tables, which may be megabytes. Nothing may be learnt from what is left.
+func brief(h api.Hello) api.Hello {
+	h.Disk.Checkpoint = h.Latest()
+	h.Disk.Tables, h.Seen, h.Plan, h.Backup = nil, nil, nil, nil
+	return h
+}
+
+func (g *Greeter) noteCaller(from api.Greeting) {
+	if from.Name == g.Cluster && g.Supervisor.Disk().Lacks(*from.Has) {
+		g.informants.add(from.Addr, *from.Has)
+	}
+}
+
+// compare tells the nodes at addrs how far this one has got, and notes those that are further.
+func (g *Greeter) compare(ctx context.Context, addrs []string) {
+	own, _ := g.Hello(ctx, api.Greeting{})
+	for a := range g.ask(ctx, addrs, new(brief(own).Disk.Checkpoint)) {
+		if a.Err == nil && a.Node.Addr != g.Self.Addr {
+			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(brief(a.Hello).Disk.Checkpoint)})
+		}
+	}
+}
+
+// Canvass learns from the seeds that know better, and from the nodes that have called to say that they do.
+func (g *Greeter) Canvass(ctx context.Context) {
+	g.compare(ctx, g.Seeds)
+	for has := g.informants.take(); ctx.Err() == nil; {
+		disk := g.Supervisor.Disk()
+		maps.DeleteFunc(has, func(_ string, c record.Checkpoint) bool { return !disk.Lacks(c) })
+		if len(has) == 0 {
+			return
+		}
+		addrs := slices.SortedFunc(maps.Keys(has), func(a, b string) int { return has[b].Compare(has[a]) })
+		addrs = addrs[:min(len(addrs), maxAsked)]
+		g.Greet(ctx, addrs)
+		for _, addr := range addrs {
+			delete(has, addr)
+		}
+	}
+}
+
+// CallCoordinators is rule 3, until ctx ends. A silent coordinator does not hold up the calls to the others.
+func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for clock.Sleep(ctx, coordinator.CallEvery) == nil {
+		if !hasQuorum() {
+			calls.Go(func() { g.compare(ctx, g.coordinators()) })
+		}
+	}
+}
+
+// Witnesses lists the nodes besides the Known ones that may know better: the last owners of shards, and those that have said so.
+func (g *Greeter) Witnesses() (addrs []string) {
+	if _, m := g.Map(); m != nil {
+		addrs = m.OwnerAddrs()
+	}
+	return slices.AppendSeq(addrs, maps.Keys(g.informants.take()))
+}
