@@ -2,6 +2,7 @@ package callers
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -12,13 +13,14 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
 )
 
 // A webConn is an HTTP connection, above any TLS. It decides how fast the server may read.
 //
 // In HTTP/2 fourteen bytes start a goroutine, and net/http answers some requests without calling the handler, where they
 // would be charged. Its only limit is on the streams that are open, which waiting calls need. So a webConn looks at the head
-// of each frame, to count the requests as they come.
+// of each frame, to count the requests as they come. It hangs up on whatever net/http might count differently.
 type webConn struct {
 	net.Conn
 	socket  net.Conn
@@ -36,6 +38,11 @@ type webConn struct {
 	dropped     atomic.Int64  // those that the caller gave up
 	deadlineSet atomic.Int64  // the clock.Time
 
+	// These are for HTTP/1, where a request's head is parsed as it comes, before any handler can charge for it.
+	footprint int64 // what the connection costs without one
+	handling  atomic.Bool
+	headCost  atomic.Int64 // of what has been read since the last handler ended
+
 	// These are the reader's.
 	started, http2 bool
 	frameLeft      int
@@ -47,12 +54,14 @@ type webConn struct {
 
 func newWebConn(stream, socket net.Conn, state *tls.ConnectionState, ignored chan struct{}) *webConn {
 	return &webConn{Conn: stream, socket: socket, tls: state, in: bufio.NewReader(stream), ignored: ignored,
-		closed: make(chan struct{}), seen: make(chan struct{}, 1), late: time.NewTimer(longestPause)}
+		footprint: int64(transport.Footprint(state != nil)),
+		closed:    make(chan struct{}), seen: make(chan struct{}, 1), late: time.NewTimer(longestPause)}
 }
 
 const (
 	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 	frameHeadLen = 9
+	dataFrame    = 0
 	headersFrame = 1
 )
 
@@ -61,21 +70,12 @@ func (c *webConn) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	if !c.started {
-		// The server sniffs the protocol in the same way, and no request is shorter than this.
-		start, err := c.in.Peek(len("PRI * HTTP/2.0"))
-		if err != nil {
+		if err := c.start(); err != nil {
 			return 0, err
-		}
-		c.started, c.http2 = true, string(start) == http2Preface[:len(start)]
-		if c.http2 {
-			if err := c.account.own.Grow(http2Cost); err != nil {
-				return 0, err
-			}
-			c.frameLeft = len(http2Preface)
 		}
 	}
 	if !c.http2 {
-		return c.in.Read(b)
+		return c.readHTTP1(b)
 	}
 	if c.frameLeft == 0 {
 		if err := c.beginFrame(); err != nil {
@@ -87,7 +87,61 @@ func (c *webConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// start tells the protocols apart in the way that the server does.
+func (c *webConn) start() error {
+	start, err := c.in.Peek(len("PRI * HTTP/2.0")) // no request is shorter
+	if err != nil {
+		return err
+	} else if string(start) != http2Preface[:len(start)] {
+		c.started = true
+		return nil
+	}
+	if start, err = c.in.Peek(len(http2Preface)); err != nil || string(start) != http2Preface {
+		return c.refuse() // the server would go on in HTTP/1
+	}
+	c.started, c.http2, c.frameLeft = true, true, len(http2Preface)
+	return c.account.own.Grow(http2Cost)
+}
+
+// refuse ends a connection whose requests could no longer be counted.
+func (c *webConn) refuse() error {
+	c.account.close(malformed)
+	return net.ErrClosed
+}
+
+const (
+	headerLineCost = 128     // an entry in a map, however short the line
+	freeHead       = 4 << 10 // is included in a connection's footprint
+)
+
+// readHTTP1 charges the connection for a long head, until the request's own charge takes over.
+func (c *webConn) readHTTP1(b []byte) (int, error) {
+	n, err := c.in.Read(b)
+	if c.handling.Load() {
+		return n, err
+	}
+	cost := int64(2*n + headerLineCost*bytes.Count(b[:n], []byte("\n")))
+	if c.headCost.Add(cost) > freeHead {
+		if err := c.account.own.Grow(cost); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+// handle marks the time in which a request has a charge of its own. In HTTP/2 there is nothing to mark.
+func (c *webConn) handle(begins bool) {
+	if c.http2 {
+		return
+	}
+	c.handling.Store(begins)
+	if c.headCost.Swap(0) > freeHead {
+		c.account.shrink(c.footprint)
+	}
+}
+
 // A request explains a few small frames, such as its end, a ping and updates of windows. More than that are steps.
+// Only a frame of a body can be large: any other counts as small.
 const (
 	smallFrame            = 1 << 10
 	smallFramesPerRequest = 16
@@ -106,7 +160,10 @@ func (c *webConn) beginFrame() error {
 	stream := binary.BigEndian.Uint32(head[5:]) &^ (1 << 31)
 	c.frameLeft = frameHeadLen + length
 	switch {
-	case head[3] == headersFrame && stream > c.lastStream:
+	case head[3] == headersFrame && stream <= c.lastStream:
+		// These are trailers, which no caller needs, or a request: net/http forgets the number of a stream that was malformed.
+		return c.refuse()
+	case head[3] == headersFrame:
 		c.lastStream, c.smallFrames = stream, min(c.smallFrames+smallFramesPerRequest, mostSmallFrames)
 		c.awaitHandlers()
 		if c.account.stallsAgain(fewStalled + int(c.proven.Load())) {
@@ -114,7 +171,7 @@ func (c *webConn) beginFrame() error {
 		}
 		c.pause()
 		c.unseen.Add(1)
-	case length >= smallFrame:
+	case head[3] == dataFrame && length >= smallFrame:
 	case c.smallFrames > 0:
 		c.smallFrames--
 	default:
@@ -138,7 +195,7 @@ func (c *webConn) err() error {
 // A request that never gets there has been answered by net/http, which may keep that answer for as long as the connection lasts.
 func (c *webConn) awaitHandlers() {
 	const mostAhead = 8
-	for ; c.unseen.Load() < 0; c.unseen.Add(1) { // one that was given up for lost was only late
+	for ; c.unseen.Load() < 0 && len(c.lost) > 0; c.unseen.Add(1) { // one that was given up for lost was only late
 		c.lost[0].Free()
 		c.lost = c.lost[1:]
 	}

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"rowlock/internal/net/transport"
 )
 
 const (
@@ -62,7 +60,7 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 
 func (w *webServer) serve(p *pool, name string, stream, socket net.Conn, state *tls.ConnectionState) {
 	c := newWebConn(stream, socket, state, w.ignored)
-	c.account = p.open(name, socket.RemoteAddr(), int64(transport.Footprint(state != nil)), c.hangUp)
+	c.account = p.open(name, socket.RemoteAddr(), c.footprint, c.hangUp)
 	select {
 	case w.conns <- c:
 	case <-w.closed:
@@ -98,6 +96,8 @@ func (w *webServer) close(grace time.Duration) {
 // ServeHTTP charges a request from before its body is read until its answer has been.
 func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(connKey{}).(*webConn)
+	c.handle(true)
+	defer c.handle(false)
 	charge := c.account.request(requestCost + headerCost(r))
 	if charge == nil {
 		return

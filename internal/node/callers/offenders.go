@@ -17,6 +17,7 @@ type offence string
 const (
 	badHandshake offence = "handshake" // it was too large or too slow, or the node does not accept the certificate
 	webPage      offence = "web page"  // a browser's request to one of etcd's ports
+	malformed    offence = "malformed" // closed for breaking HTTP/2 in a way that would hide its requests
 	evicted      offence = "evicted"   // closed to make room
 	unread       offence = "unread"    // closed because it did not read an answer in time
 	refused      offence = "refused"   // told that there is no room
