@@ -190,7 +190,7 @@ export class Txn {
   /** @internal Trust is counted from when the request was SENT: the reply may have been under way for any time. */
   renewed(sent: number, { trustMs = 0, ended }: Message): void {
     this.#heardAt = Math.max(this.#heardAt, sent);
-    this.#trustedUntil = Math.max(this.#trustedUntil, sent + trustMs);
+    if (trustMs > 0) this.#trustedUntil = Math.max(this.#trustedUntil, sent + trustMs); // else another may have had the locks by `sent`
     if (ended) this.#ended.abort(new RowlockError('aborted', ended));
   }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"rowlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
+	"rowlock/internal/node/api"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -77,9 +79,11 @@ func locksAt(t testing.TB, addr string) pb.LocksClient {
 
 func sharedLocks(t testing.TB) pb.LocksClient { return locksAt(t, shared.Nodes()[0].HTTP) }
 
-// serve runs a gateway to the shared cluster in this process, under TLS, with the least memory that a node gives its callers.
+// serve runs a gateway in this process, by default to the shared cluster, under TLS, with the least memory that a node gives its callers.
 func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClient) {
-	config.Seeds = shared.Seeds()
+	if config.Seeds == nil {
+		config.Seeds = shared.Seeds()
+	}
 	g, mux := gateway.New(config), http.NewServeMux()
 	g.Mount(mux)
 	dir := certstest.Issue(t, certstest.NewAuthority(t), certs.Node, time.Hour)
@@ -99,6 +103,12 @@ func native(t testing.TB, cluster *local.Cluster) *rowlock.Client {
 	c := must(rowlock.Dial(soon(t), cluster.Seeds()))(t)
 	t.Cleanup(func() { c.Close() })
 	return c
+}
+
+// ownerOf returns the index of the node that has a table.
+func ownerOf(t testing.TB, cluster *local.Cluster, table uint64) int {
+	owner := must(api.Client{}.Owner(soon(t), cluster.Seeds()[0], rowlock.Table(table).String()))(t)
+	return slices.IndexFunc(cluster.Nodes(), func(n local.Node) bool { return n.Name == owner.Node })
 }
 
 func keys(ns ...int64) (keys []*pb.Key) {

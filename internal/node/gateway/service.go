@@ -161,9 +161,9 @@ func (g service) LockAvailable(ctx context.Context, r *pb.LockAvailableRequest) 
 func (g service) Savepoint(ctx context.Context, r *pb.SavepointRequest) (*pb.SavepointResponse, error) {
 	s, err := g.resume(ctx, r.Txn)
 	if err == nil {
-		err = s.txn.Err()
+		err = s.vouch(ctx)
 	}
-	if err != nil && !inDoubt(err) {
+	if err != nil {
 		return nil, status(err)
 	}
 	number, err := s.savepoint()
@@ -175,6 +175,9 @@ func (g service) RollbackTo(ctx context.Context, r *pb.RollbackToRequest) (*pb.R
 	if err == nil {
 		err = s.explain(s.rollBack(r.Savepoint, r.Rollbacks, func(sp rowlock.Savepoint) error { return s.txn.RollbackTo(ctx, sp) }))
 	}
+	if err == nil {
+		err = s.vouch(ctx)
+	}
 	return &pb.RollbackToResponse{}, status(err)
 }
 
@@ -184,6 +187,9 @@ func (g service) Unlock(ctx context.Context, r *pb.UnlockRequest) (*pb.UnlockRes
 	keys, badKey := keysFrom(r.Keys)
 	if err = cmp.Or(err, badTable, badKey); err == nil {
 		err = s.explain(s.rollBack(r.Savepoint, r.Rollbacks, func(sp rowlock.Savepoint) error { return s.txn.Unlock(ctx, sp, table, keys...) }))
+	}
+	if err == nil {
+		err = s.vouch(ctx)
 	}
 	return &pb.UnlockResponse{}, status(err)
 }
@@ -200,7 +206,9 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		if err == nil {
 			renewal.TrustMs, _, err = s.promise(arrived, s.lease)
 		}
-		if err != nil {
+		if inDoubt(err) {
+			renewal.InDoubt = true
+		} else if err != nil {
 			renewal.Ended = "ended"
 			reasons++
 			if reasons <= maxReasons {

@@ -144,7 +144,7 @@ func (s *session) explain(err error) error {
 const grantTrust = 300 * time.Millisecond
 
 // promise returns how many milliseconds after its request's arrival the caller may trust its locks, which is at most so long from now.
-// It also reports whether every earlier promise holds for all that the transaction has now.
+// It also reports whether every earlier promise holds for all that the transaction has now. Its error may be one of doubt.
 func (s *session) promise(arrived time.Time, most time.Duration) (ms uint32, covered bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -154,9 +154,7 @@ func (s *session) promise(arrived time.Time, most time.Duration) (ms uint32, cov
 		return 0, false, fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing)
 	}
 	until, err := s.txn.HeldUntil()
-	if inDoubt(err) {
-		return 0, false, nil
-	} else if err != nil {
+	if err != nil {
 		return 0, false, err
 	}
 	if !s.holds.Load() {
@@ -180,11 +178,21 @@ func inDoubt(err error) bool {
 	return errors.Is(err, rowlock.ErrUnavailable) && !errors.Is(err, rowlock.ErrAborted)
 }
 
+// vouch comes before a success that brings no trust, since a caller takes any success to say that its locks have lasted.
+// In doubt it waits for the owners' word.
+func (s *session) vouch(ctx context.Context) error {
+	err := s.txn.Err()
+	if inDoubt(err) {
+		err = s.txn.Validate(ctx)
+	}
+	return s.explain(err)
+}
+
 // promiseAll is promise after a grant. The new lock may be in a shard whose lease ends before
 // an instant already promised. That lease is then renewed or runs out, in under a second.
 func (s *session) promiseAll(arrived time.Time, most time.Duration) (uint32, error) {
 	for {
-		if ms, covered, err := s.promise(arrived, most); covered || err != nil {
+		if ms, covered, err := s.promise(arrived, most); covered || err != nil && !inDoubt(err) {
 			return ms, err
 		}
 		time.Sleep(5 * time.Millisecond)

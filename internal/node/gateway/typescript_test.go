@@ -28,6 +28,42 @@ func TestTheTypeScriptLibrarysOwnTests(t *testing.T) {
 	}
 }
 
+// script runs a module that has the library's Client, sleep, and its arguments as address and table. It returns the lines that it prints.
+func script(t *testing.T, address string, table uint64, source string) (nextLine func() string) {
+	const preamble = `
+		import { setTimeout as sleep } from 'node:timers/promises';
+		import { Client } from '../index.js';
+		const address = process.argv[1], table = BigInt(process.argv[2]);`
+	cmd := nodeCommand(t, "--max-old-space-size=512", "--input-type=module", "-e", preamble+source+"process.exit();", address, fmt.Sprint(table))
+	lines := bufio.NewScanner(must(cmd.StdoutPipe())(t))
+	must(0, cmd.Start())(t)
+	t.Cleanup(func() { cmd.Wait() })
+	return func() string {
+		t.Helper()
+		defer time.AfterFunc(3*patience, func() { cmd.Process.Kill() }).Stop()
+		if !lines.Scan() {
+			t.Fatal("the script has hung or failed")
+		}
+		return lines.Text()
+	}
+}
+
+func TestTypeScriptsTrustNeverPassesARivalsGrant(t *testing.T) {
+	t.Parallel()
+	table := newTable()
+	nextLine := script(t, shared.Nodes()[0].HTTP, table, `
+		const txn = await new Client([address]).begin();
+		await txn.lock(table, 'EXCLUSIVE', [1]);
+		console.log('held');
+		await sleep(50);
+		Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3000); // a pause of twice the lease
+		while (!txn.signal.aborted) await sleep(10);
+		console.log(new Date(Date.now() - (performance.now() - txn.trustedUntil)).toISOString());`)
+	nextLine()
+	granted := rival(t, native(t, shared).Begin(), table, 1)()
+	wantAfterTrust(t, granted, must(time.Parse(time.RFC3339, nextLine()))(t))
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 

@@ -1593,7 +1593,10 @@ type Renewal struct {
 	TrustMs uint32                 `protobuf:"varint,1,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
 	// If it is not empty the transaction is over, for this reason, and must not commit.
 	// Only the first 100 in one answer have their reasons. The rest say "ended", and Validate tells why.
-	Ended         string `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended string `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	// An owner has been silent, and the node does not know whether the locks are still held. Another transaction may have them.
+	// The lease is renewed, and there is no trust. Keep sending KeepAlive, or wait for the outcome with Validate.
+	InDoubt       bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1640,6 +1643,13 @@ func (x *Renewal) GetEnded() string {
 		return x.Ended
 	}
 	return ""
+}
+
+func (x *Renewal) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 type ValidateRequest struct {
@@ -2131,10 +2141,11 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x10KeepAliveRequest\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\"D\n" +
 	"\x11KeepAliveResponse\x12/\n" +
-	"\brenewals\x18\x01 \x03(\v2\x13.rowlock.v1.RenewalR\brenewals\":\n" +
+	"\brenewals\x18\x01 \x03(\v2\x13.rowlock.v1.RenewalR\brenewals\"U\n" +
 	"\aRenewal\x12\x19\n" +
 	"\btrust_ms\x18\x01 \x01(\rR\atrustMs\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\tR\x05ended\"#\n" +
+	"\x05ended\x18\x02 \x01(\tR\x05ended\x12\x19\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"#\n" +
 	"\x0fValidateRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"-\n" +
 	"\x10ValidateResponse\x12\x19\n" +
