@@ -50,6 +50,7 @@ The last three changed a test, and none changed a limit.
 
 **What remains of the huge `LockAll`.** A branch's requests leave in order, so whatever must be sent at once takes along all of that branch's parts that wait for credit (`letIn`).
 We believe that this is how a refused call's withdrawal lets thousands go: in one failure 18,000 were unread against a credit of 1. It costs the locks of those who share that client, or that certificate in the public API.
+That guess was right, and was one of four ways in. A window on the link has since ended them all: see [the bug](bugs/renewals-queued-behind-a-clients-own-calls.md).
 
 **What still needs its cores.** The floods in package `callers` begin transactions at a fixed rate. On twelve idle cores the bystanders' p99 is a sixth of their lease, and with ten times too little CPU they lose it.
 `TestAChainHasNoVictim` also lost its leases once, when four packages had about one core among them.

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -90,7 +91,7 @@ func (c *credit) receive(r *wire.Reply, now clock.Time) {
 }
 
 func (l *Link) hasCredit(now clock.Time) bool {
-	return len(l.credit.unread) < l.credit.limit && now >= l.credit.pauseUntil && !l.silent(now)
+	return len(l.credit.unread)+l.window.spending < l.credit.limit && now >= l.credit.pauseUntil && !l.silent(now)
 }
 
 // A line is oldest first. A place in it can outlive its request, and even its branch, which is reused.
@@ -175,13 +176,19 @@ func (h *Holder) spendCredit(l *Link) {
 }
 
 // letIn sends all the requests of a branch that wait for credit, in order.
-func (h *Holder) letIn(br *branch) {
+func (h *Holder) letIn(br *branch) { h.letInUpTo(br, math.MaxUint64) }
+
+// letInUpTo leaves those after the request with that id where they are. There can be thousands, which would hold up the whole link.
+func (h *Holder) letInUpTo(br *branch, id uint64) {
 	if !br.somePutOff || !br.shard.bound {
 		return
 	}
 	br.somePutOff = false
 	for _, r := range br.requests {
-		if r.putOff {
+		if r.putOff && r.id > id {
+			br.somePutOff = true
+			return
+		} else if r.putOff {
 			h.resend(r)
 		}
 	}

@@ -132,7 +132,7 @@ func (h *Holder) hangup(l *Link) {
 		h.unbind(l.shards[len(l.shards)-1])
 	}
 	l.conn.Close()
-	l.credit = credit{}
+	l.credit, l.window = credit{}, window{}
 	l.conn, l.welcomed, l.trusted, l.kept, l.leased, l.owedSince = nil, false, 0, 0, 0, 0
 }
 

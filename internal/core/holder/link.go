@@ -27,6 +27,7 @@ type Link struct {
 
 	gathered   []wire.Piggyback // see together
 	credit     credit
+	window     window
 	overloaded bool       // as the owner last said, on whichever connection
 	shedUntil  clock.Time // see overload.go
 	overload   error      // for those who are refused
@@ -85,7 +86,8 @@ func (h *Holder) newRequest(op wire.Op) *wire.Request {
 	return &h.out
 }
 
-func (h *Holder) send(l *Link, r *wire.Request) {
+// write puts r on the connection. Only window.go calls it.
+func (h *Holder) write(l *Link, r *wire.Request) {
 	l.sent = max(h.now, l.sent+1)
 	r.Sent = int64(l.sent)
 	if unheard := l.unheard(h.now); unheard > TickEvery {
@@ -94,7 +96,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	if r.SpendsCredit() {
 		l.credit.spend(r)
 	}
-	l.credit.giveProbeCredit(r)
+	l.window.fill(r)
 	r.ShortLease, l.short = l.short, false
 	switch r.Op {
 	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:
@@ -129,6 +131,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	l.credit.receive(r, now)
 	l.overloaded = r.Overloaded
 	l.echoed(clock.Time(r.Echo), now)
+	h.slideWindow(l)
 	if l.silent(now) {
 		h.renew(l) // even if it is idle, or it would stay under suspicion
 	}
@@ -194,5 +197,5 @@ func (h *Holder) killed(l *Link, r *wire.Reply) {
 	}
 	known := h.newRequest(wire.Op_RENEW)
 	known.Txn = r.Txn
-	h.send(l, known)
+	h.sendAhead(l, known)
 }

@@ -47,7 +47,7 @@ func (h *Holder) notePromise(l *Link, r *wire.Reply, began clock.Time) {
 func (h *Holder) renew(l *Link) {
 	if h.now.Sub(l.renewed) >= l.renewAfter() {
 		l.renewed = h.now
-		h.send(l, h.newRequest(wire.Op_RENEW))
+		h.sendAhead(l, h.newRequest(wire.Op_RENEW))
 	}
 }
 

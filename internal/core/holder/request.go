@@ -231,7 +231,7 @@ func (h *Holder) transmit(r *request) {
 		return
 	}
 	r.putOff = false
-	h.letIn(br) // a branch's requests leave in order
+	h.letInUpTo(br, r.id) // a branch's requests leave in order
 	h.sendRequest(r)
 }
 

@@ -314,8 +314,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	s.generation, s.resent = l.generation, 0
 	if sent := h.resendAll(s); sent {
 		l.renewed = h.now
-		h.send(l, h.newRequest(wire.Op_RENEW)) // calls that wait get no reply
-		s.resent = l.sent
+		h.markResent(s) // calls that wait get no reply
 	} else {
 		s.downSince = 0
 		if s.inUse() {

@@ -345,7 +345,7 @@ func (h *Holder) fail(c *Call, err error) {
 		c.recount = nil
 		h.giveBackAll(c)
 		for _, r := range c.requests {
-			h.letIn(r.branch)
+			h.letInUpTo(r.branch, r.id)
 		}
 	}
 	if !slices.ContainsFunc(c.requests, func(r *request) bool { return !r.branch.shard.away }) {
