@@ -57,6 +57,9 @@ func with(has bool) string { return map[bool]string{true: "with", false: "withou
 // save writes the folder, and acts on what has changed in it. The supervisor makes one call at a time.
 func (n *node) save(d membership.Disk) error {
 	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != ""}); err != nil {
+		if d.Cluster.ID == n.id() {
+			n.setEtcdMembers(d) // an owner needs no disk to follow the coordinators when they move
+		}
 		return err
 	}
 	n.stopPromising(n.supervisor.Disk(), d)

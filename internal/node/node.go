@@ -97,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 		var stacks strings.Builder
 		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder never fails
 		cfg.Log.Error("a part of this node has not closed; please report this", "goroutines", stacks.String())
+		// By its last three words package local knows this error, and fails the test that meets it.
 		return fmt.Errorf("the node was still closing %v after its hand-over, and ends regardless", closeWithin)
 	}
 }

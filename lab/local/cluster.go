@@ -87,6 +87,7 @@ type Cluster struct {
 	nodes   []*process
 	formed  bool
 	stopped bool
+	hung    []error
 }
 
 // layout is what a folder remembers, so that nodes get the same addresses every time.

@@ -123,6 +123,9 @@ func (c *Cluster) ended(i int, state *os.ProcessState, lived time.Duration) {
 	p := c.nodes[i]
 	p.os = nil
 	close(p.ended)
+	if state.ExitCode() > 0 && strings.Contains(lastLine(p.Log), forcedExit) {
+		c.hung = append(c.hung, fmt.Errorf("%s: %s", p.Name, lastLine(p.Log)))
+	}
 	switch {
 	case c.stopped:
 	case !c.formed:
@@ -137,6 +140,16 @@ func (c *Cluster) ended(i int, state *os.ProcessState, lived time.Duration) {
 			time.AfterFunc(max(time.Second-lived, 100*time.Millisecond), func() { c.restart(i) })
 		}
 	}
+}
+
+// forcedExit is in the last words of a node that has given up waiting for its own parts.
+const forcedExit = "and ends regardless"
+
+// Hung returns an error for each process so far that has ended only by force, because a part of it would not close.
+func (c *Cluster) Hung() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return errors.Join(c.hung...)
 }
 
 func (c *Cluster) restart(i int) {

@@ -9,8 +9,6 @@ import (
 	"net/url"
 	"slices"
 
-	"google.golang.org/grpc/credentials/insecure"
-
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -18,7 +16,11 @@ import (
 )
 
 // found starts the member of the accepted plan.
+// A party that cannot start one stays in the plan, so that the others go on without it.
 func (sv *Supervisor) found() error {
+	if err := sv.mayStart(); err != nil {
+		return err
+	}
 	if err := sv.update(membership.State.Found); err != nil {
 		return err
 	}
@@ -35,6 +37,9 @@ func (sv *Supervisor) found() error {
 func (sv *Supervisor) start(peers map[string][]url.URL, newGroup string) error {
 	m, err := startMember(sv.cfg, sv.state.Load().Attempt, peers, newGroup)
 	if err != nil {
+		if errors.Is(err, errFailed) {
+			sv.backOff(err)
+		}
 		sv.stop()
 		return fmt.Errorf("cannot start etcd: %w", err)
 	}
@@ -47,6 +52,9 @@ func (sv *Supervisor) start(peers map[string][]url.URL, newGroup string) error {
 
 // join puts a learner in the place of the members that this address had.
 func (sv *Supervisor) join(ctx context.Context) error {
+	if err := sv.mayStart(); err != nil {
+		return err
+	}
 	known := sv.Disk().Coordinators
 	c, err := sv.confirm(ctx, known)
 	if err != nil {
@@ -115,9 +123,8 @@ func (sv *Supervisor) vote(ctx context.Context) (err error) {
 	}
 	if s.Phase == membership.Founding {
 		// Until this write no group is named in etcd, so it goes straight to the one member that is known to be right.
-		own := store.New(insecure.NewCredentials())
+		own := store.Over(m.clientPipes.dial)
 		defer own.Close()
-		own.SetMembers([]string{m.clientTarget()})
 		err = placement.Found(ctx, own, s.Plan.First())
 	} else {
 		err = sv.cfg.Store.In(s.Group).Promote(ctx, uint64(m.Server.MemberID()))
@@ -136,7 +143,10 @@ func (sv *Supervisor) announceAgain(m *member) error {
 	}
 	sv.cfg.Log.Info("this node's new etcd member has not heard its own announcement: restarting it")
 	sv.member.Store(nil)
-	m.stop()
+	if closed := m.stop(); !closed {
+		sv.stop()
+		return errors.New("its etcd member has not let go of its folder")
+	}
 	attempt := sv.state.Load().Attempt
 	if err := sv.start(map[string][]url.URL{attempt: sv.cfg.learnerURLs(attempt)}, ""); err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
@@ -129,6 +130,15 @@ func untilVoting(t *testing.T, rigs ...*rig) {
 }
 
 func (r *rig) memberID() uint64 { return uint64(r.member.Load().Server.MemberID()) }
+
+// connect reaches m as a client, and no other member.
+func connect(t *testing.T, m *member) *grpc.ClientConn {
+	conn, err := grpc.NewClient("passthrough:///member", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return m.clientPipes.dial() }))
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
 
 func (r *rig) runs() bool { return r.member.Load() != nil }
 

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
-	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -15,11 +13,12 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-	"google.golang.org/grpc"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
@@ -33,9 +32,11 @@ func init() {
 // An election takes one or two timeouts, and so is over before a leader's shards can be given to others. A needless one costs no lease.
 const electionTimeout = 200 * time.Millisecond
 
-// A member is an embedded etcd. It listens on no advertised port: the node does, and relays to DialEtcd and DialPeer.
+// A member is an embedded etcd. It has no socket: the node listens, and relays to DialEtcd and DialPeer.
 type member struct {
 	*embed.Etcd
+	*failure
+	ports
 	bundle   string     // the CAs that it started with
 	outdated clock.Time // since when there have been others
 	caughtUp clock.Time // since when it has had a leader, and has listed itself
@@ -58,15 +59,13 @@ func (c Config) learnerURLs(attempt string) []url.URL {
 
 // startMember starts the one of peers that has the given name: as a founder of newGroup, or if that is empty, as a learner that has been added.
 func startMember(c Config, name string, peers map[string][]url.URL, newGroup string) (*member, error) {
-	cfg, m := embed.NewConfig(), new(member)
+	cfg, m := embed.NewConfig(), &member{failure: newFailure()}
 	cfg.Name, cfg.Dir = name, filepath.Join(c.Dir, name)
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = []url.URL{c.url(c.Self.Etcd)}, peers[name]
-	cfg.ListenClientUrls, cfg.ListenPeerUrls = []url.URL{c.url("127.0.0.1:0")}, []url.URL{c.url("127.0.0.1:0")}
+	cfg.ListenClientUrls, cfg.ListenPeerUrls = nil, nil
 	if c.Certs != nil {
 		m.bundle = c.Certs.Bundle()
-		if err := secure(cfg, c); err != nil {
-			return nil, err
-		}
+		secure(cfg, c)
 	}
 
 	var named []string
@@ -91,70 +90,80 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 5000, 2500
 	cfg.EnableGRPCGateway = false
-	guard := new(stopGuard)
-	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(guard.intercept),
-		grpc.StaticStreamWindowSize(1 << 20), grpc.StaticConnWindowSize(1 << 20), // or every request costs a ping
-	}
 	// etcd would describe each slow request, for a log that nobody keeps, just when it is short of CPU.
 	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Minute, time.Minute
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log))
-	var err error
-	if m.Etcd, err = embed.StartEtcd(cfg); err != nil {
-		return nil, err
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log, m.failure))
+	started := make(chan error)
+	go func() {
+		e, err := embed.StartEtcd(cfg)
+		m.Etcd = e
+		select {
+		case started <- err:
+		case <-m.failed: // in another of its goroutines, and nobody waits any more
+			if err == nil {
+				abandon(e.Server)
+			}
+		}
+	}()
+	select {
+	case err := <-started:
+		if err != nil {
+			return nil, err
+		}
+	case <-m.failed:
+		return nil, m.err()
 	}
-	guard.server.Store(m.Server)
+	m.ports = openPorts(m.Server)
 	return m, nil
 }
 
-// maxSocketFolder leaves room for a name within the 104 bytes of a socket's path.
-const maxSocketFolder = 88
-
-// secure makes etcd dial its peers with TLS, and listen only where other users of the machine cannot reach.
-func secure(cfg *embed.Config, c Config) (err error) {
+// secure makes etcd dial its peers with TLS.
+func secure(cfg *embed.Config, c Config) {
 	in := func(name string) string { return filepath.Join(c.Certs.Dir, name) }
 	cfg.PeerTLSInfo = transport.TLSInfo{
 		CertFile: in(certs.CertFile), KeyFile: in(certs.KeyFile), TrustedCAFile: in(certs.BundleFile),
 		AllowedCNs: []string{certs.Node.CommonName()}, MinVersion: tls.VersionTLS13,
 	}
 	cfg.TlsMinVersion = "TLS1.3"
-	dir := c.Dir + ".sockets"
-	if len(dir) > maxSocketFolder {
-		dir, err = os.MkdirTemp("", "rowlock-etcd-")
-	} else if err = os.RemoveAll(dir); err == nil {
-		err = os.Mkdir(dir, 0o700)
-	}
-	// A member that is slow to close removes its sockets late, so the next has other names.
-	socket := func() []url.URL { return []url.URL{{Scheme: "unix", Host: filepath.Join(dir, newAttempt()[:8])}} }
-	cfg.ListenClientUrls, cfg.ListenPeerUrls = socket(), socket()
-	return err
 }
 
-// quietLogger passes on only what etcd says before it ends the process, unless log is at debug level.
-func quietLogger(log *slog.Logger) *zap.Logger {
+// quietLogger passes on only what etcd says when it cannot go on, unless log is at debug level.
+func quietLogger(log *slog.Logger, f *failure) *zap.Logger {
 	level := zapcore.DPanicLevel
 	if log.Enabled(context.Background(), slog.LevelDebug) {
 		level = zapcore.InfoLevel
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	return zap.New(zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level)).Named("etcd")
+	return zap.New(zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level), zap.WithFatalHook(f), zap.WithPanicHook(f)).Named("etcd")
 }
 
-// stop ends the member and frees its folder, at once. Close alone would wait seconds for watches to end.
-func (m *member) stop() {
-	m.Server.HardStop()
-	for _, l := range m.Clients {
-		l.Close()
+// members lists none once the member has failed. etcd holds their lock while it writes them, and may never let go of it then.
+func (m *member) members() []*etcdmembership.Member {
+	list := make(chan []*etcdmembership.Member, 1)
+	if m.err() == nil {
+		go func() { list <- m.Server.Cluster().Members() }()
 	}
-	for _, l := range m.Peers {
-		l.Close()
+	select {
+	case members := <-list:
+		return members
+	case <-m.failed:
+		return nil
 	}
-	go m.Close()
+}
+
+// find returns what this member knows of the one with that ID, or nil.
+func (m *member) find(id types.ID) *etcdmembership.Member {
+	for _, other := range m.members() {
+		if other.ID == id {
+			return other
+		}
+	}
+	return nil
 }
 
 // voters lists them in the order of their IDs. A member's name is its attempt.
 func (m *member) voters() (voters []membership.Party) {
-	for _, v := range m.Server.Cluster().Members() {
+	for _, v := range m.members() {
 		if u, err := url.Parse(v.PeerURLs[0]); err == nil && !v.IsLearner {
 			voters = append(voters, membership.Party{Peer: u.Host, Attempt: v.Name})
 		}
@@ -175,7 +184,7 @@ func (m *member) ready() bool {
 // announcementLost reports whether the announcement is overdue. It can come as part of a snapshot, or be lost with a leader, and etcd would
 // repeat it only after 6 s. Each restart doubles the wait, or a slow cluster would never have the time to answer.
 func (m *member) announcementLost() bool {
-	if !m.Server.IsMemberExist(m.Server.MemberID()) || m.Server.Lead() == 0 || m.Server.AppliedIndex() == 0 {
+	if m.find(m.Server.MemberID()) == nil || m.Server.Lead() == 0 || m.Server.AppliedIndex() == 0 {
 		m.caughtUp = 0
 		return false
 	}
@@ -186,40 +195,9 @@ func (m *member) announcementLost() bool {
 // takeLeadFrom spares an election when the member at peer is about to be removed. If it fails, there is one.
 func (m *member) takeLeadFrom(ctx context.Context, peer string) {
 	isThere := func(u string) bool { return strings.HasSuffix(u, "//"+peer) }
-	if leader := m.Server.Cluster().Member(m.Server.Leader()); leader != nil && slices.ContainsFunc(leader.PeerURLs, isThere) {
+	if leader := m.find(m.Server.Leader()); leader != nil && slices.ContainsFunc(leader.PeerURLs, isThere) {
 		ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond) // any longer, and the election would have been quicker
 		defer cancel()
-		_ = m.Server.MoveLeader(ctx, uint64(leader.ID), uint64(m.Server.MemberID()))
+		finishes(ctx, func() { _ = m.Server.MoveLeader(ctx, uint64(leader.ID), uint64(m.Server.MemberID())) })
 	}
 }
-
-// clientTarget is the member's own client socket, as gRPC names it.
-func (m *member) clientTarget() string {
-	addr := m.Clients[0].Addr()
-	if addr.Network() == "unix" {
-		return "unix:" + addr.String()
-	}
-	return addr.String()
-}
-
-// DialEtcd connects to the client socket of this node's member, if that serves.
-func (sv *Supervisor) DialEtcd() (net.Conn, error) {
-	m := sv.member.Load()
-	if m == nil || !m.ready() {
-		return nil, errNoMember
-	}
-	return dial(m.Clients[0].Addr())
-}
-
-// DialPeer connects to its raft socket.
-func (sv *Supervisor) DialPeer() (net.Conn, error) {
-	m := sv.member.Load()
-	if m == nil {
-		return nil, errNoMember
-	}
-	return dial(m.Peers[0].Addr())
-}
-
-var errNoMember = errors.New("this node has no member of etcd")
-
-func dial(addr net.Addr) (net.Conn, error) { return net.Dial(addr.Network(), addr.String()) }

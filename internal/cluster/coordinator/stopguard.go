@@ -2,7 +2,7 @@ package coordinator
 
 import (
 	"context"
-	"sync/atomic"
+	"net/http"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -12,16 +12,12 @@ import (
 // A stopGuard refuses requests to a member that has stopped, as one does by itself when it is removed. Its connections
 // outlive its database, and etcd panics on a read of that, which would take the node and its shards with it.
 type stopGuard struct {
-	server atomic.Pointer[etcdserver.EtcdServer]
+	server *etcdserver.EtcdServer
 }
 
 func (g *stopGuard) stopping() bool {
-	s := g.server.Load()
-	if s == nil {
-		return false
-	}
 	select {
-	case <-s.StoppingNotify():
+	case <-g.server.StoppingNotify():
 		return true
 	default:
 		return false
@@ -39,4 +35,14 @@ func (g *stopGuard) intercept(ctx context.Context, req any, _ *grpc.UnaryServerI
 		}
 	}()
 	return handle(ctx, req)
+}
+
+// wrap guards the requests of other members. A leader asks for this one's version in every term, and that is read from the database.
+func (g *stopGuard) wrap(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.stopping() {
+			panic(http.ErrAbortHandler) // to its peers it must look like one that has gone
+		}
+		handler.ServeHTTP(w, r)
+	})
 }

@@ -6,17 +6,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 )
 
 func TestAReadOfAStoppedMemberDoesNotEndTheProcess(t *testing.T) {
 	e := voters(t, 1)[0].member.Load()
-	conn, err := grpc.NewClient(e.Clients[0].Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
+	conn := connect(t, e)
 	kv, key := pb.NewKVClient(conn), []byte("key")
 	if _, err := kv.Put(t.Context(), &pb.PutRequest{Key: key}, grpc.WaitForReady(true)); err != nil {
 		t.Fatal(err)

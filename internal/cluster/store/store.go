@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 )
 
@@ -43,7 +45,7 @@ type Store struct {
 }
 
 type pool struct {
-	creds credentials.TransportCredentials
+	options []grpc.DialOption
 
 	mu        sync.Mutex
 	members   []*member
@@ -61,7 +63,15 @@ type member struct {
 
 // New returns a Store with no members.
 func New(creds credentials.TransportCredentials) *Store {
-	return &Store{pool: &pool{creds: creds, switched: make(chan struct{})}}
+	return &Store{pool: &pool{options: []grpc.DialOption{grpc.WithTransportCredentials(creds)}, switched: make(chan struct{})}}
+}
+
+// Over returns a Store whose only member is in this process, at the other end of what dial returns.
+func Over(dial func() (net.Conn, error)) *Store {
+	s := New(insecure.NewCredentials())
+	s.options = append(s.options, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return dial() }))
+	s.SetMembers([]string{"own"})
+	return s
 }
 
 // SetMembers replaces the members with those at addrs.
@@ -80,16 +90,17 @@ func (s *Store) SetMembers(addrs []string) {
 		if slices.ContainsFunc(members, func(m *member) bool { return m.addr == addr }) {
 			continue
 		}
-		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(s.creds), grpc.WithNoProxy(),
+		conn, err := grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{grpc.WithNoProxy(),
 			grpc.WithUnaryInterceptor(checkGroup),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)), // the whole map comes in one reply
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256 << 20)), // the whole map comes in one reply
 			grpc.WithKeepaliveParams(keepAlive),
-			grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20), // or every reply costs a ping
+			grpc.WithStaticStreamWindowSize(1 << 20), grpc.WithStaticConnWindowSize(1 << 20), // or every reply costs a ping
 			grpc.WithConnectParams(grpc.ConnectParams{
 				// A member that returns is found within an election's time, and not after gRPC's two minutes.
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 				MinConnectTimeout: 2 * time.Second,
-			}))
+			}),
+		}, s.options...)...)
 		if err == nil {
 			members = append(members, &member{addr, conn})
 		}

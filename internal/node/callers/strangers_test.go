@@ -4,12 +4,19 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"os"
+	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -62,6 +69,38 @@ func TestAWebPageCannotReachEtcd(t *testing.T) {
 	}
 	check(t, txn.Validate(t.Context()))
 	check(t, api.Client{}.Ready(t.Context(), node.Addr))
+}
+
+// A page can find a port that is not advertised by trying them all. So there must be none, and the four others are guarded.
+func TestANodeListensOnlyWhereItWasTold(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lists a process's sockets")
+	}
+	for _, secure := range []bool{false, true} {
+		node := localtest.Start(t, local.Config{TLS: secure}).Nodes()[0]
+		process, err := procfs.NewProc(node.PID)
+		check(t, err)
+		files, err := process.FileDescriptorTargets()
+		check(t, err)
+		system, err := procfs.NewDefaultFS()
+		check(t, err)
+		sockets, err := system.NetTCP()
+		check(t, err)
+		sockets6, _ := system.NetTCP6() // a machine may have none
+		found := map[string]bool{}
+		for _, s := range append(sockets, sockets6...) {
+			const listening = 10
+			if s.St == listening && slices.Contains(files, fmt.Sprintf("socket:[%d]", s.Inode)) {
+				found[fmt.Sprint(s.LocalAddr, ":", s.LocalPort)] = true
+			}
+		}
+		if l := node.Listen; !maps.Equal(found, map[string]bool{l.Addr: true, l.HTTP: true, l.Etcd: true, l.Peer: true}) {
+			t.Errorf("it listens on %v, and was told %+v", found, l)
+		}
+		if err := os.CopyFS(t.TempDir(), os.DirFS(node.Dir)); errors.Is(err, os.ErrInvalid) {
+			t.Errorf("its folder has a socket: %v", err)
+		}
+	}
 }
 
 func TestProbesNeedNoCertificateAndShowNothing(t *testing.T) {

@@ -156,7 +156,9 @@ func (g *Greeter) learn(a Answer) error {
 	if theirs.Name() != g.Cluster {
 		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, g.Cluster)
 	}
-	if err := g.Supervisor.Learn(a.Latest()); err != nil {
+	err := g.Supervisor.Learn(a.Latest())
+	onlyUnsaved := errors.Is(err, coordinator.ErrDisk) && g.Supervisor.Disk().Cluster.ID == theirs.ID // a full disk must not make a node deaf
+	if err != nil && !onlyUnsaved {
 		return err
 	}
 	if own := g.Supervisor.Disk().Cluster.ID; own != theirs.ID {

@@ -79,7 +79,7 @@ func build(command string) (string, error) {
 }
 
 // Start runs a cluster until the test ends. Binary, Dir and Nodes (1) have defaults.
-// If the test fails, the end of each node's log is shown.
+// The test fails if a node has hung while it stopped. If the test fails, the end of each node's log is shown.
 func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	t.Helper()
 	if cfg.Binary == "" {
@@ -100,7 +100,12 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(c.Stop)
+	t.Cleanup(func() {
+		c.Stop()
+		if err := c.Hung(); err != nil {
+			t.Error(err)
+		}
+	})
 	return c
 }
 
@@ -128,6 +133,7 @@ func share(m *testing.M, shared **local.Cluster, cfg local.Config) (err error) {
 		if m.Run() != 0 {
 			err = errors.New("tests failed")
 		}
+		err = errors.Join(err, (*shared).Hung())
 	}
 	if err != nil {
 		showLogs(log.Printf, cfg.Dir)
