@@ -124,12 +124,14 @@ func (r *run) move() {
 	if r.OneIn(8) {
 		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
 	}
-	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), func(from, to *world.Node) {
-		if r.faults > 1 && r.OneIn(10) {
-			victim := oneOf(r.Rand, from, to)
-			r.After(0, func() { r.harm(victim) })
-		}
-	})
+	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), r.harmMove)
+}
+
+func (r *run) harmMove(from, to *world.Node) {
+	if r.faults > 1 && r.OneIn(10) {
+		victim := oneOf(r.Rand, from, to)
+		r.After(0, func() { r.harm(victim) })
+	}
 }
 
 func (r *run) kill() {

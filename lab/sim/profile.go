@@ -26,6 +26,8 @@ type profile struct {
 	commitAmbushes int
 
 	overlap, timeouts, anyLease, kills, moves, yields bool
+
+	upheaval
 }
 
 type table struct {
@@ -110,6 +112,9 @@ func (p *profile) String() string {
 	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory; %d clients with %d transactions each",
 		p.cluster.Nodes, p.cluster.Shards, p.cluster.Latency, p.cluster.Jitter, p.cluster.Memory, p.clients, p.perClient)
 	s += fmt.Sprintf("; modes %v; bounds %+v", p.modes, p.cluster.Bounds)
+	if p.upheaval != (upheaval{}) {
+		s += fmt.Sprintf("; %+v", p.upheaval)
+	}
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)
 	}

@@ -54,6 +54,7 @@ const (
 	CleanYield  Promise = "a call that yields waits no more"
 	RetryWaits  Promise = "a retry holds nothing until its obstacle has gone, and then comes back"
 	Admitted    Promise = "only newcomers wait outside, and only while holders wait"
+	Surveyed    Promise = "a survey shows only what is there"
 	Live        Promise = "every call ends once the faults stop"
 	Clean       Promise = "nothing is left at the end"
 	ShortSteps  Promise = "no step is as large as its input" // in a metered build
@@ -114,8 +115,15 @@ const firstRestlessSeed = 4_000_000_000
 // Half of these seeds are also of one of the kinds above.
 const firstManyOwnersSeed = 5_000_000_000
 
+// From firstUpheavalSeed on, a shard may move after any step, while requests overlap, memory is full and operators look on.
+// Clients know nodes by several addresses. Each of these seeds is also of one of the kinds above.
+const firstUpheavalSeed = 6_000_000_000
+
 // vary makes a cluster of the seed's kind.
 func vary(c *world.Config, seed uint64) {
+	if seed >= firstUpheavalSeed {
+		seed = []uint64{0, 0, firstEagerSeed, firstNarrowSeed, firstSlicedSeed, firstRestlessSeed, firstManyOwnersSeed}[seed%7] + seed/7%1_000_000
+	}
 	if seed >= firstManyOwnersSeed {
 		c.Owners = 2 + int(seed%3)
 		seed = []uint64{0, 0, 0, 0, firstEagerSeed, firstNarrowSeed, firstSlicedSeed, firstRestlessSeed}[seed%8] + seed/8%1000
@@ -136,6 +144,9 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
 	vary(&r.cluster, seed)
+	if seed >= firstUpheavalSeed {
+		r.addUpheaval(random)
+	}
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
 	defer func() {

@@ -87,6 +87,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	r.noteYieldRequest(t, m)
 	r.noteKept(t, m.Kept)
 	r.ambush(c, m)
+	r.ambushAnswer(c, m)
 	switch m.Op {
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE:
 		keys, _ := keyspace.Unpack(nil, m.Keys)
@@ -178,6 +179,7 @@ func (r *run) Opened(n *world.Node, shard int) {
 func (r *run) NodeStepped(n *world.Node) {
 	r.look(n)
 	r.checkProbed(n)
+	r.upheave(n)
 }
 
 // look brings the views of a node's shards up to date, and checks them if they have changed.

@@ -44,6 +44,7 @@ type txn struct {
 
 	stepsLeft int
 	lastTable int
+	lastMode  keyspace.Mode
 	lastKeys  []keyspace.Key
 	level     uint32
 	rollbacks int
@@ -271,6 +272,10 @@ func (r *run) drawRequest(c *call) (*request, []keyspace.Key) {
 	}
 	if again {
 		keys = append(keys, oneOf(r.Rand, last...))
+	}
+	if r.repeats {
+		keys = r.repeat(q, keys)
+		tb = r.tables[q.table]
 	}
 	c.txn.lastTable, c.txn.lastKeys = q.table, keys
 	for _, k := range keys {

@@ -3,7 +3,6 @@ package world
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"rowlock/internal/core/holder"
@@ -20,6 +19,7 @@ type Client struct {
 
 	mostCredit      int // Config.MostCredit when it started
 	asleep, working bool
+	detour          *detour // the latest, if any
 }
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.
@@ -31,7 +31,7 @@ func (w *World) AddClient(lease time.Duration) *Client {
 		config.Token = binary.BigEndian.AppendUint64(config.Token, w.Rand.Uint64())
 	}
 	for _, i := range w.Rand.Perm(len(w.Nodes)) {
-		config.Seeds = append(config.Seeds, w.Nodes[i].Name)
+		config.Seeds = append(config.Seeds, w.seedsFor(w.Nodes[i])...)
 	}
 	c.Holder = holder.New(config, (*env)(c))
 	w.Clients = append(w.Clients, c)
@@ -68,6 +68,6 @@ func (e *env) Ended(t *holder.Txn) { e.world.observer.Ended(t) }
 
 func (e *env) Dial(addr string) {
 	w := e.world
-	machine := slices.IndexFunc(w.Nodes, func(n *Node) bool { return n.Name == addr })
-	e.After(0, func() { w.dial((*Client)(e), machine, w.Now) })
+	machine := w.resolve(addr)
+	e.After(0, func() { w.dial((*Client)(e), addr, machine, w.Now) })
 }

@@ -27,6 +27,7 @@ const (
 	Delay      Kind = "delay"
 	Cut        Kind = "cut"
 	Stall      Kind = "stall"
+	Detour     Kind = "detour"
 	Pause      Kind = "pause"
 	Crash      Kind = "crash"
 	Stale      Kind = "stale view"

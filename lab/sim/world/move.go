@@ -31,11 +31,24 @@ func (w *World) Move(shard int, to *Node, between func(from, to *Node)) {
 
 // MoveHeavy is Move for a shard whose snapshot takes so much longer to get across.
 func (w *World) MoveHeavy(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
-	was := w.etcd.shards[shard]
-	if was.owner != nil && was.owner.node != to {
-		m := &move{shard: shard, was: was, from: was.owner.node, to: to, underWay: underWay, between: between}
+	if m := w.planMove(underWay, shard, to, between); m != nil {
 		w.Post(&w.etcd.Process, &m.from.Process, m.freeze)
 	}
+}
+
+// MoveAtOnce is MoveHeavy with the order already at the owner, which freezes the shard in its next step.
+func (w *World) MoveAtOnce(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
+	if m := w.planMove(underWay, shard, to, between); m != nil {
+		m.from.After(0, m.freeze)
+	}
+}
+
+func (w *World) planMove(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) *move {
+	was := w.etcd.shards[shard]
+	if was.owner == nil || was.owner.node == to {
+		return nil
+	}
+	return &move{shard: shard, was: was, from: was.owner.node, to: to, underWay: underWay, between: between}
 }
 
 func (m *move) freeze() {

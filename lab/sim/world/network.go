@@ -93,6 +93,7 @@ func (p *pipe) sever(keep int) {
 // A conn is a connection between a client and a node.
 type conn struct {
 	number   int
+	addr     string // that the client dialled
 	client   *Client
 	node     *Node
 	up, down pipe
@@ -139,9 +140,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func (w *World) connect(c *Client, n *Node, took time.Duration) {
+func (w *World) connect(c *Client, addr string, n *Node, took time.Duration) {
 	w.dialled++
-	k := &conn{number: w.dialled, client: c, node: n}
+	k := &conn{number: w.dialled, addr: addr, client: c, node: n}
 	k.far = dispatch.NewLink((*nodeEnd)(k), n.Owner.shards, c.mostCredit)
 	k.up = pipe{from: &c.Process, to: &n.Process, receive: k.request, pumpOnce: k.up.pump}
 	k.down = pipe{from: &n.Process, to: &c.Process, receive: k.reply, pumpOnce: k.down.pump}
@@ -154,11 +155,12 @@ func (w *World) connect(c *Client, n *Node, took time.Duration) {
 		w.Logf("%s sees #%d end", c.Name, k.number)
 		c.Holder.Disconnected(k.near, (*clientEnd)(k), errBroken, c.Clock())
 	}
-	k.near = c.Holder.Connected(n.Name, (*clientEnd)(k), took, c.Clock())
+	k.near = c.Holder.Connected(addr, (*clientEnd)(k), took, c.Clock())
 	if k.near == nil {
 		return
 	}
 	w.conns = append(w.conns, k)
+	c.detour.connected(k)
 	if n.Dead {
 		k.down.write(nil)
 	}
@@ -202,24 +204,24 @@ const (
 const connectionCost = 20
 
 // dial takes two round trips, one for TCP and one for the handshake, which needs the node to be running.
-func (w *World) dial(c *Client, machine int, began time.Duration) {
+func (w *World) dial(c *Client, addr string, machine int, began time.Duration) {
 	n := w.Nodes[machine]
 	trip := w.delay(c.Host, n.Host) + w.delay(n.Host, c.Host)
 	switch {
 	case w.Now-began >= dialTimeout:
-		c.Holder.DialFailed(n.Name, errTimeout)
-	case !w.reaches(c.Host, n.Host):
-		c.After(synRetry, func() { w.dial(c, machine, began) })
+		c.Holder.DialFailed(addr, errTimeout)
+	case !w.reaches(c.Host, n.Host) || c.detour.loses(addr, w.Now):
+		c.After(synRetry, func() { w.dial(c, addr, machine, began) })
 	case n.Dead || w.Now < n.refusesUntil:
-		c.After(trip, func() { c.Holder.DialFailed(n.Name, errRefused) })
+		c.After(trip, func() { c.Holder.DialFailed(addr, errRefused) })
 	case n.Paused():
-		c.After(min(n.resumes, began+dialTimeout)-w.Now, func() { w.dial(c, machine, began) })
+		c.After(min(n.resumes, began+dialTimeout)-w.Now, func() { w.dial(c, addr, machine, began) })
 	default:
 		var queued time.Duration
 		for range connectionCost {
 			queued = n.work()
 		}
-		c.After(2*trip+queued, func() { w.connect(c, n, w.Now-began) })
+		c.After(2*trip+queued, func() { w.connect(c, addr, n, w.Now-began) })
 	}
 }
 

@@ -32,6 +32,7 @@ type Node struct {
 
 	alarm        clock.Time // when it next ticks, or 0
 	working      bool
+	surveying    bool
 	refusesUntil time.Duration // dials
 	sweeper      sweeper
 }

@@ -35,6 +35,7 @@ type Config struct {
 	Lateness        time.Duration // owners are told that each request has waited so much longer than it has
 	MostCredit      int           // unless 0, the most credit that a client gets from one owner
 	Owners          int           // of each node; 0 for one
+	Aliases         bool          // clients know nodes by other addresses than the routes give
 	Slice           int           // as in owner.Config and holder.Config
 	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
