@@ -125,7 +125,10 @@ func where(edges []edge, keep func(edge) bool) (kept []edge) {
 
 // checkChoice checks that a call which an owner is failing has been on a cycle, and on one of which its transaction
 // is the weakest. Weights change while a probe goes round, so the victim counts at its lightest and the others as now.
-func (r *run) checkChoice(a *ask) {
+//
+// A search in slices can weigh a transaction, and then cross the edge of a call that began later. Such a choice must be right
+// for the weight that the verdict shows, and the client must refuse it.
+func (r *run) checkChoice(a *ask, shown int64) {
 	v := a.txn
 	if len(a.cycles) == 0 {
 		r.fail(RealCycle, "call %d of %s never was on one", a.id, v)
@@ -134,22 +137,31 @@ func (r *run) checkChoice(a *ask) {
 	for _, c := range a.calls {
 		least = min(least, c.locked)
 	}
+	if a.isWeakestAt(least) {
+		return
+	}
+	// One that has outgrown a verdict shows an old weight for a while. It must refuse what that leads to wrongly.
+	a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges)
+	if weighedBeforeItsCall := shown < least && a.isWeakestAt(shown); !v.outgrew && !weighedBeforeItsCall {
+		r.fail(RightVictim, "%s", a.wrong)
+	}
+}
+
+// isWeakestAt reports whether a has been on a cycle of which its transaction, at the given weight, is the weakest.
+func (a *ask) isWeakestAt(weight int64) bool {
+	v := a.txn
 	stronger := func(e edge) bool {
 		t := e.ask.txn
-		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), least), cmp.Compare(v.Born, t.Born)) >= 0
+		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
 	}
 	for _, k := range a.cycles {
 		for _, edges := range knots(where(k.edges, stronger)) {
 			if slices.ContainsFunc(edges, func(e edge) bool { return e.ask == a }) {
-				return
+				return true
 			}
 		}
 	}
-	// One that has outgrown a verdict shows an old weight for a while. It must refuse what that leads to wrongly.
-	a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges)
-	if !v.outgrew {
-		r.fail(RightVictim, "%s", a.wrong)
-	}
+	return false
 }
 
 // judgeVictim follows a client's learning that t is one.

@@ -104,7 +104,7 @@ func (r *run) ambushAnswer(c *world.Client, m *wire.Request) {
 	r.detours--
 	n := r.views[m.Shard].node
 	if !r.OneIn(4) {
-		r.Pause(&n.Process, r.Between(450*time.Millisecond, 600*time.Millisecond))
+		r.Lapse(n)
 	}
-	r.Detour(c, n, oneOf(r.Rand, r.faultLength(), r.Between(2200*time.Millisecond, 3*time.Second)))
+	r.Detour(c, n, oneOf(r.Rand, r.faultLength(), r.Between(3*time.Second, 4*time.Second)))
 }

@@ -22,6 +22,7 @@ import (
 //
 //	breaks PROMISE
 //	seeds N, if the bug seldom shows
+//	only NAME, if only the seeds of one test draw what it needs
 //	scenario NAME, if it makes a step too long: the test in package world that must catch it
 func TestPlantedBugsAreCaught(t *testing.T) {
 	files, _ := filepath.Glob("testdata/planted/*")
@@ -36,7 +37,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				wantLongStep(t, sources, seeds)
 				return
 			}
-			wantBroken(t, sources, promise, seeds)
+			test := append(planted.Read(t, file).Lines["only"], "TestEveryPromiseHolds")[0]
+			wantBroken(t, sources, test, promise, seeds)
 		})
 	}
 }
@@ -62,7 +64,7 @@ func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
 }
 
 // wantBroken begins with a small part of the seeds, which is enough for most bugs.
-func wantBroken(t *testing.T, sources map[string]string, promise, seeds string) {
+func wantBroken(t *testing.T, sources map[string]string, test, promise, seeds string) {
 	all, err := strconv.Atoi(seeds)
 	if err != nil {
 		t.Fatal(err)
@@ -74,7 +76,7 @@ func wantBroken(t *testing.T, sources map[string]string, promise, seeds string) 
 	}
 	broke := regexp.MustCompile(`seed \d+, at \S+ s, broke "` + regexp.QuoteMeta(promise) + `".*`)
 	for _, part := range []int{all / 20, all / 4, all} {
-		out, _ = exec.CommandContext(t.Context(), tests, "-test.run", "TestEveryPromiseHolds", "-test.timeout", "10m", "-seeds", strconv.Itoa(part)).CombinedOutput()
+		out, _ = exec.CommandContext(t.Context(), tests, "-test.run", test, "-test.timeout", "10m", "-seeds", strconv.Itoa(part)).CombinedOutput()
 		if caught := broke.FindAll(out, -1); len(caught) > 0 {
 			t.Logf("caught %d times with -seeds %d, first by %s", len(caught), part, caught[0])
 			return

@@ -69,8 +69,18 @@ func TestEveryPromiseHoldsWhenOwnersShareLinks(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsInAnUpheaval(t *testing.T) {
+	if counts := sweep(t, firstUpheavalSeed, *seeds); counts.Moves < 200 || counts.Surveyed < 200 {
+		t.Fatal("too little happened")
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
-	for seed := range uint64(15) {
+	for i := range uint64(22) {
+		seed := i
+		if i >= 15 {
+			seed += firstUpheavalSeed
+		}
 		var first, second strings.Builder
 		traced, _ := Run(seed, &first)
 		_, _ = Run(seed, &second)

@@ -145,7 +145,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		t.victim = t.asks[m.Id]
 		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
 		r.checkSingleCall(t)
-		r.checkChoice(t.victim)
+		r.checkChoice(t.victim, m.Probe.GetTarget().GetLocked())
 		if t.victim.passive {
 			r.counts.Passive++
 		}

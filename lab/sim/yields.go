@@ -171,8 +171,17 @@ func (r *run) judgeYield(c *call) {
 		!slices.ContainsFunc(o.blocked, func(b blocking) bool { return b.shard == y.Shard && b.ask.table == table }):
 		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
 	}
-	if calm {
+	switch {
+	case !calm:
+	case o != nil || shard.served():
 		r.checkGone(c, CleanYield)
+	default:
+		// A call that yields to a shard that is away returns at once. Its withdrawals have left, and get the time to arrive.
+		r.After(r.Latency+r.Jitter+slicedRound, func() {
+			if t.cause == nil && !r.disturbed(c.ended, world.Everyone) {
+				r.checkGone(c, CleanYield)
+			}
+		})
 	}
 	if !r.OneIn(4) {
 		t.stepsLeft = 0 // as Run does; the others carry on with what they hold

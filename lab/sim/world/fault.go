@@ -84,6 +84,9 @@ func (w *World) Pause(p *Process, d time.Duration) {
 	p.resumes = max(p.resumes, w.Now+d)
 }
 
+// Lapse pauses n until its lease has just ended. It mostly gets a new one before it is replaced.
+func (w *World) Lapse(n *Node) { w.Pause(&n.Process, n.until(n.grantee.Until())+time.Millisecond) }
+
 // Crash ends p for good. Its peers see their connections end, unless it was the power that failed.
 func (w *World) Crash(p *Process, power bool) *Fault {
 	p.Dead = true
