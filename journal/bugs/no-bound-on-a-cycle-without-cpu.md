@@ -1,0 +1,13 @@
+# A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that
+
+Ids: d15. State: open, and shown impossible.
+
+**How it showed.** With four nodes and their clients on three cores, the last victim of a tangle of 10,000 came after 1.5 to 2.3 s. On one core it was worse than in proportion, and leases were lost.
+
+**Cause.** The review found no fault of logic. The calls themselves took up to 0.8 s to reach their owners, a sweep took 0.5 to 0.75 s, and a cycle that just misses one sweep waits for two.
+
+**Fix.** None is possible in general. To abort only members of real cycles, something must read every edge of each, and each victim must be told. That is work in proportion to the tangle, so for any machine there is a tangle that takes it over 2 s, and a machine that gets no CPU breaks no cycle. The bound is therefore 2 s for as long as the nodes can do two sweeps and deliver their verdicts in that time. It could be made cheaper by not leading a sweep while another node leads one, and by not repeating a gathering that an owner still works on. That is speed, and was not built.
+
+**Cost.** None.
+
+**Test.** None, since no system could pass one. `BenchmarkSweep` measures it.

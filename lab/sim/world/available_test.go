@@ -1,0 +1,74 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
+)
+
+// A's LockAvailable wants two of three keys of a sharded table. It takes the first, finds the second held, and asks for the third.
+// That answer is 300 ms late, and the call's context ends meanwhile. It returns nil and the first key.
+// B then wants the third key, and A wants one of B's. By all that either has been told, there is no cycle.
+func TestLockAvailableHoldsNoKeyThatItDidNotReturn(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	shards := d.apart(3)
+	keys := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
+	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	b.lockSpread(keyspace.Exclusive, ignore, keys[1])
+	d.run(10 * time.Millisecond)
+
+	d.Deafen(d.etcd.shards[shards[2]].owner.node.Host, a.client.Host, 300*time.Millisecond)
+	available, returned := new(holder.Call), false
+	a.start(available, available.SetAvailable(64, spread, keyspace.Exclusive, 2, keys), func(error) { returned = true })
+	a.timeOut(available, 20*time.Millisecond)
+	d.run(3 * time.Second)
+	if !returned {
+		t.Fatal("it has not returned")
+	}
+	if available.Err == nil && slices.Contains(available.Picked, keys[2]) {
+		return // the caller has been told of the key
+	}
+
+	granted := false
+	b.lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, keys[2])
+	d.run(time.Second)
+	if !granted {
+		t.Errorf("LockAvailable returned %v and %v, and 4 s later its transaction still holds %v", available.Picked, available.Err, keys[2])
+	}
+	a.lockSpread(keyspace.Exclusive, ignore, keys[1])
+	d.run(time.Second)
+	if a.lost() || b.lost() {
+		t.Errorf("a cycle through that key has cost a victim: A %t, B %t", a.lost(), b.lost())
+	}
+}
+
+// LockAvailable returns the first keys that are free, up to its limit, or fails. Here nobody holds or awaits any but the first,
+// the call has no deadline, and its transaction has made no other. So it must wait for the shard, as any first call does.
+func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers() // so that the pause is no failover; a failover that takes over 1.25 s has the same effect
+	shards := d.apart(3)
+	jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, func(err error) { must(0, err) }, jobs[0])
+	d.run(50 * time.Millisecond)
+
+	d.Pause(&d.etcd.shards[shards[2]].owner.node.Process, 2*time.Second)
+	worker, call, outcome := d.begin(d.Clients[0]), new(holder.Call), errors.New("it has not returned")
+	worker.start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 2, jobs), func(err error) { outcome = err })
+	d.run(10 * time.Second)
+	if outcome == nil && len(call.Picked) != 2 {
+		t.Errorf("of %v, only the first is held. With a limit of 2, the call returned %v and no error", jobs, call.Picked)
+	}
+	if outcome != nil && !errors.Is(outcome, holder.ErrUnavailable) {
+		t.Errorf("the call: %v", outcome)
+	}
+}

@@ -1,0 +1,115 @@
+//go:build unix
+
+package world
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
+)
+
+// The brief: "Every real deadlock is broken within 2 seconds by aborting one member", also while processes crash or pause.
+// Both waits stand at owners that are well.
+func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) {
+	suite.KnownIssue(t)
+	pause := func(d *bed, c *Client) { d.Pause(&c.Process, 20*time.Second) }
+	kill := func(d *bed, c *Client) { d.Crash(&c.Process, false) }
+	for name, c := range map[string]struct {
+		fail func(*bed, *Client)
+		keys []int // of the live member
+	}{
+		"the stronger is paused": {pause, []int{1}}, "the weaker is paused": {pause, []int{1, 2, 3, 4}},
+		"the stronger is killed": {kill, []int{1}}, "the weaker is killed": {kill, []int{1, 2, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			patient := d.AddClient(30 * time.Second)
+			d.run(time.Second)
+			tables := d.apart(2)
+			a, b := d.begin(patient), d.begin(d.Clients[1])
+			d.take(a, tables[0], 1, 2, 3)
+			d.take(b, tables[1], c.keys...)
+			a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+			d.run(50 * time.Millisecond)
+
+			c.fail(d, patient)
+			closed, stood := d.Now, time.Duration(0)
+			b.lock(tables[0], keyspace.Exclusive, 1, func(error) { stood = d.Now - closed })
+			for stood == 0 && d.Now < closed+time.Minute {
+				d.Step()
+			}
+			if stood == 0 || stood > 2*time.Second {
+				t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
+			}
+		})
+	}
+}
+
+// Rule 17: a longer lease delays rule 12 only "for that client's failures". Here nobody fails: a heavy shard is moved.
+func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
+	suite.KnownIssue(t)
+	for name, lease := range map[string]time.Duration{"the default lease": holder.DefaultLease, "a long lease": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			client := d.AddClient(lease)
+			d.run(time.Second)
+			tables := d.apart(2)
+			a, b := d.begin(client), d.begin(d.Clients[1])
+			d.take(a, tables[0], 1)
+			d.take(a, tables[1], 2)
+			d.take(b, tables[1], 1)
+			var ended time.Duration
+			end := func(error) {
+				if ended == 0 {
+					ended = d.Now
+				}
+			}
+			a.lock(tables[1], keyspace.Exclusive, 1, end)
+			d.run(50 * time.Millisecond)
+
+			d.MoveHeavy(6*time.Second, tables[1], d.etcd.shards[tables[0]].owner.node, func(_, _ *Node) {})
+			d.run(50 * time.Millisecond)
+			closed := d.Now
+			b.lock(tables[0], keyspace.Exclusive, 1, end)
+			d.run(time.Minute)
+			if stood := ended - closed; ended == 0 || stood > 2*time.Second {
+				t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
+			}
+		})
+	}
+}
+
+// cycleInAFrozenShard has two transactions close a cycle in a shard just after it has been frozen for a move of 6 s. No client fails.
+func cycleInAFrozenShard(lease time.Duration) time.Duration {
+	d := newBed(1, time.Millisecond)
+	client := d.AddClient(lease)
+	d.run(time.Second)
+	pair := []*txn{d.begin(client), d.begin(client)}
+	for key, m := range pair {
+		d.take(m, 0, key)
+	}
+	d.MoveHeavy(6*time.Second, 0, d.etcd.shards[d.apart(2)[1]].owner.node, func(_, _ *Node) {})
+	d.run(10 * time.Millisecond)
+	closed, ended := d.Now, false
+	for key, m := range pair {
+		m.lock(0, keyspace.Exclusive, 1-key, func(error) { ended = true })
+	}
+	for !ended && d.Now < closed+20*time.Second {
+		d.Step()
+	}
+	return (d.Now - closed).Round(10 * time.Millisecond)
+}
+
+func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, lease := range []time.Duration{wire.DefaultLease, time.Minute} {
+		stood := cycleInAFrozenShard(lease)
+		if t.Logf("with a lease of %v, the cycle stood for %v", lease, stood); stood > wire.CycleBound {
+			t.Fail()
+		}
+	}
+}

@@ -1,0 +1,150 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
+)
+
+// timeOut ends the context of c after d, as Driver.DoWithin does.
+func (t *txn) timeOut(c *holder.Call, d time.Duration) {
+	p := t.client
+	p.After(d, func() {
+		p.Holder.Withdraw(c, p.Clock())
+		p.After(holder.WithdrawPatience, func() { p.Holder.Abandon(c, p.Clock()) })
+	})
+}
+
+// canTake reports whether another transaction can have the key without waiting.
+func (d *bed) canTake(table keyspace.Table, key keyspace.Key) (granted bool) {
+	other, c := d.begin(d.Clients[5]), new(holder.Call)
+	other.start(c, c.SetLock(64, table, keyspace.Exclusive, true, []keyspace.Key{key}), func(err error) { granted = err == nil })
+	d.run(50 * time.Millisecond)
+	other.release()
+	d.run(50 * time.Millisecond)
+	return granted
+}
+
+// Rule 2: a call that fails leaves nothing, and what it had asked of a shard that was away "is freed as soon as that shard answers".
+// Each owner here grants the call, and its client does not hear of that in time.
+func TestAFailedCallLeavesNothingOnceItsShardAnswers(t *testing.T) {
+	suite.KnownIssue(t)
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name                        string
+		pause, deaf, timeout        time.Duration
+		yields, holdsInTheSameShard bool
+	}{
+		{name: "a timeout in a pause", pause: 300 * ms, timeout: 50 * ms},
+		{name: "a timeout beside another key", pause: 300 * ms, timeout: 50 * ms, holdsInTheSameShard: true},
+		{name: "unavailable in a pause", pause: 1900 * ms},
+		{name: "unavailable while answers are held up", deaf: 2000 * ms},
+		{name: "a yield in a pause", pause: 550 * ms, yields: true},
+		{name: "a yield beside another key", pause: 550 * ms, yields: true, holdsInTheSameShard: true},
+		{name: "a yield while answers are held up", deaf: 2000 * ms, yields: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			d := newBed(1, ms)
+			client := d.AddClient(3 * time.Second)
+			d.slowFailovers()
+			tables, x, earlier := d.apart(2), d.begin(client), d.begin(client)
+			table, owner := keyspace.Table(tables[1]), d.etcd.shards[tables[1]].owner.node
+			x.MayYield = c.yields
+			d.take(earlier, tables[1], 9) // so that it is connected
+			earlier.release()
+			d.take(x, tables[0], 1)
+			if c.holdsInTheSameShard {
+				d.take(x, tables[1], 1)
+			}
+
+			d.Pause(&owner.Process, c.pause)
+			d.Deafen(owner.Host, client.Host, c.deaf)
+			call, outcome := new(holder.Call), errors.New("it has not returned")
+			x.start(call, call.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(7)}), func(err error) { outcome = err })
+			if c.timeout > 0 {
+				x.timeOut(call, c.timeout)
+			}
+			d.After(10*ms, func() { d.begin(d.Clients[1]).lock(tables[0], keyspace.Exclusive, 1, ignore) })
+			d.run(10 * time.Second)
+			if err := client.Holder.Err(&x.Txn, client.Clock()); err != nil {
+				t.Fatalf("the transaction should live on: %v", err)
+			}
+			if outcome != nil && !d.canTake(table, keyspace.Int(7)) {
+				t.Errorf("the call failed with %q, yet its transaction still holds the key 8 s after the owner is back", outcome)
+			}
+			if c.holdsInTheSameShard && d.canTake(table, keyspace.Int(1)) {
+				t.Error("the key that it held before has been freed")
+			}
+		})
+	}
+}
+
+// Rule 13: "Every victim was on a real cycle of two or more transactions at some instant of its wait."
+// A's call has timed out and returned before B's call begins, so at no instant did both wait.
+func TestNobodyIsTheVictimOfACallThatHasReturned(t *testing.T) {
+	suite.KnownIssue(t)
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1]) // B is the younger, and so the weaker
+	d.take(a, table, 1)
+	d.take(b, table, 2)
+	call, returned := new(holder.Call), false
+	a.start(call, call.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(2)}), func(err error) {
+		returned = errors.Is(err, holder.ErrWithdrawn)
+	})
+	d.run(50 * time.Millisecond)
+
+	// A break that the contract says costs nothing (rule 17). A's lock timeout falls into it.
+	d.Partition(a.client.Host, d.etcd.shards[table].owner.node.Host, 600*time.Millisecond)
+	a.timeOut(call, 10*time.Millisecond)
+	d.run(400 * time.Millisecond)
+	if !returned {
+		t.Fatal("A's call should have timed out")
+	}
+
+	outcome := errors.New("it has not returned")
+	b.lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
+	d.run(2 * time.Second)
+	a.release()
+	d.run(time.Second)
+	if errors.Is(outcome, deadlock.Err) {
+		t.Fatalf("A's call returned 0.24 s before B's began, yet B is told: %v", outcome)
+	}
+	if outcome != nil {
+		t.Errorf("B's call: %v", outcome)
+	}
+}
+
+// The same holds when a rollback has failed the call, and there is no fault beyond one packet that is late.
+func TestACallThatARollbackHasFailedIsOnNoCycle(t *testing.T) {
+	suite.KnownIssue(t)
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(a, table, 1)
+	d.take(b, table, 2)
+	rollback, returned := new(holder.Call), false
+	rollback.SetRollback(a.Savepoint())
+	a.lock(table, keyspace.Exclusive, 2, func(error) { returned = true })
+	d.run(50 * time.Millisecond)
+
+	d.Deafen(a.client.Host, d.etcd.shards[table].owner.node.Host, 200*time.Millisecond)
+	for a.start(rollback, nil, ignore); !returned; {
+		d.Step()
+	}
+	outcome := errors.New("it has not returned")
+	b.lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
+	d.run(time.Second)
+	a.release()
+	d.run(time.Second)
+	if outcome != nil {
+		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
+	}
+}
