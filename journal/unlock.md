@@ -23,4 +23,4 @@ It is refused while a call in its table is out, because a waiting call forgets t
 ## What is left
 
 A client watches an obstacle as a whole, and not the keys at which its transactions were stuck. So an unlock that frees anything lets all who yielded to that transaction try again,
-as a rollback does. Behind a settlement that unlocks all the time they would use up their three yields, and then wait while holding their locks. That has not been measured.
+as a rollback does. Behind a settlement that unlocks all the time they would use up their three yields, and then wait while holding their locks. That was later measured, and [a watch now names its locks](bugs/retries-came-back-for-the-wrong-keys.md).

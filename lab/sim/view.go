@@ -276,6 +276,7 @@ func (r *run) sumUp() {
 			h.txn.noteHolds(shard, r.Now)
 			h.txn.has[h.table].add(h.claim)
 			h.txn.exact[h.table] |= h.exact.all
+			h.txn.ranged[h.table] |= h.explicit.all | h.coarse.all
 			appears(h.txn)
 			r.checkHold(h)
 		}
@@ -289,6 +290,7 @@ func (r *run) sumUp() {
 		}
 	}
 	for _, t := range r.open {
+		t.noteLosses()
 		r.forgetPaces(t)
 		r.checkStanding(t)
 	}

@@ -21,18 +21,40 @@ const (
 
 // A conduct is what the oracle knows of a transaction's part in yielding, on either side.
 type conduct struct {
-	yielded, announced int                // with earlier attempts: yields that calls returned, and that owners were told of
-	announcedAt        int                // the step of the last
-	yieldedTo, awaits  *holder.YieldError // its own last, and that of an earlier attempt
+	yielded, announced int    // with earlier attempts: yields that calls returned, and that owners were told of
+	announcedAt        int    // the step of the last
+	yieldedTo, awaits  *yield // its own last, and that of an earlier attempt
 
 	blocked []blocking // all that it has ever held up
 	paces   map[int]*pace
-	wasLong bool // an owner has had a reason to think so
+	had     [maxTables]claim  // as of the last view
+	letGo   [maxTables]keySet // all that it has ever let go of, or been left with in a weaker mode
+	ranged  [maxTables]keySet // all that it has ever had in a range
+	behind  []*txn            // the holders that it was told it was stuck behind at a key that they did not block
+	wasLong bool              // an owner has had a reason to think so
 
 	overdue          *ask // the call that should yield, as of the last audit
 	dueAt, clearedAt time.Duration
 	metIdle          bool // since dueAt, one of that call's holders has been idle for long, and not just between two calls
 	lastCallEnded    time.Duration
+}
+
+type yield struct {
+	*holder.YieldError
+	direct bool // the holder itself blocked the one key that the error names
+}
+
+// wanted returns what the call waited for, and in which table.
+func wanted(w deadlock.Wait) (table int, _ claim) {
+	return placeOf(w.Table), claimOf(spanOf(w.Keys), w.Mode)
+}
+
+// noteLosses follows each new view.
+func (t *txn) noteLosses() {
+	for table, has := range t.has {
+		t.letGo[table] |= t.had[table].beyond(has)
+	}
+	t.had = t.has
 }
 
 type blocking struct {
@@ -114,22 +136,40 @@ func (r *run) noteYieldRequest(t *txn, m *wire.Request) {
 		}
 		r.counts.Returned++
 		// A watch needs memory, and does not outlive its owner's connection.
-		if o := r.txns[t.awaits.Stuck.Holder]; o != nil && o.staysPut() && r.Memory == ampleMemory && !r.disturbed(o.began, world.Everyone) {
+		if o := r.txns[t.awaits.Stuck.Holder]; o != nil && o.keeps(t.awaits) && r.Memory == ampleMemory && !r.disturbed(o.began, world.Everyone) {
 			r.fail(RetryWaits, "%s asks for locks, and %s is still there", t, o)
 		}
 		t.awaits = nil
 	}
 }
 
-// staysPut reports whether t has let go of nothing.
-func (t *txn) staysPut() bool {
-	return t.rollbacks == 0 && !t.unlocks && !t.releasing && t.cause == nil && !t.killed && t.victim == nil
+// keeps reports whether t has never let go of the lock that y was stuck behind: that key, or a range around it.
+// If y was stuck through another call, that can be any of its locks.
+func (t *txn) keeps(y *yield) bool {
+	if t.releasing || t.cause != nil || t.killed || t.victim != nil {
+		return false
+	}
+	table, key := wanted(y.Stuck)
+	inRange := t.ranged[table]&key.all != 0
+	keepsAll := t.rollbacks == 0 && !t.unlocks && t.letGo[table] == 0 // a provisional grant can be given back too
+	return keepsAll || y.direct && !inRange && t.letGo[table]&key.all == 0
+}
+
+// hasFreed reports whether t, which lives on, has nothing left of that lock.
+func (t *txn) hasFreed(y *yield) bool {
+	table, key := wanted(y.Stuck)
+	return y.direct && !t.has[table].conflicts(key)
 }
 
 // checkObstacle follows an owner's word that a call of t is stuck.
 func (r *run) checkObstacle(t *txn, obstacle *wire.Obstacle) {
-	if o := r.txns[deadlock.WaitOf(obstacle.Wait).Holder]; o == nil || !r.mayBeLong(o) {
+	wait := deadlock.WaitOf(obstacle.Wait)
+	o := r.txns[wait.Holder]
+	if o == nil || !r.mayBeLong(o) {
 		r.fail(RightYield, "%s is told that it is stuck behind %v, which is not long", t, o)
+	}
+	if table, key := wanted(wait); key.all.len() > 1 || !o.has[table].conflicts(key) {
+		t.behind = append(t.behind, o)
 	}
 	t.wasLong = true
 }
@@ -143,7 +183,7 @@ func (r *run) judgeYield(c *call) {
 		r.fail(RightYield, "%s, with priority %d, may not yield: %v", c, t.Priority, c.Err)
 	}
 	// Calls that were out together may be one yield.
-	t.yieldedTo, t.yielded = y, max(t.yielded, c.yielded+1)
+	t.yieldedTo, t.yielded = &yield{y, !slices.Contains(t.behind, r.txns[y.Stuck.Holder])}, max(t.yielded, c.yielded+1)
 	if max(t.yielded, t.announced) > mostYields {
 		r.fail(RightYield, "%s yields a fourth time", c)
 	}
@@ -211,10 +251,10 @@ func (r *run) auditYields() {
 	}
 }
 
-// isThere reports whether the holder that was yielded to remains, or its shard has no owner who could say otherwise.
-func (r *run) isThere(obstacle *holder.YieldError) bool {
+// isThere reports whether the lock that was yielded to remains, or its shard has no owner who could say otherwise.
+func (r *run) isThere(obstacle *yield) bool {
 	o := r.txns[obstacle.Stuck.Holder]
-	return !r.views[obstacle.Shard].served() || o != nil && (o.present || o.cause == nil)
+	return !r.views[obstacle.Shard].served() || o != nil && (o.present || o.cause == nil) && !o.hasFreed(obstacle)
 }
 
 // dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.

@@ -34,6 +34,7 @@ type shard struct {
 
 	backlog   backlog
 	watches   map[deadlock.TxnID]*watch // by obstacle
+	unnamed   []*placeLine              // of those watches: the ones that the owner has yet to hear of
 	branches  []*branch
 	believers int // branches that hold locks and have no doubt of it
 	doubters  int
@@ -147,6 +148,7 @@ func (h *Holder) tend(s *shard) bool {
 	if s.bound && s.inUse() {
 		h.renew(s.link)
 		h.tendBacklog(s)
+		h.namePlaces(s)
 		h.spendCredit(s.link)
 	}
 	s.tried = s.tried || s.link != nil && s.link.dialFailed
@@ -324,6 +326,7 @@ func (h *Holder) bind(s *shard, l *Link, a *wire.Served) {
 	h.resumeTrust(s)
 	for _, w := range s.sortedWatches() {
 		h.sendWatch(w)
+		w.nameAgain()
 	}
 	h.setAway(s, false)
 	if s.backlog.line.Len() > 0 {

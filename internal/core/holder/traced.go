@@ -25,7 +25,7 @@ func (c *Call) yieldedTo() *obstacle {
 	if c.Blocker != nil && c.Blocker.Holder == why.Holder {
 		why.HolderLabel = c.Blocker.HolderLabel
 	}
-	return &obstacle{c.yield.Shard, why.Holder, why}
+	return &obstacle{c.yield.Shard, why.Holder, why, c.yieldPlace}
 }
 
 // Asked returns the table and the mode of a call for locks, or of the first request of several.

@@ -49,6 +49,7 @@ type obstacle struct {
 	shard  int
 	holder deadlock.TxnID
 	why    *Blocker // for the trace of the next attempt
+	place  string   // the owner's name for the holder's lock
 }
 
 // Retry makes t, which has made no call, another attempt at the work of earlier.
@@ -136,6 +137,7 @@ func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 		obstacle = &wire.Obstacle{Shard: shard, Wait: wait.Wire()}
 	}
 	c.yield = &YieldError{Stuck: deadlock.WaitOf(obstacle.Wait), Shard: int(obstacle.Shard), HeldUp: deadlock.WaitOf(wanted.Waiter)}
+	c.yieldPlace = string(obstacle.Place)
 	for _, br := range t.branches {
 		if br.shard.number == wanted.Shard {
 			out := h.newRequest(wire.Op_YIELD)
@@ -147,16 +149,20 @@ func (h *Holder) startYield(c *Call, wanted *wire.Reply) {
 
 // A watch is the transactions that wait, holding nothing, for the obstacle that their earlier attempts yielded to.
 // One request stands for them all, and its answer lets a few go on: the owner sets the pace.
+// Those whose place has been freed (place.go) move to the watch on no holder, where they wait only for that pace.
 type watch struct {
 	shard  *shard
 	holder deadlock.TxnID
 	line   list.List // of *Txn, oldest first
 	told   int       // how long the owner takes the line to be
+	places map[string]*placeLine
 }
 
 type watching struct {
-	watch *watch
-	place *list.Element
+	watch   *watch
+	inLine  *list.Element
+	place   *placeLine // nil in the watch on no holder
+	atPlace *list.Element
 }
 
 // awaitObstacle reports whether a call that locks has been put aside until the obstacle of an earlier attempt has gone.
@@ -178,6 +184,7 @@ func (h *Holder) awaitObstacle(c *Call) bool {
 		return false
 	case t.awaits.holder != deadlock.TxnID{}:
 		h.joinWatch(t, &h.shards[t.awaits.shard], t.awaits.holder)
+		t.joinPlace(t.awaits.place)
 	case h.shards[t.awaits.shard].takesNewcomers(h.now):
 		t.awaits = nil
 		return false
@@ -192,12 +199,12 @@ func (h *Holder) awaitObstacle(c *Call) bool {
 
 func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 	if w := s.watches[holder]; w != nil {
-		t.watching = &watching{w, w.line.PushBack(t)}
+		t.watching = &watching{watch: w, inLine: w.line.PushBack(t)}
 		h.tellWatchers(w)
 		return
 	}
 	w := &watch{shard: s, holder: holder}
-	t.watching = &watching{w, w.line.PushBack(t)}
+	t.watching = &watching{watch: w, inLine: w.line.PushBack(t)}
 	if s.watches == nil {
 		s.watches = map[deadlock.TxnID]*watch{}
 	}
@@ -208,9 +215,13 @@ func (h *Holder) joinWatch(t *Txn, s *shard, holder deadlock.TxnID) {
 
 func (t *Txn) leaveWatch() *watch {
 	w := t.watching.watch
-	w.line.Remove(t.watching.place)
+	w.line.Remove(t.watching.inLine)
+	t.leavePlace()
 	if w.line.Len() == 0 {
 		delete(w.shard.watches, w.holder)
+	}
+	if len(w.shard.watches) == 0 {
+		w.shard.unnamed = nil
 	}
 	t.watching = nil
 	return w
@@ -219,7 +230,7 @@ func (t *Txn) leaveWatch() *watch {
 func (h *Holder) sendWatch(w *watch) {
 	if s := w.shard; s.bound {
 		out := h.newWatchRequest(wire.Op_WATCH, w)
-		out.Limit = min(out.Total, wire.MaxReturning)
+		out.Limit, out.Obstacle.ByPlace = min(out.Total, wire.MaxReturning), true
 		h.send(s.link, out)
 	}
 }
@@ -256,6 +267,10 @@ func (h *Holder) gone(reply *wire.Reply) {
 	}
 	w := h.shards[reply.Obstacle.GetShard()].watches[deadlock.IDOf(reply.Obstacle.GetWait().GetHolder())]
 	if w == nil {
+		return
+	}
+	if reply.Obstacle.ByPlace {
+		h.freed(w, string(reply.Obstacle.Place))
 		return
 	}
 	for n := reply.Entries; n > 0 && w.line.Len() > 0; n-- {

@@ -261,7 +261,7 @@ func (o *Owner) rollBack(l *Link, rec *record, r *wire.Request) (done bool) {
 		if more := rec.shard.locks.Rollback(rec.locks, r.Level); more {
 			return false
 		}
-		o.endWatches(rec)
+		o.noteLetGo(rec)
 		o.noteRollback(rec)
 	}
 	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
@@ -279,15 +279,15 @@ func (o *Owner) unlock(l *Link, s *shard, rec *record, r *wire.Request) {
 		o.refuse(l, "an UNLOCK is malformed: "+problem) // any answer would be taken to say that the keys are free
 		return
 	}
+	// Done again after later calls, it would free their locks too.
+	if rec != nil && r.Id > rec.lastID {
+		if freed := s.locks.Unlock(rec.locks, req.Table, req.Keys, r.Level); freed {
+			o.noteLetGo(rec) // which can send replies, and so must come before the answer is begun
+			o.noteRollback(rec)
+		}
+	}
 	reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
 	if rec != nil {
-		// Done again after later calls, it would free their locks too.
-		if r.Id > rec.lastID {
-			if freed := s.locks.Unlock(rec.locks, req.Table, req.Keys, r.Level); freed {
-				o.endWatches(rec)
-				o.noteRollback(rec)
-			}
-		}
 		reply.RecordId, reply.Retained = rec.recordID, retained(rec)
 	}
 	o.send(l, reply)

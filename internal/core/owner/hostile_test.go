@@ -245,3 +245,22 @@ func TestAKeyThatWasGrantedTwiceMovesAgainAndAgain(t *testing.T) {
 		}
 	}
 }
+
+// A stranger fills its share of the line with invented watches, and adds one on another client's transaction.
+func TestAStrangerCannotTakeAwayTheAnswerToAnUnlock(t *testing.T) {
+	o := serving(t, time.Hour)
+	bystander, in := connect(o, 1, at(0))
+	lock := lockKey(1, 1)
+	lock.Level = 1
+	o.Receive(bystander, lock, at(0))
+	stranger, _ := connect(o, 2, at(0))
+	for txn := range uint64(2 * mostReturning) {
+		o.Receive(stranger, watchFor(9, txn), at(0))
+	}
+	o.Receive(stranger, watchFor(1, lock.Txn), at(0))
+
+	o.Receive(bystander, &wire.Request{Op: wire.Op_UNLOCK, Txn: lock.Txn, Id: 2, Epoch: 1, Keys: lock.Keys}, at(0))
+	if r := in.last(); r.Kind != wire.Kind_ANSWER || r.Id != 2 {
+		t.Errorf("its UNLOCK was answered with %v, id %d", r.Kind, r.Id)
+	}
+}

@@ -61,11 +61,12 @@ type Owner struct {
 	nextWakeQueueStep clock.Time
 	nextAdmit         clock.Time
 
-	timers     timer     // the head of a ring, the first to end first
-	untold     []newWait // calls whose clients are to be told again what they wait for
-	returning  [][]watch // a line for each caller that has any, in the order of their turns
-	nextReturn clock.Time
-	yields     []Yield // the most recent
+	timers         timer      // the head of a ring, the first to end first
+	untold         []newWait  // calls whose clients are to be told again what they wait for
+	returning      [][]watch  // a line for each caller that has any, in the order of their turns
+	returningSince clock.Time // it has not been empty since then
+	nextReturn     clock.Time
+	yields         []Yield // the most recent
 
 	tasks      []*task // in the order of their turns
 	announcing announcing

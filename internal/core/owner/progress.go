@@ -41,9 +41,10 @@ func (o *Owner) noteGrant(rec *record) {
 	}
 }
 
-// noteRollback stops the timer of a record that holds nothing any more. Its client says no more of it,
+// noteRollback follows whatever may have freed some locks. It stops the timer of a record that holds nothing any more. Its client says no more of it,
 // so it would turn long while it stood in a queue, and be long from the instant of its next grant.
 func (o *Owner) noteRollback(rec *record) {
+	o.reviewPlaces(rec)
 	if !rec.locks.HoldsAny() {
 		rec.holds, rec.said = false, locktable.Running
 		rec.timer.stop()
@@ -169,7 +170,7 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	if q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
 		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {
-			reply.Obstacle.Root = holder.root.Wire()
+			reply.Obstacle.Root, reply.Obstacle.Place = holder.root.Wire(), placeOf(rec, w.id, holder)
 		}
 	}
 	w.toldNext = w.toldNext || q.Next

@@ -41,6 +41,8 @@ type record struct {
 	wantedBy   *wire.Wait // whom its client was told of, since its state last changed
 	heldUp     *wire.Wait // whom its client was last told of, until it answers with YIELD
 	watches    []watch    // of those that have yielded to it
+	places     *places    // where they did; nil until one is named
+	timesLetGo uint32     // by a rollback or an unlock
 
 	waiting      []waitingCall // by id
 	picks        []*wire.Picks
@@ -134,6 +136,7 @@ func (o *Owner) forget(rec *record) {
 	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
 		o.config.Memory.Free(bytes)
 	}
+	o.forgetPlaces(rec)
 	rec.timer.stop()
 	o.setSettlement(rec, false)
 	*rec = record{}

@@ -73,13 +73,15 @@ type watch struct {
 	shard  int
 	holder deadlock.TxnID
 	count  int // how many it asks to let come back
-	total  int // how many wait in all, by the client's word; only operators are shown it
+	total  int // how many wait in all, by the client's word
+
+	byPlace bool // its client names places, as all but those of 0.1.0 do
 }
 
-const watchBytes = 64 // a watch, and its part of the spare room in a list
+const watchBytes = 80 // a watch, and its part of the spare room in a list
 
 func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
-	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning)), int(r.Total)}
+	w := watch{l, s.number, deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), int(min(r.Limit, wire.MaxReturning)), int(r.Total), r.Obstacle.GetByPlace()}
 	rec := o.find(w.holder, s)
 	if old := watchOf(rec, l); old != nil {
 		*old = w
@@ -106,6 +108,9 @@ func (o *Owner) dropClosedWatches(rec *record) {
 	dropped := before - len(rec.watches)
 	rec.shard.watches -= dropped
 	o.config.Memory.Free(watchBytes * int64(dropped))
+	if dropped > 0 {
+		o.reviewPlaces(rec)
+	}
 }
 
 // watchOf returns the watch that the client of l has on rec, which may be nil.
@@ -119,8 +124,12 @@ func watchOf(rec *record, l *Link) *watch {
 }
 
 func (o *Owner) countWatchers(l *Link, s *shard, r *wire.Request) {
-	if w := watchOf(o.find(deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), s), l); w != nil {
+	rec := o.find(deadlock.IDOf(r.Obstacle.GetWait().GetHolder()), s)
+	if w := watchOf(rec, l); w != nil {
 		w.total = int(r.Total)
+	}
+	if rec != nil && r.Obstacle.GetByPlace() {
+		o.watchPlace(l, rec, r.Obstacle.Place)
 	}
 }
 
@@ -134,7 +143,19 @@ func (rec *record) yielded() (total int) {
 	return total
 }
 
-// endWatches follows when rec has let go of locks.
+// noteLetGo follows a rollback or an unlock. It ends the watches that name no places, since it may be what they wait for.
+func (o *Owner) noteLetGo(rec *record) {
+	rec.timesLetGo++
+	rec.watches = slices.DeleteFunc(rec.watches, func(w watch) bool {
+		if !w.byPlace {
+			rec.shard.watches--
+			o.queueReturn(w)
+		}
+		return !w.byPlace
+	})
+}
+
+// endWatches follows when rec has let go of all its locks.
 func (o *Owner) endWatches(rec *record) {
 	rec.shard.watches -= len(rec.watches)
 	for _, w := range rec.watches {
@@ -154,6 +175,9 @@ func (o *Owner) queueReturn(w watch) {
 		return
 	}
 	w.link.returning++
+	if len(o.returning) == 0 {
+		o.returningSince = o.now
+	}
 	if i := slices.IndexFunc(o.returning, func(line []watch) bool { return line[0].link.Caller == w.link.Caller }); i >= 0 {
 		o.returning[i] = append(o.returning[i], w)
 	} else {
@@ -176,8 +200,9 @@ func (o *Owner) nextReturning() watch {
 // letReturn lets those that have yielded come back at the pace of a wake queue. Each starts from the beginning and takes
 // the busiest keys again, so all at once they would be a jam of their own. Only this node sees all clients' share of them.
 func (o *Owner) letReturn() {
-	if len(o.returning) > 0 && len(o.wakeQueues) > 0 {
-		o.nextReturn = max(o.nextReturn, o.now.Add(wakeQueueStep)) // a wake queue holds locks, so it goes first
+	// A wake queue holds locks, so it goes first. But one can follow another for ever, so they get only the time that one is meant to take.
+	if len(o.returning) > 0 && len(o.wakeQueues) > 0 && o.now.Sub(o.returningSince) < longestSpread {
+		o.nextReturn = max(o.nextReturn, o.now.Add(wakeQueueStep))
 	}
 	for len(o.returning) > 0 && o.now >= o.nextReturn {
 		w := o.nextReturning()
@@ -193,6 +218,6 @@ func (o *Owner) letReturn() {
 
 func (o *Owner) tellGone(w watch) {
 	reply := o.newReply(wire.Kind_GONE)
-	reply.Entries, reply.Obstacle = uint64(w.count), &wire.Obstacle{Shard: uint32(w.shard), Wait: &wire.Wait{Holder: w.holder.Wire()}}
+	reply.Entries, reply.Obstacle = uint64(w.count), goneObstacle(w.shard, w.holder)
 	o.send(w.link, reply)
 }

@@ -60,7 +60,8 @@ const (
 	Op_YIELD Op = 16
 	// Names no transaction. So many (limit) that have yielded wait for the obstacle to go. Answered by GONE.
 	Op_WATCH Op = 17
-	// Follows WATCH, when the number of those that wait (total) has changed by much. Only operators care. Not answered.
+	// Follows WATCH, when the number of those that wait (total) has changed by much, which only operators care about.
+	// Or it names a place at which some of them yielded, and is answered by GONE when the obstacle has let go of that.
 	Op_WATCHERS Op = 18
 	// Names no transaction. Asks whether the root is still long. Answered by ROOT_GONE if it is not.
 	Op_CHECK_ROOT Op = 60
@@ -377,7 +378,13 @@ type Obstacle struct {
 	// It names no holder if the shard itself is away.
 	Wait *Wait `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	// In QUEUED: where the chain ends, if the holder is only stuck behind another.
-	Root          *Root `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Root *Root `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// An encoded Place, which only owners read. In QUEUED: which of the holder's locks is in the way.
+	// In WATCHERS: some of those that wait have yielded there. In GONE: the holder is still there, but has let go of that place.
+	Place []byte `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
+	// In WATCH: the client will name its places, so the watch is to end only when the holder has gone altogether.
+	// In WATCHERS and GONE: this is about the place, which is empty if no owner has named one.
+	ByPlace       bool `protobuf:"varint,5,opt,name=by_place,json=byPlace,proto3" json:"by_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +440,92 @@ func (x *Obstacle) GetRoot() *Root {
 	return nil
 }
 
+func (x *Obstacle) GetPlace() []byte {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *Obstacle) GetByPlace() bool {
+	if x != nil {
+		return x.ByPlace
+	}
+	return false
+}
+
+// One of a holder's locks, as those see it who wait for it.
+type Place struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The waiters' mode. It is 0 if the lock is not known, and then anything that the holder lets go of may be it.
+	Mode uint32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	// Packed: a key, or the two ends of a range.
+	Keys []byte `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	// With no mode: how often the holder had let go of something.
+	LetGo         uint32 `protobuf:"varint,4,opt,name=let_go,json=letGo,proto3" json:"let_go,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Place) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Place) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Place) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Place) GetLetGo() uint32 {
+	if x != nil {
+		return x.LetGo
+	}
+	return 0
+}
+
 // The holder at the end of a chain of stuck transactions, and a shard where it is long.
 type Root struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -444,7 +537,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	mi := &file_rowlock_wire_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +549,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[1]
+	mi := &file_rowlock_wire_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +562,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Root) GetShard() uint32 {
@@ -558,7 +651,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[2]
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +663,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[2]
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +676,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetOp() Op {
@@ -873,7 +966,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +978,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +991,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetToken() []byte {
@@ -1002,7 +1095,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1107,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1120,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetKind() Kind {
@@ -1313,7 +1406,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1418,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1431,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retained) GetTable() uint64 {
@@ -1367,7 +1460,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1472,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1485,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cluster) GetId() string {
@@ -1430,7 +1523,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1535,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1548,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Served) GetShard() uint32 {
@@ -1497,7 +1590,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[8]
+	mi := &file_rowlock_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1602,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[8]
+	mi := &file_rowlock_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1615,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1550,11 +1643,18 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"p\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xa1\x01\n" +
 	"\bObstacle\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x04wait\x18\x02 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\x12&\n" +
-	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\"I\n" +
+	"\x04root\x18\x03 \x01(\v2\x12.rowlock.wire.RootR\x04root\x12\x14\n" +
+	"\x05place\x18\x04 \x01(\fR\x05place\x12\x19\n" +
+	"\bby_place\x18\x05 \x01(\bR\abyPlace\"\\\n" +
+	"\x05Place\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x15\n" +
+	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xb4\b\n" +
@@ -1753,44 +1853,45 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rowlock_wire_link_proto_goTypes = []any{
 	(Op)(0),          // 0: rowlock.wire.Op
 	(Progress)(0),    // 1: rowlock.wire.Progress
 	(Kind)(0),        // 2: rowlock.wire.Kind
 	(Status)(0),      // 3: rowlock.wire.Status
 	(*Obstacle)(nil), // 4: rowlock.wire.Obstacle
-	(*Root)(nil),     // 5: rowlock.wire.Root
-	(*Request)(nil),  // 6: rowlock.wire.Request
-	(*Hello)(nil),    // 7: rowlock.wire.Hello
-	(*Reply)(nil),    // 8: rowlock.wire.Reply
-	(*Retained)(nil), // 9: rowlock.wire.Retained
-	(*Cluster)(nil),  // 10: rowlock.wire.Cluster
-	(*Served)(nil),   // 11: rowlock.wire.Served
-	(*Route)(nil),    // 12: rowlock.wire.Route
-	(*Wait)(nil),     // 13: rowlock.wire.Wait
-	(*TxnID)(nil),    // 14: rowlock.wire.TxnID
-	(*Probe)(nil),    // 15: rowlock.wire.Probe
+	(*Place)(nil),    // 5: rowlock.wire.Place
+	(*Root)(nil),     // 6: rowlock.wire.Root
+	(*Request)(nil),  // 7: rowlock.wire.Request
+	(*Hello)(nil),    // 8: rowlock.wire.Hello
+	(*Reply)(nil),    // 9: rowlock.wire.Reply
+	(*Retained)(nil), // 10: rowlock.wire.Retained
+	(*Cluster)(nil),  // 11: rowlock.wire.Cluster
+	(*Served)(nil),   // 12: rowlock.wire.Served
+	(*Route)(nil),    // 13: rowlock.wire.Route
+	(*Wait)(nil),     // 14: rowlock.wire.Wait
+	(*TxnID)(nil),    // 15: rowlock.wire.TxnID
+	(*Probe)(nil),    // 16: rowlock.wire.Probe
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
-	13, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
-	5,  // 1: rowlock.wire.Obstacle.root:type_name -> rowlock.wire.Root
-	14, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
+	14, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
+	6,  // 1: rowlock.wire.Obstacle.root:type_name -> rowlock.wire.Root
+	15, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
 	0,  // 3: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
 	1,  // 4: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
 	4,  // 5: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
-	5,  // 6: rowlock.wire.Request.root:type_name -> rowlock.wire.Root
-	7,  // 7: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
-	15, // 8: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
+	6,  // 6: rowlock.wire.Request.root:type_name -> rowlock.wire.Root
+	8,  // 7: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	16, // 8: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
 	2,  // 9: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
 	3,  // 10: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	9,  // 11: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	10, // 12: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	11, // 13: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
-	12, // 14: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	15, // 15: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
+	10, // 11: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	11, // 12: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	12, // 13: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
+	13, // 14: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	16, // 15: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
 	4,  // 16: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
-	13, // 17: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
+	14, // 17: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1810,7 +1911,7 @@ func file_rowlock_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

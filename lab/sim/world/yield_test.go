@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 func (t *txn) lockRange(table int, mode keyspace.Mode, lo, hi int64, then func(error)) {
@@ -130,4 +131,257 @@ func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
 	if !errors.Is(outcome, holder.ErrWithdrawn) {
 		t.Errorf("the call returned %v", outcome)
 	}
+}
+
+// All are honest. One client has 70 transactions that have yielded, each to another idle holder in one table.
+// Then 69 of those holders release, and the last unlocks a key.
+func TestAnUnlockIsAnsweredWhileManyYieldersReturn(t *testing.T) {
+	const n = 70
+	d := newBed(1, time.Millisecond)
+	tables, holders, yielded := d.apart(2), make([]*txn, n), 0
+	var savepoint uint32
+	for i := range holders {
+		holders[i] = d.begin(d.Clients[0])
+		savepoint = holders[i].Savepoint()
+		d.take(holders[i], tables[0], i)
+	}
+	d.run(200 * time.Millisecond)
+	for i := range holders {
+		first := d.begin(d.Clients[1])
+		first.MayYield = true
+		d.take(first, tables[1], i)
+		first.lock(tables[0], keyspace.Exclusive, i, func(err error) {
+			first.release()
+			if errors.Is(err, holder.ErrYield) {
+				yielded++
+				retry := d.begin(first.client)
+				retry.Retry(&first.Txn)
+				retry.lock(tables[1], keyspace.Shared, -1, func(error) { retry.release() })
+			}
+		})
+		other := d.begin(d.Clients[2])
+		other.lock(tables[1], keyspace.Exclusive, i, func(error) { other.release() })
+	}
+	d.run(time.Second)
+	if yielded != n {
+		t.Fatalf("only %d have yielded", yielded)
+	}
+
+	for _, h := range holders[:n-1] {
+		h.release()
+	}
+	unlock, outcome := new(holder.Call), errors.New("it has not returned")
+	invalid := unlock.SetUnlock(64, keyspace.Table(tables[0]), savepoint, []keyspace.Key{keyspace.Int(n - 1)})
+	holders[n-1].start(unlock, invalid, func(err error) { outcome = err })
+	d.run(time.Minute)
+	if outcome != nil {
+		t.Errorf("Unlock, after a minute with no fault: %v", outcome)
+	}
+}
+
+// Rule 23: after a yield, the retry "waits holding nothing until the obstacle has gone". Here the obstacle is a settlement
+// under READ COMMITTED, which unlocks a row that did not match after each batch. The row that the refund needs stays locked.
+func TestARetryWaitsUntilItsObstacleHasGone(t *testing.T) {
+	const settled, accounts, row, account = 3, 4, 5000, 42
+	d := newBed(1, time.Millisecond)
+	settlement, call := d.begin(d.Clients[0]), new(holder.Call)
+	var rows []keyspace.Key
+	for n := range int64(20_000) {
+		rows = append(rows, keyspace.Int(n))
+	}
+	settlement.start(call, call.SetLock(64, settled, keyspace.Exclusive, false, rows), func(err error) { must(0, err) })
+	d.run(100 * time.Millisecond)
+	var batch func(key int)
+	batch = func(key int) {
+		savepoint := settlement.Savepoint()
+		settlement.lock(settled, keyspace.Exclusive, key, func(error) {
+			c := new(holder.Call)
+			settlement.start(c, c.SetUnlock(64, settled, savepoint, []keyspace.Key{keyspace.Int(int64(key))}), func(error) {
+				d.After(50*time.Millisecond, func() { batch(key + 1) })
+			})
+		})
+	}
+	batch(1_000_000)
+
+	attempts := 0
+	var refund func(earlier *txn) // as Run does
+	refund = func(earlier *txn) {
+		x := d.begin(d.Clients[1])
+		x.MayYield = true
+		if earlier != nil {
+			x.Retry(&earlier.Txn)
+		}
+		x.lock(accounts, keyspace.Exclusive, account, func(error) {
+			attempts++
+			x.lock(settled, keyspace.Exclusive, row, func(err error) {
+				if x.release(); errors.Is(err, holder.ErrYield) {
+					refund(x)
+				}
+			})
+		})
+	}
+	refund(nil)
+
+	asked, paid := 0, 0
+	for range 100 { // a payment for that account every 100 ms
+		d.run(100 * time.Millisecond)
+		payment := d.begin(d.Clients[2])
+		asked++
+		payment.lock(accounts, keyspace.Exclusive, account, func(error) {
+			paid++
+			payment.release()
+		})
+	}
+	d.run(time.Second)
+	if attempts > 1 || paid < asked {
+		t.Errorf("the refund took the account %d times while its row stayed locked, and %d of %d payments wait for the settlement", attempts, asked-paid, asked)
+	}
+}
+
+func TestAllRetriesComeBackWhenTheirObstacleRollsBack(t *testing.T) {
+	yieldToARollback(t, 2)
+	yieldToARollback(t, 40)
+}
+
+// So many transactions of one client yield to an idle holder of key 1. It rolls back to a savepoint, which frees that key, and stays open.
+func yieldToARollback(t *testing.T, n int) {
+	d := newBed(1, time.Millisecond)
+	tables, obstacle, yielded, back := d.apart(2), d.begin(d.Clients[0]), 0, 0
+	d.take(obstacle, tables[0], 0)
+	savepoint := obstacle.Savepoint()
+	d.take(obstacle, tables[0], 1)
+	d.run(200 * time.Millisecond)
+	for i := range n {
+		first := d.begin(d.Clients[1])
+		first.MayYield = true
+		d.take(first, tables[1], i)
+		first.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
+			first.release()
+			if errors.Is(err, holder.ErrYield) {
+				yielded++
+				retry := d.begin(first.client)
+				retry.Retry(&first.Txn)
+				retry.lock(tables[0], keyspace.Exclusive, 1, func(error) {
+					back++
+					retry.release()
+				})
+			}
+		})
+		other := d.begin(d.Clients[2])
+		other.lock(tables[1], keyspace.Exclusive, i, func(error) { other.release() })
+	}
+	d.run(time.Second)
+	if yielded != n || back != 0 {
+		t.Fatalf("%d have yielded, and %d are back", yielded, back)
+	}
+
+	rollback := new(holder.Call)
+	rollback.SetRollback(savepoint)
+	obstacle.start(rollback, nil, func(err error) { must(0, err) })
+	d.run(time.Minute)
+	if back != n {
+		t.Errorf("a minute after the key was freed, %d of %d retries still wait for it", n-back, n)
+	}
+}
+
+// waitedBesideBusyRanges has a transaction yield to an idle holder, which then releases. It returns how long after that the retry went on, or 10 s.
+// At the same owner, in so many other tables, three transactions take turns at a range, each for 4 to 6 ms.
+func waitedBesideBusyRanges(t *testing.T, ranges int) time.Duration {
+	d := newBed(1, 200*time.Microsecond)
+	tables := d.apart(2)
+	var turn func(table int)
+	turn = func(table int) {
+		x, c := d.begin(d.anyClient()), new(holder.Call)
+		x.start(c, c.SetRange(64, keyspace.Table(table), keyspace.Exclusive, keyspace.Int(0), keyspace.Int(9)), func(error) {
+			d.After(d.Between(4*time.Millisecond, 6*time.Millisecond), func() {
+				x.release()
+				turn(table)
+			})
+		})
+	}
+	for i := range 3 * ranges {
+		turn(tables[0] + 64*(1+i%ranges))
+	}
+
+	obstacle, first, back := d.begin(d.Clients[0]), d.begin(d.Clients[1]), false
+	first.MayYield = true
+	d.take(obstacle, tables[0], 1)
+	d.take(first, tables[1], 1)
+	first.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
+		if !errors.Is(err, holder.ErrYield) {
+			t.Errorf("it did not yield: %v", err)
+		}
+		first.release()
+		retry := d.begin(first.client)
+		retry.Retry(&first.Txn)
+		retry.lock(tables[1], keyspace.Exclusive, 2, func(error) { back = true })
+	})
+	d.begin(d.Clients[2]).lock(tables[1], keyspace.Exclusive, 1, func(error) {})
+	d.run(time.Second)
+
+	obstacle.release()
+	gone := d.Now
+	for !back && d.Now < gone+10*time.Second {
+		d.Step()
+	}
+	return (d.Now - gone).Round(time.Millisecond)
+}
+
+func TestARetryComesBackOnceItsObstacleHasGone(t *testing.T) {
+	for _, ranges := range []int{10, 80} {
+		waited := waitedBesideBusyRanges(t, ranges)
+		if t.Logf("beside %d busy ranges, the retry waited %v after its obstacle had gone", ranges, waited); waited > wire.CycleBound {
+			t.Fail()
+		}
+	}
+}
+
+// yieldAt has a transaction yield to the holder of a key, and returns what begins its retry. That sets *back once it has taken its first lock.
+func (d *bed) yieldAt(t *testing.T, tables []int, key int) (retry func(back *bool)) {
+	first, other := d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	first.MayYield = true
+	d.take(first, tables[1], key)
+	var outcome error
+	first.lock(tables[0], keyspace.Exclusive, key, func(err error) {
+		outcome = err
+		first.release()
+	})
+	other.lock(tables[1], keyspace.Exclusive, key, func(error) { other.release() })
+	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
+		t.Fatalf("it did not yield: %v", outcome)
+	}
+	return func(back *bool) {
+		x := d.begin(first.client)
+		x.Retry(&first.Txn)
+		x.lock(tables[1], keyspace.Exclusive, key, func(error) { *back = true })
+		d.run(100 * time.Millisecond)
+	}
+}
+
+func TestOnlyTheRetriesWhoseKeyIsFreedComeBack(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables, obstacle := d.apart(2), d.begin(d.Clients[0])
+	savepoint := obstacle.Savepoint()
+	d.take(obstacle, tables[0], 0, 1, 2, 3)
+	var back [4]bool
+	unlock := func(key int64, want [4]bool) {
+		t.Helper()
+		c := new(holder.Call)
+		obstacle.start(c, c.SetUnlock(64, keyspace.Table(tables[0]), savepoint, []keyspace.Key{keyspace.Int(key)}), func(err error) { must(0, err) })
+		if d.run(time.Second); back != want {
+			t.Fatalf("after key %d was unlocked, these are back: %v", key, back)
+		}
+	}
+	for key := range 3 {
+		d.yieldAt(t, tables, key)(&back[key])
+	}
+	late := d.yieldAt(t, tables, 3)
+	unlock(1, [4]bool{1: true})
+	unlock(3, [4]bool{1: true})
+	if late(&back[3]); !back[3] {
+		t.Fatal("a retry that began after its key was freed waits for it")
+	}
+	d.Move(tables[0], d.etcd.shards[tables[1]].owner.node, func(_, _ *Node) {})
+	d.run(time.Second)
+	unlock(0, [4]bool{true, true, false, true})
 }
