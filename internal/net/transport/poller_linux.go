@@ -32,6 +32,7 @@ type Poller struct {
 	callers Share             // the parent of theirs
 	waiting int               // readers that are in line for a turn
 	closed  bool
+	serial  int32 // of the latest reader
 }
 
 type reader struct {
@@ -39,6 +40,7 @@ type reader struct {
 	file   *file
 	handle func([]byte) error
 	ended  chan error
+	serial int32 // is in its events, since one that a thread has in hand can outlive the use of its descriptor
 
 	// These are guarded by the Poller's mutex.
 	share   Share
@@ -55,7 +57,7 @@ func NewPoller() *Poller {
 	}
 	p := &Poller{epoll: epoll, readers: map[int32]*reader{}}
 	p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err != nil || p.watch(p.wake, unix.EPOLLIN) != nil {
+	if err != nil || p.watch(p.wake, 0, unix.EPOLLIN) != nil {
 		unix.Close(epoll)
 		return nil
 	}
@@ -66,8 +68,8 @@ func NewPoller() *Poller {
 	return p
 }
 
-func (p *Poller) watch(fd int, events uint32) error {
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+func (p *Poller) watch(fd int, serial int32, events uint32) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events, Fd: int32(fd), Pad: serial})
 }
 
 // Close may be called once every Each has returned.
@@ -93,7 +95,9 @@ func (p *Poller) Each(c *Conn, caller *Share, handle func([]byte) error) error {
 	p.mu.Lock()
 	// A socket that can be written is announced at once, so what c has buffered already is not forgotten.
 	r.file.readable, r.file.drained, caller.parent = false, false, &p.callers
-	err := p.watch(r.file.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
+	p.serial++
+	r.serial = p.serial
+	err := p.watch(r.file.fd, r.serial, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
 	if err == nil {
 		p.readers[int32(r.file.fd)] = r
 	}
@@ -168,7 +172,7 @@ func (p *Poller) yield() {
 // announce puts the connections in line on which something has arrived. The kernel says so only once.
 func (p *Poller) announce(events []unix.EpollEvent, now clock.Time) {
 	for _, e := range events {
-		if r := p.readers[e.Fd]; r != nil {
+		if r := p.readers[e.Fd]; r != nil && r.serial == e.Pad {
 			r.arrived = cmp.Or(r.arrived, now)
 			r.hungUp = r.hungUp || e.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 			if !r.active {

@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// A Poller's threads poll without its mutex, and take in the events afterwards. Here the test is such a thread, and it is held up in
+// between. Meanwhile another thread ends that connection, and a new one gets its descriptor.
+func TestAnEventOfAClosedConnectionIsNotTakenForItsSuccessors(t *testing.T) {
+	p, caller := NewPoller(), new(Share)
+	send := func(c *Conn) {
+		c.Queue(&wire.Request{Op: wire.Op_RENEW})
+		c.Flush()
+	}
+	oldClient, old := pair(t)
+	client, fresh := pair(t)
+
+	// The Poller's own thread is in a turn of the old connection when that breaks.
+	inTurn, goOn, ended := make(chan struct{}), make(chan struct{}), make(chan error)
+	go func() {
+		ended <- p.Each(old, caller, func([]byte) error {
+			close(inTurn)
+			<-goOn
+			return errors.New("the link has ended")
+		})
+	}()
+	send(oldClient)
+	<-inTurn
+	oldClient.Close()
+	time.Sleep(50 * time.Millisecond)
+	late := new(events)
+	n := p.poll(late)
+	close(goOn)
+	<-ended
+
+	// Descriptors are given out lowest first. Once any gaps are filled, the next connection gets this one.
+	fd := old.socket.file.fd
+	for range 8 {
+		gap, err := os.Open(os.DevNull)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer gap.Close()
+	}
+	old.Free()
+	waited := make(chan time.Duration, 1)
+	go func() {
+		ended <- p.Each(fresh, caller, func([]byte) error {
+			waited <- fresh.Waited(clock.Now())
+			return nil
+		})
+	}()
+	send(client)
+	<-waited
+	if fresh.socket.file.fd != fd {
+		t.Logf("the descriptor %d was not used again, so this run shows nothing", fd)
+	}
+
+	idle := make(chan struct{})
+	go func() {
+		p.serve(late, n)
+		close(idle)
+	}()
+	select {
+	case <-idle:
+		time.Sleep(2 * time.Second)
+	case <-time.After(2 * time.Second):
+		t.Error("a thread has been giving turns to an idle connection for 2 s")
+	}
+	send(client)
+	if w := <-waited; w > time.Second {
+		t.Errorf("a request that has just been sent is said to have waited for %v", w.Round(time.Millisecond))
+	}
+	client.Close()
+	<-ended
+	<-idle
+	fresh.Free()
+	p.Close()
+}
