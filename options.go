@@ -34,7 +34,11 @@ func WithLease(lease time.Duration) Option { return func(o *options) { o.lease =
 func WithCluster(name string) Option { return func(o *options) { o.cluster = name } }
 
 // WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.
+// A nil config is the default one, as in crypto/tls.
 func WithTLS(config *tls.Config) Option {
+	if config == nil {
+		config = new(tls.Config)
+	}
 	return func(o *options) { o.tls = func() *tls.Config { return config } }
 }
 

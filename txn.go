@@ -190,6 +190,8 @@ func (t *Txn) Done() <-chan struct{} {
 		t.done = make(chan struct{})
 		if t.ended {
 			close(t.done)
+		} else {
+			t.driver.Observe(&t.state)
 		}
 	})
 	return t.done

@@ -18,7 +18,8 @@ type Call struct {
 	txn     *holder.Txn                      // until it is started
 	step    func(*holder.Holder, clock.Time) // to run instead
 	receive func(clock.Time)                 // or this, which needs no closure for each step
-	next    *Call                            // in Driver.inbox
+	urgent  bool                             // see withUrgency
+	next    *Call                            // in Driver.inbox or Driver.line
 }
 
 var calls = sync.Pool{New: func() any {

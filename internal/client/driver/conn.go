@@ -37,18 +37,20 @@ func (c *conn) Close() {
 	c.driver.dirty = append(c.driver.dirty, c)
 }
 
-func (c *conn) flush(mayYield bool) {
+// flush reports whether it has yielded to the scheduler.
+func (c *conn) flush(mayYield bool) (yielded bool) {
 	if c.closing.Load() {
 		c.stream.Close()
 	} else if linger := time.Duration(c.linger.Load()); linger > 0 && clock.Now() < clock.Time(c.lingerUntil.Load()) {
 		time.AfterFunc(linger, c.stream.Flush)
 	} else {
-		if mayYield && c.busy.Load() {
+		if yielded = mayYield && c.busy.Load(); yielded {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
 			runtime.Gosched()
 		}
 		c.stream.Flush()
 	}
+	return yielded
 }
 
 // read returns when the connection has ended.

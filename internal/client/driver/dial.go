@@ -93,7 +93,7 @@ func (d *Driver) connect(addr string) {
 		return
 	}
 	c := &conn{driver: d, stream: stream}
-	d.With(func(h *holder.Holder, now clock.Time) {
+	d.withUrgency(func(h *holder.Holder, now clock.Time) {
 		if err != nil {
 			h.DialFailed(addr, err)
 		} else if d.ctx.Err() == nil {
@@ -105,7 +105,7 @@ func (d *Driver) connect(addr string) {
 		d.attempts.with(addr, func(t *target) { t.open, t.trialEnd = t.open+1, clock.Now().Add(trial) })
 		err = c.read()
 		d.attempts.with(addr, func(t *target) { t.open-- })
-		d.With(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+		d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 	} else if err == nil {
 		stream.Close()
 	}

@@ -1,6 +1,7 @@
 // Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
 //
-//  1. One goroutine at a time has the holder, which is called having the turn. It runs the others' steps along with its own (turn.go).
+//  1. One goroutine at a time has the holder, which is called having the turn. It runs the others' steps along with its own (turn.go),
+//     for a tick's time at most. Replies and ticks go first, so renewals wait for no line of calls.
 //  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write.
 //  3. Each connection has a goroutine that makes it (dial.go). One goroutine reads the replies on all of them (conn.go).
 //  4. A holder with nothing to do gets no ticks, so an idle client uses no CPU and sends nothing.
@@ -59,10 +60,13 @@ type Driver struct {
 	taken atomic.Bool          // someone has the turn, and with it the fields below
 
 	holder   *holder.Holder
+	line     line
 	reply    wire.Reply // scratch space
 	asleep   bool       // no ticks until a kick
 	dirty    []*conn    // those that need a flush or a close after the turn
 	finished []*Call    // those whose callers are to be woken then
+
+	observed map[*holder.Txn]struct{} // see Observe
 }
 
 // newDriver returns a Driver that does nothing until tick runs.
@@ -110,6 +114,15 @@ func (d *Driver) ID() uint64 { return d.holder.ID() }
 // Shards returns how many shards the cluster has.
 func (d *Driver) Shards() int { return d.shards }
 
+// Observe has Config.Ended called for t at the latest when the driver closes. The holder knows only the transactions
+// that have asked for something. It must be called during a step, for one that has not ended.
+func (d *Driver) Observe(t *holder.Txn) {
+	if d.observed == nil {
+		d.observed = map[*holder.Txn]struct{}{}
+	}
+	d.observed[t] = struct{}{}
+}
+
 // tick gives the holder the time for as long as it has any use for it.
 func (d *Driver) tick() {
 	timer := time.NewTimer(0)
@@ -123,9 +136,9 @@ func (d *Driver) tick() {
 		case <-d.busy:
 			// Each slice wakes hundreds of callers, and until they have run nobody in the process reads a socket.
 			time.Sleep(time.Millisecond)
-			d.With((*holder.Holder).Work)
+			d.withUrgency((*holder.Holder).Work)
 		case <-timer.C:
-			d.With(func(h *holder.Holder, now clock.Time) {
+			d.withUrgency(func(h *holder.Holder, now clock.Time) {
 				h.Tick(now)
 				d.asleep = h.Idle()
 				if !d.asleep {
@@ -144,6 +157,9 @@ func (d *Driver) close() {
 	var open int
 	d.With(func(h *holder.Holder, now clock.Time) {
 		h.Close(now)
+		for t := range d.observed {
+			_ = h.Err(t, now) // which ends it
+		}
 		open = h.Open()
 	})
 	for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
@@ -165,7 +181,10 @@ type env Driver
 
 func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.(*Call)) }
 
-func (e *env) Ended(t *holder.Txn) { e.config.Ended(t) }
+func (e *env) Ended(t *holder.Txn) {
+	delete(e.observed, t)
+	e.config.Ended(t)
+}
 
 func (e *env) Dial(addr string) {
 	mayDial := e.holder.MaySaveLease(addr) || !e.attempts.inQueue(addr, clock.Now())
