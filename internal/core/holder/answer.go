@@ -95,10 +95,10 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		// The answer is older than its lease, so it may no longer be true. Asking again is harmless,
 		// and for a first grant it is better than beginning in doubt, which could end in an abort.
 		if r.op == wire.Op_ROLLBACK || r.op == wire.Op_UNLOCK {
-			r.op = wire.Op_CHECK // it is done, and a second answer would come after those of later calls
+			br.setEntries(reply.Retained) // however old the answer is, no later one has been read
+			r.op = wire.Op_CHECK          // it is done, and a second answer would come after those of later calls
 		}
-		h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
-		h.resend(r)
+		h.askAgain(r)
 		return false
 	case br.belief == doubted && h.now >= br.shard.trustedUntil():
 		br.checking, br.shard.unchecked = false, true // the table has the locks, and it remains to hear that it is still the shard's
@@ -108,6 +108,23 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		return t.err == nil
 	}
 	return true
+}
+
+// An owner takes a longer lease once it is told that its answers come too late, and that shows within a few round trips.
+const mostTooSlow = 5
+
+// askAgain follows an answer that was older than its lease. If the way is too long for any lease, the call fails instead.
+func (h *Holder) askAgain(r *request) {
+	s, c := r.branch.shard, r.call
+	if s.link.distance() < silentAfter {
+		r.tooSlow = 0 // it was held up by something that passes
+	}
+	h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
+	r.tooSlow = min(r.tooSlow+1, mostTooSlow)
+	h.resend(r) // in any case: a rollback has yet to be confirmed, and a withdrawal must have something to follow
+	if c != nil && r.tooSlow == mostTooSlow {
+		h.refuse(c, s, tooFar(s.link))
+	}
 }
 
 // forgetAnswers must come before r is sent again, since its owner will say everything again.

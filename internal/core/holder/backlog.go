@@ -208,7 +208,7 @@ func (h *Holder) begin(t *Txn) {
 
 func (h *Holder) startCalls(t *Txn) {
 	for _, c := range slices.Clone(t.calls) {
-		if slices.Contains(t.calls, c) {
+		if c.txn == t { // an earlier one may have ended it
 			h.proceed(c)
 		}
 	}

@@ -115,15 +115,23 @@ func (c *Call) unpack() {
 	if c.lent {
 		c.packed, c.chunks, c.lent = nil, nil, false
 	}
-	c.parts, c.chunks, c.packed = c.parts[:0], c.chunks[:0], c.packed[:0]
+	c.chunks, c.packed = c.chunks[:0], c.packed[:0]
+	c.forgetParts()
 }
 
-// Trim lets go of the buffers of a big call.
+// forgetParts leaves no pointer to a request. That leads to its transaction, and the Call goes on to serve others.
+func (c *Call) forgetParts() {
+	clear(c.parts)
+	c.parts, c.lead = c.parts[:0], nil
+}
+
+// Trim lets go of the buffers of a big call, and of all that leads to its transaction.
 func (c *Call) Trim() {
 	if cap(c.keys) > keysPerRequest || cap(c.packed) > 2*wire.MaxKeyBytes || cap(c.parts)+cap(c.asks) > 4*keyspace.DefaultShards {
 		c.keys, c.packed, c.chunks, c.parts, c.asks = nil, nil, nil, nil, nil
 	}
 	c.candidates = nil
+	c.forgetParts()
 }
 
 func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {

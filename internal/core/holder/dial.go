@@ -48,6 +48,15 @@ func (h *Holder) MaySaveLease(addr string) bool {
 	return l != nil && l.echo != 0 && h.now.Sub(l.echo) < h.config.Lease
 }
 
+// reach is for a link from which news is awaited. A connection on which nothing is sent can die without a word,
+// so it is renewed even if no shard is bound to it. That draws a reset or a silence, and then a dial.
+func (h *Holder) reach(l *Link) {
+	h.dial(l)
+	if l.welcomed {
+		h.renew(l)
+	}
+}
+
 func (h *Holder) dial(l *Link) {
 	if h.now < l.nextDial || !l.needsDial(h.now) {
 		return
@@ -73,6 +82,7 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	h.hangup(l)
 	// A dial that sat out the node's pause says nothing about the distance.
 	l.conn, l.slowness = conn, min(took, silentAfter)
+	l.roundTrip, l.stirred = max(l.roundTrip, took/2), 0 // until the welcome shows better: connecting takes two
 	h.generation++
 	l.generation = h.generation
 	r := h.newRequest(wire.Op_HELLO)

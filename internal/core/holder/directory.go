@@ -82,5 +82,5 @@ func (h *Holder) lookup(shards []uint32) {
 		}
 	}
 	h.turn = (h.turn + 1) % len(h.linkList)
-	h.dial(h.linkList[h.turn])
+	h.reach(h.linkList[h.turn])
 }

@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -49,4 +50,9 @@ func failure(table keyspace.Table, r *wire.Reply) error {
 		return ErrWithdrawn
 	}
 	return fmt.Errorf("%w: %s", ErrInvalid, r.Text)
+}
+
+func tooFar(l *Link) error {
+	return fmt.Errorf("%w: a round trip to the node at %s takes %v, and its answers are older than their lease; lengthen the cluster's lease and the client's",
+		ErrUnavailable, l.addr, l.distance().Round(time.Millisecond))
 }

@@ -57,6 +57,7 @@ type Holder struct {
 	id     uint64
 	now    clock.Time // of the event being handled
 	ticked clock.Time
+	woke   clock.Time // when a tick last showed that the client had stood still
 	closed bool
 
 	cluster string
@@ -116,6 +117,9 @@ func (h *Holder) Tick(now clock.Time) {
 	if gap := now.Sub(h.ticked); gap > renewEvery {
 		h.excusePause(gap - TickEvery)
 	}
+	if h.stoodStill() {
+		h.woke = now
+	}
 	h.startProbes(now.Sub(h.ticked))
 	h.ticked = now
 
@@ -140,6 +144,9 @@ func (h *Holder) Tick(now clock.Time) {
 	}
 }
 
+// stoodStill reports whether the next tick is so late that answers may be lying unread in the client's own sockets.
+func (h *Holder) stoodStill() bool { return h.now.Sub(h.ticked) > 3*TickEvery }
+
 // excusePause keeps the client from blaming its own pause on the nodes. Leases are not excused.
 func (h *Holder) excusePause(pause time.Duration) {
 	excuse := func(since *clock.Time) {
@@ -149,6 +156,7 @@ func (h *Holder) excusePause(pause time.Duration) {
 	}
 	for _, l := range h.linkList {
 		excuse(&l.owedSince)
+		l.stirred = 0 // or the pause would be measured as a round trip
 	}
 	for _, s := range h.wanted {
 		excuse(&s.downSince)

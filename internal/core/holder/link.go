@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -46,6 +47,8 @@ type Link struct {
 	heard     clock.Time    // when its latest reply came
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
+	roundTrip time.Duration // the shortest since it was last measured: see echoed
+	stirred   clock.Time    // when the first reply came that was too late to end the present silence, or 0
 	nextDial  clock.Time
 	broke     clock.Time // when the last connection failed that had been welcomed
 	attempts  int        // since the last welcome
@@ -62,16 +65,27 @@ func (h *Holder) link(addr string) *Link {
 	return l
 }
 
+// distance is how much longer an answer may take on l than from a node nearby.
+func (l *Link) distance() time.Duration { return max(l.slowness, l.roundTrip) }
+
 func (l *Link) silent(now clock.Time) bool {
-	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.slowness
+	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.distance()
 }
 
 // echoed takes a reply for a sign of life only if it shows that requests get through. A node that sends blocking notices may be
 // hearing nothing, and after a silence the way back can recover, with old replies, well before the way there.
+//
+// A request that left after such old replies had begun to come was held up by no break, and by no work that was sent meanwhile.
+// If it too is answered late, that is how long the way has become. The first quicker answer shortens it again.
 func (l *Link) echoed(echo, now clock.Time) {
-	old := l.silent(now) && now.Sub(echo) > silentAfter+l.slowness
-	if !old && (echo > l.echo || echo >= l.owedSince) {
-		l.owedSince = 0
+	took := now.Sub(echo)
+	if l.stirred != 0 && echo >= l.stirred || took < l.roundTrip {
+		l.roundTrip = took
+	}
+	if old := l.silent(now) && took > silentAfter+l.distance(); old {
+		l.stirred = cmp.Or(l.stirred, now)
+	} else if echo > l.echo || echo >= l.owedSince {
+		l.owedSince, l.stirred = 0, 0
 	}
 	// A node with several owners may answer a later request first.
 	l.heard = now

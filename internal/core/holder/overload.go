@@ -9,6 +9,7 @@ import (
 )
 
 // Calls that wait for credit are refused here and nowhere else, and only while their owner says that it is overloaded.
+// A large transaction is never refused: it is let in, and the window keeps it from burying its link.
 //
 //  1. A burst is served, and so is what has piled up in an outage, however long that takes to drain. A link begins to shed load
 //     only if its backlogs still grow after longestBurst without credit to spare, or if a call has been in its credit queue that long.
@@ -90,12 +91,22 @@ func (l *Link) outstays(r *request, now clock.Time) bool {
 	return now.Sub(r.since) >= giveUpAfter || l.overloaded && now.Sub(max(r.since, l.credit.shortage.since)) >= patience
 }
 
+// isItsOwnLoad reports whether t has so much, locked or asked for, that it may be the overload by itself.
+// It would then be refused at every attempt, and lose all its work each time.
+func (t *Txn) isItsOwnLoad() bool {
+	size := t.Locked()
+	for i := 0; i < len(t.branches) && size < heavy; i++ {
+		size += int64(len(t.branches[i].requests))
+	}
+	return size >= heavy
+}
+
 // shedHolders sends a call without credit if that is short for another reason than overload, such as a slow route.
 func (h *Holder) shedHolders(l *Link) {
 	queue := &l.credit.queue
 	for r, left := queue.oldest(), defaultSlice; r != nil && l.outstays(r, h.now) && left > 0; r, left = queue.oldest(), left-1 {
 		// A LockAvailable that has taken keys cannot fail, and to end it early would say that the others are not free.
-		if l.overloaded && r.call != nil && len(r.call.Picked) == 0 {
+		if l.overloaded && r.call != nil && len(r.call.Picked) == 0 && !r.branch.txn.isItsOwnLoad() {
 			if h.now.Sub(r.since) >= longestBurst {
 				l.shedUntil = h.now.Add(shedFor)
 			}

@@ -98,15 +98,44 @@ func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 	if p == nil {
 		return
 	}
+	crowded := t.crowdedLinks(p)
 	for _, br := range t.branches {
 		if br.asked && (p.Confirmation != nil || !br.waitingAt()) {
 			h.letIn(br) // a passive part here may be waiting for credit, and can be followed or chosen only once it has left
 		}
-		if br.isNextFor(p) {
+		switch {
+		case !br.isNextFor(p):
+		case br.shard.bound && slices.Contains(crowded, br.shard.link):
+			h.askForSweep(br, p)
+		default:
 			out := h.newRequest(wire.Op_PROBE)
 			out.Probe = p
 			h.sendFor(br, out)
 		}
+	}
+}
+
+// crowdedLinks returns those that have no room for p. A search multiplies at a transaction that waits in many shards. When dozens
+// of those deadlock, their searches would keep the verdicts and releases that end it waiting for seconds, and a sweep is quicker.
+func (t *Txn) crowdedLinks(p *wire.Probe) (links []*Link) {
+	if p.Confirmation != nil || t.waitingBranches() < 2 {
+		return nil
+	}
+	for _, br := range t.branches {
+		if s := br.shard; s.bound && s.link.window.searches >= probeCredit && !slices.Contains(links, s.link) {
+			links = append(links, s.link)
+		}
+	}
+	return links
+}
+
+// askForSweep takes the place of a search, once a tick. An owner follows no probe that is both fresh and crowded.
+func (h *Holder) askForSweep(br *branch, p *wire.Probe) {
+	if w := &br.shard.link.window; h.now.Sub(w.askedForSweep) >= TickEvery {
+		w.askedForSweep = h.now
+		out := h.newRequest(wire.Op_PROBE)
+		out.Probe = &wire.Probe{Origin: p.Origin, Fresh: true, Crowded: true}
+		h.sendFor(br, out)
 	}
 }
 

@@ -71,13 +71,17 @@ func (t *Txn) spoilRecounts() {
 
 // startRecount starts those whose turn has come.
 func (h *Holder) startRecount(t *Txn) {
+	// Once a recount has to wait, so do all later ones of its table. To find that out for each would make this step quadratic.
+	var waiting []keyspace.Table
 	// Starting one can finish calls.
 	for i := 0; i < len(t.callsIfSharded()); i++ {
 		switch c := t.calls[i]; {
-		case c.recount == nil || c.recount.running:
+		case c.recount == nil || c.recount.running || slices.Contains(waiting, c.recount.table):
 		case slices.ContainsFunc(c.earlier(), func(o *Call) bool { return o.undecided(c.recount.table) }):
+			waiting = append(waiting, c.recount.table)
 			h.watch(t)
 		default:
+			waiting = nil
 			*c.recount = recount{table: c.recount.table, running: true, shard: -1}
 			h.planRecount(c)
 			h.nextQuestion(c)

@@ -25,6 +25,7 @@ type request struct {
 	passive   bool  // see span.go
 	granted   bool  // provisionally, on the present connection
 	locked    int64 // the weight that it showed
+	tooSlow   uint8 // how many of its answers in a row have taken longer than their leases
 	reserve   tally // keys of a sharded table that it may yet be granted
 
 	unlocks []byte // the packed keys of an UNLOCK, whose table is that of reserve
@@ -113,6 +114,9 @@ func (h *Holder) addCall(t *Txn, c *Call) {
 	}
 	h.lastCall++
 	c.serial, t.calls = h.lastCall, append(t.calls, c)
+	if len(t.calls) > len(t.callList) {
+		clear(t.callList[:]) // the list has moved, and its old room would keep a Call that others go on to use
+	}
 	for i := range c.asks {
 		t.sharded = t.sharded || c.asks[i].table.IsSharded()
 	}

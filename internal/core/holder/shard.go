@@ -159,7 +159,7 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	h.noteDown(s)
 	if s.link != nil {
-		h.dial(s.link)
+		h.reach(s.link)
 	}
 	if s.downTooLong(h.now) {
 		// Had the lease not been renewed, it would by now have ended those that hold locks here.

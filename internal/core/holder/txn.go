@@ -158,6 +158,9 @@ func (h *Holder) branch(t *Txn, s *shard) *branch {
 	}
 	br.txn, br.shard, br.index, br.requests = t, s, len(s.branches), br.requestList[:0]
 	t.branches, s.branches = append(t.branches, br), append(s.branches, br)
+	if len(t.branches) > len(t.branchList) {
+		clear(t.branchList[:]) // as in addCall
+	}
 	h.want(s)
 	return br
 }

@@ -18,11 +18,15 @@ type window struct {
 
 	waiting  []waiter
 	spending int // how many of those will spend credit
+
+	searches      int // the probes among all these, other than confirmations
+	askedForSweep clock.Time
 }
 
 type unread struct {
-	sent clock.Time
-	size int
+	sent   clock.Time
+	size   int
+	search bool
 }
 
 // A waiter is an encoded request, or else the end of what was sent again to a shard.
@@ -46,6 +50,9 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	// In order too: more probes would only make the line longer.
 	l.credit.giveProbeCredit(r)
 	w := &l.window
+	if isSearch(r) {
+		w.searches++
+	}
 	if len(w.waiting) == 0 && !l.windowIsFull() {
 		h.write(l, r)
 		return
@@ -84,9 +91,11 @@ func (h *Holder) markResent(s *shard) {
 	s.resent = s.link.sent
 }
 
+func isSearch(r *wire.Request) bool { return r.Op == wire.Op_PROBE && r.Probe.GetConfirmation() == nil }
+
 func (w *window) fill(r *wire.Request) {
 	size := 1 + len(r.Keys)/bytesPerSize
-	w.unread, w.used = append(w.unread, unread{clock.Time(r.Sent), size}), w.used+size
+	w.unread, w.used = append(w.unread, unread{clock.Time(r.Sent), size, isSearch(r)}), w.used+size
 }
 
 // empty takes out what the owner has read.
@@ -94,6 +103,9 @@ func (w *window) empty(echo clock.Time) {
 	read := 0
 	for ; read < len(w.unread) && w.unread[read].sent <= echo; read++ {
 		w.used -= w.unread[read].size
+		if w.unread[read].search {
+			w.searches--
+		}
 	}
 	if read == len(w.unread) {
 		w.unread = w.unread[:0]

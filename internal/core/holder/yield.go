@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
@@ -126,7 +127,18 @@ func (h *Holder) unanswered(c *Call) bool {
 		return away
 	}
 	wordIsOwed := !r.leftAlone || c.yield != nil
-	return wordIsOwed && s.link != nil && h.now.Sub(r.since) > wire.LongAfter+s.link.slowness
+	return wordIsOwed && s.link != nil && !h.stoodStill() && h.now.Sub(h.dueSince(r)) > wire.LongAfter+s.link.distance()
+}
+
+// dueSince returns since when the lack of an answer to r is its owner's doing. That leaves out the client's own pause,
+// and the time in which the answers to earlier requests were still coming in.
+func (h *Holder) dueSince(r *request) clock.Time {
+	s, since := r.branch.shard, max(r.since, h.woke)
+	// The requests of one step are stamped a little later than it began.
+	if l := s.link; s.bound && (l.echo < r.since.Add(TickEvery) || len(l.window.waiting) > 0) {
+		return max(since, l.advanced)
+	}
+	return since
 }
 
 func (h *Holder) startYield(c *Call, wanted *wire.Reply) {

@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -175,4 +177,190 @@ func TestWideCallsCostTheirClientNoLease(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A settlement is alone in the cluster. It has locked 2,000 keys, and then each of its 16 workers asks for a key in 500 tables.
+// The scene does what Run does: after ErrUnavailable it releases, pauses, and begins again.
+// Rule 4 says that nobody starves, and guarantees.md that a burst is served.
+func TestALargeTransactionIsNotRefusedForItsOwnBurst(t *testing.T) {
+	const workers, tables, attempts = 16, 500, 10
+	d := new(bed)
+	d.World = New(Config{
+		Nodes: 2, Shards: 64, Latency: 200 * time.Microsecond, Memory: 2 << 30,
+		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+	}, rand.New(rand.NewPCG(1, 0)), d)
+	defer d.Close()
+	d.run(time.Second)
+	client := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	for _, n := range d.Nodes {
+		n.Cost = 100 * time.Microsecond // as in the other scenes of an overload
+	}
+
+	var last *txn
+	var failure error
+	for range attempts {
+		x := d.begin(client)
+		x.Persistent = true
+		if last != nil {
+			x.Retry(&last.Txn)
+		}
+		last, failure = x, nil
+		out := 0
+		do := func(requests ...holder.Request) {
+			c := new(holder.Call)
+			out++
+			x.start(c, c.SetLockAll(64, requests), func(err error) {
+				if out--; failure == nil {
+					failure = err
+				}
+			})
+		}
+		await := func() {
+			for began := d.Now; out > 0; d.run(10 * time.Millisecond) {
+				if d.Now-began > time.Minute {
+					t.Fatal("the calls do not end")
+				}
+			}
+		}
+
+		first := holder.Request{Table: 1, Mode: keyspace.Exclusive}
+		for key := range int64(2000) {
+			first.Keys = append(first.Keys, keyspace.Int(key))
+		}
+		do(first)
+		await()
+		for w := range workers {
+			var requests []holder.Request
+			for table := range tables {
+				requests = append(requests, holder.Request{Table: keyspace.Table(100 + table), Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(int64(w))}})
+			}
+			do(requests...)
+		}
+		await()
+		x.release()
+		if failure == nil {
+			return
+		}
+		if !errors.Is(failure, holder.ErrUnavailable) {
+			t.Fatal(failure)
+		}
+		d.run(200 * time.Millisecond) // Run's longest pause
+	}
+	t.Errorf("all of %d attempts failed, the last with: %v", attempts, failure)
+}
+
+// The same for one call that rule 11 allows: 128 requests, each with a key in all 64 shards.
+func TestALoneCallIsNotRefusedForItsOwnParts(t *testing.T) {
+	const attempts = 10
+	d := new(bed)
+	d.World = New(Config{
+		Nodes: 2, Shards: 64, Latency: 200 * time.Microsecond, Memory: 2 << 30,
+		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+	}, rand.New(rand.NewPCG(1, 0)), d)
+	defer d.Close()
+	d.run(time.Second)
+	client := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	for _, n := range d.Nodes {
+		n.Cost = 50 * time.Microsecond
+	}
+	var requests []holder.Request
+	for table := range uint64(128) {
+		r, seen := holder.Request{Table: keyspace.Sharded(table), Mode: keyspace.Exclusive}, map[int]bool{}
+		for n := int64(0); len(r.Keys) < 64; n++ {
+			if shard := r.Table.ShardOf(keyspace.Int(n), 64); !seen[shard] {
+				seen[shard], r.Keys = true, append(r.Keys, keyspace.Int(n))
+			}
+		}
+		requests = append(requests, r)
+	}
+
+	var last *txn
+	var failure error
+	for range attempts {
+		x, c, ended := d.begin(client), new(holder.Call), false
+		x.Persistent = true
+		if last != nil {
+			x.Retry(&last.Txn)
+		}
+		last = x
+		x.start(c, c.SetLockAll(64, requests), func(err error) { ended, failure = true, err })
+		for began := d.Now; !ended; d.run(10 * time.Millisecond) {
+			if d.Now-began > time.Minute {
+				t.Fatal("the call does not end")
+			}
+		}
+		x.release()
+		if failure == nil {
+			return
+		}
+		d.run(200 * time.Millisecond)
+	}
+	t.Errorf("all of %d attempts failed, the last with: %v", attempts, failure)
+}
+
+// A probeCount counts a client's requests.
+type probeCount struct {
+	*bed
+	probes, others int
+}
+
+func (d *probeCount) Requested(_ *Client, r *wire.Request) {
+	if r.Op == wire.Op_PROBE {
+		d.probes++
+	} else {
+		d.others++
+	}
+}
+
+// So many transactions of one client each hold a key of a sharded table, and then all call LockTable. There is no fault.
+// Another of that client's holds a key elsewhere, and does nothing. An owner takes cost for each message.
+func deadlockWideCalls(t *testing.T, members, nodes, shards int, cost time.Duration) {
+	d := &probeCount{bed: new(bed)}
+	d.World = New(Config{
+		Nodes: nodes, Shards: shards, Latency: 500 * time.Microsecond, Memory: 2 << 30,
+		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+	}, rand.New(rand.NewPCG(1, 0)), d)
+	d.run(time.Second)
+	client, table := d.AddClient(holder.DefaultLease), keyspace.Sharded(1)
+	d.run(time.Second)
+	holding := func(table keyspace.Table, key int) *txn {
+		x, c := d.begin(client), new(holder.Call)
+		x.start(c, c.SetLock(shards, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(int64(key))}), func(err error) { must(0, err) })
+		return x
+	}
+	idle, all := holding(5, 0), make([]*txn, members)
+	for i := range all {
+		all[i] = holding(table, i)
+	}
+	d.run(time.Second)
+	for _, n := range d.Nodes {
+		n.Cost = cost
+	}
+
+	left, aborted := members, 0
+	for _, x := range all {
+		c := new(holder.Call)
+		x.start(c, c.SetTable(shards, table, keyspace.Exclusive), func(err error) {
+			if left--; errors.Is(err, holder.ErrAborted) && !errors.Is(err, deadlock.Err) {
+				aborted++
+			}
+			x.release()
+		})
+	}
+	for end := d.Now + 10*time.Second; left > 0 && d.Now < end; {
+		d.Step()
+	}
+	if err := client.Holder.Err(&idle.Txn, client.Clock()); errors.Is(err, holder.ErrAborted) || aborted+left > 0 {
+		t.Errorf("%d members, %d shards, %v a message: %d lost their lease and %d still wait, after %d probes and %d other requests; the idle holder: %v",
+			members, shards, cost, aborted, left, d.probes, d.others, err)
+	}
+}
+
+func TestADeadlockOfWideCallsCostsNoLease(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	deadlockWideCalls(t, 50, 1, 64, 25*time.Microsecond)
+	deadlockWideCalls(t, 50, 2, 256, 5*time.Microsecond)
 }

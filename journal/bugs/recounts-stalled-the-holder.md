@@ -1,0 +1,13 @@
+# Two thousand calls at a sharded table's limit stalled their client for seconds
+
+Ids: c2. State: fixed.
+
+**How it showed.** A transaction at the exact limit upgraded 2,000 keys in as many concurrent calls. The holder was busy for 2 s at a time, and another transaction of that client was aborted.
+
+**Cause.** At each refusal, each call that awaited a recount went through all the earlier calls to see whether its turn had come. The work was cubic.
+
+**Fix.** Once one recount has to wait, the later ones of its table are skipped. Starting the calls of a transaction that had been held back is no longer quadratic either.
+
+**Cost.** None.
+
+**Test.** `TestManyCallsAtTheLimitOfAShardedTableDoNotStallTheirClient` in `lab/sim/world/limit_test.go`.

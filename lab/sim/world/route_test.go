@@ -1,0 +1,171 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+)
+
+// The way between the clients and the nodes becomes slow, and stays so: a round trip takes 0.42 s. Nothing is lost.
+// A client that connects afterwards is served. One that was connected before must be served too.
+func TestAClientIsStillServedOnceItsRouteHasBecomeSlow(t *testing.T) {
+	d := new(bed)
+	d.World = New(Config{
+		Nodes: 2, Shards: 64, Latency: 500 * time.Microsecond, Memory: 2 << 30,
+		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+	}, rand.New(rand.NewPCG(1, 0)), d)
+	defer d.Close()
+	d.run(time.Second)
+	early := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	first := d.begin(early)
+	first.lock(0, keyspace.Exclusive, 0, func(error) {})
+	d.run(time.Second)
+
+	for range 60 { // each adds from 0 to 7 ms each way, so their sum is steady
+		d.Slow(^(Etcd | d.Nodes[0].Host | d.Nodes[1].Host), d.Nodes[0].Host|d.Nodes[1].Host, 7*time.Millisecond, Forever)
+	}
+	late := d.AddClient(holder.DefaultLease)
+	d.run(5 * time.Second)
+	validate := new(holder.Call)
+	validate.SetValidate()
+	first.start(validate, nil, func(err error) {
+		if err != nil {
+			t.Errorf("Err is %v, and Validate returns: %v", early.Holder.Err(&first.Txn, early.Clock()), err)
+		}
+		first.release()
+	})
+	d.run(5 * time.Second)
+
+	for i, c := range []*Client{late, early} {
+		outcome, began, took := errors.New("it has not ended"), d.Now, time.Minute
+		d.begin(c).lock(0, keyspace.Exclusive, 1+i, func(err error) { outcome, took = err, d.Now-began })
+		d.run(time.Minute)
+		t.Logf("a call for a free key, by the client that connected %s, after %v: %v", []string{"later", "earlier"}[i], took.Round(time.Millisecond), outcome)
+		if outcome != nil {
+			t.Fail()
+		}
+	}
+}
+
+// slowRoute makes the round trip between a client and a table's owner steadily so long. Nothing is lost.
+// It is the sum of many small delays, since one large one would now and then be short.
+func (d *bed) slowRoute(c *Client, table int, roundTrip, lasts time.Duration) {
+	for range 20 {
+		d.Slow(c.Host, d.etcd.shards[table].owner.node.Host, roundTrip/20, lasts)
+	}
+}
+
+// The owner answers every request, and takes a longer lease. Some clients connect before the route turns slow, and some after.
+func TestEveryRoundTripThatTheLeasesAllowIsServed(t *testing.T) {
+	const table, asked = 3, 20
+	for _, roundTrip := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond, 800 * time.Millisecond} {
+		for _, later := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v/later=%t", roundTrip, later), func(t *testing.T) {
+				d := newBed(1, time.Millisecond)
+				client := d.Clients[0]
+				if later {
+					client = d.AddClient(holder.DefaultLease)
+				}
+				d.slowRoute(client, table, roundTrip, Forever)
+				d.run(time.Second)
+				granted, first := 0, (*txn)(nil)
+				for key := range asked {
+					x := d.begin(client)
+					x.lock(table, keyspace.Exclusive, key, func(err error) {
+						if granted = must(granted+1, err); first == nil {
+							first = x
+						} else {
+							x.release()
+						}
+					})
+					d.run(time.Second)
+				}
+				d.run(3 * time.Second)
+				if granted < asked {
+					t.Fatalf("%d of %d calls were granted", granted, asked)
+				}
+				validate, outcome := new(holder.Call), errors.New("it has not returned")
+				validate.SetValidate()
+				first.start(validate, nil, func(err error) { outcome = err })
+				d.run(3 * time.Second)
+				if outcome != nil {
+					t.Errorf("Validate: %v", outcome)
+				}
+			})
+		}
+	}
+}
+
+// Every grant is older than its lease when it arrives, and to ask again would never end.
+func TestACallFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
+	const table = 3
+	for _, c := range []struct{ lease, roundTrip time.Duration }{
+		{500 * time.Millisecond, 650 * time.Millisecond}, {holder.DefaultLease, 1400 * time.Millisecond}, {time.Minute, 2500 * time.Millisecond},
+	} {
+		d := newBed(1, time.Millisecond)
+		client := d.AddClient(c.lease)
+		d.run(time.Second)
+		d.take(d.begin(client), table, 0)
+		d.slowRoute(client, table, c.roundTrip, Forever)
+		d.run(10 * time.Second)
+		outcome := errors.New("it has not returned")
+		d.begin(client).lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
+		d.run(30 * time.Second)
+		if !errors.Is(outcome, holder.ErrUnavailable) || !strings.Contains(outcome.Error(), "round trip") {
+			t.Errorf("with a lease of %v and round trips of %v: %v", c.lease, c.roundTrip, outcome)
+		}
+	}
+}
+
+// Had the client gone on expecting late replies, it would wait too long before it replaced a connection that has died.
+func TestADeadConnectionIsNoticedAsSoonAsEverOnceTheRouteIsFastAgain(t *testing.T) {
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	x := d.begin(d.AddClient(5 * time.Second))
+	d.run(time.Second)
+	d.take(x, table, 1)
+	d.slowRoute(x.client, table, 800*time.Millisecond, 10*time.Second)
+	d.run(12 * time.Second)
+	dialled := d.dialled
+	d.connection(x.client, d.etcd.shards[table].owner.node).down.held = Forever
+	d.run(900 * time.Millisecond)
+	if d.dialled == dialled {
+		t.Error("no new connection has been made")
+	}
+}
+
+// A node without a lease welcomes a client, and says so. That connection then dies without a word, as when the node loses power.
+// Nothing is bound to it, so the client has no lease to renew there, and does not ask it for routes.
+func TestAClientNoticesADeadConnectionToANodeThatHadNoLease(t *testing.T) {
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	client, node := d.Clients[0], d.etcd.shards[table].owner.node
+	d.LoseQuorum(6 * time.Second) // so that the node is not replaced
+	d.Partition(node.Host, Everyone&^(client.Host|node.Host), 4*time.Second)
+	d.run(2 * time.Second)
+	outcome := errors.New("it has not returned")
+	d.begin(client).lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
+	d.run(time.Second)
+	if node.Leased() {
+		t.Fatal("the scene has gone wrong: the node has a lease")
+	}
+	for _, k := range d.conns {
+		if k.client == client && k.node == node {
+			k.up.held, k.down.held = Forever, Forever
+		}
+	}
+	d.run(10 * time.Second)
+	if outcome != nil {
+		t.Errorf("long after the node was well again: %v", outcome)
+	}
+}
