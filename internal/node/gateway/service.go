@@ -107,7 +107,12 @@ func (g service) Lock(ctx context.Context, r *pb.LockRequest) (*pb.LockResponse,
 	grant, trust, err := g.lockOne(ctx, r, &pb.TableKeys{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode, Keys: r.Keys},
 		func(txn *rowlock.Txn, q *rowlock.Request) (rowlock.Grant, error) {
 			if r.NoWait {
-				return txn.TryLock(ctx, q.Table, q.Mode, q.Keys...)
+				grant, err := txn.TryLock(ctx, q.Table, q.Mode, q.Keys...)
+				// It yields only to a shard that is away. The code of a yield would say that another has the key.
+				if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+					err = fmt.Errorf("%w: shard %d does not answer, and others wait for this transaction", rowlock.ErrUnavailable, y.Shard)
+				}
+				return grant, err
 			}
 			return txn.Lock(ctx, q.Table, q.Mode, q.Keys...)
 		})

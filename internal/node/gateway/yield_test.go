@@ -9,6 +9,8 @@ import (
 
 	"rowlock"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 func TestACallerYieldsAndItsRetryAwaitsTheObstacle(t *testing.T) {
@@ -67,5 +69,29 @@ func TestACallerYieldsOnlyIfItAskedTo(t *testing.T) {
 	paid := rival(t, c.Begin(), accounts, 42)
 	wantCode(t, second(locks.Lock(soon(t), exclusive(txn, entries, 500))), connect.CodeDeadlineExceeded)
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
+	paid()
+}
+
+// Its FAILED_PRECONDITION would say that another has the key. Here the key is free, and its owner has just died.
+func TestACallWithNoWaitIsNeverAskedToYield(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 4})
+	const accounts = 1
+	here, entries := ownerOf(t, cluster, accounts), uint64(2)
+	for ownerOf(t, cluster, entries) == here {
+		entries++
+	}
+	locks := locksAt(t, cluster.Nodes()[here].HTTP)
+	txn := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, MayYield: true}))(t).Txn
+	must(locks.Lock(soon(t), exclusive(txn, accounts, 42)))(t)
+	paid := rival(t, native(t, cluster).Begin(), accounts, 42)
+
+	must(0, cluster.Kill(ownerOf(t, cluster, entries)))(t)
+	request := exclusive(txn, entries, 500)
+	request.NoWait = true
+	_, err := locks.Lock(soon(t), request)
+	if failure, ok := errors.AsType[*connect.Error](err); ok && (failure.Code() == connect.CodeFailedPrecondition || len(failure.Details()) > 0) {
+		t.Errorf("no_wait on a free key failed with %v, and %d details", err, len(failure.Details()))
+	}
+	_, _ = locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}) // it may be unable to reach the shard
 	paid()
 }
