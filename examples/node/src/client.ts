@@ -3,6 +3,7 @@ import type { ChannelCredentials } from '@grpc/grpc-js';
 import { Connection } from './connection.js';
 import { RowlockError } from './errors.js';
 import { Txn } from './txn.js';
+import { int32 } from './values.js';
 
 export interface ClientOptions {
   /** For a cluster with TLS: `grpc.credentials.createSsl(ca, key, certificate)`. */
@@ -74,6 +75,7 @@ export class Client {
         const err = lossBehind(thrown, txn);
         await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
         if (!(err instanceof RowlockError && err.retryable)) throw err;
+        options.signal?.throwIfAborted(); // its reason may be retryable itself, and then no attempt would wait for anything
         retryOf = txn ?? retryOf;
         if (!(yielded = err.kind === 'yield')) {
           limitMs = backOff(limitMs, err, txn?.waitedMs ?? 0);
@@ -87,13 +89,18 @@ export class Client {
   }
 
   /** Starts a transaction, which is kept alive until it is released. It fails with `unavailable` if no node answers. */
-  async begin({ retryOf, signal, leaseMs = defaultLeaseMs, ...request }: TxnOptions = {}): Promise<Txn> {
+  async begin({ retryOf, signal, leaseMs = defaultLeaseMs, lockTimeoutMs = 0, priority = 0, ...request }: TxnOptions = {}): Promise<Txn> {
+    const numbers = {
+      leaseMs: int32('leaseMs', Math.ceil(leaseMs)),
+      lockTimeoutMs: lockTimeoutMs === Infinity ? 0 : int32('lockTimeoutMs', Math.ceil(lockTimeoutMs)),
+      priority: int32('priority', priority, -(2 ** 31)),
+    };
     for (let left = this.#connections.length; ; ) {
       if (this.#closed) throw closed();
       const connection = this.#current;
       try {
         const earlier = retryOf?.connection === connection ? retryOf.handle : undefined; // another node has never heard of it
-        const begun = await connection.call('Begin', { ...request, leaseMs, retryOf: earlier }, { signals: [signal], impatient: true });
+        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier }, { signals: [signal], impatient: true });
         if (this.#closed) throw closed();
         const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
         this.#open.add(txn);

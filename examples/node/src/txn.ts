@@ -1,8 +1,8 @@
 import { setMaxListeners } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
-import type { Connection } from './connection.js';
+import { patienceMs, type Connection } from './connection.js';
 import { RowlockError } from './errors.js';
-import { grantFrom, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
+import { grantFrom, int32, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
 
 export interface CallOptions {
   /** Withdraws the call, and the transaction lives on. If the grant won the race, it goes with `release`. */
@@ -90,8 +90,9 @@ export class Txn {
     return grantFrom((await this.#callForLocks('LockRange', { ...tableTo(table), mode, lo: keyTo(lo), hi: keyTo(hi) }, signal)).grant, 0);
   }
 
-  /** Locks the first keys that it can have without waiting, at most limit of them, as SKIP LOCKED does. */
+  /** Locks the first keys that it can have without waiting, at most limit of them, as SKIP LOCKED does. The limit may be Infinity. */
   async lockAvailable(table: Table, mode: Mode, limit: number, keys: Key[], { signal }: CallOptions = {}): Promise<Grant & { keys: Key[] }> {
+    limit = int32('the limit', Math.floor(Math.min(limit, 2 ** 31 - 1))); // that is more keys than a request can have
     const reply = await this.#callForLocks('LockAvailable', { ...tableTo(table), mode, limit, keys: keys.map(keyTo) }, signal);
     return { ...grantFrom(reply.grant, reply.keys.length), keys: reply.keys.map(keyFrom) };
   }
@@ -117,11 +118,22 @@ export class Txn {
 
   /**
    * Ends the transaction. Once it has resolved, nothing of the transaction blocks anyone. It rejects if a lock had been lost,
-   * or if the node cannot say; the locks then go by themselves. Calling it again is harmless.
+   * or if the node has not said within 3 s; releasing then goes on in the background. Calling it again is harmless.
    */
   release(): Promise<void> {
     this.#ended.abort(new RowlockError('invalid', 'the transaction has been released'));
-    return (this.#released ??= this.#insist(() => this.connection.call('Release', { txn: this.#handle }, { impatient: true })));
+    return (this.#released ??= this.#release());
+  }
+
+  // A node that is only cut off keeps the locks for the whole lease, so it is worth asking for that long. But nobody waits for
+  // that: if the node is dead, no answer will come. Closing the connection ends the attempts, and they keep no process alive.
+  #release(): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const giveUp = () => reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
+      const timer = setTimeout(giveUp, 2 * patienceMs);
+      const request = () => this.connection.call('Release', { txn: this.#handle }, { impatient: true });
+      this.#insist(request, { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
+    });
   }
 
   async #call(method: string, request: Message = {}, signal?: AbortSignal): Promise<Message> {
@@ -163,8 +175,8 @@ export class Txn {
   }
 
   // Repeats a request whose outcome is unknown, for as long as the node may still have the transaction.
-  async #insist(request: () => Promise<unknown>): Promise<void> {
-    for (; ; await sleep(50)) {
+  async #insist(request: () => Promise<unknown>, { ref = true } = {}): Promise<void> {
+    for (; ; await sleep(50, undefined, { ref })) {
       try {
         return void (await request());
       } catch (err) {

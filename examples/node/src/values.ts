@@ -51,6 +51,12 @@ function int64(n: number | bigint): string {
   return n.toString();
 }
 
+/** Refuses a number that the encoder would round or wrap to fit a field of 32 bits. */
+export function int32(name: string, n: number, least = 0): number {
+  if (!Number.isInteger(n) || n < least || n >= least + 2 ** 32) throw new RowlockError('invalid', `${name} cannot be ${n}`);
+  return n;
+}
+
 export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: key } : { int: int64(key) });
 
 export const tableTo = (table: Table): Message =>

@@ -64,6 +64,45 @@ func TestTypeScriptsTrustNeverPassesARivalsGrant(t *testing.T) {
 	wantAfterTrust(t, granted, must(time.Parse(time.RFC3339, nextLine()))(t))
 }
 
+// The README tells users to pass txn.signal to their work. Here that is another run, and the signal's reason is retryable.
+func TestATypeScriptRunEndsWhenItsSignalAborts(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		const client = new Client([address]), leaseMs = 60_000;
+		const lock = (txn, key) => txn.lock(table, 'EXCLUSIVE', [key]);
+		const [job, winner, holder] = await Promise.all([0, 1, 0].map((priority) => client.begin({ priority, leaseMs })));
+		await Promise.all([lock(job, 1), lock(winner, 2), lock(holder, 3)]);
+		const step = client.run((txn) => lock(txn, 3), { signal: job.signal }).catch((err) => err);
+		lock(winner, 1).catch(() => {});
+		await lock(job, 2).catch(() => {});
+		console.log(await step === job.signal.reason);`)
+	if got := nextLine(); got != "true" {
+		t.Fatal("run did not end with its signal's reason")
+	}
+}
+
+// The locks of a dead node's transactions go after 1.5 s, whatever their lease.
+func TestTypeScriptsRunAndCloseEndThoughTheirNodeIsDead(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a cluster
+	cluster := localtest.Start(t, local.Config{})
+	nextLine := script(t, cluster.Nodes()[0].HTTP, 1, `
+		const client = new Client([address]), other = new Client([address]), leaseMs = 3_600_000;
+		await other.begin({ leaseMs });
+		const failure = await client.run(async (txn) => {
+		  await txn.lock(table, 'EXCLUSIVE', [1]);
+		  console.log('held');
+		  while (await txn.validate().then(() => true, () => false)) await sleep(10); // until its node is dead
+		}, { leaseMs }).catch((err) => err);
+		await other.close();
+		console.log(failure?.name);`)
+	nextLine()
+	cluster.Kill(0)
+	if got := nextLine(); got != "ReleaseError" {
+		t.Fatalf("run ended with %s", got)
+	}
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 

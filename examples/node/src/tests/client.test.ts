@@ -58,6 +58,19 @@ test('a wait ends at a timeout or a signal, and locked keys can be skipped', asy
   await Promise.all([holder.release(), txn.release()]);
 });
 
+test('no number is wrapped to 32 bits', async () => {
+  const txn = await client.begin({ lockTimeoutMs: Infinity });
+  for (const limit of [Infinity, 2 ** 32]) assert.deepEqual((await txn.lockAvailable(newTable(), 'EXCLUSIVE', limit, [1, 2, 3])).keys, [1n, 2n, 3n]);
+  for (const limit of [NaN, -1]) await assert.rejects(txn.lockAvailable(newTable(), 'EXCLUSIVE', limit, [1]), { kind: 'invalid' });
+  for (const options of [{ leaseMs: Infinity }, { leaseMs: 2 ** 32 + 1000 }, { lockTimeoutMs: -1 }, { lockTimeoutMs: NaN }, { priority: 2 ** 31 }, { priority: 0.5 }]) {
+    await assert.rejects(client.begin(options), { kind: 'invalid' });
+  }
+  const table = newTable(), hasty = await client.begin({ lockTimeoutMs: 0.5 }); // as 0 it would wait for ever
+  await txn.lock(table, 'EXCLUSIVE', [1]);
+  await assert.rejects(hasty.lock(table, 'EXCLUSIVE', [1]), { kind: 'timeout' });
+  await Promise.all([txn.release(), hasty.release()]);
+});
+
 test('a rollback frees what came before it, and nothing that was asked for after it', async () => {
   const table = newTable(), txn = await client.begin(), savepoint = await txn.savepoint();
   for (const [earlier, later] of [[1, 2], [3, 4]]) {
