@@ -33,6 +33,7 @@ type Folder struct {
 	mu      sync.Mutex
 	checked time.Time
 	seen    files // good or not
+	refused bool  // those are tried again, for they may only be ahead of this machine's clock
 	current *contents
 }
 
@@ -121,7 +122,8 @@ func (f *Folder) contents() *contents {
 	found, err := readFiles(f.Dir)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if found == f.seen {
+	changed := found != f.seen
+	if !changed && !f.refused {
 		return f.current
 	}
 	var next *contents
@@ -129,9 +131,10 @@ func (f *Folder) contents() *contents {
 	if err == nil {
 		next, err = found.parse(IdentityOf(f.current.pair.Leaf).Role)
 	}
-	if err != nil {
+	f.refused = err != nil
+	if f.refused && changed {
 		f.log.Warn("keeping the certificates in use: the new ones are no good", "dir", f.Dir, "why", err)
-	} else {
+	} else if !f.refused {
 		f.current = next
 		f.log.Info("reloaded the certificates", "dir", f.Dir, "expires", next.pair.Leaf.NotAfter)
 		f.warnIfExposed()
