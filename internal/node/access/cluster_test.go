@@ -276,3 +276,26 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 	must(t, errors.Join(err, admin.Drain(t.Context(), before[2].Addr, api.Drain{})))
 	must(t, txn.Validate(t.Context()))
 }
+
+// A node sends a request with its own certificate to the address that an admin names. That must not choose the path too.
+func TestAnAdminCannotBorrowANodesCertificate(t *testing.T) {
+	c := localtest.Start(t, local.Config{TLS: true})
+	n := c.Nodes()[0]
+	admin, err := api.NewClient(c.Certs("admin"))
+	must(t, err)
+	stats, err := admin.Stats(t.Context(), n.Addr)
+	must(t, err)
+	for _, try := range []struct {
+		address, what string
+		status        int
+	}{
+		{n.Listen.Peer + "/raft#", "etcd's raft port has answered it", http.StatusPreconditionFailed},
+		{fmt.Sprintf("%s/v1/lease?from=%[1]s&to=%s#", n.Addr, stats.Incarnation),
+			"it has taken the place of the connection over which the node gets its lease", http.StatusSwitchingProtocols},
+	} {
+		_, err := admin.MoveCoordinator(t.Context(), n.Addr, api.MoveCoordinator{From: n.Name, To: try.address})
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == try.status {
+			t.Errorf("an admin named the address %s, and %s: %d %s", try.address, try.what, refusal.Status, refusal.Message)
+		}
+	}
+}

@@ -117,7 +117,8 @@ func (c Client) newRequest(ctx context.Context, method, addr, path string, body 
 		scheme = "https://"
 	}
 	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, body)
-	if err != nil {
+	// An admin can name an address to a node, and must not choose what the node then asks with its own certificate.
+	if err != nil || strings.ContainsAny(addr, "/?#@") {
 		return nil, fmt.Errorf("bad address %q", addr)
 	}
 	req.Header.Set(VersionHeader, wire.Spoken.String())
