@@ -77,8 +77,14 @@ func (cfg Config) require(least certs.Role, next http.Handler) http.HandlerFunc 
 	}
 }
 
-// Foreign reports whether r may be the work of another site's page.
-func (cfg Config) Foreign(r *http.Request) bool { return cfg.foreign(r) != "" }
+// Foreign reports whether r may be the work of another site's page. It is for etcd's ports, where no browser has any business.
+func (cfg Config) Foreign(r *http.Request) bool { return fromBrowser(r) || cfg.foreign(r) != "" }
+
+// fromBrowser relies on a header that a page can change only in a request that also says where it comes from.
+func fromBrowser(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Mozilla/") }
+
+// consoleHeader is added by the console's script. Another site's page cannot add it without saying where it comes from.
+const consoleHeader = "Rowlock-Console"
 
 // foreign says why r may be the work of another site's page. A browser lends such a page its place
 // behind the firewall, and its certificate.
@@ -90,6 +96,12 @@ func (cfg Config) foreign(r *http.Request) (problem string) {
 	otherSite := site != "" && site != "same-origin" && site != "none"
 	if otherOrigin || otherSite && !linkToConsole {
 		return "a node takes no request from another web origin"
+	}
+	// Without TLS, and except at localhost, a browser says nothing of where a GET comes from.
+	unexplained := fromBrowser(r) && site == "" && origin == "" && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	forConsole := r.URL.Path == "/" || strings.HasPrefix(r.URL.Path, "/console/") || r.Header.Get(consoleHeader) != ""
+	if unexplained && !forConsole {
+		return "this may come from another site's page: use the console, or a program whose User-Agent is not a browser's"
 	}
 	// A site that points its own name at the node is the same origin, but cannot hide that name.
 	// No browser speaks HTTP/2 without TLS, or lets a page set a header that begins with Sec-.

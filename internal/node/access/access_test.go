@@ -44,6 +44,13 @@ func TestOtherOriginsAreRefused(t *testing.T) {
 		"GET http://localhost/debug/pprof/profile Sec-Fetch-Site=same-site":                false,
 		"POST http://localhost:7401/rowlock.v1.Locks/Begin Origin=http://localhost:8080":   false,
 		"POST http://localhost:7401/v1/kill Origin=null":                                   false,
+		// Without TLS, and except at localhost, a browser says nothing of where a GET comes from.
+		"GET http://n1.example/debug/pprof/profile User-Agent=Mozilla/5.0":           false,
+		"HEAD http://10.0.0.1/v1/backup User-Agent=Mozilla/5.0":                      false,
+		"GET http://n1.example/ User-Agent=Mozilla/5.0":                              true,
+		"GET http://n1.example/console/main.js User-Agent=Mozilla/5.0":               true,
+		"GET http://n1.example/v1/overview User-Agent=Mozilla/5.0 Rowlock-Console=1": true,
+		"POST http://n1.example/rowlock.v1.Locks/Begin User-Agent=Mozilla/5.0":       true, // no browser: it would send an Origin
 		// DNS rebinding: to the browser these are the same origin.
 		"GET http://evil.example:7401/v1/locks":                                 false,
 		"GET http://localhost.evil.example/v1/locks":                            false,
@@ -57,6 +64,19 @@ func TestOtherOriginsAreRefused(t *testing.T) {
 		}
 		if got := passes(false, r); got != want {
 			t.Errorf("%s: passed is %v", request, got)
+		}
+	}
+}
+
+// Only a connection's first request is checked there, so one that may link to the console would clear the way for any other.
+func TestNoBrowserPassesAtEtcdsPorts(t *testing.T) {
+	for _, path := range []string{"/", "/version", "/console/"} {
+		r := httptest.NewRequest(http.MethodGet, "http://10.0.0.1:7403"+path, nil)
+		if (Config{}).Foreign(r) {
+			t.Errorf("a program may not GET %s", path)
+		}
+		if r.Header.Set("User-Agent", "Mozilla/5.0"); !(Config{}).Foreign(r) {
+			t.Errorf("a browser may GET %s", path)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import { drawGraph, drawDeadlocks } from './graph.js';
 let overview, rates, paused = false;
 
 async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(15000) });
+  const response = await fetch(path, { headers: { 'Rowlock-Console': '1' }, signal: AbortSignal.timeout(15000) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
