@@ -141,6 +141,9 @@ func (a *account) request(bytes int64) *Charge {
 	return c
 }
 
+// Caller names whoever is charged: a certificate, or without TLS an address.
+func (c *Charge) Caller() string { return c.account.caller.name }
+
 // set is the only place where the sums change.
 func (c *Charge) set(bytes int64, k kind) {
 	a := c.account

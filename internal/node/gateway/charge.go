@@ -43,7 +43,7 @@ func arrivalOf(ctx context.Context) arrival { return ctx.Value(arrivalKey{}).(ar
 // chargeBody notes a request's arrival, and charges for its body as that is read.
 func chargeBody(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body := &chargedBody{ReadCloser: r.Body, charge: callers.ChargeOf(r.Context()), byteCost: bodyByteCost, inTurns: Serves(r)}
+		body := &chargedBody{ReadCloser: r.Body, charge: callers.ChargeOf(r.Context()), byteCost: bodyByteCost, streams: !Serves(r)}
 		if r.URL.Path == pb.LocksKeepAliveProcedure {
 			body.byteCost = keepAliveByteCost
 		}
@@ -57,7 +57,7 @@ type chargedBody struct {
 	io.ReadCloser
 	charge   *callers.Charge
 	byteCost int64
-	inTurns  bool // what is read is decoded in a turn
+	streams  bool // a few bytes may be a whole question, as in reflection, and any number of them may follow
 	read     int
 }
 
@@ -67,6 +67,7 @@ const (
 	shortBody = 1 << 10
 )
 
+// Read leaves the request with a turn, in which to decode and handle what has been read.
 func (b *chargedBody) Read(p []byte) (int, error) {
 	b.charge.EndTurn()
 	n, err := b.ReadCloser.Read(p)
@@ -76,7 +77,7 @@ func (b *chargedBody) Read(p []byte) (int, error) {
 			return 0, exhausted(refused)
 		}
 	}
-	if b.inTurns && (err != nil || b.read > shortBody) {
+	if b.streams || err != nil || b.read > shortBody {
 		b.charge.TakeTurn()
 	}
 	return n, err
@@ -114,12 +115,13 @@ func mostParts(asked []*pb.TableKeys, shards int) (parts int) {
 	return parts
 }
 
-// chargeParts is needed because twenty bytes can ask for a part in every shard. The first part is included in what a request costs anyway.
-func chargeParts(ctx context.Context, parts int) error {
-	if parts <= 1 {
+// chargeCall is needed because twenty bytes can ask for a part in every shard, or for a grant with long ranges.
+// The first part is included in what a request costs anyway.
+func chargeCall(ctx context.Context, parts int, rangeBytes int64) error {
+	if parts <= 1 && rangeBytes <= freeRanges {
 		return nil
 	}
-	return exhausted(callers.ChargeOf(ctx).Grow(int64(parts) * partCost))
+	return exhausted(callers.ChargeOf(ctx).Grow(int64(parts)*partCost + rangeBytes))
 }
 
 // exhausted is the status of a charge that was refused, or nil if it was not.

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,17 +11,19 @@ import (
 	"connectrpc.com/connect"
 
 	"rowlock"
-	"rowlock/internal/net/certs"
 )
 
-// maxClients bounds the gateway's links, of which each Client has one to every owner that it uses. It is more than the
-// applications that a node is likely to serve at once. Any further callers share the last Client.
-const maxClients = 16
+// maxClients bounds the gateway's links, of which each Client has one to every owner that it uses. So many callers can have
+// transactions open at once. A further one is refused, for if it shared a Client, it could cost another its locks.
+const maxClients = 256
 
 // dialWithin is ample for a connection to the gateway's own node, and short of any timeout that a caller is likely to have.
 const dialWithin = 2 * time.Second
 
-var errClosing = errors.New("this node is stopping")
+var (
+	errClosing = errors.New("this node is stopping")
+	errCrowded = fmt.Errorf("%d other callers have transactions open at this node, which is its limit: use more nodes", maxClients)
+)
 
 // clients give each caller that has transactions open a rowlock.Client to itself. A Client does one thing at a time, and has one
 // share of each owner's credit. So calls of thousands of parts would hold up the calls of all who shared it, and their leases too.
@@ -35,17 +37,21 @@ type clients struct {
 
 type client struct {
 	// These are guarded by clients.mu.
-	caller certs.Identity // the last that it was given to
-	txns   int            // that are open
+	caller string // the last that it was given to
+	txns   int    // that are open
 
 	dialling sync.Mutex
 	*rowlock.Client
 }
 
 // take returns the client for a new transaction of a caller. It must be given back.
-func (cs *clients) take(ctx context.Context, caller certs.Identity) (*client, error) {
+func (cs *clients) take(ctx context.Context, caller string) (*client, error) {
 	cs.mu.Lock()
 	c := cs.choose(caller)
+	if c == nil {
+		cs.mu.Unlock()
+		return nil, exhausted(errCrowded)
+	}
 	c.caller, c.txns = caller, c.txns+1
 	cs.mu.Unlock()
 	if err := cs.dial(ctx, c); err != nil {
@@ -55,7 +61,8 @@ func (cs *clients) take(ctx context.Context, caller certs.Identity) (*client, er
 	return c, nil
 }
 
-func (cs *clients) choose(caller certs.Identity) *client {
+// choose returns nil if every client has transactions of another caller.
+func (cs *clients) choose(caller string) *client {
 	var idle *client
 	for i := range cs.all {
 		if c := &cs.all[i]; c.caller == caller {
@@ -64,7 +71,7 @@ func (cs *clients) choose(caller certs.Identity) *client {
 			idle = c
 		}
 	}
-	return cmp.Or(idle, &cs.all[maxClients-1])
+	return idle
 }
 
 func (cs *clients) giveBack(c *client) {

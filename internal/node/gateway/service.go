@@ -70,7 +70,12 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 	if err := s.admitCall(r.GetRollbacks(), parts); err != nil {
 		return nil, 0, status(err)
 	}
-	if err := chargeParts(ctx, parts); err != nil {
+	ranges, err := s.ask(requests)
+	if err != nil {
+		return nil, 0, status(err)
+	}
+	defer s.answered(requests)
+	if err := chargeCall(ctx, parts, ranges); err != nil {
 		return nil, 0, err
 	}
 	grants, took, err := call(s.txn, requests)

@@ -41,6 +41,7 @@ type session struct {
 	reaped     bool // its locks were released before its caller asked
 	charge     *callers.Charge
 	shards     int // how many the charge has paid for
+	named      map[rowlock.Table]namedKeys
 	savepoints []rowlock.Savepoint
 	rollbacks  uint32 // how many are complete
 }
@@ -51,12 +52,13 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 		return nil, exhausted(err)
 	}
 	who := arrivalOf(ctx).who
-	client, err := g.clients.take(ctx, who)
+	client, err := g.clients.take(ctx, charge.Caller())
 	if err != nil {
 		charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, txn: client.Begin(opts...), lease: lease, charge: charge}
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, txn: client.Begin(opts...), lease: lease, charge: charge,
+		named: map[rowlock.Table]namedKeys{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.expires, s.reaper = time.Now().Add(lease), time.AfterFunc(lease, s.reap)
@@ -109,7 +111,7 @@ func (s *session) forget(failed bool) {
 	defer s.mu.Unlock()
 	s.reaper.Stop()
 	s.charge.Free()
-	s.savepoints = nil
+	s.savepoints, s.named = nil, nil
 }
 
 func (s *session) release(ctx context.Context) error {

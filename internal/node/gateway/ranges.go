@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"rowlock"
+	"rowlock/internal/core/keyspace"
+)
+
+// The grant of every request repeats the transaction's lowest ranges in its table. So a LockAll of a few kilobytes can make
+// the node keep a thousand copies of 32 KiB. Which ranges there will be is not known beforehand, but each end is a key
+// that the transaction has named in that table, and calls are charged by that.
+const (
+	shownEnds   = 2 * 16
+	endCost     = 160     // the messages and the slices around one
+	endByteCost = 3       // it is kept by the client, converted, and encoded
+	tableCost   = 64      // a namedKeys
+	freeRanges  = 8 << 10 // is included in what a request costs anyway
+)
+
+// namedKeys sums up what a transaction has asked for in one whole table. Sharded tables show no ranges.
+type namedKeys struct {
+	count, bytes, longest int64
+	asking                int64 // requests that are out
+}
+
+func (n namedKeys) with(keys []rowlock.Key) namedKeys {
+	if len(keys) == 0 { // it may be for the whole table
+		keys = []rowlock.Key{keyspace.AllKeys.Lo, keyspace.AllKeys.Hi}
+	}
+	for _, k := range keys {
+		length := int64(min(k.Len(), keyspace.MaxKeyLen))
+		n.count, n.bytes, n.longest = n.count+1, n.bytes+length, max(n.longest, length)
+	}
+	return n
+}
+
+// grantCost bounds the memory of the ranges in one grant. A key can be both ends of a range, in each of the two writing modes.
+func (n namedKeys) grantCost() int64 {
+	ends := min(shownEnds, 4*n.count)
+	return ends*endCost + min(ends*n.longest, 4*n.bytes)*endByteCost
+}
+
+// ask returns what the ranges in the grants of a call may cost. Unless it fails, answered must follow.
+// What the call adds to the grants of others that are out is charged to the transaction, since those have paid already.
+func (s *session) ask(requests []rowlock.Request) (cost int64, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended != nil {
+		return 0, s.ended
+	}
+	for _, r := range requests {
+		if r.Table.IsSharded() {
+			continue
+		}
+		before, known := s.named[r.Table]
+		after := before.with(r.Keys)
+		more := before.asking * (after.grantCost() - before.grantCost())
+		if !known {
+			more = tableCost
+		}
+		if err := s.grow(more); err != nil {
+			return 0, err
+		}
+		s.named[r.Table] = after
+	}
+	return s.countAsking(requests, 1), nil
+}
+
+func (s *session) answered(requests []rowlock.Request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.countAsking(requests, -1)
+}
+
+// countAsking returns what the grants of the requests may cost. s.mu is held.
+func (s *session) countAsking(requests []rowlock.Request, change int64) (cost int64) {
+	for _, r := range requests {
+		if n, known := s.named[r.Table]; known {
+			n.asking += change
+			s.named[r.Table] = n
+			cost += n.grantCost()
+		}
+	}
+	return cost
+}
