@@ -2,6 +2,7 @@ package callers
 
 import (
 	"net"
+	"slices"
 	"time"
 
 	"rowlock/internal/net/transport"
@@ -33,12 +34,58 @@ func (f *Frontend) serveLink(name string, s *stranger, stream net.Conn) {
 	}
 	s.admit()
 	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
-	defer l.account.close("")
-	if err := l.account.own.reserve(links); err != nil {
+	defer l.account.closeLink()
+	if err := l.account.reserveLink(); err != nil {
 		l.Refuse(err.Error())
 		return
 	}
 	f.config.Link(l)
+}
+
+// keepRoomFor outlasts any break that must cost no lock.
+const keepRoomFor = 2 * time.Second
+
+// closeLink closes a link's account. If the link was in use, its room is kept for its caller's next: the connections of a whole
+// fleet can break together, and another caller could take all their room before they are back.
+func (a *account) closeLink() {
+	p, c := a.pool, a.caller
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if unusedFor := p.unused[a]; unusedFor != nil && unusedFor() <= 0 {
+		room := &Charge{account: a}
+		room.set(a.own.bytes, links)
+		c.keptRoom = append(c.keptRoom, room)
+		time.AfterFunc(keepRoomFor, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if i := slices.Index(c.keptRoom, room); i >= 0 {
+				c.giveUpKeptRoom(i)
+				p.forget(c)
+			}
+		})
+	}
+	a.closeLocked("")
+}
+
+// reserveLink takes room that was kept for the caller, if there is any. It cannot gain room in that way.
+func (a *account) reserveLink() error {
+	a.pool.mu.Lock()
+	inherits := len(a.caller.keptRoom) > 0 && a.hangUp != nil
+	if inherits {
+		a.caller.giveUpKeptRoom(0)
+		a.waiting++
+		a.own.set(a.own.bytes, links)
+	}
+	a.pool.mu.Unlock()
+	if inherits {
+		return nil
+	}
+	return a.own.reserve(links)
+}
+
+func (c *caller) giveUpKeptRoom(i int) {
+	c.keptRoom[i].set(0, revocable)
+	c.keptRoom = slices.Delete(c.keptRoom, i, i+1)
 }
 
 // Refuse tells the client why the link is about to be closed.

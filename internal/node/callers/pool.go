@@ -74,6 +74,7 @@ type caller struct {
 	stepsUntil   clock.Time            // when it will have paid for the steps that it has taken
 	suspectUntil clock.Time            // a connection of its has lately been closed with requests stalled
 	forgetting   bool                  // a timer will see whether it can be forgotten
+	keptRoom     []*Charge             // of its links that have lately broken, oldest first
 
 	queue queue           // guarded by the mutex of the pool's turns
 	share transport.Share // of the time in which links are read
@@ -321,7 +322,7 @@ func (a *account) stalled() int { return len(a.charges) - 1 - a.waiting }
 
 // forget drops a caller that has nothing left. One that owes steps, or is suspect, cannot shed that by connecting anew.
 func (p *pool) forget(c *caller) {
-	if len(c.accounts) > 0 || c.sums[transactions] > 0 || c.forgetting || p.callers[c.name] != c {
+	if len(c.accounts)+len(c.keptRoom) > 0 || c.sums[transactions] > 0 || c.forgetting || p.callers[c.name] != c {
 		return
 	}
 	if owes := max(c.stepsUntil, c.suspectUntil).Sub(clock.Now()); owes > 0 {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -86,6 +87,49 @@ func TestOneCallerMayReserveNearlyAllAndOthersStillFindRoom(t *testing.T) {
 	if keepAlive := greedy.request(size / 8); keepAlive == nil || len(b.closed) > 0 {
 		t.Error("a caller that has reserved all that it may has no room for a KeepAlive")
 	}
+}
+
+// A fleet's connections break together, as when a proxy restarts, while another caller wants all the room that it can get.
+func TestTheRoomOfBrokenLinksIsKeptForTheirCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(3000, 3000)
+		connect := func(caller string, most int) (open []*account) {
+			for len(open) < most {
+				l := &Link{account: b.connect(caller, "")}
+				if l.account.reserveLink() != nil {
+					l.account.closeLink()
+					break
+				}
+				l.WhenUnused(func() time.Duration { return 0 })
+				open = append(open, l.account)
+			}
+			return open
+		}
+		breakAll := func(open []*account) {
+			for _, a := range open {
+				a.closeLink()
+			}
+		}
+		fleet, hoard := connect("fleet", 100), connect("hoarder", 1000)
+		breakAll(fleet)
+		time.Sleep(time.Second)
+		hoard = append(hoard, connect("hoarder", 1000)...)
+		if fleet = connect("fleet", 100); len(fleet) != 100 {
+			t.Errorf("%d of 100 links could come back", len(fleet))
+		}
+		breakAll(hoard)
+		if again := connect("hoarder", 1000); len(again) > len(hoard) {
+			t.Errorf("the hoarder went from %d links to %d by breaking them", len(hoard), len(again))
+		} else {
+			breakAll(again)
+		}
+		breakAll(fleet)
+		time.Sleep(keepRoomFor)
+		synctest.Wait()
+		if b.used != 0 {
+			t.Errorf("%d bytes are still kept", b.used)
+		}
+	})
 }
 
 func TestOnlyTheCallerThatHasFilledTheRoomForCallsIsRefused(t *testing.T) {

@@ -1,0 +1,13 @@
+# A caller that hoarded links cost holders their locks when their connections broke
+
+Ids: a15. State: fixed.
+
+**How it showed.** A fleet had a third of a node's room for links. Its connections broke together for 0.16 s, and another caller took the room meanwhile. Of 100 holders, 72 lost their locks.
+
+**Cause.** The room of a link was freed as soon as it closed.
+
+**Fix.** The room of a link that was in use is kept for its caller for 2 s, and that caller's next link takes it. This does not reach a link that dies without a word, which the node takes to be open: its replacement needs room of its own for a moment. A hoarder has to leave enough for that, unless the fleet has about half of all the room.
+
+**Cost.** When the room for links is full, a new caller may wait 2 s longer for that of one who has left.
+
+**Test.** `TestTheRoomOfBrokenLinksIsKeptForTheirCaller` in `internal/node/callers/pool_test.go`.
