@@ -83,17 +83,22 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 }
 
 func init() {
+	var stopped []string
 	cmd := &cobra.Command{
 		Use:   "move-coordinator --addr ADDR FROM TO",
 		Short: "Make another node a coordinator in the place of one",
 		Long: `Make the node at the address TO, which must have joined the cluster, a coordinator in the place of FROM, a name or an address.
 FROM may be running or dead, but a quorum must be alive. Nobody is aborted. If FROM runs, it stays an ordinary node.
 
-A cluster's only coordinator cannot be moved. A new machine at a coordinator's old address needs no command.`,
+A cluster's only coordinator cannot be moved. A new machine at a coordinator's old address needs no command.
+
+If a coordinator was away during the last move, and has not been seen since, the command may refuse: with its folder, former coordinators could
+start a second cluster. Start that node, or name it with --stopped, which is your promise that it will never start from that folder again.`,
 		Args: cobra.ExactArgs(2),
 	}
+	cmd.Flags().StringSliceVar(&stopped, "stopped", nil, "the nodes, by name or address, that missed the last move, and will never start from their folders again")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
-		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1]})
+		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1], Stopped: stopped})
 		if err != nil {
 			return err
 		} else if t.json {

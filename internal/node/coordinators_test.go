@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -213,6 +214,124 @@ func TestAnOldDiskAndAMovedCoordinatorStartNoSecondCluster(t *testing.T) {
 	heal()
 	wantKept()
 	c.wantCoordinators("n0 n1 n3")
+}
+
+// n0 dies, and is moved to n3. n1 is moved to n4, and its folder is emptied. Later n0 is mended, and n2 comes back with an old folder,
+// while these three cannot reach n3 and n4. Only their --join can tell them that this is no power loss.
+func TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5})
+	goBack := c.copyDisk(2)
+	c.kill(0)
+	c.move(1, 0, 3)
+	c.move(2, 1, 4)
+	c.wantCoordinators("n2 n3 n4")
+	c.command("table", "--addr", c.addr(3), "7", "--budget", "70")
+	held, _ := c.hold(c.dialVia(3, 4), rowlock.Table(c.find(func(n api.NodeStatus) bool { return n.Name == "n3" }).Shards[0]))
+
+	heal := network.apart([]int{0, 1, 2}, []int{3, 4})
+	c.kill(1, 2)
+	c.empty(1)
+	goBack()
+	c.start(0, 1, 2)
+	c.waitsFor(0, "which --join names", 0, 1, 2)
+	heal()
+	c.wantCoordinators("n2 n3 n4")
+	c.wantBudget(0, "7", 70)
+	c.must(held.Validate(t.Context()))
+}
+
+// No --join names the newcomers, so nothing would keep n0, an emptied n1 and an old disk of n2's from starting.
+func TestASecondMoveWaitsForACoordinatorThatMissedTheFirst(t *testing.T) {
+	suite.Long(t)
+	for name, wayOut := range map[string]func(cluster) (flags []string){
+		"until it has heard": func(c cluster) []string { c.start(0); c.status(); return nil },
+		"or is given up":     func(cluster) []string { return []string{"--stopped", "n0"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Wrap: joinOnly(3)})
+			c.kill(0)
+			c.move(1, 0, 3)
+			// The cluster remembers through a full stop.
+			c.kill(1, 2, 3, 4)
+			c.start(1, 2, 3, 4)
+			c.status()
+			second := "move-coordinator --addr " + c.addr(2) + " n1 " + c.addr(4)
+			localtest.WantMistake(t, second, "is not known to have heard of the last move")
+			c.command(append(strings.Fields(second), wayOut(c)...)...)
+			c.wantCoordinators("n2 n3 n4")
+		})
+	}
+}
+
+// startFormerCoordinators moves that many coordinators. It then starts the first three nodes behind a partition, with their folders
+// from before, and with no seed but one another. The key that is held is in the real cluster.
+func startFormerCoordinators(t *testing.T, moves int) (c cluster, held *rowlock.Txn, table rowlock.Table, heal func()) {
+	c, network := startBehindProxies(t, local.Config{Nodes: 3 + moves, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+	for i := range moves {
+		c.move(2, i, 3+i)
+		c.status()
+	}
+	c.setBudget("7", 70)
+	table = rowlock.Table(c.awaitEven().Nodes[3].Shards[0])
+	held, _ = c.hold(c.dialVia(3), table)
+	heal = network.apart(everyNode(3), everyNode(3 + moves)[3:])
+	c.kill(0, 1, 2)
+	for _, restore := range goBack {
+		restore()
+	}
+	c.start(0, 1, 2)
+	return c, held, table, heal
+}
+
+// The second cluster has the higher generation. After one move the real one has lost its quorum, and after three they share no node.
+func TestASecondClusterGivesWayOnceItMeetsTheRealOne(t *testing.T) {
+	suite.Long(t)
+	for moves, want := range map[int]string{1: "n1 n2 n3", 2: "n2 n3 n4", 3: "n3 n4 n5"} {
+		t.Run(itoa(moves), func(t *testing.T) {
+			t.Parallel()
+			c, _, table, heal := startFormerCoordinators(t, moves)
+			second, fence := c.hold(c.dialVia(0), table)
+			if moves == 2 {
+				c.kill(4) // it asks its seeds as it starts, and they are the second cluster
+				heal()
+				c.start(4)
+			} else {
+				heal()
+			}
+			c.eventually("the second cluster has given way", func() bool {
+				return second.Err() != nil && !slices.ContainsFunc(everyNode(3), func(i int) bool { return !c.logged(i, "gives way") })
+			})
+			c.wantCoordinators(want)
+			for via := range c.Nodes() {
+				c.wantBudget(via, "7", 70)
+			}
+			c.eventually("fences are above the second cluster's", func() bool {
+				txn, next := c.hold(c.dialVia(0), table+6)
+				txn.Release(t.Context())
+				return next > fence
+			})
+		})
+	}
+}
+
+func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c, held, table, _ := startFormerCoordinators(t, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if client, err := rowlock.Dial(ctx, []string{c.addr(0)}); err == nil {
+			defer client.Close()
+			if _, err := client.Begin().Lock(ctx, table, rowlock.Exclusive, rowlock.Int(1)); err == nil && held.Validate(ctx) == nil {
+				t.Fatal("the key is held twice")
+			}
+		}
+	}
 }
 
 func TestTwoBadDisksAndAPartitionStartNoSecondCluster(t *testing.T) {

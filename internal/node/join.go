@@ -24,6 +24,8 @@ const searchEvery = 400 * time.Millisecond
 
 var errNewGroup = errors.New("the coordinators have started etcd afresh")
 
+var errOutranked = errors.New("its raft group did not know that the coordinators have been moved, and may have been a second cluster")
+
 // discover returns once the node belongs to a cluster.
 func (n *node) discover(ctx context.Context) error {
 	if n.id() == "" && n.cfg.founds() {
@@ -181,15 +183,23 @@ func (n *node) member() record.Member {
 // endOnNewGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
 func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
 	for clock.Sleep(ctx, searchEvery) == nil {
+		if cluster, m := n.lastMap(); m != nil && cluster.Group == joined.Group {
+			if disk := n.supervisor.Disk(); disk.Cluster.Group != joined.Group && disk.Disowns(m.Checkpoint(cluster)) {
+				end(errOutranked)
+			}
+		}
 		if n.hasQuorum() {
 			continue
 		}
 		read, cancel := context.WithTimeout(ctx, placement.CallLimit)
 		live, err := placement.ReadCluster(read, n.store, joined.ID)
-		cancel()
 		if err == nil && live.Group != joined.Group {
-			end(errNewGroup)
+			// A group of former coordinators succeeds nothing.
+			if c, err := placement.ReadCheckpoint(read, n.store, joined.ID); err == nil && c.Cluster.Group != joined.Group && !n.supervisor.Disk().Disowns(c) {
+				end(errNewGroup)
+			}
 		}
+		cancel()
 	}
 }
 

@@ -124,7 +124,7 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
 		Draining: n.draining, Backup: n.readBackup, Map: n.lastMap}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
-		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Log: n.log})
+		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
 	n.epochs.sawOnDisk(disk.Checkpoint)
 	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
@@ -168,6 +168,7 @@ func (n *node) run(ctx context.Context) error {
 	if !n.cfg.external() {
 		n.tasks.Go(func() { n.rediscover(ctx) })
 		n.tasks.Go(func() { n.greeter.CallCoordinators(ctx, n.hearsEtcd) })
+		n.tasks.Go(func() { n.greeter.WatchForSecondCluster(ctx) })
 	}
 	cluster, err := n.connect(ctx)
 	if err != nil {

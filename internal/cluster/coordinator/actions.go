@@ -156,7 +156,7 @@ func (sv *Supervisor) announceAgain(m *member) error {
 }
 
 // finishMove is the incoming coordinator's last step, once it votes.
-func (sv *Supervisor) finishMove(ctx context.Context) error {
+func (sv *Supervisor) finishMove(ctx context.Context, answers []membership.State) error {
 	c, err := sv.confirm(ctx, sv.Disk().Coordinators)
 	if err != nil || !c.Coordinators.Moving() {
 		return err
@@ -174,7 +174,7 @@ func (sv *Supervisor) finishMove(ctx context.Context) error {
 	if voters := slices.DeleteFunc(members, func(m store.Member) bool { return m.Learner }); len(voters) < 2 {
 		return errors.New("the move waits for a second voter")
 	}
-	if err := placement.ChangeCoordinators(ctx, group, list, list.Finish()); err != nil {
+	if err := placement.FinishMove(ctx, group, list, membership.AfterMove(c, answers)); err != nil {
 		return err
 	}
 	_, err = sv.Refresh(ctx)

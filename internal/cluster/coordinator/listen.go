@@ -20,7 +20,10 @@ const (
 )
 
 // A canvass is one call of Config.Canvass that began when the coordinator had been without a quorum for listenFor.
-type canvass struct{ attempt string }
+type canvass struct {
+	attempt string
+	unheard []string
+}
 
 // listen canvasses for as long as this node is a coordinator that does not serve.
 func (sv *Supervisor) listen(ctx context.Context) {
@@ -33,7 +36,6 @@ func (sv *Supervisor) listen(ctx context.Context) {
 		if began.Sub(served) < listenFor {
 			continue // the callers are remembered, and most waits are over sooner
 		}
-		sv.cfg.Canvass(ctx)
-		sv.listened.Store(&canvass{attempt: self.Attempt})
+		sv.listened.Store(&canvass{self.Attempt, sv.cfg.Canvass(ctx)})
 	}
 }

@@ -49,7 +49,7 @@ func (s State) Settled() bool {
 	if !record.Among(list.All(), s.Node.Addr) {
 		return s.Phase == Idle
 	}
-	return s.Serves() && list.Move.To.Addr != s.Node.Addr
+	return s.Serves() && !s.Outranked && list.Move.To.Addr != s.Node.Addr
 }
 
 // Decide says what a node does next. The answers are other nodes' states, each at some time since its last decision.
@@ -61,12 +61,14 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 	states := []State{self}
 	for _, s := range answers {
 		if s.Disk.Cluster.ID == self.Disk.Cluster.ID && s.Node.Addr != self.Node.Addr {
-			states, self.Disk = append(states, s), self.Disk.Learn(s.Disk.Checkpoint)
+			states, self = append(states, s), self.Learn(s.Disk.Checkpoint)
 		}
 	}
 	switch named := record.Among(self.Disk.Coordinators.All(), self.Node.Addr); {
 	case !named && self.Phase == Idle:
 		return Decision{Action: Rest}
+	case self.Outranked:
+		return because(Stop, "the coordinators have been moved, and its raft group did not know")
 	case !named:
 		return because(Stop, "it is no longer a coordinator")
 	case self.Phase == Idle:
@@ -96,7 +98,7 @@ func whileIdle(self State, states []State) Decision {
 		}
 	}
 	for _, s := range states {
-		if s.Phase == Accepted && slices.Contains(s.Plan.Parties, self.Party()) {
+		if s.Phase == Accepted && slices.Contains(s.Plan.Parties, self.Party()) && !self.Disk.Disowns(s.Plan.From) {
 			return Decision{Action: Accept, Plan: s.Plan}
 		}
 	}
@@ -115,8 +117,7 @@ func whileIdle(self State, states []State) Decision {
 // moveIsSaved is rule 6.
 func moveIsSaved(c record.Checkpoint, states []State) bool {
 	list := c.Coordinators
-	old := slices.DeleteFunc(list.All(), func(n record.Node) bool { return n == list.Move.To })
-	return count(old, states, func(s State) bool {
+	return count(list.Before(), states, func(s State) bool {
 		return s.Disk.Cluster.Generation == c.Cluster.Generation && s.Disk.Coordinators.Version >= list.Version
 	}) >= list.Majority()
 }
@@ -125,7 +126,7 @@ func awaitMove(self State) Decision {
 	return because(Wait, "it takes the place of %s once a majority of the old coordinators have saved that", self.Disk.Coordinators.Move.From.Name)
 }
 
-// plan is rules 2, 4 and 8. The first party makes the plan, so that there is as a rule only one.
+// plan is rules 2, 4, 8 and 10. The first party makes the plan, so that there is as a rule only one.
 func plan(self State, states []State) Decision {
 	list, p := self.Disk.Coordinators, &Plan{From: self.Disk.Checkpoint}
 	var parties []State
@@ -144,7 +145,7 @@ func plan(self State, states []State) Decision {
 		p.Generation = max(p.Generation, s.Disk.Promised+1, p.From.Cluster.Generation+1)
 		p.From.Epoch = max(p.From.Epoch, s.Disk.Epoch)
 	}
-	switch {
+	switch unheard := unheardSeeds(list, parties); {
 	case len(missing) > mayOmit(list):
 		return awaitSilent(list, states, missing)
 	case count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
@@ -152,6 +153,10 @@ func plan(self State, states []State) Decision {
 			"start them with their own folders, or run \"rowlock recover\"", strings.Join(empty, ", "))
 	case slices.ContainsFunc(parties, func(s State) bool { return s.Listening }):
 		return because(Wait, "the coordinators are about to start etcd afresh, once any node that knows better has had the time to say so")
+	case len(parties)-len(empty) < len(list.All())-mayOmit(list) && len(unheard) > 0:
+		return because(Wait, "waiting for %s, which --join names: the folder of %s is empty, so it cannot know whether the coordinators have been moved. "+
+			"Start or reach those nodes, or take them out of --join, or if the cluster serves nowhere else, run \"rowlock recover\"",
+			strings.Join(unheard, ", "), strings.Join(empty, ", "))
 	case parties[0].Node.Addr != self.Node.Addr:
 		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))
 	}
@@ -160,6 +165,15 @@ func plan(self State, states []State) Decision {
 		p.Floor = p.From.Epoch
 	}
 	return Decision{Action: Accept, Plan: p}
+}
+
+// unheardSeeds lists the addresses that an operator has given the parties, that are not on their list, and that have not answered.
+func unheardSeeds(list record.Coordinators, parties []State) (addrs []string) {
+	for _, s := range parties {
+		addrs = append(addrs, s.Unheard...)
+	}
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return record.Among(list.All(), addr) })
+	return slices.Compact(slices.Sorted(slices.Values(addrs)))
 }
 
 // mayOmit is how many coordinators a plan may leave out: what is left over by one more than a majority.

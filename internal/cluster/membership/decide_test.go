@@ -161,6 +161,44 @@ func TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove(t *testing.T) {
 	}
 }
 
+// b stays, but was away while d took c's place. If c is emptied and a's disk goes back, b's is the second of three that know of no move.
+func TestAMoveWaitsForEveryCoordinatorThatMissedTheLast(t *testing.T) {
+	for missed, name := range []string{"a", "b", "c"} {
+		states, before := moving(t)
+		c := states[3].Disk.Checkpoint
+		states[missed].Disk.Checkpoint = before
+		c.Moved, c.Coordinators = AfterMove(c, states), c.Coordinators.Finish()
+		next, _ := c.Coordinators.Begin("b", record.Node{Name: "e", Addr: "e"})
+		if err := CheckMove(c, next, states, nil); err == nil || !strings.HasPrefix(err.Error(), name+" is not known") {
+			t.Errorf("%s has missed the last move: got %v", name, err)
+		}
+		if err := CheckMove(c, next, states, []string{name}); err != nil {
+			t.Errorf("%s has been given up: got %v", name, err)
+		}
+		states[missed].Disk.Checkpoint = c
+		if err := CheckMove(c, next, states, nil); err != nil {
+			t.Errorf("%s has caught up: got %v", name, err)
+		}
+	}
+}
+
+// It is still named, and its group has a leader and the higher generation.
+func TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed(t *testing.T) {
+	states, before := moving(t)
+	moved := states[0].Disk.Checkpoint
+	moved.Coordinators = moved.Coordinators.Finish()
+	for group, want := range map[string]Action{"last": Rest, "second": Stop} {
+		s := states[0].Join(group).Vote()
+		s.Disk.Checkpoint, s.HasLeader = before, true
+		if s.Disk.Cluster.Group = group; group == "second" {
+			s.Disk.Cluster.Generation++
+		}
+		if d := Decide(s.Learn(moved), nil, 0); d.Action != want {
+			t.Errorf("in the group %q: got %+v, want %v", group, d, want)
+		}
+	}
+}
+
 // Every lock goes with the group, so an election that takes long is no reason to give it up.
 func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 	for restarted, want := range []Action{Wait, Wait, Stop} {

@@ -31,6 +31,11 @@
 //  7. A cluster's only coordinator is never moved. It starts alone, and no disk of its own could tell it that it had been.
 //  8. No plan is made until each party has listened for a while, and learnt from every node in reach that knows better.
 //     The proofs below do not need that. It is for when more disks are bad than they allow.
+//  9. A move begins only once every coordinator from before the last move has saved that one, or an operator has promised that its
+//     folder will never be used again. Neither is needed if each coordinator that stays has all of the new list in its --join.
+//  10. A plan that needs an empty folder to make up its parties waits until every seed that is not on its list has answered.
+//  11. A checkpoint that shows a finished move outranks any whose list is from before that move, whatever their generations.
+//     A disk never goes back over such a move, and a member stops once it learns of one that its group has missed.
 //
 // # There is one group at a time
 //
@@ -44,6 +49,19 @@
 // None of that reads a disk, except for the list of coordinators. Until a coordinator is moved, it holds however many disks are
 // old or empty. After a move, the parties of a plan by the old list include two of rule 6's majority, so with one bad disk
 // one of them knows better. It assumes that one process at a time has an address.
+//
+// A replaced coordinator's folder may also be emptied, and an empty folder cannot know that its address is no longer on the list.
+// So take one old disk, and any number of emptied former coordinators. One move after a list, the parties of a plan by that list still
+// leave too few others for a quorum. Two moves after it, by rule 9, each disk of that list has saved a later one or is empty, so only
+// the old one can follow it, and rule 2 needs a majority. If rule 9 was waived, a party has a present coordinator among its seeds.
+// That one either answers, and knows better, or by rule 10 no empty folder counts, and then the argument for one bad disk holds.
+//
+// # A second group gives way
+//
+// Two old disks from before two moves, out of reach of all that knows better, see just what they would after a power loss on the day
+// of the copies. They must start then, so they start now. Their group can have the higher generation, but its list is from before a
+// finished move. By rule 6 that never holds for a later group of the same history. So rule 11 ends that group once it meets the real
+// one, and never ends the real one. The exception is an operator who has made as many moves in the second, or has recovered it.
 //
 // "rowlock recover" changes the list too. The coordinators that answer it take the new ID, and if there is only one, it stays
 // the only one. For those that do not answer, an operator promises that their folders will never be used again.

@@ -50,6 +50,7 @@ type group struct {
 type machine struct {
 	State
 	up, started bool // its process, and its member
+	away        bool // until the former coordinators return
 	frozenUntil time.Duration
 	since       time.Duration
 	next        func() // what its supervisor does next; nil between decisions
@@ -68,6 +69,7 @@ type world struct {
 	cuts     map[[2]*machine]time.Duration // until when the first cannot hear the second
 	late     []func()                      // messages on their way
 	attempts int
+	former   *former // only in the schedules of former_test.go
 
 	opened  uint64 // no epoch above this has been used
 	setting int    // the latest that was acknowledged
@@ -142,10 +144,13 @@ func (w *world) step() {
 		w.late = slices.Delete(w.late, i, i+1)
 		deliver()
 	case !w.awake(m):
+	case dice == 1 && w.former.hasReturned():
 	case dice == 1:
 		w.write(m)
 	case dice == 2:
 		w.hearsay(m, pick(w, w.machines))
+	case dice == 3 && w.former != nil:
+		w.canvass(m)
 	case dice < 6:
 		w.followEtcd(m)
 	case m.next != nil:
@@ -155,18 +160,22 @@ func (w *world) step() {
 	case !m.Settled():
 		w.survey(m, w.others(m), nil)
 	}
-	var able []string
-	for _, g := range w.groups {
-		if w.quorum(g, func(*machine) bool { return true }) {
-			able = append(able, g.name)
-		}
-	}
-	if len(able) > 1 {
+	if able := w.able(); len(able) > 1 && !w.former.looksLikeAPowerLoss() {
 		w.fail("two groups can commit: %v", able)
 	}
 }
 
-func (w *world) awake(m *machine) bool { return m.up && m.frozenUntil <= w.now }
+// able names the groups that can commit.
+func (w *world) able() (names []string) {
+	for _, g := range w.groups {
+		if w.quorum(g, func(*machine) bool { return true }) {
+			names = append(names, g.name)
+		}
+	}
+	return names
+}
+
+func (w *world) awake(m *machine) bool { return m.up && !m.away && m.frozenUntil <= w.now }
 
 func (w *world) hears(m, other *machine) bool {
 	return w.awake(other) && w.cuts[[2]*machine{m, other}] <= w.now
@@ -192,7 +201,7 @@ func (w *world) reaches(m *machine, g *group) bool {
 // live returns the filled group whose quorum m reaches, or nil.
 func (w *world) live(m *machine) *group {
 	for _, g := range w.groups {
-		if g.holds.Cluster.ID != "" && w.reaches(m, g) {
+		if g.holds.Cluster.ID != "" && w.reaches(m, g) && (w.former == nil || w.finds(m, g)) {
 			return g
 		}
 	}
@@ -223,12 +232,13 @@ func (w *world) boot(m *machine) {
 func (w *world) stop(m *machine) {
 	w.attempts++
 	m.State, m.started, m.next, m.since = m.Stop(strconv.Itoa(w.attempts)), false, nil, w.now
+	m.Listening = w.former != nil
 }
 
 // followEtcd brings a member's view up to date, or the node's disk.
 func (w *world) followEtcd(m *machine) {
 	if g := w.live(m); g != nil && m.Disk.Cluster.ID != "" && w.IntN(4) == 0 {
-		m.Disk = m.Disk.Learn(g.holds)
+		m.State = m.Learn(g.holds)
 	}
 	if !m.started {
 		return
@@ -253,7 +263,7 @@ func (w *world) followEtcd(m *machine) {
 
 func (w *world) hearsay(m, other *machine) {
 	if w.hears(m, other) && other.Disk.Cluster.ID != "" && (m.Disk.Cluster.ID == "" || w.live(m) == nil) {
-		m.Disk = m.Disk.Learn(other.Disk.Checkpoint)
+		m.State = m.Learn(other.Disk.Checkpoint)
 	}
 }
 
@@ -265,6 +275,16 @@ func (w *world) others(m *machine) (others []*machine) {
 	}
 	w.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return others
+}
+
+// answers returns the states of the machines that m hears.
+func (w *world) answers(m *machine) (states []State) {
+	for _, other := range w.machines {
+		if w.hears(m, other) {
+			states = append(states, other.State)
+		}
+	}
+	return states
 }
 
 // survey gathers the answers at different times, and then decides.
@@ -280,7 +300,7 @@ func (w *world) survey(m *machine, left []*machine, answers []State) {
 		}
 	}
 	for _, s := range answers {
-		m.Disk = m.Disk.Learn(s.Disk.Checkpoint)
+		m.State = m.Learn(s.Disk.Checkpoint)
 	}
 	w.act(m, Decide(m.State, answers, w.now-m.since))
 }
@@ -389,7 +409,7 @@ func (w *world) fill(g *group, first record.Checkpoint) {
 	w.trace("%v %s is filled: voters %v, generation %d, floor %d", w.now, g.name, g.voters, first.Cluster.Generation, first.Cluster.Floor)
 	g.holds = first
 	switch {
-	case w.anyDisks:
+	case w.anyDisks, w.former.hasReturned():
 	case first.Cluster.Floor < w.opened:
 		w.fail("fences fall: epochs up to %d were used, and %s starts above %d", w.opened, g.name, first.Cluster.Floor)
 	case first.Tables["1"].Budget < w.setting:
@@ -406,7 +426,7 @@ func (w *world) finishMove(m *machine) {
 	list := g.holds.Coordinators
 	w.remove(m, g, list.Move.From.Peer, func() {
 		if w.reaches(m, g) && len(g.voters) >= min(w.size, 2) && g.holds.Coordinators.Version == list.Version {
-			g.holds.Coordinators = list.Finish()
+			g.holds.Moved, g.holds.Coordinators = AfterMove(g.holds, w.answers(m)), list.Finish()
 			g.holds.Revision++
 			w.moves++
 		}
@@ -470,15 +490,20 @@ func (w *world) fault() {
 		w.powerCut()
 	case dice < 17:
 		w.now += time.Duration(w.IntN(12)) * time.Second // for every time limit
+	case w.former != nil: // its operator makes the moves
 	default:
 		if g := w.live(m); g != nil && (!w.anyDisks || w.size == 1) {
 			if next, err := g.holds.Coordinators.Begin(pick(w, w.machines).Node.Addr, m.Node); err == nil {
-				w.trace("%v move %s to %s", w.now, next.Move.From.Name, m.Node.Name)
-				g.holds.Coordinators = next
-				g.holds.Revision++
+				w.begin(g, next)
 			}
 		}
 	}
+}
+
+func (w *world) begin(g *group, next record.Coordinators) {
+	w.trace("%v move %s to %s", w.now, next.Move.From.Name, next.Move.To.Name)
+	g.holds.Coordinators = next
+	g.holds.Revision++
 }
 
 func (w *world) powerCut() {
@@ -508,7 +533,7 @@ func (w *world) crash(m *machine) {
 	w.stop(m)
 	m.up, m.copies = false, append(m.copies, m.Disk)
 	anotherIsBad := slices.ContainsFunc(w.machines, func(o *machine) bool { return o != m && o.bad() })
-	if w.IntN(2) == 0 && (w.anyDisks || w.size > 1 && !anotherIsBad) {
+	if w.IntN(2) == 0 && w.former == nil && (w.anyDisks || w.size > 1 && !anotherIsBad) {
 		if !m.bad() {
 			m.lost = new(m.Disk)
 		}

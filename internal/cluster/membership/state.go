@@ -13,6 +13,8 @@ type Disk struct {
 	// CaughtUp means that the folder has at some time been a coordinator's, and held all that was saved.
 	// Without it the checkpoint may lack a saved change, and the folder counts as empty.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// SavedList is the highest record.Coordinators.SavedVersion of its earlier checkpoints, which the present one may not show.
+	SavedList int `json:"saved_list,omitempty"`
 }
 
 // Learn takes in a checkpoint from any source. It ignores one of another cluster, unless that has replaced its own.
@@ -20,7 +22,7 @@ func (d Disk) Learn(c record.Checkpoint) Disk {
 	switch own := d.Cluster.ID; {
 	case own == "" || c.Cluster.Replaces(own):
 		return Disk{Checkpoint: c}
-	case own == c.Cluster.ID && c.After(d.Checkpoint):
+	case own == c.Cluster.ID && (c.After(d.Checkpoint) || d.missedMove(c)):
 		return d.Overwrite(c)
 	case own == c.Cluster.ID:
 		d.Epoch = max(d.Epoch, c.Epoch) // once disks have gone back, the latest checkpoint need not have the highest epoch
@@ -31,12 +33,33 @@ func (d Disk) Learn(c record.Checkpoint) Disk {
 // Lacks reports whether the disk has anything to learn from c. It does not look at c's tables.
 func (d Disk) Lacks(c record.Checkpoint) bool {
 	next := d.Learn(c)
-	return next.Cluster.ID != d.Cluster.ID || next.After(d.Checkpoint) || next.Epoch > d.Epoch
+	return next.Cluster.ID != d.Cluster.ID || next.Compare(d.Checkpoint) != 0 || next.Epoch > d.Epoch
 }
 
-// Overwrite takes in a checkpoint of its own cluster even if it seems older, and forgets no epoch and no generation.
+func (d Disk) savedList() int { return max(d.SavedList, d.Coordinators.SavedVersion()) }
+
+// missedMove reports whether c knows of a finished move that the disk has not seen begin.
+func (d Disk) missedMove(c record.Checkpoint) bool {
+	return c.Coordinators.SavedVersion() > d.Coordinators.Version
+}
+
+// GivesWayTo reports whether, by rule 11, c shows that the disk's raft group is not to go on, whatever its generation.
+func (d Disk) GivesWayTo(c record.Checkpoint) bool {
+	return c.Cluster.ID == d.Cluster.ID && c.Cluster.Group != d.Cluster.Group && d.missedMove(c)
+}
+
+// Disowns reports whether c is from before a move that the disk knows to have finished (rule 11).
+func (d Disk) Disowns(c record.Checkpoint) bool {
+	return c.Cluster.ID == d.Cluster.ID && c.Coordinators.Version < d.savedList()
+}
+
+// Overwrite takes in a checkpoint of its own cluster even if it seems older, and forgets no epoch, no generation and no finished move.
 func (d Disk) Overwrite(c record.Checkpoint) Disk {
-	c.Epoch = max(c.Epoch, d.Epoch)
+	d.Epoch = max(c.Epoch, d.Epoch)
+	if d.Disowns(c) {
+		return d
+	}
+	c.Epoch, d.SavedList = d.Epoch, d.savedList()
 	d.Promised, d.Checkpoint = max(d.Promised, d.Cluster.Generation), c
 	return d
 }
@@ -93,6 +116,12 @@ type State struct {
 
 	// Listening means that it is idle, and that a node which knows better may not have had the time to tell it (rule 8).
 	Listening bool `json:"listening,omitempty"`
+	// Unheard are the seeds that did not answer it when it last listened (rule 10).
+	Unheard []string `json:"unheard,omitempty"`
+	// Seeds are from its --join.
+	Seeds []string `json:"seeds,omitempty"`
+	// Outranked means that this attempt's group or plan must give way (rule 11).
+	Outranked bool `json:"outranked,omitempty"`
 
 	// These are its member's view, which may lag.
 	Voters    []Party `json:"voters,omitempty"`
@@ -124,9 +153,18 @@ func (s State) Init(c record.Checkpoint) (State, bool) {
 	return s, true
 }
 
+// Learn is Disk.Learn, and notes what that means for the attempt.
+func (s State) Learn(c record.Checkpoint) State {
+	if s.Phase != Idle && s.Group != c.Cluster.Group && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.missedMove(c) {
+		s.Outranked = true
+	}
+	s.Disk = s.Disk.Learn(c)
+	return s
+}
+
 // Stop begins a new attempt. The member, if any, must have stopped.
 func (s State) Stop(attempt string) State {
-	return State{Node: s.Node, Disk: s.Disk, New: s.New, Attempt: attempt, Phase: Idle}
+	return State{Node: s.Node, Seeds: s.Seeds, Disk: s.Disk, New: s.New, Attempt: attempt, Phase: Idle}
 }
 
 // Accept binds this attempt to a plan.

@@ -22,7 +22,7 @@ func Found(ctx context.Context, s *store.Store, c record.Checkpoint) error {
 	}
 	// The cluster's own record comes last, so nobody joins before the tables are there.
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
-		put(coordinatorsKey, c.Coordinators), clientv3.OpPut(versionKey, "")}
+		put(coordinatorsKey, c.Coordinators), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
 	for _, batch := range append(slices.Collect(slices.Chunk(writes, batchSize)), last) {
 		if _, err := s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, 0)}, batch); err != nil {
 			return err
@@ -61,8 +61,17 @@ func ReadCheckpoint(ctx context.Context, s *store.Store, id string) (record.Chec
 
 // ChangeCoordinators replaces the list of coordinators, if it is still old. The outcome is learnt by reading.
 func ChangeCoordinators(ctx context.Context, s *store.Store, old, next record.Coordinators) error {
+	return changeCoordinators(ctx, s, old, put(coordinatorsKey, next))
+}
+
+// FinishMove is ChangeCoordinators for the end of a move.
+func FinishMove(ctx context.Context, s *store.Store, old record.Coordinators, moved record.Moved) error {
+	return changeCoordinators(ctx, s, old, put(coordinatorsKey, old.Finish()), put(movedKey, moved))
+}
+
+func changeCoordinators(ctx context.Context, s *store.Store, old record.Coordinators, writes ...clientv3.Op) error {
 	same := clientv3.Compare(clientv3.Value(coordinatorsKey), "=", string(put(coordinatorsKey, old).ValueBytes()))
-	_, err := s.Txn(ctx, []clientv3.Cmp{same}, []clientv3.Op{put(coordinatorsKey, next), clientv3.OpPut(versionKey, "")})
+	_, err := s.Txn(ctx, []clientv3.Cmp{same}, append(writes, clientv3.OpPut(versionKey, "")))
 	return err
 }
 

@@ -17,6 +17,7 @@ const (
 	shardPrefix     = mapPrefix + "shards/"
 	tablePrefix     = mapPrefix + "tables/"
 	coordinatorsKey = mapPrefix + "coordinators"
+	movedKey        = mapPrefix + "moved"
 	chosenKey       = mapPrefix + "grantors"
 	versionKey      = mapPrefix + "version"
 )

@@ -25,6 +25,7 @@ type Map struct {
 	Shards       []record.Shard
 	Tables       record.Tables
 	Coordinators record.Coordinators
+	Moved        record.Moved
 	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
 }
 
@@ -40,7 +41,8 @@ func (m *Map) HighestEpoch() (highest uint64) {
 func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
 	// The margin counts only once it has been used, or a group that kept failing to start would use up all epochs.
 	before := c.Floor - min(c.Floor, record.EpochMargin)
-	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Epoch: max(m.HighestEpoch(), before), Tables: m.Tables}
+	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Moved: m.Moved,
+		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables}
 }
 
 // Owned lists the shards of the incarnation with the given ID.
@@ -175,6 +177,8 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 			tables[table] = decode(kv, record.Settings{})
 		} else if key == coordinatorsKey {
 			m.Coordinators = decode(kv, record.Coordinators{})
+		} else if key == movedKey {
+			m.Moved = decode(kv, record.Moved{})
 		} else if key == chosenKey {
 			m.Chosen = decode(kv, record.Coordinators{})
 		}

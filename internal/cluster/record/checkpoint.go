@@ -15,6 +15,7 @@ type Checkpoint struct {
 	Cluster      Cluster      `json:"cluster"`
 	Revision     int64        `json:"revision"` // in the raft group of Cluster.Generation
 	Coordinators Coordinators `json:"coordinators"`
+	Moved        Moved        `json:"moved,omitzero"`
 	Epoch        uint64       `json:"epoch"` // the highest of any shard
 	Tables       Tables       `json:"tables,omitempty"`
 }

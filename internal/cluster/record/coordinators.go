@@ -68,6 +68,11 @@ func (c Coordinators) All() []Node {
 	return c.Nodes
 }
 
+// Before lists the coordinators as they were before the move that is under way, if any.
+func (c Coordinators) Before() []Node {
+	return slices.DeleteFunc(slices.Clone(c.All()), func(n Node) bool { return c.Moving() && n == c.Move.To })
+}
+
 // Majority is how many coordinators make a quorum.
 func (c Coordinators) Majority() int { return len(c.Nodes)/2 + 1 }
 
@@ -94,4 +99,28 @@ func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
 // Finish returns the list as it is once the move is over, or once it is settled.
 func (c Coordinators) Finish() Coordinators {
 	return Coordinators{Version: c.Version + 1, Nodes: c.Nodes}
+}
+
+// SavedVersion is that of the latest list which c shows a majority to have saved: a move is finished only once its beginning is.
+// So no later checkpoint of the same history has a list from before that.
+func (c Coordinators) SavedVersion() int {
+	if c.Moving() {
+		return c.Version - 2
+	}
+	return c.Version - 1
+}
+
+// Moved is what finished moves have left behind. It is kept apart from the list, which release 0.1.0 must be able to write back unchanged.
+type Moved struct {
+	From    []string `json:"from,omitempty"`    // the addresses of the last few coordinators that were replaced
+	Unaware []Node   `json:"unaware,omitempty"` // the coordinators from before the last move that were not known to have saved it
+}
+
+// maxMovedFrom is twice the most coordinators that a cluster has. Each address is called for ever, every few seconds.
+const maxMovedFrom = 10
+
+// Next returns what there is once another move has finished.
+func (m Moved) Next(move Move, unaware []Node) Moved {
+	from := append(slices.Clone(m.From), move.From.Addr)
+	return Moved{From: from[max(len(from)-maxMovedFrom, 0):], Unaware: unaware}
 }

@@ -142,6 +142,8 @@ func (c Client) Recover(ctx context.Context, addr string, r Recover) (Founded, e
 type MoveCoordinator struct {
 	From string `json:"from"` // a name or an address
 	To   string `json:"to"`   // the address of a node that has joined
+	// Stopped are nodes that may not have heard of the last move, by name or address, and will never start from their folders again.
+	Stopped []string `json:"stopped,omitempty"`
 }
 
 // MoveCoordinator returns the new list of coordinators, once the move is over.

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
@@ -221,6 +222,9 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator,
 			return list, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
 		default:
 			next, err := list.Begin(r.From, to)
+			if err == nil {
+				err = c.checkMove(ctx, m.Checkpoint(in.Cluster()), next, r.Stopped)
+			}
 			if err != nil {
 				return list, api.Invalid(err)
 			}
@@ -232,4 +236,18 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator,
 			return m.Coordinators, err
 		}
 	}
+}
+
+// checkMove asks the nodes that membership.CheckMove needs to hear, if there are any.
+func (c Commands) checkMove(ctx context.Context, now record.Checkpoint, next record.Coordinators, stopped []string) error {
+	if len(now.Moved.Unaware) == 0 {
+		return nil
+	}
+	var states []membership.State
+	for a := range c.Ask(ctx, record.Addrs(slices.Concat(now.Moved.Unaware, next.Nodes))) {
+		if a.Err == nil {
+			states = append(states, a.State)
+		}
+	}
+	return membership.CheckMove(now, next, states, stopped)
 }

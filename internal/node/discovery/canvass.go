@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 )
@@ -51,22 +53,36 @@ func (g *Greeter) noteCaller(from api.Greeting) {
 	}
 }
 
-// compare tells the nodes at addrs how far this one has got, and notes those that are further.
-func (g *Greeter) compare(ctx context.Context, addrs []string) {
+// compare tells the nodes at addrs how far this one has got, and notes those that are further. It returns what each has said.
+func (g *Greeter) compare(ctx context.Context, addrs []string) map[string]record.Checkpoint {
+	said := map[string]record.Checkpoint{}
 	own, _ := g.Hello(ctx, api.Greeting{})
 	for a := range g.ask(ctx, addrs, new(brief(own).Disk.Checkpoint)) {
-		if a.Err == nil && a.Node.Addr != g.Self.Addr {
-			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(brief(a.Hello).Disk.Checkpoint)})
+		if a.Err == nil {
+			said[a.Addr] = brief(a.Hello).Disk.Checkpoint
+			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr])})
 		}
 	}
+	return said
 }
 
 // Canvass learns from the seeds that know better, and from the nodes that have called to say that they do.
-func (g *Greeter) Canvass(ctx context.Context) {
-	g.compare(ctx, g.Seeds)
+// It returns the seeds that may know of a move all the same.
+func (g *Greeter) Canvass(ctx context.Context) (unheard []string) {
+	said := g.compare(ctx, g.Seeds)
+	g.askInformants(ctx, membership.Disk.Lacks)
+	disk := g.Supervisor.Disk()
+	return slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool {
+		has, answered := said[addr]
+		return answered && !disk.GivesWayTo(has)
+	})
+}
+
+// askInformants learns from those whose word is still wanted, the latest first.
+func (g *Greeter) askInformants(ctx context.Context, wanted func(membership.Disk, record.Checkpoint) bool) {
 	for has := g.informants.take(); ctx.Err() == nil; {
 		disk := g.Supervisor.Disk()
-		maps.DeleteFunc(has, func(_ string, c record.Checkpoint) bool { return !disk.Lacks(c) })
+		maps.DeleteFunc(has, func(_ string, c record.Checkpoint) bool { return !wanted(disk, c) })
 		if len(has) == 0 {
 			return
 		}
@@ -86,6 +102,19 @@ func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 	for clock.Sleep(ctx, coordinator.CallEvery) == nil {
 		if !hasQuorum() {
 			calls.Go(func() { g.compare(ctx, g.coordinators()) })
+		}
+	}
+}
+
+// compareEvery bounds how long a second cluster goes on once it can reach the real one.
+const compareEvery = time.Second
+
+// WatchForSecondCluster is rule 4, until ctx ends.
+func (g *Greeter) WatchForSecondCluster(ctx context.Context) {
+	for clock.Sleep(ctx, compareEvery) == nil {
+		if self := g.Supervisor.Report(); self.Serves() {
+			g.compare(ctx, slices.Concat(g.Seeds, g.coordinators(), self.Disk.Moved.From))
+			g.askInformants(ctx, membership.Disk.GivesWayTo)
 		}
 	}
 }

@@ -10,6 +10,8 @@
 //  2. A node with an empty folder takes the first cluster that it meets with the name that it was started for.
 //     From then on it believes only nodes of that ID, or of one that "rowlock recover" has put in its place.
 //  3. A node without a quorum calls every coordinator, and says how far it has got. One that is behind asks it for the rest (canvass.go).
+//  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
+//     second cluster. It learns only from one that knows of a move that its own group does not.
 package discovery
 
 import (
