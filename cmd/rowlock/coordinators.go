@@ -16,18 +16,22 @@ import (
 func init() {
 	var r api.Init
 	cmd := &cobra.Command{
-		Use:   "init COORDINATOR...",
+		Use:   "init ADDR...",
 		Short: "Found a cluster, once",
 		Long: `Found a cluster whose coordinators are the nodes at these addresses: one, three or five of them.
 They must be running, with empty data folders and the same --cluster. Other nodes join by themselves, before or afterwards.
+With an external etcd (--etcd) there are no coordinators: name any of the nodes, or all, and the cluster is founded in that etcd.
+
+It asks those nodes, their seeds, and the nodes that have them as seeds. It refuses if one of them belongs to a cluster of that name.
+If one of them was given a backup by "rowlock restore", the cluster starts from that.
 
 Never run it for a cluster that exists, even if its coordinators have lost their folders: fences would start again from the bottom.
 That is what "rowlock recover" and "rowlock restore" are for.`,
 		Example: "  rowlock init 10.0.0.1:7400 10.0.0.2:7400 10.0.0.3:7400",
-		Args:    namesCoordinators,
+		Args:    cobra.MinimumNArgs(1), // only the nodes know whether they are to be coordinators
 	}
 	clusterFlags(cmd, &r.Shards, &r.Defaults.Budget, &r.Defaults.ExactLimit)
-	cmd.Flags().IntVar(&r.Expect, "expect", 0, "place no shard before this many nodes have joined (default: the coordinators)")
+	cmd.Flags().IntVar(&r.Expect, "expect", 0, "place no shard before this many nodes have joined (default: as many as are named)")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) (err error) {
 		if err := positive(cmd, "shards", "budget", "exact-limit", "expect"); err != nil {
 			return err

@@ -18,12 +18,12 @@ func init() {
 	var logJSON bool
 	memory := size(node.DefaultLockMemory)
 	cmd := &cobra.Command{
-		Use:   "node --dir DIR (--cluster NAME --join ADDRS | --single | --etcd ADDRS)",
+		Use:   "node --dir DIR (--cluster NAME --join ADDRS [--etcd ADDRS] | --single)",
 		Short: "Run one node",
 		Long: `Run one node. It joins the cluster of the nodes at --join, provided that this has the name --cluster.
 It never founds that cluster: the nodes of a new one wait for "rowlock init". Once its folder belongs to a cluster, it returns only to that one.
 
-With --single it is a cluster by itself, for trying things. With --etcd it joins the cluster in that etcd, and founds one in an empty etcd.
+With --single it is a cluster by itself, for trying things. With --etcd it joins the cluster in that etcd, and waits for "rowlock init" while there is none.
 
 SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`,
 		Example: `  rowlock node --dir /tmp/rowlock --single

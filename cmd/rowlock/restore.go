@@ -1,6 +1,8 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -14,41 +16,68 @@ func init() {
 	var dir string
 	var skip uint64
 	var fence int64
+	var noFences bool
 	cmd := &cobra.Command{
-		Use:   "restore FILE --dir DIR",
-		Short: "Prepare a coordinator's folder from a backup, so that fences keep rising",
-		Long: `Prepare the empty data folder of one coordinator of a new cluster (for "rowlock up", DIR/n0).
+		Use:   "restore FILE --dir DIR (--above-fence FENCE | --no-storage-keeps-fences)",
+		Short: "Prepare a node's folder from a backup, so that fences keep rising",
+		Long: `Prepare the empty data folder of one node of a new cluster (for "rowlock up", DIR/n0).
 Stop every node of the old cluster first, and give the other new nodes empty folders. Then start them, and run "rowlock init".
-If any node still has its data folder, "rowlock recover" needs no backup.
+That node joins no cluster that was founded without the backup.
+If the cluster has coordinators, and any node still has its data folder, "rowlock recover" needs no backup.
 
-The new cluster starts past every epoch that the old one is likely to have reached since the backup.
-To be certain, pass the largest fence in your storage as --above-fence. FILE is updated with the
-epoch that was chosen, so that restoring it again goes further still.`,
+A backup does not know how far fences have risen since it was taken. So pass the largest fence in your storage as --above-fence,
+or say that there is none. FILE is updated with the epoch that was chosen, so that restoring it again goes further still.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var b record.Backup
-			found, err := folder.Read(args[0], &b)
+			b, fields, err := readBackup(args[0])
 			if err != nil {
 				return err
-			} else if !found {
-				return fmt.Errorf("there is no file %s", args[0])
+			}
+			if err := positive(cmd, "above-fence"); err != nil {
+				return err
+			} else if (fence > 0) == noFences {
+				return errors.New("fences may have risen by any amount since the backup: " +
+					"give either --above-fence, with the largest fence in your storage, or --no-storage-keeps-fences")
 			}
 			if b, err = b.Skip(skip, fence); err != nil {
 				return err
 			}
-			if err := folder.Write(args[0], b); err != nil {
-				return fmt.Errorf("cannot note the new epoch in the backup: %w", err)
-			}
 			if err := node.Restore(dir, b); err != nil {
 				return err
+			}
+			fields["epoch"] = fmt.Append(nil, b.Epoch)
+			if err := folder.Write(args[0], fields); err != nil {
+				fmt.Fprintln(cmd.ErrOrStderr(), "cannot note the new epoch in the backup, so take a new one once the cluster runs:", err)
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "a cluster founded in %s will have %d shards, and epochs above %d\n", dir, b.Shards, b.Epoch)
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "that coordinator's data folder")
-	cmd.Flags().Uint64Var(&skip, "skip-epochs", 10_000, "how many epochs a shard may have gone through since the backup")
+	cmd.Flags().StringVar(&dir, "dir", "", "that node's data folder")
 	cmd.Flags().Int64Var(&fence, "above-fence", 0, "make every new fence larger than this one")
+	cmd.Flags().BoolVar(&noFences, "no-storage-keeps-fences", false, "nothing has kept a fence of the old cluster, so the new ones may be lower")
+	cmd.Flags().Uint64Var(&skip, "skip-epochs", 10_000, "how many epochs to leave out after the backup's and that fence's, for fences that were granted and not yet stored")
 	cmd.MarkFlagRequired("dir")
 	root.AddCommand(cmd)
+}
+
+// readBackup also returns the file's fields, of which a later release may have written more.
+func readBackup(path string) (b record.Backup, fields map[string]json.RawMessage, _ error) {
+	if found, err := folder.Read(path, &fields); err != nil {
+		return b, nil, err
+	} else if !found {
+		return b, nil, fmt.Errorf("there is no file %s", path)
+	}
+	for _, name := range []string{"shards", "epoch", "tables"} {
+		if value := fields[name]; value == nil || string(value) == "null" && name != "tables" {
+			return b, nil, fmt.Errorf("%s is not a rowlock backup: it has no %q", path, name)
+		}
+	}
+	if _, err := folder.Read(path, &b); err != nil {
+		return b, nil, err
+	}
+	if err := b.Check(); err != nil {
+		return b, nil, fmt.Errorf("%s is not a backup that can be restored: %w", path, err)
+	}
+	return b, fields, nil
 }

@@ -106,7 +106,7 @@ func TestNodesDieWithUpAndABackupOutlivesThem(t *testing.T) {
 	// The same backup, restored twice, never gives the same epochs.
 	for _, epoch := range []string{"10002", "20002"} {
 		dir := t.TempDir()
-		if out, err := exec.Command(up.Path, "restore", backup, "--dir", filepath.Join(dir, "n0")).CombinedOutput(); err != nil {
+		if out, err := exec.Command(up.Path, "restore", backup, "--no-storage-keeps-fences", "--dir", filepath.Join(dir, "n0")).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
 		if got := startUp(t, dir, "--nodes", "1").ask("owner", "--table", "5"); !strings.Contains(got, "shard 1, which n0 owns in epoch "+epoch) {

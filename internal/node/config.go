@@ -40,16 +40,16 @@ type Config struct {
 	HTTPNames []string // more names by which a browser may reach it
 	MaxTxns   int      // as in owner.Config
 
-	Cluster string   // the name of the only cluster that it may belong to; needed unless it founds its own
+	Cluster string   // the name of the only cluster that it may belong to; needed unless it has Single or Etcd
 	Join    []string // the Addr of some of that cluster's nodes
 	Single  bool     // it is a cluster by itself, which it founds if its folder is empty
-	Etcd    []string // an external etcd, used instead of coordinators; the node founds a cluster in an empty one
+	Etcd    []string // an external etcd, used instead of coordinators
 
 	Capacity   float64 // its weight in placement; with 0 it owns no shard
 	LockMemory int64
 	IdleLimit  time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
 
-	// These matter only when the node founds a cluster by itself.
+	// These matter only when the node founds a cluster: as Single, or in an external etcd for a "rowlock init" that leaves them out.
 	Shards   int
 	Defaults record.Settings
 
@@ -58,9 +58,6 @@ type Config struct {
 	Version string // of the program
 	Log     *slog.Logger
 }
-
-// founds reports whether the node founds a cluster, if it finds none, without "rowlock init".
-func (c *Config) founds() bool { return c.Single || c.external() }
 
 // external reports whether the cluster has an external etcd, and so no coordinators.
 func (c *Config) external() bool { return len(c.Etcd) > 0 }
@@ -83,11 +80,11 @@ func (c *Config) complete() error {
 		return errors.New("a node has certificates (--certs) or does without (--insecure), not both")
 	case c.Single && (len(c.Join)+len(c.Etcd) > 0 || c.Cluster != ""):
 		return errors.New("a node is a cluster by itself (--single) or part of another (--cluster, --join, --etcd), not both")
-	case !c.founds() && c.Cluster == "":
+	case !c.Single && !c.external() && c.Cluster == "":
 		return errors.New("a node needs the name of its cluster (--cluster), or --single to be one by itself")
 	case strings.Contains(c.Cluster, "/") || len(c.Cluster) > 64:
 		return fmt.Errorf("a cluster's name has no slash, and at most 64 bytes, unlike %q", c.Cluster)
-	case !c.founds() && (c.Shards != 0 || c.Defaults != record.Settings{}):
+	case !c.Single && !c.external() && (c.Shards != 0 || c.Defaults != record.Settings{}):
 		return errors.New(`a cluster's shards, budget and exact limit are given to "rowlock init", not to its nodes`)
 	}
 	for _, addr := range slices.Concat(c.Join, c.Etcd) {

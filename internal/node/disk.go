@@ -31,7 +31,7 @@ func readDisk(cfg Config) (membership.Disk, error) {
 	_, err := folder.Read(path, &d)
 	if errors.As(err, new(*json.UnmarshalTypeError)) {
 		return d.Disk, fmt.Errorf("%s is from a release that chose its own coordinators: take a backup with that release, and restore it into empty folders", cfg.Dir)
-	} else if err != nil && cfg.founds() {
+	} else if err != nil && cfg.Single {
 		return d.Disk, err // taken for empty, it would found a cluster
 	} else if err != nil {
 		cfg.Log.Warn("the data folder cannot be read, and counts as empty", "why", err)
@@ -56,6 +56,13 @@ func with(has bool) string { return map[bool]string{true: "with", false: "withou
 
 // save writes the folder, and acts on what has changed in it. The supervisor makes one call at a time.
 func (n *node) save(d membership.Disk) error {
+	if b := n.greeter.Backup; b != nil && !n.backupUsed {
+		if err := checkUsed(n.cfg.Dir, *b, d.Cluster); err != nil {
+			n.restart(err)
+			return err
+		}
+		n.backupUsed = d.Cluster.ID != ""
+	}
 	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != ""}); err != nil {
 		if d.Cluster.ID == n.id() {
 			n.setEtcdMembers(d) // an owner needs no disk to follow the coordinators when they move
@@ -68,11 +75,10 @@ func (n *node) save(d membership.Disk) error {
 		n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", old, "new", d.Cluster.ID)
 		n.restart(errRecovered)
 	}
-	// A backup founds one cluster: a second would use its epochs again.
-	if err := os.Remove(filepath.Join(n.cfg.Dir, restoreFile)); !errors.Is(err, os.ErrNotExist) {
-		return err
+	if !n.backupUsed {
+		return nil
 	}
-	return nil
+	return dropBackup(n.cfg.Dir)
 }
 
 // setEtcdMembers tells the store where etcd is.
@@ -84,7 +90,7 @@ func (n *node) setEtcdMembers(d membership.Disk) {
 	n.store.SetMembers(endpoints)
 }
 
-// Restore prepares an unused data folder, so that a cluster that is founded with its node as a coordinator starts from b.
+// Restore prepares an unused data folder, so that its node joins only a cluster that is founded from b.
 func Restore(dir string, b record.Backup) error {
 	release, err := folder.Claim(dir)
 	if err != nil {
@@ -94,11 +100,38 @@ func Restore(dir string, b record.Backup) error {
 	if _, err := os.Stat(filepath.Join(dir, diskFile)); err == nil {
 		return fmt.Errorf("%s already belongs to a cluster: restore into an empty folder", dir)
 	}
+	if old, err := readBackup(dir, record.Cluster{}); err != nil || old != nil && !b.Origin().Covers(*old) {
+		return fmt.Errorf("%s already holds another backup, or a higher epoch: restore into an empty folder", dir)
+	}
 	return folder.Write(filepath.Join(dir, restoreFile), b)
 }
 
-// readBackup returns what Restore left, or nil.
-func (n *node) readBackup() (b *record.Backup, err error) {
-	_, err = folder.Read(filepath.Join(n.cfg.Dir, restoreFile), &b)
-	return b, err
+// readBackup returns what Restore left, or nil if it left nothing or the folder's cluster has used that.
+func readBackup(dir string, cluster record.Cluster) (b *record.Backup, _ error) {
+	if _, err := folder.Read(filepath.Join(dir, restoreFile), &b); err != nil || b == nil || cluster.ID == "" {
+		return b, err
+	}
+	if err := checkUsed(dir, *b, cluster); err != nil {
+		return nil, err
+	}
+	return nil, dropBackup(dir)
+}
+
+var errUnusedBackup = errors.New("this node will not join")
+
+// checkUsed keeps a node that was given a backup out of any cluster that was founded without it.
+func checkUsed(dir string, b record.Backup, cluster record.Cluster) error {
+	if cluster.ID == "" || cluster.Origin.Covers(b) {
+		return nil
+	}
+	return fmt.Errorf("%w: the cluster %s was not founded from the backup that was restored into %s, so it may lack those settings, and have lower fences: "+
+		"stop that cluster and restore again, or if it is the right one, delete %s", errUnusedBackup, cluster.ID, dir, filepath.Join(dir, restoreFile))
+}
+
+// dropBackup comes once a backup has founded its cluster: a second would use its epochs again.
+func dropBackup(dir string) error {
+	if err := os.Remove(filepath.Join(dir, restoreFile)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }

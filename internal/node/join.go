@@ -28,12 +28,21 @@ var errOutranked = errors.New("its raft group did not know that the coordinators
 
 // discover returns once the node belongs to a cluster.
 func (n *node) discover(ctx context.Context) error {
-	if n.id() == "" && n.cfg.founds() {
-		return n.foundAlone(ctx)
+	if n.id() == "" && n.cfg.Single {
+		first, err := record.Found(n.cfg.Cluster, []record.Node{n.self}, n.cfg.Shards, n.cfg.Defaults, n.greeter.Backup)
+		if err != nil {
+			return err
+		}
+		return n.supervisor.Init(first)
 	}
 	remind := time.Now().Add(coordinator.WarnAfter)
 	// Nodes that start together find their cluster within milliseconds, so the pauses begin short.
 	for pause := 10 * time.Millisecond; n.id() == ""; pause = min(pause*5/4, searchEvery) {
+		if n.cfg.external() {
+			if err := n.lookInEtcd(ctx); err != nil || n.id() != "" {
+				return err
+			}
+		}
 		hellos, refusal := n.greeter.Greet(ctx, n.greeter.Known())
 		if refusal != nil && len(hellos) == 0 && !errors.Is(refusal, discovery.ErrOtherCluster) {
 			return refusal // its certificate or its version is wrong, and waiting will not mend that
@@ -49,43 +58,35 @@ func (n *node) discover(ctx context.Context) error {
 	return nil
 }
 
-// foundAlone is for the two kinds of node that need no "rowlock init". In an external etcd that holds a cluster already, it joins that.
-func (n *node) foundAlone(ctx context.Context) error {
-	from, err := record.Empty(n.cfg.Shards, n.cfg.Defaults)
-	backup, unreadable := n.readBackup()
-	if err := errors.Join(err, unreadable); err != nil {
-		return err
-	} else if backup != nil {
-		from = *backup
+// lookInEtcd takes the cluster that an external etcd holds, if it answers and holds one.
+func (n *node) lookInEtcd(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
+	defer cancel()
+	if holds, err := placement.HoldsCluster(ctx, n.store); err != nil || !holds {
+		return nil
 	}
-	if n.cfg.Single {
-		return n.supervisor.Init(from.First(n.cfg.Cluster, []record.Node{n.self}))
+	c, err := placement.ReadCheckpoint(ctx, n.store, "")
+	if err != nil {
+		n.log.Warn("cannot read the cluster in the external etcd", "why", err)
+		return nil
+	} else if c.Cluster.Name() != n.cfg.Cluster || len(c.Coordinators.Nodes) > 0 {
+		return fmt.Errorf("the etcd at %s %w (%s)", n.cfg.Etcd[0], discovery.ErrOtherCluster, c.Cluster.ID)
 	}
-	first := from.First(n.cfg.Cluster, nil)
-	first.Cluster.Group, first.Cluster.Floor = first.Cluster.ID, from.Epoch
-	return n.retryUntilQuorum(ctx, func(ctx context.Context) error {
-		if err := placement.Found(ctx, n.store, first); err != nil {
-			return err
-		}
-		c, err := placement.ReadCheckpoint(ctx, n.store, "")
-		if err != nil {
-			return err
-		} else if c.Cluster.Name() != n.cfg.Cluster || len(c.Coordinators.Nodes) > 0 {
-			return fmt.Errorf("the etcd at %s %w (%s)", n.cfg.Etcd[0], discovery.ErrOtherCluster, c.Cluster.ID)
-		}
-		return n.supervisor.Learn(c)
-	})
+	return n.supervisor.Learn(c)
 }
 
 // rediscover asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
+// With an external etcd that has been emptied, it is how a new node hears that the cluster lives, and must not be founded again.
 // Every node does so at once, so each asks only two others, and seldom.
 func (n *node) rediscover(ctx context.Context) {
 	for clock.Sleep(ctx, 3*searchEvery) == nil {
 		if n.hasQuorum() {
 			continue
 		}
-		known := n.greeter.Known()
-		addrs := []string{known[rand.N(len(known))]}
+		var addrs []string
+		if known := n.greeter.Known(); len(known) > 0 {
+			addrs = append(addrs, known[rand.N(len(known))])
+		}
 		if owners := n.owners(); len(owners) > 0 {
 			addrs = append(addrs, owners[rand.N(len(owners))])
 		}
@@ -119,8 +120,12 @@ func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) 
 		}
 		return err
 	})
-	if err == nil && n.cfg.Shards != 0 && n.cfg.Shards != cluster.Shards {
-		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, n.cfg.Shards)
+	shards := n.cfg.Shards
+	if in := n.incarnation(); in != nil {
+		shards = in.Cluster().Shards // the lock server was made for these, whatever has been written to an external etcd since
+	}
+	if err == nil && shards != 0 && shards != cluster.Shards {
+		err = fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", cluster.Shards, shards)
 	}
 	return cluster, err
 }

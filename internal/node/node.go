@@ -60,6 +60,7 @@ type node struct {
 	sweeper    *sweeper.Sweeper
 	tasks      sync.WaitGroup
 	restart    context.CancelCauseFunc
+	backupUsed bool // its cluster was founded from the backup in its folder; only save touches this
 
 	server  atomic.Pointer[server.Server] // nil until the cluster is known
 	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first
@@ -112,6 +113,10 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 	if err != nil {
 		return err
 	}
+	backup, err := readBackup(cfg.Dir, disk.Cluster)
+	if err != nil {
+		return err
+	}
 	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New()}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return err
@@ -122,7 +127,7 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
-		Draining: n.draining, Backup: n.readBackup, Map: n.lastMap}
+		Draining: n.draining, Backup: backup, Map: n.lastMap}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
@@ -137,7 +142,7 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 		end(nil)
 	})()
 	err = n.run(life)
-	if cause := context.Cause(life); cause == errRecovered && ctx.Err() == nil {
+	if cause := context.Cause(life); (cause == errRecovered || errors.Is(cause, errUnusedBackup)) && ctx.Err() == nil {
 		err = cause
 	} else if cause != nil {
 		err = nil
@@ -165,8 +170,8 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.discover(ctx); err != nil {
 		return err
 	}
+	n.tasks.Go(func() { n.rediscover(ctx) })
 	if !n.cfg.external() {
-		n.tasks.Go(func() { n.rediscover(ctx) })
 		n.tasks.Go(func() { n.greeter.CallCoordinators(ctx, n.hearsEtcd) })
 		n.tasks.Go(func() { n.greeter.WatchForSecondCluster(ctx) })
 	}

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -127,16 +128,19 @@ func (c *Cluster) form(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	resumed, restored := c.firstWith("node.json") >= 0, c.firstWith("restore.json") >= 0
 	for i := range c.nodes {
 		if err := c.StartNode(i); err != nil {
 			return err
 		}
 	}
-	founded, err := c.initIfNew(ctx)
+	if !resumed {
+		err = c.Init(ctx)
+	}
 	if err == nil {
 		err = c.WaitReady(ctx)
 	}
-	if err == nil && !founded {
+	if err == nil && (resumed || restored) {
 		err = c.setDefaults(ctx)
 	}
 	if err != nil {
@@ -148,25 +152,24 @@ func (c *Cluster) form(ctx context.Context) error {
 	return c.publish()
 }
 
-// initIfNew founds a cluster, if no node's folder belongs to one.
-func (c *Cluster) initIfNew(ctx context.Context) (founded bool, err error) {
-	if c.cfg.Etcd != "" {
-		return true, nil
-	}
-	for _, n := range c.nodes {
-		if _, err := os.Stat(filepath.Join(n.Dir, "node.json")); err == nil {
-			return false, nil
-		}
-	}
-	return true, c.Init(ctx)
+// firstWith returns the first node that has a file in its folder, or -1.
+func (c *Cluster) firstWith(file string) int {
+	return slices.IndexFunc(c.Nodes(), func(n Node) bool {
+		_, err := os.Stat(filepath.Join(n.Dir, file))
+		return err == nil
+	})
 }
 
 // Init does what "rowlock init" does. Start has done it, so it is only for nodes that have all lost their folders since.
 func (c *Cluster) Init(ctx context.Context) error {
-	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes,
-		Shards: c.cfg.Shards, Defaults: record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}}
+	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes}
+	// A node that has a backup is the one to ask, since it may be the last to start.
+	via := c.firstWith("restore.json")
+	if via < 0 {
+		via, init.Shards, init.Defaults = 0, c.cfg.Shards, record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}
+	}
 	return c.until(ctx, func(ctx context.Context) error {
-		_, err := c.cfg.API.Init(ctx, c.nodes[0].Addr, init)
+		_, err := c.cfg.API.Init(ctx, c.nodes[via].Addr, init)
 		return err
 	})
 }
@@ -202,7 +205,7 @@ func (c *Cluster) layOut() (err error) {
 	return folder.Write(c.path("layout.json"), l)
 }
 
-// setDefaults applies the limits asked for to a resumed cluster, which was founded with its own.
+// setDefaults applies the limits asked for to a resumed or restored cluster, which was founded with its own.
 func (c *Cluster) setDefaults(ctx context.Context) error {
 	if b, err := c.cfg.API.Backup(ctx, c.nodes[0].Addr); err == nil && c.cfg.Shards != 0 && c.cfg.Shards != b.Shards {
 		return fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", b.Shards, c.cfg.Shards)

@@ -49,18 +49,12 @@ func (c *Cluster) command(i int) []string {
 		seeds = append(seeds, seed.Addr)
 	}
 	argv = append(argv, "--cluster", c.name, "--join", strings.Join(seeds, ","))
-	number := func(flag string, n int64) {
-		if n != 0 {
-			argv = append(argv, flag, strconv.FormatInt(n, 10))
-		}
-	}
 	if c.cfg.Etcd != "" {
 		argv = append(argv, "--etcd", c.cfg.Etcd)
-		number("--shards", int64(c.cfg.Shards))
-		number("--budget", int64(c.cfg.Budget))
-		number("--exact-limit", int64(c.cfg.ExactLimit))
 	}
-	number("--lock-memory", c.cfg.LockMemory)
+	if c.cfg.LockMemory != 0 {
+		argv = append(argv, "--lock-memory", strconv.FormatInt(c.cfg.LockMemory, 10))
+	}
 	// Even if empty, or the node would take up an operator's ROWLOCK_CERTS.
 	argv = append(argv, "--certs="+c.Certs(p.Name))
 	if !c.cfg.TLS && c.cfg.Host != nil {

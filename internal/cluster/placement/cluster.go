@@ -14,8 +14,8 @@ import (
 	"rowlock/internal/cluster/store"
 )
 
-// Found fills an empty etcd from a checkpoint. It changes nothing in one that holds a cluster.
-func Found(ctx context.Context, s *store.Store, c record.Checkpoint) error {
+// Found fills an empty etcd from a checkpoint. It changes nothing in one that holds a cluster, or once a condition fails.
+func Found(ctx context.Context, s *store.Store, c record.Checkpoint, when ...clientv3.Cmp) error {
 	var writes []clientv3.Op
 	for table, settings := range c.Tables {
 		writes = append(writes, put(tablePrefix+table, settings))
@@ -24,7 +24,7 @@ func Found(ctx context.Context, s *store.Store, c record.Checkpoint) error {
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
 		put(coordinatorsKey, c.Coordinators), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
 	for _, batch := range append(slices.Collect(slices.Chunk(writes, batchSize)), last) {
-		if _, err := s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, 0)}, batch); err != nil {
+		if _, err := s.Txn(ctx, append([]clientv3.Cmp{unchanged(clusterKey, 0)}, when...), batch); err != nil {
 			return err
 		}
 	}
@@ -41,7 +41,7 @@ func ReadCluster(ctx context.Context, s *store.Store, id string) (record.Cluster
 		} else if len(resp.Kvs) == 0 {
 			return c, errors.New("the etcd that answers holds no cluster")
 		}
-		err = json.Unmarshal(resp.Kvs[0].Value, &c)
+		c, err = decode(resp.Kvs[0], c, record.Cluster.Check)
 		if err == nil && id != "" && c.ID != id {
 			err = fmt.Errorf("the etcd that answers holds the cluster %s, not %s", c.ID, id)
 		}

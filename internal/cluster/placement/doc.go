@@ -2,6 +2,7 @@
 //
 //	/rowlock/cluster          record.Cluster, written once
 //	/rowlock/group            its Group, on which every other call is conditional
+//	/rowlock/founder          with an external etcd: the ID of the last cluster that "rowlock init" began to write
 //	/rowlock/members/ID       record.Member, for as long as that incarnation lasts
 //	/rowlock/census           written with every change to the members
 //	/rowlock/map/shards/N     record.Shard
@@ -21,6 +22,7 @@
 //     itself gives it away with its locks. Either way, the receiver must be a member.
 //  3. An incarnation that has ended changes no shard, and never comes back: its node joins again under a new ID.
 //  4. A write may be repeated or arrive late (see package store). So its outcome is learnt by reading, never from an error.
+//  5. No key of the map is ever deleted. An incarnation that sees one deleted, or a damaged record, believes that etcd no more.
 //
 // # A failover
 //

@@ -65,8 +65,8 @@ type check struct {
 // Join starts an incarnation, which lasts until ctx ends or its record is deleted.
 // It waits for a quorum for as long as it takes.
 func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
-	cfg.Store = cfg.Store.In(cfg.Cluster.Group)
 	for ctx.Err() == nil {
+		cfg.Store = cfg.Store.In(cfg.Cluster.Group) // anew for each try, since the last may have found a damaged record
 		in := &Incarnation{ID: rand.Text()[:16], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
 			hurry: notify.New(), checked: make(chan struct{})}
 		in.ctx, in.end = context.WithCancelCause(ctx)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"encoding/json"
+	"fmt"
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -10,6 +11,7 @@ import (
 
 const (
 	clusterKey      = "/rowlock/cluster"
+	founderKey      = "/rowlock/founder"
 	memberListKey   = "/rowlock/census"
 	heartbeatPrefix = "/rowlock/heartbeats/"
 	memberPrefix    = "/rowlock/members/"
@@ -34,6 +36,20 @@ func put(key string, v any) clientv3.Op {
 	}
 	return clientv3.OpPut(key, string(data))
 }
+
+// decode reads a record into v, and checks it unless check is nil. Others can write to an external etcd, so it may be anything.
+func decode[T any](kv *mvccpb.KeyValue, v T, check func(T) error) (T, error) {
+	err := json.Unmarshal(kv.Value, &v)
+	if err == nil && check != nil {
+		err = check(v)
+	}
+	if err != nil {
+		return v, fmt.Errorf("the record %s is damaged: %w", kv.Key, err)
+	}
+	return v, nil
+}
+
+func deleted(key string) error { return fmt.Errorf("the record %s has been deleted", key) }
 
 func unchanged(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)

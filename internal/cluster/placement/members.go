@@ -2,8 +2,6 @@ package placement
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -38,9 +36,9 @@ func (c MemberList) Refresh(ctx context.Context, s *store.Store) (MemberList, er
 	}
 	c.Changed, c.Members = modified(resp, 1), make([]record.Member, len(found(resp, 2)))
 	for i, kv := range found(resp, 2) {
-		c.Members[i] = record.Member{Joined: kv.CreateRevision, Revision: kv.ModRevision}
-		if err := json.Unmarshal(kv.Value, &c.Members[i]); err != nil {
-			return MemberList{}, fmt.Errorf("%s: %w", kv.Key, err)
+		if c.Members[i], err = decode(kv, record.Member{Joined: kv.CreateRevision, Revision: kv.ModRevision}, record.Member.Check); err != nil {
+			s.Distrust(err)
+			return ReadMemberList(ctx, s) // which now fails as any call to a silent etcd does
 		}
 	}
 	return c, nil

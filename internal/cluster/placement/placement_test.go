@@ -3,6 +3,8 @@ package placement
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -274,5 +276,76 @@ func TestAForeignEtcdIsNeitherBelievedNorWrittenTo(t *testing.T) {
 	must(t, a.Check(t.Context()))
 	if m, _ := a.View.Map(); m.HighestEpoch() != 0 {
 		t.Errorf("the view has the foreign etcd's shards: %+v", m.Shards)
+	}
+}
+
+func TestAViewTakesInNoDamageAndThenBelievesEtcdNoMore(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]clientv3.Op{
+		"a deleted shard":   clientv3.OpDelete(shardKey(0)),
+		"an empty shard":    clientv3.OpPut(shardKey(0), "{}"),
+		"settings":          clientv3.OpPut(tablePrefix+"7", "{"),
+		"the coordinators":  clientv3.OpPut(coordinatorsKey, ""),
+		"the grantors":      clientv3.OpPut(chosenKey, "[]"),
+		"a deleted version": clientv3.OpDelete(mapPrefix, clientv3.WithPrefix()),
+	} {
+		t.Run(name, func(t *testing.T) {
+			etcd := newCluster(t)
+			a, other := join(t, etcd), etcdtest.Store(t, etcd)
+			was := a.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
+			_, err := other.Do(t.Context(), damage)
+			must(t, err)
+			for silent, began := false, time.Now(); !silent; time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > 20*time.Second {
+					t.Fatal("it still believes etcd")
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				_, err := a.Store().Do(ctx, clientv3.OpGet(versionKey))
+				cancel()
+				silent = errors.Is(err, store.ErrNoQuorum)
+			}
+			if m, _ := a.View.Map(); m.Shards[0] != was {
+				t.Errorf("the shard was %+v, and is %+v", was, m.Shards[0])
+			}
+		})
+	}
+}
+
+func TestOfSeveralFoundersInAnExternalEtcdOneSucceedsWithItsOwnSettings(t *testing.T) {
+	t.Parallel()
+	s := etcdtest.Store(t, etcdtest.Start(t))
+	_, err := s.Do(t.Context(), put(tablePrefix+"9999", record.Settings{Budget: 1})) // by one that stopped half way
+	must(t, err)
+	founded := make(chan *record.Checkpoint)
+	for founder := range 4 {
+		go func() {
+			c := record.Checkpoint{Cluster: record.Cluster{ID: fmt.Sprint(founder), Group: fmt.Sprint(founder), Shards: 2}, Tables: record.Tables{}}
+			for table := range 3 * batchSize {
+				c.Tables[fmt.Sprint(table+founder)] = record.Settings{Budget: 10 + founder}
+			}
+			if FoundExternal(t.Context(), s, c) != nil {
+				founded <- nil
+			} else {
+				founded <- &c
+			}
+		}()
+	}
+	winners := slices.DeleteFunc([]*record.Checkpoint{<-founded, <-founded, <-founded, <-founded}, func(c *record.Checkpoint) bool { return c == nil })
+	if len(winners) != 1 {
+		t.Fatalf("%d founders succeeded", len(winners))
+	}
+	c, err := ReadCheckpoint(t.Context(), s, winners[0].Cluster.ID)
+	must(t, err)
+	if !maps.Equal(c.Tables, winners[0].Tables) {
+		t.Errorf("founder %s's cluster has the settings %v", c.Cluster.ID, c.Tables)
+	}
+
+	// A shard's record alone shows that a cluster has been here.
+	_, err = s.Do(t.Context(), clientv3.OpDelete("/", clientv3.WithPrefix()))
+	must(t, err)
+	_, err = s.Do(t.Context(), put(shardKey(1), record.Shard{Epoch: 5}))
+	must(t, err)
+	if err := FoundExternal(t.Context(), s, c); !errors.Is(err, ErrOccupied) {
+		t.Errorf("founding among the remains of a cluster got %v", err)
 	}
 }

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -99,7 +98,13 @@ func (v *View) Refresh(ctx context.Context) (*Map, error) {
 		return m, err
 	}
 	if !resp.Succeeded {
-		v.apply(found(resp, 0))
+		err = v.apply(found(resp, 0))
+	} else if m.Version == 0 {
+		err = deleted(versionKey) // it is written with the cluster's record
+	}
+	if err != nil {
+		v.store.Distrust(err)
+		return v.Refresh(ctx) // which now fails as any call to a silent etcd does
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -117,11 +122,13 @@ func (v *View) follow(ctx context.Context) {
 		after := max(v.through, v.current.Version)
 		v.mu.Unlock()
 		err := v.store.Watch(watch, mapPrefix, after, func(events []*clientv3.Event) {
-			kvs := make([]*mvccpb.KeyValue, len(events))
-			for i, e := range events {
-				kvs[i] = e.Kv
+			if watch.Err() != nil {
+				return // these may follow some that were refused
 			}
-			v.apply(kvs)
+			if err := v.applyEvents(events); err != nil {
+				v.store.Distrust(err)
+				cancel()
+			}
 		})
 		cancel()
 		try, done := context.WithTimeout(ctx, CallLimit)
@@ -156,7 +163,19 @@ func (v *View) expect(version, revision int64) {
 	})
 }
 
-func (v *View) apply(kvs []*mvccpb.KeyValue) {
+func (v *View) applyEvents(events []*clientv3.Event) error {
+	kvs := make([]*mvccpb.KeyValue, len(events))
+	for i, e := range events {
+		if e.Type == mvccpb.DELETE || e.Kv == nil {
+			return deleted(string(e.GetKv().GetKey()))
+		}
+		kvs[i] = e.Kv
+	}
+	return v.apply(kvs)
+}
+
+// apply takes in all of the records or none. To take a shard's damaged record for empty would hand the shard out twice.
+func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old, m := v.current, *v.current
@@ -167,25 +186,28 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 		}
 		key := string(kv.Key)
 		if number, ok := strings.CutPrefix(key, shardPrefix); ok {
-			if i, err := strconv.Atoi(number); err == nil && i >= 0 && i < len(m.Shards) {
+			if i, unknown := strconv.Atoi(number); unknown == nil && i >= 0 && i < len(m.Shards) {
 				if !cloned {
 					m.Shards, cloned = slices.Clone(m.Shards), true
 				}
-				m.Shards[i] = decode(kv, record.Shard{Revision: kv.ModRevision})
+				m.Shards[i], err = decode(kv, record.Shard{Revision: kv.ModRevision}, record.Shard.Check)
 			}
 		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
-			tables[table] = decode(kv, record.Settings{})
+			tables[table], err = decode(kv, record.Settings{}, nil)
 		} else if key == coordinatorsKey {
-			m.Coordinators = decode(kv, record.Coordinators{})
+			m.Coordinators, err = decode(kv, record.Coordinators{}, nil)
 		} else if key == movedKey {
-			m.Moved = decode(kv, record.Moved{})
+			m.Moved, err = decode(kv, record.Moved{}, nil)
 		} else if key == chosenKey {
-			m.Chosen = decode(kv, record.Coordinators{})
+			m.Chosen, err = decode(kv, record.Coordinators{}, nil)
+		}
+		if err != nil {
+			return err
 		}
 		m.Version = max(m.Version, kv.ModRevision)
 	}
 	if m.Version == old.Version {
-		return
+		return nil
 	}
 	if len(tables) > 0 {
 		m.Tables = record.Tables{}
@@ -196,12 +218,5 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) {
 	v.current = &m
 	close(v.changed)
 	v.changed = make(chan struct{})
-}
-
-// decode panics on a damaged record: taking a shard's for empty would hand the shard out twice.
-func decode[T any](kv *mvccpb.KeyValue, v T) T {
-	if err := json.Unmarshal(kv.Value, &v); err != nil {
-		panic("damaged record " + string(kv.Key) + ": " + err.Error())
-	}
-	return v
+	return nil
 }

@@ -25,12 +25,21 @@ type Cluster struct {
 	Former []string `json:"former,omitempty"` // the IDs that "rowlock recover" has replaced with this one
 	Shards int      `json:"shards"`
 	Secret []byte   `json:"secret"` // seals deadlock probes
+	Origin Origin   `json:"origin,omitzero"`
 
 	// The coordinators start a new raft group whenever the last has lost its quorum for good.
 	Group      string `json:"group"`      // names it uniquely
 	Generation uint64 `json:"generation"` // counts them; 0 before the first
 	Expect     int    `json:"expect"`     // no shard is placed before this many nodes have joined
 	Floor      uint64 `json:"floor"`      // every epoch is higher; 0 only if nothing came before this group
+}
+
+// Check says why no node could have written c, if that is so.
+func (c Cluster) Check() error {
+	if c.ID == "" || c.Group == "" {
+		return errors.New("it names no cluster, or no group")
+	}
+	return Backup{Shards: c.Shards}.Check()
 }
 
 // Name returns the part of the ID that the operator chose.
@@ -75,6 +84,14 @@ type Member struct {
 	Revision int64 `json:"-"` // and last
 }
 
+// Check says why no node could have written m, if that is so.
+func (m Member) Check() error {
+	if m.ID == "" || m.Capacity < 0 {
+		return errors.New("it names no incarnation, or has a capacity below 0")
+	}
+	return nil
+}
+
 // An Owner names an incarnation in a shard's record, with enough to reach it.
 type Owner struct {
 	ID   string `json:"id"`
@@ -93,6 +110,14 @@ type Shard struct {
 	Next    Owner  `json:"next,omitzero"`     // the owner should hand it over to this one
 
 	Revision int64 `json:"-"`
+}
+
+// Check says why no node could have written s, if that is so. No record is written for a shard that has never been placed.
+func (s Shard) Check() error {
+	if s.Owner.ID == "" || s.Epoch == 0 || s.Epoch > wire.MaxEpoch {
+		return fmt.Errorf("it names no owner, or the epoch %d", s.Epoch)
+	}
+	return nil
 }
 
 // ErrOutOfEpochs is what an operator is told of a shard that is OutOfEpochs.
@@ -117,13 +142,32 @@ func Empty(shards int, defaults Settings) (Backup, error) {
 	return Backup{Shards: cmp.Or(shards, keyspace.DefaultShards), Tables: Tables{Default: defaults}}, defaults.Check()
 }
 
-// Skip returns b as a cluster restored from it should start: past the given number of
-// epochs that may have been used since it was taken, and past the epoch of fence.
+// Check says what is wrong with a backup that has come from a file, if anything.
+func (b Backup) Check() error {
+	if b.Shards < 1 || b.Shards > keyspace.MaxShards {
+		return fmt.Errorf("a cluster has 1 to %d shards, not %d", keyspace.MaxShards, b.Shards)
+	}
+	for name, s := range b.Tables {
+		err := s.Check()
+		if table, unknown := keyspace.ParseTable(name); name != Default && (unknown != nil || table.String() != name) {
+			err = errors.New("no table is called that")
+		} else if name != Default && s.LeaseMs != 0 {
+			err = errors.New("the lease is the whole cluster's, and no table has its own")
+		}
+		if err != nil {
+			return fmt.Errorf("table %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// Skip returns b as a cluster restored from it should start: the given number of epochs past its own, and past that of fence.
+// The largest fence in a storage needs that margin too, since a paused writer may hold a larger one that it has yet to use.
 func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
 	if b.Shards < 1 {
 		return b, errors.New("not a rowlock backup")
 	}
-	b.Epoch = max(b.Epoch+min(epochs, wire.MaxEpoch), uint64(max(fence, 0))>>wire.FenceCountBits)
+	b.Epoch = max(min(b.Epoch, wire.MaxEpoch), uint64(max(fence, 0))>>wire.FenceCountBits) + min(epochs, wire.MaxEpoch)
 	if b.Epoch >= wire.MaxEpoch {
 		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, wire.MaxEpoch)
 	}

@@ -22,13 +22,16 @@ func TestSettingsInForce(t *testing.T) {
 
 func TestARestoreSkipsPastTheMarginAndTheFence(t *testing.T) {
 	b := Backup{Shards: 1, Epoch: 7}
-	if got, err := b.Skip(100, 50<<43|9); err != nil || got.Epoch != 107 {
+	if got, err := b.Skip(100, 5<<43|9); err != nil || got.Epoch != 107 {
 		t.Errorf("by the margin: %d, %v", got.Epoch, err)
 	}
-	if got, err := b.Skip(100, 500<<43|9); err != nil || got.Epoch != 500 {
+	if got, err := b.Skip(100, 500<<43|9); err != nil || got.Epoch != 600 {
 		t.Errorf("by the fence: %d, %v", got.Epoch, err)
 	}
 	if _, err := b.Skip(1<<64-1, 0); err == nil {
 		t.Error("skipped past the last epoch")
+	}
+	if got, err := (Backup{Shards: 1, Epoch: 1<<64 - 1}).Skip(100, 0); err == nil {
+		t.Errorf("the epoch wrapped round to %d", got.Epoch)
 	}
 }

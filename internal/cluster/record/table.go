@@ -51,13 +51,14 @@ type Tables map[string]Settings
 // Of returns the settings in force for a table, with every gap filled.
 func (ts Tables) Of(table string) Settings {
 	s, d := ts[table], ts[Default]
-	s.Budget = cmp.Or(s.Budget, d.Budget, keyspace.DefaultBudget)
+	s.Budget = cmp.Or(max(s.Budget, 0), max(d.Budget, 0), keyspace.DefaultBudget)
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
 	return s
 }
 
-// Lease returns how long an owner is trusted.
+// Lease returns how long an owner is trusted. It is within its bounds, whoever wrote the setting.
 func (ts Tables) Lease() time.Duration {
-	return cmp.Or(time.Duration(ts[Default].LeaseMs)*time.Millisecond, lease.Default)
+	ms := cmp.Or(ts[Default].LeaseMs, lease.Default.Milliseconds())
+	return time.Duration(min(max(ms, lease.Min.Milliseconds()), lease.Max.Milliseconds())) * time.Millisecond
 }

@@ -20,6 +20,27 @@ var errForeign = errors.New("the etcd that answers does not hold this cluster")
 // Such an etcd is not written to, and its answers are not believed.
 func (s *Store) In(group string) *Store { return &Store{pool: s.pool, group: group} }
 
+// Distrust makes etcd count as silent for this Store from now on, because somebody else has changed or deleted a record in it.
+// A Store that In returns later is not affected.
+func (s *Store) Distrust(why error) { s.damage.CompareAndSwap(nil, &why) }
+
+var errMalformed = errors.New("etcd's answer does not fit the request")
+
+// checkShape lets callers index the answer to a transaction as they built the request.
+func checkShape(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	err := invoke(ctx, method, request, reply, conn, opts...)
+	if txn, ok := request.(*pb.TxnRequest); ok && err == nil {
+		resp, ops := reply.(*pb.TxnResponse), txn.Failure
+		if resp.Succeeded {
+			ops = txn.Success
+		}
+		if resp.Header == nil || len(resp.Responses) != len(ops) {
+			return errMalformed
+		}
+	}
+	return err
+}
+
 // groupKey is how Hedge tells checkGroup which group a call is for.
 type groupKey struct{}
 

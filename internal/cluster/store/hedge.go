@@ -65,6 +65,11 @@ func Hedge[T any](ctx context.Context, s *Store, try func(context.Context, *grpc
 		value T
 		err   error
 	}
+	if why := s.damage.Load(); why != nil {
+		<-ctx.Done()
+		var none T
+		return none, fmt.Errorf("%w (%v: mend or restore etcd, and restart this node)", ErrNoQuorum, *why)
+	}
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, groupKey{}, s.group))
 	defer cancel()
 	answers, asked := make(chan answer), map[*member]time.Time{}

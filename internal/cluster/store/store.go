@@ -10,7 +10,8 @@
 // # Rules
 //
 //  1. A call may take effect more than once, or late. So every write must be conditional, or harmless to repeat.
-//  2. A call through [Store.In] is conditional on its raft group. An etcd that serves another counts as silent.
+//  2. A call through [Store.In] is conditional on its raft group. An etcd that serves another counts as silent,
+//     and so does one in which a damaged record has been found (see [Store.Distrust]).
 //  3. A call is repeated until its context ends. If no member has answered by then, its error is [ErrNoQuorum].
 package store
 
@@ -21,6 +22,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -41,7 +43,8 @@ var ErrCompacted = errors.New("etcd has compacted the changes to watch")
 // A Store is a set of etcd members, one of which is preferred for as long as it answers.
 type Store struct {
 	*pool
-	group string // see In
+	group  string                // see In
+	damage atomic.Pointer[error] // see Distrust
 }
 
 type pool struct {
@@ -91,7 +94,7 @@ func (s *Store) SetMembers(addrs []string) {
 			continue
 		}
 		conn, err := grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{grpc.WithNoProxy(),
-			grpc.WithUnaryInterceptor(checkGroup),
+			grpc.WithChainUnaryInterceptor(checkGroup, checkShape),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256 << 20)), // the whole map comes in one reply
 			grpc.WithKeepaliveParams(keepAlive),
 			grpc.WithStaticStreamWindowSize(1 << 20), grpc.WithStaticConnWindowSize(1 << 20), // or every reply costs a ping
@@ -150,7 +153,7 @@ func (s *Store) Watch(ctx context.Context, prefix string, after int64, changed f
 	s.mu.Lock()
 	m, switched := s.preferred, s.switched
 	s.mu.Unlock()
-	if m == nil {
+	if m == nil || s.damage.Load() != nil {
 		return ErrNoQuorum
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -108,7 +108,7 @@ func (c Client) Drain(ctx context.Context, addr string, d Drain) error {
 
 // An Init founds a cluster.
 type Init struct {
-	Coordinators []string        `json:"coordinators"` // their addresses
+	Coordinators []string        `json:"coordinators"` // their addresses; with an external etcd, those of any nodes
 	Shards       int             `json:"shards"`
 	Defaults     record.Settings `json:"defaults"`
 	Expect       int             `json:"expect"` // how many nodes must join before shards are placed; by default as many as there are coordinators

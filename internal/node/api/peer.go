@@ -18,6 +18,8 @@ type Greeting struct {
 	Addr string `json:"addr"`
 	// Has is the caller's latest checkpoint, without its tables. It asks for an answer that is as brief.
 	Has *record.Checkpoint `json:"has,omitempty"`
+	// Founding means that the caller is about to found a cluster, and wants to hear of every node that it should ask first.
+	Founding bool `json:"founding,omitempty"`
 }
 
 // A Hello answers a Greeting. By it a new node joins, one that was away finds the coordinators, and those agree on what to do.
@@ -26,6 +28,7 @@ type Hello struct {
 	Name    string         `json:"name"` // of the cluster that it is for, even while it belongs to none
 	Leaving bool           `json:"leaving,omitempty"`
 	Backup  *record.Backup `json:"backup,omitempty"` // what "rowlock restore" has left in its folder
+	Known   []string       `json:"known,omitempty"`  // for a Founding greeting, while it has no cluster: its seeds, and those that have greeted it
 	// Seen is the checkpoint that it has in force, if its folder is behind that.
 	Seen *record.Checkpoint `json:"seen,omitempty"`
 }

@@ -10,10 +10,11 @@
 //  2. The first checkpoint is handed out in the order of the nodes' names, so of two commands at once, the second fails at the first node.
 //  3. A cluster is recovered only while no node in reach sees a quorum, and only if the operator says of each old coordinator
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
+//  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
+//     With an external etcd, the first checkpoint is written there, and the nodes find it.
 package bootstrap
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/discovery"
 )
@@ -42,30 +44,11 @@ type Commands struct {
 	*discovery.Greeter
 	Floor func() uint64 // the node's record.Member.Floor
 	Log   *slog.Logger
-}
 
-// Init founds a cluster, provided that none of its coordinators has one.
-func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
-	named, err := c.candidates(ctx, r.Coordinators)
-	if err != nil {
-		return api.Founded{}, err
-	}
-	from, err := record.Empty(r.Shards, r.Defaults)
-	if err != nil {
-		return api.Founded{}, api.Invalid(err)
-	}
-	for _, h := range named {
-		if id := h.Disk.Cluster.ID; id != "" {
-			return api.Founded{}, api.Invalid(fmt.Errorf("%s already belongs to the cluster %s, and a cluster is founded only once", h.Node.Name, id))
-		}
-		if h.Backup != nil && h.Backup.Epoch >= from.Epoch {
-			from = *h.Backup
-		}
-	}
-	first := from.First(c.Cluster, nodesOf(named))
-	first.Cluster.Expect = cmp.Or(r.Expect, len(named))
-	c.Log.Info("founding a cluster", "cluster", first.Cluster.ID, "coordinators", r.Coordinators)
-	return c.handOut(ctx, first, first.Coordinators.Nodes)
+	// These are for an external etcd: the way to it, and what the node's own flags say of a new cluster.
+	Store    *store.Store
+	Shards   int
+	Defaults record.Settings
 }
 
 // Recover replaces a cluster that cannot start with one that has a new ID, from the latest checkpoint in reach.
@@ -85,7 +68,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		}
 	}
 	reached, _ := c.Greet(ctx, slices.Concat(c.Known(), c.Witnesses(), r.Coordinators))
-	own, _ := c.Hello(ctx, api.Greeting{}) // only a node without a cluster can fail to answer
+	own, _ := c.Hello(ctx, api.Greeting{}) // it never fails
 	reached = append(reached, own)
 	for _, h := range reached {
 		if h.Serves() {
@@ -131,6 +114,18 @@ func (c Commands) candidates(ctx context.Context, addrs []string) (hellos []api.
 	if c.External {
 		return nil, api.Invalid(errors.New("this cluster has an external etcd, and no coordinators of its own"))
 	}
+	if err := record.CheckCoordinators(addrs); err != nil {
+		return nil, api.Invalid(err)
+	}
+	if hellos, err = c.askNamed(ctx, addrs); err != nil {
+		return nil, err
+	}
+	// One node may have been named by two addresses.
+	return hellos, api.Invalid(record.CheckCoordinators(record.Addrs(nodesOf(hellos))))
+}
+
+// askNamed is rule 1. It returns the answers in the order of the nodes' names.
+func (c Commands) askNamed(ctx context.Context, addrs []string) (hellos []api.Hello, err error) {
 	for a := range c.Ask(ctx, addrs) {
 		if a.Err != nil {
 			return nil, a.Err
@@ -140,8 +135,7 @@ func (c Commands) candidates(ctx context.Context, addrs []string) (hellos []api.
 		hellos = append(hellos, a.Hello)
 	}
 	slices.SortFunc(hellos, func(a, b api.Hello) int { return record.CompareNames(a.Node.Name, b.Node.Name) })
-	// The second check is for one node that was named by two addresses.
-	return hellos, api.Invalid(cmp.Or(record.CheckCoordinators(addrs), record.CheckCoordinators(record.Addrs(nodesOf(hellos)))))
+	return hellos, nil
 }
 
 func nodesOf(hellos []api.Hello) (nodes []record.Node) {

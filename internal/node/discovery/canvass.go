@@ -57,7 +57,7 @@ func (g *Greeter) noteCaller(from api.Greeting) {
 func (g *Greeter) compare(ctx context.Context, addrs []string) map[string]record.Checkpoint {
 	said := map[string]record.Checkpoint{}
 	own, _ := g.Hello(ctx, api.Greeting{})
-	for a := range g.ask(ctx, addrs, new(brief(own).Disk.Checkpoint)) {
+	for a := range g.ask(ctx, addrs, api.Greeting{Has: new(brief(own).Disk.Checkpoint)}) {
 		if a.Err == nil {
 			said[a.Addr] = brief(a.Hello).Disk.Checkpoint
 			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr])})

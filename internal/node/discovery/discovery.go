@@ -51,11 +51,12 @@ type Greeter struct {
 	Supervisor *coordinator.Supervisor
 	Peers      api.Client
 	Draining   func() bool
-	Backup     func() (*record.Backup, error)          // what "rowlock restore" has left, or nil
+	Backup     *record.Backup                          // what "rowlock restore" has left, or nil
 	Map        func() (record.Cluster, *placement.Map) // the node's last view of etcd; the map is nil if it has had none
 
 	lastCaller atomic.Pointer[string]
 	informants informants
+	callers    callers
 }
 
 // Hello answers a greeting.
@@ -66,7 +67,13 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	}
 	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Supervisor.Report()}
 	if h.Disk.Cluster.ID == "" {
-		h.Backup, err = g.Backup()
+		h.Backup = g.Backup
+		if from.Name == g.Cluster {
+			g.callers.add(from.Addr)
+		}
+		if from.Founding {
+			h.Known = append(g.Known(), g.callers.list()...)
+		}
 	} else if cluster, m := g.Map(); m != nil {
 		if seen := m.Checkpoint(cluster); h.Disk.Lacks(seen) {
 			h.Seen = &seen
@@ -76,7 +83,7 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 		g.noteCaller(from)
 		h = brief(h)
 	}
-	return h, err
+	return h, nil
 }
 
 // Known lists the nodes most likely to know where etcd is.
@@ -101,10 +108,11 @@ type Answer struct {
 
 // Ask greets several nodes at once. It yields the answers as they come, and believes none of them.
 func (g *Greeter) Ask(ctx context.Context, addrs []string) iter.Seq[Answer] {
-	return g.ask(ctx, addrs, nil)
+	return g.ask(ctx, addrs, api.Greeting{})
 }
 
-func (g *Greeter) ask(ctx context.Context, addrs []string, has *record.Checkpoint) iter.Seq[Answer] {
+func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting) iter.Seq[Answer] {
+	greeting.Name, greeting.Addr = g.Cluster, g.Self.Addr
 	return func(yield func(Answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, greetWithin)
 		defer cancel()
@@ -114,9 +122,9 @@ func (g *Greeter) ask(ctx context.Context, addrs []string, has *record.Checkpoin
 			go func() {
 				a := Answer{Addr: addr}
 				if addr == g.Self.Addr {
-					a.Hello, a.Err = g.Hello(ctx, api.Greeting{})
+					a.Hello, a.Err = g.Hello(ctx, api.Greeting{Founding: greeting.Founding})
 				} else {
-					a.Hello, a.Err = g.Peers.Hello(ctx, addr, api.Greeting{Name: g.Cluster, Addr: g.Self.Addr, Has: has})
+					a.Hello, a.Err = g.Peers.Hello(ctx, addr, greeting)
 				}
 				answers <- a
 			}()
@@ -157,6 +165,9 @@ func (g *Greeter) learn(a Answer) error {
 	theirs := a.Disk.Cluster
 	if theirs.Name() != g.Cluster {
 		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, g.Cluster)
+	}
+	if external := len(a.Disk.Coordinators.Nodes) == 0; external != g.External {
+		return fmt.Errorf("%s %w (%s, and only one of the two nodes has --etcd)", a.Addr, ErrOtherCluster, theirs.ID)
 	}
 	err := g.Supervisor.Learn(a.Latest())
 	onlyUnsaved := errors.Is(err, coordinator.ErrDisk) && g.Supervisor.Disk().Cluster.ID == theirs.ID // a full disk must not make a node deaf
@@ -207,6 +218,9 @@ func (g *Greeter) WhyNoQuorum(ctx context.Context) string {
 	}
 	switch {
 	case why != "": // a coordinator knows best
+	case g.External && disk.Cluster.ID == "":
+		why = fmt.Sprintf("the external etcd does not answer, or does not hold the cluster %q: if that exists, check --etcd, "+
+			"and only if it is new or has been restored, run \"rowlock init\"", g.Cluster)
 	case g.External:
 		why = fmt.Sprintf("leases last %v without an external etcd that answers, and holds this cluster, or %v while three nodes that grant them all run",
 			lease.Mandate, lease.Outage)

@@ -1,0 +1,54 @@
+package placement
+
+import (
+	"context"
+	"errors"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
+)
+
+// ErrOccupied is why no cluster is founded in an external etcd.
+var ErrOccupied = errors.New("etcd already holds a cluster, or what is left of one under /rowlock/, and a cluster is founded only once")
+
+// FoundExternal is Found for an external etcd, in which another founder may be at work, or may have stopped half way.
+// It returns nil only if etcd holds c's cluster, with c's settings and no others.
+func FoundExternal(ctx context.Context, s *store.Store, c record.Checkpoint) error {
+	if err := claim(ctx, s, c.Cluster.ID); err != nil {
+		return err
+	}
+	ours := clientv3.Compare(clientv3.Value(founderKey), "=", c.Cluster.ID)
+	if err := Found(ctx, s, c, ours); err != nil {
+		return err
+	}
+	resp, err := s.Txn(ctx, []clientv3.Cmp{ours, exists(clusterKey)}, nil)
+	if err == nil && !resp.Succeeded {
+		return errors.New(`another "rowlock init" is founding a cluster in that etcd`)
+	}
+	return err
+}
+
+// claim makes id the only cluster that may be founded, and removes the settings that an earlier founder has written.
+func claim(ctx context.Context, s *store.Store, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, CallLimit)
+	defer cancel()
+	vacant := []clientv3.Cmp{unchanged(clusterKey, 0), unchanged(store.GroupKey, 0), unchanged(versionKey, 0), unchanged(chosenKey, 0),
+		unchanged(shardPrefix, 0).WithPrefix(), unchanged(memberPrefix, 0).WithPrefix()}
+	resp, err := s.Txn(ctx, vacant, []clientv3.Op{clientv3.OpGet(founderKey)})
+	if err != nil {
+		return err
+	} else if !resp.Succeeded {
+		return ErrOccupied
+	}
+	_, err = s.Txn(ctx, append(vacant, unchanged(founderKey, modified(resp, 0))),
+		[]clientv3.Op{clientv3.OpPut(founderKey, id), clientv3.OpDelete(tablePrefix, clientv3.WithPrefix())})
+	return err
+}
+
+// HoldsCluster reports whether a cluster has been founded in etcd. Unlike ReadCluster, it does not wait for one.
+func HoldsCluster(ctx context.Context, s *store.Store) (bool, error) {
+	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey, clientv3.WithKeysOnly()))
+	return err == nil && modified(resp, 0) > 0, err
+}

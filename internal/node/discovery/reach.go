@@ -1,0 +1,57 @@
+package discovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"rowlock/internal/node/api"
+)
+
+// mostInReach bounds what others can make a node remember and ask. It is twice the largest cluster that has been run.
+const mostInReach = 2000
+
+// callers are the nodes that have greeted one that belongs to no cluster. They need not be anybody's seeds.
+type callers struct {
+	mu    sync.Mutex
+	addrs []string
+}
+
+func (c *callers) add(addr string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if addr != "" && len(c.addrs) < mostInReach && !slices.Contains(c.addrs, addr) {
+		c.addrs = append(c.addrs, addr)
+	}
+}
+
+func (c *callers) list() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.addrs)
+}
+
+// Reach asks this node and those at addrs, then the nodes that they know of, and so on. It is for founding a cluster,
+// so it goes no further than a node that has one. It believes no answer.
+func (g *Greeter) Reach(ctx context.Context, addrs []string) (answers []Answer) {
+	asked := map[string]bool{}
+	for next := append(slices.Clone(addrs), g.Self.Addr); len(next) > 0; {
+		round := next
+		for _, addr := range round {
+			asked[addr] = true
+		}
+		next = nil
+		for a := range g.ask(ctx, round, api.Greeting{Founding: true}) {
+			answers = append(answers, a)
+			if a.Err != nil || a.Name != g.Cluster {
+				continue
+			}
+			for _, addr := range a.Known {
+				if !asked[addr] && len(asked) < mostInReach {
+					asked[addr], next = true, append(next, addr)
+				}
+			}
+		}
+	}
+	return answers
+}

@@ -1,0 +1,281 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock"
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
+)
+
+// backUp changes a setting and takes a backup. It returns the file, and a later fence from each of three tables.
+func (c cluster) backUp() (file string, fences []int64) {
+	c.Helper()
+	c.setBudget("7", 70)
+	file = filepath.Join(c.TempDir(), "backup.json")
+	c.command("backup", "--addr", c.addr(0), file)
+	c.fences(3)
+	return file, c.fences(3)
+}
+
+func (c cluster) restoreInto(dir, file string, fences []int64) {
+	c.Helper()
+	c.command("restore", file, "--dir", dir, "--above-fence", strconv.FormatInt(slices.Max(fences), 10))
+}
+
+func (c cluster) awaitAnswers(addrs ...string) {
+	c.Helper()
+	for _, addr := range addrs {
+		c.eventually(addr+" answers", func() bool { _, err := c.admin.Hello(c.Context(), addr, api.Greeting{}); return err == nil })
+	}
+}
+
+// awaitRefusal waits until node i has ended because of the backup in its folder, which must still be there.
+func (c cluster) awaitRefusal(i int) {
+	c.Helper()
+	c.eventually("the node has ended", func() bool { return !c.Running(i) })
+	log, _ := os.ReadFile(c.Nodes()[i].Log)
+	_, backup := os.Stat(filepath.Join(c.Nodes()[i].Dir, "restore.json"))
+	_, joined := os.Stat(filepath.Join(c.Nodes()[i].Dir, "node.json"))
+	if !strings.Contains(string(log), "was not founded from the backup") || backup != nil || joined == nil {
+		c.Errorf("its backup: %v; its checkpoint: %v; its log: %s", backup, joined, log)
+	}
+}
+
+func deleteEverything(t *testing.T, etcd string) {
+	if _, err := etcdtest.Store(t, etcd).Do(t.Context(), clientv3.OpDelete("/", clientv3.WithPrefix())); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// withEachKindOfEtcd runs a test with coordinators and with an external etcd. lose ends every node, and empties all folders and that etcd.
+func withEachKindOfEtcd(t *testing.T, nodes int, test func(t *testing.T, c cluster, lose func())) {
+	t.Parallel()
+	for _, kind := range []string{"coordinators", "external"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			cfg := local.Config{Nodes: nodes, Shards: 3}
+			if kind == "external" {
+				cfg.Etcd = etcdtest.Start(t)
+			}
+			c := start(t, cfg)
+			test(t, c, func() {
+				c.kill(everyNode(nodes)...)
+				c.empty(everyNode(nodes)...)
+				if cfg.Etcd != "" {
+					deleteEverything(t, cfg.Etcd)
+				}
+			})
+		})
+	}
+}
+
+// The node that has the backup is the last to start, and "rowlock init" does not name it.
+func TestInitUsesABackupInAnyNode(t *testing.T) {
+	suite.Long(t)
+	withEachKindOfEtcd(t, 4, func(t *testing.T, c cluster, lose func()) {
+		file, fences := c.backUp()
+		lose()
+		c.restoreInto(c.Nodes()[3].Dir, file, fences)
+		c.start(0, 1, 2)
+		time.Sleep(time.Second)
+		c.start(3)
+		c.awaitAnswers(c.Seeds()...)
+		named := strings.Join(c.Seeds()[:3], " ")
+		localtest.WantMistake(t, "init --shards 128 "+named, "the backup that was restored has 3")
+		localtest.WantMistake(t, "init --budget 77 "+named, "the backup that was restored has 10000")
+		c.command(strings.Fields("init " + named)...)
+		if s := c.status(); len(s.Nodes) != 4 {
+			t.Errorf("the status is %+v", s)
+		}
+		c.wantBudget(0, "7", 70)
+		c.fencesRose(fences)
+		if _, err := os.Stat(filepath.Join(c.Nodes()[3].Dir, "restore.json")); err == nil {
+			t.Error("the backup is still there, and could found a second cluster")
+		}
+	})
+}
+
+func TestANodeWithABackupJoinsNoClusterThatWasFoundedWithoutIt(t *testing.T) {
+	withEachKindOfEtcd(t, 2, func(t *testing.T, c cluster, lose func()) {
+		file, fences := c.backUp()
+		lose()
+		c.restoreInto(c.Nodes()[1].Dir, file, fences)
+		c.start(0)
+		c.command("init", c.addr(0))
+		c.start(1)
+		c.awaitRefusal(1)
+	})
+}
+
+func TestInitFindsABackupInANodeThatIsNobodysSeed(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	old := start(t, local.Config{Shards: 3})
+	file, fences := old.backUp()
+	old.Stop()
+	c := cluster{TB: t}
+	first, second, third := c.newProcess().run("--cluster", "ledger"), c.newProcess(), c.newProcess()
+	// One file that is restored twice counts as one backup.
+	c.restoreInto(second.dir, file, fences)
+	c.restoreInto(third.dir, file, fences)
+	c.awaitAnswers(first.addr)
+	second.run("--cluster", "ledger", "--join", first.addr).awaitComplaint("no node in reach")
+	third.run("--cluster", "ledger", "--join", first.addr).awaitComplaint("no node in reach")
+	c.command("init", first.addr)
+	first.awaitReady(3)
+	if fence := c.fenceAt(first.addr); fence <= fences[0] {
+		t.Errorf("the fence went from %#x to %#x", fences[0], fence)
+	}
+}
+
+func TestInitRefusesTwoDifferentBackups(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 3})
+	other := filepath.Join(t.TempDir(), "other.json")
+	c.command("backup", "--addr", c.addr(0), other)
+	file, fences := c.backUp()
+	c.kill(0, 1)
+	c.empty(0, 1)
+	c.restoreInto(c.Nodes()[0].Dir, other, fences)
+	c.restoreInto(c.Nodes()[1].Dir, file, fences)
+	c.start(0, 1)
+	c.awaitAnswers(c.Seeds()...)
+	localtest.WantMistake(t, "init "+c.addr(0), "different backups")
+}
+
+// The day's backup is taken. Later the cluster is recovered, and later still all its folders are lost.
+func TestFencesRiseWhenABackupFromBeforeARecoveryIsRestored(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	file, _ := c.backUp()
+	c.kill(1, 2)
+	c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(0)); return err == nil && !s.Quorum })
+	c.command("recover", c.addr(0), "--stopped", "n1,n2")
+	c.fences(3)
+	fences := c.fences(3)
+
+	c.kill(0)
+	c.empty(0, 1, 2)
+	localtest.WantMistake(t, "restore "+file+" --dir "+c.Nodes()[0].Dir, "--above-fence")
+	c.restoreInto(c.Nodes()[0].Dir, file, fences)
+	c.start(0, 1, 2)
+	c.command(append([]string{"init"}, c.Seeds()...)...)
+	c.fencesRose(fences)
+}
+
+// startOnExternalEtcd returns three nodes that can go on for minutes without that etcd.
+func startOnExternalEtcd(t *testing.T) (c cluster, etcd string) {
+	etcd = etcdtest.Start(t)
+	c = start(t, local.Config{Nodes: 3, Shards: 3, Etcd: etcd})
+	c.eventually("three nodes grant the leases", func() bool {
+		m, err := placement.NewView(etcdtest.Store(t, etcd), 3).Refresh(t.Context())
+		return err == nil && len(m.Chosen.Nodes) == 3
+	})
+	return c, etcd
+}
+
+// To the new node, an etcd that has come back empty is the same as another one.
+func TestAnEmptyEtcdGetsNoSecondClusterBesideLiveNodes(t *testing.T) {
+	t.Parallel()
+	c, _ := startOnExternalEtcd(t)
+	held, _ := c.hold(c.dial(), 0)
+	empty := etcdtest.Start(t)
+	p := c.newProcess().run("--cluster", c.ClusterName(), "--etcd", empty, "--join", strings.Join(c.Seeds(), ","))
+	// This one knows of the old nodes only through the first.
+	q := c.newProcess().run("--cluster", c.ClusterName(), "--etcd", empty, "--join", p.addr)
+	c.awaitAnswers(p.addr, q.addr)
+	for _, addr := range []string{q.addr, p.addr} {
+		localtest.WantMistake(t, "init "+addr, "already belongs to the cluster")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if client, err := rowlock.Dial(ctx, []string{p.addr, q.addr}); err == nil {
+			client.Close()
+			t.Fatal("a new node serves")
+		}
+	}
+	if holds, err := placement.HoldsCluster(t.Context(), etcdtest.Store(t, empty)); holds || err != nil {
+		t.Errorf("the empty etcd holds a cluster: %v, %v", holds, err)
+	}
+	c.must(held.Validate(t.Context()))
+}
+
+func TestInitFoundsAClusterInAnExternalEtcdOnce(t *testing.T) {
+	t.Parallel()
+	c, etcd := cluster{TB: t}, etcdtest.Start(t)
+	flags := []string{"--cluster", "ledger", "--etcd", etcd, "--shards", "5", "--budget", "70"}
+	first, second := c.newProcess().run(flags...), c.newProcess().run(flags...)
+	first.awaitComplaint("rowlock init")
+	localtest.WantMistake(t, "init --shards 6 "+first.addr, "was started with --shards 5")
+	c.command("init", first.addr, second.addr)
+	if s := second.awaitReady(2); s.Shards != 5 || s.Defaults.Budget != 70 {
+		t.Errorf("the status is %+v", s)
+	}
+	localtest.WantMistake(t, "init "+second.addr, "founded only once")
+}
+
+func TestNodesOutliveTheDeletionOfTheirKeysInEtcd(t *testing.T) {
+	t.Parallel()
+	c, etcd := startOnExternalEtcd(t)
+	deleteEverything(t, etcd)
+	for i := range 3 {
+		c.eventually("the node says that etcd has lost its cluster", func() bool {
+			if !c.Running(i) {
+				t.Fatalf("n%d has ended", i)
+			}
+			s, err := c.admin.Status(t.Context(), c.addr(i))
+			return err == nil && !s.Quorum
+		})
+	}
+	localtest.WantMistake(t, "init "+c.addr(0), "already belongs to the cluster")
+}
+
+func TestNoRecordInAnExternalEtcdEndsANode(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for name, record := range map[string][2]string{
+		"a shard that is no JSON":  {"map/shards/0", "{"},
+		"an epoch beyond any":      {"map/shards/0", `{"owner": {"id": "x"}, "epoch": 18446744073709551615}`},
+		"a member that is no JSON": {"members/x", "{"},
+		"settings out of bounds":   {"map/tables/default", `{"budget": -5, "exact_limit": -5, "policy": "x", "lease_ms": -1}`},
+		"shards below none":        {"cluster", `{"id": "ID", "group": "ID", "shards": -1}`},
+		"no shards":                {"cluster", `{"id": "ID", "group": "ID"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			etcd := etcdtest.Start(t)
+			c := start(t, local.Config{Nodes: 2, Shards: 2, Etcd: etcd})
+			value := strings.ReplaceAll(record[1], "ID", c.status().Cluster)
+			c.kill(1)
+			_, err := etcdtest.Store(t, etcd).Do(t.Context(), clientv3.OpPut("/rowlock/"+record[0], value),
+				clientv3.OpPut("/rowlock/map/version", ""), clientv3.OpPut("/rowlock/census", ""))
+			c.must(err)
+			c.start(1) // so that one node follows the change, and the other reads it afresh
+			c.awaitAnswers(c.addr(1))
+			for range 2 {
+				for i := range 2 {
+					if _, err := c.admin.Status(t.Context(), c.addr(i)); err != nil {
+						t.Fatalf("n%d: %v", i, err)
+					}
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
