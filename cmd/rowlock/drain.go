@@ -3,11 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 )
 
@@ -15,7 +15,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "drain --addr ADDR [NODE]",
 		Short: "Move every shard off a node, aborting nobody",
-		Long: `Move every shard off the named node, or the one at --addr, with its holders and waiters.
+		Long: `Move every shard off the node with that name or address, or the one at --addr, with its holders and waiters.
 It gets none back until it restarts, or until --undo. A coordinator stays one: see "rowlock move-coordinator".`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -26,8 +26,14 @@ It gets none back until it restarts, or until --undo. A coordinator stays one: s
 			if err != nil {
 				return err
 			}
-			i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == args[0] })
-			if i < 0 {
+			var nodes []record.Node
+			for _, n := range s.Nodes {
+				nodes = append(nodes, record.Node{Name: n.Name, Addr: n.Addr})
+			}
+			i, err := record.Named(nodes, args[0])
+			if err != nil {
+				return err
+			} else if i < 0 {
 				return fmt.Errorf("the cluster has no node %q", args[0])
 			}
 			t.addr = s.Nodes[i].Addr

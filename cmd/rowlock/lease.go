@@ -40,6 +40,8 @@ func readOrChangeLease(ctx context.Context, t target, args []string) (record.Tab
 	d, err := time.ParseDuration(args[0])
 	if err != nil {
 		return nil, err
+	} else if d != 0 && (d < lease.Min || d > lease.Max) { // before it is rounded, perhaps to 0
+		return nil, fmt.Errorf("the lease is from %v to %v, not %v", lease.Min, lease.Max, d)
 	}
 	return t.SetTable(ctx, t.addr, api.TableChange{Table: record.Default, LeaseMs: new(d.Milliseconds())})
 }

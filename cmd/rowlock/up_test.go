@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"rowlock"
 	"rowlock/internal/folder"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -115,6 +116,34 @@ func TestNodesDieWithUpAndABackupOutlivesThem(t *testing.T) {
 	}
 }
 
+func TestUpWithABudgetKeepsTheExactLimitThatWasSet(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for _, step := range []struct{ budget, limit, want int }{{50, 80, 80}, {60, 0, 80}, {90, 0, 90}} {
+		c := localtest.Start(t, local.Config{Dir: dir, Shards: 1, Budget: step.budget, ExactLimit: step.limit})
+		tables, err := api.Client{}.Tables(t.Context(), c.Seeds()[0])
+		if got := tables.Of("7"); err != nil || got.Budget != step.budget || got.ExactLimit != step.want {
+			t.Errorf("after %+v the settings are %+v (%v)", step, got, err)
+		}
+		c.Stop()
+	}
+}
+
+func TestTheLeastLockMemoryServesOverTLSInAFolderOfAnyName(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Dir: filepath.Join(t.TempDir(), "a%zz#b?c"), Nodes: 3, Shards: 3, TLS: true, LockMemory: 1 << 20})
+	client, err := rowlock.Dial(t.Context(), c.Seeds(), rowlock.WithCerts(c.Certs("client")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for table := range rowlock.Table(3) {
+		if _, err := client.Begin(rowlock.WithLockTimeout(localtest.Patience)).Lock(t.Context(), table, rowlock.Exclusive, rowlock.Int(1)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestAMistakeGetsOneClearLine(t *testing.T) {
 	t.Parallel()
 	live, stopped := localtest.Start(t, local.Config{}).Nodes()[0], localtest.Start(t, local.Config{})
@@ -149,6 +178,11 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 		"owner --addr FREE --table 1":                                     "no answer from",
 		"owner --addr LIVE --table x":                                     "is not a table",
 		"table --addr LIVE 7 --policy wide":                               "single-range or keep-gaps",
+		"lease --addr LIVE 500us":                                         "the lease is from",
+		"lease --addr LIVE -- -500us":                                     "the lease is from",
+		"demo --rate NaN":                                                 "--rate positive",
+		"demo --rate Inf":                                                 "--rate positive",
+		"node --single --dir NEW --listen FREE --lock-memory 2048":        "at least 1 MiB",
 		"drain --addr LIVE":                                               "no other node can take its shards",
 		"init LIVE":                                                       "founded only once",
 		"init LIVE FREE":                                                  "one, three or five",

@@ -41,12 +41,17 @@ func Read(path string, v any) (found bool, err error) {
 }
 
 // Write replaces a file with v. A reader, or a power cut, finds the old file or the new one, whole.
+// It follows a symbolic link, and keeps the old file's permissions.
 func Write(path string, v any) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
 		return err
 	}
-	f, err := os.Create(path + ".new")
+	path, mode, err := resolve(path)
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
@@ -57,9 +62,37 @@ func Write(path string, v any) error {
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	parent, _ := filepath.Split(path)
+	dir, err := os.Open(parent + ".")
 	if err != nil {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// resolve returns the file that a write to path should replace or make, and its permissions.
+func resolve(path string) (string, fs.FileMode, error) {
+	const mostLinks = 40 // as Linux has it
+	for range mostLinks {
+		info, err := os.Lstat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return path, 0o666, nil
+		case err != nil:
+			return "", 0, err
+		case info.Mode().IsRegular():
+			return path, info.Mode().Perm(), nil
+		case info.Mode().Type() != fs.ModeSymlink:
+			return "", 0, fmt.Errorf("%s is not a plain file", path)
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			return "", 0, err
+		} else if !filepath.IsAbs(target) {
+			dir, _ := filepath.Split(path)
+			target = dir + target // Join would cancel a ".." against a folder that is itself a link
+		}
+		path = target
+	}
+	return "", 0, fmt.Errorf("%s is behind too many symbolic links", path)
 }

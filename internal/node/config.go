@@ -17,6 +17,9 @@ import (
 // DefaultLockMemory applies if a Config leaves that out.
 const DefaultLockMemory = 2 << 30
 
+// minLockMemory has room for a few links. A node without would take its share of the shards, and serve nobody.
+const minLockMemory = 1 << 20
+
 // Ports are a node's four addresses, each as host:port.
 type Ports struct {
 	Addr string // clients' links, and the admin interface
@@ -74,6 +77,8 @@ func (c *Config) complete() error {
 		return errors.New("a node needs a data folder (--dir)")
 	case !(c.Capacity >= 0 && c.Capacity <= 1e6):
 		return fmt.Errorf("a capacity is from 0 to a million, not %v", c.Capacity)
+	case c.LockMemory < minLockMemory:
+		return fmt.Errorf("a node needs at least 1 MiB of lock memory, not %d bytes: give a unit, as in 2GiB", c.LockMemory)
 	case c.IdleLimit != 0 && c.IdleLimit < time.Second:
 		return fmt.Errorf("an idle limit is a second or more, or 0 for none, not %v", c.IdleLimit)
 	case c.Insecure && c.Certs != "":

@@ -279,3 +279,36 @@ func TestNoRecordInAnExternalEtcdEndsANode(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoNodesOfOneNameAreKeptApart(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	first := c.newProcess().run("--cluster", "ledger", "--name", "n0")
+	as := func(name string) []string {
+		return []string{"--cluster", "ledger", "--join", first.addr, "--name", name}
+	}
+	second, third := c.newProcess().run(as("n1")...), c.newProcess().run(as("n1")...)
+	c.awaitAnswers(first.addr, second.addr, third.addr)
+	localtest.WantMistake(t, "init "+first.addr+" "+second.addr+" "+third.addr, "are both called n1")
+	third.kill()
+	c.command("init", first.addr, "--shards", "3")
+	first.awaitReady(2)
+
+	third.run(as("n1")...)
+	c.eventually("the second of that name is refused", func() bool {
+		log, _ := os.ReadFile(third.log)
+		return strings.Contains(string(log), "is called n1 too")
+	})
+	third.kill()
+
+	// A machine that is being replaced may keep its name meanwhile, but a command must then be told which is meant.
+	c.command("drain", "n1", "--addr", first.addr)
+	third.run(as("n1")...).awaitReady(3)
+	localtest.WantMistake(t, "drain n1 --addr "+first.addr, "are both called n1")
+	c.command("drain", third.addr, "--addr", first.addr)
+
+	// The name of a node that is dead is free, though its record may still be there.
+	second.kill()
+	third.kill()
+	c.newProcess().run(as("n1")...).awaitReady(2)
+}

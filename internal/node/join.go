@@ -151,7 +151,7 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	defer end(nil)
 	go n.endOnNewGroup(life, cluster, end)
 	if n.incarnation() == nil {
-		if err := n.checkVersions(life, cluster); err != nil {
+		if err := n.checkMembers(life, cluster); err != nil {
 			return err
 		}
 	}
@@ -177,6 +177,39 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
 	n.epochs.sawInForce(m.Checkpoint(cluster))
 	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
+	return nil
+}
+
+// checkMembers says why this node may not join those that are there, if it may not.
+func (n *node) checkMembers(ctx context.Context, cluster record.Cluster) error {
+	var memberList placement.MemberList
+	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
+		memberList, err = placement.ReadMemberList(ctx, n.store.In(cluster.Group))
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		return err
+	}
+	return cmp.Or(n.checkVersions(ctx, memberList.Members), n.checkName(ctx, memberList.Members))
+}
+
+// checkName keeps this node out while a member of its name runs at another address. One that is silent or draining may be the
+// machine that this one replaces, and a coordinator must vote whatever it is called. So the commands still refuse a name that two have.
+func (n *node) checkName(ctx context.Context, members []record.Member) error {
+	if n.supervisor.Disk().Coordinators.Has(n.self.Addr) {
+		return nil
+	}
+	var namesakes []string
+	for _, m := range members {
+		if m.Name == n.self.Name && m.Addr != n.self.Addr {
+			namesakes = append(namesakes, m.Addr)
+		}
+	}
+	for a := range n.greeter.Ask(ctx, namesakes) {
+		if a.Err == nil && a.Node.Name == n.self.Name && a.Node.Addr != n.self.Addr && a.Disk.Cluster.ID == n.id() && !a.Leaving {
+			return fmt.Errorf("the node at %s is called %s too: give this one a --name of its own, or drain that one first", a.Addr, n.self.Name)
+		}
+	}
 	return nil
 }
 

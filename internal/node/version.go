@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
@@ -35,17 +34,9 @@ func commonVersion(next http.Handler) http.HandlerFunc {
 // would be given the shards of one that fails, and could get no lease for them.
 //
 // A record is not enough to stay out, since it outlives its node if the whole cluster was stopped for an upgrade.
-func (n *node) checkVersions(ctx context.Context, cluster record.Cluster) error {
-	var memberList placement.MemberList
-	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
-		memberList, err = placement.ReadMemberList(ctx, n.store.In(cluster.Group))
-		return err
-	})
-	if err != nil && ctx.Err() == nil {
-		return err
-	}
+func (n *node) checkVersions(ctx context.Context, members []record.Member) error {
 	var others []string
-	for _, m := range memberList.Members {
+	for _, m := range members {
 		if _, err := wire.Spoken.Agree(m.Versions); err != nil {
 			others = append(others, m.Addr)
 		}

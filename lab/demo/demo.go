@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -48,7 +49,7 @@ type Demo struct {
 
 // Run returns nil only if every promise held.
 func (d Demo) Run(ctx context.Context, out io.Writer) error {
-	if d.Duration < time.Second || d.Rate <= 0 {
+	if d.Duration < time.Second || !(d.Rate > 0) || math.IsInf(d.Rate, 0) {
 		return errors.New("--duration must be at least 1s, and --rate positive")
 	}
 	dir, err := os.MkdirTemp("", "rowlock-demo-")
@@ -73,12 +74,24 @@ func (d Demo) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(out, report)
-	if !report.Held() {
-		return errors.Join(errors.New("a promise was broken"), missed)
-	} else if missed == nil {
-		fmt.Fprintln(out, "Every promise held.")
+	if err := errors.Join(shortfall(report), missed); err != nil {
+		return err
 	}
-	return missed
+	fmt.Fprintln(out, "Every promise held.")
+	return nil
+}
+
+// shortfall says why the report does not show that every promise held, if it does not.
+func shortfall(report *check.Report) (err error) {
+	if !report.Held() {
+		return errors.New("a promise was broken")
+	}
+	for _, v := range report.Verdicts {
+		if v.Evidence == 0 {
+			err = errors.Join(err, fmt.Errorf("this night did not test that %s, so try a longer one or a higher rate", v.Promise))
+		}
+	}
+	return err
 }
 
 // record runs the night into a history. missed is what a planted event should have caused, and did not.

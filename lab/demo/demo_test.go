@@ -54,3 +54,11 @@ func TestAnInterruptedDemoGivesNoVerdict(t *testing.T) {
 		t.Errorf("it returned %v after:\n%s", err, out)
 	}
 }
+
+func TestANightThatTestsTooLittleClaimsNoPromiseThatItLeftOut(t *testing.T) {
+	var out strings.Builder
+	err := Demo{Binary: localtest.Binary(t), Duration: time.Second, Rate: 0.001}.Run(t.Context(), &out)
+	if strings.Contains(out.String(), "not tested") && (err == nil || strings.Contains(out.String(), "Every promise held")) {
+		t.Errorf("it returned %v after:\n%s", err, &out)
+	}
+}

@@ -207,17 +207,21 @@ func (c *Cluster) layOut() (err error) {
 
 // setDefaults applies the limits asked for to a resumed or restored cluster, which was founded with its own.
 func (c *Cluster) setDefaults(ctx context.Context) error {
-	if b, err := c.cfg.API.Backup(ctx, c.nodes[0].Addr); err == nil && c.cfg.Shards != 0 && c.cfg.Shards != b.Shards {
+	b, err := c.cfg.API.Backup(ctx, c.nodes[0].Addr)
+	if err != nil {
+		return err
+	} else if c.cfg.Shards != 0 && c.cfg.Shards != b.Shards {
 		return fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", b.Shards, c.cfg.Shards)
 	}
 	change := api.TableChange{Table: record.Default}
 	if c.cfg.Budget != 0 {
 		change.Budget = &c.cfg.Budget
 	}
-	if c.cfg.Budget != 0 || c.cfg.ExactLimit != 0 {
+	// A limit that was set stays, unless the new budget is above it.
+	if c.cfg.ExactLimit != 0 || b.Tables[record.Default].ExactLimit < c.cfg.Budget {
 		change.ExactLimit = &c.cfg.ExactLimit
 	}
-	_, err := c.cfg.API.SetTable(ctx, c.nodes[0].Addr, change)
+	_, err = c.cfg.API.SetTable(ctx, c.nodes[0].Addr, change)
 	return err
 }
 

@@ -54,6 +54,22 @@ func Among(nodes []Node, addr string) bool {
 	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Addr == addr })
 }
 
+// Named returns the index of the one node that an operator means by a name or an address, or -1 if there is none.
+func Named(nodes []Node, word string) (int, error) {
+	found := slices.IndexFunc(nodes, func(n Node) bool { return n.Addr == word })
+	if found >= 0 {
+		return found, nil
+	}
+	for i, n := range nodes {
+		if n.Name == word && found >= 0 {
+			return -1, fmt.Errorf("the nodes at %s and %s are both called %s: give an address instead", nodes[found].Addr, n.Addr, word)
+		} else if n.Name == word {
+			found = i
+		}
+	}
+	return found, nil
+}
+
 // Has reports whether the node at addr should be a coordinator.
 func (c Coordinators) Has(addr string) bool { return Among(c.Nodes, addr) }
 
@@ -78,8 +94,10 @@ func (c Coordinators) Majority() int { return len(c.Nodes)/2 + 1 }
 
 // Begin returns the list in which to takes the place of the coordinator with the given name or address.
 func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
-	i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == from || n.Addr == from })
+	i, ambiguous := Named(c.Nodes, from)
 	switch {
+	case ambiguous != nil:
+		return c, ambiguous
 	case c.Moving():
 		return c, fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder",
 			c.Move.To.Name, c.Move.From.Name, c.Move.To.Addr)
@@ -87,6 +105,8 @@ func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
 		return c, fmt.Errorf("%s is not a coordinator", from)
 	case c.Has(to.Addr):
 		return c, fmt.Errorf("%s is a coordinator already", to.Name)
+	case slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Name == to.Name && n != c.Nodes[i] }):
+		return c, fmt.Errorf("another coordinator is called %s: start the node at %s with a --name of its own", to.Name, to.Addr)
 	case len(c.Nodes) == 1:
 		return c, fmt.Errorf("%s is the only coordinator, and cannot be moved, because an old copy of its folder could then start a second cluster: "+
 			"take a backup, and restore it into a new cluster", from)

@@ -35,3 +35,19 @@ func TestARestoreSkipsPastTheMarginAndTheFence(t *testing.T) {
 		t.Errorf("the epoch wrapped round to %d", got.Epoch)
 	}
 }
+
+func TestAMoveTakesNoNameThatTwoCoordinatorsHave(t *testing.T) {
+	list := Coordinators{Nodes: []Node{{Name: "n0", Addr: "a:1"}, {Name: "n1", Addr: "b:1"}, {Name: "n1", Addr: "c:1"}}}
+	if next, err := list.Begin("n1", Node{Name: "n3", Addr: "d:1"}); err == nil {
+		t.Errorf("by its name, it chose %v", next.Move.From)
+	}
+	if next, err := list.Begin("c:1", Node{Name: "n0", Addr: "d:1"}); err == nil {
+		t.Errorf("it made the list %v", next.Nodes)
+	}
+	if next, err := list.Begin("c:1", Node{Name: "n3", Addr: "d:1"}); err != nil || next.Move.From.Addr != "c:1" {
+		t.Errorf("by its address, it chose %v: %v", next.Move.From, err)
+	}
+	if _, err := list.Begin("n0", Node{Name: "n0", Addr: "d:1"}); err != nil {
+		t.Errorf("a successor may not keep the name: %v", err)
+	}
+}

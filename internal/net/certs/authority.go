@@ -127,18 +127,34 @@ type file struct {
 	mode fs.FileMode
 }
 
-// write replaces each file whole, since a node may be reading it.
+// write replaces each file whole, since a node may be reading it. A power cut must not lose a key whose certificate is out already.
 func write(dir string, files ...file) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	for _, f := range files {
 		path := filepath.Join(dir, f.name)
-		if err := os.WriteFile(path+".new", f.data, f.mode); err != nil {
+		if err := writeSynced(path+".new", f); err != nil {
 			return err
 		} else if err := os.Rename(path+".new", path); err != nil {
 			return err
 		}
 	}
-	return nil
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(d), d.Close())
+}
+
+// syncFile is a variable so that a test can see it called.
+var syncFile = (*os.File).Sync
+
+func writeSynced(path string, f file) error {
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, f.mode)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(f.data)
+	return errors.Join(err, syncFile(out), out.Close())
 }

@@ -15,6 +15,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,6 +96,11 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 
 // checkGivenUp says why the old coordinators could still start their cluster beside that of the named ones (rule 3).
 func checkGivenUp(old, named, answering []record.Node, stopped []string) error {
+	for _, word := range stopped {
+		if _, err := record.Named(old, word); err != nil {
+			return err
+		}
+	}
 	for _, n := range old {
 		answers := record.Among(answering, n.Addr)
 		switch {
@@ -134,7 +140,9 @@ func (c Commands) askNamed(ctx context.Context, addrs []string) (hellos []api.He
 		}
 		hellos = append(hellos, a.Hello)
 	}
-	slices.SortFunc(hellos, func(a, b api.Hello) int { return record.CompareNames(a.Node.Name, b.Node.Name) })
+	slices.SortFunc(hellos, func(a, b api.Hello) int {
+		return cmp.Or(record.CompareNames(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.Addr, b.Node.Addr))
+	})
 	return hellos, nil
 }
 

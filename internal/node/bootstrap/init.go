@@ -30,6 +30,9 @@ func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
 	if err != nil {
 		return api.Founded{}, api.Invalid(err)
 	}
+	if err := checkNames(append(others, named...)); err != nil {
+		return api.Founded{}, api.Invalid(err)
+	}
 	if c.External {
 		return c.initExternal(ctx, r, from, len(named))
 	}
@@ -72,6 +75,17 @@ func toFoundFrom(hellos []api.Hello) (*record.Backup, error) {
 		}
 	}
 	return latest.Backup, nil
+}
+
+func checkNames(hellos []api.Hello) error {
+	addrs := map[string]string{} // by name
+	for _, h := range hellos {
+		if other := addrs[h.Node.Name]; other != "" && other != h.Node.Addr {
+			return fmt.Errorf("the nodes at %s and %s are both called %s: give each a --name of its own", other, h.Node.Addr, h.Node.Name)
+		}
+		addrs[h.Node.Name] = h.Node.Addr
+	}
+	return nil
 }
 
 func (c Commands) initExternal(ctx context.Context, r api.Init, from *record.Backup, named int) (api.Founded, error) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
@@ -16,7 +18,8 @@ import (
 const killTimeout = 10 * time.Second
 
 // Kill tells every owner to end a transaction, and tells them again until none has anything of it.
-// That also follows it to a shard's next owner.
+// That also follows it to a shard's next owner. A round in which a shard has moved proves nothing: the old owner
+// may have been asked after the move, and the new one before it, or not at all.
 func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 	if _, _, err := parseKill(k); err != nil {
 		return api.Killed{}, err
@@ -26,11 +29,13 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 		in.config.Log.Warn("asked to kill a transaction", "txn", k.Txn, "reason", k.Reason, "found", result.Found, "remaining", result.Remaining)
 	}()
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
-		nodes, err := in.owners(ctx, api.Query{})
-		if err != nil {
+		m, memberList, err := in.readCluster(ctx, membersQuorumWithin)
+		if m == nil {
 			return result, err
 		}
-		nodes = slices.DeleteFunc(nodes, func(n api.NodeStatus) bool { return slices.Contains(result.Unanswered, n.Name) })
+		nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool {
+			return len(n.Shards) == 0 || slices.Contains(result.Unanswered, n.Name)
+		})
 		has, from, unanswered := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (bool, error) {
 			return in.config.Peers.KillHere(ctx, addr, k)
 		})
@@ -42,11 +47,20 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 		}
 		result.Found = union(result.Found, result.Remaining)
 		result.TookMs = millis(time.Since(start))
-		if len(result.Remaining) == 0 || time.Since(start) > killTimeout {
+		switch gone, late := len(result.Remaining) == 0, time.Since(start) > killTimeout; {
+		case gone && !in.movedSince(ctx, m), !gone && late, ctx.Err() != nil:
 			return result, ctx.Err()
+		case late:
+			return result, errors.New("shards have kept moving, so the transaction may still have locks: try again")
 		}
 		time.Sleep(pause)
 	}
+}
+
+// movedSince reports whether any shard has a later epoch than in old, as far as this node can learn.
+func (in *Inspector) movedSince(ctx context.Context, old *placement.Map) bool {
+	m, _, _ := in.readCluster(ctx, membersQuorumWithin)
+	return m != nil && !slices.EqualFunc(m.Shards, old.Shards, func(a, b record.Shard) bool { return a.Epoch == b.Epoch })
 }
 
 // KillHere tells this node's owner, and reports whether the transaction still has anything here.

@@ -1,0 +1,53 @@
+package inspect
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/node/api"
+)
+
+// The shard goes to a standby after the map has been read, and before its old owner answers.
+func TestAKillFollowsAShardThatMovesWhileItAsks(t *testing.T) {
+	s, cluster := etcdtest.Store(t, etcdtest.Start(t)), record.Cluster{ID: "c", Group: "g", Shards: 1}
+	if err := placement.Found(t.Context(), s, record.Checkpoint{Cluster: cluster}); err != nil {
+		t.Fatal(err)
+	}
+	join := func(name string, has func() bool) *placement.Incarnation {
+		srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(has()) }))
+		t.Cleanup(srv.Close)
+		in, err := placement.Join(t.Context(), placement.Config{Store: s, Cluster: cluster, Self: func() record.Member {
+			return record.Member{Node: record.Node{Name: name, Addr: srv.Listener.Addr().String()}}
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return in
+	}
+	var told atomic.Bool
+	standby := join("standby", func() bool { return !told.Swap(true) })
+	old := join("old", func() bool {
+		m, _ := standby.View.Refresh(t.Context())
+		if err := standby.Apply(t.Context(), placement.HandOver(0, m.Shards[0], standby.Self().Owner())); err != nil {
+			t.Error(err)
+		}
+		return false
+	})
+	if err := old.Apply(t.Context(), placement.Assign(0, record.Shard{}, record.Member{}, old.Self().Owner(), 0)); err != nil {
+		t.Fatal(err)
+	}
+	in := New(Config{Self: old.Self().Node, Incarnation: func() *placement.Incarnation { return standby }, Log: slog.New(slog.DiscardHandler)})
+	k, err := in.Kill(t.Context(), api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()})
+	if err != nil || !slices.Equal(k.Found, []string{"standby"}) || len(k.Remaining) > 0 {
+		t.Errorf("the kill ended with %+v, %v", k, err)
+	}
+}
