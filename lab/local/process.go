@@ -49,12 +49,15 @@ func (c *Cluster) command(i int) []string {
 		seeds = append(seeds, seed.Addr)
 	}
 	argv = append(argv, "--cluster", c.name, "--join", strings.Join(seeds, ","))
+	number := func(flag string, n int64) {
+		if n != 0 {
+			argv = append(argv, flag, strconv.FormatInt(n, 10))
+		}
+	}
 	if c.cfg.Etcd != "" {
 		argv = append(argv, "--etcd", c.cfg.Etcd)
 	}
-	if c.cfg.LockMemory != 0 {
-		argv = append(argv, "--lock-memory", strconv.FormatInt(c.cfg.LockMemory, 10))
-	}
+	number("--lock-memory", c.cfg.LockMemory)
 	// Even if empty, or the node would take up an operator's ROWLOCK_CERTS.
 	argv = append(argv, "--certs="+c.Certs(p.Name))
 	if !c.cfg.TLS && c.cfg.Host != nil {
