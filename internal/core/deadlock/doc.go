@@ -79,6 +79,7 @@
 // That holds while the caps allow: an owner's Allowance, and the number of probes that a client starts at each tick.
 // A probe that meets either waits its turn, and a sweep follows within half a second. A sweep also follows a periodic probe
 // that comes upon a chain of old waits, in case its other hops are slow, as on a network that loses packets.
+// So it does any search that comes on an overloaded link, where each hop waits its turn.
 // A probe that multiplies is dropped, and a sweep asked for, if it is for a client that is hundreds of probes behind.
 // Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it gathered and saw again.
 // What no sweep can see (members on owners that cannot reach its leader) is left to the probes, shortest first.

@@ -1,6 +1,8 @@
 package deadlock
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"rowlock/internal/clock"
@@ -21,6 +23,9 @@ const (
 // Its methods return the probe to send, or nil. One with a Confirmation goes to the shard of its Hop,
 // and any other to every shard where the transaction waits.
 type Tracker struct {
+	// Secret is its client's. Anyone may send a search in any name, so whoever could guess a round could leave back pointers that stop its probe.
+	Secret []byte
+
 	round   uint32
 	started clock.Time // the last periodic probe
 	// A long periodic probe has passed, and called for a sweep. Until this time, its own are half as frequent.
@@ -31,7 +36,7 @@ type Tracker struct {
 }
 
 // Reset forgets what only mattered while the transaction waited.
-func (t *Tracker) Reset() { *t = Tracker{round: t.round} }
+func (t *Tracker) Reset() { *t = Tracker{Secret: t.Secret, round: t.round} }
 
 // Start begins a probe from self, unless it is a periodic one and the last was too recent.
 func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Probe {
@@ -46,7 +51,14 @@ func (t *Tracker) Start(self *wire.Member, fresh bool, now clock.Time) *wire.Pro
 		t.started = now
 	}
 	t.round++
-	return &wire.Probe{Origin: self.Id, Round: t.round, Fresh: fresh}
+	return &wire.Probe{Origin: self.Id, Round: t.roundOf(self.Id), Fresh: fresh}
+}
+
+// roundOf is a keyed hash, which is all right because rounds are only ever compared for equality.
+func (t *Tracker) roundOf(self *wire.TxnID) uint32 {
+	var space [64]byte
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(space[:0], t.Secret...), self.Seq), t.round))
+	return binary.BigEndian.Uint32(sum[:])
 }
 
 // Receive takes a probe that has reached self, which is waiting. It may change and return p.

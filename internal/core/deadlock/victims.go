@@ -1,6 +1,9 @@
 package deadlock
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A graph lists, for each waiter, the waiters that block it. They are numbered from the strongest to the weakest.
 type graph [][]int32
@@ -15,50 +18,107 @@ const (
 //
 // Waiters are admitted strongest first, and one that would close a cycle is a victim instead. So the others on
 // its cycle are all stronger and none is a victim, and those admitted have no cycle among them.
+//
+// Each knot is planned by itself, the smallest first, so that a large one cannot use up the sweep before a simple cycle has its turn.
 func (g graph) cycles() (found [][]int32) {
-	w, edges := newWalk(g), 0
-	for _, v := range g.core() {
-		if w.steps > maxSteps || edges > maxCycleEdges {
-			break
+	knots, inner := g.knots()
+	if len(knots) == 0 {
+		return nil
+	}
+	w, edges := newWalk(inner), 0
+	for _, knot := range knots {
+		before := len(found)
+		for _, v := range knot {
+			if w.steps > maxSteps || edges > maxCycleEdges {
+				break
+			}
+			if cycle := w.home(v); cycle != nil {
+				found, edges = append(found, cycle), edges+len(cycle)
+			} else {
+				w.admit(v)
+			}
 		}
-		if cycle := w.home(v); cycle != nil {
+		if len(found) == before && edges <= maxCycleEdges { // the steps ran out, and would again in the next sweep
+			cycle := inner.anyCycle(knot[0])
 			found, edges = append(found, cycle), edges+len(cycle)
-		} else {
-			w.admit(v)
 		}
 	}
 	return found
 }
 
-// core returns, in order, what is left once waiters that nobody waits for are taken away, again and again.
-// That is nothing if there is no cycle.
-func (g graph) core() (left []int32) {
-	behind := make([]int32, len(g))
-	for _, holders := range g {
-		for _, h := range holders {
-			behind[h]++
+// knots returns the strongly connected parts that have a cycle, the smallest first and each in order, and the edges within them.
+func (g graph) knots() (knots [][]int32, inner graph) {
+	reversed, inner := g.reversed(), make(graph, len(g))
+	partOf := make([]int32, len(g)) // 1 + the first of its part to be reached
+	for _, first := range slices.Backward(g.finishingOrder()) {
+		if partOf[first] != 0 {
+			continue
 		}
-	}
-	var gone []int32
-	for v, n := range behind {
-		if n == 0 {
-			gone = append(gone, int32(v))
+		part := []int32{first}
+		partOf[first] = first + 1
+		for i := 0; i < len(part); i++ {
+			for _, waiter := range reversed[part[i]] {
+				if partOf[waiter] == 0 {
+					partOf[waiter], part = first+1, append(part, waiter)
+				}
+			}
 		}
+		if len(part) == 1 {
+			continue
+		}
+		for _, v := range part {
+			inner[v] = slices.DeleteFunc(slices.Clone(g[v]), func(h int32) bool { return h == v || partOf[h] != first+1 })
+		}
+		slices.Sort(part)
+		knots = append(knots, part)
 	}
-	for i := 0; i < len(gone); i++ {
-		for _, h := range g[gone[i]] {
-			behind[h]--
-			if behind[h] == 0 {
-				gone = append(gone, h)
+	slices.SortFunc(knots, func(a, b []int32) int { return cmp.Or(len(a)-len(b), int(a[0]-b[0])) })
+	return knots, inner
+}
+
+// finishingOrder lists the waiters as a depth-first search is done with them.
+func (g graph) finishingOrder() (order []int32) {
+	seen, followed := make([]bool, len(g)), make([]int, len(g))
+	var path []int32
+	for start := range g {
+		if !seen[start] {
+			seen[start], path = true, append(path, int32(start))
+		}
+		for len(path) > 0 {
+			v := path[len(path)-1]
+			if followed[v] == len(g[v]) {
+				order, path = append(order, v), path[:len(path)-1]
+				continue
+			}
+			h := g[v][followed[v]]
+			followed[v]++
+			if !seen[h] {
+				seen[h], path = true, append(path, h)
 			}
 		}
 	}
-	for v, n := range behind {
-		if n > 0 {
-			left = append(left, int32(v))
+	return order
+}
+
+func (g graph) reversed() graph {
+	reversed := make(graph, len(g))
+	for v, holders := range g {
+		for _, h := range holders {
+			reversed[h] = append(reversed[h], int32(v))
 		}
 	}
-	return left
+	return reversed
+}
+
+// anyCycle returns a cycle of the knot that v is in, with its weakest member first. g has only the edges within knots, so every path comes round.
+func (g graph) anyCycle(v int32) []int32 {
+	var path []int32
+	for seen := map[int32]bool{}; !seen[v]; v = g[v][0] {
+		seen[v], path = true, append(path, v)
+	}
+	cycle := path[slices.Index(path, v):]
+	weakest := slices.Index(cycle, slices.Max(cycle))
+	return slices.Concat(cycle[weakest:], cycle[:weakest])
 }
 
 // A walk looks for cycles among the waiters admitted so far.
@@ -77,12 +137,7 @@ type side struct {
 }
 
 func newWalk(g graph) *walk {
-	reversed := make(graph, len(g))
-	for v, holders := range g {
-		for _, h := range holders {
-			reversed[h] = append(reversed[h], int32(v))
-		}
-	}
+	reversed := g.reversed()
 	newSide := func(all graph) side {
 		s := side{graph: make(graph, len(g)), seenBy: make([]int32, len(g)), from: make([]int32, len(g))}
 		for v := range all {

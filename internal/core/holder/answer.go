@@ -160,6 +160,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		}
 	case reply.Status == wire.Status_DEADLOCK:
 		if victim := h.judged(c, reply.Probe); !victim {
+			h.tellSpared(r)
 			h.forgetAnswers(r)
 			r.remove()
 			h.askPart(c, p, r.passive)

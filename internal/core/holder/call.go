@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -29,6 +30,7 @@ type Call struct {
 	weight int64 // the keys that its transaction had locked when it began
 
 	serial uint64 // rises with each call that its client starts
+	began  clock.Time
 
 	asks   []ask
 	parts  []part // by table, and then by shard: the order in which every call waits

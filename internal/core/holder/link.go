@@ -187,7 +187,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)
 	case wire.Kind_BLOCKING:
-		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs))
+		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs), time.Duration(r.BlockingNs))
 		h.tellKept(t)
 		h.notified(t, r.Fresh)
 	case wire.Kind_CONTESTED:

@@ -37,7 +37,7 @@ func (h *Holder) member(t *Txn) *wire.Member {
 		return nil
 	}
 	if t.tracker == nil {
-		t.tracker = new(deadlock.Tracker)
+		t.tracker = &deadlock.Tracker{Secret: h.config.Token}
 	}
 	return &wire.Member{Id: &wire.TxnID{Client: h.id, Seq: t.Seq}, Priority: t.Priority, Locked: h.weight(t), Born: t.Born}
 }
@@ -94,14 +94,21 @@ func (h *Holder) relayProbe(t *Txn, p *wire.Probe) {
 	h.sendProbe(t, t.tracker.Receive(self, p, h.now))
 }
 
+// tellSpared follows a verdict on r that was refused, so that operators are not shown a victim that lived.
+func (h *Holder) tellSpared(r *request) {
+	out := h.newRequest(wire.Op_PROBE)
+	out.Id = r.id
+	h.sendFor(r.branch, out)
+}
+
 func (h *Holder) sendProbe(t *Txn, p *wire.Probe) {
 	if p == nil {
 		return
 	}
 	crowded := t.crowdedLinks(p)
 	for _, br := range t.branches {
-		if br.asked && (p.Confirmation != nil || !br.waitingAt()) {
-			h.letIn(br) // a passive part here may be waiting for credit, and can be followed or chosen only once it has left
+		if br.asked {
+			h.letIn(br) // a passive part here may be waiting for credit, or have been lost in a break, and can be followed only once it has left
 		}
 		switch {
 		case !br.isNextFor(p):

@@ -113,7 +113,7 @@ func (h *Holder) addCall(t *Txn, c *Call) {
 		t.calls, t.began = t.callList[:0], cmp.Or(t.began, h.now)
 	}
 	h.lastCall++
-	c.serial, t.calls = h.lastCall, append(t.calls, c)
+	c.serial, c.began, t.calls = h.lastCall, h.now, append(t.calls, c)
 	if len(t.calls) > len(t.callList) {
 		clear(t.callList[:]) // the list has moved, and its old room would keep a Call that others go on to use
 	}

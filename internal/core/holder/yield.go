@@ -77,6 +77,10 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	if t.err != nil || t.isLarge() {
 		return
 	}
+	// Word that may be older than the calls can be of a waiter that left before they began. The owner repeats it while it is true.
+	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.couldYield() && c.began <= clock.Time(reply.Echo) }) {
+		return
+	}
 	mayYield, yields := t.mayYield(), t.yields
 	for _, c := range slices.Clone(t.calls) {
 		if c.txn != t || !c.couldYield() { // an earlier one's end may have ended it

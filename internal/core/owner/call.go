@@ -38,6 +38,9 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		rec.recordID, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
 	}
 	rec.lastCall, rec.lastID, rec.mayYield = o.now, max(rec.lastID, r.Id), r.MayYield
+	if rec.chosen == r.Id && rec.chosenOn != l.client.generation { // the verdict was lost with its connection
+		o.spare(rec, r.Id)
+	}
 	if limit := o.sumPassed(rec, req, r); limit > 0 {
 		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverLimit, Limit: limit}))
 		return
@@ -128,8 +131,10 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	if w := rec.waitingCall(req.ID); w != nil {
 		w.link, w.passive = l, req.Passive   // asked again after a reconnect or a move: it keeps its place
 		rec.shard.locks.Lock(rec.locks, req) // but its transaction may have become a holder
-		if !r.Alone || r.Provisional {
-			o.tellAgain(rec, w)
+		if r.Provisional {
+			o.tellQueued(rec, w) // until its client hears, it gives back no other part, even on a cycle
+		} else if !r.Alone {
+			o.tellAgain(rec, w, askedAgain)
 		}
 		o.stand(rec, w, r)
 		return

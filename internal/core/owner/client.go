@@ -62,6 +62,7 @@ type client struct {
 	itsClock   clock.Remote
 	credit     *credit // of its latest link
 	tally      *tally
+	untold     [changed]untoldLine  // by reason
 	placeBytes int64                // the lock memory that its places take
 	records    map[uint64]*record   // by recordKey
 	list       []*record            // the same, in an order that a replay repeats

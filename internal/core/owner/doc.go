@@ -12,7 +12,7 @@
 //
 //	shards and epochs    lease.go, shard.go, announce.go, move.go
 //	flow control         credit.go, wakequeue.go
-//	long waits           progress.go, yield.go, place.go
+//	long waits           progress.go, yield.go, place.go, idle.go
 //	deadlocks            probe.go, search.go, sweep.go
 //	large work           task.go, deferred.go
 //	operators            stats.go, survey.go, contention.go, jam.go, kill.go

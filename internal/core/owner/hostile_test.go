@@ -196,8 +196,8 @@ func TestRepeatingARequestDoesNotPileUpWork(t *testing.T) {
 			}
 			in.replies = nil
 		}
-		if max(len(o.newWaits), len(o.untold)) > 70_000 {
-			t.Errorf("one call has left %d waits to probe, and %d to tell of", len(o.newWaits), len(o.untold))
+		if max(len(o.newWaits), o.untoldCalls) > 70_000 {
+			t.Errorf("one call has left %d waits to probe, and %d to tell of", len(o.newWaits), o.untoldCalls)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
@@ -11,6 +13,9 @@ import (
 // killPatience is how long a client has to say that it knows of a kill, and then how long to release by itself.
 // Either outlasts a broken connection.
 const killPatience = 2 * wire.LongestBreak
+
+// longestKill cuts the second of those short for a client that has used up the first. "rowlock kill" promises 5 s.
+const longestKill = 5*time.Second - 2*wire.Tick
 
 type killing struct {
 	id     deadlock.TxnID
@@ -55,6 +60,7 @@ func (o *Owner) killing(id deadlock.TxnID) *killing {
 }
 
 func (o *Owner) enforceKills() {
+	o.nextKill = o.now.Add(wire.Round)
 	for i := range o.killed {
 		k := &o.killed[i]
 		records := o.recordsOf(k.id)
@@ -62,7 +68,9 @@ func (o *Owner) enforceKills() {
 			o.tellKill(records[0].client, k)
 		}
 		for _, rec := range records {
-			if o.now >= k.due && rec.shard.serving {
+			if due := cmp.Or(rec.killDue, k.due); o.now < due {
+				o.nextKill = min(o.nextKill, due)
+			} else if rec.shard.serving {
 				o.schedule(rec.shard)
 				o.gatherWakeQueue(rec)
 				o.end(rec)
@@ -90,7 +98,11 @@ func (o *Owner) repeatKills(c *client) {
 // killKnown notes that a client has ended the transaction, so that no lease makes it trust those locks again.
 func (o *Owner) killKnown(c *client, txn uint64) {
 	if k := o.killing(deadlock.TxnID{Client: c.id, Seq: txn}); k != nil && !k.known && txn != 0 {
-		k.known, k.due = true, o.now.Add(killPatience)
+		k.known, k.due = true, min(o.now.Add(killPatience), max(k.due, k.since.Add(longestKill)))
+		// These keep their time if the killing starts afresh, or a client could put it off for ever.
+		for _, rec := range o.recordsOf(k.id) {
+			rec.killDue = cmp.Or(rec.killDue, k.due)
+		}
 	}
 }
 

@@ -134,3 +134,62 @@ func TestAKillThatItsClientDidNotActOnIsToldAgain(t *testing.T) {
 		t.Fatalf("after %v: told %v, holds %v, trusted for another %v", s.elapsed, told, s.holds(), s.trusted.Sub(at(s.elapsed)))
 	}
 }
+
+// The killed transaction holds a key in shard 0, which another waits for. Once a second its client says that it knows
+// of the kill, and then has the transaction take a key in shard 1 and let go of it.
+func TestAKillCannotBePutOff(t *testing.T) {
+	o := New(Config{Shards: 2, Memory: locktable.NewMemory(1 << 20)})
+	o.SetLease(at(time.Hour), at(0))
+	for shard := range 2 {
+		if err := o.Open(shard, 1, false, at(0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	culprit, _ := connect(o, 1, at(0))
+	waiter, granted := connect(o, 2, at(0))
+	o.Receive(culprit, lockKey(1, 1), at(0))
+	o.Receive(waiter, lockKey(1, 1), at(0))
+	id := o.shards[0].records[0].id()
+
+	const step, bound = 50 * time.Millisecond, 10 * time.Second // "rowlock kill" says 5 s, and gives up after 10
+	for elapsed, next := time.Duration(0), uint64(2); elapsed < 6*bound; elapsed += step {
+		now := at(elapsed)
+		o.Kill(id, "stuck", now) // as the command does, again and again
+		o.Receive(waiter, &wire.Request{Op: wire.Op_RENEW}, now)
+		o.Receive(culprit, &wire.Request{Op: wire.Op_RENEW}, now)
+		if elapsed%time.Second == 0 {
+			other := lockKey(1, 1)
+			other.Id, other.Table, other.Shard, next = next, 1, 1, next+2
+			o.Receive(culprit, &wire.Request{Op: wire.Op_RENEW, Txn: id.Seq}, now)
+			o.Receive(culprit, other, now)
+			o.Receive(culprit, &wire.Request{Op: wire.Op_RELEASE, Txn: id.Seq, Id: other.Id + 1, Shard: 1, Epoch: 1}, now)
+		}
+		for o.Tick(now); o.Busy(); {
+			o.Work(now)
+		}
+		for _, r := range granted.replies {
+			if r.Kind == wire.Kind_ANSWER && r.Fence != 0 {
+				if elapsed > bound {
+					t.Errorf("the killed transaction kept its lock for %v", elapsed)
+				}
+				return
+			}
+		}
+	}
+	t.Errorf("the killed transaction still has its lock after %v", 6*bound)
+}
+
+func TestAKillIsNotPutOffByALateAnswer(t *testing.T) {
+	s := newKillScene(t, serving(t, time.Hour))
+	for ; s.holds(); s.elapsed += 50 * time.Millisecond {
+		known := uint64(0)
+		if s.elapsed >= killPatience+wire.MaxTrust {
+			known = s.id.Seq
+		}
+		s.renew(known)
+		s.Tick(at(s.elapsed))
+	}
+	if s.elapsed -= 50 * time.Millisecond; s.elapsed > 5*time.Second {
+		t.Errorf("its lock lasted %v", s.elapsed)
+	}
+}

@@ -60,11 +60,13 @@ type Owner struct {
 	nextReap          clock.Time
 	nextWakeQueueStep clock.Time
 	nextAdmit         clock.Time
+	nextKill          clock.Time
 
-	timers         timer      // the head of a ring, the first to end first
-	untold         []newWait  // calls whose clients are to be told again what they wait for
-	returning      [][]watch  // a line for each caller that has any, in the order of their turns
-	returningSince clock.Time // it has not been empty since then
+	timers         timer         // the head of a ring, the first to end first
+	untold         []*untoldLine // those that have calls, in the order of their turns
+	untoldCalls    int           // in all of them
+	returning      [][]watch     // a line for each caller that has any, in the order of their turns
+	returningSince clock.Time    // it has not been empty since then
 	nextReturn     clock.Time
 	yields         []Yield // the most recent
 
@@ -80,7 +82,9 @@ type Owner struct {
 	unlisted   []*shard          // those whose blockers this round has yet to find
 	listing    locktable.Listing // of the first
 	lister     task
-	unnotified []bookmark // the rest of this round's blockers
+	unnotified []blocker // the rest of this round's blockers
+	watched    []blocker // for the next round
+	rounds     uint64
 	postponed  postponedProbes
 	wantsSweep bool
 	killed     []killing
@@ -152,6 +156,9 @@ func (o *Owner) Due() clock.Time {
 	if len(o.returning) > 0 {
 		due = min(due, o.nextReturn)
 	}
+	if len(o.killed) > 0 {
+		due = min(due, o.nextKill)
+	}
 	if len(o.wakeQueues) > 0 {
 		due = min(due, o.nextWakeQueueStep)
 	}
@@ -181,6 +188,8 @@ func (o *Owner) Tick(now clock.Time) {
 	if now >= o.nextRound {
 		o.nextRound = now.Add(wire.Round)
 		o.notifyBlockers()
+	}
+	if len(o.killed) > 0 && now >= o.nextKill {
 		o.enforceKills()
 	}
 }
@@ -302,6 +311,8 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	case wire.Op_PROBE:
 		if rec != nil && deadlock.Plausible(r.Probe) {
 			o.probe(rec, r.Probe)
+		} else if rec != nil && r.Probe == nil {
+			o.spare(rec, r.Id)
 		}
 	default:
 		o.refuse(l, fmt.Sprintf("unknown operation %d", r.Op))

@@ -203,7 +203,7 @@ func FuzzProbe(f *testing.F) {
 				}
 			}
 		}
-		if stats := o.Stats(at(0)); stats.Deadlocks != 0 || stats.Waiters != 2 || inboxes[0].closed || inboxes[2].closed {
+		if stats := o.Stats(at(0)); len(o.Deadlocks()) != 0 || stats.Waiters != 2 || inboxes[0].closed || inboxes[2].closed {
 			t.Fatalf("%+v", stats)
 		}
 	})

@@ -66,6 +66,8 @@ func (o *Owner) notifyBlockers() {
 	if !o.afford(len(o.unlisted) == 0 && len(o.unnotified) == 0) {
 		return
 	}
+	o.rounds++
+	o.unnotified, o.watched = o.watched, nil
 	for _, s := range o.shards {
 		if o.serves(s) && s.waiting > 0 {
 			o.unlisted = append(o.unlisted, s)
@@ -79,11 +81,18 @@ func (o *Owner) notifyBlockers() {
 // resumeNotices does one slice of the round's blocking notices, if that is allowed.
 func (o *Owner) resumeNotices() {
 	for effort := o.config.Slice; effort > 0 && len(o.unnotified) > 0 && o.blockingNotices.Allows(o.now); effort-- {
-		if rec := o.reopen(o.unnotified[0]); rec != nil {
+		next := o.unnotified[0]
+		o.unnotified = o.unnotified[1:]
+		rec := o.reopen(next.bookmark)
+		if rec == nil {
+			continue
+		}
+		o.noteWatched(rec)
+		if !next.watched || rec.yielded() > 0 {
+			o.noteBlocking(rec)
 			o.notify(rec, false, &o.blockingNotices)
 			o.remindWanted(rec)
 		}
-		o.unnotified = o.unnotified[1:]
 	}
 }
 
@@ -95,7 +104,7 @@ func (o *Owner) listSlice() (more bool) {
 			if o.listing.Done() {
 				o.listing = s.locks.ListBlockers()
 			}
-			o.listing.Step(func(t *locktable.Txn) { o.unnotified = append(o.unnotified, recordOf(t).bookmark()) })
+			o.listing.Step(func(t *locktable.Txn) { o.unnotified = append(o.unnotified, blocker{bookmark: recordOf(t).bookmark()}) })
 			if !o.listing.Done() {
 				return true
 			}
@@ -109,7 +118,7 @@ func (o *Owner) notify(rec *record, fresh bool, payer *deadlock.Allowance) {
 	if rec.notified != o.now && rec.ending == nil {
 		rec.notified = o.now
 		reply := o.newReply(wire.Kind_BLOCKING)
-		reply.Fresh, reply.IdleLimitNs = fresh, int64(o.config.IdleLimit)
+		reply.Fresh, reply.IdleLimitNs, reply.BlockingNs = fresh, int64(o.config.IdleLimit), int64(o.blockingFor(rec))
 		o.sendProbe(rec, reply, payer)
 	}
 }
@@ -150,7 +159,8 @@ func (o *Owner) probe(rec *record, p *wire.Probe) {
 		}
 	case len(rec.waiting) > 0:
 		slow := deadlock.CallsForSweep(p, o.now.Sub(rec.waiting[0].since))
-		o.wantsSweep = o.wantsSweep || slow
+		// Even a ring of two takes six hops. On an overloaded link each waits its turn, and a break loses them all. A sweep needs only the victim's.
+		o.wantsSweep = o.wantsSweep || slow || rec.client.credit.overloaded(o.now)
 		if !slow || !p.Fresh { // a fresh one was only to save time
 			o.search(rec, locktable.Walk{}, p)
 		}
@@ -196,7 +206,7 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 		reply.Probe = proof
 		o.send(l, reply) // first, so that the simulator can see the cycle as it stands
 		o.withdraw(victim, call)
-		o.remember(deadlock.ErrorOf(proof))
+		o.remember(victim, call, deadlock.ErrorOf(proof))
 	}
 }
 

@@ -62,6 +62,9 @@ func (o *Owner) noteProgress(rec *record, r *wire.Request) {
 		rec.mayYield = rec.said == locktable.Yielding
 	}
 	o.setState(rec, rec.said)
+	if rec.said == locktable.Yielding && rec.wantedBy == nil {
+		o.remindWanted(rec) // its waiters may be parked on another holder, and by the next round it may be between two obstacles
+	}
 	if root := deadlock.RootOf(r.Root); root != rec.root && rec.locks.State() != locktable.Long {
 		rec.root = root
 		rec.shard.locks.NewRoot(rec.locks)
@@ -123,7 +126,7 @@ func (o *Owner) queuingChanged(t *locktable.Txn, call uint64) {
 	case !w.toldNext && t.Queuing(call).Next:
 		o.tellQueued(rec, w)
 	default:
-		o.tellAgain(rec, w)
+		o.tellAgain(rec, w, changed)
 	}
 }
 
@@ -131,25 +134,55 @@ func (o *Owner) queuingChanged(t *locktable.Txn, call uint64) {
 // control has let through. But one holder that turns long can change thousands, and each notice brings reports to other owners.
 const noticeCost = 10
 
-func (o *Owner) tellAgain(rec *record, w *waitingCall) {
-	if !w.untold {
-		w.untold, o.untold = true, append(o.untold, newWait{rec, w.id, o.now})
-		o.tellUntold()
+// A reason is why a call is to be told again. The greater is the more urgent.
+type reason uint8
+
+const (
+	askedAgain reason = 1 + iota // after a break or a move, and mostly nothing is new
+	changed
+)
+
+// An untoldLine is one client's calls that are to be told again for one reason. The lines take turns, or thousands
+// of calls would make the news of every other as late as their own last, and the yields that follow from it.
+type untoldLine struct{ calls []newWait }
+
+func (o *Owner) tellAgain(rec *record, w *waitingCall, why reason) {
+	if w.untold >= why {
+		return
 	}
+	line := &rec.client.untold[why-1]
+	if len(line.calls) == 0 {
+		o.untold = append(o.untold, line)
+	}
+	w.untold, line.calls = why, append(line.calls, newWait{rec, w.id, o.now})
+	o.untoldCalls++
+	o.tellUntold()
 }
 
-// mostUntold is where pacing ends. A call that has been withdrawn keeps its place in that list, and no longer pays for it.
+// mostUntold is where pacing ends. A call that has been withdrawn keeps its place in its line, and no longer pays for it.
 const mostUntold = mostNewWaits
+
+func (o *Owner) nextUntold() newWait {
+	line := o.untold[0]
+	next := line.calls[0]
+	o.untold, line.calls = o.untold[1:], line.calls[1:]
+	if len(line.calls) > 0 {
+		o.untold = append(o.untold, line)
+	} else {
+		line.calls = nil
+	}
+	o.untoldCalls--
+	return next
+}
 
 func (o *Owner) tellUntold() {
 	for effort := o.config.Slice; effort > 0 && len(o.untold) > 0; effort-- {
 		allowed := o.notices.Allows(o.now)
-		if !allowed && len(o.untold) <= mostUntold {
+		if !allowed && o.untoldCalls <= mostUntold {
 			return
 		}
-		next := o.untold[0]
-		o.untold = o.untold[1:]
-		if w := next.record.waitingCall(next.call); w != nil && w.untold {
+		next := o.nextUntold()
+		if w := next.record.waitingCall(next.call); w != nil && w.untold != 0 {
 			if allowed {
 				o.notices.Spend(noticeCost*next.record.client.credit.probeCost(), o.now)
 			}
@@ -165,7 +198,7 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	}
 	reply := o.newReply(wire.Kind_QUEUED)
 	q := rec.locks.Queuing(w.id)
-	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, false
+	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, 0
 	reply.Confined, reply.Replaces, reply.Next, reply.Outside = q.Confined, q.Replaces, q.Next, q.Outside
 	if q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}

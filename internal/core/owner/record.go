@@ -27,6 +27,11 @@ type record struct {
 	fans     bool // when its edges were last read for a probe, it had several
 
 	began, lastCall, notified clock.Time
+	killDue                   clock.Time // unless 0, when it goes: its client has said that it knows of a kill
+
+	idle idleness
+	// The call at which it has been told that it is a victim, or 0; and the generation of the link that carried the verdict.
+	chosen, chosenOn uint64
 
 	weight weight
 	ending *task // set while it is being released, if that takes several steps
@@ -59,8 +64,8 @@ type waitingCall struct {
 	passive bool // its call waits elsewhere, and is counted there
 	// The connection that asked. A client asks again on a new one, and must not get two answers.
 	link     *Link
-	untold   bool // it is in Owner.untold
-	told     bool // by QUEUED
+	untold   reason // unless 0, it is in a line of Owner.untold
+	told     bool   // by QUEUED
 	toldNext bool
 }
 
@@ -135,6 +140,9 @@ func (o *Owner) forget(rec *record) {
 	c.tally.records.Add(-1)
 	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
 		o.config.Memory.Free(bytes)
+	}
+	if rec.chosen != 0 {
+		o.counts.Deadlocks++
 	}
 	o.forgetPlaces(rec)
 	rec.timer.stop()

@@ -17,7 +17,7 @@ type Counts struct {
 	Refused     uint64 // calls over a limit, or over the lock memory
 	Probes      uint64 // detection messages sent, blocking notices included
 	Sweeps      uint64 // sweeps that have asked this node for its waits
-	Deadlocks   uint64 // victims chosen here
+	Deadlocks   uint64 // victims chosen here, once they have let go
 	Passes      uint64 // cycles resolved by changing the order of a queue
 	Yields      uint64 // holders that yielded to a waiter here
 	Reaped      uint64 // records whose client's lease ran out
@@ -87,14 +87,26 @@ func (o *Owner) Stats(now clock.Time) Stats {
 type Deadlock struct {
 	At clock.Time
 	*deadlock.Error
+
+	victim deadlock.TxnID
+	call   uint64
 }
 
 // recent is how many deadlocks, and how many yields, are kept for operators: more than they would read at once.
 const recent = 64
 
-func (o *Owner) remember(e *deadlock.Error) {
-	o.counts.Deadlocks++
-	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-recent):], Deadlock{o.now, e})
+// remember lists a deadlock at once. It is counted when its victim's record goes, since a count cannot be taken back.
+func (o *Owner) remember(victim *record, call uint64, e *deadlock.Error) {
+	victim.chosen, victim.chosenOn = call, victim.client.generation
+	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-recent):], Deadlock{o.now, e, victim.id(), call})
+}
+
+// spare is for a verdict that its client has refused, or has never heard and so asks again.
+func (o *Owner) spare(rec *record, call uint64) {
+	if rec.chosen == call {
+		rec.chosen = 0
+	}
+	o.deadlocks = slices.DeleteFunc(o.deadlocks, func(d Deadlock) bool { return d.call == call && d.victim == rec.id() })
 }
 
 // Deadlocks returns the most recent ones, oldest first.

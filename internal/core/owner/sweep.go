@@ -10,10 +10,7 @@ import (
 
 // A reply holds about maxGathered edges, shared out among the waiters. Any part of the graph has only real cycles,
 // and each sweep takes another part.
-const (
-	maxGathered = 1 << 17 // a few megabytes, which can be sent and read within deadlock.SweepPatience
-	leastShare  = 4       // edges of one call, however many wait; most have just one
-)
+const maxGathered = 1 << 17 // a few megabytes, which can be sent and read within deadlock.SweepPatience
 
 // WantsSweep reports whether probes have been too slow since it was last called.
 func (o *Owner) WantsSweep() (wanted bool) {
@@ -29,6 +26,7 @@ type SweepJob struct {
 
 	turn              uint64 // varies what is left out, if anything must be
 	share             int    // the most edges of one call
+	skipped           uint64 // where in a shard it begins, if there is no room for even one edge of each call
 	gathered          int
 	shard, left       int // as in a Survey
 	delivered, passed int
@@ -84,7 +82,10 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 		if wide := len(j.Request.Wide); wide > 0 {
 			waiting = wide
 		}
-		j.turn, j.share = o.counts.Sweeps, max(leastShare, maxGathered/waiting)
+		j.turn, j.share = o.counts.Sweeps, max(1, maxGathered/waiting)
+		if waiting > maxGathered {
+			j.skipped = keyspace.Mix(j.turn) >> 1
+		}
 	}
 	if j.waiter.shard != nil {
 		o.report(j, o.reopen(j.waiter))
@@ -109,7 +110,7 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 			j.left = len(s.weighed)
 		}
 		j.left--
-		rec := s.weighed[j.left]
+		rec := s.weighed[(j.skipped+uint64(j.left))%uint64(len(s.weighed))]
 		if j.left == 0 {
 			j.shard++
 		}

@@ -85,6 +85,7 @@ func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 	rec := o.find(w.holder, s)
 	if old := watchOf(rec, l); old != nil {
 		*old = w
+		o.noteWatched(rec)
 		return
 	}
 	if rec != nil {
@@ -95,6 +96,7 @@ func (o *Owner) watch(l *Link, s *shard, r *wire.Request) {
 		o.tellGone(w) // they come back too soon, and wait in the queue
 	case rec != nil:
 		rec.watches, s.watches = append(rec.watches, w), s.watches+1
+		o.noteWatched(rec)
 	default:
 		o.queueReturn(w)
 		o.letReturn()

@@ -1,10 +1,12 @@
 package owner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -41,5 +43,28 @@ func TestAClientSpeaksOnlyOfItsOwnYield(t *testing.T) {
 	y, id := yields[0], deadlock.TxnID{Client: holder.client.id, Seq: 1}
 	if y.Stuck.Waiter != id || y.Stuck.Label != "refund" || y.Stuck.Keys.Lo.Len() > 64 || y.HeldUp.Holder != id || y.HeldUp.Label != "payment" {
 		t.Errorf("it is remembered as %+v", y)
+	}
+}
+
+// A client acts on WANTED only while it is stuck. If that comes and goes, every round's reminder can fall in between.
+func TestAHolderThatWouldYieldIsToldAtOnceOfAWaiterThatIsParkedElsewhere(t *testing.T) {
+	o := serving(t, time.Hour)
+	read := lockKey(1, 1)
+	read.Mode, read.MayYield = uint32(keyspace.Shared), true
+	var readers [2]*Link
+	var inboxes [2]*inbox
+	for i := range readers {
+		readers[i], inboxes[i] = connect(o, byte(1+i), at(0))
+		o.Receive(readers[i], read, at(0))
+	}
+	writer, _ := connect(o, 3, at(0))
+	o.Receive(writer, lockKey(1, 1), at(0))
+	for _, l := range readers { // the writer stays parked on one of them
+		o.Receive(l, &wire.Request{Op: wire.Op_PROGRESS, Txn: 1, Epoch: 1, Progress: wire.Progress_YIELDING}, at(0))
+	}
+	for i, in := range inboxes {
+		if !slices.ContainsFunc(in.replies, func(r *wire.Reply) bool { return r.Kind == wire.Kind_WANTED }) {
+			t.Errorf("reader %d has not been told", i)
+		}
 	}
 }

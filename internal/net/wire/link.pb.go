@@ -50,7 +50,7 @@ const (
 	Op_RELEASE Op = 11
 	// Says that the transaction waits in other places too, and what it weighs now. Not answered.
 	Op_FORK Op = 12
-	// Not answered.
+	// With an id and no probe, it says that the transaction has refused the verdict on that call. Not answered.
 	Op_PROBE Op = 13
 	// Carries only kept. With an id it follows a CONTESTED that insists. Not answered.
 	Op_KEEP Op = 80
@@ -1052,6 +1052,8 @@ type Reply struct {
 	Fresh bool `protobuf:"varint,15,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// BLOCKING: the transaction must end if it blocks others this long and makes no call. 0 is no limit.
 	IdleLimitNs int64 `protobuf:"varint,21,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
+	// With that: for how long it has blocked others here in every round. A round can take seconds.
+	BlockingNs int64 `protobuf:"varint,161,opt,name=blocking_ns,json=blockingNs,proto3" json:"blocking_ns,omitempty"`
 	// How many requests that spend credit may follow the one that is echoed.
 	Credit uint32 `protobuf:"varint,70,opt,name=credit,proto3" json:"credit,omitempty"`
 	// If this reply shows that one of them has been read, the next must wait this long.
@@ -1245,6 +1247,13 @@ func (x *Reply) GetFresh() bool {
 func (x *Reply) GetIdleLimitNs() int64 {
 	if x != nil {
 		return x.IdleLimitNs
+	}
+	return 0
+}
+
+func (x *Reply) GetBlockingNs() int64 {
+	if x != nil {
+		return x.BlockingNs
 	}
 	return 0
 }
@@ -1708,7 +1717,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xa9\t\n" +
+	"wantRoutes\"\xcb\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1729,7 +1738,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +
 	"\x05fresh\x18\x0f \x01(\bR\x05fresh\x12\"\n" +
-	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12\x16\n" +
+	"\ridle_limit_ns\x18\x15 \x01(\x03R\vidleLimitNs\x12 \n" +
+	"\vblocking_ns\x18\xa1\x01 \x01(\x03R\n" +
+	"blockingNs\x12\x16\n" +
 	"\x06credit\x18F \x01(\rR\x06credit\x12\x19\n" +
 	"\bpause_ns\x18G \x01(\x03R\apauseNs\x12\x1b\n" +
 	"\tlinger_ns\x18I \x01(\x03R\blingerNs\x12\x12\n" +

@@ -672,6 +672,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockingNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockingNs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.RangeModes) > 0 {
 		i -= len(m.RangeModes)
 		copy(dAtA[i:], m.RangeModes)
@@ -1613,6 +1620,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.RangeModes)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlockingNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockingNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4277,6 +4287,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.RangeModes = []byte{}
 			}
 			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingNs", wireType)
+			}
+			m.BlockingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockingNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7333,6 +7362,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RangeModes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockingNs", wireType)
+			}
+			m.BlockingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockingNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

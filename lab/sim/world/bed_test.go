@@ -26,9 +26,13 @@ type bed struct {
 }
 
 func newBed(seed uint64, roundTrip time.Duration) *bed {
+	return newBedWithIdleLimit(seed, roundTrip, 0)
+}
+
+func newBedWithIdleLimit(seed uint64, roundTrip, idleLimit time.Duration) *bed {
 	d := new(bed)
 	d.World = New(Config{
-		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30,
+		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30, IdleLimit: idleLimit,
 		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(seed, 0)), d)
 	d.run(time.Second)

@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // holdUp has each client take a lock at the slow owner, and so many of its transactions wait for that.
@@ -87,4 +90,70 @@ func TestSmallHoldersThatEndTogetherDoNotBuryASlowOwner(t *testing.T) {
 		t.Fail()
 	}
 	t.Logf("%d idle holders lost their locks, and %d waiters were granted; %v", lost, o.done, o)
+}
+
+// ringsInAFlood is "rowlock-lab chaos flood" in simulated time: 200 clients offer two slow owners 16,000 transactions a second,
+// and each group of 50 is cut off for 0.9 s in turn. Rings of two close in the 0.9 s before their own group's break,
+// so each meets one break at most. It returns how long they stood, the longest first.
+func ringsInAFlood(seed uint64) (stood []time.Duration) {
+	const groups, each, length, broken = 4, 50, 12 * time.Second, 900 * time.Millisecond
+	o := &overload{bed: newBed(seed, 200*time.Microsecond)}
+	for len(o.Clients) < groups*each {
+		o.AddClient(holder.DefaultLease).Host = o.Clients[0].Host
+	}
+	o.run(time.Second)
+	o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
+	for _, c := range o.Clients {
+		o.transact(c, true)
+	}
+	o.run(time.Second)
+	o.holdUp(100)
+
+	breakAt := func(group, round int) time.Duration { return time.Duration(3+group+5*round) * time.Second }
+	stood = make([]time.Duration, 600)
+	for i := range stood {
+		group := o.Rand.IntN(groups)
+		clients := o.Clients[each*group:]
+		pair := []*txn{o.begin(clients[o.Rand.IntN(each)]), o.begin(clients[o.Rand.IntN(each)])}
+		tables := []int{o.slow + 64*(1000+2*i), []int{o.slow, o.other, o.slow + 16}[o.Rand.IntN(3)] + 64*(1001+2*i)}
+		for j, m := range pair {
+			m.lock(tables[j], keyspace.Exclusive, 1, func(err error) { must(0, err) })
+		}
+		o.After(breakAt(group, o.Rand.IntN(2))-o.Between(0, broken), func() {
+			closed := o.Now
+			stood[i] = Forever
+			for j, m := range pair {
+				m.lock(tables[1-j], keyspace.Exclusive, 1, func(error) {
+					stood[i] = min(stood[i], o.Now-closed)
+					m.release()
+				})
+			}
+		})
+	}
+	for i := range 2 * groups {
+		o.After(breakAt(i%groups, i/groups), func() {
+			for _, n := range o.Nodes[1:3] {
+				o.cut(o.Clients[i%groups*each:][:each], n, broken)
+			}
+		})
+	}
+	o.run(time.Second)
+	o.Nodes[1].Cost, o.Nodes[2].Cost = 100*time.Microsecond, 100*time.Microsecond
+	for i := range 16_000 * int(length.Seconds()) {
+		o.After(o.Between(0, length), func() { o.transact(o.anyClient(), i%8 < 3) })
+	}
+	o.run(length + time.Second)
+	slices.Sort(stood)
+	slices.Reverse(stood)
+	return stood
+}
+
+func TestABreakInAFloodLeavesEveryCycleItsBound(t *testing.T) {
+	suite.Long(t)
+	for seed := range uint64(4) {
+		stood := ringsInAFlood(1 + seed)
+		if t.Logf("seed %d: the slowest of %d cycles stood for %v", 1+seed, len(stood), stood[:3]); stood[0] > wire.CycleBound {
+			t.Fail()
+		}
+	}
 }

@@ -42,7 +42,7 @@ func (w *World) startNode(machine int) {
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.Owner = newOwners(n, max(w.Owners, 1), owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
-		Slice: w.Slice, Bounds: w.Bounds, Concurrently: n.concurrently,
+		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Concurrently: n.concurrently,
 	}, w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.check)

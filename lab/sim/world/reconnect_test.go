@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -249,5 +250,112 @@ func TestAFirstConnectionIsNoObstacle(t *testing.T) {
 			})
 		})
 		o.run(time.Second)
+	}
+}
+
+// stoodAfterAMove has so many holders wait behind a settlement in one shard. A's LockAll has its first part, and waits for B in that shard.
+// The shard is moved. Once it is back, B asks for the key of A's first part. It returns how long they then waited for each other, or 30 s.
+func stoodAfterAMove(waiters int) time.Duration {
+	d := newBed(1, time.Millisecond)
+	tables, key := d.apart(3), []keyspace.Key{keyspace.Int(1)}
+	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(d.begin(d.Clients[2]), tables[1], 2)
+	d.run(200 * time.Millisecond)
+	for i := range waiters {
+		w := d.begin(d.Clients[0])
+		w.lock(tables[2], keyspace.Exclusive, i, func(error) { w.lock(tables[1], keyspace.Shared, 2, func(error) {}) })
+	}
+	d.run(time.Second)
+
+	d.take(b, tables[1], 1)
+	all := new(holder.Call)
+	a.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: key},
+		{Table: keyspace.Table(tables[1]), Mode: keyspace.Exclusive, Keys: key},
+	}), func(error) {})
+	d.run(5 * time.Millisecond)
+	d.Move(tables[1], d.etcd.shards[tables[2]].owner.node, func(_, _ *Node) {})
+	d.run(200 * time.Millisecond)
+
+	closed, ended := d.Now, false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	for !ended && d.Now < closed+30*time.Second {
+		d.Step()
+	}
+	return (d.Now - closed).Round(10 * time.Millisecond)
+}
+
+func TestACycleThroughAProvisionalGrantEndsInTimeAfterAMove(t *testing.T) {
+	for _, waiters := range []int{0, 2000, 10_000} {
+		stood := stoodAfterAMove(waiters)
+		if t.Logf("beside %d waiters, the cycle stood for %v", waiters, stood); stood > wire.CycleBound {
+			t.Fail()
+		}
+	}
+}
+
+// breakingBed breaks a client's connection to a node just as it sends a request that matches, which is lost.
+type breakingBed struct {
+	*bed
+	matches func(*wire.Request) bool
+	node    *Node
+}
+
+func (d *breakingBed) Requested(c *Client, r *wire.Request) {
+	if d.matches == nil || !d.matches(r) {
+		return
+	}
+	d.matches = nil
+	d.After(0, func() {
+		for _, k := range d.conns {
+			if k.client == c && k.node == d.node {
+				k.up.sever(0)
+				k.down.sever(0)
+			}
+		}
+	})
+}
+
+// A's LockAll waits for an idle holder in one shard, and needs a key of B's in another, where its part is passive. B waits for A.
+// The connection breaks as that part is sent, and is back at once. A's client has 30,000 other calls that wait at that owner
+// behind a settlement, and the owner takes 100 µs for a message.
+func TestAPassivePartThatABreakLostHidesNoCycle(t *testing.T) {
+	d := &breakingBed{bed: newBed(1, time.Millisecond)}
+	d.observer = d
+	tables, c := d.apart(3), d.Clients[0]
+	d.node = d.etcd.shards[tables[1]].owner.node
+	a, b, idle := d.begin(c), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	d.take(idle, tables[0], 1)
+	d.take(idle, tables[1], 2)
+	d.take(b, tables[1], 1)
+	d.take(a, tables[2], 1)
+	for range 30_000 {
+		d.begin(c).lock(tables[1], keyspace.Shared, 2, func(error) {})
+	}
+	d.run(2 * time.Second)
+	d.node.Cost = 100 * time.Microsecond
+
+	all, key := new(holder.Call), []keyspace.Key{keyspace.Int(1)}
+	a.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: key},
+		{Table: keyspace.Table(tables[1]), Mode: keyspace.Exclusive, Keys: key},
+	}), func(err error) {
+		if err != nil {
+			a.release()
+		}
+	})
+	d.matches = func(r *wire.Request) bool { return r.Txn == a.Seq && r.Passive }
+	d.run(100 * time.Millisecond)
+	if d.matches != nil {
+		t.Fatal("no part turned passive")
+	}
+
+	closed, ended := d.Now, false
+	b.lock(tables[2], keyspace.Exclusive, 1, func(error) { ended = true })
+	for d.Now < closed+20*time.Second && !ended && !a.lost() {
+		d.run(10 * time.Millisecond)
+	}
+	if stood := d.Now - closed; stood > wire.CycleBound {
+		t.Errorf("a cycle of two that closed after the break stood for %v", stood.Round(10*time.Millisecond))
 	}
 }

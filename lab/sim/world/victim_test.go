@@ -152,3 +152,43 @@ func TestACycleIsBrokenWithinARoundOfABreaksEnd(t *testing.T) {
 		d.run(time.Second)
 	}
 }
+
+// What owners remember is what `rowlock deadlocks` and the console show, each with its victim first.
+func TestOnlyDeadlocksThatHadAVictimAreListed(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1, 2)
+	d.onVerdict = func(n *Node, c *Client) {
+		d.Deafen(n.Host, c.Host, 20*time.Millisecond)
+		d.onVerdict = nil
+	}
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { b.release() })
+	a.lock(tables[1], keyspace.Exclusive, 1, func(error) {})
+	for end := d.Now + 2*time.Second; d.onVerdict != nil && d.Now < end; {
+		d.Step()
+	}
+	d.take(a, tables[0], 2, 3, 4)
+	d.run(3 * time.Second)
+	if a.lost() {
+		t.Fatal("A has not outgrown its verdict")
+	}
+
+	for _, table := range tables {
+		for _, listed := range d.etcd.shards[table].owner.node.Owner.Of(table).Deadlocks() {
+			if victim := listed.Cycle[0].Waiter; victim.Seq == a.Seq {
+				t.Errorf("%v was never aborted, yet it is listed as the victim of: %v", victim, listed.Error)
+			}
+		}
+	}
+	a.release()
+	d.run(time.Second)
+	var counted uint64
+	for _, table := range tables {
+		n := d.etcd.shards[table].owner.node
+		counted += n.Owner.Of(table).Stats(n.Clock()).Deadlocks
+	}
+	if counted != 1 {
+		t.Errorf("one deadlock is counted %d times", counted)
+	}
+}

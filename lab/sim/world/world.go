@@ -39,6 +39,8 @@ type Config struct {
 	Slice           int           // as in owner.Config and holder.Config
 	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
+
+	IdleLimit time.Duration // as in owner.Config
 }
 
 // An Observer is shown all that happens. Its methods must not call an owner or a holder, other than to read.

@@ -385,3 +385,67 @@ func TestOnlyTheRetriesWhoseKeyIsFreedComeBack(t *testing.T) {
 	d.run(time.Second)
 	unlock(0, [4]bool{true, true, false, true})
 }
+
+// waitedForAYield has so many holders wait behind a settlement, and then breaks their client's connections, which are back at once.
+// Afterwards a transaction of another client waits at that owner for a holder that has only just been granted, and then idles.
+// A bystander wants its other key. It returns how long the bystander waited for the yield, or 30 s.
+func waitedForAYield(t *testing.T, waiters int) time.Duration {
+	d := newBed(1, time.Millisecond)
+	tables := d.apart(3)
+	d.take(d.begin(d.Clients[2]), tables[1], 2)
+	d.run(200 * time.Millisecond)
+	for i := range waiters {
+		w := d.begin(d.Clients[0])
+		w.lock(tables[2], keyspace.Exclusive, i, func(error) { w.lock(tables[1], keyspace.Shared, 2, func(error) {}) })
+	}
+	d.run(time.Second)
+	for _, k := range d.conns {
+		if k.client == d.Clients[0] {
+			k.up.sever(0)
+			k.down.sever(0)
+		}
+	}
+	d.run(200 * time.Millisecond)
+
+	payment, other := d.begin(d.Clients[1]), tables[1]+64
+	payment.MayYield = true
+	d.take(payment, tables[0], 1)
+	d.take(d.begin(d.Clients[3]), other, 1)
+	payment.lock(other, keyspace.Exclusive, 1, func(err error) {
+		if payment.release(); !errors.Is(err, holder.ErrYield) {
+			t.Error(err)
+		}
+	})
+	began, granted := d.Now, false
+	d.begin(d.Clients[4]).lock(tables[0], keyspace.Exclusive, 1, func(error) { granted = true })
+	for !granted && d.Now < began+30*time.Second {
+		d.Step()
+	}
+	return (d.Now - began).Round(10 * time.Millisecond)
+}
+
+func TestOtherCallsNoticesDelayNoYield(t *testing.T) {
+	for _, waiters := range []int{0, 20_000} {
+		waited := waitedForAYield(t, waiters)
+		if t.Logf("beside %d waiters in another table, the bystander waited %v", waiters, waited); waited > wire.CycleBound {
+			t.Fail()
+		}
+	}
+}
+
+// A waiter comes and is released, and the news of it reaches the holder late. The holder's next call began when it held nobody up.
+func TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables, idle, waiter, x := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[1], 1)
+	d.take(x, tables[1], 2)
+	d.take(x, tables[0], 1)
+	d.Deafen(d.etcd.shards[tables[0]].owner.node.Host, x.client.Host, 310*time.Millisecond)
+	waiter.lock(tables[0], keyspace.Exclusive, 1, func(error) {})
+	d.run(160 * time.Millisecond)
+	waiter.release()
+	d.run(10 * time.Millisecond)
+	x.lock(tables[1], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
+	d.run(time.Second)
+}
