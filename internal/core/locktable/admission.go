@@ -235,13 +235,18 @@ func (c *call) countOutside(n int) {
 	}
 }
 
-// noteParked must follow when c has been parked inside.
-func (c *call) noteParked() {
+// noteParked must follow when c has been parked inside. A wait for a range is no conflict to the gate, and costs it no permits.
+// Otherwise the calls that run into a settlement would slow those that want only keys outside its range (rule 10).
+func (c *call) noteParked(forRange bool) {
 	g := c.holding.gate
-	g.conflict = conflictTicks
+	if !forRange {
+		g.conflict = conflictTicks
+	}
 	switch {
 	case c.stuck():
 		c.setSide(uncounted)
+	case forRange:
+		c.setSide(inside)
 	case c.side != inside:
 		c.setSide(inside)
 		g.limitPermits(max(g.permits*3/4, 2*g.few))

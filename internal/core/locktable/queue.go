@@ -86,7 +86,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 		c.holding.pin()
 	}
 	newCause := c.noteCause(o.cause())
-	c.noteParked()
+	c.noteParked(o.scope.confined)
 	changed := c.need == nil || len(a.keys) != len(c.keys) || !slices.EqualFunc(c.need, p.need, samePiece)
 	stopped := s.noteStop(c, p, o, changed)
 	if changed {

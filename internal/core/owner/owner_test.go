@@ -41,6 +41,17 @@ func serving(t testing.TB, lease time.Duration) *Owner {
 	return o
 }
 
+// servingWith returns an owner whose lease outlasts the test.
+func servingWith(t testing.TB, memory int64, limits locktable.Limits) *Owner {
+	o := New(Config{Shards: 1, Memory: locktable.NewMemory(memory)})
+	o.SetLimits(func(keyspace.Table) locktable.Limits { return limits })
+	o.SetLease(at(time.Hour), at(0))
+	if err := o.Open(0, 1, false, at(0)); err != nil {
+		t.Fatal(err)
+	}
+	return o
+}
+
 func connect(o *Owner, client byte, now clock.Time) (*Link, *inbox) {
 	in := new(inbox)
 	l := NewLink(in)
