@@ -145,24 +145,33 @@ func (s *Shard) contest(held *claim) {
 	}
 }
 
-// insist asks for the provisional grants in the way of c. If very many others are in its way too, it is for a later pass to find them.
+// insist asks for the provisional grants in the way of c. They may lie behind any number of other holders, so Work does what is left after one slice.
 func (s *Shard) insist(c *call) {
-	var last *claim
-	looks := maxClaim
-	for i := 0; i < len(c.need) && s.config.Contested != nil; i++ {
-		c.holding.table.held.conflicts(&c.need[i], others(c.holding), func(held *claim, _ keyspace.Range) step {
-			if held != last && held.soft() {
-				s.config.Contested(held.holding.txn, held.part, true)
-			}
-			if held != last {
-				last, looks = held, looks-1
-			}
-			if looks <= 0 {
-				return stop
-			}
-			return next
-		})
+	if c.insists || s.config.Contested == nil {
+		return // to begin again at each pass would never come to the end
 	}
+	in := insistence{call: c}
+	if over := s.goOnInsisting(&in, maxClaim); !over {
+		s.insisting = append(s.insisting, in)
+	}
+}
+
+// An insistence is a search for the provisional grants in the way of a call.
+type insistence struct {
+	call   *call
+	search search
+}
+
+func (s *Shard) goOnInsisting(in *insistence, e effort) (over bool) {
+	c, last := in.call, (*claim)(nil)
+	over = c.holding == nil || in.search.run(&c.holding.table.held, c.need, &e, func(held *claim, _ keyspace.Range) {
+		if held != last && held.holding != c.holding && held.soft() {
+			s.config.Contested(held.holding.txn, held.part, true)
+		}
+		last = held
+	})
+	c.insists = !over
+	return over
 }
 
 func (s *Shard) tryPassive(h *holding, a *ask, p *plan, id uint64) Result {

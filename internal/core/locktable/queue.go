@@ -40,6 +40,7 @@ type call struct {
 	passedOutside uint8  // see countPassOutside
 	longHolders   uint8  // see noteCause
 	passes        bool   // it ignores reservations
+	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
 	accompanies   bool

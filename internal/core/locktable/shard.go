@@ -62,6 +62,7 @@ type Shard struct {
 	gathered      uint32   // how often calls have joined it
 	dropped       []*claim // still in their indexes
 	unordered     slotSet[*index]
+	insisting     []insistence // the first is the one that Work goes on with
 
 	clock    uint64 // orders calls and claims
 	crowd    int    // see noteStop

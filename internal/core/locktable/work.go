@@ -3,6 +3,7 @@ package locktable
 import (
 	"slices"
 
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -27,8 +28,13 @@ func (s *Shard) Work() (more bool) {
 	}
 	effort -= s.tidy(effort)
 	s.order(effort)
+	if len(s.insisting) > 0 {
+		if over := s.goOnInsisting(&s.insisting[0], DefaultSlice); over {
+			s.insisting = fifo.Delete(s.insisting, 0)
+		}
+	}
 	s.reconcile()
-	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped) > 0 || len(s.unordered) > 0
+	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped) > 0 || len(s.unordered) > 0 || len(s.insisting) > 0
 }
 
 func (s *Shard) nextDue() *call {

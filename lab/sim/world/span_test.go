@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -449,5 +450,65 @@ func TestACallThatIsHeldUpOnlyByDoubtDoesNotYield(t *testing.T) {
 	d.run(2 * time.Second)
 	if !returned || outcome != nil {
 		t.Errorf("returned %v, with %v", returned, outcome)
+	}
+}
+
+// A keepLoser breaks a client's connections just as it first says that some parts are kept, so that the word is lost.
+type keepLoser struct {
+	*bed
+	lost bool
+}
+
+func (d *keepLoser) Requested(c *Client, r *wire.Request) {
+	if d.lost || len(r.Kept) == 0 {
+		return
+	}
+	d.lost = true
+	d.After(0, func() {
+		for _, k := range d.conns {
+			if k.client == c {
+				k.up.sever(0)
+				k.down.sever(0)
+			}
+		}
+	})
+}
+
+// A reads a key through LockAll, beside many readers who stay, and its owner never hears that the call has returned.
+// Later A waits for B, and B wants to write that key.
+func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
+	for _, readers := range []struct {
+		before, after int
+		mode          keyspace.Mode // A's
+	}{{4000, 0, keyspace.Shared}, {4100, 0, keyspace.Shared}, {6000, 6000, keyspace.KeyShare}} {
+		d := &keepLoser{bed: newBed(1, time.Millisecond)}
+		d.observer = d
+		tables, key := d.apart(3), []keyspace.Key{keyspace.Int(1)}
+		read := func(n int) {
+			for range n {
+				d.begin(d.Clients[2]).lock(tables[0], keyspace.KeyShare, 1, func(error) {})
+			}
+			d.run(time.Second)
+		}
+		a, b, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+		read(readers.before)
+		a.start(all, all.SetLockAll(64, []holder.Request{
+			{Table: keyspace.Table(tables[0]), Mode: readers.mode, Keys: key},
+			{Table: keyspace.Table(tables[1]), Mode: readers.mode, Keys: key},
+		}), func(error) {})
+		d.run(10 * time.Millisecond)
+		d.take(a, tables[0], 2)
+		if !d.lost {
+			t.Fatal("nothing was said to be kept")
+		}
+		d.take(b, tables[2], 1)
+		read(readers.after)
+
+		a.lock(tables[2], keyspace.Exclusive, 1, func(error) {})
+		b.lock(tables[0], keyspace.Exclusive, 1, func(error) {})
+		d.run(wire.CycleBound)
+		if !a.lost() && !b.lost() {
+			t.Errorf("among the readers %+v, a cycle of two still stands", readers)
+		}
 	}
 }
