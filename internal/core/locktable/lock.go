@@ -131,23 +131,52 @@ func (s *Shard) stage(c *call, part []keyspace.Key) Result {
 	part, _ = s.sift(h, &c.ask, part)
 	before := cap(c.keys)
 	c.keys = append(c.keys, part...)
-	bytes := max(c.bytes, callBytes) + keyBytes*int64(cap(c.keys)-before) + tailBytes(part...)
+	bytes := max(c.bytes, stagedBytes) + keyBytes*int64(cap(c.keys)-before) + tailBytes(part...)
 
 	limits := s.config.Limits(h.table.id)
 	if c.mustFold(h.table.id, limits) {
 		s.fold(h, &c.ask, limits)
-		bytes = c.cost()
+		bytes = c.cost() - callBytes + stagedBytes
 	} else if from, to := within(c.keys, h.bounds); len(c.keys)-(to-from) > limits.exact() {
 		// Keys within the holding's bounds may yet prove to be upgrades, or fall into a replacement.
 		s.withdraw(c)
 		return h.overLimit(limits.exact())
 	}
-	if bytes > c.bytes && !s.admit(bytes-c.bytes, h.txn.entries-c.entries+c.size()) {
+	if bytes > c.bytes && !s.admitStaged(c, bytes-c.bytes) {
 		s.withdraw(c)
 		return h.result(OverMemory)
 	}
 	s.resize(c, c.size(), bytes)
 	return h.result(Staged)
+}
+
+// maxSpares is how many big calls of one transaction can be asked again at once, however full memory is. A worker has one or two out at a time.
+const maxSpares = 16
+
+// admitStaged admits the growth of a staged call. While that has named only what its transaction holds, it may be one that was
+// granted and whose answer was lost. To refuse it would tell the caller that it has nothing, so it can use the room of an earlier call.
+func (s *Shard) admitStaged(c *call, bytes int64) bool {
+	t := c.holding.txn
+	if c.size() > 0 {
+		return s.admit(bytes, t.entries-c.entries+c.size())
+	}
+	if s.admit(bytes, 0) {
+		return true
+	}
+	if t.spares == 0 {
+		return false
+	}
+	t.spares--
+	s.used -= stagedBytes
+	return true
+}
+
+// keepSpare leaves the room of a staged call that has ended to its transaction: see admitStaged.
+func (s *Shard) keepSpare(t *Txn) {
+	if t.spares < maxSpares {
+		t.spares++
+		s.used += stagedBytes
+	}
 }
 
 // try is the first look at a call.

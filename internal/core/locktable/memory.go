@@ -70,6 +70,7 @@ func (m *Memory) ceiling(entries int) int64 {
 const (
 	txnBytes       = int64(unsafe.Sizeof(Txn{})) + 32 + 200 // with its place in lists, and the owner's record
 	callBytes      = int64(unsafe.Sizeof(call{})) + 48 + 64 // likewise
+	stagedBytes    = callBytes + keyspace.MaxKeyLen         // with the last key that has come
 	holdingBytes   = int64(unsafe.Sizeof(holding{})) + 32
 	tableBytes     = int64(unsafe.Sizeof(table{})) + 96
 	provisionBytes = 2 * int64(unsafe.Sizeof(provision{}))

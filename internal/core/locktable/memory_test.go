@@ -228,3 +228,39 @@ func TestExactKeysAreSmallAndGoAtOnce(t *testing.T) {
 		t.Error("one slice of work freed all the keys")
 	}
 }
+
+// The answers were lost with a connection. A refusal would say that the calls had left nothing.
+func TestBigCallsThatWereGrantedAreGrantedAgainHoweverFullMemoryIs(t *testing.T) {
+	const limit, calls, parts, each = 1 << 20, 3, 4, 400
+	for _, percent := range []int64{82, 97, 100} {
+		for _, moves := range []bool{false, true} {
+			r := newRig(t, keyspace.DefaultBudget, limit)
+			txn := r.Begin()
+			send := func(call, part int64) {
+				t.Helper()
+				from, want := (call*parts+part)*each, Staged
+				if part == parts-1 {
+					want = Granted
+				}
+				r.want(want, r.Lock(txn, &Request{
+					ID: uint64(1 + call), Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, from, from+each-1), Part: uint32(part), More: want == Staged,
+				}))
+			}
+			for i := range int64(calls * parts) {
+				send(i/parts, i%parts)
+			}
+			if moves {
+				txn = r.move()[0]
+			}
+			ballast := limit*percent/100 - r.memory.Used()
+			r.memory.Reserve(ballast)
+			for i := range int64(2 * calls * parts) { // all at once, and then once more
+				send(i%calls, i/calls%parts)
+			}
+			r.finish(txn)
+			if r.memory.Peak() > limit || r.memory.Used() != ballast {
+				t.Errorf("the peak was %d bytes, and %d are left", r.memory.Peak(), r.memory.Used()-ballast)
+			}
+		}
+	}
+}

@@ -340,6 +340,8 @@ func (s *Shard) withdraw(c *call) {
 		if h.table.waiters == 0 {
 			s.contended.remove(&h.table.slot)
 		}
+	} else if c.bytes > 0 {
+		s.keepSpare(h.txn)
 	}
 	s.resize(c, 0, 0)
 	h.txn.removeCall(c)

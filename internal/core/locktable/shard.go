@@ -103,6 +103,7 @@ type Txn struct {
 	coarsened  bool
 	partsPass  bool // see provisional.go
 	state      State
+	spares     uint8  // see admitStaged
 	roots      uint16 // how often NewRoot has been called
 }
 
@@ -219,7 +220,7 @@ func (s *Shard) Release(t *Txn) {
 	}
 	s.txns.remove(&t.slot)
 	s.forks.remove(&t.forkSlot)
-	s.used -= provisionBytes * int64(len(t.provisions))
+	s.used -= provisionBytes*int64(len(t.provisions)) + stagedBytes*int64(t.spares)
 	*t = Txn{provisions: emptied(t.provisions), holdings: emptied(t.holdings), calls: emptied(t.calls)}
 	txns.Put(t)
 	s.used -= txnBytes

@@ -24,6 +24,7 @@ type savedTxn struct {
 	Forked, Holder, Coarsened bool
 	State                     State
 	Shed                      uint32
+	Spares                    uint8
 	Holdings                  []savedHolding
 }
 
@@ -87,6 +88,8 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 	for _, m := range s.txns {
 		t := m.value
 		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.shed}
+		staged := len(t.calls) - int(t.waiting) // each would leave a spare
+		saved.Spares = uint8(min(int(t.spares)+staged, maxSpares))
 		for _, h := range t.holdings {
 			saved.Holdings = append(saved.Holdings, h.save())
 		}
@@ -199,6 +202,12 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 		}
 		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
 		t.shed = saved.Shed
+		if !s.admit(stagedBytes*int64(saved.Spares), 0) {
+			return nil, errNoRoom
+		}
+		for range saved.Spares {
+			s.keepSpare(t)
+		}
 		if saved.Forked {
 			t.Fork()
 		}
