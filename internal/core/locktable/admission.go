@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"slices"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
@@ -290,6 +291,37 @@ func (s *Shard) countPassOutside(g *gate) {
 			s.wake(c)
 		}
 	}
+}
+
+// countTakenFromOutside counts the grant of need to c against the oldest newcomer outside, if it takes something that this one asks for.
+// A call reserves nothing there. So one that is sent out whenever its key is free, and finds it taken when it is let in, would never be overdue.
+func (s *Shard) countTakenFromOutside(c *call, need []piece) {
+	w := c.holding.gate.outside.first()
+	if w == nil || w.holding.table != c.holding.table || w.age > c.age || w.overdue() || !slices.ContainsFunc(need, w.conflictsWith) {
+		return
+	}
+	w.passed++
+	if w.overdue() {
+		s.wake(w)
+	}
+}
+
+// conflictsWith reports whether a asks for something that p would stop. Its transaction must hold nothing.
+func (a *ask) conflictsWith(p piece) bool {
+	overlaps := func(r keyspace.Range) bool { _, found := p.clip(r); return found }
+	switch {
+	case !a.mode.Conflicts(p.mode):
+		return false
+	case a.isRange:
+		return overlaps(a.span)
+	case p.kind != exactKeys:
+		from, to := within(a.keys, p.span)
+		return from < to || slices.ContainsFunc(a.folded, p.span.Overlaps)
+	}
+	return slices.ContainsFunc(p.keys, func(k keyspace.Key) bool {
+		_, found := slices.BinarySearchFunc(a.keys, k, keyspace.Key.Compare)
+		return found || covering(a.folded, only(k)) >= 0
+	})
 }
 
 // tick gives permits to a gate that may get none otherwise.

@@ -62,6 +62,7 @@ type claim struct {
 	awaited slot   // in holding.awaited
 	mode    keyspace.Mode
 	kind    kind
+	merged  bool // see mergeKept
 	run     bool // the keys ascend, and only their bounds are indexed
 }
 

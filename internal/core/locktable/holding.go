@@ -32,20 +32,22 @@ type table struct {
 
 // A holding is what one transaction has in one table.
 type holding struct {
-	txn        *Txn
-	table      *table
-	claims     slotSet[*claim]
-	awaited    slotSet[*claim]           // those of them on which calls may be parked
-	open       [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
-	bounds     keyspace.Range            // around all claims, if there are any; perhaps wider
-	tally      tally
-	records    int // the entries of all claims
-	locked     int64
-	topLevel   uint32 // no claim is of a later one, but for the first few:
-	unexamined int    // those that a rollback has yet to come to
-	gate       *gate  // its table's, or the hotspot's
-	permit     permit
-	counted    State // as it counts in its table: Long for not at all
+	txn          *Txn
+	table        *table
+	claims       slotSet[*claim]
+	awaited      slotSet[*claim]           // those of them on which calls may be parked
+	open         [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
+	bounds       keyspace.Range            // around all claims, if there are any; perhaps wider
+	tally        tally
+	records      int // the entries of all claims
+	locked       int64
+	topLevel     uint32 // no claim is of a later one, but for the first few:
+	unexamined   int    // those that a rollback has yet to come to
+	unmerged     int    // likewise for mergeKept
+	unmergedSlot slot
+	gate         *gate // its table's, or the hotspot's
+	permit       permit
+	counted      State // as it counts in its table: Long for not at all
 }
 
 var (
@@ -106,6 +108,7 @@ func (s *Shard) freeHolding(h *holding) {
 	for _, c := range h.claims {
 		s.drop(c.value)
 	}
+	s.unmerged.remove(&h.unmergedSlot)
 	s.uncount(h)
 	s.leaveGate(h)
 	s.leaveTable(h.table)

@@ -37,10 +37,11 @@ const (
 	OverLimit         // it does not fit the table's exact limit
 	OverMemory        // the node is short of lock memory
 	Invalid
+	OverRecords // it names keys that its transaction has too many records of already
 )
 
 func (s Status) String() string {
-	return [...]string{"granted", "waiting", "staged", "conflict", "over the limit", "over memory", "invalid"}[s]
+	return [...]string{"granted", "waiting", "staged", "conflict", "over the limit", "over memory", "invalid", "over the records"}[s]
 }
 
 // A Result is the answer to a request.
@@ -183,7 +184,7 @@ func (s *Shard) keepSpare(t *Txn) {
 func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	p := s.plan(h, a)
 	if p.limit != 0 {
-		return h.overLimit(p.limit)
+		return h.refuse(p)
 	}
 	if r.Passive {
 		return s.tryPassive(h, a, p, r.ID)
@@ -257,6 +258,15 @@ func (h *holding) overLimit(limit int) Result {
 	return r
 }
 
+// refuse is the answer to a call whose plan does not fit.
+func (h *holding) refuse(p *plan) Result {
+	r := h.overLimit(p.limit)
+	if p.repeats {
+		r.Status = OverRecords
+	}
+	return r
+}
+
 func (c *call) waitingResult() Result {
 	r := c.holding.result(Waiting)
 	r.Gap = c.gap
@@ -301,12 +311,13 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 
 func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked []int) {
 	limits, after, a := s.config.Limits(r.Table), h.tally, r.ask()
+	s.inquiry++
 	for i := 0; i < len(r.Keys) && len(picked) < limit; i++ {
 		key, fresh := s.sift(h, &a, r.Keys[i:i+1])
 		if len(key) > 0 {
 			with := after
 			with.addKeys(r.Mode, 1, fresh)
-			if !mayCoarsen && !with.fits(limits) || s.arrival(h).obstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
+			if !mayCoarsen && !with.fits(limits) || s.arrival(h).anotherObstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
 				continue
 			}
 			after = with

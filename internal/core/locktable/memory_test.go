@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -261,6 +262,49 @@ func TestBigCallsThatWereGrantedAreGrantedAgainHoweverFullMemoryIs(t *testing.T)
 			if r.memory.Peak() > limit || r.memory.Used() != ballast {
 				t.Errorf("the peak was %d bytes, and %d are left", r.memory.Peak(), r.memory.Used()-ballast)
 			}
+		}
+	}
+}
+
+func TestRequestsThatOverlapRetainAKeyOnce(t *testing.T) {
+	keys := ascending(make([]keyspace.Key, keyspace.DefaultBudget), 0)
+	for name, requests := range map[string][][]keyspace.Key{
+		"the same": slices.Repeat([][]keyspace.Key{keys}, 16),
+		"shifted":  {keys[:6000], keys[3000:9000], keys[5000:], keys[10:20], keys[15:25]},
+	} {
+		r := newRig(t, keyspace.DefaultBudget, 1<<30)
+		txn := r.Begin()
+		r.lockAll(txn, keyspace.Exclusive, 0, requests...)
+		r.drain()
+		if records := txn.find(1).records; records != len(keys) || r.memory.Used() > 16*int64(len(keys)) {
+			t.Errorf("%s: %d keys have %d records, in %d bytes", name, len(keys), records, r.memory.Used())
+		}
+		for _, k := range keys {
+			if !txn.Holds(1, k) {
+				t.Fatalf("%s: key %v is lost", name, k)
+			}
+		}
+	}
+}
+
+// Neither parts that are never kept nor levels that fall satisfy the next call for the same keys.
+func TestTheRecordsOfOneKeyAreBounded(t *testing.T) {
+	keys := ascending(make([]keyspace.Key, keyspace.DefaultBudget), 0)
+	for _, provisional := range []bool{true, false} {
+		r := newRig(t, keyspace.DefaultBudget, 1<<30)
+		txn := r.Begin()
+		for i := range uint32(17) {
+			want, request := Granted, Request{ID: uint64(1 + i), Table: 1, Mode: keyspace.Shared, Keys: keys, Provisional: provisional}
+			if !provisional {
+				request.Level = 100 - i
+			}
+			if i == 16 {
+				want = OverRecords
+			}
+			r.want(want, r.Lock(txn, &request))
+		}
+		if records := txn.find(1).records; records != 16*len(keys) {
+			t.Errorf("the refused call has left %d records", records-16*len(keys))
 		}
 	}
 }

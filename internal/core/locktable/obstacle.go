@@ -67,7 +67,13 @@ type obstacle struct {
 // obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
 // its scope opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
 // A call that goes first prefers a holder to a call ahead: see dueBand.
-func (c *call) obstacle(need []piece) (o obstacle) {
+func (c *call) obstacle(need []piece) obstacle {
+	c.holding.txn.shard.inquiry++
+	return c.anotherObstacle(need)
+}
+
+// anotherObstacle is obstacle for the same holding as the last time, with nothing changed since.
+func (c *call) anotherObstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
 	for mode := keyspace.Exclusive; mode.Valid() && !o.scope.sealed(); mode-- {
 		c.findRanges(need, mode, &o)
@@ -213,9 +219,17 @@ func (c *call) holdsUp(w *call) bool {
 		return false
 	}
 	for steps := 0; w != nil && w.holding != nil && steps < 4; w, steps = w.next(), steps+1 {
-		if w.holding == h || h.blocks(w.need) {
+		if w.holding == h || w.isBlockedBy(h) {
 			return true
 		}
 	}
 	return false
+}
+
+// isBlockedBy looks up all that c needs. A search for an obstacle meets c at each key that they share, so the answer is kept for as long as that lasts.
+func (c *call) isBlockedBy(h *holding) bool {
+	if inquiry := h.txn.shard.inquiry; c.inquiry != inquiry {
+		c.inquiry, c.blocked = inquiry, h.blocks(c.need)
+	}
+	return c.blocked
 }

@@ -142,6 +142,7 @@ func (s *Shard) becomeHolder(t *Txn) {
 // and against the oldest range.
 func (s *Shard) countPasses(c *call, need []piece) {
 	tb := c.holding.table
+	s.countTakenFromOutside(c, need)
 	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {
 		s.countPassOutside(c.holding.gate)
 	}

@@ -28,7 +28,8 @@ type plan struct {
 	lost     []*claim
 	tally    tally // afterwards
 	locked   int64
-	limit    int // not zero if the call does not fit, and this limit is why
+	limit    int  // not zero if the call does not fit, and this limit is why
+	repeats  bool // that is mostRecords
 }
 
 // A possession is what a transaction already has of a key that it asks for.
@@ -127,6 +128,12 @@ const mostEntries = 1 << 30
 
 func (l Limits) exact() int { return min(max(l.ExactLimit, l.Budget), mostEntries) }
 
+// mostRecords bounds a holding where the limit, which counts a key once, does not: a key has a record for each part that is out, and
+// a faulty client can get one for each level. A step may visit them all. This leaves room for every key in every mode, four times over.
+func (l Limits) mostRecords() int {
+	return 4 * keyspace.NumModes * max(l.exact(), keyspace.DefaultBudget)
+}
+
 // mustFold reports whether a's keys alone pass the budget, so that only their cover matters.
 func (a *ask) mustFold(id keyspace.Table, l Limits) bool {
 	return a.mode.Writes() && !id.IsSharded() && (len(a.keys) > l.Budget || len(a.folded) > 0)
@@ -166,6 +173,10 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 		if !h.table.id.IsSharded() && p.tally.counted() <= p.limit {
 			p.limit = limits.Budget // a budget of 1 has no room for a range in each writing mode
 		}
+		return p
+	}
+	if len(p.keys) > 0 && h.records+len(p.keys) > limits.mostRecords() {
+		p.limit, p.keys, p.repeats = limits.mostRecords(), nil, true
 		return p
 	}
 	p.listNeed(a)
@@ -244,6 +255,9 @@ func (p *plan) needRanges(ranges []keyspace.Range, like piece) {
 		if c.widenedBy(ranges, like.mode) >= 0 {
 			had = append(had, c.span)
 		}
+	}
+	if len(had) > len(ranges)+fewClaims {
+		had = nil // each flank would be a search of its own, and two claims while the call waits
 	}
 	slices.SortFunc(had, byLo)
 	for _, like.span = range ranges {

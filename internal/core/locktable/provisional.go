@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -11,6 +12,7 @@ import (
 // provisionally: [Shard.Withdraw] frees it, until [Shard.Keep] says that the call has returned. Only the client decides which.
 //
 //   - Its claims carry its id, and satisfy no other call. One that wants the same keys records them again, so it loses nothing.
+//     Once it is kept, Work removes such doubles. Until then mostRecords bounds them.
 //   - It makes no range redundant, nor any key. A replacement that it causes stays.
 //   - An edge to it is soft. The first call to be parked on it contests it, and a call that is told to pass insists.
 //   - Once a part has been told to pass, so do those that follow it, until one is kept. Otherwise each would be given
@@ -93,9 +95,49 @@ func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
 // Keep makes a provisional grant final, and reports whether there was one.
 func (s *Shard) Keep(t *Txn, id uint64) bool {
 	defer s.reconcile()
-	_, found := s.endProvision(t, id)
+	p, found := s.endProvision(t, id)
 	t.partsPass = t.partsPass && !found
+	if h := p.holding; found && h.tally.twice {
+		h.unmerged = len(h.claims)
+		s.unmerged.add(h, &h.unmergedSlot)
+	}
 	return found
+}
+
+// mergeKept is Work's. It takes from parts that have been kept the keys that their transactions have in other claims,
+// so that requests which overlap retain a key once. It goes backwards, because a removal moves the last claim into its place.
+func (s *Shard) mergeKept(effort int) {
+	for ; effort > 0 && len(s.unmerged) > 0; effort-- {
+		h := s.unmerged[len(s.unmerged)-1].value
+		h.unmerged = min(h.unmerged, len(h.claims)) - 1
+		if h.unmerged < 0 {
+			s.unmerged.remove(&h.unmergedSlot)
+		} else if c := h.claims[h.unmerged].value; c.kind == exactKeys && c.part != 0 && !c.merged && !c.provisional() {
+			effort -= s.dropRedundant(c)
+		}
+	}
+}
+
+// dropRedundant takes from c the keys of which its holding has another record that is final, as strong and as early. It returns its effort.
+// The holding loses nothing by that, so its tally stands.
+func (s *Shard) dropRedundant(c *claim) (effort int) {
+	p := keysPiece(sorted(c.appendKeys(nil)), c.mode)
+	var gone []keyspace.Key
+	c.holding.meet(&p, func(o *claim, at keyspace.Range) step {
+		effort++
+		if o == c || o.kind != exactKeys || o.mode < c.mode || o.level > c.level || o.provisional() {
+			return next
+		}
+		gone = append(gone, at.Lo)
+		return nextKey
+	})
+	c.merged = true
+	if gone = slices.Compact(sorted(gone)); len(gone) == c.len() {
+		s.letGo(c.holding, c)
+	} else if len(gone) > 0 {
+		s.thin(c, gone)
+	}
+	return effort + 4*len(p.keys)
 }
 
 // takeBack frees a provisional grant, if there is one. Its keys no longer count as locked, or each retry would make t heavier.
@@ -105,9 +147,10 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 		return
 	}
 	h, x := p.holding, cut{mode: keyspace.Exclusive, part: id, everywhere: true}
-	lost, before := x.lost(nil, h), h.tally.entries()
-	h.tally = x.tally(h, lost)
-	s.apply(&x, h, lost)
+	before := h.tally.entries()
+	for _, c := range x.lost(nil, h) {
+		s.uncountAndLetGo(h, c)
+	}
 	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
 	// unless it has let go of them or folded them into a range.
 	if p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.passive }) {
@@ -151,7 +194,7 @@ func (s *Shard) insist(c *call) {
 		return // to begin again at each pass would never come to the end
 	}
 	in := insistence{call: c}
-	if over := s.goOnInsisting(&in, maxClaim); !over {
+	if over := s.goOnInsisting(&in, effort(4*s.slice())); !over {
 		s.insisting = append(s.insisting, in)
 	}
 }
@@ -160,6 +203,16 @@ func (s *Shard) insist(c *call) {
 type insistence struct {
 	call   *call
 	search search
+}
+
+// insistFurther is Work's.
+func (s *Shard) insistFurther() {
+	if len(s.insisting) == 0 {
+		return
+	}
+	if over := s.goOnInsisting(&s.insisting[0], effort(s.slice())); over {
+		s.insisting = fifo.Delete(s.insisting, 0)
+	}
 }
 
 func (s *Shard) goOnInsisting(in *insistence, e effort) (over bool) {

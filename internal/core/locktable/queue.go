@@ -34,6 +34,7 @@ type call struct {
 	companions line  // see parkOnHolder
 
 	passedBy      uint64 // the last grant that was counted in passed
+	inquiry       uint64 // the shard's, when blocked was worked out
 	shrunk        uint32
 	gathered      uint32 // the shard's, at the last look
 	passed        uint8  // see countPasses
@@ -47,6 +48,7 @@ type call struct {
 	wasStuck      bool // see givesWay and rank
 	side          side
 	deep          bool // the holder in its way was waiting too
+	blocked       bool // see isBlockedBy
 	gap           bool
 	passive       bool
 }
@@ -59,7 +61,7 @@ func (s *Shard) look(c *call) {
 	var r Result
 	if p.limit != 0 {
 		s.withdraw(c)
-		r = h.overLimit(p.limit)
+		r = h.refuse(p)
 	} else if c.passive {
 		s.keepPassive(c, &a, p)
 		return

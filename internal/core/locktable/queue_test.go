@@ -51,6 +51,57 @@ func TestNobodyStarves(t *testing.T) {
 	}
 }
 
+// A newcomer wants key 0 of a sharded table. Transactions that hold locks elsewhere take that key one after another, each for two ticks of
+// the gate's clock. Other newcomers each lock a key of their own, and use up the gate's permits whenever the key is about to be free.
+func TestACallThatIsSentBackToAShardedGateIsPassedAtMost64Times(t *testing.T) {
+	r := newRig(t, keyspace.DefaultBudget, 1<<30)
+	lock := func(key int64, holder bool) (*Txn, Status) { return r.lockAs(holder, keyspace.Sharded(1), key) }
+	rival, _ := lock(0, true)
+	waiter, _ := lock(0, false)
+	for passes, own := 0, int64(1); ; passes++ {
+		var others []*Txn
+		for status := Granted; status == Granted; own++ {
+			var other *Txn
+			other, status = lock(own, false)
+			others = append(others, other)
+		}
+		r.finish(others[len(others)-1]) // it was kept outside
+		r.finish(rival)
+		if slices.Contains(r.granted, waiter) {
+			return
+		} else if passes == maxPasses {
+			t.Fatalf("%d later calls have been granted the key, and the first still waits", passes)
+		}
+		rival, _ = lock(0, true)
+		r.Admit()
+		r.drain()
+		for _, other := range others[:len(others)-1] {
+			r.finish(other)
+		}
+		r.Admit()
+		r.drain()
+	}
+}
+
+func TestTheOldestCallIsPassedAtMost64TimesInAJammedTableToo(t *testing.T) {
+	const hot = 0
+	r := newRig(t, 100, 1<<30)
+	current, _ := r.lockAs(true, 1, hot)
+	for key := range int64(8) {
+		jammed, _ := r.lockAs(true, 1, 1+key)
+		r.SetState(jammed, BlockedDeep)
+	}
+	newcomer, _ := r.lockAs(false, 1, hot)
+	for passes := 0; !slices.Contains(r.granted, newcomer); passes++ {
+		if passes > maxPasses {
+			t.Fatalf("%d later calls were granted its key first", passes)
+		}
+		next, _ := r.lockAs(true, 1, hot)
+		r.finish(current)
+		current = next
+	}
+}
+
 func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
 	r, keys := newRig(t, 10, 1<<30), ascending(make([]keyspace.Key, 4), 0)
 	r.open(Granted, keyspace.Int(-1))
@@ -242,5 +293,23 @@ func TestAPassiveCallThatNoLongerFitsIsRefusedAfterAMoveToo(t *testing.T) {
 	r.drain()
 	if status != OverLimit {
 		t.Error("it was not refused")
+	}
+}
+
+// Each piece of a need is a search of its own, and one for a range may have to read every held key of the table.
+func TestAReplacementOfManyRangesNeedsFewPieces(t *testing.T) {
+	r := newRig(t, keyspace.DefaultBudget, 1<<30)
+	job, inAGap := r.Begin(), r.open(Granted, keyspace.Int(18))
+	for i := range int64(keyspace.DefaultBudget / 2) {
+		r.want(Granted, r.lockRange(job, keyspace.Exclusive, 10*i, 10*i+5))
+	}
+	r.open(Waiting, keyspace.Int(21), keyspace.Int(27)) // an earlier call, which waits for the job
+	r.want(Waiting, r.lock(job, keyspace.Exclusive, keyspace.Int(7)))
+	if pieces := len(job.call(r.calls).need); pieces > 2*fewClaims {
+		t.Errorf("it needs %d pieces", pieces)
+	}
+	r.finish(inAGap)
+	if !slices.Equal(r.granted, []*Txn{job}) {
+		t.Errorf("%d calls were granted, and only the job's should be", len(r.granted))
 	}
 }

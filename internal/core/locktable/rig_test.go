@@ -59,6 +59,15 @@ func (r *rig) lockAll(t *Txn, mode keyspace.Mode, level uint32, requests ...[]ke
 	}
 }
 
+// lockAs begins a transaction that asks for one key exclusive, as a holder of locks elsewhere or as a newcomer.
+func (r *rig) lockAs(holder bool, table keyspace.Table, key int64) (*Txn, Status) {
+	t := r.Begin()
+	r.calls++
+	res := r.Lock(t, &Request{ID: r.calls, Table: table, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(key)}, Holder: holder})
+	r.drain()
+	return t, res.Status
+}
+
 func (r *rig) tryLock(t *Txn, mode keyspace.Mode, keys ...keyspace.Key) Result {
 	r.calls++
 	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys, NoWait: true})

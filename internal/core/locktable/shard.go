@@ -62,11 +62,13 @@ type Shard struct {
 	gathered      uint32   // how often calls have joined it
 	dropped       []*claim // still in their indexes
 	unordered     slotSet[*index]
-	insisting     []insistence // the first is the one that Work goes on with
+	unmerged      slotSet[*holding] // see mergeKept
+	insisting     []insistence      // the first is the one that Work goes on with
 
 	clock    uint64 // orders calls and claims
 	crowd    int    // see noteStop
 	youngest uint64 // the age of the last call to wait
+	inquiry  uint64 // counts the searches for obstacles: see isBlockedBy
 
 	used, charged int64 // bytes: in use, and taken from config.Memory
 

@@ -332,6 +332,9 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		s.keepPassive(c, &a, p)
 	} else if saved.Outside && !t.holder {
 		s.keepOut(c, &a, p)
+		if c.overdue() {
+			s.wake(c) // it was on its way in
+		}
 	} else {
 		s.park(c, &a, p, c.obstacle(p.need))
 	}

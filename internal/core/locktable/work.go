@@ -3,7 +3,6 @@ package locktable
 import (
 	"slices"
 
-	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -28,13 +27,10 @@ func (s *Shard) Work() (more bool) {
 	}
 	effort -= s.tidy(effort)
 	s.order(effort)
-	if len(s.insisting) > 0 {
-		if over := s.goOnInsisting(&s.insisting[0], DefaultSlice); over {
-			s.insisting = fifo.Delete(s.insisting, 0)
-		}
-	}
+	s.mergeKept(effort)
+	s.insistFurther()
 	s.reconcile()
-	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped) > 0 || len(s.unordered) > 0 || len(s.insisting) > 0
+	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.insisting) > 0
 }
 
 func (s *Shard) nextDue() *call {

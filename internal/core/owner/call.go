@@ -342,6 +342,11 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 	case locktable.OverLimit:
 		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
 		o.counts.Refused++
+	case locktable.OverRecords:
+		reply.Status, reply.RecordId = wire.Status_OVER_MEMORY, rec.recordID
+		reply.Text = fmt.Sprintf("a transaction may have %d records of keys in table %s, and each request of a call that has not returned "+
+			"makes one for each of its keys; name a key in fewer requests", result.Limit, table)
+		o.counts.Refused++
 	case locktable.OverMemory:
 		reply.Status, reply.RecordId = wire.Status_OVER_MEMORY, rec.recordID
 		o.counts.Refused++

@@ -161,6 +161,29 @@ func TestLargeReplacementAwaitsManyHolders(t *testing.T) {
 	})
 }
 
+// Both have read a row, and one waits to write it together with a batch. The other passes it, at every key of that batch.
+// These calls are larger than the others here, so that a step which grows with the square of one passes the bound.
+func TestLargeBatchPassesAWaiterForTheSameKeys(t *testing.T) {
+	for _, skipLocked := range []bool{false, true} {
+		runLarge(t, 2, 2, 10_000, func(l *large) {
+			first, second, batch := l.begin(l.Clients[0]), l.begin(l.Clients[1]), l.scattered(250)
+			read := []keyspace.Key{keyspace.Int(-1)}
+			for i := range int64(100) {
+				read = append(read, keyspace.Int(1<<41+i))
+			}
+			l.await(nil, l.lock(first, 0, keyspace.Shared, read...), l.lock(second, 0, keyspace.Shared, read[1]))
+			upgrade := l.lock(second, 0, keyspace.Exclusive, append(slices.Clone(batch), read[1])...)
+			l.run(5 * time.Millisecond)
+			if c := new(holder.Call); skipLocked {
+				l.await(nil, l.start(first, c, c.SetAvailable(l.Shards, 0, keyspace.Exclusive, len(batch), batch)))
+			} else {
+				l.await(nil, l.lock(first, 0, keyspace.Exclusive, batch...))
+			}
+			l.await(nil, l.release(first), upgrade)
+		})
+	}
+}
+
 func TestLargeCrowdWaitsBehindARange(t *testing.T) {
 	runLarge(t, 2, 2, 10_000, func(l *large) {
 		settlement, _ := l.waiter()
