@@ -258,7 +258,8 @@ func (c *call) noteParked(forRange bool) {
 func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 	s.dropClaims(c)
 	s.keep(c, a)
-	s.resize(c, c.size(), c.cost()+2*cost(p.need)) // what it will take inside, where it cannot be refused
+	c.needCost = cost(p.need)
+	s.resize(c, c.size(), c.cost()+2*c.needCost) // what it will take inside, where it cannot be refused
 	c.need, c.cover, c.behind, c.cause.age, c.gap, c.stale = nil, nil, nil, 0, false, true
 	c.shrunk++
 	c.setSide(outside)

@@ -78,7 +78,8 @@ const (
 	spanBytes      = int64(unsafe.Sizeof(spanNode{}))
 	pieceBytes     = int64(unsafe.Sizeof(piece{}))
 	keyBytes       = int64(unsafe.Sizeof(keyspace.Key{}))
-	entryBytes     = 2 * int64(unsafe.Sizeof(entry{})) // in a leaf or a segment that is half full
+	entryBytes     = 2 * int64(unsafe.Sizeof(entry{}))       // in a leaf or a segment that is half full
+	hashedBytes    = bucketBytes * fullBuckets / segmentKeys // in a large hash table
 )
 
 // tailBytes returns what keys keep on the heap beyond their first 8 bytes.

@@ -308,3 +308,59 @@ func TestTheRecordsOfOneKeyAreBounded(t *testing.T) {
 		}
 	}
 }
+
+// A transaction that is just under its budget has calls waiting, for one key each. Then it is granted two more keys, and each of those calls
+// needs a replacement. In a table that keeps gaps, that has hundreds of pieces.
+func TestWaitersStayWithinMemoryWhenTheyComeToNeedAReplacement(t *testing.T) {
+	const limit, calls = 8 << 20, 100
+	for _, keepGaps := range []bool{false, true} {
+		r := newRig(t, keyspace.DefaultBudget, limit)
+		r.limits.KeepGaps = keepGaps
+		r.open(Granted, keyspace.Int(-1))
+		txn := r.Begin()
+		for i := range int64(keyspace.DefaultBudget/2 - 1) {
+			r.want(Granted, r.lockRange(txn, keyspace.Exclusive, 10*i, 10*i+5))
+		}
+		for range calls {
+			r.want(Waiting, r.lock(txn, keyspace.Exclusive, keyspace.Int(-1)))
+		}
+		r.drain()
+		before := liveHeap() - r.memory.Used()
+		r.want(Granted, r.lock(txn, keyspace.Exclusive, keyspace.Int(7), keyspace.Int(8)))
+		r.drain()
+		if heap := liveHeap() - before; r.memory.Peak() > limit || heap > limit*5/4 {
+			t.Errorf("of %d bytes, %d were charged at the peak, and the live heap is %d", limit, r.memory.Peak(), heap)
+		}
+		if ended := len(r.granted); ended > 0 && !keepGaps {
+			t.Errorf("%d calls were refused, although there is room for all", ended)
+		}
+		r.finish(txn)
+	}
+}
+
+// The calls wait indexed by their bounds, and are granted into the hash table, because too many runs overlap among the held keys.
+func TestWaitersStayWithinMemoryWhenTheyAreGranted(t *testing.T) {
+	const limit, each = 16 << 20, 4000
+	r, before := newRig(t, keyspace.DefaultBudget, limit).withoutGates(), liveHeap()
+	for i := range int64(maxOverlap) {
+		keys := make([]keyspace.Key, minRun)
+		for k := range keys {
+			keys[k] = keyspace.Int(int64(k)<<32 - 1 - 2*i)
+		}
+		r.open(Granted, keys...)
+	}
+	blocker, waiting := r.Begin(), int64(0)
+	r.want(Granted, r.lockRange(blocker, keyspace.Exclusive, 0, 1<<31))
+	for r.lock(r.Begin(), keyspace.Exclusive, ascending(make([]keyspace.Key, each), 2*each*waiting)...).Status == Waiting {
+		waiting++
+	}
+	r.config.Done = func(_ *Txn, _ uint64, res Result) {
+		r.want(Granted, res)
+		waiting--
+	}
+	r.finish(blocker)
+	if heap := liveHeap() - before; waiting != 0 || r.memory.Peak() > limit || heap > limit {
+		t.Errorf("%d calls still wait. Of %d bytes, %d were charged at the peak, and the live heap is %d", waiting, limit, r.memory.Peak(), heap)
+	}
+	r.Close()
+}

@@ -9,11 +9,12 @@ import (
 // A call is a request that is waiting, or whose parts are still arriving.
 type call struct {
 	ask
-	id      uint64
-	holding *holding
-	age     uint64 // zero while it is staged
-	bytes   int64
-	entries int
+	id       uint64
+	holding  *holding
+	age      uint64 // zero while it is staged
+	bytes    int64
+	entries  int
+	needCost int64 // of the need for which it was last admitted
 
 	parts uint32       // how many have been staged
 	last  keyspace.Key // the last key that they had
@@ -62,10 +63,13 @@ func (s *Shard) look(c *call) {
 	if p.limit != 0 {
 		s.withdraw(c)
 		r = h.refuse(p)
+	} else if o := c.obstacleUnlessPassive(p.need); !s.admitGrowth(c, p, c.passive || o.claim != nil) {
+		s.withdraw(c)
+		r = h.result(OverMemory)
 	} else if c.passive {
 		s.keepPassive(c, &a, p)
 		return
-	} else if o := c.obstacle(p.need); c.goesBackOut(o) && s.admit(cost(p.need), 0) {
+	} else if c.goesBackOut(o) && s.admit(cost(p.need), 0) {
 		s.keepOut(c, &a, p) // it is now charged for a whole reservation, so with no memory left it stays inside
 		return
 	} else if o.claim != nil {
@@ -73,10 +77,31 @@ func (s *Shard) look(c *call) {
 		return
 	} else {
 		s.countPasses(c, p.need)
-		s.withdraw(c) // which frees more memory than the grant takes
+		s.withdraw(c) // which frees about as much memory as the grant takes: see want
 		r = s.grant(h, &a, p)
 	}
 	s.config.Done(h.txn, c.id, r)
+}
+
+func (c *call) obstacleUnlessPassive(need []piece) obstacle {
+	if c.passive {
+		return obstacle{}
+	}
+	return c.obstacle(need)
+}
+
+// admitGrowth admits what c has come to need since its last look. A call for one key can come to need a replacement of hundreds of pieces.
+func (s *Shard) admitGrowth(c *call, p *plan, waits bool) bool {
+	h, growth := c.holding, cost(p.need)-c.needCost
+	switch {
+	case growth <= 0:
+		return true
+	case !waits:
+		return s.admitGrant(h, p)
+	case p.tally.entries() < h.tally.entries():
+		return s.admit(2*growth, 0) // it waits in order to shrink
+	}
+	return s.admit(2*growth, h.txn.entries)
 }
 
 // park makes c wait for its obstacle, and brings its claims up to date.
@@ -200,8 +225,19 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 	if len(p.keys) > 0 && len(p.cut.cover) == 0 {
 		c.need[0].keys = c.keys
 	}
-	s.resize(c, c.size(), c.cost()+pieceBytes*int64(cap(c.need)+c.cover.size()))
 	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need, inTurn)
+	c.needCost = cost(c.need)
+	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size())
+	if len(p.cut.cover) > 0 {
+		bytes += keyBytes * int64(cap(p.keys)) // a copy
+	}
+	// Keys that wait as a run take no room in an index, and may when they are held. They pay now, so that their grant needs no admission.
+	for _, w := range c.wanted {
+		if w.run {
+			bytes += hashedBytes * int64(w.len())
+		}
+	}
+	s.resize(c, c.size(), bytes)
 }
 
 // reserve makes c reserve what it needs inside w.
