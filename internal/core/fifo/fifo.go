@@ -19,3 +19,13 @@ func Delete[T any](list []T, i int) []T {
 
 // long is about where moving a whole list begins to cost more than the allocations that a moving start brings.
 const long = 64
+
+// Trim lets go of the array of a list that has become mostly empty. It is for the lists that each transaction has:
+// those are charged by their length, and a client could otherwise keep the room of its largest moment in every one.
+func Trim[S ~[]T, T any](list S) S {
+	const small = 8 // so that an ordinary transaction's lists are never made anew
+	if cap(list) > small && len(list) < cap(list)/4 {
+		return append(S(nil), list...)
+	}
+	return list
+}

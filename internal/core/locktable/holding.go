@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -38,6 +39,7 @@ type holding struct {
 	awaited      slotSet[*claim]           // those of them on which calls may be parked
 	open         [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
 	bounds       keyspace.Range            // around all claims, if there are any; perhaps wider
+	boundsBytes  int32                     // see chargeBounds
 	tally        tally
 	records      int // the entries of all claims
 	locked       int64
@@ -112,7 +114,7 @@ func (s *Shard) freeHolding(h *holding) {
 	s.uncount(h)
 	s.leaveGate(h)
 	s.leaveTable(h.table)
-	s.used -= holdingBytes
+	s.used -= holdingBytes + int64(h.boundsBytes)
 	*h = holding{claims: emptied(h.claims), awaited: emptied(h.awaited)}
 	holdings.Put(h)
 }
@@ -193,8 +195,22 @@ func (s *Shard) letGo(h *holding, c *claim) {
 	}
 	h.claims.remove(&c.slot)
 	h.awaited.remove(&c.awaited)
+	h.claims, h.awaited = fifo.Trim(h.claims), fifo.Trim(h.awaited)
 	h.resize(-c.entries())
 	s.drop(c)
+	s.chargeBounds(h)
+}
+
+// chargeBounds must follow when h has lost keys. Its bounds may be two long ones, for which no claim pays any more.
+func (s *Shard) chargeBounds(h *holding) {
+	var bytes int64
+	if len(h.claims) == 0 {
+		h.bounds = keyspace.Range{}
+	} else {
+		bytes = tailBytes(h.bounds.Lo, h.bounds.Hi)
+	}
+	s.used += bytes - int64(h.boundsBytes)
+	h.boundsBytes = int32(bytes)
 }
 
 // emptyLines shows empty the line of each claim of h on which calls may be parked. It must leave none there.

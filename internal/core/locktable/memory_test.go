@@ -10,7 +10,7 @@ import (
 )
 
 // ownersShare is what the table charges for each transaction on behalf of its owner, who is absent here.
-const ownersShare = 200
+const ownersShare = 384
 
 func TestAccountingFollowsTheHeap(t *testing.T) {
 	many := func(n int, status Status, keys func(r *rig, i int) []keyspace.Key) func(*rig) {

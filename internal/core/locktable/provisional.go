@@ -86,7 +86,7 @@ func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
 	i, found := t.findProvision(id)
 	if found {
 		p = t.provisions[i]
-		t.provisions = slices.Delete(t.provisions, i, i+1)
+		t.provisions = fifo.Trim(slices.Delete(t.provisions, i, i+1))
 		s.used -= provisionBytes
 	}
 	return p, found

@@ -412,7 +412,14 @@ func (s *Shard) enqueue(c *call) {
 func (a *ask) size() int { return len(a.keys) + 2*len(a.folded) }
 
 func (a *ask) cost() int64 {
-	return callBytes + keyBytes*int64(cap(a.keys)+2*cap(a.folded)) + tailBytes(a.keys...)
+	bytes := callBytes + keyBytes*int64(cap(a.keys)+2*cap(a.folded)) + tailBytes(a.keys...)
+	if a.isRange {
+		bytes += tailBytes(a.span.Lo, a.span.Hi)
+	}
+	for _, r := range a.folded {
+		bytes += tailBytes(r.Lo, r.Hi)
+	}
+	return bytes
 }
 
 func (s *Shard) resize(c *call, entries int, bytes int64) {

@@ -163,7 +163,7 @@ func (t *Txn) removeCall(c *call) {
 	if !found || t.calls[i] != c {
 		panic(brokenIndex + "a call to be removed is not among its transaction's")
 	}
-	t.calls = fifo.Delete(t.calls, i)
+	t.calls = fifo.Trim(fifo.Delete(t.calls, i))
 }
 
 // Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.

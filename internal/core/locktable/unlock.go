@@ -137,6 +137,7 @@ func (s *Shard) thin(c *claim, gone []keyspace.Key) {
 	c.holding.resize(-len(gone))
 	s.used += x.heapBytes() - heap
 	s.charge(c, c.room()-room-tailBytes(gone...))
+	s.chargeBounds(c.holding)
 	s.wakeAll(&c.parked)
 }
 

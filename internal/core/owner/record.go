@@ -137,6 +137,7 @@ func (o *Owner) forget(rec *record) {
 	c.list[rec.listed], c.list[last].listed = c.list[last], rec.listed
 	c.list[last], c.list = nil, c.list[:last]
 	delete(c.records, recordKey(rec.txn, s.number))
+	c.shrinkRecords()
 	c.tally.records.Add(-1)
 	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
 		o.config.Memory.Free(bytes)
@@ -150,6 +151,17 @@ func (o *Owner) forget(rec *record) {
 	*rec = record{}
 	if len(o.unused) < maxUnusedRecords {
 		o.unused = append(o.unused, rec)
+	}
+}
+
+// shrinkRecords gives back the room of a burst that is over. Nobody is charged for it, and a map never shrinks by itself.
+func (c *client) shrinkRecords() {
+	if cap(c.list) <= 256 || len(c.list) >= cap(c.list)/8 {
+		return
+	}
+	c.list, c.records = append([]*record(nil), c.list...), make(map[uint64]*record, len(c.list))
+	for _, rec := range c.list {
+		c.records[recordKey(rec.txn, rec.shard.number)] = rec
 	}
 }
 
@@ -179,7 +191,7 @@ func (o *Owner) stopWaiting(rec *record, id uint64) waitingCall {
 		return waitingCall{}
 	}
 	w := rec.waiting[i]
-	rec.waiting = fifo.Delete(rec.waiting, i)
+	rec.waiting = fifo.Trim(fifo.Delete(rec.waiting, i))
 	rec.shard.waiting--
 	if !w.passive {
 		rec.lastCall = o.now
