@@ -100,6 +100,40 @@ func (s *Shard) fold(h *holding, a *ask, limits Limits) {
 	a.folded, a.keys, a.locked = o.close(h), ends, a.locked+int64(fresh.all())
 }
 
+// foldAbsorbed is fold for a call in a sharing mode, whose keys fit only because c absorbs most of them. It keeps just the bounds of those,
+// in each replacement. They widen nothing: the call is granted only with a cover that takes them in anyway.
+func (s *Shard) foldAbsorbed(h *holding, a *ask, c cover) {
+	keys, earlier := slices.Clone(a.keys), slices.Clone(a.folded)
+	a.folded = nil
+	for _, r := range c {
+		for _, span := range r.ranges {
+			o := newOutline(a.mode, 1)
+			for _, f := range earlier {
+				if span.Covers(f) {
+					o.add(f)
+				}
+			}
+			earlier = slices.DeleteFunc(earlier, span.Covers)
+			if from, to := within(keys, span); from < to {
+				_, fresh := s.alreadyHeld(h, a, keys[from:to])
+				a.locked += int64(fresh.all())
+				o.add(keysPiece(keys[from:to], a.mode).span)
+				keys = slices.Delete(keys, from, to)
+			}
+			a.folded = append(a.folded, o.close(h)...)
+		}
+	}
+	a.keys, a.folded = slices.Clone(keys), append(a.folded, earlier...)
+}
+
+// isAbsorbed reports whether a is in a sharing mode, and has had keys folded.
+func (a *ask) isAbsorbed() bool { return len(a.folded) > 0 && !a.mode.Writes() }
+
+// leavesOut reports whether a has folded keys that h would not have with c.
+func (c cover) leavesOut(h *holding, a *ask) bool {
+	return a.isAbsorbed() && slices.ContainsFunc(a.folded, func(r keyspace.Range) bool { return !c.absorbs(a.mode, r) && !h.owns(a, r) })
+}
+
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
 type outline struct {
 	claims []*claim

@@ -142,6 +142,17 @@ func (s *Shard) stage(c *call, part []keyspace.Key) Result {
 		// Keys within the holding's bounds may yet prove to be upgrades, or fall into a replacement.
 		s.withdraw(c)
 		return h.overLimit(limits.exact())
+	} else if len(c.keys) > max(2*limits.exact(), 2*h.tally.keys.all(), maxClaim) {
+		// Most of these are no upgrades, so they fit only if a replacement absorbs them.
+		a := c.ask
+		p := s.plan(h, &a)
+		if p.limit != 0 {
+			s.withdraw(c)
+			return h.refuse(p)
+		}
+		s.foldAbsorbed(h, &a, p.cut.cover)
+		c.ask = a
+		bytes = c.cost() - callBytes + stagedBytes
 	}
 	if bytes > c.bytes && !s.admitStaged(c, bytes-c.bytes) {
 		s.withdraw(c)

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -363,4 +364,64 @@ func TestWaitersStayWithinMemoryWhenTheyAreGranted(t *testing.T) {
 		t.Errorf("%d calls still wait. Of %d bytes, %d were charged at the peak, and the live heap is %d", waiting, limit, r.memory.Peak(), heap)
 	}
 	r.Close()
+}
+
+func TestABigCallInASharingModeIsNotKeptWhole(t *testing.T) {
+	keys := keysEvery(2, 0, 1_000_000)
+	for mode, want := range map[keyspace.Mode]Status{keyspace.Shared: OverLimit, keyspace.Exclusive: Granted} {
+		r := newRig(t, keyspace.DefaultBudget, 1<<30)
+		txn := r.Begin()
+		r.want(Granted, r.lock(txn, mode, keyspace.Int(-1), keyspace.Int(1<<40)))
+		res, kept := r.lockInParts(txn, keyspace.Shared, keys)
+		if r.want(want, res); kept > 3*keyspace.DefaultBudget {
+			t.Errorf("between two %v keys, the owner kept %d entries", mode, kept)
+		}
+	}
+}
+
+// Each transaction has some keys in every mode, and then asks for many more, mostly in between.
+func TestABigCallInASharingModeGetsTheSameInPartsAsInOne(t *testing.T) {
+	for seed := range uint64(100) {
+		outcome := func(inParts bool) (res Result, locks []Lock) {
+			r := newRig(t, 100, 1<<30)
+			r.rand = rand.New(rand.NewPCG(seed, 0))
+			r.limits.KeepGaps = seed%2 == 0
+			txn := r.Begin()
+			for _, mode := range keyspace.Modes {
+				lo, hi := r.rand.Int64N(10_000)-5000, r.rand.Int64N(30_000)
+				r.lock(txn, mode, keysEvery((10_000+hi-lo)/(1+r.rand.Int64N(20)), lo, 10_000+hi)...)
+			}
+			keys := keysEvery(1, r.rand.Int64N(6000), 12_000+r.rand.Int64N(8000))
+			if inParts {
+				res, _ = r.lockInParts(txn, keyspace.Shared, keys)
+			} else {
+				res = r.lock(txn, keyspace.Shared, keys...)
+			}
+			txn.Locks(func(l Lock) { locks = append(locks, l) })
+			return res, locks
+		}
+		got, gotLocks := outcome(true)
+		if want, wantLocks := outcome(false); got != want || !slices.Equal(gotLocks, wantLocks) {
+			t.Errorf("seed %d: in parts it was %+v, and in one %+v", seed, got, want)
+		}
+	}
+}
+
+func TestABigCallInASharingModeIsRefusedOnceNoReplacementWouldAbsorbIt(t *testing.T) {
+	r := newRig(t, 100, 1<<30)
+	txn, inAGap := r.Begin(), r.open(Granted, keyspace.Int(1))
+	r.want(Granted, r.lock(txn, keyspace.Exclusive, keyspace.Int(0)))
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1<<40, 1<<40), Provisional: true}))
+	res, _ := r.lockInParts(txn, keyspace.Shared, keysEvery(1, 2, 4801)) // the last part has them all folded
+	r.want(Waiting, res)
+	if txn.Travels(r.calls) {
+		t.Error("version 0.1.0 could not read this call")
+	}
+	var answers []Status
+	r.config.Done = func(_ *Txn, _ uint64, res Result) { answers = append(answers, res.Status) }
+	r.Withdraw(txn, 100)
+	r.finish(inAGap)
+	if !slices.Equal(answers, []Status{OverLimit}) {
+		t.Errorf("it was answered %v", answers)
+	}
 }

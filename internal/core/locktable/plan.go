@@ -10,7 +10,7 @@ import (
 // An ask is what a call asked for, less what its transaction turned out to hold already.
 type ask struct {
 	keys    []keyspace.Key
-	folded  []keyspace.Range // in place of keys that were too many to stay exact; see fold
+	folded  []keyspace.Range // in place of keys that were too many to stay exact; see fold and foldAbsorbed
 	span    keyspace.Range
 	locked  int64  // how many keys were folded, or lay in a range already held
 	part    uint64 // its id, if it is to be granted provisionally
@@ -168,6 +168,10 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 		s.coarsen(p, h, a, limits)
 		over = !p.tally.fits(limits)
 	}
+	if p.cut.cover.leavesOut(h, a) {
+		p.limit, p.keys = limits.exact(), nil
+		return p
+	}
 	if over && (p.tally.entries() > h.tally.entries() || len(p.cut.cover) > 0) {
 		p.limit, p.keys = limits.exact(), nil
 		if !h.table.id.IsSharded() && p.tally.counted() <= p.limit {
@@ -211,8 +215,11 @@ func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
 		larger, smaller = smaller, larger
 	}
 	addRange, room, kept := p.addRange, min(limits.Budget, limits.exact()-p.tally.sharing()), p.tally.entriesIn(smaller)
+	if a.isAbsorbed() {
+		room = 0 // as it would be if those keys were in the tally
+	}
 	s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room-kept), larger))
-	if kept > 0 && !p.tally.fits(limits) {
+	if kept > 0 && (!p.tally.fits(limits) || p.cut.cover.leavesOut(h, a)) {
 		s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room/2-1), keyspace.Exclusive, keyspace.NoKeyUpdate))
 	}
 }

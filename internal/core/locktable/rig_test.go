@@ -59,6 +59,18 @@ func (r *rig) lockAll(t *Txn, mode keyspace.Mode, level uint32, requests ...[]ke
 	}
 }
 
+// lockInParts sends a big call as a client would, and also returns the most entries that t had meanwhile.
+func (r *rig) lockInParts(t *Txn, mode keyspace.Mode, keys []keyspace.Key) (res Result, kept int) {
+	const each = 1600
+	r.calls++
+	for part := uint32(0); part == 0 || res.Status == Staged; part++ {
+		n := min(each, len(keys))
+		res = r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys[:n], Part: part, More: n < len(keys)})
+		keys, kept = keys[n:], max(kept, t.entries)
+	}
+	return res, kept
+}
+
 // lockAs begins a transaction that asks for one key exclusive, as a holder of locks elsewhere or as a newcomer.
 func (r *rig) lockAs(holder bool, table keyspace.Table, key int64) (*Txn, Status) {
 	t := r.Begin()

@@ -81,7 +81,7 @@ func unpackRanges(b []byte) (ranges []keyspace.Range, ok bool) {
 }
 
 // Export returns the transactions of s, and a state from which Import makes the same ones in the same order.
-// Staged parts are left out. It changes nothing.
+// Some calls are left out: see [Txn.Travels]. It changes nothing.
 func (s *Shard) Export() (txns []*Txn, state []byte) {
 	var snap snapshot
 	var waiting []*call
@@ -95,7 +95,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 		}
 		txns, snap.Txns, waiting = append(txns, t), append(snap.Txns, saved), append(waiting, t.calls...)
 	}
-	waiting = slices.DeleteFunc(waiting, func(c *call) bool { return c.age == 0 })
+	waiting = slices.DeleteFunc(waiting, func(c *call) bool { return !c.travels() })
 	slices.SortFunc(waiting, func(a, b *call) int { return cmp.Compare(a.age, b.age) })
 	for _, c := range waiting {
 		snap.Calls = append(snap.Calls, c.save())
@@ -106,6 +106,15 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 	}
 	return txns, b.Bytes()
 }
+
+// Travels reports whether a call is in the state that Export returns. One that is not is simply asked again, from its first part.
+func (t *Txn) Travels(call uint64) bool {
+	c := t.call(call)
+	return c != nil && c.travels()
+}
+
+// travels is false for a staged call, and for one with folded keys in a sharing mode, which version 0.1.0 would take for a damaged snapshot.
+func (c *call) travels() bool { return c.age != 0 && !c.isAbsorbed() }
 
 func (h *holding) save() savedHolding {
 	saved := savedHolding{Table: h.table.id, Locked: h.locked}

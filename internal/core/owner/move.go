@@ -92,7 +92,9 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	for i := range rec.waiting {
 		w := &rec.waiting[i]
 		w.link = nil // the client will ask again under the next epoch
-		saved.Waiting = append(saved.Waiting, &wire.WaitingCall{Id: w.id, Table: uint64(w.table), AgeNs: int64(o.now.Sub(w.since))})
+		if rec.locks.Travels(w.id) {
+			saved.Waiting = append(saved.Waiting, &wire.WaitingCall{Id: w.id, Table: uint64(w.table), AgeNs: int64(o.now.Sub(w.since))})
+		}
 		work.did(1)
 	}
 	return saved
