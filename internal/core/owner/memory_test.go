@@ -8,6 +8,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A spender is a client that tries to make its owner keep more than it is charged for.
@@ -56,6 +57,7 @@ func heapInUse() int64 {
 }
 
 func TestWhatAnOwnerKeepsIsCharged(t *testing.T) {
+	suite.Long(t)
 	rollBackLongKeys := func(keepsOne bool) func(*spender) {
 		return func(s *spender) {
 			for txn := uint64(1); txn <= 3000; txn++ {
@@ -76,7 +78,7 @@ func TestWhatAnOwnerKeepsIsCharged(t *testing.T) {
 					if provisional {
 						r = readOf(txn, 0, keyspace.Int(int64(k)))
 					}
-					r.Provisional = provisional
+					r.Provisional, r.Alone = provisional, true // which keeps it out of the owner's bounded list of new waits
 					s.ask(r)
 				}
 				for back := range calls {
