@@ -47,6 +47,8 @@
 //     ranges leave it what they have in common, and a call behind a confined call gets that call's scope.
 //     It keeps its age throughout. Inside a writing range it reserves in no stronger mode than the range's, so a foreign-key
 //     check that passes a settlement also passes the deletes that wait for it.
+//     Once 16 later ranges have stopped it, it is starved. Later calls for ranges then wait for all that it needs, and reserve
+//     nothing meanwhile, unless a coarsened range is what confines it, or it is stuck and rule 7 has not ended.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
 //     parked on is stuck. Its scope is then the one key that stops it, until three slow holders have followed one another.
 //     If an awaited range was in its way too, rule 6 may forbid that key, and it reserves nothing while that holder stays.
@@ -96,7 +98,8 @@
 // Take the oldest call inside, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
 // rule 3, which stops it once at each key; under rule 7, which ends with the third slow holder that came after it; or
-// under rule 6, which the contract puts first. Once it reserves all that it needs and binds everyone, it only waits for
+// under rule 6, which ends when it is starved and the present ranges have gone, unless coarsened ones follow one another.
+// Once it reserves all that it needs and binds everyone, it only waits for
 // the present holders. A call outside is let in when the jam ends, or after 64 others have been granted past it if it does not.
 // Those of them that take its keys count under rule 5, so it is overdue in the end however often it is sent back out.
 //

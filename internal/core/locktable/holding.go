@@ -18,6 +18,7 @@ type table struct {
 	users    int   // holdings and claims
 	waiters  int
 	sealed   int        // waiters
+	starved  int        // waiters
 	slot     slot       // in Shard.contended
 	inBand   [bands]int // waiters
 

@@ -135,7 +135,7 @@ func (c *call) dueScope(o obstacle) scope {
 	rangeDecides := o.scope.confined && !o.instead     // rule 6 comes first
 	reservesAll := c.outOfPatience() && !o.scope.empty // rule 7 has ended
 	if c.stuck() && !rangeDecides && !reservesAll {
-		return scope{span: only(o.key), confined: true, stuck: true, empty: o.scope.empty}
+		return scope{span: only(o.key), confined: true, stuck: true, coarse: o.scope.coarse, empty: o.scope.empty}
 	}
 	return o.scope
 }

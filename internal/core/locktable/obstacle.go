@@ -11,6 +11,7 @@ type scope struct {
 	span     keyspace.Range
 	confined bool // otherwise it is the whole table
 	stuck    bool // no range is the cause, but a long wait for one key
+	coarse   bool // one of the ranges is a replacement, or waits for one
 	empty    bool // nothing may be reserved, not even that key: see slowHolderOr
 	// If it lies in a range of a writing mode, this is that mode. The reservation is then
 	// no stronger, so it holds up nobody who is not held up anyway.
@@ -69,10 +70,13 @@ type obstacle struct {
 // A call that goes first prefers a holder to a call ahead: see dueBand.
 func (c *call) obstacle(need []piece) obstacle {
 	c.holding.txn.shard.inquiry++
-	return c.anotherObstacle(need)
+	if o := c.anotherObstacle(need); o.claim != nil {
+		return o
+	}
+	return c.starvedAhead(need)
 }
 
-// anotherObstacle is obstacle for the same holding as the last time, with nothing changed since.
+// anotherObstacle is obstacle for keys, of the same holding as the last time, with nothing changed since.
 func (c *call) anotherObstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
 	for mode := keyspace.Exclusive; mode.Valid() && !o.scope.sealed(); mode-- {
@@ -161,6 +165,7 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 			o.claim, o.key = r, at.Lo
 		}
 		o.scope.narrow(r.span)
+		o.scope.coarse = o.scope.coarse || r.kind == coarseRange || r.call != nil && r.call.scope.coarse
 		if mode.Writes() {
 			o.scope.seal = mode
 			return stop
@@ -193,6 +198,7 @@ func (c *call) findCallAhead(need []piece, o *obstacle) {
 		if theirs.inRange() {
 			o.scope.narrow(theirs.span)
 		}
+		o.scope.coarse = o.scope.coarse || theirs.coarse
 		if firstWillDo {
 			return stop
 		}

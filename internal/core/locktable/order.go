@@ -187,6 +187,63 @@ func (c *call) oldestPassed(k keyspace.Key, mode keyspace.Mode) (oldest *call) {
 	return oldest
 }
 
+// A confined call reserves nothing outside the range that blocks it. So ranges that share no key could stop it in turn for ever,
+// and none of them would pass a reservation. After a few such it is starved, and rule 10 gives way as little as it can:
+// later calls for ranges wait for it, and calls for keys still do not. Nothing gives way for the sake of a coarsened range.
+
+// maxLaterRanges stop a call before it is starved. That is less than maxPasses, since it is parked on the youngest in its way, which can stand for several.
+const maxLaterRanges = 16
+
+func (b Bounds) laterRanges() uint8 { return cmp.Or(b.LaterRanges, maxLaterRanges) }
+
+func (c *call) starved() bool {
+	return c.laterRanges >= c.holding.txn.shard.config.Bounds.laterRanges()
+}
+
+// noteLaterRange counts the ranges that have been granted since c came, and have stopped it.
+func (c *call) noteLaterRange(o obstacle) {
+	if r := o.claim; r != nil && r.call == nil && r.kind == explicitRange && r.age > max(c.age, c.lastRange) && !c.starved() {
+		c.lastRange = r.age
+		c.setLaterRanges(c.laterRanges + 1)
+	}
+}
+
+func (c *call) setLaterRanges(n uint8) {
+	if c.starved() {
+		c.holding.table.starved--
+	}
+	c.laterRanges = n
+	if c.starved() {
+		c.holding.table.starved++
+	}
+}
+
+// bindsRanges reports whether later calls for ranges in a mode must leave alone all that c needs. Whatever changes that wakes its followers.
+func (c *call) bindsRanges(mode keyspace.Mode) bool {
+	waitsLong := c.stuck() && !c.outOfPatience()
+	passesSeal := c.scope.sealed() && !c.scope.seal.Conflicts(mode) // as a foreign-key check does
+	return c.starved() && !c.scope.coarse && !waitsLong && !passesSeal
+}
+
+// starvedAhead returns what an earlier call that is starved wants of a range in need, if anything. c is to reserve nothing
+// behind that call, or it would hold up calls for keys.
+func (c *call) starvedAhead(need []piece) (o obstacle) {
+	tb := c.holding.table
+	for i := 0; tb.starved > 0 && !c.passes && o.claim == nil && i < len(need); i++ {
+		if need[i].kind != explicitRange {
+			continue
+		}
+		tb.wanted.conflicts(&need[i], c.earlier(), func(w *claim, at keyspace.Range) step {
+			if !w.call.bindsRanges(need[i].mode) || c.holdsUp(w.call) {
+				return next
+			}
+			o = obstacle{claim: w, key: at.Lo, scope: scope{span: at, confined: true, empty: true}}
+			return stop
+		})
+	}
+	return o
+}
+
 // Calls that go first do not wait for each other, so any number can be parked on one holder of a hot key. Each hand-over
 // would wake them all. So a writer that is stopped by the same key as an earlier one in its mode becomes its
 // companion: whoever stops the one there stops the other, and only the earlier need be looked at. Readers are granted together.

@@ -56,7 +56,7 @@ type request struct {
 func newPartsWorld(t *rapid.T, keys, budget int) *partsWorld {
 	w := &partsWorld{world: newWorld(t, keys, budget)}
 	w.shard.Close()
-	w.config.Memory = NewMemory(4 << 20)
+	w.config.Memory, w.config.Bounds.LaterRanges = NewMemory(4<<20), 1
 	w.config.Done, w.config.Queuing, w.config.Wanted = w.done, nil, nil
 	w.shard = NewShard(w.config)
 	for i := range w.txns {

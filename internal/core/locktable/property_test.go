@@ -94,6 +94,16 @@ func TestQueuesAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// No other world lasts long enough for a call to be starved.
+func TestStarvedCallsAgreeWithTheModel(t *testing.T) {
+	suite.Check(t, 10, func(t *rapid.T) {
+		w := newWorld(t, 8, 6)
+		w.config.Bounds.LaterRanges = uint8(1 + w.number(2))
+		w.shard.Reconfigure(w.config)
+		w.run()
+	})
+}
+
 // With fewer modes, more calls meet in the same one.
 var modeMixes = func() [][]keyspace.Mode {
 	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
@@ -406,6 +416,11 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 		return
 	}
 	w.grants++
+	for _, o := range w.waiting {
+		if o.txn != t && c.asked[0].kind == explicitRange {
+			o.laterRanges++
+		}
+	}
 	if t.firstGrant == 0 {
 		t.firstGrant = w.grants
 	}

@@ -35,11 +35,13 @@ type call struct {
 	companions line  // see parkOnHolder
 
 	passedBy      uint64 // the last grant that was counted in passed
+	lastRange     uint64 // the age of the last that was counted in laterRanges
 	inquiry       uint64 // the shard's, when blocked was worked out
 	shrunk        uint32
 	gathered      uint32 // the shard's, at the last look
 	passed        uint8  // see countPasses
 	passedOutside uint8  // see countPassOutside
+	laterRanges   uint8  // see noteLaterRange
 	longHolders   uint8  // see noteCause
 	passes        bool   // it ignores reservations
 	insists       bool   // it is in Shard.insisting
@@ -109,6 +111,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
 	stood := c.standing()
+	c.noteLaterRange(o)
 	c.noteCover(p)
 	if a.part != 0 && len(c.cover) > 0 {
 		c.holding.pin()
@@ -372,6 +375,7 @@ func (s *Shard) withdraw(c *call) {
 		c.link.leave()
 		s.dropClaims(c)
 		c.setSide(uncounted)
+		c.setLaterRanges(0)
 		h.table.inBand[c.band]--
 		h.txn.waiting--
 		h.table.waiters--

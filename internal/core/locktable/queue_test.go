@@ -313,3 +313,52 @@ func TestAReplacementOfManyRangesNeedsFewPieces(t *testing.T) {
 		t.Errorf("%d calls were granted, and only the job's should be", len(r.granted))
 	}
 }
+
+// starve has shared ranges over key 1 and key 11 in turn stop a writer of both, each just before the last has left.
+// It returns the writer, the reader that is in its way, and the first that has had to wait for it.
+func (r *rig) starve(each func(reader *Txn)) (writer, reader, heldUp *Txn) {
+	reader = r.Begin()
+	r.want(Granted, r.lockRange(reader, keyspace.Shared, 0, 5))
+	writer = r.open(Waiting, keyspace.Int(1), keyspace.Int(11))
+	for passes := range int64(maxPasses) {
+		reader.ID.Seq = uint64(1 + passes)
+		each(reader)
+		r.drain()
+		next, lo := r.Begin(), 10-passes%2*10
+		if r.lockRange(next, keyspace.Shared, lo, lo+5).Status == Waiting {
+			return writer, reader, next
+		}
+		r.finish(reader)
+		reader = next
+	}
+	r.Fatalf("%d later readers have passed the writer, and it still waits", maxPasses)
+	return nil, nil, nil
+}
+
+func TestRangesThatShareNoKeyStarveNobody(t *testing.T) {
+	for _, state := range []State{Running, Long} {
+		r := newRig(t, 100, 1<<30)
+		writer, reader, heldUp := r.starve(func(reader *Txn) { r.SetState(reader, state) })
+		r.finish(r.open(Granted, keyspace.Int(11), keyspace.Int(12))) // no call for keys waits outside the range
+		r.finish(reader)
+		r.finish(writer)
+		if !slices.Equal(r.granted, []*Txn{writer, heldUp}) {
+			t.Errorf("behind %v readers, %d calls were granted, and not the writer and then the reader", state, len(r.granted))
+		}
+	}
+}
+
+func TestAStarvedCallStaysSoThroughAMove(t *testing.T) {
+	r := newRig(t, 100, 1<<30)
+	r.starve(func(*Txn) {})
+	r.move()
+	r.want(Waiting, r.lockRange(r.Begin(), keyspace.Shared, 11, 11))
+}
+
+func TestAStarvedCallHoldsUpNoRangeWhileItWaitsForASettlement(t *testing.T) {
+	r := newRig(t, 3, 1<<30)
+	r.starve(func(reader *Txn) { r.SetState(reader, Long) })
+	r.open(Granted, keysEvery(1, 6, 11)...)
+	r.drain()
+	r.want(Granted, r.lockRange(r.Begin(), keyspace.Shared, 1, 1))
+}

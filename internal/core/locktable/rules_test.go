@@ -141,8 +141,25 @@ func (w *world) mayReserve(c *mcall) (locks mlocks) {
 // justified reports whether the contract lets c wait for need.
 func (w *world) justified(c *mcall, need mlocks) bool {
 	return need.conflict(w.heldByOthers(c.txn)) || slices.ContainsFunc(w.waiting, func(o *mcall) bool {
-		return need.conflict(w.binding(o, c, need)) && need.conflict(w.mayReserve(o)) && !c.txn.held.conflict(w.verdict(o).need)
+		reserves := need.conflict(w.binding(o, c, need)) && need.conflict(w.mayReserve(o))
+		return (reserves || w.starvedBefore(o, c, need)) && !c.txn.held.conflict(w.verdict(o).need)
 	})
+}
+
+// starvedBefore reports whether rule 10 gives way for o, so that c may wait for it. That is only for a range that c has asked for,
+// and not while a coarsened range blocks o, unless a writing range that was asked for does too.
+func (w *world) starvedBefore(o, c *mcall, need mlocks) bool {
+	bound := w.config.Bounds.laterRanges()
+	if o.txn == c.txn || o.id > c.id || c.passes || o.real().laterRanges < bound {
+		return false
+	}
+	if o.laterRanges < int(bound) {
+		w.Fatalf("call %d is starved, after %d ranges have been granted", o.id, o.laterRanges)
+	}
+	askedFor := func(l mlock) bool { return l.kind == explicitRange }
+	may, sure := w.rangesInTheWay(o)
+	forCoarse := len(sure.replacements()) > 0 && len(may.writing().where(askedFor)) == 0
+	return !forCoarse && need.where(askedFor).conflict(w.verdict(o).need)
 }
 
 // checkQueue: no wake-up is missed, and each call reserves what it should.
@@ -231,7 +248,7 @@ func (w *world) checkEdges() {
 			w.Fatalf("call %d has no edge", c.id)
 		}
 		for _, o := range w.waiting {
-			inTheWay[o.txn] = inTheWay[o.txn] || need.conflict(w.binding(o, c, need))
+			inTheWay[o.txn] = inTheWay[o.txn] || need.conflict(w.binding(o, c, need)) || w.starvedBefore(o, c, need)
 		}
 	}
 	for t := range blockers {

@@ -20,9 +20,10 @@ type Limits struct {
 // Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions
 // reaches them. A zero stands for the usual value.
 type Bounds struct {
-	Passes  uint8 // in place of maxPasses
-	Permits int   // in place of mostPermits
-	Few     int   // see gateBounds
+	Passes      uint8 // in place of maxPasses
+	LaterRanges uint8 // in place of maxLaterRanges
+	Permits     int   // in place of mostPermits
+	Few         int   // see gateBounds
 }
 
 // Config is what a shard needs from its owner.

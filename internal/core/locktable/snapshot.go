@@ -51,6 +51,7 @@ type savedCall struct {
 	IsRange, Passes     bool
 	Aside, Outside      bool // Aside means passive: gob writes these names, so they stay
 	Passed, LongHolders uint8
+	LaterRanges         uint8
 	PassedOutside       uint8
 	LongHolder          TxnID
 	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
@@ -169,7 +170,7 @@ func (c *call) save() savedCall {
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
 		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Provisional: c.part != 0,
 		Stops: keyspace.Pack(nil, c.stops), Aside: c.passive, Outside: c.side == outside,
-		Passed: c.passed, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
+		Passed: c.passed, LaterRanges: c.laterRanges, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
 	}
 	if c.isRange {
@@ -337,6 +338,9 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		c.stops = stops
 	}
 	s.enqueue(c)
+	if !c.passive {
+		c.setLaterRanges(saved.LaterRanges)
+	}
 	if c.passive {
 		s.keepPassive(c, &a, p)
 	} else if saved.Outside && !t.holder {

@@ -3,10 +3,13 @@
 package world
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // overload keeps the owner of a table short of time for probes: every 2 ms, a call begins to wait there for 100 readers.
@@ -58,5 +61,57 @@ func TestAWriterGetsThroughReadersThatGoFirst(t *testing.T) {
 	}
 	if !written || passed == 0 || passed > 64 {
 		t.Fatalf("the writer was passed %d times, and granted: %t", passed, written)
+	}
+}
+
+// amongScans has a short transaction begin every 5 ms. It holds a shared range of 11 keys for 8 ms, in each of the places in turn.
+// Then it has a writer make a call, and returns the outcome of that, or an error after 5 s.
+func (d *bed) amongScans(tables []int, starts []int64, ask func(*holder.Call) error) error {
+	var scan func(n int)
+	scan = func(n int) {
+		reader, lo := d.begin(d.Clients[2+n%14]), starts[n%len(starts)]
+		reader.lockRange(tables[n%len(tables)], keyspace.Shared, lo, lo+10, func(error) { d.After(8*time.Millisecond, reader.release) })
+		d.After(5*time.Millisecond, func() { scan(n + 1) })
+	}
+	scan(0)
+	d.run(100 * time.Millisecond)
+	call, outcome, waiting := new(holder.Call), errors.New("it has not returned"), true
+	d.begin(d.Clients[0]).start(call, ask(call), func(err error) { outcome, waiting = err, false })
+	for end := d.Now + 5*time.Second; waiting && d.Now < end; {
+		d.Step()
+	}
+	return outcome
+}
+
+func TestNobodyStarvesUnderAStreamOfShortRanges(t *testing.T) {
+	const table = 3
+	var settlement []keyspace.Key // none of its keys is ever scanned: the scans lie in its gap
+	for row := range int64(5001) {
+		settlement = append(settlement, keyspace.Int(-10_000+row), keyspace.Int(10_000+row))
+	}
+	for name, ask := range map[string]func(*holder.Call) error{
+		"a wide range": func(c *holder.Call) error {
+			return c.SetRange(64, table, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1000))
+		},
+		"LockTable":                  func(c *holder.Call) error { return c.SetTable(64, table, keyspace.Exclusive) },
+		"a settlement that coarsens": func(c *holder.Call) error { return c.SetLock(64, table, keyspace.Exclusive, false, settlement) },
+		"a transfer between two accounts": func(c *holder.Call) error {
+			return c.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(105), keyspace.Int(305)})
+		},
+	} {
+		if err := newBed(1, time.Millisecond).amongScans([]int{table}, []int64{100, 300}, ask); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
+	suite.KnownIssue(t)
+	key := []keyspace.Key{keyspace.Int(105)}
+	err := newBed(1, time.Millisecond).amongScans([]int{3, 4}, []int64{100}, func(c *holder.Call) error {
+		return c.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: key}, {Table: 4, Mode: keyspace.Exclusive, Keys: key}})
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
