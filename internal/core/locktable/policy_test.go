@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // These benchmarks measure what a policy does to transactions, not how fast the code is.
@@ -227,5 +228,23 @@ func TestABudgetOfOneHasNoRoomForASecondRange(t *testing.T) {
 	r.want(Granted, r.lock(txn, keyspace.NoKeyUpdate, keyspace.Int(8)))
 	if res := r.lock(txn, keyspace.NoKeyUpdate, keyspace.Int(9)); res.Status != OverLimit || res.Limit != 1 || res.Entries != 3 {
 		t.Errorf("got %+v", res)
+	}
+}
+
+// One call of a transaction has a part here, for one far key, and waits in another shard. A second call of that transaction
+// coarsens meanwhile. Then the first call fails, and its part is given back.
+func TestAFailedCallLeavesNothingInAnotherCallsRange(t *testing.T) {
+	suite.KnownIssue(t)
+	const part, far = 100, 1_000_000_000
+	r := newRig(t, 3, 1<<20)
+	txn := r.Begin()
+	r.want(Granted, r.Lock(txn, &Request{ID: part, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, far, far), Provisional: true}))
+	r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 4)...)
+	r.Withdraw(txn, part)
+	r.drain()
+	for _, k := range []int64{500, far} {
+		if res := r.lock(r.Begin(), keyspace.Exclusive, keyspace.Int(k)); res.Status != Granted {
+			t.Errorf("the only call that succeeded asked for keys 1 to 4, and a call for key %d is %v behind %v", k, res.Status, r.Ranges(txn, 1, nil))
+		}
 	}
 }

@@ -115,3 +115,27 @@ func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Rule 4 lets only transactions that hold locks go first. One whose TryLock has failed holds nothing.
+func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
+	suite.KnownIssue(t)
+	const table, key = 3, 1
+	d := newBed(1, time.Millisecond)
+	first, early, late, try := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), new(holder.Call)
+	d.take(first, table, key)
+	late.start(try, try.SetLock(64, table, keyspace.Exclusive, true, []keyspace.Key{keyspace.Int(key)}), func(error) {})
+	d.run(10 * time.Millisecond)
+	if !errors.Is(try.Err, holder.ErrConflict) {
+		t.Fatalf("TryLock returned %v", try.Err)
+	}
+	var granted []*txn
+	for _, waiter := range []*txn{early, late} {
+		waiter.lock(table, keyspace.Exclusive, key, func(error) { granted = append(granted, waiter) })
+		d.run(500 * time.Millisecond)
+	}
+	first.release()
+	d.run(time.Second)
+	if granted[0] != early {
+		t.Error("a transaction that holds nothing passed a call that came half a second earlier")
+	}
+}
