@@ -28,6 +28,9 @@ func (m *Memory) Reserve(n int64) bool { return m.reserve(n, m.limit) }
 // Admits reports whether a short transaction could grow by n bytes.
 func (m *Memory) Admits(n int64) bool { return m.Used()+n <= m.ceiling(1) }
 
+// Scarce reports whether what is left for short transactions should be kept for clients that have few.
+func (m *Memory) Scarce() bool { return m.Used() > m.limit/100*92 }
+
 // Free gives n bytes back.
 func (m *Memory) Free(n int64) { m.used.Add(-n) }
 
