@@ -27,6 +27,10 @@ type Txn struct {
 	ended bool
 }
 
+func init() {
+	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
+}
+
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.
 func (t *Txn) ID() TxnID { return TxnID{Client: t.driver.ID(), Seq: t.state.Seq} }
 

@@ -30,6 +30,7 @@ export class Txn {
   readonly #handle: string; // a secret, so no log of this object shows it
   readonly #ended = new AbortController();
   readonly #hungUp = new AbortController(); // ends its calls, which a node that is silent never would
+  #undoing = false; // it is a victim, and the node has yet to see that it knows
   #calls = 0; // under way
   #trustedUntil = 0;
   #heardAt = performance.now();
@@ -122,6 +123,7 @@ export class Txn {
    */
   release(): Promise<void> {
     this.#ended.abort(new RowlockError('invalid', 'the transaction has been released'));
+    this.#undoing = false;
     return (this.#released ??= this.#release());
   }
 
@@ -146,6 +148,7 @@ export class Txn {
       return reply;
     } catch (err) {
       if (err instanceof RowlockError && (err.kind === 'aborted' || err.kind === 'deadlock')) this.#ended.abort(err);
+      if (err instanceof RowlockError && err.kind === 'deadlock' && !this.#released) this.#undoing = true;
       throw err;
     } finally {
       this.#calls--;
@@ -196,14 +199,16 @@ export class Txn {
 
   /** @internal Whether nothing waits for its node any more. Until then only a KeepAlive can find that the node is silent. */
   get settled(): boolean {
-    return this.signal.aborted && this.#calls === 0;
+    return this.signal.aborted && this.#calls === 0 && !this.#undoing;
   }
 
   /** @internal Trust is counted from when the request was SENT: the reply may have been under way for any time. */
   renewed(sent: number, { trustMs = 0, ended }: Message): void {
     this.#heardAt = Math.max(this.#heardAt, sent);
     if (trustMs > 0) this.#trustedUntil = Math.max(this.#trustedUntil, sent + trustMs); // else another may have had the locks by `sent`
-    if (ended) this.#ended.abort(new RowlockError('aborted', ended));
+    if (!ended) return;
+    this.#undoing = false;
+    this.#ended.abort(new RowlockError('aborted', ended));
   }
 
   /** @internal A KeepAlive has failed. */
@@ -213,6 +218,7 @@ export class Txn {
 
   /** @internal */
   hangUp(why: RowlockError): void {
+    this.#undoing = false;
     this.#ended.abort(why);
     this.#hungUp.abort(why);
   }

@@ -192,3 +192,6 @@ func (e *env) Dial(addr string) {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
 	}
 }
+
+// Unwrap returns what is inside a *rowlock.Txn. That package sets it, so that the gateway can do what is no part of the client's API.
+var Unwrap func(txn any) (*Driver, *holder.Txn)

@@ -22,7 +22,9 @@ type Txn struct {
 	MayYield bool
 	// Persistent says that a failure would only be retried, so the transaction would rather wait in a backlog than be refused.
 	Persistent bool
-	Data       any // the caller's
+	// Relayed says that the transaction is held for another process, which hears of an abort only later: see Holder.Told.
+	Relayed bool
+	Data    any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
 	calls     []*Call    // not yet handed back, oldest first
@@ -269,6 +271,9 @@ func (h *Holder) abort(t *Txn, cause error) {
 	h.failAll(t, err)
 	if len(t.branches) > 0 {
 		t.releaseAt = h.now.Add(undoGrace)
+		if t.Relayed && errors.Is(cause, deadlock.Err) {
+			t.releaseAt = h.now.Add(DefaultLease) // like a client that cannot be told (rule 15)
+		}
 		h.watch(t)
 	}
 }
@@ -380,4 +385,11 @@ func (h *Holder) endGraceIfOver(t *Txn) (over bool) {
 		h.takeLocks(t)
 	}
 	return over
+}
+
+// Told says that the process for which an aborted transaction is relayed is in touch, and is being told. Its time to undo begins.
+func (h *Holder) Told(t *Txn, now clock.Time) {
+	if t.err != nil {
+		t.releaseAt = min(t.releaseAt, now.Add(undoGrace))
+	}
 }

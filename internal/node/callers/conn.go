@@ -200,6 +200,7 @@ func (c *webConn) awaitHandlers() {
 		c.lost = c.lost[1:]
 	}
 	for c.unseen.Load() > min(c.proven.Load(), mostAhead) {
+		stopped := clock.Now()
 		c.late.Reset(longestPause)
 		select {
 		case <-c.seen:
@@ -211,6 +212,7 @@ func (c *webConn) awaitHandlers() {
 				c.unseen.Add(-1)
 			}
 		}
+		c.account.leftUnread.Add(int64(clock.Now().Sub(stopped)))
 	}
 }
 

@@ -17,11 +17,9 @@ import (
 	members "rowlock/internal/core/deadlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
-	"rowlock/internal/node/api"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
-	"rowlock/lab/local/localtest"
 )
 
 // listen runs a gateway to the shared cluster in this process, beside what mux has already. It has TLS unless folder is nil.
@@ -39,30 +37,58 @@ func listen(t testing.TB, mux *http.ServeMux, folder *certs.Folder) (_ *callers.
 	return front, l.Addr().String()
 }
 
-// One stream carries any number of questions. Outside the turns, hundreds of streams would keep the node from renewing its lease.
-func TestEachQuestionOfReflectionWaitsForATurn(t *testing.T) {
-	t.Parallel()
+// listenWithHogs is listen for a gateway whose turns can all be taken, for a time. The context says when that is over.
+func listenWithHogs(t *testing.T) (addr string, hog func(time.Duration) context.Context) {
 	mux, taken := http.NewServeMux(), make(chan struct{})
-	hogging, stopHogging := context.WithCancel(t.Context())
-	defer stopHogging()
+	hogging, stop := context.WithCancel(t.Context())
 	mux.HandleFunc("/hog", func(_ http.ResponseWriter, r *http.Request) {
 		callers.ChargeOf(r.Context()).TakeTurn()
 		taken <- struct{}{}
 		<-hogging.Done()
 	})
-	_, addr := listen(t, mux, nil)
+	t.Cleanup(stop)
+	_, addr = listen(t, mux, nil)
+	return addr, func(howLong time.Duration) context.Context {
+		for range max(1, runtime.GOMAXPROCS(0)-1) {
+			go h2c(t).Get("http://" + addr + "/hog")
+			<-taken
+		}
+		time.AfterFunc(howLong, stop)
+		return hogging
+	}
+}
+
+// One stream carries any number of questions. Outside the turns, hundreds of streams would keep the node from renewing its lease.
+func TestEachQuestionOfReflectionWaitsForATurn(t *testing.T) {
+	t.Parallel()
+	addr, hog := listenWithHogs(t)
 	stream := grpcreflect.NewClient(h2c(t), "http://"+addr, connect.WithGRPC()).NewStream(t.Context())
 	defer stream.Close()
 	must(stream.ListServices())(t)
-	for range max(1, runtime.GOMAXPROCS(0)-1) {
-		go h2c(t).Get("http://" + addr + "/hog")
-		<-taken
-	}
-	defer time.AfterFunc(500*time.Millisecond, stopHogging).Stop()
+	hogging := hog(500 * time.Millisecond)
 	must(stream.ListServices())(t)
 	if hogging.Err() == nil {
 		t.Fatal("a question was answered while others had all the turns")
 	}
+}
+
+// Others have the cores, so the node is slow to read a burst. The KeepAlives that follow it on its connection lie unread.
+func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
+	t.Parallel()
+	const lease = 3 * time.Second
+	addr, hog := listenWithHogs(t)
+	locks, table := locksAt(t, addr), newTable()
+	txn := begin(t, locks, uint32(lease.Milliseconds()))
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	hog(lease + time.Second)
+	var burst sync.WaitGroup
+	for range 200 {
+		burst.Go(func() { _, _ = locks.Begin(t.Context(), &pb.BeginRequest{}) })
+	}
+	trusted := renew(t, locks, txn)
+	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t)
+	burst.Wait()
+	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
 // Callers who shared a client would lose their locks together when the calls of one cost it its lease.
@@ -127,10 +153,7 @@ func TestAWaitingCallIsChargedForTheRangesInItsGrants(t *testing.T) {
 		}
 		var call sync.WaitGroup
 		call.Go(func() { _, _ = locks.LockAll(t.Context(), wide) })
-		localtest.Eventually(t, "the call waits", func() bool {
-			waits, err := api.Client{}.Waits(soon(t), shared.Seeds()[0], api.Query{Table: fmt.Sprint(blocked)})
-			return err == nil && len(waits.Links) > 0
-		})
+		awaitWaiter(t, blocked)
 		if !rangeComesFirst {
 			lockRange()
 		}

@@ -99,6 +99,34 @@ func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClien
 	return g, pb.NewLocksClient(web, "https://"+l.Addr().String(), connect.WithGRPC())
 }
 
+// delayed returns the address of a proxy for the shared cluster's first node. It holds back what it has read until the instant
+// that is due for a connection that was opened at such a time.
+func delayed(t testing.TB, due func(opened time.Time) time.Time) (addr string) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { l.Close() })
+	pass := func(from, to net.Conn, opened time.Time) {
+		defer to.Close()
+		for b := make([]byte, 32<<10); ; {
+			n, err := from.Read(b)
+			for time.Now().Before(due(opened)) && t.Context().Err() == nil {
+				time.Sleep(5 * time.Millisecond)
+			}
+			if _, failed := to.Write(b[:n]); err != nil || failed != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for outer, err := l.Accept(); err == nil; outer, err = l.Accept() {
+			if inner, err := net.Dial("tcp", shared.Nodes()[0].HTTP); err == nil {
+				go pass(outer, inner, time.Now())
+				go pass(inner, outer, time.Now())
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
 func native(t testing.TB, cluster *local.Cluster) *rowlock.Client {
 	c := must(rowlock.Dial(soon(t), cluster.Seeds()))(t)
 	t.Cleanup(func() { c.Close() })
@@ -155,6 +183,14 @@ func rival(t testing.TB, txn *rowlock.Txn, table uint64, key int64) (granted fun
 		}
 		return at
 	}
+}
+
+// awaitWaiter returns once a call waits in a table of the shared cluster.
+func awaitWaiter(t testing.TB, table uint64) {
+	localtest.Eventually(t, "a call waits", func() bool {
+		waits, err := api.Client{}.Waits(soon(t), shared.Seeds()[0], api.Query{Table: rowlock.Table(table).String()})
+		return err == nil && len(waits.Links) > 0
+	})
 }
 
 func wantAfterTrust(t testing.TB, granted, trusted time.Time) {

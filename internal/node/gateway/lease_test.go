@@ -64,6 +64,35 @@ func TestAVictimThatCannotBeToldHasStoppedTrustingInTime(t *testing.T) {
 	wantAfterTrust(t, rival(t, winner, table, 1)(), trusted)
 }
 
+// The caller's connection stalls, within its lease. The stall lasts until the winner has the key, so only that end is timed,
+// and a slow machine cannot make it early.
+func TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease(t *testing.T) {
+	t.Parallel()
+	var stalled atomic.Bool
+	addr := delayed(t, func(opened time.Time) time.Time {
+		if stalled.Load() {
+			return opened.Add(time.Hour)
+		}
+		return opened
+	})
+	locks, table := locksAt(t, addr), newTable()
+	txn, winner := begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	outcome := make(chan error, 1)
+	go func() { outcome <- second(locks.Lock(t.Context(), exclusive(txn, table, 2))) }()
+	awaitWaiter(t, table)
+
+	stalled.Store(true)
+	closed := time.Now()
+	if took := rival(t, winner, table, 1)().Sub(closed); took < 1400*time.Millisecond {
+		t.Errorf("the winner had the key after %v, and the victim had not been told", took)
+	}
+	stalled.Store(false)
+	wantCode(t, <-outcome, connect.CodeAborted)
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
+}
+
 // Its lease is shorter than a victim's time to undo, so it is the node that releases it, and the client sees nothing amiss.
 func TestAVictimThatFallsSilentIsNotToldThatItsLocksLasted(t *testing.T) {
 	t.Parallel()

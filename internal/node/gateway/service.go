@@ -215,6 +215,9 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		s, err := g.resume(ctx, handle)
 		if err == nil {
 			renewal.TrustMs, _, err = s.promise(arrived, s.lease)
+			if errors.Is(err, rowlock.ErrDeadlock) {
+				s.told()
+			}
 		}
 		if inDoubt(err) {
 			renewal.InDoubt = true

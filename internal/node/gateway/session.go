@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
 )
@@ -35,6 +37,8 @@ type session struct {
 
 	mu         sync.Mutex
 	expires    time.Time
+	heard      *callers.Charge // of the request that set expires
+	leftUnread time.Duration   // its connection's, by then
 	reaper     *time.Timer
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
@@ -57,13 +61,26 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 		charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, txn: client.Begin(opts...), lease: lease, charge: charge,
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, txn: client.Begin(append(opts, relayed)...), lease: lease, charge: charge,
 		named: map[rowlock.Table]namedKeys{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.expires, s.reaper = time.Now().Add(lease), time.AfterFunc(lease, s.reap)
+	s.renew(ctx)
+	s.reaper = time.AfterFunc(lease, s.reap)
 	g.sessions.add(s)
 	return s, nil
+}
+
+// relayed keeps the locks of a deadlock's victim for the default lease, unless its caller is told sooner.
+func relayed(txn *rowlock.Txn) {
+	_, state := driver.Unwrap(txn)
+	state.Relayed = true
+}
+
+// told is for a KeepAlive that is answered with an abort. The failure of a waiting call does not show that the caller is in touch.
+func (s *session) told() {
+	d, state := driver.Unwrap(s.txn)
+	d.With(func(h *holder.Holder, now clock.Time) { h.Told(state, now) })
 }
 
 // resume returns the session that a request names, and renews its lease.
@@ -74,14 +91,27 @@ func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.expires = time.Now().Add(s.lease)
+	s.renew(ctx)
 	return s, s.ended
 }
+
+// renew notes a request. s.mu is held.
+func (s *session) renew(ctx context.Context) {
+	s.heard = callers.ChargeOf(ctx)
+	s.expires, s.leftUnread = time.Now().Add(s.lease), s.heard.LeftUnread()
+}
+
+// mostExcused bounds the wait for a caller that has died behind a proxy, whose connection the node may never catch up with.
+const mostExcused = 30 * time.Second
+
+// excused is the time that does not count as the caller's silence, since its KeepAlive may have lain unread behind its other
+// requests. That brings no trust, which still ends with s.expires. s.mu is held.
+func (s *session) excused() time.Duration { return min(s.heard.LeftUnread()-s.leftUnread, mostExcused) }
 
 // reap releases the transaction of a caller that has been silent for a whole lease.
 func (s *session) reap() {
 	s.mu.Lock()
-	if left := time.Until(s.expires); left > 0 && s.ended == nil {
+	if left := time.Until(s.expires) + s.excused(); left > 0 && s.ended == nil {
 		s.reaper.Reset(left)
 		s.mu.Unlock()
 		return
