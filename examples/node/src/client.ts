@@ -139,7 +139,7 @@ export class Client {
   async #renew(connection: Connection, txns: Txn[]): Promise<void> {
     const sent = performance.now();
     try {
-      const { renewals } = await connection.call('KeepAlive', { txns: txns.map((txn) => txn.handle) }, { impatient: true });
+      const { renewals } = await connection.keepAlive(txns.map((txn) => txn.handle));
       txns.forEach((txn, i) => txn.renewed(sent, renewals[i]));
     } catch {
       this.#leave(connection);

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -100,6 +101,31 @@ func TestTypeScriptsRunAndCloseEndThoughTheirNodeIsDead(t *testing.T) {
 	cluster.Kill(0)
 	if got := nextLine(); got != "ReleaseError" {
 		t.Fatalf("run ended with %s", got)
+	}
+}
+
+// After a cut, TCP is slow to retransmit or to repeat a SYN, but a new connection gets through at once. Here the old ones are
+// slower than the lease. At the default lease a cut of 0.9 s does that, which would leave this test too little to spare.
+func TestTypeScriptKeepsItsLocksThroughACutThatTCPIsSlowToGetOver(t *testing.T) {
+	t.Parallel()
+	const cut, retransmitted = 900 * time.Millisecond, 5 * time.Second
+	var cutAt atomic.Pointer[time.Time]
+	addr := delayed(t, func(opened time.Time) time.Time {
+		if at := cutAt.Load(); at != nil && opened.Before(at.Add(cut)) {
+			return at.Add(retransmitted)
+		}
+		return opened
+	})
+	nextLine := script(t, addr, newTable(), `
+		const txn = await new Client([address]).begin({ leaseMs: 4000 });
+		await txn.lock(table, 'EXCLUSIVE', [1]);
+		console.log('held');
+		await sleep(6000);
+		console.log(await txn.validate().then(() => 'kept', (err) => err.message));`)
+	nextLine()
+	cutAt.Store(new(time.Now()))
+	if got := nextLine(); got != "kept" {
+		t.Fatal(got)
 	}
 }
 
