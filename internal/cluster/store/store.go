@@ -48,7 +48,8 @@ type Store struct {
 }
 
 type pool struct {
-	options []grpc.DialOption
+	options     []grpc.DialOption
+	readyWithin time.Duration // of a connection, from its dial
 
 	mu        sync.Mutex
 	members   []*member
@@ -66,7 +67,11 @@ type member struct {
 
 // New returns a Store with no members.
 func New(creds credentials.TransportCredentials) *Store {
-	return &Store{pool: &pool{options: []grpc.DialOption{grpc.WithTransportCredentials(creds)}, switched: make(chan struct{})}}
+	p := &pool{options: []grpc.DialOption{grpc.WithTransportCredentials(creds)}, readyWithin: connectWithin, switched: make(chan struct{})}
+	if creds.Info().SecurityProtocol == "tls" {
+		p.readyWithin = handshakeWithin
+	}
+	return &Store{pool: p}
 }
 
 // Over returns a Store whose only member is in this process, at the other end of what dial returns.
@@ -75,6 +80,25 @@ func Over(dial func() (net.Conn, error)) *Store {
 	s.options = append(s.options, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return dial() }))
 	s.SetMembers([]string{"own"})
 	return s
+}
+
+const (
+	// connectWithin keeps a healed network from being left to TCP's back-off.
+	connectWithin = 2 * time.Second
+	// A handshake that is given up loses its place in the coordinator's queue, and still costs it its work. Once that queue is longer
+	// than the nodes' patience, none gets through. So this is time for a thousand to go first, at a tenth of a second each.
+	handshakeWithin = 2 * time.Minute
+)
+
+// dial leaves it to TCP's probes to tell a member that is busy with other handshakes from one that has vanished.
+// They end when gRPC is done with connecting, because one that is lost costs the connection.
+func dial(ctx context.Context, addr string) (net.Conn, error) {
+	probes := net.KeepAliveConfig{Enable: true, Idle: connectWithin, Interval: time.Second, Count: 2}
+	conn, err := (&net.Dialer{Timeout: connectWithin, KeepAliveConfig: probes}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = conn.(*net.TCPConn).SetKeepAlive(false) }) // it may have been closed
+	}
+	return conn, err
 }
 
 // SetMembers replaces the members with those at addrs.
@@ -94,6 +118,7 @@ func (s *Store) SetMembers(addrs []string) {
 			continue
 		}
 		conn, err := grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{grpc.WithNoProxy(),
+			grpc.WithContextDialer(dial),
 			grpc.WithChainUnaryInterceptor(checkGroup, checkShape),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256 << 20)), // the whole map comes in one reply
 			grpc.WithKeepaliveParams(keepAlive),
@@ -101,7 +126,7 @@ func (s *Store) SetMembers(addrs []string) {
 			grpc.WithConnectParams(grpc.ConnectParams{
 				// A member that returns is found within an election's time, and not after gRPC's two minutes.
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
-				MinConnectTimeout: 2 * time.Second,
+				MinConnectTimeout: s.readyWithin,
 			}),
 		}, s.options...)...)
 		if err == nil {
