@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,9 +77,12 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
+	known, _ := in.View.Map() // changes that come together may pass the limit by a few
 	err := placement.ChangeTable(ctx, in.Store(), c.Table, func(s *record.Settings) error {
-		*s = c.Apply(*s)
-		return api.Invalid(s.Check())
+		if *s = c.Apply(*s); *s == (record.Settings{}) {
+			return nil
+		}
+		return api.Invalid(cmp.Or(s.Check(), known.Tables.CheckRoom(c.Table)))
 	})
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"rowlock/internal/node"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
+	"rowlock/lab/proxy"
 	"rowlock/lab/suite"
 )
 
@@ -394,4 +395,31 @@ func TestWithAnExternalEtcdOneNodeOfThreeIsEnough(t *testing.T) {
 	if s := c.status(); len(s.Nodes) != 1 || s.Nodes[0].Coordinator {
 		t.Errorf("the status is %+v", s)
 	}
+}
+
+// As many tables have settings as may, and the coordinators are 20 to 40 ms apart. The cluster works. Then every machine loses power.
+func TestAClusterWithManySettingsStartsAgainAfterAFullStop(t *testing.T) {
+	suite.Long(t)
+	dir, b := t.TempDir(), record.Backup{Shards: 3, Tables: record.Tables{}}
+	for table := range record.MaxTables {
+		b.Tables[itoa(table)] = record.Settings{Budget: 20_000}
+	}
+	if err := node.Restore(filepath.Join(dir, "n0"), b); err != nil { // the quick way to make that many
+		t.Fatal(err)
+	}
+	c, network := startBehindProxies(t, local.Config{Dir: dir, Nodes: 3})
+	all := []string{"n0", "n1", "n2"}
+	network.Add(proxy.Fault{From: all, To: all, Delay: 10 * time.Millisecond})
+	wantKept := c.makeHistory(3)
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2)
+	wantKept()
+	c.wantBudget(1, itoa(record.MaxTables-1), 20_000)
+
+	oneMore := api.TableChange{Table: itoa(record.MaxTables), Budget: new(70)}
+	if _, err := c.admin.SetTable(t.Context(), c.addr(0), oneMore); err == nil || !strings.Contains(err.Error(), "at most") {
+		t.Errorf("one table more: got %v, want it refused", err)
+	}
+	c.setBudget("8", 0)
+	c.setBudget(oneMore.Table, 70)
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	maxRequest = 64 << 10
-	// maxPeerRequest holds a checkpoint with the settings of a few hundred thousand tables, or a step of the largest sweep.
+	// maxPeerRequest holds a checkpoint with far more settings than record.MaxTables, or a step of the largest sweep.
 	maxPeerRequest = 64 << 20
 )
 

@@ -125,7 +125,10 @@ func (sv *Supervisor) vote(ctx context.Context) (err error) {
 		// Until this write no group is named in etcd, so it goes straight to the one member that is known to be right.
 		own := store.Over(m.clientPipes.dial)
 		defer own.Close()
-		err = placement.Found(ctx, own, s.Plan.First())
+		if m.founding == nil {
+			m.founding = placement.NewFounding(s.Plan.First())
+		}
+		err = m.founding.Continue(ctx, own)
 	} else {
 		err = sv.cfg.Store.In(s.Group).Promote(ctx, uint64(m.Server.MemberID()))
 	}

@@ -22,6 +22,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/net/certs"
 )
 
@@ -41,6 +42,7 @@ type member struct {
 	outdated clock.Time // since when there have been others
 	caughtUp clock.Time // since when it has had a leader, and has listed itself
 	restarts int
+	founding *placement.Founding // what it has yet to write, if it began its group
 }
 
 func (c Config) url(addr string) url.URL {

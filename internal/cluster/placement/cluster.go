@@ -16,15 +16,36 @@ import (
 
 // Found fills an empty etcd from a checkpoint. It changes nothing in one that holds a cluster, or once a condition fails.
 func Found(ctx context.Context, s *store.Store, c record.Checkpoint, when ...clientv3.Cmp) error {
-	var writes []clientv3.Op
+	return NewFounding(c).Continue(ctx, s, when...)
+}
+
+// A Founding is a Found that may take several tries, as one with many settings does. Each goes on where the last left off.
+type Founding struct{ left [][]clientv3.Op }
+
+// batchesInWrite and batchSize add up to less than etcd's 128 operations, which is how it counts transactions within a transaction.
+// With the longest names the write is about half of etcd's limit of 1.5 MiB.
+const batchesInWrite = 10
+
+// NewFounding writes nothing yet.
+func NewFounding(c record.Checkpoint) *Founding {
+	var writes, batches []clientv3.Op
 	for table, settings := range c.Tables {
 		writes = append(writes, put(tablePrefix+table, settings))
+	}
+	for batch := range slices.Chunk(writes, batchSize) {
+		batches = append(batches, clientv3.OpTxn(nil, batch, nil))
 	}
 	// The cluster's own record comes last, so nobody joins before the tables are there.
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
 		put(coordinatorsKey, c.Coordinators), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
-	for _, batch := range append(slices.Collect(slices.Chunk(writes, batchSize)), last) {
-		if _, err := s.Txn(ctx, append([]clientv3.Cmp{unchanged(clusterKey, 0)}, when...), batch); err != nil {
+	return &Founding{append(slices.Collect(slices.Chunk(batches, batchesInWrite)), last)}
+}
+
+// Continue returns nil once etcd holds a cluster, or a condition has failed. Every try must go to the same raft group.
+func (f *Founding) Continue(ctx context.Context, s *store.Store, when ...clientv3.Cmp) error {
+	for ; len(f.left) > 0; f.left = f.left[1:] {
+		resp, err := s.Txn(ctx, append([]clientv3.Cmp{unchanged(clusterKey, 0)}, when...), f.left[0])
+		if err != nil || !resp.Succeeded {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -347,5 +349,41 @@ func TestOfSeveralFoundersInAnExternalEtcdOneSucceedsWithItsOwnSettings(t *testi
 	must(t, err)
 	if err := FoundExternal(t.Context(), s, c); !errors.Is(err, ErrOccupied) {
 		t.Errorf("founding among the remains of a cluster got %v", err)
+	}
+}
+
+// With enough settings, or far enough apart, the coordinators need longer than any one try may take.
+func TestAFoundingGoesOnWhereItsLastTryEnded(t *testing.T) {
+	t.Parallel()
+	etcd := etcdtest.Store(t, etcdtest.Start(t))
+	c := record.Checkpoint{Cluster: testCluster, Tables: record.Tables{}}
+	for table := range 3 * batchesInWrite * batchSize {
+		c.Tables[strconv.Itoa(table)] = record.Settings{Name: strings.Repeat("<", 128), Budget: 1} // JSON needs six bytes for each
+	}
+	f := NewFounding(c)
+	writes := len(f.left)
+	for tries := 1; ; tries++ {
+		// This try ends with its second write.
+		ctx, cancel := context.WithCancel(t.Context())
+		before, err := ReadMemberList(ctx, etcd)
+		must(t, err)
+		go func() {
+			defer cancel()
+			for now := before; ctx.Err() == nil && now.Revision < before.Revision+2; {
+				now, _ = ReadMemberList(ctx, etcd)
+			}
+		}()
+		err = f.Continue(ctx, etcd)
+		cancel()
+		if err == nil {
+			break
+		} else if tries > 50*writes {
+			t.Fatal(err)
+		}
+	}
+	got, err := ReadCheckpoint(t.Context(), etcd, testCluster.ID)
+	must(t, err)
+	if !maps.Equal(got.Tables, c.Tables) {
+		t.Errorf("etcd has the settings of %d tables, want %d", len(got.Tables), len(c.Tables))
 	}
 }

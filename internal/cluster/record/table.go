@@ -48,6 +48,22 @@ func (s Settings) Check() error {
 // Tables holds the settings that were made, under Default or a table's String.
 type Tables map[string]Settings
 
+// MaxTables is how many tables may be given settings. Coordinators that start etcd afresh send each other all of them in every greeting,
+// which has half a second. With a core each, that still works at five times as many, and no longer at ten.
+const MaxTables = 10_000
+
+// CheckRoom says why a table that has no settings cannot be given any, if that is so.
+func (ts Tables) CheckRoom(table string) error {
+	tables := len(ts)
+	if _, ok := ts[Default]; ok {
+		tables--
+	}
+	if _, has := ts[table]; has || table == Default || tables < MaxTables {
+		return nil
+	}
+	return fmt.Errorf("at most %d tables can have settings: clear another's, or change the default", MaxTables)
+}
+
 // Of returns the settings in force for a table, with every gap filled.
 func (ts Tables) Of(table string) Settings {
 	s, d := ts[table], ts[Default]
