@@ -255,7 +255,8 @@ func (c cluster) waitsFor(via int, text string, idle ...int) {
 // proxies are a network that a test can partition.
 type proxies struct{ *proxy.Network }
 
-func startBehindProxies(t testing.TB, cfg local.Config) (cluster, proxies) {
+// newProxies returns a network, and the local.Config.Started by which it learns who dials it.
+func newProxies(t testing.TB) (proxies, func(local.Node)) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells a proxy who has dialled it")
 	}
@@ -267,11 +268,16 @@ func startBehindProxies(t testing.TB, cfg local.Config) (cluster, proxies) {
 		return maps.Clone(pids)
 	})
 	t.Cleanup(network.Close)
-	cfg.Started = func(n local.Node) {
+	return proxies{network}, func(n local.Node) {
 		mu.Lock()
 		defer mu.Unlock()
 		pids[n.Name] = n.PID
 	}
+}
+
+func startBehindProxies(t testing.TB, cfg local.Config) (cluster, proxies) {
+	network, started := newProxies(t)
+	cfg.Started = started
 	cfg.Front = func(i int, p local.Ports) (_ local.Ports, err error) {
 		for _, addr := range []*string{&p.Addr, &p.HTTP, &p.Etcd, &p.Peer} {
 			if err == nil {
@@ -280,7 +286,7 @@ func startBehindProxies(t testing.TB, cfg local.Config) (cluster, proxies) {
 		}
 		return p, err
 	}
-	return start(t, cfg), proxies{network}
+	return start(t, cfg), network
 }
 
 // apart cuts two sets of nodes off from each other. The test's own clients reach both.

@@ -17,6 +17,7 @@ import (
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -199,4 +200,88 @@ func TestWithAnExternalEtcdThatIsAwayEveryoneKeepsServing(t *testing.T) {
 	heal()
 	c.status()
 	wantKept()
+}
+
+// awaitThreeChosen returns the nodes that grant leases, in a cluster of four shards with an external etcd.
+func (c cluster) awaitThreeChosen(etcd *store.Store) (chosen record.Coordinators) {
+	c.Helper()
+	c.eventually("three nodes grant the leases", func() bool {
+		m, err := placement.NewView(etcd, 4).Refresh(c.Context())
+		chosen = m.Chosen
+		return err == nil && len(chosen.Nodes) == 3 && !chosen.Unsettled
+	})
+	return chosen
+}
+
+// An etcd keeps every revision unless it is told to compact, and refuses all writes once they have filled it.
+func TestAnIdleClusterWritesNothingToAnExternalEtcd(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	addr := etcdtest.Start(t)
+	c, etcd := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: "http://" + addr}), etcdtest.Store(t, addr)
+	c.awaitThreeChosen(etcd)
+	c.awaitEven()
+	revision := func() int64 {
+		list, err := placement.ReadMemberList(t.Context(), etcd)
+		c.must(err)
+		return list.Revision
+	}
+	// That is longer than a grantor may be silent, so they have also found each other alive.
+	c.eventually("nothing is written for twice the longest lease", func() bool {
+		before := revision()
+		time.Sleep(2 * lease.Max)
+		return revision() == before
+	})
+
+	dead := c.awaitThreeChosen(etcd).Nodes[0]
+	c.kill(index(dead.Name))
+	c.eventually("a dead grantor is replaced", func() bool { return !c.awaitThreeChosen(etcd).Has(dead.Addr) })
+}
+
+// One owner cannot reach etcd, and the list of those that grant leases changes. Everyone else is healthy.
+// Either it keeps its lease or it is replaced, so its shard must serve again.
+func TestAnOwnerThatIsRefusedEveryLeaseIsReplaced(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	wantServed := func(c cluster, via int, table rowlock.Table) {
+		c.Helper()
+		const within = 3 * (lease.Mandate + lease.Max)
+		ctx, cancel := context.WithTimeout(c.Context(), within)
+		defer cancel()
+		if _, err := c.dialVia(via).Begin().Lock(ctx, table, rowlock.Exclusive, rowlock.Int(1)); err != nil {
+			c.Errorf("table %d was not served in %v (%v). Its owner is still %+v", table, within, err, c.owner(via, table))
+		}
+	}
+	cutOff := func(network proxies, name string) {
+		network.Add(proxy.Fault{From: []string{name}, To: []string{"etcd"}, Block: true})
+		network.Add(proxy.Fault{From: []string{"etcd"}, To: []string{name}, Block: true})
+	}
+	t.Run("an external etcd", func(t *testing.T) {
+		t.Parallel()
+		network, started := newProxies(t)
+		etcd := etcdtest.Start(t)
+		front, err := network.Front("etcd", etcd)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: "http://" + front, Started: started})
+		victim := c.awaitThreeChosen(etcdtest.Store(t, etcd)).Nodes[2].Name
+		table := rowlock.Table(c.awaitEven().Nodes[index(victim)].Shards[0])
+		cutOff(network, victim) // the only fault: the others drop the node from the list by themselves
+		time.Sleep(2 * lease.Max)
+		wantServed(c, (index(victim)+1)%4, table)
+	})
+	t.Run("a coordinator is moved", func(t *testing.T) {
+		t.Parallel()
+		network, started := newProxies(t)
+		c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Started: started, Front: func(_ int, p local.Ports) (_ local.Ports, err error) {
+			p.Etcd, err = network.Front("etcd", p.Etcd)
+			return p, err
+		}})
+		table := rowlock.Table(c.awaitEven().Nodes[4].Shards[0])
+		cutOff(network, "n4")
+		c.move(1, 0, 3)
+		time.Sleep(lease.Max)
+		wantServed(c, 1, table)
+	})
 }

@@ -79,7 +79,7 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if s != nil {
-		err = c.cfg.In.Heartbeat(ctx, c.cfg.Addr)
+		err = c.beat(ctx, s.MemberList().Members)
 	}
 	var alive []record.Node
 	if err == nil {
@@ -109,6 +109,15 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 	return nodes[:mostChosen], nil
 }
 
+// beat shows that this grantor reaches etcd. It writes revisions only for as long as some member can read nothing else.
+func (c *chooser) beat(ctx context.Context, members []record.Member) error {
+	needsWrites := func(m record.Member) bool { return !m.ReadsKeepAlives }
+	if len(members) == 0 || slices.ContainsFunc(members, needsWrites) {
+		return c.cfg.In.Heartbeat(ctx, c.cfg.Addr)
+	}
+	return c.cfg.In.KeepAlive(ctx, c.cfg.Addr)
+}
+
 func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record.Node, err error) {
 	revisions, err := c.cfg.In.Heartbeats(ctx)
 	if err != nil {
@@ -119,6 +128,15 @@ func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record
 		last, known := c.seen[node.Addr]
 		if !known || last.revision != revisions[node.Addr] {
 			last = heartbeat{revisions[node.Addr], now}
+		}
+		// Asking costs a call for each, and while the grantors are out of touch every node asks.
+		if now.Sub(last.since) >= heartbeatLimit-time.Second {
+			age, kept, err := c.cfg.In.SinceKeepAlive(ctx, node.Addr)
+			if err != nil {
+				return nil, err
+			} else if kept {
+				last.since = max(last.since, now.Add(-age))
+			}
 		}
 		seen[node.Addr] = last
 		if now.Sub(last.since) < heartbeatLimit {

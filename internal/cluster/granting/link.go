@@ -83,7 +83,13 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	return s.grantor.Answer(r, now)
 }
 
-// stranded reports whether a member alone is cut off from etcd, and so cannot open a shard that it owns, or finish its move.
+// stranded reports whether a member alone is cut off from etcd, and needs it for a shard that it owns.
 func (s *Service) stranded(m *member, r *wire.LeaseRequest) bool {
-	return !r.Quorum && s.cfg.In.HasQuorum() && len(r.Claims) < len(s.current.Owned(m.ID))
+	if r.Quorum || !s.cfg.In.HasQuorum() {
+		return false
+	}
+	owned := len(s.current.Owned(m.ID))
+	cannotOpen := len(r.Claims) < owned                        // or finish a move
+	isRefused := int(r.Version) < s.current.Grantors().Version // until it has read the present list
+	return cannotOpen || owned > 0 && isRefused
 }

@@ -10,10 +10,10 @@
 //	/rowlock/map/coordinators record.Coordinators
 //	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
 //	/rowlock/map/version      written with every change to the map
-//	/rowlock/heartbeats/ADDR  written by each of those nodes, and by any coordinator just before a failover
+//	/rowlock/heartbeats/ADDR  written just before a failover, and by each of those nodes while there is a member of release 0.1.0
 //
 // Every node follows the map, which changes rarely, and only the coordinators follow the members.
-// While nothing changes, nothing is written to an etcd of the cluster's own.
+// While nothing changes, nothing is written. In an external etcd, each grantor renews a lease of etcd's that has no keys.
 //
 // # Rules
 //

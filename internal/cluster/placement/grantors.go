@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -33,6 +34,7 @@ func Choose(m *Map, next record.Coordinators) Change {
 }
 
 // Heartbeat shows that the grantor at addr reaches etcd, and that etcd takes writes.
+// It costs a revision, which an external etcd may keep for ever. So it must not be called all the time: KeepAlive is for that.
 func (in *Incarnation) Heartbeat(ctx context.Context, addr string) error {
 	_, err := in.cfg.Store.Do(ctx, clientv3.OpPut(heartbeatPrefix+addr, ""))
 	return err
@@ -49,4 +51,17 @@ func (in *Incarnation) Heartbeats(ctx context.Context) (map[string]int64, error)
 		last[strings.TrimPrefix(string(kv.Key), heartbeatPrefix)] = kv.ModRevision
 	}
 	return last, nil
+}
+
+// keepAliveLasts is the time to live of a grantor's lease in etcd. Only its age is read, so it need only be above any etcd's minimum.
+const keepAliveLasts = time.Minute
+
+// KeepAlive shows that the grantor at addr reaches etcd's leader. It renews a lease of etcd's that has no keys, which writes no revision.
+func (in *Incarnation) KeepAlive(ctx context.Context, addr string) error {
+	return in.cfg.Store.KeepAlive(ctx, heartbeatPrefix+addr, keepAliveLasts)
+}
+
+// SinceKeepAlive returns how long ago the grantor at addr was kept alive, at the most. It reports false if that was never, or long ago.
+func (in *Incarnation) SinceKeepAlive(ctx context.Context, addr string) (time.Duration, bool, error) {
+	return in.cfg.Store.SinceKeepAlive(ctx, heartbeatPrefix+addr)
 }

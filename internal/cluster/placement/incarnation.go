@@ -111,7 +111,7 @@ func (in *Incarnation) Store() *store.Store { return in.cfg.Store }
 // Self returns the node's current record.
 func (in *Incarnation) Self() record.Member {
 	m := in.cfg.Self()
-	m.ID = in.ID
+	m.ID, m.ReadsKeepAlives = in.ID, true
 	return m
 }
 

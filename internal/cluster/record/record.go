@@ -79,6 +79,8 @@ type Member struct {
 
 	// What a later version adds between nodes may be used once every member speaks it.
 	Versions wire.Versions `json:"versions"`
+	// Without this it is of release 0.1.0, and takes a grantor for dead that writes no heartbeats.
+	ReadsKeepAlives bool `json:"reads_keep_alives,omitempty"`
 
 	Joined   int64 `json:"-"` // the revision at which it was first written
 	Revision int64 `json:"-"` // and last
