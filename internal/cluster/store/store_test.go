@@ -19,7 +19,7 @@ import (
 type emptyKV struct{ pb.UnimplementedKVServer }
 
 func (emptyKV) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return &pb.TxnResponse{}, nil
+	return &pb.TxnResponse{Header: &pb.ResponseHeader{}}, nil
 }
 
 // A coordinator takes handshakes in turn, and a thousand nodes reach for it at once. One that gave up would go to the back of
