@@ -346,6 +346,33 @@ func TestANodeWithAFullDiskStillServes(t *testing.T) {
 	c.eventually("n1 is ready", func() bool { return c.admin.Ready(t.Context(), c.addr(1)) == nil })
 }
 
+// After a full stop all the coordinators are back with their folders, but one of them cannot write. The first makes the plan.
+func TestTheOtherCoordinatorsStartBesideOneWithAFullDisk(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for name, test := range map[string]struct{ nodes, full int }{"first of three": {3, 0}, "last of three": {3, 2}, "first of five": {5, 0}, "last of five": {5, 4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: test.nodes, Shards: 3})
+			wantKept := c.makeHistory(3)
+			c.kill(everyNode(test.nodes)...)
+			obstacle := filepath.Join(c.Nodes()[test.full].Dir, "node.json.new")
+			c.must(os.RemoveAll(obstacle))
+			c.must(os.Mkdir(obstacle, 0o700))
+			c.start(test.full)
+			c.eventually("it answers", func() bool { _, err := c.admin.Status(t.Context(), c.addr(test.full)); return err == nil })
+			c.start(everyNode(test.nodes)...)
+			c.eventually("the others have a quorum", func() bool {
+				s, _ := c.admin.Status(t.Context(), c.addr(1))
+				return s.Quorum
+			})
+			c.fences(3)
+			c.must(os.Remove(obstacle))
+			wantKept()
+		})
+	}
+}
+
 func TestADamagedFolderCountsAsEmpty(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})

@@ -15,6 +15,15 @@ import (
 	"rowlock/internal/cluster/store"
 )
 
+// accept binds this attempt to a plan even if that cannot be saved, so that the others can go on without this node.
+func (sv *Supervisor) accept(p *membership.Plan) error {
+	err := sv.update(func(s membership.State) membership.State { return s.Accept(p) })
+	if err != nil {
+		_ = sv.update(func(s membership.State) membership.State { return s.Bind(p) }) // it writes nothing
+	}
+	return err
+}
+
 // found starts the member of the accepted plan.
 // A party that cannot start one stays in the plan, so that the others go on without it.
 func (sv *Supervisor) found() error {

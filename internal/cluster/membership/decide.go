@@ -73,6 +73,8 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 		return because(Stop, "it is no longer a coordinator")
 	case self.Phase == Idle:
 		return whileIdle(self, states)
+	case self.Phase == Bound:
+		return whileBound(self, states, waited)
 	case self.Phase == Accepted:
 		return whileAccepted(self, states, waited)
 	case self.Phase == Joining:
@@ -98,7 +100,7 @@ func whileIdle(self State, states []State) Decision {
 		}
 	}
 	for _, s := range states {
-		if s.Phase == Accepted && slices.Contains(s.Plan.Parties, self.Party()) && !self.Disk.Disowns(s.Plan.From) {
+		if (s.Phase == Accepted || s.Phase == Bound) && slices.Contains(s.Plan.Parties, self.Party()) && !self.Disk.Disowns(s.Plan.From) {
 			return Decision{Action: Accept, Plan: s.Plan}
 		}
 	}
@@ -213,24 +215,38 @@ func awaitSilent(list record.Coordinators, states []State, busy []string) Decisi
 // whileAccepted is the second half of rule 3.
 func whileAccepted(self State, states []State, waited time.Duration) Decision {
 	accepted, refused := 0, false
+	var unsaved []string
 	for _, s := range states {
 		switch {
 		case s.Group == self.Group && s.Phase != Accepted:
 			return Decision{Action: Found} // that one has seen them all accept
 		case s.Group == self.Group:
 			accepted++
+		case s.Phase == Bound && s.Plan.Group == self.Group:
+			unsaved = append(unsaved, describe(s.Node))
 		case slices.ContainsFunc(self.Plan.Parties, func(p Party) bool { return p.Peer == s.Node.Peer }):
 			canStillAccept := s.Phase == Idle && slices.Contains(self.Plan.Parties, s.Party())
 			refused = refused || !canStillAccept
 		}
 	}
-	switch {
-	case accepted == len(self.Plan.Parties):
+	switch parties := len(self.Plan.Parties); {
+	case accepted+len(unsaved) == parties && accepted > parties/2:
 		return Decision{Action: Found}
 	case refused || waited > acceptWithin:
 		return because(Stop, "not every coordinator has accepted the plan to start etcd afresh")
+	case accepted+len(unsaved) == parties:
+		return because(Wait, "too few coordinators can start etcd afresh: %s cannot write to the data folder", strings.Join(unsaved, ", "))
 	}
 	return because(Wait, "the coordinators are agreeing to start etcd afresh")
+}
+
+// whileBound tries again to save the plan, for as long as the others may be looking for its word.
+func whileBound(self State, states []State, waited time.Duration) Decision {
+	wentAhead := func(s State) bool { return s.Group == self.Plan.Group && s.Serves() }
+	if waited > acceptWithin || slices.ContainsFunc(states, wentAhead) || self.Disk.Disowns(self.Plan.From) {
+		return because(Stop, "it cannot write to the data folder, and so has no part in starting etcd afresh")
+	}
+	return Decision{Action: Accept, Plan: self.Plan}
 }
 
 // whileJoining does not ask the learner about its group: it keeps a dead leader for ever, and replays the voters of the past.

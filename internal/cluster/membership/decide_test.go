@@ -216,3 +216,23 @@ func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 		}
 	}
 }
+
+// A generation that too few disks have could be used twice, or outrank a later group's.
+func TestAPlanNeedsAMajorityThatCanSaveIt(t *testing.T) {
+	for disks, mayBeFull := range map[string]int{"ggg": 1, "gggg-": 1, "ggggg": 2} {
+		for full := range mayBeFull + 2 {
+			states := coordinators(disks)
+			p := Decide(states[0], states[1:], 0).Plan
+			for i := range states {
+				if i < full {
+					states[i] = states[i].Bind(p)
+				} else {
+					states[i] = states[i].Accept(p)
+				}
+			}
+			if d := Decide(states[len(states)-1], states, 0); (d.Action == Found) != (full <= mayBeFull) {
+				t.Errorf("%s, of which %d are full: got %+v", disks, full, d)
+			}
+		}
+	}
+}

@@ -21,7 +21,8 @@
 //  2. A new group starts from a plan. The plan's parties are idle coordinators: all of them, or four of five, and during
 //     a move both of its nodes too. A majority of the coordinators must be parties whose disks have ever caught up.
 //  3. A party accepts a plan only in the attempt that the plan names, and while it is still idle. It first saves the plan's
-//     checkpoint and generation. Nobody starts a member before every party has accepted.
+//     checkpoint and generation. One that cannot save them is Bound instead: it takes no other plan, and starts no member.
+//     Nobody starts a member before every party has accepted or is bound, and a majority of the parties have saved the plan.
 //  4. The plan has the latest checkpoint that any party has, and a generation above all that they have accepted. Its epochs
 //     begin record.EpochMargin above the highest that they have, and it places no shard for the length of a lease.
 //  5. A change counts as saved once a majority of the coordinators have it on disk while they vote. A table's setting is
@@ -65,6 +66,12 @@
 //
 // "rowlock recover" changes the list too. The coordinators that answer it take the new ID, and if there is only one, it stays
 // the only one. For those that do not answer, an operator promises that their folders will never be used again.
+//
+// # A party that cannot write
+//
+// It is idle and bound to one plan like any other, which is all that the argument for one group asks. Its disk has all that it saved while
+// it voted. The parties that do save are a majority of each list of coordinators: two of three, three of four or five, or four of six.
+// So a generation is on as many disks as a saved change is, and a majority have stopped granting the old group's leases.
 //
 // # Nothing that was saved is lost
 //

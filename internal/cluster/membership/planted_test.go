@@ -30,6 +30,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"idle coordinators save", "state.go", "s.Phase == Voting && s.Group == c.Cluster.Group && ", "", "fences fall|setting is lost"},
 		{"a move need not be saved", "decide.go", "\t}) >= list.Majority()\n}", "\t}) >= 0\n}", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
 		{"the only coordinator is moved", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case false:", "two groups"},
+		{"a plan starts that only one party has saved", "decide.go", " && accepted > parties/2", "", "TestAPlanNeedsAMajorityThatCanSaveIt"},
+		{"a party that cannot write holds the others up", "decide.go", "accepted+len(unsaved) == parties && ", "accepted == parties && ", "TestFullDisks"},
 		{"a member outlives its quorum", "decide.go", "superseded || quorumIsDead(self, states)", "superseded", "not healed"},
 		{"a move begins while a coordinator is unaware of the last", "move.go", "if !givenUp && ", "if false && !givenUp && ", "former: two groups"},
 		{"only the one that is replaced can be unaware", "move.go", "return hasSaved(n, c, list.Version, states)", "return n != list.Move.From || hasSaved(n, c, list.Version, states)", "TestAMoveWaitsForEveryCoordinatorThatMissedTheLast"},

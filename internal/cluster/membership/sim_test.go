@@ -51,6 +51,7 @@ type machine struct {
 	State
 	up, started bool // its process, and its member
 	away        bool // until the former coordinators return
+	full        bool // its disk, in the schedules of full_test.go
 	frozenUntil time.Duration
 	since       time.Duration
 	next        func() // what its supervisor does next; nil between decisions
@@ -137,6 +138,9 @@ func pick[T any](w *world, among []T) T { return among[w.IntN(len(among))] }
 func (w *world) step() {
 	w.now += time.Millisecond
 	m := pick(w, w.machines)
+	if m.full {
+		defer func(disk Disk) { m.Disk = disk }(m.Disk) // a step changes no other machine's
+	}
 	switch dice := w.IntN(20); {
 	case dice == 0 && len(w.late) > 0:
 		i := w.IntN(len(w.late))
@@ -310,6 +314,9 @@ func (w *world) act(m *machine, d Decision) {
 		return
 	}
 	w.trace("%v %s (%s %s, list %d) does %v %s", w.now, m.Node.Name, m.Phase, m.Group, m.Disk.Coordinators.Version, d.Action, d.Why)
+	if m.full && w.actWithFullDisk(m, d) {
+		return
+	}
 	switch d.Action {
 	case Join:
 		w.join(m)

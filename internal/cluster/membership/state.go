@@ -70,6 +70,7 @@ type Phase string
 // The phases, as the package's comment draws them.
 const (
 	Idle     Phase = "idle"
+	Bound    Phase = "bound" // it has accepted a plan, and cannot save that
 	Accepted Phase = "accepted"
 	Founding Phase = "founding"
 	Joining  Phase = "joining"
@@ -111,7 +112,7 @@ type State struct {
 
 	Attempt string `json:"attempt"` // random, and new each time that it becomes idle
 	Phase   Phase  `json:"phase"`
-	Group   string `json:"group,omitempty"` // unless it is idle
+	Group   string `json:"group,omitempty"` // unless it is idle or bound
 	Plan    *Plan  `json:"plan,omitempty"`  // while it has accepted one, or is founding
 
 	// Listening means that it is idle, and that a node which knows better may not have had the time to tell it (rule 8).
@@ -172,6 +173,12 @@ func (s State) Accept(p *Plan) State {
 	s.Disk = s.Disk.Learn(p.From)
 	s.Disk.Promised = max(s.Disk.Promised, p.Generation)
 	s.Phase, s.Group, s.Plan = Accepted, p.Group, p
+	return s
+}
+
+// Bind is for an Accept that cannot be saved. It names no group, or release 0.1.0 would take it for one that has started its member.
+func (s State) Bind(p *Plan) State {
+	s.Phase, s.Plan = Bound, p
 	return s
 }
 
