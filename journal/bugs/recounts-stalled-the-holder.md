@@ -6,7 +6,7 @@ Ids: c2. State: fixed.
 
 **Cause.** At each refusal, each call that awaited a recount went through all the earlier calls to see whether its turn had come. The work was cubic.
 
-**Fix.** Once one recount has to wait, the later ones of its table are skipped. Starting the calls of a transaction that had been held back is no longer quadratic either.
+**Fix.** Once one recount has to wait, the later ones of its table are skipped. Starting the calls of a transaction that had been held back is no longer quadratic either. Each call still costs time in proportion to the calls that are out: with 30,000 the client kept its lease, but was busy for over 20 s in all.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@ Ids: c1, s4. State: fixed.
 
 **Fix.** A window under the credit bounds all that an owner has yet to read on a link, by count and by bytes of keys. What does not fit waits in the client in order, so no rule about order changes, and only renewals pass it. A request that must leave now takes along only the earlier requests of its branch.
 
-**Cost.** A link carries at most its credit and 1,024 requests more in each round trip, where a request counts once more for each 128 bytes of keys. That caps a distant client's bursts. A request that waits is copied once. The protocol is unchanged.
+**Cost.** A link carries at most its credit and 1,024 requests more in each round trip, where a request counts once more for each 128 bytes of keys and for each release or check that shares its frame. That caps a distant client's bursts. A request that waits is copied once. The protocol is unchanged.
 
 **Test.** `TestManyCallsAtOnceCostTheirClientNoLease` and `TestWideCallsCostTheirClientNoLease` in `lab/sim/world/window_test.go`.

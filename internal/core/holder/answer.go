@@ -64,15 +64,6 @@ func (h *Holder) confirmed(r *request, reply *wire.Reply) {
 	}
 }
 
-func (t *Txn) request(id uint64) *request {
-	for _, br := range t.branches {
-		if i, found := br.findRequest(id); found {
-			return br.requests[i]
-		}
-	}
-	return nil
-}
-
 // pendingLevel returns the highest level that a call not yet answered can lock at.
 func (br *branch) pendingLevel() (level uint32) {
 	for _, r := range br.requests {

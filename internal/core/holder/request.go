@@ -202,6 +202,7 @@ func (h *Holder) ask(r *request) {
 	h.lastID++
 	r.id = h.lastID
 	r.branch.requests = append(r.branch.requests, r)
+	r.branch.txn.index.add(r)
 	if r.call != nil {
 		r.call.requests = append(r.call.requests, r)
 	}
@@ -313,6 +314,7 @@ func (r *request) remove() {
 	r.setGranted(false)
 	if i, found := r.branch.findRequest(r.id); found {
 		r.branch.requests = fifo.Delete(r.branch.requests, i)
+		r.branch.txn.index.remove(r)
 		r.countWithdrawal(-1)
 	}
 	if c := r.call; c != nil {

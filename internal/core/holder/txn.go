@@ -27,6 +27,7 @@ type Txn struct {
 	Data    any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
+	index     *index     // of those, once they are many
 	calls     []*Call    // not yet handed back, oldest first
 	heldBack  *heldBack  // its place in a backlog, if it has one
 	began     clock.Time // when its first attempt made its first call
@@ -143,10 +144,8 @@ func (s *shard) count(b belief, n int) {
 func (br *branch) hasLocks() bool { return br.belief == held || br.belief == doubted }
 
 func (h *Holder) branch(t *Txn, s *shard) *branch {
-	for _, br := range t.branches {
-		if br.shard == s {
-			return br
-		}
+	if br := t.branchIn(s); br != nil {
+		return br
 	}
 	var br *branch
 	if n := len(h.unused); n > 0 {
@@ -163,6 +162,7 @@ func (h *Holder) branch(t *Txn, s *shard) *branch {
 	if len(t.branches) > len(t.branchList) {
 		clear(t.branchList[:]) // as in addCall
 	}
+	t.indexBranch(br)
 	h.want(s)
 	return br
 }
@@ -176,7 +176,9 @@ func (h *Holder) removeBranch(br *branch) {
 	s.branches[br.index], s.branches[last].index = s.branches[last], br.index
 	s.branches = slices.Delete(s.branches, last, last+1)
 	t.branches = slices.DeleteFunc(t.branches, func(o *branch) bool { return o == br })
+	t.index.removeBranch(br)
 	if len(t.branches) == 0 {
+		t.index = nil
 		delete(h.txns, t.Seq)
 	}
 	// The caller's garbage collector sets the tail of its waits, so the usual branch makes no garbage. One that never
@@ -341,6 +343,7 @@ func (h *Holder) release(br *branch) {
 		return
 	}
 	// No lock request is ever sent again after this, and those already sent are ahead of it on the link.
+	br.txn.index.remove(br.requests...)
 	br.requests = br.requests[:0]
 	br.firstRequest = request{branch: br, op: wire.Op_RELEASE}
 	h.ask(&br.firstRequest)

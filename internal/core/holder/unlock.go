@@ -34,10 +34,9 @@ func (h *Holder) askToUnlock(c *Call, keys int) {
 	t := c.txn
 	for ; keys > 0 && c.nextChunk < len(c.chunks); c.nextChunk++ {
 		p := c.chunks[c.nextChunk]
-		i := slices.IndexFunc(t.branches, func(br *branch) bool { return int(br.shard.number) == p.shard })
-		if i >= 0 && t.branches[i].mayHoldAbove(c.level) {
+		if br := t.branchIn(&h.shards[p.shard]); br != nil && br.mayHoldAbove(c.level) {
 			c.lent, keys = true, keys-p.keys
-			h.ask(&request{branch: t.branches[i], call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(c.nextChunk)})
+			h.ask(&request{branch: br, call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(c.nextChunk)})
 		}
 	}
 }

@@ -39,7 +39,7 @@ const (
 	// The window is so much wider than the link's credit. An owner that is starved of CPU reads that in a fifth of a second,
 	// and it is many times what an owner reads without replying.
 	windowMargin = 1024
-	// A request has a size of 1, and 1 more for so many bytes of keys.
+	// A request has a size of 1, and 1 more for so many bytes of keys and for each piggyback.
 	bytesPerSize = 128
 )
 
@@ -95,6 +95,9 @@ func isSearch(r *wire.Request) bool { return r.Op == wire.Op_PROBE && r.Probe.Ge
 
 func (w *window) fill(r *wire.Request) {
 	size := 1 + len(r.Keys)/bytesPerSize
+	for range wire.Piggybacks(r.Also) {
+		size++
+	}
 	w.unread, w.used = append(w.unread, unread{clock.Time(r.Sent), size, isSearch(r)}), w.used+size
 }
 

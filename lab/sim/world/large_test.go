@@ -476,3 +476,11 @@ func TestLargeCallIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// The client must find a transaction's branch in a shard, and the request that an answer is for, without going through them all.
+func TestLargeTableLockSpansManyShards(t *testing.T) {
+	runLarge(t, 512, 1, 10_000, func(l *large) {
+		w, c := l.begin(l.Clients[0]), new(holder.Call)
+		l.await(nil, l.start(w, c, c.SetTable(l.Shards, keyspace.Sharded(1), keyspace.Exclusive)))
+	})
+}
