@@ -74,6 +74,7 @@ type Holder struct {
 	txns     map[uint64]*Txn // those with branches
 	watched  []*Txn          // those that Tick must look at
 	failing  []*Txn          // those that have ended, and have calls left for Work to fail
+	followed int             // the branches that followShards has gone through in this tick
 	unused   []*branch
 	lastID   uint64
 	lastCall uint64
@@ -137,7 +138,7 @@ func (h *Holder) Tick(now clock.Time) {
 	}
 
 	watched := h.watched
-	h.watched = nil
+	h.watched, h.followed = nil, 0
 	for _, t := range watched {
 		t.watched = false
 		h.tendTxn(t)

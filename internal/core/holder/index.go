@@ -5,6 +5,8 @@ package holder
 type index struct {
 	branches map[*shard]*branch
 	requests map[uint64]*request // by id
+
+	shardsChanged bool // see followShards
 }
 
 // manyBranches are searched in about a microsecond.
@@ -40,7 +42,7 @@ func (t *Txn) indexBranch(br *branch) {
 	if t.index != nil {
 		t.index.branches[br.shard] = br
 	} else if len(t.branches) > manyBranches {
-		t.index = &index{map[*shard]*branch{}, map[uint64]*request{}}
+		t.index = &index{branches: map[*shard]*branch{}, requests: map[uint64]*request{}}
 		for _, br := range t.branches {
 			t.index.branches[br.shard] = br
 			for _, r := range br.requests {

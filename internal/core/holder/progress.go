@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -134,10 +135,37 @@ func (h *Holder) setAway(s *shard, away bool) {
 	if s.away != away {
 		s.away = away
 		for _, br := range s.awaited() {
+			if x := br.txn.index; x != nil {
+				x.shardsChanged = true
+				h.watch(br.txn)
+				continue
+			}
 			if away {
 				h.standBackFrom(br)
 			}
 			h.progressChanged(br.txn)
 		}
 	}
+}
+
+// branchesPerTick is some tens of milliseconds of followShards.
+const branchesPerTick = 4 * keyspace.MaxShards
+
+// followShards is what setAway leaves to a tick for a transaction with many branches. Thousands of its shards
+// can go away together, and to go through all its branches for each of them would take seconds.
+func (h *Holder) followShards(t *Txn) {
+	if t.index == nil || !t.index.shardsChanged {
+		return
+	}
+	if h.followed >= branchesPerTick {
+		h.watch(t)
+		return
+	}
+	t.index.shardsChanged, h.followed = false, h.followed+len(t.branches)
+	for _, c := range slices.Clone(t.calls) {
+		if c.txn == t && slices.ContainsFunc(c.requests, func(r *request) bool { return r.isOut(c) && r.branch.shard.away }) {
+			h.standBack(c)
+		}
+	}
+	h.progressChanged(t)
 }

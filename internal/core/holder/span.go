@@ -160,13 +160,19 @@ func (c *Call) leadIsNext() {
 // standBackFrom follows when the shard of br has gone away.
 func (h *Holder) standBackFrom(br *branch) {
 	for _, r := range slices.Clone(br.requests) {
-		switch c := r.call; {
-		case c == nil || c.txn == nil || !c.spans || br.txn.err != nil: // the look at an earlier request may have ended c
-		case c.failure != nil:
-			h.fail(c, c.failure)
-		default:
-			h.arrange(c)
+		if c := r.call; c != nil && c.txn != nil { // the look at an earlier request may have ended c
+			h.standBack(c)
 		}
+	}
+}
+
+func (h *Holder) standBack(c *Call) {
+	switch {
+	case !c.spans || c.txn.err != nil:
+	case c.failure != nil:
+		h.fail(c, c.failure)
+	default:
+		h.arrange(c)
 	}
 }
 

@@ -37,6 +37,7 @@ type Txn struct {
 	failure   error // what the calls get that were out then
 	releaseAt clock.Time
 	safeUntil atomic.Int64 // see Safe
+	doubts    int          // its branches that are in doubt
 	releasing bool
 	lostLocks bool
 
@@ -127,17 +128,18 @@ func (br *branch) believe(b belief) {
 }
 
 func (br *branch) setBelief(b belief) {
-	br.shard.count(br.belief, -1)
-	br.shard.count(b, +1)
+	br.count(br.belief, -1)
+	br.count(b, +1)
 	br.belief, br.checking = b, false
 }
 
-func (s *shard) count(b belief, n int) {
-	switch b {
+func (br *branch) count(b belief, n int) {
+	switch s := br.shard; b {
 	case held:
 		s.believers += n
 	case doubted:
 		s.doubters += n
+		br.txn.doubts += n
 	}
 }
 
@@ -195,13 +197,13 @@ func (t *Txn) Safe(now clock.Time) bool { return now < clock.Time(t.safeUntil.Lo
 
 // noteSafety must follow whatever could shorten the time for which Err is sure to be nil.
 func (t *Txn) noteSafety() {
+	if t.err != nil || t.doubts > 0 {
+		t.safeUntil.Store(0)
+		return
+	}
 	var until clock.Time
 	for _, br := range t.branches {
-		switch trusted := br.shard.trustedUntil(); {
-		case t.err != nil || br.belief == doubted:
-			t.safeUntil.Store(0)
-			return
-		case br.belief == held && (until == 0 || trusted < until):
+		if trusted := br.shard.trustedUntil(); br.belief == held && (until == 0 || trusted < until) {
 			until = trusted
 		}
 	}
@@ -369,6 +371,7 @@ func (h *Holder) watch(t *Txn) {
 }
 
 func (h *Holder) tendTxn(t *Txn) {
+	h.followShards(t)
 	if t.reported {
 		h.report(t, h.progress(t))
 	}

@@ -484,3 +484,16 @@ func TestLargeTableLockSpansManyShards(t *testing.T) {
 		l.await(nil, l.start(w, c, c.SetTable(l.Shards, keyspace.Sharded(1), keyspace.Exclusive)))
 	})
 }
+
+// Half of the shards go away in one tick, and come back in another. One transaction is in doubt in them all, and one has a call out.
+func TestLargeStallUnderTableLocksOfManyShards(t *testing.T) {
+	runLarge(t, 384, 1, 10_000, func(l *large) {
+		lockTable := func(table uint64) *outcome {
+			c := new(holder.Call)
+			return l.start(l.begin(l.Clients[0]), c, c.SetTable(l.Shards, keyspace.Sharded(table), keyspace.Exclusive))
+		}
+		l.await(nil, lockTable(1))
+		l.Partition(l.Clients[0].Host, l.Nodes[1].Host, 600*time.Millisecond)
+		l.await(nil, lockTable(2))
+	})
+}
