@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -36,6 +37,7 @@ type webConn struct {
 	seen        chan struct{} // one of them has
 	proven      atomic.Int64  // essential requests that were seen through to the end
 	dropped     atomic.Int64  // those that the caller gave up
+	bodyRead    atomic.Int64  // bytes that handlers have read, since the reader last looked
 	deadlineSet atomic.Int64  // the clock.Time
 
 	// These are for HTTP/1, where a request's head is parsed as it comes, before any handler can charge for it.
@@ -49,6 +51,7 @@ type webConn struct {
 	late           *time.Timer
 	lastStream     uint32
 	lost           []*Charge // for the requests that have not reached the handler in time
+	unclaimed      int64     // bytes of large frames that no handler has read
 	smallFrames    int       // how many more of them the requests so far can explain
 }
 
@@ -141,7 +144,7 @@ func (c *webConn) handle(begins bool) {
 }
 
 // A request explains a few small frames, such as its end, a ping and updates of windows. More than that are steps.
-// Only a frame of a body can be large: any other counts as small.
+// Only a frame of a body that is being read can be large: any other counts as small.
 const (
 	smallFrame            = 1 << 10
 	smallFramesPerRequest = 16
@@ -171,7 +174,7 @@ func (c *webConn) beginFrame() error {
 		}
 		c.pause()
 		c.unseen.Add(1)
-	case head[3] == dataFrame && length >= smallFrame:
+	case head[3] == dataFrame && length >= smallFrame && c.mayBeRead(length):
 	case c.smallFrames > 0:
 		c.smallFrames--
 	default:
@@ -179,6 +182,29 @@ func (c *webConn) beginFrame() error {
 		c.pause()
 	}
 	return c.err()
+}
+
+// mayBeRead reports whether handlers keep up with the bodies. Flow control makes them, but not for a stream that has ended,
+// whose frames net/http drops as fast as they come. What is read counts twice, so that a refused body is forgiven in time.
+func (c *webConn) mayBeRead(length int) bool {
+	c.unclaimed = max(0, c.unclaimed-2*c.bodyRead.Swap(0))
+	if c.unclaimed > 4*receiveWindow {
+		return false
+	}
+	c.unclaimed += int64(length)
+	return true
+}
+
+// A countedBody tells its connection what has been read of it.
+type countedBody struct {
+	io.ReadCloser
+	conn *webConn
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.conn.bodyRead.Add(int64(n))
+	return n, err
 }
 
 // err keeps the server from going on with a connection that has been hung up. Hundreds of requests can still be in its buffers.
@@ -200,7 +226,6 @@ func (c *webConn) awaitHandlers() {
 		c.lost = c.lost[1:]
 	}
 	for c.unseen.Load() > min(c.proven.Load(), mostAhead) {
-		stopped := clock.Now()
 		c.late.Reset(longestPause)
 		select {
 		case <-c.seen:
@@ -212,7 +237,6 @@ func (c *webConn) awaitHandlers() {
 				c.unseen.Add(-1)
 			}
 		}
-		c.account.leftUnread.Add(int64(clock.Now().Sub(stopped)))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/callers"
@@ -111,13 +112,18 @@ func TestHalfAPrefaceGetsNoAnswer(t *testing.T) {
 }
 
 func TestNeedlessFramesAreStepsHoweverLarge(t *testing.T) {
-	front, conn := dialFrontend(t)
-	io.WriteString(conn, http2.ClientPreface)
-	go io.Copy(io.Discard, conn)
-	framer := http2.NewFramer(conn, nil)
-	check(t, framer.WriteSettings())
-	for !front.Limiting() {
-		check(t, framer.WriteRawFrame(0xee, 0, 0, make([]byte, 1024)))
+	for name, kind := range map[string]http2.FrameType{"of no known kind": 0xee, "of a body that nobody reads": http2.FrameData} {
+		t.Run(name, func(t *testing.T) {
+			front, conn := dialFrontend(t)
+			io.WriteString(conn, http2.ClientPreface)
+			go io.Copy(io.Discard, conn)
+			c := &h2{Framer: http2.NewFramer(conn, nil), scheme: "http"}
+			c.encoder = hpack.NewEncoder(&c.block)
+			check(t, errors.Join(c.WriteSettings(), c.open("GET", "/")))
+			for !front.Limiting() {
+				check(t, c.WriteRawFrame(kind, 0, c.stream, make([]byte, 1024)))
+			}
+		})
 	}
 }
 

@@ -105,6 +105,9 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	defer charge.Free()
 	r = r.WithContext(context.WithValue(r.Context(), chargeKey{}, charge))
 	r.TLS = c.tls
+	if c.http2 {
+		r.Body = countedBody{r.Body, c}
+	}
 	essential := w.essential(r)
 	if essential {
 		// Even one that fails at once must queue. And until it has, its connection is not read much further.

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -86,15 +85,14 @@ type caller struct {
 // An account is one connection's. It lasts as long as the transactions that were begun on that, so once it is closed
 // it refers to nothing large.
 type account struct {
-	pool       *pool
-	caller     *caller
-	from       net.Addr
-	own        Charge               // for the connection itself; it is reserved while any of its requests is
-	charges    map[*Charge]struct{} // those that end with the connection, own among them
-	sums       sums
-	waiting    int          // requests that are reserved
-	queue      queue        // as in caller
-	leftUnread atomic.Int64 // a time.Duration: see Charge.LeftUnread
+	pool    *pool
+	caller  *caller
+	from    net.Addr
+	own     Charge               // for the connection itself; it is reserved while any of its requests is
+	charges map[*Charge]struct{} // those that end with the connection, own among them
+	sums    sums
+	waiting int   // requests that are reserved
+	queue   queue // as in caller
 	// hangUp ends the connection without blocking, and is nil once the account is closed.
 	// It is told whether this is a suspect that has left requests stalled once more.
 	hangUp func(again bool)
@@ -146,10 +144,6 @@ func (a *account) request(bytes int64) *Charge {
 
 // Caller names whoever is charged: a certificate, or without TLS an address.
 func (c *Charge) Caller() string { return c.account.caller.name }
-
-// LeftUnread returns for how long in all the node has stopped reading the charge's connection, because it was behind
-// with the requests that it had read. It may be called after Free.
-func (c *Charge) LeftUnread() time.Duration { return time.Duration(c.account.leftUnread.Load()) }
 
 // set is the only place where the sums change.
 func (c *Charge) set(bytes int64, k kind) {

@@ -38,7 +38,7 @@ type session struct {
 	mu         sync.Mutex
 	expires    time.Time
 	heard      *callers.Charge // of the request that set expires
-	leftUnread time.Duration   // its connection's, by then
+	behind     time.Duration   // its connection's, by then
 	reaper     *time.Timer
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
@@ -98,15 +98,15 @@ func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
 // renew notes a request. s.mu is held.
 func (s *session) renew(ctx context.Context) {
 	s.heard = callers.ChargeOf(ctx)
-	s.expires, s.leftUnread = time.Now().Add(s.lease), s.heard.LeftUnread()
+	s.expires, s.behind = time.Now().Add(s.lease), s.heard.Behind()
 }
 
 // mostExcused bounds the wait for a caller that has died behind a proxy, whose connection the node may never catch up with.
 const mostExcused = 30 * time.Second
 
-// excused is the time that does not count as the caller's silence, since its KeepAlive may have lain unread behind its other
+// excused is the time that does not count as the caller's silence, since its KeepAlive may have been waiting behind its other
 // requests. That brings no trust, which still ends with s.expires. s.mu is held.
-func (s *session) excused() time.Duration { return min(s.heard.LeftUnread()-s.leftUnread, mostExcused) }
+func (s *session) excused() time.Duration { return min(s.heard.Behind()-s.behind, mostExcused) }
 
 // reap releases the transaction of a caller that has been silent for a whole lease.
 func (s *session) reap() {
