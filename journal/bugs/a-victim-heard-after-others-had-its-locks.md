@@ -6,7 +6,7 @@ Ids: a13. State: fixed.
 
 **Cause.** Its 0.82 s to undo began when the gateway's client heard of the deadlock, and not when the caller did.
 
-**Fix.** A victim that the gateway holds keeps its locks for the default lease of 1.5 s. Once a `KeepAlive` shows that its caller is in touch, and is answered with the abort, at most 0.82 s are left. The TypeScript library renews a victim until then. A longer lease is not waited for, since a deadlock must end within 2 s. The node cannot know that an answer has arrived, so a caller whose requests get through while its answers stall is still told late; its trust ends in time. An acknowledgement in `KeepAlive` would close that gap, and was not tried.
+**Fix.** A victim that the gateway holds keeps its locks for the default lease of 1.5 s. Once a `KeepAlive` shows that its caller is in touch, and is answered with the abort, at most 0.82 s are left. The TypeScript library renews a victim until then. A longer lease is not waited for, since a deadlock must end within 2 s. A stall of the answers alone is [still open](a-victim-whose-answers-stall-hears-late.md).
 
 **Cost.** A victim that neither releases nor sends `KeepAlive` holds the others up for 1.5 s, and not 0.82 s.
 

@@ -102,9 +102,13 @@ func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClien
 // delayed returns the address of a proxy for the shared cluster's first node. It holds back what it has read until the instant
 // that is due for a connection that was opened at such a time.
 func delayed(t testing.TB, due func(opened time.Time) time.Time) (addr string) {
+	return delayedEachWay(t, due, due)
+}
+
+func delayedEachWay(t testing.TB, requests, answers func(opened time.Time) time.Time) (addr string) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { l.Close() })
-	pass := func(from, to net.Conn, opened time.Time) {
+	pass := func(from, to net.Conn, opened time.Time, due func(time.Time) time.Time) {
 		defer to.Close()
 		for b := make([]byte, 32<<10); ; {
 			n, err := from.Read(b)
@@ -119,8 +123,8 @@ func delayed(t testing.TB, due func(opened time.Time) time.Time) (addr string) {
 	go func() {
 		for outer, err := l.Accept(); err == nil; outer, err = l.Accept() {
 			if inner, err := net.Dial("tcp", shared.Nodes()[0].HTTP); err == nil {
-				go pass(outer, inner, time.Now())
-				go pass(inner, outer, time.Now())
+				go pass(outer, inner, time.Now(), requests)
+				go pass(inner, outer, time.Now(), answers)
 			}
 		}
 	}()

@@ -12,6 +12,7 @@ import (
 	"rowlock"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/suite"
 )
 
 // renew returns the instant that one KeepAlive lets the caller trust its locks until.
@@ -68,14 +69,25 @@ func TestAVictimThatCannotBeToldHasStoppedTrustingInTime(t *testing.T) {
 // and a slow machine cannot make it early.
 func TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease(t *testing.T) {
 	t.Parallel()
+	stallVictim(t, true)
+}
+
+func TestAVictimWhoseAnswersStallKeepsItsLocksForTheDefaultLease(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	stallVictim(t, false)
+}
+
+func stallVictim(t *testing.T, requestsToo bool) {
 	var stalled atomic.Bool
-	addr := delayed(t, func(opened time.Time) time.Time {
-		if stalled.Load() {
-			return opened.Add(time.Hour)
+	due := func(stalls bool) func(time.Time) time.Time {
+		return func(opened time.Time) time.Time {
+			if stalls && stalled.Load() {
+				return opened.Add(time.Hour)
+			}
+			return opened
 		}
-		return opened
-	})
-	locks, table := locksAt(t, addr), newTable()
+	}
+	locks, table := locksAt(t, delayedEachWay(t, due(requestsToo), due(true))), newTable()
 	txn, winner := begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
 	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
 	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
@@ -85,6 +97,7 @@ func TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease(t *testing.T) 
 
 	stalled.Store(true)
 	closed := time.Now()
+	time.AfterFunc(100*time.Millisecond, func() { _, _ = locks.KeepAlive(t.Context(), &pb.KeepAliveRequest{Txns: []string{txn}}) })
 	if took := rival(t, winner, table, 1)().Sub(closed); took < 1400*time.Millisecond {
 		t.Errorf("the winner had the key after %v, and the victim had not been told", took)
 	}
