@@ -15,12 +15,18 @@ import (
 // The oracle does not ask an owner which grants are provisional. It knows which calls have returned.
 
 // firm returns what of h its transaction cannot give back: all but the parts of calls that span and have not been granted.
-// The earlier rounds of LockAvailable are final, so that counts as firm. So does all in a table where a call coarsens (rule 2).
+// The earlier rounds of LockAvailable are final, so that counts as firm. So does all in a table where a call coarsens, but only
+// as to cycles (rule 2).
 func (h *hold) firm() claim {
 	if h.txn.coarsens[h.table] {
 		return h.claim
 	}
-	var granted claim
+	return h.final()
+}
+
+// final returns what of h is no mere part of a call that is still out. A coarsened range never is.
+func (h *hold) final() claim {
+	granted := h.coarse
 	for _, q := range h.txn.allowed {
 		if q.table == h.table && q.op == lockAvailable && q.done && q.Err == nil {
 			granted.add(claimOf(setOf(q.Picked), q.mode)) // another call may have a provisional grant of one that it passed over
@@ -179,7 +185,7 @@ func (r *run) auditLongWaits() {
 			r.disturbed(r.Now-yieldBound, world.Everyone) || r.stalled(t.client, r.Now) {
 			continue
 		}
-		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && o.soft && r.queues(o) && c.aloneNames(o.ask.table) }) {
+		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && r.facesAPart(o) && r.queues(o) && c.aloneNames(o.ask.table) }) {
 			continue
 		}
 		if kept == nil {
@@ -191,6 +197,13 @@ func (r *run) auditLongWaits() {
 		}
 	}
 	r.kept = kept
+}
+
+// facesAPart reports whether nothing final stands in the way at e.
+func (r *run) facesAPart(e edge) bool {
+	v := &r.views[e.shard]
+	w := v.waits[slices.IndexFunc(v.waits, func(w wait) bool { return w.ask == e.ask })]
+	return !slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == e.holder && h.table == e.ask.table && h.final().conflicts(w.need) })
 }
 
 // aloneNames reports whether c is the only call that its transaction has out for a table.

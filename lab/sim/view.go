@@ -40,9 +40,10 @@ type hold struct {
 }
 
 type wait struct {
-	ask     *ask
-	need    claim
-	outside bool
+	ask      *ask
+	need     claim
+	outside  bool
+	replaces bool // which makes edges hard, even if it adds nothing to the need
 }
 
 // An ask is a call as one owner gets it: of one that spans, a single part.
@@ -245,9 +246,10 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 	})
 	locks.Waits(func(w locktable.Wait) {
 		a := t.asks[w.Call]
-		need := a.claim
+		need, replaces := a.claim, false
 		locks.Replacement(w.Call, func(mode keyspace.Mode, cover keyspace.Range) {
 			need.add(claimOf(spanOf(cover), mode))
+			replaces = true
 			t.coarsens[a.table] = t.coarsens[a.table] || !a.passive
 		})
 		a.outside = w.Outside
@@ -255,7 +257,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			a.wasOutside = true
 			r.counts.KeptOut++
 		}
-		s.waits = append(s.waits, wait{a, need, w.Outside})
+		s.waits = append(s.waits, wait{a, need, w.Outside, replaces})
 	})
 }
 

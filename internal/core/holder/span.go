@@ -33,6 +33,7 @@ type span struct {
 	next                  bool // the lead has been first in its line
 	longWaits, deepWaits  int
 	gaveWay               int
+	replacingLeads        int   // how many times a lead has come to need a replacement
 	exposed               bool  // see rule 5
 	failure               error // it will end with this, once its parts have been given back
 }
@@ -83,9 +84,11 @@ func (p *part) awaitsAdmission() bool {
 
 // keptWithLead reports whether even a lead-only call keeps p, which is in the table of its lead. That is so in two cases.
 // Two requests may pass a budget only together: without p the lead would be granted at once, and p would wait in its place,
-// over and over. And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
+// over and over. Once that has been seen, p is kept for as long as nobody waits for it.
+// And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
 func (c *Call) keptWithLead(p *part) bool {
-	return (c.replaces || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
+	passTogether := c.replaces && c.replacingLeads > 1
+	return (passTogether && !p.contended || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
 }
 
 func (h *Holder) chooseLead(c *Call) {
@@ -136,6 +139,9 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	if p == c.lead {
 		if reply.Next && !c.next {
 			c.leadIsNext()
+		}
+		if reply.Replaces && !c.replaces {
+			c.replacingLeads++
 		}
 		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
 	}

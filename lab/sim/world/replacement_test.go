@@ -18,31 +18,73 @@ func consecutive(from, n int) (keys []keyspace.Key) {
 	return keys
 }
 
+// waitingJob makes a settlement, and a LockAll that waits for it, since its covering range overlaps. The LockAll reads so many rows
+// from 1 on, which lie in no range, and updates so many. It returns the settlement, and whether the LockAll has been granted.
+func (d *bed) waitingJob(t *testing.T, table keyspace.Table, reads, updates int) (settlement *txn, granted *bool) {
+	settlement, granted = d.begin(d.Clients[0]), new(bool)
+	call, all := new(holder.Call), new(holder.Call)
+	settlement.start(call, call.SetLock(64, table, keyspace.Exclusive, false, consecutive(100_000, 20_000)), func(err error) { must(0, err) })
+	d.run(time.Second)
+	d.begin(d.Clients[1]).start(all, all.SetLockAll(64, []holder.Request{
+		{Table: table, Mode: keyspace.Shared, Keys: consecutive(1, reads)},
+		{Table: table, Mode: keyspace.Exclusive, Keys: append(consecutive(90_000, 1), consecutive(130_000, updates-1)...)},
+	}), func(err error) { *granted = must(true, err) })
+	d.run(time.Second)
+	if *granted {
+		t.Fatal("the LockAll should wait for the settlement")
+	}
+	return settlement, granted
+}
+
 // Rule 10, and the brief: a key outside a coarsened range is never blocked by it, "and not through a third transaction's call that
 // is waiting for the range either". Rule 2: "A waiting call holds none of its keys."
 func TestALockAllThatWaitsForARangeBlocksNothingOutsideIt(t *testing.T) {
-	suite.KnownIssue(t)
-	const table, outside = 3, 1
-	d := newBed(1, time.Millisecond)
-	settlement, call := d.begin(d.Clients[0]), new(holder.Call)
-	settlement.start(call, call.SetLock(64, table, keyspace.Exclusive, false, consecutive(100_000, 20_000)), func(err error) { must(0, err) })
-	d.run(time.Second)
+	const table = 3
+	for name, c := range map[string]struct{ reads, updates int }{
+		"one request passes the budget": {1, 10_001}, "two pass it only together": {6000, 6000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			settlement, jobGranted := d.waitingJob(t, table, c.reads, c.updates)
+			for range 20 {
+				bystander, granted := d.begin(d.Clients[2]), false
+				bystander.lock(table, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
+				if d.run(50 * time.Millisecond); !granted {
+					t.Fatal("key 1 is in no range, held or awaited, and no call for it has returned, yet a bystander waits for it")
+				}
+				bystander.release()
+				d.run(50 * time.Millisecond)
+			}
 
-	// It reads one row, and updates a batch that passes the budget and overlaps the settlement.
-	job, all, returned := d.begin(d.Clients[1]), new(holder.Call), false
-	job.start(all, all.SetLockAll(64, []holder.Request{
-		{Table: table, Mode: keyspace.Shared, Keys: consecutive(outside, 1)},
-		{Table: table, Mode: keyspace.Exclusive, Keys: consecutive(110_000, 10_001)},
-	}), func(error) { returned = true })
-	d.run(time.Second)
-	if returned {
-		t.Fatal("the LockAll should wait for the settlement")
+			owner := d.etcd.shards[table].owner.node
+			before := owner.Owner.Stats(owner.Clock()).Calls
+			d.run(5 * time.Second)
+			if calls := owner.Owner.Stats(owner.Clock()).Calls - before; calls > 0 {
+				t.Errorf("while nobody wanted its keys, the LockAll asked %d more times", calls)
+			}
+			settlement.release()
+			if d.run(2 * time.Second); !*jobGranted {
+				t.Error("the LockAll has not been granted after the settlement")
+			}
+		})
 	}
+}
 
-	granted := false
-	d.begin(d.Clients[2]).lock(table, keyspace.Exclusive, outside, func(err error) { granted = err == nil })
-	d.run(30 * time.Second)
-	if !granted {
-		t.Errorf("key %d is in no range, held or awaited, and no call for it has returned, yet a bystander has waited 30 s for it", outside)
+func TestALockAllThatWaitsForARangeFailsNoTryLockOutsideIt(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.waitingJob(t, 3, 1, 10_001)
+	if !d.canTake(3, keyspace.Int(1)) {
+		t.Error("key 1 is in no range, held or awaited, and no call for it has returned, yet it is not available")
+	}
+}
+
+func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.waitingJob(t, 3, 6000, 6000)
+	for _, key := range []int64{1, 90_000} {
+		if !d.canTake(3, keyspace.Int(key)) {
+			t.Errorf("key %d is in no range that is held, and no call for it has returned, yet it is not available", key)
+		}
 	}
 }
