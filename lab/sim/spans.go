@@ -185,7 +185,7 @@ func (r *run) auditLongWaits() {
 			r.disturbed(r.Now-yieldBound, world.Everyone) || r.stalled(t.client, r.Now) {
 			continue
 		}
-		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && r.facesAPart(o) && r.queues(o) && c.aloneNames(o.ask.table) }) {
+		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && (o.soft || r.stopsOnlyAtAPart(o)) && r.queues(o) && c.aloneNames(o.ask.table) }) {
 			continue
 		}
 		if kept == nil {
@@ -199,8 +199,12 @@ func (r *run) auditLongWaits() {
 	r.kept = kept
 }
 
-// facesAPart reports whether nothing final stands in the way at e.
-func (r *run) facesAPart(e edge) bool {
+// stopsOnlyAtAPart reports whether the call of e has no other holder in its way, and nothing final of this one.
+// A call whose requests pass the budget only together keeps a part until that is so.
+func (r *run) stopsOnlyAtAPart(e edge) bool {
+	if slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.ask == e.ask && o.holder != e.holder }) {
+		return false
+	}
 	v := &r.views[e.shard]
 	w := v.waits[slices.IndexFunc(v.waits, func(w wait) bool { return w.ask == e.ask })]
 	return !slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == e.holder && h.table == e.ask.table && h.final().conflicts(w.need) })
