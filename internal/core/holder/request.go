@@ -28,7 +28,7 @@ type request struct {
 	tooSlow   uint8 // how many of its answers in a row have taken longer than their leases
 	reserve   tally // keys of a sharded table that it may yet be granted
 
-	unlocks []byte // the packed keys of an UNLOCK, whose table is that of reserve
+	keys []byte // packed: those of a COUNT, or of an UNLOCK, whose table is that of reserve
 }
 
 // waits reports whether r may be standing in a queue, or passive.
@@ -64,7 +64,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 func (h *Holder) forgetAbove(t *Txn, level uint32) {
 	h.failCalls(t, errRolledBack, func(c *Call) bool { return c.locks() && c.level > level })
 	t.tableLocks = slices.DeleteFunc(t.tableLocks, func(l tableLock) bool { return l.level > level })
-	t.spoilRecounts()
+	t.outdateAllRecounts()
 }
 
 // reviewFirstCall follows addCall, since some ways to wait are only for a transaction's one call.
@@ -247,7 +247,7 @@ func (h *Holder) sendRequest(r *request) {
 	case r.op == wire.Op_WITHDRAW:
 		out.Table = uint64(r.reserve.table)
 	case r.op == wire.Op_UNLOCK:
-		out.Table, out.Keys = uint64(r.reserve.table), r.unlocks
+		out.Table, out.Keys = uint64(r.reserve.table), r.keys
 	case r.call != nil && r.call.locks():
 		r.describeKeys(out)
 		h.describeTxn(r, out)
@@ -262,7 +262,7 @@ func (r *request) describeKeys(out *wire.Request) {
 	out.NoWait, out.Traced = c.noWait, c.Traced
 	if p == nil {
 		n := c.recount
-		out.Table, out.Mode, out.Level, out.Keys = uint64(n.table), uint32(n.mode), n.level, n.question
+		out.Table, out.Mode, out.Level, out.Keys = uint64(n.table), uint32(n.mode), n.level, r.keys
 		return
 	}
 	out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)

@@ -72,6 +72,7 @@ type sum struct {
 	total   int
 	known   bool
 	counted bool // total is from a recount, and no guess
+	bounded bool // total is from a recount, but may be too high
 	sent    bool
 }
 

@@ -326,7 +326,7 @@ func (h *Holder) giveBack(c *Call, p *part) {
 	p.request, r.part = nil, nil
 	if r.granted {
 		c.pending++
-		c.txn.spoilRecounts()
+		c.txn.outdateRecounts(p.ask.table)
 	}
 	if !r.sent {
 		r.remove()

@@ -36,7 +36,7 @@ func (h *Holder) askToUnlock(c *Call, keys int) {
 		p := c.chunks[c.nextChunk]
 		if br := t.branchIn(&h.shards[p.shard]); br != nil && br.mayHoldAbove(c.level) {
 			c.lent, keys = true, keys-p.keys
-			h.ask(&request{branch: br, call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, unlocks: c.packedKeys(c.nextChunk)})
+			h.ask(&request{branch: br, call: c, op: c.op, level: c.level, reserve: tally{table: c.asks[0].table}, keys: c.packedKeys(c.nextChunk)})
 		}
 	}
 }

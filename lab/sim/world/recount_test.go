@@ -12,13 +12,11 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // Two transactions have read one row, and both go on to update it: the commonest deadlock there is. The larger of them has read
 // 9,000 rows of a sharded table, and its 32 workers upgrade them, each in one call. There is no fault, and a round trip takes 2 ms.
 func TestACycleThroughACallThatIsCountedIsBrokenWithin2s(t *testing.T) {
-	suite.KnownIssue(t)
 	const rows, workers = 9000, 32
 	d := newBed(1, 2*time.Millisecond)
 	large, small := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -53,7 +51,6 @@ func TestACycleThroughACallThatIsCountedIsBrokenWithin2s(t *testing.T) {
 
 // Rule 2: uncontended, a call takes one round trip, however many shards it spans. This allows ten.
 func TestAnUncontendedUpgradeTakesFewRoundTrips(t *testing.T) {
-	suite.KnownIssue(t)
 	const roundTrip = 40 * time.Millisecond
 	d := newBed(1, roundTrip)
 	x := d.begin(d.Clients[0])
@@ -70,7 +67,6 @@ func TestAnUncontendedUpgradeTakesFewRoundTrips(t *testing.T) {
 // Rule 4: nobody starves. Nobody else is in the cluster. While one worker upgrades the transaction's rows, another tries
 // things in a different table, ten times a second, and rolls each back.
 func TestACallThatIsCountedDoesNotStarve(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, 2*time.Millisecond)
 	x := d.begin(d.Clients[0])
 	x.lockSpread(keyspace.Shared, func(err error) { must(0, err) }, consecutive(0, 6000)...)
@@ -124,13 +120,34 @@ func cycleBehindUpgrades(t *testing.T, roundTrip time.Duration, perCall int) tim
 }
 
 func TestARecountHidesNoCycle(t *testing.T) {
-	suite.KnownIssue(t)
 	for _, c := range []struct {
 		roundTrip time.Duration
 		perCall   int
-	}{{time.Millisecond, 100}, {5 * time.Millisecond, 1000}, {40 * time.Millisecond, 9000}} {
+	}{{time.Millisecond, 100}, {5 * time.Millisecond, 1000}, {40 * time.Millisecond, 9000}, {40 * time.Millisecond, 100}, {20 * time.Millisecond, 10}} {
 		if stood := cycleBehindUpgrades(t, c.roundTrip, c.perCall); stood > wire.CycleBound {
 			t.Errorf("with a round trip of %v and %d calls, a cycle of two stood for %v", c.roundTrip, 9000/c.perCall, stood)
+		}
+	}
+}
+
+// Calls share a count only if all of them fit. The one that does not must cost neither the earlier nor the later ones anything.
+func TestOfCallsThatAreCountedTogetherOnlyTheOneThatDoesNotFitIsRefused(t *testing.T) {
+	const calls, perCall, tooMany = 30, 300, 17
+	d := newBed(1, 2*time.Millisecond)
+	x, outcomes := d.begin(d.Clients[0]), map[int]error{}
+	x.lockSpread(keyspace.Shared, func(err error) { must(0, err) }, consecutive(0, calls*perCall)...)
+	d.run(time.Second)
+	for i := range calls {
+		keys := consecutive(i*perCall, perCall)
+		if i == tooMany {
+			keys = consecutive(100_000, 1001)
+		}
+		x.lockSpread(keyspace.Exclusive, func(err error) { outcomes[i] = err }, append(keys, keyspace.Int(-1))...)
+	}
+	d.run(time.Second)
+	for i := range calls {
+		if err, returned := outcomes[i]; !returned || i == tooMany && !errors.Is(err, holder.ErrLimit) || i != tooMany && err != nil {
+			t.Errorf("call %d has returned: %t, with %v", i, returned, err)
 		}
 	}
 }
