@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"rowlock/internal/core/deadlock"
@@ -152,7 +153,7 @@ const aftermath = 300 * time.Millisecond
 // disturbance returns how many faults have come between the given hosts since then, and how long they kept them apart.
 func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
 	for _, f := range r.Faults {
-		if !f.Among(among) || f.To+4*f.Extra+aftermath < since {
+		if !felt(f, since, among) {
 			continue
 		}
 		faults++
@@ -162,6 +163,15 @@ func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, t
 		}
 	}
 	return faults, total
+}
+
+// onlyMoved reports whether all that has come between the given hosts since then was planned moves.
+func (r *run) onlyMoved(since time.Duration, among world.Hosts) bool {
+	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind != world.Moving && felt(f, since, among) })
+}
+
+func felt(f *world.Fault, since time.Duration, among world.Hosts) bool {
+	return f.Among(among) && f.To+4*f.Extra+aftermath >= since
 }
 
 func (r *run) disturbed(since time.Duration, among world.Hosts) bool {

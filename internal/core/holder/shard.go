@@ -163,12 +163,21 @@ func (h *Holder) tend(s *shard) bool {
 	}
 	if s.downTooLong(h.now) {
 		// Had the lease not been renewed, it would by now have ended those that hold locks here.
-		err, pastLease := s.unavailable(), s.downFor(h.now) >= h.config.Lease
+		err, pastLease := s.unavailable(), s.downFor(h.now) >= s.holdersPatience(h.config.Lease)
 		for _, br := range s.awaited() {
 			h.failCalls(br.txn, err, func(c *Call) bool { return c.givesUpOn(br, pastLease) })
 		}
 	}
 	return false
+}
+
+// holdersPatience is how long a call waits for s if its transaction has locks there. A longer lease rides out the client's own
+// trouble. A frozen shard is not that, and it breaks no cycle, so it is waited for no longer than anyone else would.
+func (s *shard) holdersPatience(lease time.Duration) time.Duration {
+	if s.frozen {
+		return min(lease, DefaultLease)
+	}
+	return lease
 }
 
 // awaited leaves out the releases that go on in the background, which pile up while a shard is away.

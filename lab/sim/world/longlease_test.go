@@ -51,7 +51,6 @@ func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) 
 
 // Rule 17: a longer lease delays rule 12 only "for that client's failures". Here nobody fails: a heavy shard is moved.
 func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
-	suite.KnownIssue(t)
 	for name, lease := range map[string]time.Duration{"the default lease": holder.DefaultLease, "a long lease": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
@@ -105,7 +104,6 @@ func cycleInAFrozenShard(lease time.Duration) time.Duration {
 }
 
 func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
-	suite.KnownIssue(t)
 	for _, lease := range []time.Duration{wire.DefaultLease, time.Minute} {
 		stood := cycleInAFrozenShard(lease)
 		if t.Logf("with a lease of %v, the cycle stood for %v", lease, stood); stood > wire.CycleBound {
