@@ -42,6 +42,6 @@ Only transactions that gain keys while another call waits pay anything.
   | before | 60 ms | 90 ms | 240 ms | 1,500 ms |
   | now | 101 ms | 171 ms | 462 ms | 441 ms, by a sweep |
 - The call that asks again goes to the back of its queue, and its owner's list of deadlocks has an entry whose victim lived.
-- For 2 s after a refusal, the keys that it gains do not protect the calls that it had begun by then.
+- For 2 s after a refusal, the keys that it gains do not protect the calls that it had begun by then. [That has since been narrowed](bugs/a-settlement-lost-to-a-short-transaction.md).
 
 `TestAVerdictThatIsHeldUpMakesNoSecondVictim` has two victims before this change. The oracle times a cycle across a refusal, so asking again buys no time.

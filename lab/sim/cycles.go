@@ -171,6 +171,10 @@ func (r *run) judgeVictim(t *txn) {
 	if t.victim.wrong != "" {
 		r.fail(RightVictim, "%s", t.victim.wrong)
 	}
+	// A victim is the weakest as it is when it gives in. One that has outgrown a verdict may be taken for half of that.
+	if weight := t.Locked(); !t.victim.isWeakestAt(weight) && !(t.outgrew && t.victim.isWeakestAt((weight+1)/2)) {
+		r.fail(RightVictim, "%s gives in with %d keys, for %v", t, weight, t.victim.cycles[len(t.victim.cycles)-1].edges)
+	}
 	var report *deadlock.Error
 	if !errors.As(t.cause, &report) || report.Length < 2 || len(report.Cycle) != report.Length || r.txns[report.Cycle[0].Waiter] != t {
 		r.fail(RealCycle, "%s is told: %v", t, t.cause)
@@ -237,7 +241,7 @@ func (r *run) audit() {
 const cycleBound = 2 * time.Second
 
 // auditCycles looks for a cycle that has stood too long. One fault is no excuse, unless a member has a long lease.
-// Several may add their stalls.
+// A move is none even then. Several may add their stalls.
 func (r *run) auditCycles() {
 	stands := func(e edge) bool {
 		w, h := e.ask.txn, e.holder
@@ -260,7 +264,7 @@ func (r *run) auditCycles() {
 			bound := cycleBound
 			if faults == 0 {
 				r.counts.LongestCycle = max(r.counts.LongestCycle, r.Now-since)
-			} else if faults > 1 || long {
+			} else if faults > 1 || long && !r.onlyMoved(since, hosts) {
 				bound += stalls + time.Duration(faults)*aftermath
 			}
 			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {

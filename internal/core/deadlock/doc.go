@@ -64,7 +64,8 @@
 // so a < b. Likewise b < a. No two transactions weigh the same, so that cannot be.
 //
 // A transaction that has outgrown a verdict asks again, from the back of the queue. It then shows one weight for 2 s,
-// so it cannot outgrow the next, unless that is for a call that it began when it was already heavier.
+// so it cannot outgrow the next, unless that is for a call that it began when it was already heavier. It also refuses
+// a verdict on that weight if it has more than doubled since, or, up to three times, if the cycle has other members.
 //
 // # Why every cycle is broken in time
 //

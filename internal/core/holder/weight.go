@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"slices"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
@@ -14,6 +16,22 @@ const pinFor = wire.CycleBound
 type pin struct {
 	locked int64
 	until  clock.Time
+	cycles [][]deadlock.Wait // whose verdicts it has refused since it was last unpinned
+}
+
+// mostRefusals is for how many cycles in a row a transaction insists on its true weight. Each costs all that it is on another search.
+const mostRefusals = 4
+
+// belittles reports whether a transaction with so many keys should refuse a verdict on its pinned weight. The pin is for the cycles
+// that it has already put off. Another may have closed when it was heavier, and so may any if it has more than doubled,
+// which it cannot do often.
+func (p *pin) belittles(locked int64, cycle []deadlock.Wait) bool {
+	isNew := !slices.ContainsFunc(p.cycles, func(old []deadlock.Wait) bool { return sameMembers(old, cycle) })
+	return locked > 2*p.locked || locked > p.locked && isNew && len(p.cycles) < mostRefusals
+}
+
+func sameMembers(a, b []deadlock.Wait) bool {
+	return slices.EqualFunc(a, b, func(a, b deadlock.Wait) bool { return a.Waiter == b.Waiter })
 }
 
 // weight is the count of keys that t shows to probes and owners. It never falls.
@@ -32,13 +50,20 @@ func (h *Holder) weigh(t *Txn, out *wire.Request) {
 // judged handles a verdict, which has ended a request of c at its owner. If the transaction has gained keys since it was weighed,
 // another member may have been chosen in its place. So it is no victim, and must ask again.
 func (h *Holder) judged(c *Call, verdict *wire.Probe) (victim bool) {
-	t := c.txn
-	if verdict.GetTarget().GetLocked() >= max(h.weight(t), c.weight) {
-		h.abort(t, deadlock.ErrorOf(verdict))
+	t, report := c.txn, deadlock.ErrorOf(verdict)
+	current := verdict.GetTarget().GetLocked() >= max(h.weight(t), c.weight)
+	switch {
+	case current && (t.pin == nil || !t.pin.belittles(t.Locked(), report.Cycle)):
+		h.abort(t, report)
 		return true
+	case t.pin == nil:
+		t.pin = new(pin)
+	case !current && t.pin.locked >= c.weight:
+		return false // the verdict is from before the pin
 	}
-	if t.pin == nil || t.pin.locked < c.weight {
-		t.pin = &pin{t.Locked(), h.now.Add(pinFor)}
+	t.pin.locked, t.pin.until = t.Locked(), h.now.Add(pinFor)
+	if len(t.pin.cycles) < mostRefusals {
+		t.pin.cycles = append(t.pin.cycles, report.Cycle)
 	}
 	return false
 }

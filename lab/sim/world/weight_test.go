@@ -13,7 +13,11 @@ import (
 
 // Rule 14: the victim has locked the fewest keys. A has all of its keys well before the second cycle closes.
 func TestASettlementOutranksAShortTransactionAfterItHasRefusedAVerdict(t *testing.T) {
-	suite.KnownIssue(t)
+	t.Run("a settlement", func(t *testing.T) { outrankAfterARefusal(t, 20_000) })
+	t.Run("one that has not doubled", func(t *testing.T) { outrankAfterARefusal(t, 3) })
+}
+
+func outrankAfterARefusal(t *testing.T, gained int) {
 	d := newBed(1, time.Millisecond)
 	a, b, c, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.apart(2)
 	d.take(a, tables[0], 1)
@@ -37,7 +41,7 @@ func TestASettlementOutranksAShortTransactionAfterItHasRefusedAVerdict(t *testin
 		t.Fatal("A has not outgrown its verdict")
 	}
 
-	rows, batch := consecutive(100, 20_000), new(holder.Call)
+	rows, batch := consecutive(100, gained), new(holder.Call)
 	a.start(batch, batch.SetLock(64, keyspace.Table(tables[0]), keyspace.Exclusive, false, rows), func(err error) { must(0, err) })
 	d.run(500 * time.Millisecond)
 
