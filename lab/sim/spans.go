@@ -172,6 +172,15 @@ func (a *ask) noteLongWait() {
 	}
 }
 
+func (a *ask) noteReplacement() {
+	if !a.replaced {
+		a.replaced = true
+		for _, c := range a.calls {
+			c.replacing++
+		}
+	}
+}
+
 // auditLongWaits looks for a call that waits for an idle holder, and holds someone up with another of its parts.
 // It owes no yield for such a part, so it must give that back, and as soon. LockTable has no other keys.
 func (r *run) auditLongWaits() {
@@ -185,7 +194,9 @@ func (r *run) auditLongWaits() {
 			r.disturbed(r.Now-yieldBound, world.Everyone) || r.stalled(t.client, r.Now) {
 			continue
 		}
-		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && (o.soft || r.stopsOnlyAtAPart(o)) && r.queues(o) && c.aloneNames(o.ask.table) }) {
+		// Requests that pass the budget only together take turns to need a replacement. One of those stays until its owner asks for it.
+		mustGo := func(o edge) bool { return o.soft || c.replacing < 2 && r.facesAPart(o) }
+		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && mustGo(o) && r.queues(o) && c.aloneNames(o.ask.table) }) {
 			continue
 		}
 		if kept == nil {
@@ -199,12 +210,8 @@ func (r *run) auditLongWaits() {
 	r.kept = kept
 }
 
-// stopsOnlyAtAPart reports whether the call of e has no other holder in its way, and nothing final of this one.
-// A call whose requests pass the budget only together keeps a part until that is so.
-func (r *run) stopsOnlyAtAPart(e edge) bool {
-	if slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.ask == e.ask && o.holder != e.holder }) {
-		return false
-	}
+// facesAPart reports whether nothing final stands in the way at e.
+func (r *run) facesAPart(e edge) bool {
 	v := &r.views[e.shard]
 	w := v.waits[slices.IndexFunc(v.waits, func(w wait) bool { return w.ask == e.ask })]
 	return !slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == e.holder && h.table == e.ask.table && h.final().conflicts(w.need) })

@@ -127,16 +127,19 @@ func (c *Call) undecided(table keyspace.Table) bool {
 	return c.recount != nil || c.op == wire.Op_LOCK_AVAILABLE || !sent
 }
 
-// sharesCount reports whether c awaits a count of the table, and can do with one that is made for others too.
+// mayShareCount reports whether c can do with a count that is made for others too.
+func (c *Call) mayShareCount() bool { return !c.recount.exact && c.op == wire.Op_LOCK }
+
+// sharesCount is that for a call that awaits its turn in the table. Its own count may have begun before an earlier call was refused.
 func (c *Call) sharesCount(table keyspace.Table) bool {
-	return c.recount != nil && c.recount.table == table && !c.recount.exact && c.op == wire.Op_LOCK
+	return c.recount != nil && c.recount.table == table && !c.recount.running && c.mayShareCount()
 }
 
 // countedCalls chooses the calls that the count of c is made for. It returns those, and all earlier ones that take room.
 func (c *Call) countedCalls() []*Call {
 	n, calls, parts := c.recount, append(c.earlier(), c), len(c.parts)
 	n.calls, n.upTo = 1, c.serial
-	if !c.sharesCount(n.table) {
+	if !c.mayShareCount() {
 		return calls
 	}
 	last := len(calls)

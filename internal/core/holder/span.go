@@ -33,7 +33,8 @@ type span struct {
 	next                  bool // the lead has been first in its line
 	longWaits, deepWaits  int
 	gaveWay               int
-	replacingLeads        int   // how many times a lead has come to need a replacement
+	swapped               bool  // a lead that needed a replacement has been granted
+	swapsOnCycle          bool  // and an owner has since insisted on a part
 	exposed               bool  // see rule 5
 	failure               error // it will end with this, once its parts have been given back
 }
@@ -84,11 +85,12 @@ func (p *part) awaitsAdmission() bool {
 
 // keptWithLead reports whether even a lead-only call keeps p, which is in the table of its lead. That is so in two cases.
 // Two requests may pass a budget only together: without p the lead would be granted at once, and p would wait in its place,
-// over and over. Once that has been seen, p is kept for as long as nobody waits for it.
+// over and over. Once that has been seen, p is kept for as long as nobody waits for it. If that wait is on a cycle, swapping
+// would only hide it, so p is kept, and the cycle gets a victim.
 // And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
 func (c *Call) keptWithLead(p *part) bool {
-	passTogether := c.replaces && c.replacingLeads > 1
-	return (passTogether && !p.contended || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
+	passTogether := c.replaces && c.swapped
+	return (passTogether && (!p.contended || c.swapsOnCycle) || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
 }
 
 func (h *Holder) chooseLead(c *Call) {
@@ -140,9 +142,6 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		if reply.Next && !c.next {
 			c.leadIsNext()
 		}
-		if reply.Replaces && !c.replaces {
-			c.replacingLeads++
-		}
 		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
 	}
 	if reply.Replaces && r.branch.provisional > 0 {
@@ -184,7 +183,11 @@ func (h *Holder) standBack(c *Call) {
 
 // contested handles an owner's word that someone waits for a grant which it takes to be provisional.
 func (h *Holder) contested(t *Txn, reply *wire.Reply) {
-	switch r := t.request(reply.Id); {
+	r := t.request(reply.Id)
+	if reply.Insists && r != nil && r.call != nil && r.call.swapped {
+		r.call.swapsOnCycle = true
+	}
+	switch {
 	case t.err != nil:
 	case r != nil && !r.granted:
 		h.letIn(r.branch) // its withdrawal may be waiting for credit
@@ -287,6 +290,7 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 		rearrange = true
 	}
 	if p == c.lead {
+		c.swapped = c.swapped || c.replaces
 		h.setLead(c, nil, false)
 	}
 	goesOn := true

@@ -25,10 +25,15 @@ func (d *bed) waitingJob(t *testing.T, table keyspace.Table, reads, updates int)
 	call, all := new(holder.Call), new(holder.Call)
 	settlement.start(call, call.SetLock(64, table, keyspace.Exclusive, false, consecutive(100_000, 20_000)), func(err error) { must(0, err) })
 	d.run(time.Second)
-	d.begin(d.Clients[1]).start(all, all.SetLockAll(64, []holder.Request{
+	job := d.begin(d.Clients[1])
+	job.start(all, all.SetLockAll(64, []holder.Request{
 		{Table: table, Mode: keyspace.Shared, Keys: consecutive(1, reads)},
 		{Table: table, Mode: keyspace.Exclusive, Keys: append(consecutive(90_000, 1), consecutive(130_000, updates-1)...)},
-	}), func(err error) { *granted = must(true, err) })
+	}), func(err error) {
+		if *granted = err == nil; job.lost() {
+			job.release()
+		}
+	})
 	d.run(time.Second)
 	if *granted {
 		t.Fatal("the LockAll should wait for the settlement")
@@ -85,6 +90,22 @@ func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
 	for _, key := range []int64{1, 90_000} {
 		if !d.canTake(3, keyspace.Int(key)) {
 			t.Errorf("key %d is in no range that is held, and no call for it has returned, yet it is not available", key)
+		}
+	}
+}
+
+// The settlement comes to need keys of both requests. Whichever the LockAll gives back, it then holds the other.
+func TestACycleThroughRequestsThatPassTheBudgetTogetherEndsInTime(t *testing.T) {
+	const table = 3
+	for _, roundTrip := range []time.Duration{time.Millisecond / 5, time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond} {
+		for _, keys := range [][]keyspace.Key{{keyspace.Int(1), keyspace.Int(90_000)}, append(consecutive(1, 10_001), keyspace.Int(140_000))} {
+			d := newBed(1, roundTrip)
+			settlement, _ := d.waitingJob(t, table, 6000, 6000)
+			call, granted := new(holder.Call), false
+			settlement.start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { granted = err == nil })
+			if d.run(2 * time.Second); !granted {
+				t.Errorf("with a round trip of %v, the settlement still waits for %d keys", roundTrip, len(keys))
+			}
 		}
 	}
 }
