@@ -257,6 +257,7 @@ func (r *run) ClientStepped(c *world.Client) {
 	// It asks again after a verdict that it refuses, but that request may have to wait for credit.
 	if m := &c.Reply; m.Status == wire.Status_DEADLOCK {
 		t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
+		t.spared = t.spared || t.cause == nil
 		t.outgrew = t.outgrew || t.cause == nil && t.asks[m.Id].wanted()
 	}
 	r.checkBeliefs()

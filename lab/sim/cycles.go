@@ -172,7 +172,7 @@ func (r *run) judgeVictim(t *txn) {
 		r.fail(RightVictim, "%s", t.victim.wrong)
 	}
 	// A victim is the weakest as it is when it gives in. One that has outgrown a verdict may be taken for half of that.
-	if weight := t.Locked(); !t.victim.isWeakestAt(weight) && !(t.outgrew && t.victim.isWeakestAt((weight+1)/2)) {
+	if weight := t.Locked(); !t.victim.isWeakestAt(weight) && !(t.spared && t.victim.isWeakestAt((weight+1)/2)) {
 		r.fail(RightVictim, "%s gives in with %d keys, for %v", t, weight, t.victim.cycles[len(t.victim.cycles)-1].edges)
 	}
 	var report *deadlock.Error

@@ -80,6 +80,7 @@ type standing struct {
 	victim   *ask              // the call that an owner has failed
 	coarsens [maxTables]bool   // it has held or awaited a replacement there
 	outgrew  bool              // it has refused a verdict
+	spared   bool              // it may have: it has outlived one, perhaps for a call that had ended
 	place    int               // in the graph being built
 }
 
