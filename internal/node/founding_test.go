@@ -255,13 +255,17 @@ func TestNoRecordInAnExternalEtcdEndsANode(t *testing.T) {
 		"a member that is no JSON": {"members/x", "{"},
 		"settings out of bounds":   {"map/tables/default", `{"budget": -5, "exact_limit": -5, "policy": "x", "lease_ms": -1}`},
 		"shards below none":        {"cluster", `{"id": "ID", "group": "ID", "shards": -1}`},
+		"grantors that are none":   {"map/grantors", `{"version": -1, "nodes": [{}, {}, {"addr": "\u0000"}, {"addr": "ADDR"}, {"addr": "ADDR"}, {}, {}]}`},
+		"coordinators":             {"map/coordinators", `{"version": 9, "nodes": [{"addr": "ADDR"}], "move": {"to": {"addr": "ADDR"}}}`},
+		"a member beyond bounds":   {"members/x", `{"id": "y", "addr": "ADDR", "capacity": 1e308, "floor": 18446744073709551615}`},
+		"a move to nowhere":        {"map/shards/0", `{"owner": {"id": "x"}, "epoch": 9, "inherit": true, "next": {"id": "x"}}`},
 		"no shards":                {"cluster", `{"id": "ID", "group": "ID"}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			etcd := etcdtest.Start(t)
 			c := start(t, local.Config{Nodes: 2, Shards: 2, Etcd: etcd})
-			value := strings.ReplaceAll(record[1], "ID", c.status().Cluster)
+			value := strings.NewReplacer("ID", c.status().Cluster, "ADDR", c.addr(0)).Replace(record[1])
 			c.kill(1)
 			_, err := etcdtest.Store(t, etcd).Do(t.Context(), clientv3.OpPut("/rowlock/"+record[0], value),
 				clientv3.OpPut("/rowlock/map/version", ""), clientv3.OpPut("/rowlock/census", ""))
