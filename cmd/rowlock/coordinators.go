@@ -40,7 +40,10 @@ That is what "rowlock recover" and "rowlock restore" are for.`,
 		// Nodes that were started a moment ago may not listen yet. To ask again is safe, since a cluster is founded only once.
 		var f api.Founded
 		for f, err = t.Init(ctx, args[0], r); notYet(err) && clock.Sleep(ctx, 200*time.Millisecond) == nil; {
-			f, err = t.Init(ctx, args[0], r)
+			earlier := err
+			if f, err = t.Init(ctx, args[0], r); err != nil && ctx.Err() != nil {
+				err = earlier // which names the node that was silent
+			}
 		}
 		if err != nil {
 			return err

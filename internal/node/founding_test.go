@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -214,6 +215,17 @@ func TestAnEmptyEtcdGetsNoSecondClusterBesideLiveNodes(t *testing.T) {
 		t.Errorf("the empty etcd holds a cluster: %v, %v", holds, err)
 	}
 	c.must(held.Validate(t.Context()))
+}
+
+func TestInitWaitsForANodeThatListensAndDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Shards: 1})
+	c.must(c.Signal(0, syscall.SIGSTOP))
+	p := c.newProcess().run("--cluster", c.ClusterName(), "--join", c.addr(0))
+	c.awaitAnswers(p.addr)
+	localtest.WantMistake(t, "init --timeout 4s "+p.addr, "no answer from "+c.addr(0))
+	c.must(c.Signal(0, syscall.SIGCONT))
+	localtest.WantMistake(t, "init "+p.addr, "already belongs to the cluster")
 }
 
 func TestInitFoundsAClusterInAnExternalEtcdOnce(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"time"
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -48,14 +50,43 @@ func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
 // inReach returns the answers of all the nodes for this cluster that can be found from addrs.
 // One that is there and will not say what it has may belong to a live cluster.
 func (c Commands) inReach(ctx context.Context, addrs []string) (hellos []api.Hello, _ error) {
+	var late []string
 	for _, a := range c.Reach(ctx, addrs) {
 		if _, refused := errors.AsType[*api.Error](a.Err); refused || certs.Refused(a.Err) {
 			return nil, fmt.Errorf("the node at %s does not say whether it belongs to a cluster, so mend or stop it first: %v", a.Addr, a.Err)
 		} else if a.Err == nil && a.Name == c.Cluster {
 			hellos = append(hellos, a.Hello)
+		} else if errors.Is(a.Err, context.DeadlineExceeded) {
+			late = append(late, a.Addr)
 		}
 	}
+	if addr := anyListening(ctx, late); addr != "" {
+		return nil, fmt.Errorf("%s %s, where a node listens that may belong to a cluster: mend or stop it first", api.NoAnswer, addr)
+	}
 	return hellos, ctx.Err()
+}
+
+// anyListening returns one of addrs that takes a connection, as a node does that is slow or paused, or nothing.
+func anyListening(ctx context.Context, addrs []string) string {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // TCP tries again after one
+	defer cancel()
+	results := make(chan string, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			if conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr); err != nil {
+				results <- ""
+			} else {
+				conn.Close()
+				results <- addr
+			}
+		}()
+	}
+	for range addrs {
+		if addr := <-results; addr != "" {
+			return addr
+		}
+	}
+	return ""
 }
 
 // toFoundFrom returns the backup that these nodes were given, or nil, unless no cluster may be founded beside them.
