@@ -77,8 +77,8 @@ func TestRestoreMustBeToldOfTheFencesInStorage(t *testing.T) {
 	}
 }
 
+// It is not parallel: a child that another test starts shares this process's claim on a folder for a moment.
 func TestARestoreChangesOnlyTheEpochInTheFileAndOnlyIfItSucceeds(t *testing.T) {
-	t.Parallel()
 	file, dir := fileWith(t, goodBackup), t.TempDir()
 	release, err := folder.Claim(dir)
 	if err != nil {

@@ -116,8 +116,8 @@ func TestNodesDieWithUpAndABackupOutlivesThem(t *testing.T) {
 	}
 }
 
+// It is not parallel: a child that another test starts shares this process's claim on a folder for a moment.
 func TestUpWithABudgetKeepsTheExactLimitThatWasSet(t *testing.T) {
-	t.Parallel()
 	dir := t.TempDir()
 	for _, step := range []struct{ budget, limit, want int }{{50, 80, 80}, {60, 0, 80}, {90, 0, 90}} {
 		c := localtest.Start(t, local.Config{Dir: dir, Shards: 1, Budget: step.budget, ExactLimit: step.limit})
