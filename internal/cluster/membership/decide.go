@@ -150,7 +150,7 @@ func plan(self State, states []State) Decision {
 	switch unheard := unheardSeeds(list, parties); {
 	case len(missing) > mayOmit(list):
 		return awaitSilent(list, states, missing)
-	case count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
+	case count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
 		return because(Wait, "too few coordinators have their data folders to be sure of the last epoch, for those of %s are empty: "+
 			"start them with their own folders, or run \"rowlock recover\"", strings.Join(empty, ", "))
 	case slices.ContainsFunc(parties, func(s State) bool { return s.Listening }):

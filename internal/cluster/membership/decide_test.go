@@ -137,6 +137,17 @@ func TestAPlanDuringAMoveLeavesOutNobody(t *testing.T) {
 	}
 }
 
+// A change may have been saved by any two of a, b and d. The folder of c, which is leaving, makes up for none of them.
+func TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo(t *testing.T) {
+	for _, empty := range [][2]int{{0, 1}, {0, 3}, {1, 3}} {
+		states, _ := moving(t)
+		states[empty[0]].Disk.CaughtUp, states[empty[1]].Disk.CaughtUp = false, false
+		if d := Decide(states[0], states[1:], time.Hour); d.Action != Wait || !strings.Contains(d.Why, "are empty") {
+			t.Errorf("with the folders %v empty: got %+v", empty, d)
+		}
+	}
+}
+
 // While only a has the new list, one bad disk leaves three old coordinators that would start without d.
 func TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove(t *testing.T) {
 	for saved := range 4 {

@@ -20,6 +20,7 @@
 //     its own address. It saves the quorum's checkpoint before it votes.
 //  2. A new group starts from a plan. The plan's parties are idle coordinators: all of them, or four of five, and during
 //     a move both of its nodes too. A majority of the coordinators must be parties whose disks have ever caught up.
+//     The one that a move is replacing does not count for that: a change may be saved without it.
 //  3. A party accepts a plan only in the attempt that the plan names, and while it is still idle. It first saves the plan's
 //     checkpoint and generation. One that cannot save them is Bound instead: it takes no other plan, and starts no member.
 //     Nobody starts a member before every party has accepted or is bound, and a majority of the parties have saved the plan.

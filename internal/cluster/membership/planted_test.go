@@ -38,6 +38,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"an empty folder counts while a seed is silent", "decide.go", "&& len(unheard) > 0:", "&& false:", "former: two groups"},
 		{"a higher generation outranks a finished move", "state.go", " || d.missedMove(c)):", "):", "former: not given way"},
 		{"an outranked member goes on", "decide.go", " && !s.Outranked", "", "TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed"},
+		{"a folder that is leaving makes up for an empty one", "decide.go", "count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp })", "count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp })", "TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo"},
 		{"a finished move is forgotten", "state.go", "c.Coordinators.Version < d.savedList()", "false", "former: not given way"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

@@ -348,7 +348,7 @@ func (w *world) confirm(m *machine, known record.Coordinators) *group {
 	if g == nil {
 		return nil
 	}
-	m.Disk = m.Disk.Overwrite(g.holds)
+	m.State = m.CatchUp(g.holds)
 	if list := g.holds.Coordinators; list.Version != known.Version || list.Move != known.Move || !list.Has(m.Node.Addr) {
 		return nil
 	}
@@ -509,6 +509,9 @@ func (w *world) fault() {
 
 func (w *world) begin(g *group, next record.Coordinators) {
 	w.trace("%v move %s to %s", w.now, next.Move.From.Name, next.Move.To.Name)
+	// The target has joined the cluster, and a node reads from a quorum before it joins.
+	to := w.at(next.Move.To.Addr)
+	to.State = to.CatchUp(g.holds)
 	g.holds.Coordinators = next
 	g.holds.Revision++
 }

@@ -10,7 +10,7 @@ import (
 type Disk struct {
 	record.Checkpoint
 	Promised uint64 `json:"promised,omitempty"` // the highest generation of a plan that it has accepted
-	// CaughtUp means that the folder has at some time been a coordinator's, and held all that was saved.
+	// CaughtUp means that the folder has at some time held all that was saved: as a founder's, or by a read from a quorum.
 	// Without it the checkpoint may lack a saved change, and the folder counts as empty.
 	CaughtUp bool `json:"caught_up,omitempty"`
 	// SavedList is the highest record.Coordinators.SavedVersion of its earlier checkpoints, which the present one may not show.
@@ -160,6 +160,15 @@ func (s State) Learn(c record.Checkpoint) State {
 		s.Outranked = true
 	}
 	s.Disk = s.Disk.Learn(c)
+	return s
+}
+
+// CatchUp takes in a checkpoint that a quorum has just given, which has all that was saved.
+// So the target of a move does not count as an empty folder before it has had the time to join.
+func (s State) CatchUp(c record.Checkpoint) State {
+	s = s.Learn(c)
+	s.Disk = s.Disk.Overwrite(c)
+	s.Disk.CaughtUp = s.Disk.CaughtUp || !s.Disk.Disowns(c)
 	return s
 }
 
