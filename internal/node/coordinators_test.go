@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -437,4 +438,33 @@ func TestRecoveryKeepsTheSettingsThatARunningNodeHasInForce(t *testing.T) {
 	if tables.Lease() != 2*time.Second {
 		t.Errorf("the lease went from 2s to %v", tables.Lease())
 	}
+}
+
+// Each names another coordinator. The old ones are silent, so both commands finish asking around at about one instant.
+func TestOfTwoRecoveriesAtOnceOnlyOneTakesEffect(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5})
+	fences := c.fences(5)
+	for i := range 3 {
+		c.must(c.Signal(i, syscall.SIGSTOP))
+	}
+	var commands sync.WaitGroup
+	var founded [2]api.Founded
+	var errs [2]error
+	for i := range 2 {
+		commands.Go(func() {
+			founded[i], errs[i] = c.admin.Recover(t.Context(), c.addr(3+i),
+				api.Recover{Coordinators: []string{c.addr(3 + i)}, Stopped: []string{"n0", "n1", "n2"}, SkipEpochs: 1000})
+		})
+	}
+	commands.Wait()
+	c.kill(0, 1, 2)
+	if (errs[0] == nil) == (errs[1] == nil) {
+		t.Fatalf("the commands founded %+v, with the errors %v", founded, errs)
+	}
+	if s := c.status(); s.Cluster != founded[0].Cluster+founded[1].Cluster || len(s.Nodes) != 2 {
+		t.Errorf("the commands founded %+v, and the status is %+v", founded, s)
+	}
+	c.fencesRose(fences)
 }

@@ -54,6 +54,13 @@ func (c Client) Adopt(ctx context.Context, addr string, first record.Checkpoint)
 	return err
 }
 
+// Reserve asks the node at addr to help no recovery but the one that would found next, for a few seconds.
+func (c Client) Reserve(ctx context.Context, addr string, next record.Cluster) error {
+	c.Cluster = nil
+	_, err := post[struct{}](ctx, c, addr, "/v1/reserve", next)
+	return err
+}
+
 // HandOver gives the snapshot of a shard, frozen at epoch, to its next owner, and returns nil
 // once that may take over. With no snapshot it only asks whether the next owner is ready for one.
 func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) error {

@@ -8,6 +8,7 @@
 //
 //  1. Every node that is named must answer.
 //  2. The first checkpoint is handed out in the order of the nodes' names, so of two commands at once, the second fails at the first node.
+//     Two recoveries need name no node in common, so a recovery first reserves the nodes that it reaches (reserve.go).
 //  3. A cluster is recovered only while no node in reach sees a quorum, and only if the operator says of each old coordinator
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
@@ -45,6 +46,8 @@ type Commands struct {
 	*discovery.Greeter
 	Floor func() uint64 // the node's record.Member.Floor
 	Log   *slog.Logger
+
+	Reservation *Reservation
 
 	// These are for an external etcd: the way to it, and what the node's own flags say of a new cluster.
 	Store    *store.Store
@@ -85,6 +88,9 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	first, err := latest.Recovered(nodesOf(named), r.SkipEpochs, r.AboveFence)
 	if err != nil {
 		return api.Founded{}, api.Invalid(err)
+	}
+	if err := c.reserve(ctx, first.Cluster, old, nodesOf(slices.Concat(reached, named))); err != nil {
+		return api.Founded{}, err
 	}
 	c.Log.Warn("recovering the cluster on an operator's word", "old", latest.Cluster.ID, "new", first.Cluster.ID, "stopped", r.Stopped)
 	// An old coordinator that is not named again must not keep a member either.
