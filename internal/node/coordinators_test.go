@@ -195,6 +195,83 @@ func TestACoordinatorThatIsGoneIsMovedWithOneCommand(t *testing.T) {
 	c.wantCoordinators("n1 n2 n3")
 }
 
+// moveFromASilentCoordinator begins to move n0, whose machine has lost its power, to n3. It returns once n3 votes.
+func moveFromASilentCoordinator(t *testing.T) cluster {
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.must(c.Signal(0, syscall.SIGSTOP))
+	c.eventually("n0 has been replaced", func() bool { return c.owner(1, 0).Node != "n0" })
+	go c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(3)})
+	for end := time.Now().Add(patience); !c.logged(3, "now votes"); time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("n3 never voted")
+		}
+	}
+	return c
+}
+
+func (c cluster) wantMoveToFinish(via int) {
+	c.Helper()
+	var s api.Status
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		if s, _ = c.admin.Status(c.Context(), c.addr(via)); s.Quorum && !s.Coordinators.Moving() {
+			return
+		}
+	}
+	c.Errorf("all the present coordinators run with their folders, and after 30 s the status says: %s", s.Problem)
+}
+
+func TestAMoveFromADeadCoordinatorFinishesAfterItsTargetRestarts(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := moveFromASilentCoordinator(t)
+	c.kill(3, 0)
+	c.start(3)
+	c.wantMoveToFinish(3)
+}
+
+func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := moveFromASilentCoordinator(t)
+	c.kill(3, 2, 1, 0)
+	c.start(1, 2, 3)
+	c.wantMoveToFinish(3)
+}
+
+// n0 has been dead for a while. n1 restarts with its own folder, and n2 runs throughout.
+func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	for name, stop := range map[string]func(cluster){
+		"SIGTERM": func(c cluster) { c.term(1) },
+		"SIGKILL": func(c cluster) { c.kill(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+			c.kill(0)
+			time.Sleep(15 * time.Second) // time for the others to draw any conclusion
+			_, fence := c.hold(c.dialVia(2), 0)
+			stop(c)
+			c.start(1)
+			time.Sleep(5 * time.Second)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+			defer cancel()
+			var grant rowlock.Grant
+			client, err := rowlock.Dial(ctx, c.Seeds()[1:])
+			if err == nil {
+				defer client.Close()
+				grant, err = client.Begin().Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(2))
+			}
+			if s, _ := c.admin.Status(t.Context(), c.addr(2)); err != nil || !s.Quorum {
+				t.Fatalf("30 s after the restart a lock gets %v, and the status says: %s", err, s.Problem)
+			} else if grant.Fence <= fence {
+				t.Errorf("the fence went from %#x to %#x", fence, grant.Fence)
+			}
+		})
+	}
+}
+
 // n2 is moved to n3 and never hears of it. With n0's old disk it is a majority of the coordinators that both remember,
 // while n1 and n3 are a majority of the present ones, and serve beyond a partition.
 func TestAnOldDiskAndAMovedCoordinatorStartNoSecondCluster(t *testing.T) {

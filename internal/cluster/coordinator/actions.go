@@ -167,6 +167,15 @@ func (sv *Supervisor) announceAgain(m *member) error {
 	return nil
 }
 
+// removeOld removes the member of the coordinator whose place this node is taking.
+func (sv *Supervisor) removeOld(ctx context.Context) error {
+	c, err := sv.confirm(ctx, sv.Disk().Coordinators)
+	if err != nil || !c.Coordinators.Moving() {
+		return err
+	}
+	return removeMembers(ctx, sv.cfg.Store.In(c.Cluster.Group), func(m store.Member) bool { return m.URLs[0].Host == c.Coordinators.Move.From.Peer })
+}
+
 // finishMove is the incoming coordinator's last step, once it votes.
 func (sv *Supervisor) finishMove(ctx context.Context, answers []membership.State) error {
 	c, err := sv.confirm(ctx, sv.Disk().Coordinators)

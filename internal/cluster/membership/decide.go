@@ -30,6 +30,7 @@ const (
 	Vote                     // finish founding, or have the learner promoted
 	FinishMove               // remove the old coordinator's member, and end the move
 	Stop                     // the member, if any, and begin a new attempt
+	RemoveOld                // the member of the silent coordinator that a move replaces
 )
 
 // A Decision is an Action, and what goes with it.
@@ -112,6 +113,8 @@ func whileIdle(self State, states []State) Decision {
 		return because(Wait, "%s is taking its place as a coordinator", list.Move.To.Name)
 	case list.Move.To.Addr == self.Node.Addr && !moveIsSaved(self.Disk.Checkpoint, states):
 		return awaitMove(self)
+	case oldVoterIsSilent(self, states):
+		return Decision{Action: RemoveOld}
 	}
 	return Decision{Action: Join}
 }
@@ -121,6 +124,19 @@ func moveIsSaved(c record.Checkpoint, states []State) bool {
 	list := c.Coordinators
 	return count(list.Before(), states, func(s State) bool {
 		return s.Disk.Cluster.Generation == c.Cluster.Generation && s.Disk.Coordinators.Version >= list.Version
+	}) >= list.Majority()
+}
+
+// oldVoterIsSilent reports whether self is taking the place of a voter that does not answer, and that the others can do without.
+// Beside a dead voter, the newcomer's own vote would be one that the quorum needs, and its crash would end the group.
+func oldVoterIsSilent(self State, states []State) bool {
+	list := self.Disk.Coordinators
+	if _, answers := stateOf(list.Move.From, states); answers || list.Move.To.Addr != self.Node.Addr {
+		return false
+	}
+	return count(list.Nodes, states, func(s State) bool {
+		listsOld := slices.ContainsFunc(s.Voters, func(p Party) bool { return p.Peer == list.Move.From.Peer })
+		return s.Serves() && s.Group == self.Disk.Cluster.Group && listsOld
 	}) >= list.Majority()
 }
 
@@ -256,6 +272,8 @@ func whileJoining(self State, states []State, waited time.Duration) Decision {
 	groupIsGone := allAnswer && !slices.ContainsFunc(states, inGroup)
 	if waited > stuckAfter || groupIsGone {
 		return because(Stop, "its learner has not caught up")
+	} else if oldVoterIsSilent(self, states) {
+		return Decision{Action: RemoveOld}
 	}
 	return Decision{Action: Vote}
 }

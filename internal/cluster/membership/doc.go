@@ -29,7 +29,8 @@
 //  5. A change counts as saved once a majority of the coordinators have it on disk while they vote. A table's setting is
 //     acknowledged only then, and an owner opens no epoch that is more than record.EpochMargin above a saved one.
 //  6. The incoming coordinator of a move neither joins nor finishes the move until a majority of the old list have saved the new one.
-//     The move is not finished while the group has a single voter.
+//     The move is not finished while the group has a single voter. If the old coordinator is silent and a majority of the
+//     others vote, its member is removed before the newcomer votes, and otherwise after.
 //  7. A cluster's only coordinator is never moved. It starts alone, and no disk of its own could tell it that it had been.
 //  8. No plan is made until each party has listened for a while, and learnt from every node in reach that knows better.
 //     The proofs below do not need that. It is for when more disks are bad than they allow.

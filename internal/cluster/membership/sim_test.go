@@ -337,6 +337,10 @@ func (w *world) act(m *machine, d Decision) {
 		w.vote(m)
 	case FinishMove:
 		w.finishMove(m)
+	case RemoveOld:
+		if g := w.confirm(m, m.Disk.Coordinators); g != nil && g.holds.Coordinators.Moving() {
+			w.remove(m, g, g.holds.Coordinators.Move.From.Peer, nil)
+		}
 	case Stop:
 		w.stop(m)
 	}
@@ -562,5 +566,5 @@ func (m *machine) bad() bool {
 }
 
 func (a Action) String() string {
-	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop")[a]
+	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop RemoveOld")[a]
 }
