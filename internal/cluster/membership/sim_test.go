@@ -242,7 +242,9 @@ func (w *world) stop(m *machine) {
 // followEtcd brings a member's view up to date, or the node's disk.
 func (w *world) followEtcd(m *machine) {
 	if g := w.live(m); g != nil && m.Disk.Cluster.ID != "" && w.IntN(4) == 0 {
-		m.State = m.Learn(g.holds)
+		if m.State = m.Learn(g.holds); !m.Disk.CaughtUp {
+			m.State = m.CatchUp(g.holds) // a node reads from a quorum before it follows the map
+		}
 	}
 	if !m.started {
 		return
@@ -551,6 +553,7 @@ func (w *world) crash(m *machine) {
 		if !m.bad() {
 			m.lost = new(m.Disk)
 		}
+		m.lost.CaughtUp = m.lost.CaughtUp || m.Disk.CaughtUp
 		m.Disk = pick(w, append(m.copies, Disk{}))
 		w.badDisks++
 	}
@@ -561,8 +564,9 @@ func (w *world) crash(m *machine) {
 }
 
 // bad reports whether the disk has yet to be made good: by voting again, or for a node that is no coordinator, by hearing of all that it had.
+// If it had caught up, it must do so again, since it may be the target of a move of which it no longer knows.
 func (m *machine) bad() bool {
-	return m.lost != nil && (m.Disk.Cluster.ID == "" || m.lost.After(m.Disk.Checkpoint) || record.Among(m.Disk.Coordinators.All(), m.Node.Addr))
+	return m.lost != nil && (m.Disk.Cluster.ID == "" || m.lost.CaughtUp && !m.Disk.CaughtUp || m.lost.After(m.Disk.Checkpoint) || record.Among(m.Disk.Coordinators.All(), m.Node.Addr))
 }
 
 func (a Action) String() string {
