@@ -354,6 +354,7 @@ func startFormerCoordinators(t *testing.T, moves int) (c cluster, held *rowlock.
 		c.status()
 	}
 	c.setBudget("7", 70)
+	c.wantBudget(3, "7", 70) // or it may have been saved only in folders that are about to go back
 	table = rowlock.Table(c.awaitEven().Nodes[3].Shards[0])
 	held, _ = c.hold(c.dialVia(3), table)
 	heal = network.apart(everyNode(3), everyNode(3 + moves)[3:])

@@ -28,7 +28,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"one new party makes a cluster new", "decide.go", "return s.New }) >= list.Majority()", "return s.New }) >= 1", "fences fall"},
 		{"a minority saves", "state.go", ">= c.Coordinators.Majority()", ">= c.Coordinators.Majority()-1", "fences fall|setting is lost"},
 		{"idle coordinators save", "state.go", "s.Phase == Voting && s.Group == c.Cluster.Group && ", "", "fences fall|setting is lost"},
-		{"a move need not be saved", "decide.go", "\t}) >= list.Majority()\n}", "\t}) >= 0\n}", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
+		{"a move need not be saved", "decide.go", "list.Version\n\t}) >= list.Majority()", "list.Version\n\t}) >= 0", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
 		{"the only coordinator is moved", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case false:", "two groups"},
 		{"a plan starts that only one party has saved", "decide.go", " && accepted > parties/2", "", "TestAPlanNeedsAMajorityThatCanSaveIt"},
 		{"a party that cannot write holds the others up", "decide.go", "accepted+len(unsaved) == parties && ", "accepted == parties && ", "TestFullDisks"},
