@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"slices"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -128,6 +130,9 @@ func removeMembers(ctx context.Context, group *store.Store, which func(store.Mem
 func (sv *Supervisor) vote(ctx context.Context) (err error) {
 	s, m := sv.state.Load(), sv.member.Load()
 	if !m.ready() {
+		if s.Phase == membership.Joining && m.hasOnlyASnapshot() {
+			_, _ = sv.cfg.Store.In(s.Group).Do(ctx, clientv3.OpDelete("/rowlock/nothing")) // an entry that changes nothing; the next step tries again
+		}
 		return sv.announceAgain(m)
 	}
 	if s.Phase == membership.Founding {

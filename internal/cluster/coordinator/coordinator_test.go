@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/version"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -248,6 +249,41 @@ func TestALearnerWhoseAnnouncementIsLostMakesItAgain(t *testing.T) {
 		t.Fatalf("it waited for etcd to repeat the announcement (lost: %v)", lost.Load())
 	}
 	untilVoting(t, r)
+}
+
+// The snapshot then has all that there is, the learner's announcement too, and in an idle cluster nothing follows it.
+func TestALearnerThatHasOnlyASnapshotDoesNotWaitForOthersToWrite(t *testing.T) {
+	suite.Long(t)
+	rigs := voters(t, 3)
+	const entries = 5100 // more than etcd lets a member seem to be behind
+	var writers sync.WaitGroup
+	for range 10 {
+		writers.Go(func() {
+			for range entries / 10 {
+				_, _ = rigs[0].cfg.Store.Do(t.Context(), clientv3.OpPut("key", "")) // it tries until the test ends
+			}
+		})
+	}
+	writers.Wait()
+	r := rigs[2]
+	for range 3 {
+		r.stop()
+		stepUntil(t, "a learner runs", r.runs, r)
+		learner := r.member.Load().Server
+		stepUntil(t, "it has the snapshot", func() bool { return learner.CommittedIndex() > entries })
+		committed := func() uint64 {
+			return max(rigs[0].member.Load().Server.CommittedIndex(), rigs[1].member.Load().Server.CommittedIndex())
+		}
+		attempt := r.Report().Attempt
+		for steps := 0; committed() <= learner.CommittedIndex() && learner.AppliedIndex() == 0 && r.Report().Attempt == attempt; steps++ {
+			if steps == 20 {
+				t.Fatal("nothing follows the snapshot, so the learner cannot announce itself")
+			}
+			r.step(t.Context())
+			time.Sleep(10 * time.Millisecond)
+		}
+		untilVoting(t, r)
+	}
 }
 
 func remove(t *testing.T, by *rig, id uint64) {

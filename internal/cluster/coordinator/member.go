@@ -183,6 +183,12 @@ func (m *member) ready() bool {
 	}
 }
 
+// hasOnlyASnapshot reports whether no entry has followed the member's first snapshot. Until one does, etcd counts nothing as applied,
+// and refuses its own announcement for being too far behind. An idle cluster writes none.
+func (m *member) hasOnlyASnapshot() bool {
+	return m.Server.AppliedIndex() == 0 && m.Server.CommittedIndex() > 0
+}
+
 // announcementLost reports whether the announcement is overdue. It can come as part of a snapshot, or be lost with a leader, and etcd would
 // repeat it only after 6 s. Each restart doubles the wait, or a slow cluster would never have the time to answer.
 func (m *member) announcementLost() bool {
