@@ -111,3 +111,33 @@ func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
 		}
 	}
 }
+
+// The dead client has the default lease. An owner that has never heard from it allows for a longer one, and every move adds to that.
+func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	dead := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	tables := d.apart(2)
+	a, b := d.begin(dead), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1, 2, 3)
+	d.take(b, tables[1], 1)
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+
+	d.Crash(&dead.Process, false)
+	for i := range 10 {
+		for _, shard := range tables {
+			d.MoveHeavy(time.Millisecond, shard, d.Nodes[4+i], func(_, _ *Node) {})
+		}
+		d.run(20 * time.Millisecond)
+	}
+	closed, ended := d.Now, false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	for !ended && d.Now < closed+time.Minute {
+		d.Step()
+	}
+	if stood := d.Now - closed; stood > wire.CycleBound {
+		t.Errorf("the cycle closed after the last move, and stood for %v", stood.Round(time.Millisecond))
+	}
+}
