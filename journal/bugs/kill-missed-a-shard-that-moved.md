@@ -6,8 +6,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** One round of questions in which nobody had the transaction was taken as proof.
 
-**Fix.** Such a round counts only if no shard's epoch has changed during it. Otherwise the command asks again, and after 10 s of that it fails.
+**Fix.** Such a round counts only if no shard's epoch has changed during it. Otherwise the command asks again, and after 10 s of that it fails. At first a node that was cut off from etcd went by its old map, and so still reported success. It now tells the owners that it knows, and then fails.
 
-**Cost.** One more read of etcd for each kill.
+**Cost.** One more read of etcd for each kill. Without etcd, a kill ends with an error after 3 s even if it has worked.
 
-**Test.** `TestAKillFollowsAShardThatMovesWhileItAsks` in `internal/node/inspect/move_test.go`.
+**Test.** `TestAKillFollowsAShardThatMovesWhileItAsks` and `TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing` in `internal/node/inspect/move_test.go`.

@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,20 +48,30 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 		}
 		result.Found = union(result.Found, result.Remaining)
 		result.TookMs = millis(time.Since(start))
-		switch gone, late := len(result.Remaining) == 0, time.Since(start) > killTimeout; {
-		case gone && !in.movedSince(ctx, m), !gone && late, ctx.Err() != nil:
+		late := time.Since(start) > killTimeout
+		if len(result.Remaining) == 0 {
+			if moved, err := in.movedSince(ctx, m); err != nil {
+				return result, fmt.Errorf("the owners that this node knows were told, but it cannot learn whether shards have moved, "+
+					"so the transaction may still have locks: %w", err)
+			} else if !moved {
+				return result, ctx.Err()
+			} else if late {
+				return result, errors.New("shards have kept moving, so the transaction may still have locks: try again")
+			}
+		} else if late || ctx.Err() != nil {
 			return result, ctx.Err()
-		case late:
-			return result, errors.New("shards have kept moving, so the transaction may still have locks: try again")
 		}
 		time.Sleep(pause)
 	}
 }
 
-// movedSince reports whether any shard has a later epoch than in old, as far as this node can learn.
-func (in *Inspector) movedSince(ctx context.Context, old *placement.Map) bool {
-	m, _, _ := in.readCluster(ctx, membersQuorumWithin)
-	return m != nil && !slices.EqualFunc(m.Shards, old.Shards, func(a, b record.Shard) bool { return a.Epoch == b.Epoch })
+// movedSince reports whether any shard has a later epoch than in old. Only a quorum can say: a node that is cut off has an old map.
+func (in *Inspector) movedSince(ctx context.Context, old *placement.Map) (bool, error) {
+	m, _, err := in.readCluster(ctx, placement.CallLimit)
+	if err != nil {
+		return false, err
+	}
+	return !slices.EqualFunc(m.Shards, old.Shards, func(a, b record.Shard) bool { return a.Epoch == b.Epoch }), nil
 }
 
 // KillHere tells this node's owner, and reports whether the transaction still has anything here.

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/node/api"
 )
@@ -49,5 +51,29 @@ func TestAKillFollowsAShardThatMovesWhileItAsks(t *testing.T) {
 	k, err := in.Kill(t.Context(), api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()})
 	if err != nil || !slices.Equal(k.Found, []string{"standby"}) || len(k.Remaining) > 0 {
 		t.Errorf("the kill ended with %+v, %v", k, err)
+	}
+}
+
+// The node that is asked still takes the old owner for the present one.
+func TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing(t *testing.T) {
+	s, cluster := etcdtest.Store(t, etcdtest.Start(t)), record.Cluster{ID: "c", Group: "g", Shards: 1}
+	if err := placement.Found(t.Context(), s, record.Checkpoint{Cluster: cluster}); err != nil {
+		t.Fatal(err)
+	}
+	var told atomic.Bool
+	srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(!told.Swap(true)) }))
+	defer srv.Close()
+	self := record.Node{Name: "old", Addr: srv.Listener.Addr().String()}
+	old, err := placement.Join(t.Context(), placement.Config{Store: s, Cluster: cluster, Self: func() record.Member { return record.Member{Node: self} }})
+	if err == nil {
+		err = old.Apply(t.Context(), placement.Assign(0, record.Shard{}, record.Member{}, old.Self().Owner(), 0))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	old.Store().Distrust(errors.New("it is cut off"))
+	in := New(Config{Self: self, Incarnation: func() *placement.Incarnation { return old }, Log: slog.New(slog.DiscardHandler)})
+	if k, err := in.Kill(t.Context(), api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()}); !errors.Is(err, store.ErrNoQuorum) || !told.Load() {
+		t.Errorf("the kill ended with %+v, %v; the owner that it knew was told: %v", k, err, told.Load())
 	}
 }
