@@ -108,7 +108,9 @@ func runScript(t *testing.T, dir string, flags []string) (found []string) {
 func runOldAudit(t *testing.T, bug planted.Bug, dir string, flags []string) (found []string) {
 	for file := range strings.FieldsSeq(string(output(t, tree, "git", "ls-tree", "--name-only", lastWithAudit, "lab/audit/"))) {
 		if path, _ := filepath.Abs(filepath.Join(tree, file)); strings.HasSuffix(file, ".go") {
-			bug.Sources[path] = string(output(t, tree, "git", "show", lastWithAudit+":"+file))
+			source := string(output(t, tree, "git", "show", lastWithAudit+":"+file))
+			// "rowlock restore" has since come to need a word about fences.
+			bug.Sources[path] = strings.ReplaceAll(source, `"restore", c.backup(),`, `"restore", c.backup(), "--no-storage-keeps-fences",`)
 		}
 	}
 	output(t, tree, "go", "build", "-buildvcs=false", "-overlay", planted.Overlay(t, bug.Sources), "-o", dir, "./lab/audit")
