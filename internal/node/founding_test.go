@@ -258,6 +258,57 @@ func TestNodesOutliveTheDeletionOfTheirKeysInEtcd(t *testing.T) {
 	localtest.WantMistake(t, "init "+c.addr(0), "already belongs to the cluster")
 }
 
+// The old nodes see the deletion, and serve on without etcd. A node that starts later sees only what is left.
+func TestANewNodeDoesNotJoinAnEtcdThatHasLostARecord(t *testing.T) {
+	t.Parallel()
+	for _, key := range []string{"shards/0", "grantors"} {
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			c, etcd := startOnExternalEtcd(t)
+			s := etcdtest.Store(t, etcd)
+			c.eventually("etcd says that every shard has been placed", func() bool {
+				m, err := placement.NewView(s, 3).Refresh(t.Context())
+				return err == nil && m.Placed
+			})
+			held, _ := c.hold(c.dial(), 0)
+			_, err := s.Do(t.Context(), clientv3.OpDelete("/rowlock/map/"+key))
+			c.must(err)
+			p := c.newProcess().run("--cluster", c.ClusterName(), "--etcd", etcd)
+			p.await("the new node says what is missing", func(s api.Status) bool {
+				if s.Quorum {
+					t.Fatalf("the new node has joined: %+v", s)
+				}
+				log, _ := os.ReadFile(p.log)
+				return strings.Contains(string(log), key+" has been deleted")
+			})
+			c.must(held.Validate(t.Context()))
+		})
+	}
+}
+
+func TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	a, b := c.newProcess(), c.newProcess()
+	flags := []string{"--cluster", "ledger", "--join", a.addr + "," + b.addr}
+	c.awaitAnswers(a.run(flags...).addr, b.run(flags...).addr)
+	errs := make(chan error)
+	for _, p := range []*process{a, b} {
+		go func() {
+			_, err := c.admin.Init(t.Context(), p.addr, api.Init{Coordinators: []string{p.addr}, Shards: 2})
+			errs <- err
+		}()
+	}
+	if first, second := <-errs, <-errs; first == nil && second == nil {
+		t.Fatal("both founded a cluster")
+	} else if first != nil && second != nil {
+		c.command("init", a.addr) // on a slow machine, each may have found the other silent
+	}
+	if a.awaitReady(2).Cluster != b.awaitReady(2).Cluster {
+		t.Error("there are two clusters")
+	}
+}
+
 func TestNoRecordInAnExternalEtcdEndsANode(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()

@@ -8,6 +8,6 @@ Ids: m14. State: fixed.
 
 **Fix.** A view takes in no deletion and no damaged record. From then on that etcd counts as silent for the incarnation, and the status says why. A node that is starting waits until the record is mended. The records of the cluster, its shards and its members are checked, the lease and the budgets are held within their bounds, and an answer that does not fit its request counts as none.
 
-**Cost.** A node that has seen damage must be restarted once that is mended. A node that starts after a single shard's record was deleted cannot tell that from a shard that was never placed: an external etcd must still keep what it has acknowledged.
+**Cost.** A node that has seen damage must be restarted once that is mended. For a node that starts after a deletion, see [a-new-node-took-a-deleted-shard-for-a-new-one.md](a-new-node-took-a-deleted-shard-for-a-new-one.md).
 
 **Test.** `TestNodesOutliveTheDeletionOfTheirKeysInEtcd` and `TestNoRecordInAnExternalEtcdEndsANode` in `internal/node/founding_test.go`, and `TestAViewTakesInNoDamageAndThenBelievesEtcdNoMore` in `internal/cluster/placement/placement_test.go`.

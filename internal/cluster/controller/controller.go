@@ -102,7 +102,7 @@ func (c *controller) round(ctx context.Context) error {
 	if awaitsFounders := m.HighestEpoch() == 0 && r.fitNodes < c.cluster.Expect; !awaitsFounders {
 		changes = append(changes, c.place(r)...)
 	}
-	if len(changes) == 0 {
+	if changes = append(changes, placement.NotePlaced(m)...); len(changes) == 0 {
 		return nil
 	}
 	if err := c.in.Apply(ctx, changes...); err != nil {

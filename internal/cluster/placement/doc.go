@@ -9,6 +9,7 @@
 //	/rowlock/map/tables/T     record.Settings
 //	/rowlock/map/coordinators record.Coordinators
 //	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
+//	/rowlock/map/placed       with an external etcd: written once those, and every shard, have a record
 //	/rowlock/map/version      written with every change to the map
 //	/rowlock/heartbeats/ADDR  written just before a failover, and by each of those nodes while there is a member of release 0.1.0
 //
@@ -23,6 +24,7 @@
 //  3. An incarnation that has ended changes no shard, and never comes back: its node joins again under a new ID.
 //  4. A write may be repeated or arrive late (see package store). So its outcome is learnt by reading, never from an error.
 //  5. No key of the map is ever deleted. An incarnation that sees one deleted, or a damaged record, believes that etcd no more.
+//     Nor does a node that comes later, and finds the key "placed" without all the records that were written before it.
 //
 // # A failover
 //

@@ -35,7 +35,7 @@ func claim(ctx context.Context, s *store.Store, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, CallLimit)
 	defer cancel()
 	vacant := []clientv3.Cmp{unchanged(clusterKey, 0), unchanged(store.GroupKey, 0), unchanged(versionKey, 0), unchanged(chosenKey, 0),
-		unchanged(shardPrefix, 0).WithPrefix(), unchanged(memberPrefix, 0).WithPrefix()}
+		unchanged(placedKey, 0), unchanged(shardPrefix, 0).WithPrefix(), unchanged(memberPrefix, 0).WithPrefix()}
 	resp, err := s.Txn(ctx, vacant, []clientv3.Op{clientv3.OpGet(founderKey)})
 	if err != nil {
 		return err

@@ -27,9 +27,9 @@ func (in *Incarnation) List(m *Map) lease.List {
 	return lease.List{Group: in.cfg.Cluster.Group, Version: m.Grantors().Version}
 }
 
-// Choose replaces the grantors of a cluster that has an external etcd, provided that the map is still m.
+// Choose replaces the grantors of a cluster that has an external etcd, provided that they and the shards are still as in m.
 func Choose(m *Map, next record.Coordinators) Change {
-	return Change{when: []clientv3.Cmp{unchanged(versionKey, m.Version)},
+	return Change{when: []clientv3.Cmp{notWrittenAfter(chosenKey, m.Version), shardsAsIn(m)},
 		then: []clientv3.Op{put(chosenKey, next)}}
 }
 

@@ -82,14 +82,21 @@ func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
 }
 
 // register creates the record. A late copy of that write could bring an ended incarnation back to
-// life, so each is conditional on the map being as it was: ending an incarnation changes the map.
+// life, so each is conditional on a key that the end of an incarnation writes. It tries the two such keys in turn:
+// settings may keep changing the map's version, and a thousand nodes that join at once the census.
 func (in *Incarnation) register() error {
-	for {
+	for try := 0; ; try++ {
 		ctx, cancel := context.WithTimeout(in.ctx, CallLimit)
 		m, err := in.View.Refresh(ctx)
+		notEnded := unchanged(versionKey, m.Version)
 		var resp *clientv3.TxnResponse
+		if err == nil && try%2 == 1 {
+			if resp, err = in.cfg.Store.Do(ctx, clientv3.OpGet(memberListKey)); err == nil {
+				notEnded = unchanged(memberListKey, modified(resp, 0))
+			}
+		}
 		if err == nil {
-			resp, err = in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), 0), unchanged(versionKey, m.Version)},
+			resp, err = in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), 0), notEnded},
 				[]clientv3.Op{in.record(), clientv3.OpPut(memberListKey, "")}, clientv3.OpGet(in.key()))
 		}
 		cancel()
@@ -228,15 +235,19 @@ func (in *Incarnation) Resign(ctx context.Context) error {
 		if len(m.Owned(in.ID)) > 0 {
 			return errors.New("it still owns shards")
 		}
-		// The map must be as it was: a shard handed over just now comes with its clients' locks.
-		resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)},
-			[]clientv3.Op{clientv3.OpDelete(in.key()), clientv3.OpPut(versionKey, ""), clientv3.OpPut(memberListKey, "")})
-		if err != nil {
+		if resigned, err := in.resignAt(ctx, m); resigned || err != nil {
 			return err
 		}
-		if resp.Succeeded {
-			in.end(ErrResigned)
-			return nil
-		}
 	}
+}
+
+// resignAt does nothing unless the shards are still as in m: one that was handed over just now comes with its clients' locks.
+func (in *Incarnation) resignAt(ctx context.Context, m *Map) (resigned bool, _ error) {
+	resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{shardsAsIn(m)},
+		[]clientv3.Op{clientv3.OpDelete(in.key()), clientv3.OpPut(versionKey, ""), clientv3.OpPut(memberListKey, "")})
+	if err != nil || !resp.Succeeded {
+		return false, err
+	}
+	in.end(ErrResigned)
+	return true, nil
 }

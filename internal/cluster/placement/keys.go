@@ -21,6 +21,7 @@ const (
 	coordinatorsKey = mapPrefix + "coordinators"
 	movedKey        = mapPrefix + "moved"
 	chosenKey       = mapPrefix + "grantors"
+	placedKey       = mapPrefix + "placed"
 	versionKey      = mapPrefix + "version"
 )
 
@@ -59,6 +60,9 @@ func unchanged(key string, revision int64) clientv3.Cmp {
 func notWrittenAfter(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
 }
+
+// shardsAsIn does not go by the map's version, which a script that changes settings would never leave alone for long enough.
+func shardsAsIn(m *Map) clientv3.Cmp { return notWrittenAfter(shardPrefix, m.Version).WithPrefix() }
 
 func exists(key string) clientv3.Cmp { return clientv3.Compare(clientv3.ModRevision(key), ">", 0) }
 

@@ -387,3 +387,43 @@ func TestAFoundingGoesOnWhereItsLastTryEnded(t *testing.T) {
 		t.Errorf("etcd has the settings of %d tables, want %d", len(got.Tables), len(c.Tables))
 	}
 }
+
+func TestSettingsThatKeepChangingHoldUpNoOtherWrite(t *testing.T) {
+	etcd := newCluster(t)
+	s := etcdtest.Store(t, etcd)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	changeSetting := func() {
+		_ = ChangeTable(ctx, s, "7", func(s *record.Settings) error { s.Budget++; return nil }) // it fails only with ctx
+	}
+	// A node is asked for its record after it has read the map, and before it writes.
+	a, err := Join(ctx, Config{Store: s, Cluster: testCluster, Self: func() record.Member { changeSetting(); return record.Member{} }})
+	if err != nil {
+		t.Fatal("it did not join:", err)
+	}
+
+	m, _ := a.View.Map()
+	changeSetting()
+	must(t, a.Apply(ctx, Choose(m, m.Chosen.Replace([]record.Node{{Addr: "a"}}))))
+	must(t, a.Apply(ctx, Choose(m, m.Chosen.Replace([]record.Node{{Addr: "late"}}))))
+	if m, _ = a.View.Map(); !m.Chosen.Has("a") {
+		t.Errorf("the grantors are %+v", m.Chosen)
+	}
+
+	changeSetting()
+	if resigned, err := a.resignAt(ctx, m); !resigned {
+		t.Error("it did not resign:", err)
+	}
+}
+
+func TestANodeDoesNotResignWithAShardThatItHasNotHeardOf(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := b.shard(Assign(0, record.Shard{}, record.Member{}, b.owner(), 0))
+	m, err := a.View.Refresh(t.Context())
+	must(t, err)
+	b.shard(HandOver(0, s, a.owner()))
+	if resigned, err := a.resignAt(t.Context(), m); resigned || err != nil {
+		t.Errorf("it resigned: %v, %v", resigned, err)
+	}
+}

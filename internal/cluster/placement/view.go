@@ -26,6 +26,7 @@ type Map struct {
 	Coordinators record.Coordinators
 	Moved        record.Moved
 	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
+	Placed       bool                // with an external etcd: every shard has been placed, so a record that is missing was deleted
 }
 
 // HighestEpoch returns the highest epoch of any shard.
@@ -34,6 +35,16 @@ func (m *Map) HighestEpoch() (highest uint64) {
 		highest = max(highest, s.Epoch)
 	}
 	return highest
+}
+
+// missing returns the key of a record that a cluster in an external etcd has once it serves, and that m lacks, or nothing.
+func (m *Map) missing() string {
+	if i := slices.IndexFunc(m.Shards, func(s record.Shard) bool { return s.Epoch == 0 }); i >= 0 {
+		return shardKey(i)
+	} else if m.Chosen.Version == 0 {
+		return chosenKey
+	}
+	return ""
 }
 
 // Checkpoint returns what must outlive the raft group that holds the map.
@@ -200,6 +211,8 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 			m.Moved, err = decode(kv, record.Moved{}, nil)
 		} else if key == chosenKey {
 			m.Chosen, err = decode(kv, record.Coordinators{}, nil)
+		} else if key == placedKey {
+			m.Placed = true
 		}
 		if err != nil {
 			return err
@@ -208,6 +221,9 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 	}
 	if m.Version == old.Version {
 		return nil
+	}
+	if key := m.missing(); m.Placed && key != "" {
+		return deleted(key)
 	}
 	if len(tables) > 0 {
 		m.Tables = record.Tables{}

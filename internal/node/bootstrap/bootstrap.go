@@ -9,6 +9,7 @@
 //  1. Every node that is named must answer.
 //  2. The first checkpoint is handed out in the order of the nodes' names, so of two commands at once, the second fails at the first node.
 //     Two recoveries need name no node in common, so a recovery first reserves the nodes that it reaches (reserve.go).
+//     "rowlock init" begins with the first of all the nodes in reach, even if that is to be no coordinator.
 //  3. A cluster is recovered only while no node in reach sees a quorum, and only if the operator says of each old coordinator
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
@@ -146,10 +147,12 @@ func (c Commands) askNamed(ctx context.Context, addrs []string) (hellos []api.He
 		}
 		hellos = append(hellos, a.Hello)
 	}
-	slices.SortFunc(hellos, func(a, b api.Hello) int {
-		return cmp.Or(record.CompareNames(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.Addr, b.Node.Addr))
-	})
+	slices.SortFunc(hellos, byName)
 	return hellos, nil
+}
+
+func byName(a, b api.Hello) int {
+	return cmp.Or(record.CompareNames(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.Addr, b.Node.Addr))
 }
 
 func nodesOf(hellos []api.Hello) (nodes []record.Node) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"rowlock/internal/cluster/placement"
@@ -44,7 +45,11 @@ func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
 	}
 	first.Cluster.Expect = cmp.Or(r.Expect, len(named))
 	c.Log.Info("founding a cluster", "cluster", first.Cluster.ID, "coordinators", r.Coordinators, "from_backup", from != nil)
-	return c.handOut(ctx, first, first.Coordinators.Nodes)
+	to := first.Coordinators.Nodes
+	if foremost := slices.MinFunc(append(others, named...), byName).Node; foremost != to[0] {
+		to = append([]record.Node{foremost}, to...) // rule 2, for a command that names other coordinators
+	}
+	return c.handOut(ctx, first, to)
 }
 
 // inReach returns the answers of all the nodes for this cluster that can be found from addrs.

@@ -1,0 +1,13 @@
+# A node that started after one record was deleted from an external etcd granted keys that others held
+
+Ids: none (found later). State: fixed.
+
+**How it showed.** One shard's record was deleted, and a new node started. Some 3 s later it granted a key whose first holder still passed `Validate`, with a lower fence. A restart of all nodes made that shard's fences fall too. With the list of grantors deleted instead, the key was held twice after some 17 s.
+
+**Cause.** The running nodes see a deletion, and serve on without etcd. A node that started later took the shard for one that had never been placed, and gave it epoch 1 at once. Without the list it took itself for the cluster's first grantor, and did not wait for the leases of the earlier ones. The old nodes used to end at a deletion, so it was the fix for that which left them serving beside the new one.
+
+**Fix.** Once every shard and the list have a record, the controller writes `/rowlock/map/placed`. A node that finds that key without all of those records treats the etcd as damaged, and says which is missing.
+
+**Cost.** One new key in an external etcd, which release 0.1.0 ignores. It is written a tenth of a second after the shards are first placed, or once an upgraded node is the controller. A deletion goes unnoticed by a later node before then, or if it takes that key too and spares the map's version, or if it is of a table's settings: an external etcd must still keep what it has acknowledged.
+
+**Test.** `TestANewNodeDoesNotJoinAnEtcdThatHasLostARecord` in `internal/node/founding_test.go`.

@@ -1,0 +1,13 @@
+# Two `rowlock init` commands at once founded two clusters if they named different coordinators
+
+Ids: none (found later). State: fixed.
+
+**How it showed.** Two nodes had each other as seeds, and each was named in an `init` of its own at the same moment. Both commands succeeded, six times out of six, and left two clusters of one name.
+
+**Cause.** Both commands found every node in reach free. Each then handed its checkpoint only to its own coordinators, so no node was asked to take both.
+
+**Fix.** The checkpoint goes first to the first, by name, of all the nodes in reach, even if that is to be no coordinator. It takes only one, and the other command fails having changed nothing. Commands that reach different nodes can still both succeed.
+
+**Cost.** That node must be able to write its folder.
+
+**Test.** `TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails` in `internal/node/founding_test.go`.
