@@ -103,3 +103,12 @@ func TestUpGivesARestoredClusterTheBudgetAskedFor(t *testing.T) {
 		t.Errorf("it has the settings %s, and %s", tables, owner)
 	}
 }
+
+func TestUpDoesNotPassOverABackupThatNoneOfItsNodesHas(t *testing.T) {
+	t.Parallel()
+	for _, into := range []string{".", "n1"} {
+		dir := t.TempDir()
+		mustRun(t, "restore", fileWith(t, goodBackup), "--no-storage-keeps-fences", "--dir", filepath.Join(dir, into))
+		localtest.WantMistake(t, "up --nodes 1 --dir "+dir, "is the folder of none of its nodes")
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
@@ -123,7 +124,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	os.Remove(c.path("cluster.json")) // its presence says that the cluster serves
 	err := c.layOut()
 	if err == nil {
-		err = c.secure()
+		err = cmp.Or(c.checkBackups(), c.secure())
 	}
 	if err != nil {
 		return err
@@ -150,6 +151,20 @@ func (c *Cluster) form(ctx context.Context) error {
 	defer c.mu.Unlock()
 	c.formed = true
 	return c.publish()
+}
+
+// checkBackups refuses a backup that was restored into the cluster's own folder, or for a node that it does not have. No node would see that.
+func (c *Cluster) checkBackups() error {
+	for _, pattern := range []string{"restore.json", "n*/restore.json"} {
+		found, _ := fs.Glob(os.DirFS(c.cfg.Dir), pattern) // both are well formed
+		for _, file := range found {
+			dir := filepath.Dir(c.path(file))
+			if !slices.ContainsFunc(c.Nodes(), func(n Node) bool { return n.Dir == dir }) {
+				return fmt.Errorf("a backup was restored into %s, which is the folder of none of its nodes: move %s to %s", dir, c.path(file), c.Nodes()[0].Dir)
+			}
+		}
+	}
+	return nil
 }
 
 // firstWith returns the first node that has a file in its folder, or -1.
