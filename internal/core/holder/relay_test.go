@@ -5,15 +5,20 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 )
 
 func TestARelayedVictimsTimeToUndoBeginsWhenItIsTold(t *testing.T) {
 	const ms = time.Millisecond
-	for toldAfter, keptFor := range map[time.Duration]time.Duration{0: 820 * ms, 400 * ms: 1220 * ms, 1300 * ms: holder.DefaultLease} {
+	for _, c := range []struct{ leaseLeft, toldAfter, keptFor time.Duration }{
+		{holder.DefaultLease, 0, 820 * ms}, {holder.DefaultLease, 400 * ms, 1220 * ms}, {holder.DefaultLease, 1300 * ms, holder.DefaultLease},
+		{1000 * ms, 900 * ms, 1000 * ms}, {0, 700 * ms, 820 * ms},
+	} {
+		toldAfter, keptFor := c.toldAfter, c.keptFor
 		w, a, b := newStage(t)
-		victim, winner := &holder.Txn{Seq: 1, Relayed: true}, &holder.Txn{Seq: 1, Priority: 1}
+		victim, winner := &holder.Txn{Seq: 1, RelayedLease: func() clock.Time { return w.now.Add(c.leaseLeft) }}, &holder.Txn{Seq: 1, Priority: 1}
 		a.lock(t, victim, table)
 		b.lock(t, winner, table+shards)
 		w.run(10 * ms)

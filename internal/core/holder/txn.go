@@ -22,9 +22,10 @@ type Txn struct {
 	MayYield bool
 	// Persistent says that a failure would only be retried, so the transaction would rather wait in a backlog than be refused.
 	Persistent bool
-	// Relayed says that the transaction is held for another process, which hears of an abort only later: see Holder.Told.
-	Relayed bool
-	Data    any // the caller's
+	// RelayedLease is set if the transaction is held for another process, which hears of an abort only later. It returns when
+	// that one's latest renewal runs out. A deadlock's victim keeps its locks until then, unless it is told: see Holder.Told.
+	RelayedLease func() clock.Time
+	Data         any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
 	index     *index     // of those, once they are many
@@ -275,8 +276,8 @@ func (h *Holder) abort(t *Txn, cause error) {
 	h.failAll(t, err)
 	if len(t.branches) > 0 {
 		t.releaseAt = h.now.Add(undoGrace)
-		if t.Relayed && errors.Is(cause, deadlock.Err) {
-			t.releaseAt = h.now.Add(DefaultLease) // like a client that cannot be told (rule 15)
+		if t.RelayedLease != nil && errors.Is(cause, deadlock.Err) {
+			t.releaseAt = max(t.releaseAt, t.RelayedLease()) // like a client that cannot be told (rule 15)
 		}
 		h.watch(t)
 	}

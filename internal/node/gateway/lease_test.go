@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,8 +96,9 @@ func stallVictim(t *testing.T, requestsToo bool) {
 	go func() { outcome <- second(locks.Lock(t.Context(), exclusive(txn, table, 2))) }()
 	awaitWaiter(t, table)
 
-	stalled.Store(true)
 	closed := time.Now()
+	renew(t, locks, txn)
+	stalled.Store(true)
 	time.AfterFunc(100*time.Millisecond, func() { _, _ = locks.KeepAlive(t.Context(), &pb.KeepAliveRequest{Txns: []string{txn}}) })
 	if took := rival(t, winner, table, 1)().Sub(closed); took < 1400*time.Millisecond {
 		t.Errorf("the winner had the key after %v, and the victim had not been told", took)
@@ -104,6 +106,26 @@ func stallVictim(t *testing.T, requestsToo bool) {
 	stalled.Store(false)
 	wantCode(t, <-outcome, connect.CodeAborted)
 	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
+}
+
+// A short transaction needs no KeepAlive, so to send none does not show that its caller is out of touch.
+// A slow machine can only add to the time, so the least of a few is the node's.
+func TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost(t *testing.T) {
+	t.Parallel()
+	var kept []time.Duration
+	for range 8 {
+		locks, table := sharedLocks(t), newTable()
+		txn, winner := begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
+		must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+		must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+		granted := rival(t, winner, table, 1)
+		wantCode(t, second(locks.Lock(soon(t), exclusive(txn, table, 2))), connect.CodeAborted)
+		told := time.Now()
+		if kept = append(kept, granted().Sub(told)); slices.Min(kept) <= time.Second {
+			return
+		}
+	}
+	t.Fatalf("victims kept their locks for %v after they were told", kept)
 }
 
 // Its lease is shorter than a victim's time to undo, so it is the node that releases it, and the client sees nothing amiss.

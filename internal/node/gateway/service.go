@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -214,6 +215,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		renewal := &pb.Renewal{}
 		s, err := g.resume(ctx, handle)
 		if err == nil {
+			s.keptAliveUntil.Store(int64(clock.Now().Add(holder.DefaultLease)))
 			renewal.TrustMs, _, err = s.promise(arrived, s.lease)
 			if errors.Is(err, rowlock.ErrDeadlock) {
 				s.told()

@@ -32,6 +32,8 @@ type session struct {
 	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
 	holds atomic.Bool
 
+	keptAliveUntil atomic.Int64 // the clock.Time of its last KeepAlive, and the default lease
+
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
 
@@ -61,8 +63,8 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 		charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, txn: client.Begin(append(opts, relayed)...), lease: lease, charge: charge,
-		named: map[rowlock.Table]namedKeys{}}
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, charge: charge, named: map[rowlock.Table]namedKeys{}}
+	s.txn = client.Begin(append(opts, s.relay)...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.renew(ctx)
@@ -71,10 +73,11 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 	return s, nil
 }
 
-// relayed keeps the locks of a deadlock's victim for the default lease, unless its caller is told sooner.
-func relayed(txn *rowlock.Txn) {
+// relay keeps the locks of a deadlock's victim for the default lease after its last KeepAlive, unless its caller is told sooner.
+// Only KeepAlives that stop show that a caller is out of touch. One that sends none is taken to be told by its call's failure.
+func (s *session) relay(txn *rowlock.Txn) {
 	_, state := driver.Unwrap(txn)
-	state.Relayed = true
+	state.RelayedLease = func() clock.Time { return clock.Time(s.keptAliveUntil.Load()) }
 }
 
 // told is for a KeepAlive that is answered with an abort. The failure of a waiting call does not show that the caller is in touch.

@@ -1821,7 +1821,7 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
-// until Release, but for less than a second after its next KeepAlive, and for at most 1.5 s. It may rely on them as far as its trust already goes.
+// until Release, but for less than a second. If its KeepAlives stop before one has told it, it has until 1.5 s after the last. It may rely on them as far as its trust already goes.
 type Deadlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The victim's wait comes first. At most 8 are listed, so that the status fits in gRPC's trailers.
