@@ -91,8 +91,9 @@ type account struct {
 	own     Charge               // for the connection itself; it is reserved while any of its requests is
 	charges map[*Charge]struct{} // those that end with the connection, own among them
 	sums    sums
-	waiting int   // requests that are reserved
-	queue   queue // as in caller
+	waiting int     // requests that are reserved
+	queue   queue   // as in caller
+	backlog backlog // likewise guarded
 	// hangUp ends the connection without blocking, and is nil once the account is closed.
 	// It is told whether this is a suspect that has left requests stalled once more.
 	hangUp func(again bool)

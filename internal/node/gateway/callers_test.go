@@ -20,6 +20,7 @@ import (
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/suite"
 )
 
 // listen runs a gateway to the shared cluster in this process, beside what mux has already. It has TLS unless folder is nil.
@@ -89,6 +90,56 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t)
 	burst.Wait()
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
+}
+
+// Behind a proxy, the connection of a caller that has died carries others' work, and always has a request that waits for a turn.
+// Their transactions begin after its lease has ended, so all that it sent has been read.
+func TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease(t *testing.T) {
+	dieOnABusyConnection(t, 8)
+}
+
+func TestADeadCallerLosesItsLocksThoughNobodyBeginsOnItsBusyConnection(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	dieOnABusyConnection(t, 0)
+}
+
+func dieOnABusyConnection(t *testing.T, beginners int) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/compute", func(_ http.ResponseWriter, r *http.Request) {
+		callers.ChargeOf(r.Context()).TakeTurn()
+		time.Sleep(20 * time.Millisecond)
+	})
+	_, addr := listen(t, mux, nil)
+	ctx, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	repeat := func(times int, f func()) {
+		for range times {
+			load.Go(func() {
+				for ctx.Err() == nil {
+					f()
+				}
+			})
+		}
+	}
+	proxy, table := h2c(t), newTable()
+	locks := pb.NewLocksClient(proxy, "http://"+addr, connect.WithGRPC())
+	txn := begin(t, locks, 3000)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	trusted := renew(t, locks, txn)
+	repeat(4*runtime.GOMAXPROCS(0), func() {
+		if answer, err := proxy.Get("http://" + addr + "/compute"); err == nil {
+			answer.Body.Close()
+		}
+	})
+	repeat(beginners, func() {
+		if begun, err := locks.Begin(ctx, &pb.BeginRequest{}); err == nil {
+			_, _ = locks.KeepAlive(ctx, &pb.KeepAliveRequest{Txns: []string{begun.Txn}})
+			_, _ = locks.Release(ctx, &pb.ReleaseRequest{Txn: begun.Txn})
+		}
+	})
+	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted)
 }
 
 // Callers who shared a client would lose their locks together when the calls of one cost it its lease.

@@ -25,6 +25,7 @@ type session struct {
 	client  *client
 	txn     *rowlock.Txn
 	lease   time.Duration
+	begun   clock.Time // no request that names it was sent earlier
 	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
 	yielded atomic.Bool
 
@@ -63,7 +64,7 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 		charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, charge: charge, named: map[rowlock.Table]namedKeys{}}
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, begun: clock.Now(), charge: charge, named: map[rowlock.Table]namedKeys{}}
 	s.txn = client.Begin(append(opts, s.relay)...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -95,6 +96,7 @@ func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.renew(ctx)
+	s.heard.SentAfter(s.begun)
 	return s, s.ended
 }
 
@@ -104,17 +106,30 @@ func (s *session) renew(ctx context.Context) {
 	s.expires, s.behind = time.Now().Add(s.lease), s.heard.Behind()
 }
 
-// mostExcused bounds the wait for a caller that has died behind a proxy, whose connection the node may never catch up with.
-const mostExcused = 30 * time.Second
+// mostExcused bounds the wait for a caller that has died on a shared connection, which never shows how far it has been read.
+// Under a flood one core reads 500 of another's requests a second, so this is for a burst of 150,000.
+const mostExcused = 5 * time.Minute
 
-// excused is the time that does not count as the caller's silence, since its KeepAlive may have been waiting behind its other
-// requests. That brings no trust, which still ends with s.expires. s.mu is held.
-func (s *session) excused() time.Duration { return min(s.heard.Behind()-s.behind, mostExcused) }
+// reprieve returns for how long the reaper has nothing to do. Time in which a KeepAlive may have been waiting behind other
+// requests is not the caller's silence, until the connection shows that none was sent within the lease.
+// That brings no trust, which still ends with s.expires. s.mu is held.
+func (s *session) reprieve() time.Duration {
+	left := time.Until(s.expires)
+	if left > 0 {
+		return left
+	}
+	unread := clock.Now().Add(left).Sub(s.heard.RenewedThrough())
+	if unread <= 0 {
+		return 0
+	}
+	// It looks again when that much may have been read, and ever less often: a burst can leave thousands of reapers waiting.
+	return min(left+min(s.heard.Behind()-s.behind, mostExcused), max(unread, -left, 10*time.Millisecond))
+}
 
 // reap releases the transaction of a caller that has been silent for a whole lease.
 func (s *session) reap() {
 	s.mu.Lock()
-	if left := time.Until(s.expires) + s.excused(); left > 0 && s.ended == nil {
+	if left := s.reprieve(); left > 0 && s.ended == nil {
 		s.reaper.Reset(left)
 		s.mu.Unlock()
 		return
