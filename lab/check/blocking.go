@@ -185,7 +185,7 @@ type suspect struct {
 // third party's obstacle was still held when k ended.
 func (c *Checker) suspectThirdParty(k *call, first *claim, end clock.Time) {
 	for _, r := range first.listed {
-		if r.kind != exact && r.held() && r.txn != k.txn && !r.mayHaveGrownOver(first) && k.blockedOnlyBehind(r) {
+		if r.kind != exact && r.held() && r.txn != k.txn && !r.mayHaveGrownOver(first) && k.blockedOnlyBehind(r, end) {
 			r.txn.suspects = append(r.txn.suspects, suspect{Outside, end, []*history.Event{r.answer, first.ask, k.ask, k.answer}})
 			return
 		}
@@ -202,13 +202,39 @@ func (r *claim) mayHaveGrownOver(o *claim) bool {
 	})
 }
 
-func (k *call) blockedOnlyBehind(r *claim) bool {
+func (k *call) blockedOnlyBehind(r *claim, end clock.Time) bool {
 	for b := range k.blockers {
 		if b.kind != exact || b.span.Overlaps(r.span) || !r.answer.At.Before(b.ask.At) || !b.call.certainlyWants(r) {
 			return false
 		}
+		if k.mayGiveWayTo(b.call, r, end) {
+			return false
+		}
 	}
 	return true
+}
+
+// laterRanges must have stopped a call before rule 10 gives way for it.
+const laterRanges = 16
+
+// mayGiveWayTo reports whether the exception to rule 10 could have made k wait for w, which r blocks throughout. k must ask for a range,
+// and so many ranges in w's way must have been asked for, and perhaps granted since w came. If r is a coarsened range, a writing range
+// that was asked for must be in its way too: w then waits for that one, whatever becomes of r.
+func (k *call) mayGiveWayTo(w *call, r *claim, end clock.Time) bool {
+	if len(k.ask.Ranges) == 0 {
+		return false
+	}
+	later, writes := map[*call]bool{}, false
+	for _, o := range w.listed {
+		if o.kind != explicit || o.call == k || o.ask.At.Earliest > end {
+			continue
+		}
+		writes = writes || o.mode.Writes()
+		if o.answer == nil || !o.answer.At.Before(w.ask.At) {
+			later[o.call] = true
+		}
+	}
+	return len(later) >= laterRanges && (r.kind == explicit || writes)
 }
 
 func (c *Checker) judgeSuspects(t *txn) {
