@@ -37,11 +37,15 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		rec = o.newRecord(l.client, s, r.Txn, locks)
 		rec.recordID, rec.label = s.nextFence(), string([]byte(r.Label)) // the request's bytes are borrowed
 	}
+	again := r.Id <= rec.lastID
 	rec.lastCall, rec.lastID, rec.mayYield = o.now, max(rec.lastID, r.Id), r.MayYield
 	if rec.chosen == r.Id && rec.chosenOn != l.client.generation { // the verdict was lost with its connection
 		o.spare(rec, r.Id)
 	}
-	if limit := o.sumPassed(rec, req, r); limit > 0 {
+	if limit := o.sumPassed(rec, req, r); limit > 0 && !(again && rec.mayHaveBeenGranted(req, r)) {
+		if r.Part > 0 {
+			s.locks.Withdraw(rec.locks, r.Id)
+		}
 		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverLimit, Limit: limit}))
 		return
 	}
@@ -63,13 +67,22 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 
 // sumPassed returns the exact limit of a sharded table, if the sum over all shards that the client has sent passes it.
 func (o *Owner) sumPassed(rec *record, req *locktable.Request, r *wire.Request) (limit int) {
-	if r.Total == 0 || r.Part > 0 || rec.waitingCall(r.Id) != nil {
+	if r.Total == 0 || rec.waitingCall(r.Id) != nil {
 		return 0
 	}
 	if limits := o.limits(req.Table); int(r.Total) > max(limits.Budget, limits.ExactLimit) {
 		return max(limits.Budget, limits.ExactLimit)
 	}
 	return 0
+}
+
+// mayHaveBeenGranted reports whether a request that is asked again adds no entry. Its grant may have been lost, and the limit lowered since.
+// To refuse it would tell the caller that it has nothing.
+func (rec *record) mayHaveBeenGranted(req *locktable.Request, r *wire.Request) bool {
+	if r.Op == wire.Op_LOCK_AVAILABLE {
+		return slices.ContainsFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == req.ID })
+	}
+	return r.Op == wire.Op_LOCK && rec.shard.locks.Missing(rec.locks, req) == 0
 }
 
 // A client with so many transactions is refused new ones a little before the others are. Lock memory ranks transactions

@@ -3,12 +3,15 @@
 package world
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 )
 
 // A transaction holds all the keys that a sharded table allows it, and upgrades some of them in as many concurrent calls.
@@ -40,5 +43,40 @@ func TestManyCallsAtTheLimitOfAShardedTableDoNotStallTheirClient(t *testing.T) {
 	}
 	if d.run(10 * time.Second); granted != 1+calls {
 		t.Errorf("%d of %d upgrades were granted", granted-1, calls)
+	}
+}
+
+// The calls have all their keys in one shard, so nothing would take back their grants if they were refused.
+func TestACallWhoseGrantWasLostIsGrantedAgainUnderALowerLimit(t *testing.T) {
+	table := keyspace.Sharded(1)
+	for name, size := range map[string]int{"small": 20, "in parts": 5000, "available": 20} {
+		d := newBed(1, time.Millisecond)
+		x, keys := d.begin(d.Clients[0]), []keyspace.Key(nil)
+		for row := int64(0); len(keys) < size; row++ {
+			if key := keyspace.Int(row); table.ShardOf(key, 64) == 0 {
+				keys = append(keys, key)
+			}
+		}
+		call, outcome := new(holder.Call), errors.New("it has not returned")
+		invalid := call.SetLock(64, table, keyspace.Exclusive, false, keys)
+		if name == "available" {
+			call = new(holder.Call)
+			invalid = call.SetAvailable(64, table, keyspace.Exclusive, size, keys)
+		}
+		x.start(call, invalid, func(err error) { outcome = err })
+		node := d.etcd.shards[0].owner.node
+		for held := 0; held < size; {
+			d.Step()
+			node.Owner.Of(0).Txns(0, func(_ deadlock.TxnID, locks *locktable.Txn) { held = max(held, locks.Entries(table)) })
+		}
+		for _, k := range d.conns {
+			if k.node == node {
+				k.down.sever(0)
+			}
+		}
+		node.Owner.Of(0).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10} })
+		if d.run(time.Second); outcome != nil {
+			t.Errorf("%s: its transaction has its keys, and it was told: %v", name, outcome)
+		}
 	}
 }
