@@ -68,14 +68,22 @@ func (w *world) closed(by way) bool {
 }
 
 // bystander returns the call of a sharded table in which nobody else waits, if it is outside. The clock lets it in with no permit.
-// The model has one table, so no call can come while only others keep the gate closed: a script has that case.
+// The model has one table, so no call can come while only other tables keep the gate closed: a script has that case.
 func (w *world) bystander() *mcall {
-	n := w.holders(tableGate)
-	n[Running] = 0
-	if w.table.IsSharded() && len(w.waiting) == 1 && len(w.passives) == 0 && n == [Long]int{} && w.waiting[0].outside() {
+	if w.onlySoManyWait(1) && w.waiting[0].outside() {
 		return w.waiting[0]
 	}
 	return nil
+}
+
+// onlyInDebt reports whether a sharded gate still owes for a jam of which nothing is left. A newcomer then needs no permit either.
+func (w *world) onlyInDebt() bool { return w.onlySoManyWait(0) && w.permits(tableGate) < 0 }
+
+// onlySoManyWait reports whether the table is sharded, has so many waiting calls, and has no passive one nor any holder that waits.
+func (w *world) onlySoManyWait(calls int) bool {
+	n := w.holders(tableGate)
+	n[Running] = 0
+	return w.table.IsSharded() && len(w.waiting) == calls && len(w.passives) == 0 && n == [Long]int{}
 }
 
 // A ledger follows the gate's permits through one step.

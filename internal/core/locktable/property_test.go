@@ -304,7 +304,9 @@ func (w *world) lock(t *mtxn) {
 	c.upgraded = c.asked.conflict(t.held.where(func(l mlock) bool { return l.mode < r.Mode }))
 	atGate := !t.holder && !r.NoWait && !w.verdict(c).overLimit
 	closed := [ways]bool{w.closed(tableGate), w.closed(hotGate)}
-	t.exempt = t.exempt && !atGate
+	if atGate {
+		t.exempt = w.onlyInDebt()
+	}
 	keys, res := r.Keys, Result{Status: Staged}
 	for ; res.Status == Staged; r.Part++ {
 		n := len(keys)
@@ -315,7 +317,7 @@ func (w *world) lock(t *mtxn) {
 		res = w.shard.Lock(t.real, &r)
 		clear(r.Keys) // they were only borrowed
 	}
-	keptOut := atGate && closed[t.way()]
+	keptOut := atGate && !t.exempt && closed[t.way()]
 	if res.Status == Waiting && !r.NoWait {
 		t.calls, w.waiting = append(t.calls, c), append(w.waiting, c)
 		c.among, c.seen = len(w.waiting)+len(w.passives), c.real()
