@@ -8,6 +8,8 @@ Ids: k2, o2. State: fixed.
 
 **Fix.** A call counts the later ranges that stop it, and after 16 it is starved. Later calls for ranges that conflict with it then wait for it, and reserve nothing, so no call for keys is held up. That is suspended while a coarsened range confines the call, directly or through a call ahead, and while it waits for one of its first long holders. The count moves with the shard. A `LockAll` whose parts are stopped in turn [still starves](a-lockall-starves-under-short-ranges.md).
 
+The first version had a gap. When a long holder coarsened, the calls that were parked on a range which it had asked for moved to the coarsened one unwoken, so a starved call among them went on holding up ranges outside it. They are now woken (`TestAStarvedCallHoldsUpNoRangeOnceTheRangeInItsWayIsCoarsened`). The checker of histories knows the exception too, and allows it only to a call for a range, after 16 others (`lab/check/testdata/blocking`).
+
 **Cost.** Rule 10 has an exception for ranges that were asked for, and the contract says so. The snapshot has a new field, which 0.1.0 ignores.
 
 **Test.** `TestNobodyStarvesUnderAStreamOfShortRanges` in `lab/sim/world/starve_test.go`, and `TestRangesThatShareNoKeyStarveNobody`, `TestAStarvedCallStaysSoThroughAMove` and `TestAStarvedCallHoldsUpNoRangeWhileItWaitsForASettlement` in `internal/core/locktable/queue_test.go`.

@@ -75,7 +75,7 @@
 // conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
 //   - o, a held claim, went. Only drop ends a claim, and it wakes the claim's line, unless that has joined the wake queue. The one exception is a writing
-//     range that a wider one in its mode replaces: its line moves to the wider range, which is an obstacle to them all.
+//     range that a wider one of its mode and kind replaces: its line moves to the wider range, which is an obstacle to them all.
 //     Or o lost the key, and Unlock woke its line.
 //   - o, a call, stopped reserving the key, or its reservation stopped binding c. Only reserve and dropClaims change a
 //     reservation, and both wake the call's followers.

@@ -45,7 +45,8 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	return r
 }
 
-// holdRanges gives h the ascending ranges. Calls parked on a range that one of them widens move over unwoken.
+// holdRanges gives h the ascending ranges. Calls parked on a range that one of them widens move over unwoken,
+// unless one was asked for and the other is coarsened: see bindsRanges.
 func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like piece, o origin) {
 	made := make([]*claim, len(ranges))
 	p.lost = slices.DeleteFunc(p.lost, func(c *claim) bool {
@@ -65,7 +66,7 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 		}
 	}
 	for _, c := range p.lost {
-		if i := c.widenedBy(ranges, like.mode); i >= 0 && c.parked.first() != nil {
+		if i := c.widenedBy(ranges, like.mode); i >= 0 && c.kind == like.kind && c.parked.first() != nil {
 			made[i].parked.take(&c.parked)
 			made[i].noteAwaited()
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // ownersShare is what the table charges for each transaction on behalf of its owner, who is absent here.
@@ -267,6 +268,25 @@ func TestBigCallsThatWereGrantedAreGrantedAgainHoweverFullMemoryIs(t *testing.T)
 	}
 }
 
+// A transaction keeps the room of only so many big calls.
+func TestAnyNumberOfBigCallsThatWereGrantedAreGrantedAgainWhenMemoryIsFull(t *testing.T) {
+	suite.KnownIssue(t)
+	const limit, calls = 1 << 20, maxSpares + 1
+	r := newRig(t, keyspace.DefaultBudget, limit)
+	txn := r.Begin()
+	sendAll := func() {
+		for part, want := range []Status{Staged, Granted} {
+			for call := range calls {
+				key := keyspace.Int(int64(2*call + part))
+				r.want(want, r.Lock(txn, &Request{ID: uint64(1 + call), Table: 1, Mode: keyspace.Exclusive, Keys: []keyspace.Key{key}, Part: uint32(part), More: want == Staged}))
+			}
+		}
+	}
+	sendAll()
+	r.memory.Reserve(limit*97/100 - r.memory.Used())
+	sendAll()
+}
+
 func TestRequestsThatOverlapRetainAKeyOnce(t *testing.T) {
 	keys := ascending(make([]keyspace.Key, keyspace.DefaultBudget), 0)
 	for name, requests := range map[string][][]keyspace.Key{
@@ -286,6 +306,15 @@ func TestRequestsThatOverlapRetainAKeyOnce(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An owner hears that a call has returned with the next call, so Work has had no time for its doubles.
+func TestTheRecordsOfACallThatHasReturnedCountAgainstNoOther(t *testing.T) {
+	keys := ascending(make([]keyspace.Key, keyspace.DefaultBudget), 0)
+	r := newRig(t, keyspace.DefaultBudget, 1<<30)
+	txn := r.Begin()
+	r.lockAll(txn, keyspace.Shared, 0, slices.Repeat([][]keyspace.Key{keys}, 16)...)
+	r.want(Granted, r.lock(txn, keyspace.Exclusive, keys...))
 }
 
 // Neither parts that are never kept nor levels that fall satisfy the next call for the same keys.

@@ -134,6 +134,14 @@ func (l Limits) mostRecords() int {
 	return 4 * keyspace.NumModes * max(l.exact(), keyspace.DefaultBudget)
 }
 
+// hasRoomForRecords allows as many again while Work is removing the doubles of calls that have returned, for those no longer count.
+func (h *holding) hasRoomForRecords(n int, l Limits) bool {
+	if h.unmergedSlot != 0 {
+		return h.records+n <= 2*l.mostRecords()
+	}
+	return h.records+n <= l.mostRecords()
+}
+
 // mustFold reports whether a's keys alone pass the budget, so that only their cover matters.
 func (a *ask) mustFold(id keyspace.Table, l Limits) bool {
 	return a.mode.Writes() && !id.IsSharded() && (len(a.keys) > l.Budget || len(a.folded) > 0)
@@ -179,7 +187,7 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 		}
 		return p
 	}
-	if len(p.keys) > 0 && h.records+len(p.keys) > limits.mostRecords() {
+	if len(p.keys) > 0 && !h.hasRoomForRecords(len(p.keys), limits) {
 		p.limit, p.keys, p.repeats = limits.mostRecords(), nil, true
 		return p
 	}

@@ -314,18 +314,18 @@ func TestAReplacementOfManyRangesNeedsFewPieces(t *testing.T) {
 	}
 }
 
-// starve has shared ranges over key 1 and key 11 in turn stop a writer of both, each just before the last has left.
+// starve has ranges in the given mode over key 1 and key 11 in turn stop a writer of both, each just before the last has left.
 // It returns the writer, the reader that is in its way, and the first that has had to wait for it.
-func (r *rig) starve(each func(reader *Txn)) (writer, reader, heldUp *Txn) {
+func (r *rig) starve(mode keyspace.Mode, each func(reader *Txn)) (writer, reader, heldUp *Txn) {
 	reader = r.Begin()
-	r.want(Granted, r.lockRange(reader, keyspace.Shared, 0, 5))
+	r.want(Granted, r.lockRange(reader, mode, 0, 5))
 	writer = r.open(Waiting, keyspace.Int(1), keyspace.Int(11))
 	for passes := range int64(maxPasses) {
 		reader.ID.Seq = uint64(1 + passes)
 		each(reader)
 		r.drain()
 		next, lo := r.Begin(), 10-passes%2*10
-		if r.lockRange(next, keyspace.Shared, lo, lo+5).Status == Waiting {
+		if r.lockRange(next, mode, lo, lo+5).Status == Waiting {
 			return writer, reader, next
 		}
 		r.finish(reader)
@@ -338,7 +338,7 @@ func (r *rig) starve(each func(reader *Txn)) (writer, reader, heldUp *Txn) {
 func TestRangesThatShareNoKeyStarveNobody(t *testing.T) {
 	for _, state := range []State{Running, Long} {
 		r := newRig(t, 100, 1<<30)
-		writer, reader, heldUp := r.starve(func(reader *Txn) { r.SetState(reader, state) })
+		writer, reader, heldUp := r.starve(keyspace.Shared, func(reader *Txn) { r.SetState(reader, state) })
 		r.finish(r.open(Granted, keyspace.Int(11), keyspace.Int(12))) // no call for keys waits outside the range
 		r.finish(reader)
 		r.finish(writer)
@@ -350,15 +350,30 @@ func TestRangesThatShareNoKeyStarveNobody(t *testing.T) {
 
 func TestAStarvedCallStaysSoThroughAMove(t *testing.T) {
 	r := newRig(t, 100, 1<<30)
-	r.starve(func(*Txn) {})
+	r.starve(keyspace.Shared, func(*Txn) {})
 	r.move()
 	r.want(Waiting, r.lockRange(r.Begin(), keyspace.Shared, 11, 11))
 }
 
 func TestAStarvedCallHoldsUpNoRangeWhileItWaitsForASettlement(t *testing.T) {
 	r := newRig(t, 3, 1<<30)
-	r.starve(func(reader *Txn) { r.SetState(reader, Long) })
+	r.starve(keyspace.Shared, func(reader *Txn) { r.SetState(reader, Long) })
 	r.open(Granted, keysEvery(1, 6, 11)...)
 	r.drain()
 	r.want(Granted, r.lockRange(r.Begin(), keyspace.Shared, 1, 1))
+}
+
+// The holder is long already, so the only news is that its range is now a coarsened one.
+func TestAStarvedCallHoldsUpNoRangeOnceTheRangeInItsWayIsCoarsened(t *testing.T) {
+	r := newRig(t, 3, 1<<30)
+	_, job, heldUp := r.starve(keyspace.Exclusive, func(job *Txn) { r.SetState(job, Long) })
+	beside := keysEvery(1, 16, 19)
+	if job.Holds(1, keyspace.Int(1)) {
+		beside = keysEvery(1, -4, -1)
+	}
+	r.want(Granted, r.lock(job, keyspace.Exclusive, beside...))
+	r.drain()
+	if !slices.Equal(r.granted, []*Txn{heldUp}) {
+		t.Errorf("a call for a range outside %v still waits", r.Ranges(job, 1, nil))
+	}
 }
