@@ -33,6 +33,7 @@ type Call struct {
 	began  clock.Time
 
 	asks   []ask
+	askOf  []int  // by request, if some may have been joined
 	parts  []part // by table, and then by shard: the order in which every call waits
 	chunks []chunk
 	packed []byte
@@ -74,7 +75,16 @@ type Grant struct {
 }
 
 // Grant returns the outcome of a call's i-th request. Only SetLockAll makes more than one.
-func (c *Call) Grant(i int) *Grant { return &c.asks[i].Grant }
+func (c *Call) Grant(i int) *Grant {
+	if c.askOf == nil {
+		return &c.asks[i].Grant
+	}
+	g := c.asks[c.askOf[i]].Grant
+	if slices.Contains(c.askOf[:i], c.askOf[i]) {
+		g.Waited = 0 // a transaction's waits are added up, and the first of the joined requests has this one
+	}
+	return &g
+}
 
 // An ask is a Request once it has been packed.
 type ask struct {
@@ -165,6 +175,7 @@ func (c *Call) SetLockAll(shards int, requests []Request) error {
 		return fmt.Errorf("%w: a call may have %d requests, and this has %d; put a table's keys into one request, or make several calls",
 			ErrLimit, maxRequests, len(requests))
 	}
+	requests, c.askOf = joinOverlapping(requests)
 	for _, r := range requests {
 		if err := checkKeys(r.Mode, r.Keys...); err != nil {
 			return err

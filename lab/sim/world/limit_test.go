@@ -80,3 +80,33 @@ func TestACallWhoseGrantWasLostIsGrantedAgainUnderALowerLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestALockAllWhoseRequestsNameTheSameKeysIsServed(t *testing.T) {
+	const limit, repeats = 10_000, 50
+	keys := make([]keyspace.Key, limit)
+	for i := range keys {
+		keys[i] = keyspace.Int(int64(i))
+	}
+	d := newBed(1, time.Millisecond)
+	var requests []holder.Request
+	for i := range repeats {
+		requests = append(requests,
+			holder.Request{Table: 1, Mode: keyspace.Modes[i%keyspace.NumModes], Keys: keys[i:]},
+			holder.Request{Table: 2, Mode: keyspace.Exclusive, Keys: keys[i : i+1]})
+	}
+	call, outcome := new(holder.Call), errors.New("it has not returned")
+	d.begin(d.Clients[0]).start(call, call.SetLockAll(64, requests), func(err error) { outcome = err })
+	if d.run(time.Second); outcome != nil {
+		t.Fatal(outcome)
+	}
+	for i, r := range requests {
+		if g := call.Grant(i); g.Fence == 0 || g.Entries < len(r.Keys) || r.Table == 2 && g.Entries > repeats {
+			t.Errorf("request %d has the grant %+v", i, *g)
+		}
+	}
+	for _, key := range []keyspace.Key{keys[0], keys[repeats], keys[limit-1]} {
+		if d.canTake(1, key) {
+			t.Errorf("key %v is not held", key)
+		}
+	}
+}
