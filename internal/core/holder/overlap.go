@@ -47,9 +47,14 @@ func joinOverlapping(requests []Request) (joined []Request, places []int) {
 
 // distinctKeys returns the keys of some of the requests in order, and how many they name with repetitions.
 func distinctKeys(requests []Request, some []int) (keys []keyspace.Key, named int) {
-	for _, i := range some {
-		keys = appendInPieces(keys, requests[i].Keys)
+	distinct := 0
+	for n, i := range some {
+		keys, named = appendInPieces(keys, requests[i].Keys), named+len(requests[i].Keys)
+		if len(keys) > 4*distinct || n == len(some)-1 { // so that the repetitions are never all kept at once
+			keyspace.Sort(keys)
+			keys = slices.Compact(keys)
+			distinct = len(keys)
+		}
 	}
-	keyspace.Sort(keys)
-	return slices.Compact(keys), len(keys)
+	return keys, named
 }
