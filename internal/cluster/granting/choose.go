@@ -2,8 +2,10 @@ package granting
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"rowlock/internal/clock"
@@ -17,7 +19,9 @@ const (
 	// A grantor that has not reached etcd for this long is replaced. It is longer than a failover takes,
 	// because after a change of the list no shard can begin empty for lease.Mandate and lease.Max.
 	heartbeatLimit = lease.Max
-	mostChosen     = 3
+	// reviewWithin is for four calls in a row. With chooseEvery it stays below the 2 s after which a keep-alive's age is rounded up to the limit.
+	reviewWithin = heartbeatLimit / 2
+	mostChosen   = 3
 )
 
 // A chooser keeps the list of grantors in a cluster that has an external etcd, and so no coordinators that an operator has named.
@@ -76,7 +80,7 @@ func (c *chooser) settle(ctx context.Context) {
 
 // review returns the list as it should be: one node or three, with as many of the present ones as will stay.
 func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nodes []record.Node, err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, reviewWithin)
 	defer cancel()
 	if s != nil {
 		err = c.beat(ctx, s.MemberList().Members)
@@ -123,23 +127,32 @@ func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record
 	if err != nil {
 		return nil, err
 	}
-	now, seen := clock.Now(), map[string]heartbeat{}
-	for _, node := range list {
+	now, beats, errs := clock.Now(), make([]heartbeat, len(list)), make([]error, len(list))
+	var asking sync.WaitGroup // all at once, or a slow etcd would never answer for the last in time
+	for i, node := range list {
 		last, known := c.seen[node.Addr]
 		if !known || last.revision != revisions[node.Addr] {
 			last = heartbeat{revisions[node.Addr], now}
 		}
+		beats[i] = last
 		// Asking costs a call for each, and while the grantors are out of touch every node asks.
 		if now.Sub(last.since) >= heartbeatLimit-time.Second {
-			age, kept, err := c.cfg.In.SinceKeepAlive(ctx, node.Addr)
-			if err != nil {
-				return nil, err
-			} else if kept {
-				last.since = max(last.since, now.Add(-age))
-			}
+			asking.Go(func() {
+				age, kept, err := c.cfg.In.SinceKeepAlive(ctx, node.Addr)
+				if errs[i] = err; kept {
+					beats[i].since = max(last.since, now.Add(-age))
+				}
+			})
 		}
-		seen[node.Addr] = last
-		if now.Sub(last.since) < heartbeatLimit {
+	}
+	asking.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	seen := map[string]heartbeat{}
+	for i, node := range list {
+		seen[node.Addr] = beats[i]
+		if now.Sub(beats[i].since) < heartbeatLimit {
 			alive = append(alive, node)
 		}
 	}
