@@ -145,7 +145,7 @@ func (r *run) conduct(setup local.Config, settings history.Settings, live bool, 
 	r.cluster.Stop()
 	report, checkErr := verdict()
 	r.result.Report = report
-	return &r.result, errors.Join(err, checkErr, r.cluster.Hung())
+	return &r.result, errors.Join(err, checkErr, r.cluster.Broken())
 }
 
 func (r *run) startCluster(setup local.Config, settings history.Settings) (err error) {

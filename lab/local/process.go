@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -147,6 +148,26 @@ func (c *Cluster) Hung() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return errors.Join(c.hung...)
+}
+
+// A node outlives a panic of its etcd, so only its log tells of one. A line that a full disk has cut short does not match.
+var (
+	memberFailed = regexp.MustCompile(`why"?[=:]"(its etcd member has failed(?:[^"\\\n]|\\.)*)"}?\n`)
+	diskIsFull   = regexp.MustCompile(`no space left on device|file too large`)
+)
+
+// Broken is Hung, and an error for each member of etcd so far that has failed for any reason but a full disk.
+func (c *Cluster) Broken() error {
+	err := c.Hung()
+	for _, n := range c.Nodes() {
+		log, _ := os.ReadFile(n.Log) // it may never have started
+		for _, match := range memberFailed.FindAllSubmatch(log, -1) {
+			if !diskIsFull.Match(match[1]) {
+				err = errors.Join(err, fmt.Errorf("%s: %s", n.Name, match[1]))
+			}
+		}
+	}
+	return err
 }
 
 func (c *Cluster) restart(i int) {

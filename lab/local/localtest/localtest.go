@@ -79,7 +79,8 @@ func build(command string) (string, error) {
 }
 
 // Start runs a cluster until the test ends. Binary, Dir and Nodes (1) have defaults.
-// The test fails if a node has hung while it stopped. If the test fails, the end of each node's log is shown.
+// The test fails if a node has hung while it stopped, or its etcd has failed though it had room.
+// If the test fails, the end of each node's log is shown.
 func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	t.Helper()
 	if cfg.Binary == "" {
@@ -102,7 +103,7 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	}
 	t.Cleanup(func() {
 		c.Stop()
-		if err := c.Hung(); err != nil {
+		if err := c.Broken(); err != nil {
 			t.Error(err)
 		}
 	})
@@ -133,7 +134,7 @@ func share(m *testing.M, shared **local.Cluster, cfg local.Config) (err error) {
 		if m.Run() != 0 {
 			err = errors.New("tests failed")
 		}
-		err = errors.Join(err, (*shared).Hung())
+		err = errors.Join(err, (*shared).Broken())
 	}
 	if err != nil {
 		showLogs(log.Printf, cfg.Dir)
