@@ -33,7 +33,7 @@ func stopsInTime(t *testing.T, r *rig) {
 // The read is made long, in the place of one whose thread has lost its core for a few milliseconds.
 func TestAMemberStopsThoughAReadIsUnderWay(t *testing.T) {
 	t.Parallel()
-	for range 3 {
+	for range 10 {
 		r := voters(t, 1)[0]
 		m := r.member.Load()
 		kv := store.KV(connect(t, m))
