@@ -158,7 +158,12 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 	if err := folder.Write(filepath.Join(earlier, "node.json"), map[string]string{"cluster": "ABC"}); err != nil {
 		t.Fatal(err)
 	}
+	others := t.TempDir()
+	if err := folder.Write(filepath.Join(others, "node.json"), map[string]string{"run_list": "web"}); err != nil {
+		t.Fatal(err)
+	}
 	for line, want := range map[string]string{
+		"node --cluster x --listen FREE --dir " + others:                  "is not a file of rowlock's",
 		"node --cluster x --listen FREE --dir " + earlier:                 "take a backup with that release",
 		"up --dir NEW --wrong":                                            "unknown flag: --wrong",
 		"up --dir NEW --nodes 0":                                          "--nodes must be above 0",

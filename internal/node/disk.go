@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 
@@ -34,8 +35,10 @@ func readDisk(cfg Config) (membership.Disk, error) {
 	} else if err != nil && cfg.Single {
 		return d.Disk, err // taken for empty, it would found a cluster
 	} else if err != nil {
-		cfg.Log.Warn("the data folder cannot be read, and counts as empty", "why", err)
+		cfg.Log.Warn("the data folder cannot be read, and counts as empty", "why", errors.Join(err, keepCopy(path)))
 		return membership.Disk{}, nil
+	} else if d.Cluster.ID == "" && isForeign(path) {
+		return d.Disk, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
 	}
 	listed := d.Coordinators.All()
 	switch self := cfg.self(); {
@@ -50,6 +53,22 @@ func readDisk(cfg Config) (membership.Disk, error) {
 		return d.Disk, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
 	}
 	return d.Disk, nil
+}
+
+// isForeign reports whether the file is whole, and holds something other than a savedDisk.
+func isForeign(path string) bool {
+	var fields map[string]json.RawMessage
+	_, _ = folder.Read(path, &fields) // it has just been read
+	return len(fields) > 0 && fields["coordinators"] == nil
+}
+
+// keepCopy saves a file that is about to be overwritten as damaged, since it may as well be another program's.
+func keepCopy(path string) error {
+	data, _ := os.ReadFile(path) // the caller has the error
+	if len(data) == 0 {
+		return nil
+	}
+	return os.WriteFile(fmt.Sprintf("%s.damaged-%08x", path, crc32.ChecksumIEEE(data)), data, 0o600)
 }
 
 func with(has bool) string { return map[bool]string{true: "with", false: "without"}[has] }

@@ -381,6 +381,9 @@ func TestADamagedFolderCountsAsEmpty(t *testing.T) {
 	c.must(os.WriteFile(filepath.Join(c.Nodes()[1].Dir, "node.json"), []byte(`{"cluster": {"id`), 0o600))
 	c.start(0, 1, 2)
 	wantKept()
+	if copies, _ := filepath.Glob(filepath.Join(c.Nodes()[1].Dir, "node.json.damaged-*")); len(copies) != 1 {
+		t.Errorf("the file may have been another program's, and its copies are %q", copies)
+	}
 }
 
 func TestARestoredClusterKeepsSettingsAndFencesRise(t *testing.T) {
@@ -440,6 +443,11 @@ func TestAClusterWithManySettingsStartsAgainAfterAFullStop(t *testing.T) {
 	wantKept := c.makeHistory(3)
 	c.kill(0, 1, 2)
 	c.start(0, 1, 2)
+	started := time.Now()
+	c.eventually("there is a quorum", func() bool { s, _ := c.admin.Status(t.Context(), c.addr(0)); return s.Quorum })
+	if took := time.Since(started); took > 45*time.Second {
+		t.Errorf("the quorum took %v", took)
+	}
 	wantKept()
 	c.wantBudget(1, itoa(record.MaxTables-1), 20_000)
 
@@ -449,4 +457,22 @@ func TestAClusterWithManySettingsStartsAgainAfterAFullStop(t *testing.T) {
 	}
 	c.setBudget("8", 0)
 	c.setBudget(oneMore.Table, 70)
+}
+
+// Release 0.1.0 had no limit, so its clusters and its backups may have this many.
+func TestAClusterFarOverTheLimitOfSettingsStarts(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	suite.Long(t)
+	dir, b := t.TempDir(), record.Backup{Shards: 3, Tables: record.Tables{}}
+	for table := range 30 * record.MaxTables {
+		b.Tables[itoa(table)] = record.Settings{Budget: 20_000}
+	}
+	if err := node.Restore(filepath.Join(dir, "n0"), b); err != nil {
+		t.Fatal(err)
+	}
+	c := start(t, local.Config{Dir: dir, Nodes: 3})
+	wantKept := c.makeHistory(3)
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2)
+	wantKept()
 }
