@@ -6,7 +6,7 @@ Ids: c4. State: fixed.
 
 **Cause.** An answer that is older than its lease is asked for again as a check, and the counts of entries that it carried were dropped.
 
-**Fix.** The counts are taken from the old answer, since no later one has been read. As before, a transaction that was in doubt when it emptied a shard still counts as having locks there, so the loss of that shard aborts it.
+**Fix.** The counts are taken from the old answer, since no later one has been read.
 
 **Cost.** None.
 

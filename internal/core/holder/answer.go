@@ -50,11 +50,11 @@ func (h *Holder) confirmed(r *request, reply *wire.Reply) {
 		br.level = max(r.level, br.pendingLevel())
 	}
 	if r.op != wire.Op_CHECK {
-		br.setEntries(reply.Retained)
-		// A branch in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
-		if len(reply.Retained) == 0 && br.belief == held {
-			br.believe(none)
-		}
+		br.noteRetained(reply.Retained)
+	}
+	// A branch in doubt stays so though it is now empty: its caller undid work under those locks, and calls wait to hear if they lasted.
+	if br.emptied && br.belief == held {
+		br.believe(none)
 	}
 	if c != nil {
 		if c.op == wire.Op_UNLOCK && len(c.requests) == 0 {
@@ -62,6 +62,12 @@ func (h *Holder) confirmed(r *request, reply *wire.Reply) {
 		}
 		h.finishIfAnswered(c)
 	}
+}
+
+// noteRetained takes in what a rollback or an unlock has left.
+func (br *branch) noteRetained(retained []*wire.Retained) {
+	br.setEntries(retained)
+	br.emptied = len(retained) == 0
 }
 
 // pendingLevel returns the highest level that a call not yet answered can lock at.
@@ -86,8 +92,8 @@ func (h *Holder) vouched(r *request, reply *wire.Reply) bool {
 		// The answer is older than its lease, so it may no longer be true. Asking again is harmless,
 		// and for a first grant it is better than beginning in doubt, which could end in an abort.
 		if r.op == wire.Op_ROLLBACK || r.op == wire.Op_UNLOCK {
-			br.setEntries(reply.Retained) // however old the answer is, no later one has been read
-			r.op = wire.Op_CHECK          // it is done, and a second answer would come after those of later calls
+			br.noteRetained(reply.Retained) // however old the answer is, no later one has been read
+			r.op = wire.Op_CHECK            // it is done, and a second answer would come after those of later calls
 		}
 		h.askAgain(r)
 		return false
@@ -285,6 +291,7 @@ func (br *branch) believeIn(a *answer) {
 	if a.locked > br.locked {
 		br.txn.locked, br.locked = br.txn.locked+a.locked-br.locked, a.locked
 	}
+	br.emptied = false
 	if br.belief == none {
 		br.setBelief(held)
 	}

@@ -69,7 +69,11 @@ func (h *Holder) resumeTrust(s *shard) {
 // endDoubt follows the owner's word that it has kept the locks of br.
 func (h *Holder) endDoubt(br *branch) {
 	t := br.txn
-	br.believe(held)
+	if br.emptied {
+		br.believe(none)
+	} else {
+		br.believe(held)
+	}
 	if t.releasing {
 		h.release(br)
 		return
