@@ -6,7 +6,7 @@ Ids: c1, s4. State: fixed.
 
 **Cause.** A renewal stood in the same queue as every other request, and nothing bounded that queue. Credit holds back only new work. Withdrawals and a holder's further calls never waited, and each took along all that its branch had waiting for credit.
 
-**Fix.** A window under the credit bounds all that an owner has yet to read on a link, by count and by bytes of keys. What does not fit waits in the client in order, so no rule about order changes, and only renewals pass it. A request that must leave now takes along only the earlier requests of its branch.
+**Fix.** A window under the credit bounds all that an owner has yet to read on a link, by count and by bytes of keys. What does not fit waits in the client, where each transaction's requests keep their order, and renewals pass it. A request that must leave now takes along only the earlier requests of its branch.
 
 **Cost.** A link carries at most its credit and 1,024 requests more in each round trip, where a request counts once more for each 128 bytes of keys and for each release or check that shares its frame. That caps a distant client's bursts. A request that waits is copied once. The protocol is unchanged.
 

@@ -42,6 +42,7 @@ type credit struct {
 
 	probesLeft int // how many more PROBED replies the owner has been told that it may send
 	probesRead uint64
+	probeLimit uint64 // the highest ProbeCredit that has left
 }
 
 // Probes have credit in the other direction. In a tangle each one that a client passes on comes back as many, from owners that

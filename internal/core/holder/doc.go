@@ -12,7 +12,7 @@
 //
 //	links and routes     link.go, dial.go, shard.go, directory.go
 //	leases               renewal.go, doubt.go
-//	flow control         credit.go, backlog.go, overload.go, window.go
+//	flow control         credit.go, backlog.go, overload.go, window.go, waiting.go
 //	long waits           progress.go, root.go, yield.go
 //	deadlocks            probe.go, weight.go
 //	several shards       span.go, sharded.go, recount.go
@@ -30,7 +30,7 @@
 //     has said that it kept the locks. If it has not, or the client's own lease ends first, the transaction is aborted.
 //  6. New work waits in the client, where it holds up nobody, until its shard is there and the link has credit.
 //  7. No step takes time in proportion to a call's keys. Packing them is left to the caller's goroutine, and failing many calls to [Holder.Work].
-//  8. A renewal never waits behind more than a window of requests. All else keeps its order, and waits in the client.
+//  8. A renewal never waits behind more than a window of requests. All else waits in the client, each transaction's in order.
 //
 // # An example
 //

@@ -111,6 +111,7 @@ func (h *Holder) write(l *Link, r *wire.Request) {
 		l.credit.spend(r)
 	}
 	l.window.fill(r)
+	l.credit.probeLimit = max(l.credit.probeLimit, r.ProbeCredit)
 	r.ShortLease, l.short = l.short, false
 	switch r.Op {
 	case wire.Op_HELLO, wire.Op_RENEW, wire.Op_LOOKUP, wire.Op_RELEASE, wire.Op_CHECK:

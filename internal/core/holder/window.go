@@ -8,15 +8,15 @@ import (
 )
 
 // Credit decides which calls may begin, and much is exempt from it: withdrawals, releases, probes, a holder's further calls.
-// The window bounds all that an owner has yet to read. What does not fit waits in the client, in order, and only renewals pass it.
+// The window bounds all that an owner has yet to read. What does not fit waits in the client, and renewals pass it.
 // So a renewal never waits behind more than a window, whatever the client's transactions do. To every other rule,
-// a request that waits here has been sent.
+// a request that waits here has been sent: each transaction's requests keep their order.
 type window struct {
 	unread []unread   // oldest first
 	used   int        // the sum of their sizes
 	asked  clock.Time // when the last renewal left
 
-	waiting  []waiter
+	waiting  waitingRoom
 	spending int // how many of those will spend credit
 
 	searches      int // the probes among all these, other than confirmations
@@ -27,12 +27,6 @@ type unread struct {
 	sent   clock.Time
 	size   int
 	search bool
-}
-
-// A waiter is an encoded request, or else the end of what was sent again to a shard.
-type waiter struct {
-	request []byte
-	resent  *shard
 }
 
 const (
@@ -53,12 +47,13 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 	if isSearch(r) {
 		w.searches++
 	}
-	if len(w.waiting) == 0 && !l.windowIsFull() {
+	if w.waiting.empty() && !l.windowIsFull() {
 		h.write(l, r)
 		return
 	}
 	encoded, _ := r.MarshalVT() // it never fails
-	w.waiting, r.Keys = append(w.waiting, waiter{request: encoded}), nil
+	w.waiting.push(waiter{txn: r.Txn, request: encoded})
+	r.Keys = nil
 	if r.SpendsCredit() {
 		w.spending++
 	}
@@ -67,7 +62,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 
 // sendAhead is for a RENEW on which the lease depends.
 func (h *Holder) sendAhead(l *Link, r *wire.Request) {
-	if len(l.window.waiting) == 0 {
+	if l.window.waiting.empty() {
 		l.credit.giveProbeCredit(r)
 	}
 	h.write(l, r)
@@ -76,15 +71,16 @@ func (h *Holder) sendAhead(l *Link, r *wire.Request) {
 
 // askForRoom makes sure that a reply will come. Calls that wait get none, and a few large ones fill the window.
 func (h *Holder) askForRoom(l *Link) {
-	if len(l.window.waiting) > 0 && l.window.asked <= l.echo {
+	if !l.window.waiting.empty() && l.window.asked <= l.echo {
 		h.sendAhead(l, h.newRequest(wire.Op_RENEW))
 	}
 }
 
 // markResent follows the requests that have gone again to s. The answer to this one shows that the owner has read them all.
 func (h *Holder) markResent(s *shard) {
-	if w := &s.link.window; len(w.waiting) > 0 {
-		s.resent, w.waiting = math.MaxInt64, append(w.waiting, waiter{resent: s})
+	if w := &s.link.window; !w.waiting.empty() {
+		s.resent = math.MaxInt64
+		w.waiting.push(waiter{resent: s})
 		return
 	}
 	h.sendAhead(s.link, h.newRequest(wire.Op_RENEW))
@@ -121,14 +117,16 @@ func (w *window) empty(echo clock.Time) {
 func (h *Holder) slideWindow(l *Link) {
 	w := &l.window
 	w.empty(l.echo)
-	for len(w.waiting) > 0 && !l.windowIsFull() {
-		next := w.waiting[0]
-		w.waiting[0], w.waiting = waiter{}, w.waiting[1:]
+	for !w.waiting.empty() && !l.windowIsFull() {
+		next := w.waiting.pop()
 		if s := next.resent; s == nil {
 			r := h.newRequest(0)
 			_ = r.UnmarshalVTUnsafe(next.request) // send has encoded it
 			if r.SpendsCredit() {
 				w.spending--
+			}
+			if r.ProbeCredit < l.credit.probeLimit {
+				r.ProbeCredit = 0 // a later grant has passed this one, which would take it back
 			}
 			h.write(l, r)
 		} else if s.bound && s.link == l {

@@ -139,7 +139,7 @@ func (h *Holder) unanswered(c *Call) bool {
 func (h *Holder) dueSince(r *request) clock.Time {
 	s, since := r.branch.shard, max(r.since, h.woke)
 	// The requests of one step are stamped a little later than it began.
-	if l := s.link; s.bound && (l.echo < r.since.Add(TickEvery) || len(l.window.waiting) > 0) {
+	if l := s.link; s.bound && (l.echo < r.since.Add(TickEvery) || !l.window.waiting.empty()) {
 		return max(since, l.advanced)
 	}
 	return since

@@ -364,3 +364,55 @@ func TestADeadlockOfWideCallsCostsNoLease(t *testing.T) {
 	deadlockWideCalls(t, 50, 1, 64, 25*time.Microsecond)
 	deadlockWideCalls(t, 50, 2, 256, 5*time.Microsecond)
 }
+
+// deadlockBeside has x deadlock with a transaction of another client, across the two nodes, just after the wide transaction
+// has made calls that take one of those nodes four seconds. It returns how long it takes until the survivor is granted.
+func (s *burst) deadlockBeside(x *txn) time.Duration {
+	y, stood := s.begin(s.Clients[1]), Forever
+	x.lock(1000, keyspace.Exclusive, -1, func(error) {})
+	y.lock(1001, keyspace.Exclusive, -1, func(error) {})
+	s.run(100 * time.Millisecond)
+	var closed time.Duration
+	ends := func(t *txn) func(error) {
+		return func(err error) {
+			if t.release(); err == nil {
+				stood = s.Now - closed
+			}
+		}
+	}
+	x.lock(1001, keyspace.Exclusive, -1, ends(x))
+	s.run(100 * time.Millisecond)
+	s.slowDown()
+	for key := range 20_000 {
+		s.wide.lock(1000, keyspace.Exclusive, key, func(error) {})
+	}
+	s.run(10 * time.Millisecond)
+	closed = s.Now
+	y.lock(1000, keyspace.Exclusive, -1, ends(y))
+	s.run(10 * time.Second)
+	return stood
+}
+
+// The cycle's probes, and its victim's release, go over the link that the calls fill.
+func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirClientsOtherTransactions(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for _, priority := range []int64{-1, 1} { // either may be the victim
+		s := newBurst()
+		defer s.Close()
+		x := s.begin(s.client)
+		x.Priority = priority
+		if stood := s.deadlockBeside(x); stood > wire.CycleBound {
+			t.Errorf("with priority %d, the cycle stood for %v", priority, stood)
+		}
+	}
+}
+
+func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newBurst()
+	defer s.Close()
+	if stood := s.deadlockBeside(s.wide); stood > wire.CycleBound {
+		t.Errorf("the cycle stood for %v", stood)
+	}
+}

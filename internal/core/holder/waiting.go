@@ -1,0 +1,62 @@
+package holder
+
+// A waitingRoom holds the requests that do not fit a link's window. In a single line, one transaction's thousands of calls
+// would hold up another's probes and release for seconds, and with them every cycle that it is on.
+// So what a transaction has beyond its first few waits in a second line, and the two take turns.
+type waitingRoom struct {
+	few, bulk []waiter // each oldest first
+	bulksTurn bool
+	arrivals  uint64
+	byTxn     map[uint64]waiters // requests of no transaction count as those of one
+}
+
+// A waiter is an encoded request, or else the end of what was sent again to a shard.
+type waiter struct {
+	arrival uint64
+	txn     uint64
+	request []byte
+	resent  *shard
+}
+
+// waiters counts a transaction's requests in each line.
+type waiters struct{ few, bulk int }
+
+// fewWaiters covers a statement of a short transaction.
+const fewWaiters = 16
+
+func (q *waitingRoom) empty() bool { return len(q.few)+len(q.bulk) == 0 }
+
+func (q *waitingRoom) push(w waiter) {
+	if q.byTxn == nil {
+		q.byTxn = map[uint64]waiters{}
+	}
+	q.arrivals++
+	w.arrival = q.arrivals
+	n := q.byTxn[w.txn]
+	if w.resent == nil && n.bulk == 0 && n.few < fewWaiters {
+		q.few, n.few = append(q.few, w), n.few+1
+	} else {
+		q.bulk, n.bulk = append(q.bulk, w), n.bulk+1
+	}
+	q.byTxn[w.txn] = n
+}
+
+// pop lets nothing in bulk pass an older waiter. That keeps each transaction's order, and the end of a resending behind all of it.
+func (q *waitingRoom) pop() (w waiter) {
+	fromBulk := len(q.few) == 0 || len(q.bulk) > 0 && q.bulksTurn && q.bulk[0].arrival < q.few[0].arrival
+	if q.bulksTurn = !fromBulk; fromBulk {
+		w, q.bulk[0], q.bulk = q.bulk[0], waiter{}, q.bulk[1:]
+	} else {
+		w, q.few[0], q.few = q.few[0], waiter{}, q.few[1:]
+	}
+	n := q.byTxn[w.txn]
+	if fromBulk {
+		n.bulk--
+	} else {
+		n.few--
+	}
+	if q.byTxn[w.txn] = n; n == (waiters{}) {
+		delete(q.byTxn, w.txn)
+	}
+	return w
+}
