@@ -10,4 +10,4 @@ Ids: s2. State: fixed.
 
 **Cost.** None that matters.
 
-**Test.** `TestAnOldTransactionKeepsNoLaterOnesInMemory` in `client_test.go`.
+**Test.** `TestAnOldTransactionKeepsNoLaterOnesInMemory` in `lab/sim/world/garbage_test.go`. It runs in simulated time, since with real sockets the count varied by hundreds from one look to the next.
