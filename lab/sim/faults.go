@@ -179,21 +179,21 @@ func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
 	return faults > 0
 }
 
-// excused reports whether faults among the given hosts could rightly have cost t a call.
+// excused reports whether faults among the given hosts could rightly have cost t what it began at since.
 // At the default lease or a longer one, a fault that is over within a second cannot, nor can a planned move.
-func (r *run) excused(t *txn, among world.Hosts) bool {
-	return r.outlasted(t, among, min(t.client.Lease, holder.DefaultLease))
+func (r *run) excused(t *txn, since time.Duration, among world.Hosts) bool {
+	return r.outlasted(since, among, min(t.client.Lease, holder.DefaultLease))
 }
 
 // mayBeAborted reports whether faults could rightly have cost t its locks. Its lease rides out those that touch
 // only its client, however long that lease is. The others can cost an owner its shard.
 func (r *run) mayBeAborted(t *txn) bool {
-	return r.outlasted(t, t.hosts, t.client.Lease) || r.excused(t, t.hosts&^t.client.Host)
+	return r.outlasted(t.began, t.hosts, t.client.Lease) || r.excused(t, t.began, t.hosts&^t.client.Host)
 }
 
 // outlasted reports whether faults among the given hosts left less than half a second of a lease.
 // Several add up, each with its aftermath.
-func (r *run) outlasted(t *txn, among world.Hosts, lease time.Duration) bool {
-	faults, total := r.disturbance(t.began-max(lease, holder.DefaultLease), among)
+func (r *run) outlasted(since time.Duration, among world.Hosts, lease time.Duration) bool {
+	faults, total := r.disturbance(since-max(lease, holder.DefaultLease), among)
 	return faults > 0 && total+time.Duration(faults-1)*aftermath > lease-500*time.Millisecond
 }
