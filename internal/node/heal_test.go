@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node"
 	"rowlock/internal/node/api"
@@ -228,12 +230,58 @@ func TestEpochsRiseAboveThoseOfANodeThatTurnsUpLate(t *testing.T) {
 }
 
 func TestSettingsComeBackWithANodeThatTurnsUpLate(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
+	for name, restarts := range map[string]bool{"from a pause": false, "with its folder": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, old, _ := startWithoutTheNodeThatKnowsBetter(t, restarts)
+			c.hold(old, 0)
+			c.awaitBudget("7", 70)
+		})
+	}
+}
+
+func (c cluster) awaitBudget(table string, budget int) {
+	c.Helper()
+	c.eventually("the setting is back", func() bool {
+		tables, _ := c.admin.Tables(c.Context(), c.addr(0))
+		return tables[table].Budget == budget
+	})
+}
+
+// The node is away for two raft groups. Table 1 is changed on its side only, table 2 is cleared there, and the others are set on both sides.
+func TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
-	c, old, _ := startWithoutTheNodeThatKnowsBetter(t, false)
-	c.hold(old, 0)
-	c.status()
-	c.wantBudget(0, "7", 70)
+	c := start(t, local.Config{Nodes: 2, Shards: 1})
+	for table := range 5 {
+		c.setBudget(itoa(1+table), 10)
+	}
+	goBack := c.copyDisk(0)
+	for table, budget := range []int{70, 0, 70, 70, 70} {
+		c.setBudget(itoa(1+table), budget)
+	}
+	c.setBudget("9", 12345)
+	c.eventually("n1 has saved the settings", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(c.Nodes()[1].Dir, "node.json"))
+		return regexp.MustCompile(`"budget": ?12345`).Match(saved)
+	})
+	c.kill(0, 1)
+	goBack()
+	c.start(0)
+	c.hold(c.dialVia(0), 0)
+	c.setBudget("3", 80)
+	c.setBudget("4", 0)
+	c.setBudget("5", 10) // as it already is
+	c.kill(0)
+	c.start(0)
+	c.hold(c.dialVia(0), 1)
+
+	c.start(1)
+	c.awaitBudget("9", 12345)
+	for table, budget := range []int{70, keyspace.DefaultBudget, 80, keyspace.DefaultBudget, 10} {
+		c.wantBudget(0, itoa(1+table), budget)
+	}
 }
 
 // Two of three disks take no more writes, and then the third is lost.

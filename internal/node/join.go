@@ -166,6 +166,8 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	n.tasks.Go(func() { n.lease.Run(in) })
 	n.tasks.Go(func() { n.grantLeases(in) })
 	n.tasks.Go(func() { n.saveCheckpoints(in) })
+	unfinished := make(chan []record.Checkpoint, 1)
+	n.tasks.Go(func() { unfinished <- n.bringBackSettings(in, n.earlier) })
 	agent.Run()
 	why := in.Wait()
 	if n.stopping.Load() || ctx.Err() != nil {
@@ -176,6 +178,7 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	m, _ := in.View.Map()
 	n.floor.Store(max(n.floor.Load(), m.HighestEpoch()))
 	n.epochs.sawInForce(m.Checkpoint(cluster))
+	n.earlier = append(<-unfinished, m.Checkpoint(cluster))
 	n.log.Error("dropped every shard: joining again as a new incarnation", "why", why)
 	return nil
 }

@@ -70,6 +70,7 @@ type node struct {
 	stopping atomic.Bool
 	floor    atomic.Uint64 // record.Member.Floor
 	epochs   epochMemory
+	earlier  []record.Checkpoint // what it had before it joined, until bringBackSettings has seen to them
 	moves    shards.MoveStats
 }
 
@@ -132,6 +133,7 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
 	n.epochs.sawOnDisk(disk.Checkpoint)
+	n.earlier = append(n.earlier, disk.Checkpoint)
 	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))

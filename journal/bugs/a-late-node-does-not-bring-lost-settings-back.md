@@ -1,13 +1,22 @@
-# A node that turns up late does not bring back the settings that old folders have lost
+# A node that turns up late did not bring back the settings that old folders had lost
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **How it showed.** The only coordinator starts from an old folder while the one node that knows better is paused. When that node returns, epochs are raised above its own, but it takes the cluster's old settings and drops its newer ones.
 
 **Cause.** The new raft group has a higher generation, so its checkpoint counts as the later one.
 
-**Fix.** Not tried. No coordinator can avoid starting without a node that is out of reach, since a power loss looks the same. To merge afterwards, a group would have to record the generation and revision that it started from, and each table the revision of its last change. A late node could then offer the settings that are newer than that start, for the tables that nobody has set since.
+**Fix.** No coordinator can avoid starting without a node that is out of reach, since a power loss looks the same. So the two histories are merged afterwards.
+A checkpoint names the last 32 raft groups that it descends from, with the revision at which it left each. It also names the group and revision in which each table was last set or cleared.
+A node that joins compares what it had before with the cluster's map. It writes back each setting that the cluster's history never saw, provided that its own history includes the cluster's present setting of that table.
+So a folder that is merely old brings nothing back, several late nodes agree in any order, and a table that was set on both sides keeps what the live cluster has.
+To set a table to the value that it has is now a write too, so that it counts as such. The same holds across `rowlock recover`.
 
-**Cost.** None.
+Until that node is back, the cluster serves with the older settings. The node keeps its earlier checkpoint only in memory, so if it is killed in the moment between joining and writing, another late node must do it.
+A raft group that 0.1.0 starts has no ancestors, and nothing is brought back across it.
 
-**Test.** `TestSettingsComeBackWithANodeThatTurnsUpLate` in `internal/node/heal_test.go`.
+**Cost.** A checkpoint has some 12 more bytes for each table, also for one that has been cleared. Checkpoints and tables' records in etcd have new fields, which 0.1.0 ignores.
+A change that failed with an unknown outcome may take effect late in this way.
+
+**Test.** `TestSettingsComeBackWithANodeThatTurnsUpLate` and `TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile` in `internal/node/heal_test.go`,
+and `TestOnlySettingsFromBeyondAForkAreLost` in `internal/cluster/record/history_test.go`.

@@ -98,6 +98,7 @@ func (p Plan) First() record.Checkpoint {
 	if c.Cluster.Generation > 0 {
 		c.Cluster.Expect = 0 // some of the nodes that founded the cluster may be gone by now
 	}
+	c.Cluster.Ancestors, c.Changes = c.Bequeath()
 	c.Cluster.Group, c.Cluster.Generation, c.Cluster.Floor, c.Revision = p.Group, p.Generation, p.Floor, 0
 	return c
 }

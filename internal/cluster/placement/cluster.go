@@ -29,8 +29,13 @@ const batchesInWrite = 10
 // NewFounding writes nothing yet.
 func NewFounding(c record.Checkpoint) *Founding {
 	var writes, batches []clientv3.Op
-	for table, settings := range c.Tables {
-		writes = append(writes, put(tablePrefix+table, settings))
+	for table := range c.Tables {
+		writes = append(writes, inherit(c, table))
+	}
+	for table := range c.Changes {
+		if _, set := c.Tables[table]; !set {
+			writes = append(writes, inherit(c, table)) // it has been cleared
+		}
 	}
 	for batch := range slices.Chunk(writes, batchSize) {
 		batches = append(batches, clientv3.OpTxn(nil, batch, nil))
@@ -112,13 +117,47 @@ func ChangeTable(ctx context.Context, s *store.Store, table string, change func(
 				return err
 			}
 		}
-		before := settings
-		if err := change(&settings); err != nil || settings == before {
+		if err := change(&settings); err != nil {
 			return err
 		}
+		// It is written even if it is the same, or BringBack could replace what has just been confirmed.
 		resp, err = s.Txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, settings), clientv3.OpPut(versionKey, "")})
 		if err != nil || resp.Succeeded {
 			return err
 		}
 	}
+}
+
+// A tableRecord is a table's record in etcd. ChangeTable writes only the settings: those were made by that very write.
+type tableRecord struct {
+	record.Settings
+	Made record.Point `json:"made"` // zero if that is no longer known
+}
+
+func inherit(c record.Checkpoint, table string) clientv3.Op {
+	return put(tablePrefix+table, tableRecord{c.Tables[table], c.Changes[table]})
+}
+
+// BringBack writes some of the settings that earlier has and the cluster has lost, and returns their tables.
+// It must be called again while it reports that there may be more.
+func (in *Incarnation) BringBack(ctx context.Context, earlier record.Checkpoint) (tables []string, more bool, err error) {
+	m, _ := in.View.Map()
+	tables = earlier.LostBy(m.Checkpoint(in.Cluster()))
+	if len(tables) == 0 {
+		return nil, false, nil
+	}
+	tables = tables[:min(len(tables), batchSize)]
+	var when []clientv3.Cmp
+	writes := []clientv3.Op{clientv3.OpPut(versionKey, "")}
+	for _, table := range tables {
+		when, writes = append(when, notWrittenAfter(tablePrefix+table, m.Version)), append(writes, inherit(earlier, table))
+	}
+	resp, err := in.cfg.Store.Txn(ctx, when, writes)
+	if err != nil {
+		return nil, true, err
+	} else if !resp.Succeeded {
+		tables = nil
+	}
+	_, err = in.View.Refresh(ctx)
+	return tables, true, err
 }

@@ -6,7 +6,7 @@
 //	/rowlock/members/ID       record.Member, for as long as that incarnation lasts
 //	/rowlock/census           written with every change to the members
 //	/rowlock/map/shards/N     record.Shard
-//	/rowlock/map/tables/T     record.Settings
+//	/rowlock/map/tables/T     record.Settings, and where they were made if that was in another raft group
 //	/rowlock/map/coordinators record.Coordinators
 //	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
 //	/rowlock/map/placed       with an external etcd: written once those, and every shard, have a record

@@ -23,6 +23,7 @@ type Map struct {
 	Version      int64 // the revision of the last change
 	Shards       []record.Shard
 	Tables       record.Tables
+	Changes      record.Changes
 	Coordinators record.Coordinators
 	Moved        record.Moved
 	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
@@ -52,7 +53,7 @@ func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
 	// The margin counts only once it has been used, or a group that kept failing to start would use up all epochs.
 	before := c.Floor - min(c.Floor, record.EpochMargin)
 	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Moved: m.Moved,
-		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables}
+		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables, Changes: m.Changes}
 }
 
 // Owned lists the shards of the incarnation with the given ID.
@@ -190,7 +191,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old, m := v.current, *v.current
-	cloned, tables := false, record.Tables{}
+	cloned, tables := false, map[string]tableRecord{}
 	for _, kv := range kvs {
 		if kv.ModRevision <= old.Version {
 			continue // the watch and a refresh can both bring a change
@@ -204,7 +205,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 				m.Shards[i], err = decode(kv, record.Shard{Revision: kv.ModRevision}, record.Shard.Check)
 			}
 		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
-			tables[table], err = decode(kv, record.Settings{}, nil)
+			tables[table], err = decode(kv, tableRecord{Made: record.Point{Group: v.store.Group(), Revision: kv.ModRevision}}, nil)
 		} else if key == coordinatorsKey {
 			m.Coordinators, err = decode(kv, record.Coordinators{}, nil)
 		} else if key == movedKey {
@@ -226,9 +227,14 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 		return deleted(key)
 	}
 	if len(tables) > 0 {
-		m.Tables = record.Tables{}
+		m.Tables, m.Changes = record.Tables{}, record.Changes{}
 		maps.Copy(m.Tables, old.Tables)
-		maps.Copy(m.Tables, tables)
+		maps.Copy(m.Changes, old.Changes)
+		for table, r := range tables {
+			if m.Tables[table] = r.Settings; r.Made.Group != "" {
+				m.Changes[table] = r.Made
+			}
+		}
 		maps.DeleteFunc(m.Tables, func(_ string, s record.Settings) bool { return s == record.Settings{} })
 	}
 	v.current = &m

@@ -18,6 +18,7 @@ type Checkpoint struct {
 	Moved        Moved        `json:"moved,omitzero"`
 	Epoch        uint64       `json:"epoch"` // the highest of any shard
 	Tables       Tables       `json:"tables,omitempty"`
+	Changes      Changes      `json:"changes,omitempty"`
 }
 
 // After reports whether c is from later in its cluster's history than other.
@@ -35,6 +36,7 @@ func (c Checkpoint) Recovered(coordinators []Node, epochs uint64, fence int64) (
 	b, err := Backup{Shards: old.Shards, Epoch: max(c.Epoch, old.Floor), Tables: c.Tables}.Skip(epochs, fence)
 	next := b.First(old.Name(), coordinators)
 	next.Cluster.Former = append(slices.Clone(old.Former), old.ID)
+	next.Cluster.Ancestors, next.Changes = c.Bequeath()
 	next.Coordinators.Version = c.Coordinators.Version + 1
 	return next, err
 }

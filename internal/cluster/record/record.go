@@ -32,6 +32,8 @@ type Cluster struct {
 	Generation uint64 `json:"generation"` // counts them; 0 before the first
 	Expect     int    `json:"expect"`     // no shard is placed before this many nodes have joined
 	Floor      uint64 `json:"floor"`      // every epoch is higher; 0 only if nothing came before this group
+
+	Ancestors []Point `json:"ancestors,omitempty"` // where its history left each earlier group, the earliest first
 }
 
 // Check says why no node could have written c, if that is so.

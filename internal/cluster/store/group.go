@@ -20,6 +20,9 @@ var errForeign = errors.New("the etcd that answers does not hold this cluster")
 // Such an etcd is not written to, and its answers are not believed.
 func (s *Store) In(group string) *Store { return &Store{pool: s.pool, group: group} }
 
+// Group returns what In was given.
+func (s *Store) Group() string { return s.group }
+
 // Distrust makes etcd count as silent for this Store from now on, because somebody else has changed or deleted a record in it.
 // A Store that In returns later is not affected.
 func (s *Store) Distrust(why error) { s.damage.CompareAndSwap(nil, &why) }
