@@ -6,8 +6,8 @@ Ids: o11. State: fixed.
 
 **Cause.** The client acted on an owner's word that someone waits, however old that was.
 
-**Fix.** That word starts a yield only if it echoes a request that was sent after a waiting call began. A transaction that becomes stuck reports so, which brings such a word at once. A waiter that leaves while the word is under way still costs a yield; nobody can know of that in time.
+**Fix.** That word starts a yield only if it echoes a request that was sent after a stuck call began. At first any waiting call would do, so an earlier one in a moving queue brought the bug back. A transaction that becomes stuck reports so, which brings such a word at once. A waiter that leaves while the word is under way still costs a yield; nobody can know of that in time.
 
 **Cost.** A yield can come a round, 0.25 s, later if the owner has heard nothing since the call began.
 
-**Test.** `TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan` in `lab/sim/world/yield_test.go`.
+**Test.** `TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan` and `TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft` in `lab/sim/world/yield_test.go`.

@@ -77,20 +77,16 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	if t.err != nil || t.isLarge() {
 		return
 	}
-	// Word that may be older than the calls can be of a waiter that left before they began. The owner repeats it while it is true.
-	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.couldYield() && c.began <= clock.Time(reply.Echo) }) {
+	// Word that may be older than the stuck calls can be of a waiter that left before they began. The owner repeats it while it is true.
+	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.began <= clock.Time(reply.Echo) && h.givesWay(c, reply) }) {
 		return
 	}
 	mayYield, yields := t.mayYield(), t.yields
 	for _, c := range slices.Clone(t.calls) {
-		if c.txn != t || !c.couldYield() { // an earlier one's end may have ended it
+		if c.txn != t || !h.givesWay(c, reply) { // an earlier one's end may have ended it
 			continue
 		}
-		silent := h.unanswered(c)
-		if shard, _ := c.awaitedAt(); silent && shard == reply.Shard {
-			continue // that shard has just spoken, and the lock that is wanted may be the late grant of this very call
-		}
-		starts := mayYield && c.yield == nil && (silent || c.obstacle != nil)
+		silent, starts := h.unanswered(c), mayYield && c.yield == nil
 		if starts {
 			t.yields = yields + 1
 			h.startYield(c, reply)
@@ -102,6 +98,19 @@ func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 			h.Withdraw(c, h.now)
 		}
 	}
+}
+
+// givesWay reports whether c is stuck, or is yielding already, as far as this word of a waiter goes.
+func (h *Holder) givesWay(c *Call, wanted *wire.Reply) bool {
+	if !c.couldYield() {
+		return false
+	}
+	if h.unanswered(c) {
+		// Otherwise that shard has just spoken, and the lock that is wanted may be the late grant of this very call.
+		shard, _ := c.awaitedAt()
+		return shard != wanted.Shard
+	}
+	return c.obstacle != nil || c.yield != nil
 }
 
 // couldYield reports whether c still waits for locks, at an owner or in a backlog, and is failing for no other reason.

@@ -449,3 +449,29 @@ func TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan(t *testing.T) {
 	x.lock(tables[1], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
 	d.run(time.Second)
 }
+
+// As above, but an earlier call of the holder is out all the while, in a queue that is not stuck.
+func TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables, idle, waiter, x := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[1], 1)
+	d.take(x, tables[1], 2)
+	d.take(x, tables[0], 1)
+	for i := range 20 {
+		ahead := d.begin(d.Clients[2])
+		ahead.lock(tables[2], keyspace.Exclusive, 1+i, func(error) {
+			ahead.lock(tables[2], keyspace.Exclusive, 0, func(error) { d.After(30*time.Millisecond, ahead.release) })
+		})
+	}
+	d.run(5 * time.Millisecond)
+	x.lock(tables[2], keyspace.Exclusive, 0, ignore)
+	d.run(5 * time.Millisecond)
+	d.Deafen(d.etcd.shards[tables[0]].owner.node.Host, x.client.Host, 310*time.Millisecond)
+	waiter.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	d.run(160 * time.Millisecond)
+	waiter.release()
+	d.run(10 * time.Millisecond)
+	x.lock(tables[1], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
+	d.run(time.Second)
+}
