@@ -6,8 +6,10 @@ Ids: none (found by reading). State: fixed.
 
 **Cause.** A fence has 43 bits for its count within the epoch. The owner panicked when they were used up, and nothing began a new epoch before then.
 
-**Fix.** Once a second the agent asks for the shards that have used half. If the coordinators answer, it moves each to this same node, which keeps its locks under the next epoch. If that is still not done at seven eighths, the shard stops taking requests, as in a heavy move: its holders keep their locks, calls fail as unavailable, and no fence is repeated.
+**Fix.** Once a second the agent asks for the shards that have used half. It writes the next epoch of each to etcd, with the same owner, and goes on serving meanwhile. Once the map shows that epoch, the shard stops, gets its lease, and opens again with its locks. If that is still not done at seven eighths, the shard stops taking requests, as in a heavy move: its holders keep their locks, calls fail as unavailable, and no fence is repeated.
 
-**Cost.** The shard's calls wait for one write to etcd, once in 2^42 fences. A shard that is at the very last epoch stops serving at seven eighths.
+The first version of this fix froze the shard before it wrote, as a move does. An etcd that was full, and so answered reads and refused writes, then kept the shard down and aborted all its holders.
 
-**Test.** `TestAShardBeginsANewEpochBeforeItsFencesRunOutAndAbortsNobody` in `internal/node/epochs_test.go`, and `TestAShardWhoseNextEpochIsLateStopsBeforeItsFencesRunOut` in `internal/core/owner/move_test.go`.
+**Cost.** The shard's calls wait for one round trip to the coordinators, once in 2^42 fences. If its owner loses etcd in the very instant after the write, while the coordinators see that, the node's lease lapses until it has heard. A shard that is at the very last epoch stops serving at seven eighths.
+
+**Test.** `TestAShardBeginsANewEpochBeforeItsFencesRunOutAndAbortsNobody` and `TestAShardServesOnWhileEtcdCannotRecordItsNextEpoch` in `internal/node/epochs_test.go`, and `TestAShardWhoseNextEpochIsLateStopsBeforeItsFencesRunOut` in `internal/core/owner/move_test.go`.

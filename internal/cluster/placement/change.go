@@ -52,7 +52,7 @@ func Propose(shard int, old record.Shard, to record.Owner) Change {
 }
 
 // HandOver gives a frozen shard, locks and all, to a live owner that has its state. Only the
-// shard's owner may make this change, and it may name itself.
+// shard's owner may make this change, and it may name itself, in which case the shard need not be frozen yet.
 func HandOver(shard int, old record.Shard, to record.Owner) Change {
 	return replace(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true}, exists(memberPrefix+to.ID))
 }

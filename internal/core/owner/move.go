@@ -13,7 +13,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A shard can be as large as lock memory, so Freeze, Stage and Drop let other events in while they work (see Config.Concurrently).
+// A shard can be as large as lock memory, so Freeze, EndEpoch, Stage and Drop let other events in while they work (see Config.Concurrently).
 // Until one of them has returned, none of them, nor Open, may be called for the same shard. Two rules make that safe:
 //
 //  1. The lock table of a shard that is not being served does not change. Nobody in it is reaped or killed, and no holder turns long.
@@ -30,6 +30,33 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 // for the next owner must allow for the most that each client can have been promised meanwhile.
 func (o *Owner) FreezeVouching(number int, now clock.Time) (*wire.Snapshot, error) {
 	return o.freeze(number, true, now)
+}
+
+// EndEpoch is Freeze for a shard that stays here. It makes no snapshot, which could take longer than a lease.
+func (o *Owner) EndEpoch(number int, now clock.Time) {
+	o.begin(now)
+	s := o.shard(number)
+	if s == nil {
+		return
+	}
+	o.stopServing(s)
+	work := o.newSlicer()
+	o.finishEndings(s, work)
+	for _, rec := range s.records {
+		rec.awaitNextEpoch(work)
+	}
+}
+
+// awaitNextEpoch forgets who has asked for what. Clients say it all again under the next epoch, if it is still so.
+func (rec *record) awaitNextEpoch(work *slicer) {
+	for i := range rec.waiting {
+		rec.waiting[i].link = nil
+		work.did(1)
+	}
+	for i := range rec.watches {
+		rec.watches[i].total = 0
+	}
+	work.did(1 + len(rec.watches))
 }
 
 // StopVouching must come before another node can be given the shard, and while this node's lease still covers it.
@@ -84,14 +111,13 @@ func (o *Owner) finishEndings(s *shard, work *slicer) {
 }
 
 func (o *Owner) save(rec *record, work *slicer) *wire.Record {
-	work.did(1)
+	rec.awaitNextEpoch(work)
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)),
 	}
 	for i := range rec.waiting {
 		w := &rec.waiting[i]
-		w.link = nil // the client will ask again under the next epoch
 		if rec.locks.Travels(w.id) {
 			saved.Waiting = append(saved.Waiting, &wire.WaitingCall{Id: w.id, Table: uint64(w.table), AgeNs: int64(o.now.Sub(w.since))})
 		}

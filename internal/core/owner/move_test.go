@@ -101,12 +101,37 @@ func TestAShardWhoseNextEpochIsLateStopsBeforeItsFencesRunOut(t *testing.T) {
 		t.Fatalf("the client is told %v, and %v are worn", r, o.Worn())
 	}
 
-	if _, err := o.Freeze(0, at(0)); err != nil || o.Open(0, 2, true, at(0)) != nil {
+	o.EndEpoch(0, at(0))
+	if err := o.Open(0, 2, true, at(0)); err != nil {
 		t.Fatal("the next epoch did not begin", err)
 	}
 	next.Epoch = 2
 	o.Receive(l, next, at(0))
 	if r := in.last(); r.Fence <= 2<<wire.FenceCountBits || r.Locked != 2 || len(o.Worn()) > 0 {
 		t.Errorf("the call is answered with %v, and %v are worn", r, o.Worn())
+	}
+}
+
+// A client cannot say that its last retry has given up while the shard is frozen. Afterwards it names only the watches that are left.
+func TestAWatchFromTheLastEpochMakesNoIdleHolderABlocker(t *testing.T) {
+	o := serving(t, time.Hour)
+	o.config.IdleLimit = time.Second
+	idle, in := connect(o, 1, at(0))
+	watcher, _ := connect(o, 2, at(0))
+	o.Receive(idle, lockKey(1, 1), at(0))
+	obstacle := &wire.Obstacle{Wait: &wire.Wait{Holder: o.shards[0].records[0].id().Wire()}, ByPlace: true}
+	o.Receive(watcher, &wire.Request{Op: wire.Op_WATCH, Epoch: 1, Limit: 1, Total: 1, Obstacle: obstacle}, at(0))
+	if _, err := o.Freeze(0, at(0)); err != nil || o.Open(0, 2, true, at(0)) != nil {
+		t.Fatal("the next epoch did not begin", err)
+	}
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += wire.Tick {
+		for o.Tick(at(elapsed)); o.Busy(); {
+			o.Work(at(elapsed))
+		}
+	}
+	for _, r := range in.replies {
+		if r.Kind == wire.Kind_BLOCKING {
+			t.Fatal("it is told that it blocks someone")
+		}
 	}
 }

@@ -46,7 +46,7 @@ func (s *shard) nextFence() int64 {
 
 func (s *shard) fencesUsed() int64 { return (1<<wire.FenceCountBits - 1) & s.fence }
 
-// Worn lists the shards that have used half of their epoch's fences. Each should be frozen, and opened with its locks under the next epoch.
+// Worn lists the shards that have used half of their epoch's fences. Each should be opened with its locks under the next epoch, after EndEpoch.
 func (o *Owner) Worn() (numbers []int) {
 	for _, s := range o.shards {
 		if s != nil && s.vouched && s.fencesUsed() >= o.config.EpochFences/2 {

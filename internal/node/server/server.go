@@ -184,6 +184,11 @@ func (s *Server) Worn() (shards []int) {
 	return shards
 }
 
+// EndEpoch is owner.Owner.EndEpoch.
+func (s *Server) EndEpoch(shard int) {
+	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.EndEpoch(shard, now) })
+}
+
 // StopVouching is owner.Owner.StopVouching.
 func (s *Server) StopVouching(shard int) {
 	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.StopVouching(shard, now) })

@@ -204,6 +204,12 @@ func (a *Agent) open(shard int, s record.Shard) error {
 	if !inherit && slot.phase != absent {
 		a.drop(shard)
 	}
+	if slot.phase == serving { // rule 6
+		a.Log.Info("a shard has used half of its epoch's fences, and begins the next", "shard", shard, "epoch", s.Epoch)
+		a.Server.EndEpoch(shard)
+		a.Lease.Forget(shard)
+		slot.phase = frozen
+	}
 	if covered := a.awaitLease(shard, s, inherit); !covered {
 		return nil
 	}
@@ -248,7 +254,7 @@ type epochLimit struct {
 	highest uint64
 }
 
-// raiseLimit returns nil once the limit is at least epoch, which is in the agent's map. It asks the coordinators once in half a margin.
+// raiseLimit returns nil once the limit is at least epoch, which is in the agent's map or next. It asks the coordinators once in half a margin.
 func (a *Agent) raiseLimit(epoch uint64) error {
 	a.limit.mu.Lock()
 	defer a.limit.mu.Unlock()

@@ -10,7 +10,8 @@
 //  4. A shard that has been frozen is never served under the same epoch again, because its receiver may have the state.
 //  5. A heavy shard can take longer to move than its clients' leases. So its owner goes on renewing them until the receiver has
 //     answered, and the receiver counts them from when it opens the shard (owner.Owner.FreezeVouching).
-//  6. A shard that has used half of its epoch's fences is moved to this same node, which gives it a new epoch (epoch.go).
+//  6. A shard that has used half of its epoch's fences is handed over to this same node, with no snapshot, and stops only once
+//     the map has its next epoch (epoch.go).
 //
 // # A planned move, from A to B
 //
