@@ -47,6 +47,7 @@ func (r *run) findEdges() {
 				}
 				h.txn.involved = r.version + 1
 				h.txn.noteBlocks(w.ask, shard)
+				h.txn.inWay[h.table] |= h.all & w.need.all
 				soft := !h.firm().conflicts(w.need)
 				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
 					edges, fresh = append(edges, edge{w.ask, h.txn, shard, old[i].since, soft}), fresh || soft != old[i].soft

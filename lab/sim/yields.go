@@ -30,6 +30,7 @@ type conduct struct {
 	had     [maxTables]claim  // as of the last view
 	letGo   [maxTables]keySet // all that it has ever let go of, or been left with in a weaker mode
 	ranged  [maxTables]keySet // all that it has ever had in a range
+	inWay   [maxTables]keySet // all that it has ever held in a call's way
 	behind  []*txn            // the holders that it was told it was stuck behind at a key that they did not block
 	wasLong bool              // an owner has had a reason to think so
 
@@ -144,15 +145,22 @@ func (r *run) noteYieldRequest(t *txn, m *wire.Request) {
 }
 
 // keeps reports whether t has never let go of the lock that y was stuck behind: that key, or a range around it.
-// If y was stuck through another call, that can be any of its locks.
+// If y was stuck through another call, that can be any of its locks that has been in a call's way.
 func (t *txn) keeps(y *yield) bool {
 	if t.releasing || t.cause != nil || t.killed || t.victim != nil {
 		return false
 	}
 	table, key := wanted(y.Stuck)
-	inRange := t.ranged[table]&key.all != 0
-	keepsAll := t.rollbacks == 0 && !t.unlocks && t.letGo[table] == 0 // a provisional grant can be given back too
-	return keepsAll || y.direct && !inRange && t.letGo[table]&key.all == 0
+	lock := key.all
+	if !y.direct {
+		lock = t.inWay[table]
+	}
+	inRange := t.ranged[table]&lock != 0
+	if inRange {
+		lock |= t.ranged[table]
+	}
+	// Without a rollback or an unlock, it can only have given back a provisional grant.
+	return t.letGo[table]&lock == 0 && (y.direct && !inRange || t.rollbacks == 0 && !t.unlocks)
 }
 
 // hasFreed reports whether t, which lives on, has nothing left of that lock.
