@@ -91,7 +91,10 @@ func (h *Holder) relayProbe(t *Txn, p *wire.Probe) {
 	if r := t.request(p.Hop.GetCall()); p.Confirmation != nil && (r == nil || !r.waits()) {
 		return
 	}
-	h.sendProbe(t, t.tracker.Receive(self, p, h.now))
+	if p = t.tracker.Receive(self, p, h.now); p.GetConfirmation() != nil {
+		t.stopSwapping()
+	}
+	h.sendProbe(t, p)
 }
 
 // tellSpared follows a verdict on r that was refused, so that operators are not shown a victim that lived.

@@ -34,7 +34,7 @@ type span struct {
 	longWaits, deepWaits  int
 	gaveWay               int
 	swapped               bool  // a lead that needed a replacement has been granted
-	swapsOnCycle          bool  // and an owner has since insisted on a part
+	swapsOnCycle          bool  // and an owner has since insisted on a part, or a probe has found a cycle
 	exposed               bool  // see rule 5
 	failure               error // it will end with this, once its parts have been given back
 }
@@ -91,6 +91,14 @@ func (p *part) awaitsAdmission() bool {
 func (c *Call) keptWithLead(p *part) bool {
 	passTogether := c.replaces && c.swapped
 	return (passTogether && (!p.contended || c.swapsOnCycle) || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
+}
+
+// stopSwapping follows when a probe has found t on a cycle. Edges to the parts that it swaps are hard, so no owner insists on them,
+// and each swap changes the stamps by which that cycle must be confirmed.
+func (t *Txn) stopSwapping() {
+	for _, c := range t.calls {
+		c.swapsOnCycle = c.swapsOnCycle || c.swapped
+	}
 }
 
 func (h *Holder) chooseLead(c *Call) {

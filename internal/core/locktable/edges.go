@@ -135,7 +135,7 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 		}
 		if *seen != mark {
 			*seen = mark
-			edges = append(edges, Edge{Call: c.id, Blocker: blocker, Soft: soft, Stamp: c.shrunk + blocker.shed, Table: c.holding.table.id, Mode: c.mode, Keys: at})
+			edges = append(edges, Edge{Call: c.id, Blocker: blocker, Soft: soft, Stamp: c.shrunk + blocker.lapses, Table: c.holding.table.id, Mode: c.mode, Keys: at})
 		}
 	}
 	over := w.findHolders(e, func(held *holding, at keyspace.Range, soft bool) {
@@ -206,7 +206,7 @@ func (t *Txn) EdgeTo(blocker *Txn, id uint64) (Edge, bool) {
 		}
 		if h := blocker.find(c.holding.table.id); h != nil {
 			if at, soft, found := h.conflict(c.need); found && !soft {
-				return Edge{Call: c.id, Blocker: blocker, Stamp: c.shrunk + blocker.shed, Table: h.table.id, Mode: c.mode, Keys: at}, true
+				return Edge{Call: c.id, Blocker: blocker, Stamp: c.shrunk + blocker.lapses, Table: h.table.id, Mode: c.mode, Keys: at}, true
 			}
 		}
 	}

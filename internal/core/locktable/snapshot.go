@@ -88,7 +88,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 	var waiting []*call
 	for _, m := range s.txns {
 		t := m.value
-		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.shed}
+		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.lapses}
 		staged := len(t.calls) - int(t.waiting) // each would leave a spare
 		saved.Spares = uint8(min(int(t.spares)+staged, maxSpares))
 		for _, h := range t.holdings {
@@ -211,7 +211,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 			return nil, errSnapshot
 		}
 		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
-		t.shed = saved.Shed
+		t.shed, t.lapses = saved.Shed, saved.Shed
 		if !s.admit(stagedBytes*int64(saved.Spares), 0) {
 			return nil, errNoRoom
 		}

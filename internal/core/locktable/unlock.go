@@ -36,6 +36,10 @@ func (s *Shard) rollBack(h *holding, level uint32, effort int) int {
 	for h.unexamined = min(h.unexamined, len(h.claims)); h.unexamined > 0 && effort > 0; effort-- {
 		h.unexamined--
 		if c := h.claims[h.unexamined].value; c.level > level {
+			if h.table.waiters > 0 {
+				h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
+				effort -= c.len()
+			}
 			effort -= s.uncountAndLetGo(h, c)
 		} else {
 			h.topLevel = max(h.topLevel, c.level) // a rollback to an earlier level may have been left unfinished
@@ -102,10 +106,11 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 		for ; len(records) > 0 && records[0].claim == c; records = records[1:] {
 			gone = append(gone, records[0].key)
 		}
-		if len(gone) == c.len() {
+		lost := keysPiece(sorted(gone), c.mode)
+		if h.noteLapse(&lost); len(gone) == c.len() {
 			s.letGo(h, c)
 		} else {
-			s.thin(c, sorted(gone))
+			s.thin(c, lost.keys)
 		}
 	}
 	s.recountKeys(h, keys, before)

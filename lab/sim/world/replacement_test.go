@@ -3,11 +3,14 @@
 package world
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/lab/suite"
 )
 
@@ -107,5 +110,42 @@ func TestACycleThroughRequestsThatPassTheBudgetTogetherEndsInTime(t *testing.T) 
 				t.Errorf("with a round trip of %v, the settlement still waits for %d keys", roundTrip, len(keys))
 			}
 		}
+	}
+}
+
+// The job's LockAll swaps its parts for one bystander after another, faster than a probe goes round the cycle that its other call is on.
+func TestACycleBesideALockAllThatSwapsItsPartsEndsInTime(t *testing.T) {
+	const table, other = 3, 3 + 64
+	d, broken := newBed(1, time.Millisecond), false
+	d.etcd.shards[table].owner.node.Owner.Of(table).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 4} })
+	ring := make([]*txn, 2)
+	for i := range ring {
+		ring[i] = d.begin(d.Clients[i])
+		d.take(ring[i], other, i)
+	}
+	d.take(d.begin(d.Clients[6]), table, 100, 101, 102, 103, 104)
+	all := new(holder.Call)
+	ring[0].start(all, all.SetLockAll(64, []holder.Request{
+		{Table: table, Mode: keyspace.Shared, Keys: consecutive(1, 2)},
+		{Table: table, Mode: keyspace.Exclusive, Keys: append(consecutive(90, 1), consecutive(130, 2)...)},
+	}), ignore)
+	var pay func(key int)
+	pay = func(key int) {
+		bystander := d.begin(d.Clients[7])
+		bystander.lock(table, keyspace.Exclusive, key, func(error) {
+			bystander.release()
+			pay(key)
+		})
+	}
+	d.run(200 * time.Millisecond)
+	pay(1)
+	pay(90)
+	d.slowRoute(ring[1].client, table, 30*time.Millisecond, time.Minute)
+	d.run(20 * time.Millisecond)
+	for i, x := range ring {
+		x.lock(other, keyspace.Exclusive, (i+1)%len(ring), func(err error) { broken = broken || errors.Is(err, deadlock.Err) })
+	}
+	if d.run(2 * time.Second); !broken {
+		t.Error("the cycle still stands")
 	}
 }
