@@ -320,6 +320,28 @@ func TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster(t *testing.T
 	c.must(held.Validate(t.Context()))
 }
 
+// The same after two more moves. Every seed answers, for the first newcomers have been replaced and emptied in their turn.
+func TestEmptiedSeedsHelpToStartNoSecondCluster(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 7, Coordinators: 3, Shards: 7, Wrap: joinOnly(5)})
+	goBack := c.copyDisk(2)
+	c.kill(0)
+	for _, move := range [][2]int{{0, 3}, {1, 4}, {3, 5}, {4, 6}} {
+		c.move(2, move[0], move[1])
+	}
+	c.wantCoordinators("n2 n5 n6")
+
+	heal := network.apart(everyNode(5), []int{5, 6})
+	c.kill(1, 2, 3, 4)
+	c.empty(1, 3, 4)
+	goBack()
+	c.start(3, 4, 0, 1, 2)
+	c.waitsFor(0, "which --join names", 0, 1, 2)
+	heal()
+	c.wantCoordinators("n2 n5 n6")
+}
+
 // No --join names the newcomers, so nothing would keep n0, an emptied n1 and an old disk of n2's from starting.
 func TestASecondMoveWaitsForACoordinatorThatMissedTheFirst(t *testing.T) {
 	suite.Long(t)

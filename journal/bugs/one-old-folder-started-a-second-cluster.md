@@ -15,6 +15,8 @@ We did not take the simpler rule that an empty folder never counts. Every cluste
 
 By rule 11, a checkpoint that shows a finished move outranks any from before that move. Coordinators with a quorum compare checkpoints every second with their seeds, one another and the last ten former coordinators. A group that has missed a move stops and logs an error, and no node of the real cluster takes its checkpoint or joins it. The real cluster then raises its epochs above the second's. What cannot be prevented is in [the open bug](several-old-folders-can-start-a-second-cluster.md).
 
-**Cost.** Availability: a second move may be refused, and a start with an empty folder waits for a silent seed. A coordinator makes a few small requests a second. etcd has one more key, and folders and greetings have new fields, all of which 0.1.0 ignores. A move that a node of 0.1.0 begins or finishes is not checked or recorded. The waiver assumes that a node's flags do not go back with its folder.
+The first form of this fix took any answer of a seed for proof that it knew of no move. So one old folder still started a second cluster after four moves, when the seeds had been replaced and emptied in their turn. A seed that is not on the list now counts only if it has a folder of this cluster that has caught up, and only if it has named no move that the coordinator then failed to fetch or save.
 
-**Test.** `TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster`, `TestASecondMoveWaitsForACoordinatorThatMissedTheFirst` and `TestASecondClusterGivesWayOnceItMeetsTheRealOne` in `internal/node/coordinators_test.go`. `TestFormerCoordinatorsReturn` in `internal/cluster/membership/former_test.go` simulates it, and six planted bugs weaken the three rules.
+**Cost.** Availability: a second move may be refused, and a start with an empty folder waits for a seed that is silent, or whose own folder is empty. A coordinator makes a few small requests a second. etcd has one more key, and folders and greetings have new fields, all of which 0.1.0 ignores. A move that a node of 0.1.0 begins or finishes is not checked or recorded. The waiver assumes that a node's flags do not go back with its folder.
+
+**Test.** `TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster`, `TestEmptiedSeedsHelpToStartNoSecondCluster`, `TestASecondMoveWaitsForACoordinatorThatMissedTheFirst` and `TestASecondClusterGivesWayOnceItMeetsTheRealOne` in `internal/node/coordinators_test.go`. `TestWhichSeedsMayHideAMove` in `internal/node/discovery/canvass_test.go`. `TestFormerCoordinatorsReturn` in `internal/cluster/membership/former_test.go` simulates it, and six planted bugs weaken the three rules.

@@ -173,7 +173,8 @@ func plan(self State, states []State) Decision {
 		return because(Wait, "the coordinators are about to start etcd afresh, once any node that knows better has had the time to say so")
 	case len(parties)-len(empty) < len(list.All())-mayOmit(list) && len(unheard) > 0:
 		return because(Wait, "waiting for %s, which --join names: the folder of %s is empty, so it cannot know whether the coordinators have been moved. "+
-			"Start or reach those nodes, or take them out of --join, or if the cluster serves nowhere else, run \"rowlock recover\"",
+			"Start or reach those nodes, with their own folders, or take them out of --join, "+
+			"or if the cluster serves nowhere else, run \"rowlock recover\"",
 			strings.Join(unheard, ", "), strings.Join(empty, ", "))
 	case parties[0].Node.Addr != self.Node.Addr:
 		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))

@@ -37,6 +37,7 @@
 //  9. A move begins only once every coordinator from before the last move has saved that one, or an operator has promised that its
 //     folder will never be used again. Neither is needed if each coordinator that stays has all of the new list in its --join.
 //  10. A plan that needs an empty folder to make up its parties waits until every seed that is not on its list has answered.
+//     A seed whose own folder is empty has not: it may be a former coordinator too.
 //  11. A checkpoint that shows a finished move outranks any whose list is from before that move, whatever their generations.
 //     A disk never goes back over such a move, and a member stops once it learns of one that its group has missed.
 //
@@ -56,8 +57,8 @@
 // A replaced coordinator's folder may also be emptied, and an empty folder cannot know that its address is no longer on the list.
 // So take one old disk, and any number of emptied former coordinators. One move after a list, the parties of a plan by that list still
 // leave too few others for a quorum. Two moves after it, by rule 9, each disk of that list has saved a later one or is empty, so only
-// the old one can follow it, and rule 2 needs a majority. If rule 9 was waived, a party has a present coordinator among its seeds.
-// That one either answers, and knows better, or by rule 10 no empty folder counts, and then the argument for one bad disk holds.
+// the old one can follow it, and rule 2 needs a majority. If rule 9 was waived, a party has a coordinator of a later list among its seeds.
+// That one either knows better and says so, or is silent or has been emptied. Then by rule 10 no empty folder counts, and the argument for one bad disk holds.
 //
 // # A second group gives way
 //

@@ -36,7 +36,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a move begins while a coordinator is unaware of the last", "move.go", "if !givenUp && ", "if false && !givenUp && ", "former: two groups"},
 		{"only the one that is replaced can be unaware", "move.go", "return hasSaved(n, c, list.Version, states)", "return n != list.Move.From || hasSaved(n, c, list.Version, states)", "TestAMoveWaitsForEveryCoordinatorThatMissedTheLast"},
 		{"an empty folder counts while a seed is silent", "decide.go", "&& len(unheard) > 0:", "&& false:", "former: two groups"},
-		{"a higher generation outranks a finished move", "state.go", " || d.missedMove(c)):", "):", "former: not given way"},
+		{"a higher generation outranks a finished move", "state.go", " || d.MissedMove(c)):", "):", "former: not given way"},
 		{"an outranked member goes on", "decide.go", " && !s.Outranked", "", "TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed"},
 		{"a folder that is leaving makes up for an empty one", "decide.go", "count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp })", "count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp })", "TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo"},
 		{"a finished move is forgotten", "state.go", "c.Coordinators.Version < d.savedList()", "false", "former: not given way"},

@@ -22,7 +22,7 @@ func (d Disk) Learn(c record.Checkpoint) Disk {
 	switch own := d.Cluster.ID; {
 	case own == "" || c.Cluster.Replaces(own):
 		return Disk{Checkpoint: c}
-	case own == c.Cluster.ID && (c.After(d.Checkpoint) || d.missedMove(c)):
+	case own == c.Cluster.ID && (c.After(d.Checkpoint) || d.MissedMove(c)):
 		return d.Overwrite(c)
 	case own == c.Cluster.ID:
 		d.Epoch = max(d.Epoch, c.Epoch) // once disks have gone back, the latest checkpoint need not have the highest epoch
@@ -38,14 +38,14 @@ func (d Disk) Lacks(c record.Checkpoint) bool {
 
 func (d Disk) savedList() int { return max(d.SavedList, d.Coordinators.SavedVersion()) }
 
-// missedMove reports whether c knows of a finished move that the disk has not seen begin.
-func (d Disk) missedMove(c record.Checkpoint) bool {
+// MissedMove reports whether c knows of a finished move that the disk has not seen begin.
+func (d Disk) MissedMove(c record.Checkpoint) bool {
 	return c.Coordinators.SavedVersion() > d.Coordinators.Version
 }
 
 // GivesWayTo reports whether, by rule 11, c shows that the disk's raft group is not to go on, whatever its generation.
 func (d Disk) GivesWayTo(c record.Checkpoint) bool {
-	return c.Cluster.ID == d.Cluster.ID && c.Cluster.Group != d.Cluster.Group && d.missedMove(c)
+	return c.Cluster.ID == d.Cluster.ID && c.Cluster.Group != d.Cluster.Group && d.MissedMove(c)
 }
 
 // Disowns reports whether c is from before a move that the disk knows to have finished (rule 11).
@@ -118,7 +118,7 @@ type State struct {
 
 	// Listening means that it is idle, and that a node which knows better may not have had the time to tell it (rule 8).
 	Listening bool `json:"listening,omitempty"`
-	// Unheard are the seeds that did not answer it when it last listened (rule 10).
+	// Unheard are the seeds that did not answer it when it last listened, or had an empty folder (rule 10).
 	Unheard []string `json:"unheard,omitempty"`
 	// Seeds are from its --join.
 	Seeds []string `json:"seeds,omitempty"`
@@ -157,7 +157,7 @@ func (s State) Init(c record.Checkpoint) (State, bool) {
 
 // Learn is Disk.Learn, and notes what that means for the attempt.
 func (s State) Learn(c record.Checkpoint) State {
-	if s.Phase != Idle && s.Group != c.Cluster.Group && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.missedMove(c) {
+	if s.Phase != Idle && s.Group != c.Cluster.Group && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.MissedMove(c) {
 		s.Outranked = true
 	}
 	s.Disk = s.Disk.Learn(c)

@@ -31,6 +31,8 @@ type Hello struct {
 	Known   []string       `json:"known,omitempty"`  // for a Founding greeting, while it has no cluster: its seeds, and those that have greeted it
 	// Seen is the checkpoint that it has in force, if its folder is behind that.
 	Seen *record.Checkpoint `json:"seen,omitempty"`
+	// Empty means that its folder has never caught up. Disk.CaughtUp cannot say so, since release 0.1.0 sets that only in a coordinator's.
+	Empty bool `json:"empty,omitempty"`
 }
 
 // Latest returns all that the node knows of its cluster.

@@ -54,27 +54,29 @@ func (g *Greeter) noteCaller(from api.Greeting) {
 }
 
 // compare tells the nodes at addrs how far this one has got, and notes those that are further. It returns what each has said.
-func (g *Greeter) compare(ctx context.Context, addrs []string) map[string]record.Checkpoint {
-	said := map[string]record.Checkpoint{}
+func (g *Greeter) compare(ctx context.Context, addrs []string) map[string]api.Hello {
+	said := map[string]api.Hello{}
 	own, _ := g.Hello(ctx, api.Greeting{})
 	for a := range g.ask(ctx, addrs, api.Greeting{Has: new(brief(own).Disk.Checkpoint)}) {
 		if a.Err == nil {
-			said[a.Addr] = brief(a.Hello).Disk.Checkpoint
-			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr])})
+			said[a.Addr] = brief(a.Hello)
+			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr].Disk.Checkpoint)})
 		}
 	}
 	return said
 }
 
 // Canvass learns from the seeds that know better, and from the nodes that have called to say that they do.
-// It returns the seeds that may know of a move all the same.
+// It returns the seeds that may hide a move all the same: the silent, the empty, and those whose word of one could not be fetched or saved.
 func (g *Greeter) Canvass(ctx context.Context) (unheard []string) {
 	said := g.compare(ctx, g.Seeds)
 	g.askInformants(ctx, membership.Disk.Lacks)
 	disk := g.Supervisor.Disk()
 	return slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool {
-		has, answered := said[addr]
-		return answered && !disk.GivesWayTo(has)
+		h, answered := said[addr]
+		isOnTheList := record.Among(disk.Coordinators.All(), h.Node.Addr) // --join may have another name for it
+		wouldKnow := h.Disk.Cluster.ID == disk.Cluster.ID && !h.Empty
+		return answered && (isOnTheList || wouldKnow) && !disk.MissedMove(h.Disk.Checkpoint)
 	})
 }
 

@@ -66,6 +66,7 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 		g.lastCaller.Store(&from.Addr)
 	}
 	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Supervisor.Report()}
+	h.Empty = !h.Disk.CaughtUp
 	if h.Disk.Cluster.ID == "" {
 		h.Backup = g.Backup
 		if from.Name == g.Cluster {
