@@ -139,3 +139,34 @@ func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
 		t.Error("a transaction that holds nothing passed a call that came half a second earlier")
 	}
 }
+
+// Twelve readers each scan one of four places for 10 ms, again and again. A writer wants one key in each place.
+func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
+	suite.KnownIssue(t)
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	var writing, written bool
+	var scans, passed int
+	var scan func()
+	scan = func() {
+		scans++
+		reader, lo, later := d.begin(d.Clients[2+scans%14]), int64(scans%4*10), writing
+		reader.lockRange(table, keyspace.Shared, lo, lo+5, func(error) {
+			if later && !written {
+				passed++
+			}
+			d.After(10*time.Millisecond, func() { reader.release(); scan() })
+		})
+	}
+	for i := range 12 {
+		d.After(time.Duration(i)*time.Millisecond, scan)
+	}
+	d.run(100 * time.Millisecond)
+	call, keys := new(holder.Call), []keyspace.Key{keyspace.Int(1), keyspace.Int(11), keyspace.Int(21), keyspace.Int(31)}
+	d.begin(d.Clients[0]).start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { written = must(true, err) })
+	d.After(5*time.Millisecond, func() { writing = true }) // it has queued by then
+	d.run(5 * time.Second)
+	if !written || passed > 64 {
+		t.Errorf("the writer was passed %d times, and granted: %t", passed, written)
+	}
+}
