@@ -241,6 +241,43 @@ func TestSettingsComeBackWithANodeThatTurnsUpLate(t *testing.T) {
 	}
 }
 
+// n2 is down before the setting is made, and n1 is out of reach while the cluster is recovered from n2's folder.
+func TestSettingsComeBackWithANodeThatMissedARecovery(t *testing.T) {
+	suite.Long(t)
+	for name, restarts := range map[string]bool{"from a pause": false, "with its folder": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+			c.kill(2)
+			c.setBudget("9", 12345)
+			c.awaitSavedBudget(1, 12345)
+			c.must(c.Signal(1, syscall.SIGSTOP))
+			c.kill(0)
+			c.empty(0)
+			c.start(0, 2)
+			c.waitsFor(0, "are empty", 0)
+			c.command("recover", c.addr(0))
+			c.hold(c.dialVia(0), 0)
+			if restarts {
+				c.kill(1)
+				c.start(1)
+			} else {
+				c.must(c.Signal(1, syscall.SIGCONT))
+			}
+			c.awaitBudget("9", 12345)
+		})
+	}
+}
+
+// awaitSavedBudget waits until some table has that budget in node i's folder.
+func (c cluster) awaitSavedBudget(i, budget int) {
+	c.Helper()
+	c.eventually("the node has saved the setting", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(c.Nodes()[i].Dir, "node.json"))
+		return regexp.MustCompile(`"budget": ?` + itoa(budget)).Match(saved)
+	})
+}
+
 func (c cluster) awaitBudget(table string, budget int) {
 	c.Helper()
 	c.eventually("the setting is back", func() bool {
@@ -262,10 +299,7 @@ func TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile(t *testing.
 		c.setBudget(itoa(1+table), budget)
 	}
 	c.setBudget("9", 12345)
-	c.eventually("n1 has saved the settings", func() bool {
-		saved, _ := os.ReadFile(filepath.Join(c.Nodes()[1].Dir, "node.json"))
-		return regexp.MustCompile(`"budget": ?12345`).Match(saved)
-	})
+	c.awaitSavedBudget(1, 12345)
 	c.kill(0, 1)
 	goBack()
 	c.start(0)

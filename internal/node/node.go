@@ -86,9 +86,10 @@ func Run(ctx context.Context, cfg Config) error {
 	defer release()
 	ended, overdue := make(chan error, 1), notify.New()
 	go func() {
+		var earlier []record.Checkpoint
 		err := errRecovered
 		for errors.Is(err, errRecovered) {
-			err = runOnce(ctx, cfg, func() { time.AfterFunc(closeWithin, overdue.Send) })
+			earlier, err = runOnce(ctx, cfg, earlier, func() { time.AfterFunc(closeWithin, overdue.Send) })
 		}
 		ended <- err
 	}()
@@ -109,18 +110,19 @@ func Run(ctx context.Context, cfg Config) error {
 const closeWithin = 10 * time.Second
 
 // runOnce runs a node for as long as its cluster keeps its ID.
-func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
+// It takes and returns node.earlier: a node that has missed a recovery may have settings that the successor lacks.
+func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, handedOver func()) ([]record.Checkpoint, error) {
 	disk, err := readDisk(cfg)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	backup, err := readBackup(cfg.Dir, disk.Cluster)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New()}
 	if n.network, err = openNetwork(cfg); err != nil {
-		return err
+		return nil, err
 	}
 	defer n.network.close()
 	n.network.peers.Cluster = n.id
@@ -133,7 +135,7 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
 	n.epochs.sawOnDisk(disk.Checkpoint)
-	n.earlier = append(n.earlier, disk.Checkpoint)
+	n.earlier = append(earlier, disk.Checkpoint)
 	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -151,7 +153,10 @@ func runOnce(ctx context.Context, cfg Config, handedOver func()) error {
 	}
 	end(nil)
 	n.tasks.Wait()
-	return err
+	if cluster, m := n.lastMap(); m != nil {
+		n.earlier = append(n.earlier, m.Checkpoint(cluster))
+	}
+	return n.earlier, err
 }
 
 func (n *node) run(ctx context.Context) error {

@@ -10,7 +10,7 @@ Ids: none (found later). State: fixed.
 A checkpoint names the last 32 raft groups that it descends from, with the revision at which it left each. It also names the group and revision in which each table was last set or cleared.
 A node that joins compares what it had before with the cluster's map. It writes back each setting that the cluster's history never saw, provided that its own history includes the cluster's present setting of that table.
 So a folder that is merely old brings nothing back, several late nodes agree in any order, and a table that was set on both sides keeps what the live cluster has.
-To set a table to the value that it has is now a write too, so that it counts as such. The same holds across `rowlock recover`.
+To set a table to the value that it has is now a write too, so that it counts as such. The same holds across `rowlock recover`. At first it did not: a node starts afresh when it hears of a recovery, and by then its folder holds the successor's checkpoint. It now takes its earlier ones along.
 
 Until that node is back, the cluster serves with the older settings. The node keeps its earlier checkpoint only in memory, so if it is killed in the moment between joining and writing, another late node must do it.
 A raft group that 0.1.0 starts has no ancestors, and nothing is brought back across it.
@@ -18,5 +18,5 @@ A raft group that 0.1.0 starts has no ancestors, and nothing is brought back acr
 **Cost.** A checkpoint has some 12 more bytes for each table, also for one that has been cleared. Checkpoints and tables' records in etcd have new fields, which 0.1.0 ignores.
 A change that failed with an unknown outcome may take effect late in this way.
 
-**Test.** `TestSettingsComeBackWithANodeThatTurnsUpLate` and `TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile` in `internal/node/heal_test.go`,
+**Test.** `TestSettingsComeBackWithANodeThatTurnsUpLate`, `TestSettingsComeBackWithANodeThatMissedARecovery` and `TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile` in `internal/node/heal_test.go`,
 and `TestOnlySettingsFromBeyondAForkAreLost` in `internal/cluster/record/history_test.go`.
