@@ -313,6 +313,25 @@ func TestAViewTakesInNoDamageAndThenBelievesEtcdNoMore(t *testing.T) {
 	}
 }
 
+// Every greeting carries the checkpoint, and each new raft group is filled from it.
+func TestTablesThatWereClearedDoNotMakeACheckpointGrowWithoutEnd(t *testing.T) {
+	m := Map{Version: 1_000_000, Changes: record.Changes{}}
+	for table := range 30 * record.MaxTables {
+		m.Changes[strconv.Itoa(table)] = record.Point{Group: "g", Revision: int64(table)}
+	}
+	cluster := testCluster
+	cluster.Ancestors = []record.Point{{Group: "earlier", Revision: 1}}
+	c := m.Checkpoint(cluster)
+	if len(c.Changes) > 5*record.MaxTables {
+		t.Errorf("a checkpoint without settings names %d tables", len(c.Changes))
+	}
+	late := record.Checkpoint{Cluster: record.Cluster{Group: "earlier"}, Revision: 2, Tables: record.Tables{"7": {Budget: 70}},
+		Changes: record.Changes{"7": {Group: "earlier", Revision: 2}}}
+	if lost := late.LostBy(c); len(lost) > 0 {
+		t.Errorf("the settings of %v would come back, though they have been cleared", lost)
+	}
+}
+
 func TestOfSeveralFoundersInAnExternalEtcdOneSucceedsWithItsOwnSettings(t *testing.T) {
 	t.Parallel()
 	s := etcdtest.Store(t, etcdtest.Start(t))

@@ -52,8 +52,12 @@ func (m *Map) missing() string {
 func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
 	// The margin counts only once it has been used, or a group that kept failing to start would use up all epochs.
 	before := c.Floor - min(c.Floor, record.EpochMargin)
+	changes := m.Changes
+	if len(changes) > record.MaxChanges {
+		c.Ancestors, changes = nil, nil // both, or a late node would bring back what has been cleared
+	}
 	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Moved: m.Moved,
-		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables, Changes: m.Changes}
+		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables, Changes: changes}
 }
 
 // Owned lists the shards of the incarnation with the given ID.

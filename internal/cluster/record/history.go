@@ -19,6 +19,9 @@ type Point struct {
 // maxAncestors is how many raft groups may be started while a node is away, before its settings can no longer be placed.
 const maxAncestors = 32
 
+// MaxChanges is how many tables a checkpoint's history may name. MaxTables does not bound those that have been cleared.
+const MaxChanges = 2 * MaxTables
+
 // Changes has the point at which each table's settings were last made or cleared, unless that is older than every ancestor.
 type Changes map[string]Point
 
