@@ -379,3 +379,25 @@ func TestTwoNodesOfOneNameAreKeptApart(t *testing.T) {
 	third.kill()
 	c.newProcess().run(as("n1")...).awaitReady(2)
 }
+
+func TestOfTwoNodesOfOneNameThatJoinAtOnceOneIsRefused(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	c := start(t, local.Config{Shards: 1})
+	for round := range 10 {
+		a, b := c.newProcess(), c.newProcess()
+		flags := []string{"--cluster", c.ClusterName(), "--join", c.addr(0), "--name", "twin" + strconv.Itoa(round)}
+		a.run(flags...)
+		b.run(flags...)
+		c.eventually("one of the two is refused", func() bool {
+			first, _ := os.ReadFile(a.log)
+			second, _ := os.ReadFile(b.log)
+			logs := string(first) + string(second)
+			if strings.Count(logs, "incarnation=") == 2 {
+				t.Fatal("both have joined")
+			}
+			return strings.Contains(logs, "a --name of its own")
+		})
+		a.kill()
+		b.kill()
+	}
+}

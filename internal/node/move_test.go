@@ -203,6 +203,24 @@ func TestAStoppingNodeFindsTheNodeThatHasRoom(t *testing.T) {
 	c.must(txn.Validate(t.Context()))
 }
 
+func TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	suite.Long(t)
+	const nodes = 40
+	c := start(t, local.Config{Nodes: nodes, Coordinators: 3, Shards: 1, Budget: 10_000_000, Args: func(i int) []string {
+		if i == 0 || i == nodes-1 {
+			return nil
+		}
+		return []string{"--lock-memory", "1MiB"}
+	}})
+	if o := c.owner(0, 0); o.Node != "n0" {
+		t.Skipf("the shard is at %+v", o)
+	}
+	txn := c.holdMany(0, 180_000) // too many for the others, and too few to make the shard heavy
+	c.term(0)
+	c.must(txn.Validate(t.Context()))
+}
+
 // Whether a stop met the fault depended on the phase of two timers, so one node is stopped after another.
 func TestANodeHandsOverWhileSettingsAreChanged(t *testing.T) {
 	suite.Long(t)

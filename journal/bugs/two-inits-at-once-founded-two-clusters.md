@@ -8,6 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** The checkpoint goes first to the first, by name, of all the nodes in reach, even if that is to be no coordinator. It takes only one, and the other command fails having changed nothing. Commands that reach different nodes can still both succeed.
 
-**Cost.** That node must be able to write its folder.
+**Cost.** That node must be able to write its folder. If it takes the checkpoint and a coordinator then cannot, `init` fails and cannot be repeated. The nodes then ask for `rowlock recover`, which founds the cluster.
 
 **Test.** `TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails` in `internal/node/founding_test.go`.

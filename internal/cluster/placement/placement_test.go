@@ -20,6 +20,7 @@ import (
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
+	"rowlock/lab/suite"
 )
 
 type member struct {
@@ -308,6 +309,33 @@ func TestAViewTakesInNoDamageAndThenBelievesEtcdNoMore(t *testing.T) {
 			}
 			if m, _ := a.View.Map(); m.Shards[0] != was {
 				t.Errorf("the shard was %+v, and is %+v", was, m.Shards[0])
+			}
+		})
+	}
+}
+
+func TestANewViewNoticesAnyRecordThatWasDeleted(t *testing.T) {
+	suite.KnownIssue(t)
+	for name, keys := range map[string][]string{
+		"a table's settings":                   {tablePrefix + "7"},
+		"a shard, and the note that it exists": {shardKey(0), placedKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := join(t, newCluster(t))
+			must(t, ChangeTable(t.Context(), a.Store(), "7", func(s *record.Settings) error { s.Budget = 70; return nil }))
+			m, _ := a.View.Map()
+			a.shard(Choose(m, m.Chosen.Replace([]record.Node{{Addr: "a"}})),
+				Assign(0, record.Shard{}, record.Member{}, a.owner(), 0), Assign(1, record.Shard{}, record.Member{}, a.owner(), 0))
+			m, _ = a.View.Map()
+			a.shard(NotePlaced(m)...)
+			for _, key := range keys {
+				_, err := a.store.Do(t.Context(), clientv3.OpDelete(key))
+				must(t, err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), CallLimit)
+			defer cancel()
+			if m, err := NewView(a.store.In(testCluster.Group), testCluster.Shards).Refresh(ctx); err == nil {
+				t.Errorf("it believes in the settings %v and the shards %+v", m.Tables, m.Shards)
 			}
 		})
 	}

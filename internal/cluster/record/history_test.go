@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"rowlock/lab/suite"
 )
 
 // startFrom returns the first checkpoint of a raft group, by way of JSON.
@@ -66,5 +68,16 @@ func TestOnlySettingsFromBeyondAForkAreLost(t *testing.T) {
 		if got := c.node.LostBy(c.live); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the tables %v are taken for lost, want %v", name, got, c.want)
 		}
+	}
+}
+
+// Table 7 is set in the group b, lost, brought back into the next group, and lost again. Only a node of that next group is left.
+func TestASettingThatIsLostTwiceComesBackTwice(t *testing.T) {
+	suite.KnownIssue(t)
+	copied := startFrom(t, Checkpoint{}, "a")
+	lost := set(startFrom(t, copied, "b"), "7")
+	healed := withChange(startFrom(t, copied, "fork"), "7", lost.Changes["7"])
+	if got := healed.LostBy(startFrom(t, copied, "second fork")); !slices.Equal(got, []string{"7"}) {
+		t.Errorf("the tables %v are taken for lost", got)
 	}
 }
