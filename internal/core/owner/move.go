@@ -114,7 +114,7 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	rec.awaitNextEpoch(work)
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
-		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)),
+		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
 	}
 	for i := range rec.waiting {
 		w := &rec.waiting[i]
@@ -174,6 +174,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work
 	s.leasesLeft[c] = max(s.leasesLeft[c], stretch(saved.LeaseLeftNs))
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
+	rec.timesLetGo = saved.LetGo
 	o.chargePicks(rec)
 	o.setSettlement(rec, saved.Settlement)
 	rec.holds = locks.HoldsAny()

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,34 @@ func TestAWatchFromTheLastEpochMakesNoIdleHolderABlocker(t *testing.T) {
 	for _, r := range in.replies {
 		if r.Kind == wire.Kind_BLOCKING {
 			t.Fatal("it is told that it blocks someone")
+		}
+	}
+}
+
+// A call that is far behind its obstacle is told no lock, only how often that holder had let go of something.
+func TestAMoveDoesNotForgetWhetherAnObstacleHasLetGo(t *testing.T) {
+	from, to := serving(t, time.Hour), interrupted(func(*Owner) {})
+	holder, _ := connect(from, 1, at(0))
+	for i, op := range []wire.Op{wire.Op_LOCK, wire.Op_LOCK, wire.Op_UNLOCK} {
+		r := lockKey(int64(min(i, 1)), 1)
+		if r.Op, r.Id = op, uint64(1+i); op == wire.Op_LOCK {
+			r.Level = 1
+		}
+		from.Receive(holder, r, at(0))
+	}
+	snapshot, err := from.Freeze(0, at(0))
+	if err != nil || to.Stage(snapshot, at(0)) != nil || to.Open(0, 2, true, at(0)) != nil {
+		t.Fatal("the move failed", err)
+	}
+	for letGo, want := range []bool{true, false} {
+		watcher, in := connect(to, byte(2+letGo), at(0))
+		place, _ := (&wire.Place{LetGo: uint32(letGo)}).MarshalVT()
+		obstacle := &wire.Obstacle{Wait: &wire.Wait{Holder: to.shards[0].records[0].id().Wire()}, ByPlace: true, Place: place}
+		for _, op := range []wire.Op{wire.Op_WATCH, wire.Op_WATCHERS} {
+			to.Receive(watcher, &wire.Request{Op: op, Epoch: 2, Limit: 1, Total: 1, Obstacle: obstacle}, at(0))
+		}
+		if back := slices.ContainsFunc(in.replies, func(r *wire.Reply) bool { return r.Kind == wire.Kind_GONE }); back != want {
+			t.Errorf("one that yielded after %d of its 1 unlocks comes back: %t", letGo, back)
 		}
 	}
 }

@@ -116,11 +116,13 @@ type Record struct {
 	RecordId int64                  `protobuf:"fixed64,3,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	AgeNs    int64                  `protobuf:"varint,4,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	// What is left of its client's lease.
-	LeaseLeftNs   int64          `protobuf:"varint,5,opt,name=lease_left_ns,json=leaseLeftNs,proto3" json:"lease_left_ns,omitempty"`
-	Waiting       []*WaitingCall `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
-	Picks         []*Picks       `protobuf:"bytes,7,rep,name=picks,proto3" json:"picks,omitempty"`
-	LastId        uint64         `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Settlement    bool           `protobuf:"varint,20,opt,name=settlement,proto3" json:"settlement,omitempty"`
+	LeaseLeftNs int64          `protobuf:"varint,5,opt,name=lease_left_ns,json=leaseLeftNs,proto3" json:"lease_left_ns,omitempty"`
+	Waiting     []*WaitingCall `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Picks       []*Picks       `protobuf:"bytes,7,rep,name=picks,proto3" json:"picks,omitempty"`
+	LastId      uint64         `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Settlement  bool           `protobuf:"varint,20,opt,name=settlement,proto3" json:"settlement,omitempty"`
+	// As in Place. Version 0.1.0 drops it.
+	LetGo         uint32 `protobuf:"varint,21,opt,name=let_go,json=letGo,proto3" json:"let_go,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *Record) GetSettlement() bool {
 		return x.Settlement
 	}
 	return false
+}
+
+func (x *Record) GetLetGo() uint32 {
+	if x != nil {
+		return x.LetGo
+	}
+	return 0
 }
 
 type WaitingCall struct {
@@ -343,7 +352,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xb4\x02\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xcb\x02\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -355,7 +364,8 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\alast_id\x18\b \x01(\x04R\x06lastId\x12\x1e\n" +
 	"\n" +
 	"settlement\x18\x14 \x01(\bR\n" +
-	"settlement\"J\n" +
+	"settlement\x12\x15\n" +
+	"\x06let_go\x18\x15 \x01(\rR\x05letGo\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +
