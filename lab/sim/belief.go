@@ -184,7 +184,7 @@ func (r *run) judgeFailure(c *call) {
 	case errors.Is(err, holder.ErrUnavailable):
 		// Any node may be asked the way to a shard.
 		r.counts.Unavailable++
-		if !r.excused(t, c.began, t.hosts|r.nodeHosts()) {
+		if !r.excused(t, r.troubleSince(c), t.hosts|r.nodeHosts()) {
 			r.fail(Justified, "%s: %v", c, err)
 		}
 	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):

@@ -185,6 +185,15 @@ func (r *run) excused(t *txn, since time.Duration, among world.Hosts) bool {
 	return r.outlasted(since, among, min(t.client.Lease, holder.DefaultLease))
 }
 
+// troubleSince is when c began, unless a failover was still held up then. If no node was left to take a shard, the one that was
+// replaced can get a lease for it until it hears of that, seconds later. Faults then count from when the transaction began.
+func (r *run) troubleSince(c *call) time.Duration {
+	if slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Promised > f.To && f.Promised+aftermath >= c.began }) {
+		return c.txn.began
+	}
+	return c.began
+}
+
 // mayBeAborted reports whether faults could rightly have cost t its locks. Its lease rides out those that touch
 // only its client, however long that lease is. The others can cost an owner its shard.
 func (r *run) mayBeAborted(t *txn) bool {

@@ -58,7 +58,11 @@ func (c *coordinator) follow(p placement) {
 
 func (c *coordinator) answer(in *incarnation, r *wire.LeaseRequest) *wire.LeaseReply {
 	c.watch.Heard(in.id, time.Duration(r.LengthNs), c.Clock())
-	return c.grantor.Answer(r, c.Clock())
+	reply := c.grantor.Answer(r, c.Clock())
+	if f := in.failover; f != nil && len(reply.Promised) > 0 {
+		f.Promised = max(f.Promised, c.world.Now+time.Duration(r.LengthNs))
+	}
+	return reply
 }
 
 // A verdict is what a majority has found. It says how things stood at the vote: the node may be heard again before etcd has it.

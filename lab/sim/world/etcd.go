@@ -26,6 +26,8 @@ type incarnation struct {
 	node    *Node
 	ended   bool
 	returns int // as its record in etcd has them
+
+	failover *Fault // the one that ended it, if any
 }
 
 type placement struct {
@@ -87,7 +89,8 @@ func (e *etcd) end(v verdict, by *coordinator) {
 			hosts |= e.openers[shard] // the locks that were on their way from there are lost too
 		}
 	}
-	e.world.note(Failover, hosts, Everyone, slowFailover).Long = v.long
+	v.in.failover = e.world.note(Failover, hosts, Everyone, slowFailover)
+	v.in.failover.Long = v.long
 	e.members[i].ended = true
 	e.members = slices.Delete(e.members, i, i+1)
 	fit := slices.DeleteFunc(slices.Clone(e.members), func(in *incarnation) bool { return !by.watch.Punctual(in.id, by.Clock()) })
