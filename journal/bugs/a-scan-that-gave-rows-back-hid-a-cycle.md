@@ -12,4 +12,4 @@ What is open: if others do wait for the rows that it gives back, more often than
 
 **Cost.** In a table that has waiters, one look-up for each key that is given back.
 
-**Test.** `TestACycleThroughAScanThatGivesRowsBackEndsInTime`, and for the open case `TestSoDoesOneThroughAScanWhoseRowsOthersWaitFor`, in `lab/sim/world/unlock_test.go`.
+**Test.** `TestACycleThroughAScanThatGivesRowsBackEndsInTime`, and for the open case `TestSoDoesOneThroughAScanWhoseRowsOthersWaitFor`, in `lab/sim/world/unlock_test.go`. `TestAnEdgeToAKeyThatWasGivenBackAndTakenAgainHasAnotherStamp` in `internal/core/locktable/queue_test.go` guards the fix itself.

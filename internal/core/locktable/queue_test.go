@@ -163,6 +163,42 @@ func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	}
 }
 
+// The waiter wants the key itself, or a range around it. The holder takes it again before the waiter's next look.
+func TestAnEdgeToAKeyThatWasGivenBackAndTakenAgainHasAnotherStamp(t *testing.T) {
+	key := []keyspace.Key{keyspace.Int(5)}
+	for way, wait := range []func(*rig, *Txn) Result{
+		func(r *rig, w *Txn) Result { return r.lock(w, keyspace.Exclusive, key...) },
+		func(r *rig, w *Txn) Result { return r.lockRange(w, keyspace.Shared, 0, 9) },
+	} {
+		for _, variant := range []struct{ rollBack, moved bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			r := newRig(t, 3, 1<<30)
+			holder, waiter := r.Begin(), r.Begin()
+			var stamps []uint32
+			take := func() {
+				r.calls++
+				r.want(Granted, r.Lock(holder, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: key, Level: 1, Holder: true}))
+			}
+			take()
+			r.want(Waiting, wait(r, waiter))
+			r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+			if variant.moved {
+				txns := r.move()
+				holder, waiter = txns[0], txns[1]
+			}
+			if variant.rollBack {
+				r.Rollback(holder, 0)
+			} else {
+				r.Unlock(holder, 1, key, 0)
+			}
+			take()
+			r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+			if len(stamps) != 2 || stamps[0] == stamps[1] {
+				t.Errorf("waiter %d, %+v: the stamps are %v", way, variant, stamps)
+			}
+		}
+	}
+}
+
 func TestWideningWakesNobodyInside(t *testing.T) {
 	r, keys := newRig(t, 10, 1<<30), make([]keyspace.Key, 11)
 	settlement := r.open(Granted, ascending(keys, 0)...)
