@@ -129,9 +129,7 @@ func (r *run) auditSpans() {
 			continue
 		}
 		for _, q := range t.made {
-			// A call at one shard that does not answer may have been granted there, and that goes with Release (rule 5).
-			mayRemain := !q.spans || q.atOneShard
-			if !mayRemain && q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
+			if q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
 			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) {

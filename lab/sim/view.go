@@ -108,13 +108,6 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 			}
 		}
 		t.asks[m.Id].add(claimOf(set, mode))
-	case wire.Op_LOCK_AVAILABLE:
-		keys, _ := keyspace.Unpack(nil, m.Keys)
-		for _, c := range t.calls {
-			if c.op == lockAvailable && c.requests[0].table == placeOf(keyspace.Table(m.Table)) && setOf(keys)&^c.requests[0].keys == 0 {
-				c.atOneShard = !m.Provisional
-			}
-		}
 	case wire.Op_PROBE, wire.Op_FORK:
 		// A client cannot tell a call that waits from one that is held up on its way.
 		stalled := func(f *world.Fault) bool { return f.Held > t.began && f.A == c.Host && f.Among(t.hosts) }

@@ -68,7 +68,6 @@ type call struct {
 	requests     []*request // if it locks
 	spans        bool       // it has parts in several shards or requests
 	kept         bool       // and its client has said that it has them all
-	atOneShard   bool       // it is a LockAvailable whose latest round has a single part, whatever its other keys span
 	longWaits    int        // how many of its parts have been said to be stuck, or confined by a range
 	replacing    int        // how many of its parts have waited for a replacement
 	limit        int

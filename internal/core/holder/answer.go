@@ -182,14 +182,20 @@ func (h *Holder) dropRefused(r *request) {
 // A part that is given back never wins, since the withdrawal frees it.
 func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 	c := r.call
-	switch {
+	switch br := r.branch; {
+	case reply.Status == wire.Status_WITHDRAWN && reply.Stands:
+		r.givenUp = true // its grant was lost, or came too late
+		h.resend(r)
 	case reply.Status == wire.Status_WITHDRAWN:
 		r.remove()
+		if reply.HoldsNothing && br.belief == held && br.recordID == reply.RecordId && h.now < br.shard.trustedUntil() {
+			br.believe(none)
+		}
 		r.branch.updateEntries(r.reserve.table, reply.Retained)
 		if c != nil && (r.part != nil || c.failure != nil) {
 			h.fail(c, ErrWithdrawn)
 		}
-	case reply.Status != wire.Status_OK || c == nil || r.part == nil:
+	case reply.Status != wire.Status_OK || r.revokes():
 	case !r.branch.shard.vouchesForGrants(h.now):
 		h.forgetAnswers(r) // too old a grant to be taken, but the call is behind nothing now, and must not yield for it
 	case h.vouched(r, reply):
@@ -197,7 +203,7 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 		if c.pending == 0 {
 			h.finish(c, nil)
 		} else {
-			h.finish(c, ErrWithdrawn)
+			h.fail(c, ErrWithdrawn)
 		}
 	}
 }
@@ -252,8 +258,10 @@ func (c *Call) take() {
 		if c.gainsLocksBy(p) {
 			br.believeIn(&p.answer)
 			p.ask.noteFence(p.shard, p.answer.fence)
-			if c.spans {
-				br.keep(r.id)
+			if c.op == wire.Op_LOCK_AVAILABLE {
+				c.addRound(br, r.id)
+			} else {
+				br.noteReturned(r.id, c.spans)
 			}
 		}
 		p.ask.Entries, p.ask.Ranges, p.ask.RangeModes = p.answer.entries, p.answer.ranges, p.answer.modes

@@ -18,6 +18,7 @@ type picking struct {
 	round      int            // how many of the first are out
 	peeking    bool
 	seenFree   int // how many of the first a peek has found free
+	taken      []round
 }
 
 // mostPerRound bounds the step that packs a round. It is about as many integers as fit one request.

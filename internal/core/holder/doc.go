@@ -15,6 +15,7 @@
 //	flow control         credit.go, backlog.go, overload.go, window.go, waiting.go
 //	long waits           progress.go, root.go, yield.go
 //	deadlocks            probe.go, weight.go
+//	calls that fail      revoke.go
 //	several shards       span.go, sharded.go, recount.go
 //
 // # Rules

@@ -105,7 +105,7 @@ func (t *Txn) isItsOwnLoad() bool {
 func (h *Holder) shedHolders(l *Link) {
 	queue := &l.credit.queue
 	for r, left := queue.oldest(), defaultSlice; r != nil && l.outstays(r, h.now) && left > 0; r, left = queue.oldest(), left-1 {
-		// A LockAvailable that has taken keys cannot fail, and to end it early would say that the others are not free.
+		// A LockAvailable that has taken keys would have to give them all back, which is more load than to go on.
 		if l.overloaded && r.call != nil && len(r.call.Picked) == 0 && !r.branch.txn.isItsOwnLoad() {
 			if h.now.Sub(r.since) >= longestBurst {
 				l.shedUntil = h.now.Add(shedFor)

@@ -24,6 +24,7 @@ type request struct {
 	alone     bool  // it is the first that its transaction has asked, in its only call
 	passive   bool  // see span.go
 	granted   bool  // provisionally, on the present connection
+	givenUp   bool  // it is being withdrawn, and its grant can no longer win the race
 	locked    int64 // the weight that it showed
 	tooSlow   uint8 // how many of its answers in a row have taken longer than their leases
 	reserve   tally // keys of a sharded table that it may yet be granted
@@ -245,7 +246,7 @@ func (h *Holder) sendRequest(r *request) {
 	out.Id, out.Level = r.id, r.level
 	switch {
 	case r.op == wire.Op_WITHDRAW:
-		out.Table = uint64(r.reserve.table)
+		out.Table, out.Revocable = uint64(r.reserve.table), r.revokes()
 	case r.op == wire.Op_UNLOCK:
 		out.Table, out.Keys = uint64(r.reserve.table), r.keys
 	case r.call != nil && r.call.locks():
@@ -268,6 +269,7 @@ func (r *request) describeKeys(out *wire.Request) {
 	out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
 	out.Part, out.More = uint32(p.next-p.from), p.next+1 < p.to
 	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
+	out.Revocable = !c.spans || c.op == wire.Op_LOCK_AVAILABLE
 	out.Total, p.ask.sum.sent = uint32(p.ask.sum.total), true
 }
 
@@ -291,6 +293,7 @@ func (h *Holder) sendFor(br *branch, out *wire.Request) {
 		} else {
 			n := max(len(br.kept)-wire.MaxKept, 0)
 			out.Kept, br.kept = br.kept[n:], br.kept[:n]
+			out.KeptBelow = min(br.oldestUnsettled(), h.lastID+1)
 			h.send(s.link, out)
 		}
 	}
@@ -334,6 +337,8 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 		h.abandon(c, c.txn.failure)
 	case c.answered && c.locks():
 		h.finish(c, nil) // the grant has won the race
+	case len(c.taken) > 0:
+		h.fail(c, ErrWithdrawn)
 	case !c.locks() || len(c.requests) == 0:
 		h.abandon(c, ErrWithdrawn)
 	case c.spans || c.parts[0].request == nil:
@@ -364,6 +369,7 @@ func (h *Holder) withdraw(r *request) {
 }
 
 func (h *Holder) abandon(c *Call, err error) {
+	h.giveBackRounds(c)
 	for len(c.requests) > 0 {
 		r := c.requests[0]
 		if !r.isOut(c) {
@@ -374,8 +380,11 @@ func (h *Holder) abandon(c *Call, err error) {
 			r.remove()
 			continue
 		}
+		couldWin := r.op == wire.Op_WITHDRAW && !r.revokes()
 		c.requests, r.call = slices.Delete(c.requests, 0, 1), nil
-		if c.locks() {
+		if couldWin && !r.putOff {
+			h.resend(r) // at once, so that it comes before whatever the caller does next
+		} else if c.locks() {
 			h.withdraw(r)
 		}
 	}
@@ -394,9 +403,7 @@ func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.removeCall(c)
-	if len(c.Picked) > 0 && t.err == nil && err != errRolledBack {
-		err = nil // the keys that LockAvailable took in earlier rounds are its answer
-	}
+	c.keepRounds()
 	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
 		t.leaveBacklog()
 	}

@@ -181,10 +181,10 @@ func (h *Holder) standBackFrom(br *branch) {
 
 func (h *Holder) standBack(c *Call) {
 	switch {
-	case !c.spans || c.txn.err != nil:
+	case c.txn.err != nil:
 	case c.failure != nil:
 		h.fail(c, c.failure)
-	default:
+	case c.spans:
 		h.arrange(c)
 	}
 }
@@ -368,6 +368,7 @@ func (h *Holder) fail(c *Call, err error) {
 		}
 		c.recount = nil
 		h.giveBackAll(c)
+		h.giveBackRounds(c)
 		for _, r := range c.requests {
 			h.letInUpTo(r.branch, r.id)
 		}

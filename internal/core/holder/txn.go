@@ -103,6 +103,7 @@ type branch struct {
 
 	provisional int      // how many of those have been granted
 	kept        []uint64 // the provisional grants whose calls have returned, until the owner is told
+	rounds      []uint64 // ascending: the ids of what calls of LockAvailable that are still out have taken here
 
 	// The last FORK: the requests that it followed, and the weight that it showed.
 	forkedUpTo   uint64

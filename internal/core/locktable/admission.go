@@ -264,7 +264,7 @@ func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 	c.shrunk++
 	c.setSide(outside)
 	c.holding.gate.outside.join(c)
-	if c.part != 0 && s.config.Queuing != nil {
+	if c.isPart() && s.config.Queuing != nil {
 		s.config.Queuing(c.holding.txn, c.id)
 	}
 	s.letIn(c.holding.gate) // it may have been closed only for the sake of calls that are on their way in

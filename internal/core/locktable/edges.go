@@ -38,7 +38,7 @@ func (s *Shard) Pass(t *Txn, call uint64) {
 
 func (s *Shard) pass(c *call) {
 	c.passes, c.behind = true, nil
-	c.holding.txn.partsPass = c.holding.txn.partsPass || c.part != 0
+	c.holding.txn.partsPass = c.holding.txn.partsPass || c.isPart()
 	s.wake(c)
 }
 

@@ -8,8 +8,14 @@ import (
 
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
-	if a.part != 0 {
-		s.provide(h, a.part, p)
+	o, absorbs := origin{level: a.level, part: a.part}, 0
+	if a.revocable && p.addRange {
+		if absorbs = s.putOffAbsorbing(h, a, p); absorbs < 0 {
+			o.part, absorbs = 0, 0
+		}
+	}
+	if o.part != 0 {
+		s.provide(h, a, p)
 	}
 	h.locked += p.locked
 	h.txn.locked += p.locked
@@ -20,10 +26,16 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{})
 	}
 	if p.addRange {
-		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, origin{level: a.level, part: a.part})
+		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, o)
+		h.noteRevocable(h.claims[len(h.claims)-1].value)
 	}
 	s.apply(&p.cut, h, p.lost)
-	s.holdKeys(h, p.keys, a.mode, origin{level: a.level, part: a.part})
+	open := h.open[a.mode.Index()]
+	s.holdKeys(h, p.keys, a.mode, o)
+	if c := h.open[a.mode.Index()]; a.revocable && c != open && len(p.keys) < minRun {
+		h.noteRevocable(c)
+		h.open[a.mode.Index()] = open // which c joins when it is kept
+	}
 	h.tally = p.tally
 	for i := range p.need {
 		if p.need[i].kind != exactKeys {
@@ -41,7 +53,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	}
 	s.reclassify(h)
 	r := h.result(Granted)
-	r.Coarsened = len(p.cut.cover) > 0
+	r.Coarsened, r.Entries = len(p.cut.cover) > 0, r.Entries-absorbs
 	return r
 }
 

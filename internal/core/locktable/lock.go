@@ -23,6 +23,7 @@ type Request struct {
 	More bool
 
 	Provisional, Passive bool // see provisional.go
+	Revocable            bool // see revocable.go
 }
 
 // A Status says how a request went.
@@ -71,8 +72,8 @@ func (r *Request) valid() bool {
 
 func (r *Request) ask() ask {
 	a := ask{keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
-	if r.Provisional {
-		a.part = r.ID
+	if r.Provisional || r.Revocable {
+		a.part, a.revocable = r.ID, r.Revocable
 	}
 	return a
 }
@@ -209,7 +210,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 		}
 	}
 	arrival := s.arrival(h)
-	arrival.passes = a.part != 0 && h.txn.partsPass && !r.NoWait
+	arrival.passes = a.isPart() && h.txn.partsPass && !r.NoWait
 	o := arrival.obstacle(p.need)
 	switch {
 	case o.claim == nil && s.admitGrant(h, p):

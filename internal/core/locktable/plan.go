@@ -17,7 +17,12 @@ type ask struct {
 	level   uint32
 	mode    keyspace.Mode
 	isRange bool
+
+	revocable bool // see revocable.go
 }
+
+// isPart reports whether a is one part of a call that may wait for others, and give this one back meanwhile.
+func (a *ask) isPart() bool { return a.part != 0 && !a.revocable }
 
 // A plan is what granting a call would do at this instant. It never outlives the step that made it.
 type plan struct {
@@ -164,7 +169,7 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 	if p.addRange {
 		p.locked += 2
 	}
-	if p.addRange && a.part == 0 {
+	if p.addRange && !a.isPart() {
 		p.cut = cut{mode: a.mode, level: a.level, span: a.span}
 	}
 	p.count(h, a, fresh)

@@ -30,6 +30,9 @@ type provision struct {
 	locked            int64
 	shed              uint32 // its transaction's, at the time
 	contested, pinned bool
+
+	revocable bool
+	claim     *claim // of a revocable grant: its range, or its keys if they are few. It may have been dropped since.
 }
 
 func (t *Txn) findProvision(id uint64) (at int, found bool) {
@@ -54,7 +57,7 @@ func (c *claim) provisional() bool { return c.provision() != nil }
 // soft reports whether an edge to a held claim is.
 func (c *claim) soft() bool {
 	p := c.provision()
-	return p != nil && !p.pinned
+	return p != nil && !p.pinned && !p.revocable
 }
 
 func (h *holding) pin() {
@@ -65,9 +68,10 @@ func (h *holding) pin() {
 }
 
 // provide must come before a provisional grant is carried out.
-func (s *Shard) provide(h *holding, id uint64, p *plan) {
-	t := h.txn
+func (s *Shard) provide(h *holding, a *ask, p *plan) {
+	t, id := h.txn, a.part
 	switch i, found := t.findProvision(id); {
+	case found && t.provisions[i].revocable:
 	case found:
 		// It is asked for again on a new connection, and its client may not have heard who waits.
 		t.provisions[i].contested = false
@@ -77,7 +81,7 @@ func (s *Shard) provide(h *holding, id uint64, p *plan) {
 			}
 		}
 	case len(p.keys) > 0 || p.addRange:
-		t.provisions = slices.Insert(t.provisions, i, provision{id: id, holding: h, locked: p.locked, shed: t.shed})
+		t.provisions = slices.Insert(t.provisions, i, provision{id: id, holding: h, locked: p.locked, shed: t.shed, revocable: a.revocable})
 		s.used += provisionBytes
 	}
 }
@@ -86,7 +90,7 @@ func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
 	i, found := t.findProvision(id)
 	if found {
 		p = t.provisions[i]
-		t.provisions = fifo.Trim(slices.Delete(t.provisions, i, i+1))
+		t.provisions = fifo.Trim(fifo.Delete(t.provisions, i))
 		s.used -= provisionBytes
 	}
 	return p, found
@@ -96,8 +100,10 @@ func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
 func (s *Shard) Keep(t *Txn, id uint64) bool {
 	defer s.reconcile()
 	p, found := s.endProvision(t, id)
-	t.partsPass = t.partsPass && !found
-	if h := p.holding; found && h.tally.twice {
+	t.partsPass = t.partsPass && (!found || p.revocable)
+	if c := p.claim; c != nil && c.holding == p.holding && c.call == nil && c.part == id {
+		s.settle(c)
+	} else if h := p.holding; found && h.tally.twice {
 		h.unmerged = len(h.claims)
 		s.unmerged.add(h, &h.unmergedSlot)
 	}
@@ -149,6 +155,9 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	h, x := p.holding, cut{mode: keyspace.Exclusive, part: id, everywhere: true}
 	before := h.tally.entries()
 	for _, c := range x.lost(nil, h) {
+		if p.revocable && h.table.waiters > 0 {
+			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
+		}
 		s.uncountAndLetGo(h, c)
 	}
 	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
@@ -166,14 +175,14 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 
 // isNext reports whether c is a part that waits only for a holder, and for one that will soon let go.
 func (c *call) isNext() bool {
-	return c.part != 0 && c.behind == nil && !c.accompanies && c.side == inside
+	return c.isPart() && c.behind == nil && !c.accompanies && c.side == inside
 }
 
 // A standing is what the client of a part must be told of, beside what any holder's is.
 type standing struct{ confined, replaces, next bool }
 
 func (c *call) standing() standing {
-	if c.part == 0 {
+	if !c.isPart() {
 		return standing{}
 	}
 	return standing{c.scope.inRange(), len(c.cover) > 0, c.isNext()}
@@ -182,7 +191,7 @@ func (c *call) standing() standing {
 // contest follows when a call has been parked on a held claim.
 func (s *Shard) contest(held *claim) {
 	t := held.holding.txn
-	if i, found := t.findProvision(held.part); found && !t.provisions[i].contested && s.config.Contested != nil {
+	if i, found := t.findProvision(held.part); found && !t.provisions[i].contested && !t.provisions[i].revocable && s.config.Contested != nil {
 		t.provisions[i].contested = true
 		s.config.Contested(t, held.part, false)
 	}

@@ -113,7 +113,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	stood := c.standing()
 	c.noteLaterRange(o)
 	c.noteCover(p)
-	if a.part != 0 && len(c.cover) > 0 {
+	if a.isPart() && len(c.cover) > 0 {
 		c.holding.pin()
 	}
 	newCause := c.noteCause(o.cause())
@@ -132,7 +132,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	}
 	news := newCause || c.deep != o.deep() || c.standing() != stood
 	c.deep = o.deep()
-	if news && (c.holding.txn.holder || c.part != 0) && s.config.Queuing != nil {
+	if news && (c.holding.txn.holder || c.isPart()) && s.config.Queuing != nil {
 		s.config.Queuing(c.holding.txn, c.id)
 	}
 	if o.claim == nil || c.behind != nil {

@@ -169,13 +169,15 @@ func (t *Txn) removeCall(c *call) {
 }
 
 // Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.
-// It also frees what the call has been granted provisionally.
+// It also frees what the call has been granted as a part. A revocable grant stays: see [Shard.Revoke].
 func (s *Shard) Withdraw(t *Txn, call uint64) bool {
 	c := t.call(call)
 	if c != nil {
 		s.cancel(c)
 	}
-	s.takeBack(t, call)
+	if !t.Revocable(call) {
+		s.takeBack(t, call)
+	}
 	s.reconcile()
 	return c != nil
 }

@@ -40,6 +40,9 @@ type savedClaim struct {
 	Level uint32
 	Part  uint64 // if it is provisional
 	Keys  []byte // or a range's ends
+
+	// Its grant's id, if that is revocable. Version 0.1.0 must take it for final: it frees a Part on any withdrawal, even one that lost the race.
+	Revocable uint64
 }
 
 type savedCall struct {
@@ -58,6 +61,7 @@ type savedCall struct {
 	Stops               []byte
 	Locked              int64
 	Provisional         bool
+	Revocable           bool
 }
 
 var (
@@ -123,6 +127,9 @@ func (h *holding) save() savedHolding {
 	for _, m := range h.claims {
 		c := m.value
 		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Part: c.savedPart()}
+		if h.txn.Revocable(claim.Part) {
+			claim.Part, claim.Revocable = 0, claim.Part
+		}
 		keys = sorted(c.appendKeys(keys[:0]))
 		if c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
@@ -145,6 +152,9 @@ func (c *claim) savedPart() uint64 {
 	return 0
 }
 
+// grant returns the id under which c may yet be given back, or 0.
+func (c savedClaim) grant() uint64 { return cmp.Or(c.Revocable, c.Part) }
+
 // withoutTwins removes from the ascending keys those that h has in a claim before the given slot which is saved just like theirs.
 // Two parts that were granted one key have a record each, and once they are kept nothing in a snapshot tells those apart.
 // They could then come into one claim, which no index can hold. Version 0.1.0 neither leaves twins out nor expects them, so both ends do this.
@@ -152,7 +162,7 @@ func (h *holding) withoutTwins(keys []keyspace.Key, like savedClaim, before slot
 	var twins []keyspace.Key
 	p := keysPiece(keys, like.Mode)
 	h.meet(&p, func(c *claim, at keyspace.Range) step {
-		if c.kind == exactKeys && c.slot < before && c.mode == like.Mode && c.level == like.Level && c.savedPart() == like.Part {
+		if c.kind == exactKeys && c.slot < before && c.mode == like.Mode && c.level == like.Level && c.savedPart() == like.grant() {
 			twins = append(twins, at.Lo)
 			return nextKey
 		}
@@ -168,7 +178,7 @@ func (h *holding) withoutTwins(keys []keyspace.Key, like savedClaim, before slot
 func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
-		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Provisional: c.part != 0,
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Provisional: c.isPart(), Revocable: c.revocable,
 		Stops: keyspace.Pack(nil, c.stops), Aside: c.passive, Outside: c.side == outside,
 		Passed: c.passed, LaterRanges: c.laterRanges, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
@@ -257,11 +267,11 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		if !s.admit(cost([]piece{p}), 0) {
 			return errNoRoom
 		}
-		if c.Part != 0 && !s.restoreProvision(h, c.Part, p) {
+		if c.grant() != 0 && !s.restoreProvision(h, c, p) {
 			return errSnapshot
 		}
 		if p.kind != exactKeys {
-			s.hold(h, &p, origin{level: c.Level, part: c.Part})
+			h.noteRevocable(s.hold(h, &p, origin{level: c.Level, part: c.grant()}))
 			h.tally.addRanges(p.mode, p.kind, 1)
 			continue
 		}
@@ -270,7 +280,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 			keys = h.withoutTwins(keys, c, math.MaxInt32)
 			fresh = s.notExact(h, keys)
 		}
-		s.holdKeys(h, keys, p.mode, origin{level: c.Level, part: c.Part})
+		s.holdKeys(h, keys, p.mode, origin{level: c.Level, part: c.grant()})
 		h.tally.addKeys(p.mode, len(keys), fresh)
 	}
 	s.reclassify(h)
@@ -278,9 +288,10 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 }
 
 // restoreProvision notes one claim of a provisional grant, and reports false if that grant is in another table.
-func (s *Shard) restoreProvision(h *holding, id uint64, p piece) bool {
+func (s *Shard) restoreProvision(h *holding, c savedClaim, p piece) bool {
+	id := c.grant()
 	if _, found := h.txn.findProvision(id); !found {
-		s.provide(h, id, &plan{addRange: true})
+		s.provide(h, &ask{part: id, revocable: c.Revocable != 0}, &plan{addRange: true})
 	}
 	i, _ := h.txn.findProvision(id)
 	h.txn.provisions[i].locked += int64(len(p.keys))
@@ -316,6 +327,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errSnapshot
 	}
 	r := Request{ID: saved.ID, Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Provisional: saved.Provisional}
+	r.Revocable = saved.Revocable
 	a := r.ask()
 	a.folded, a.locked = ranges[1:], saved.Locked
 	if !r.valid() {

@@ -11,6 +11,9 @@ import (
 
 // call handles the requests that name keys.
 func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
+	if rec != nil && r.Op == wire.Op_LOCK_AVAILABLE {
+		o.revokeForgottenPicks(rec, r.Id)
+	}
 	req, problem := o.parse(s, r)
 	if problem != "" {
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_INVALID)
@@ -111,6 +114,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
 		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Passive: r.Passive,
+		Revocable: r.Revocable,
 	}
 	inEveryShard := r.Op == wire.Op_LOCK_RANGE && req.Table.IsSharded()
 	switch {
@@ -222,6 +226,14 @@ func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) 
 // were unanswered when a connection broke do, and a worker has one or two out at a time.
 const maxPicks = 16
 
+// revokeForgottenPicks is for a call that comes again after more than maxPicks others. It picks afresh, and perhaps other keys.
+func (o *Owner) revokeForgottenPicks(rec *record, id uint64) {
+	if rec.locks.Revocable(id) && !slices.ContainsFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == id }) {
+		rec.shard.locks.Revoke(rec.locks, id)
+		o.noteRollback(rec)
+	}
+}
+
 func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limit int) {
 	// The first time may have taken keys that the client has not heard of. Ask for just those again.
 	positions := []uint32(nil)
@@ -267,12 +279,18 @@ func (o *Owner) chargePicks(rec *record) {
 }
 
 func (o *Owner) answerWithdraw(l *Link, rec *record, r *wire.Request) {
-	reply := o.newAnswer(r.Txn, r.Id, wire.Status_WITHDRAWN)
 	if rec != nil {
 		o.withdraw(rec, r.Id)
+		if r.Revocable {
+			rec.shard.locks.Revoke(rec.locks, r.Id)
+		}
 		if rec.holds {
 			o.noteRollback(rec)
 		}
+	}
+	reply := o.newAnswer(r.Txn, r.Id, wire.Status_WITHDRAWN)
+	if rec != nil {
+		reply.Stands, reply.HoldsNothing = rec.locks.Revocable(r.Id), !rec.locks.HoldsAny()
 		reply.RecordId, reply.Retained = rec.recordID, retainedIn(rec, keyspace.Table(r.Table))
 	}
 	o.send(l, reply)

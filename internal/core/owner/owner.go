@@ -268,6 +268,7 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 			return false // what is left of it must not be taken for the whole
 		}
 		rec.steerWakeQueue()
+		s.locks.KeepBelow(rec.locks, r.KeptBelow)
 		if len(r.Kept) > 0 {
 			o.keep(rec, r)
 		}

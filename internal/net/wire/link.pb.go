@@ -621,6 +621,11 @@ type Request struct {
 	Passive bool `protobuf:"varint,81,opt,name=passive,proto3" json:"passive,omitempty"`
 	// With any request of the transaction: the ids of provisional grants whose calls have returned.
 	Kept []uint64 `protobuf:"varint,82,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	// With a call for locks: its grant can be taken back until it is kept, but nobody may ask for that. It overrides provisional.
+	// WITHDRAW: the caller will never hear of such a grant, so free it.
+	Revocable bool `protobuf:"varint,84,opt,name=revocable,proto3" json:"revocable,omitempty"`
+	// With any request of the transaction: its revocable grants in this shard with lower ids are kept.
+	KeptBelow uint64 `protobuf:"varint,85,opt,name=kept_below,json=keptBelow,proto3" json:"kept_below,omitempty"`
 	// With a call for locks: the transaction would yield, so WANTED is of use to it.
 	MayYield bool      `protobuf:"varint,32,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	Progress Progress  `protobuf:"varint,33,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
@@ -852,6 +857,20 @@ func (x *Request) GetKept() []uint64 {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Request) GetRevocable() bool {
+	if x != nil {
+		return x.Revocable
+	}
+	return false
+}
+
+func (x *Request) GetKeptBelow() uint64 {
+	if x != nil {
+		return x.KeptBelow
+	}
+	return 0
 }
 
 func (x *Request) GetMayYield() bool {
@@ -1090,7 +1109,11 @@ type Reply struct {
 	// QUEUED: it is a part, and no other call is ahead of it.
 	Next bool `protobuf:"varint,83,opt,name=next,proto3" json:"next,omitempty"`
 	// CONTESTED: that wait is on a cycle. The client must give the part back, or else say that it is kept.
-	Insists       bool `protobuf:"varint,81,opt,name=insists,proto3" json:"insists,omitempty"`
+	Insists bool `protobuf:"varint,81,opt,name=insists,proto3" json:"insists,omitempty"`
+	// WITHDRAWN: a revocable grant came first, and stands unless the client withdraws that too.
+	Stands bool `protobuf:"varint,84,opt,name=stands,proto3" json:"stands,omitempty"`
+	// WITHDRAWN: the transaction has no locks left in this shard.
+	HoldsNothing  bool `protobuf:"varint,85,opt,name=holds_nothing,json=holdsNothing,proto3" json:"holds_nothing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1428,20 @@ func (x *Reply) GetInsists() bool {
 	return false
 }
 
+func (x *Reply) GetStands() bool {
+	if x != nil {
+		return x.Stands
+	}
+	return false
+}
+
+func (x *Reply) GetHoldsNothing() bool {
+	if x != nil {
+		return x.HoldsNothing
+	}
+	return false
+}
+
 type Retained struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1666,7 +1703,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xb4\b\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xf1\b\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1693,7 +1730,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05holds\x18\x1e \x01(\bR\x05holds\x12 \n" +
 	"\vprovisional\x18P \x01(\bR\vprovisional\x12\x18\n" +
 	"\apassive\x18Q \x01(\bR\apassive\x12\x12\n" +
-	"\x04kept\x18R \x03(\x04R\x04kept\x12\x1b\n" +
+	"\x04kept\x18R \x03(\x04R\x04kept\x12\x1c\n" +
+	"\trevocable\x18T \x01(\bR\trevocable\x12\x1d\n" +
+	"\n" +
+	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
 	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
@@ -1717,7 +1757,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xcb\t\n" +
+	"wantRoutes\"\x88\n" +
+	"\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1763,7 +1804,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aoutside\x18< \x01(\bR\aoutside\x12\x1a\n" +
 	"\breplaces\x18R \x01(\bR\breplaces\x12\x12\n" +
 	"\x04next\x18S \x01(\bR\x04next\x12\x18\n" +
-	"\ainsists\x18Q \x01(\bR\ainsistsJ\x04\b\x17\x10\x18\":\n" +
+	"\ainsists\x18Q \x01(\bR\ainsists\x12\x16\n" +
+	"\x06stands\x18T \x01(\bR\x06stands\x12#\n" +
+	"\rholds_nothing\x18U \x01(\bR\fholdsNothingJ\x04\b\x17\x10\x18\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +

@@ -10,14 +10,12 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // A's LockAvailable wants two of three keys of a sharded table. It takes the first, finds the second held, and asks for the third.
 // That answer is 300 ms late, and the call's context ends meanwhile. It returns nil and the first key.
 // B then wants the third key, and A wants one of B's. By all that either has been told, there is no cycle.
 func TestLockAvailableHoldsNoKeyThatItDidNotReturn(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	shards := d.apart(3)
 	keys := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
@@ -53,7 +51,6 @@ func TestLockAvailableHoldsNoKeyThatItDidNotReturn(t *testing.T) {
 // LockAvailable returns the first keys that are free, up to its limit, or fails. Here nobody holds or awaits any but the first,
 // the call has no deadline, and its transaction has made no other. So it must wait for the shard, as any first call does.
 func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	d.slowFailovers() // so that the pause is no failover; a failover that takes over 1.25 s has the same effect
 	shards := d.apart(3)

@@ -35,7 +35,6 @@ func (d *bed) canTake(table keyspace.Table, key keyspace.Key) (granted bool) {
 // Rule 2: a call that fails leaves nothing, and what it had asked of a shard that was away "is freed as soon as that shard answers".
 // Each owner here grants the call, and its client does not hear of that in time.
 func TestAFailedCallLeavesNothingOnceItsShardAnswers(t *testing.T) {
-	suite.KnownIssue(t)
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name                        string

@@ -1,0 +1,84 @@
+package holder
+
+import (
+	"math"
+	"slices"
+)
+
+// A call that fails leaves nothing (rule 2 of the contract), though its grant may be on the way. The parts of a call that spans are
+// provisional for that (span.go). Every other grant is revocable: its owner can take it back until it hears that the call has returned.
+//
+//  1. Each request says below which id all of its branch is settled. So the word costs no message, and is repeated if it is lost.
+//  2. While a caller waits for a withdrawal, a grant can win the race. Once it cannot, the withdrawal revokes the grant too.
+//     An owner that has been sent only the first kind says whether a grant stands, and is then sent the second.
+//  3. The transaction believes in each round of a LockAvailable as it comes, but none is settled until the call returns.
+//
+// An owner of version 0.1.0 knows nothing of this, and keeps such grants until the release.
+
+// revokes reports whether the caller will never hear of a grant of r, which is being withdrawn. That never becomes false again.
+func (r *request) revokes() bool { return r.call == nil || r.part == nil || r.givenUp }
+
+// oldestUnsettled returns the lowest id whose grant may yet have to be taken back.
+func (br *branch) oldestUnsettled() uint64 {
+	id := uint64(math.MaxUint64)
+	if len(br.requests) > 0 {
+		id = br.requests[0].id
+	}
+	if len(br.rounds) > 0 {
+		id = min(id, br.rounds[0])
+	}
+	return id
+}
+
+// noteReturned follows when a grant has become the caller's. It has to be named if an older request is unsettled, which may wait for long.
+func (br *branch) noteReturned(id uint64, provisional bool) {
+	if provisional || br.oldestUnsettled() < id {
+		br.keep(id)
+	}
+}
+
+// A round is what a LockAvailable has taken in one request.
+type round struct {
+	shard       *shard
+	id          uint64
+	provisional bool // for an owner of version 0.1.0
+}
+
+func (c *Call) addRound(br *branch, id uint64) {
+	i, _ := slices.BinarySearch(br.rounds, id)
+	br.rounds, c.taken = slices.Insert(br.rounds, i, id), append(c.taken, round{br.shard, id, c.spans})
+}
+
+// endRounds forgets the rounds of c, and visits those whose branches have not been released.
+func (c *Call) endRounds(visit func(*branch, round)) {
+	for _, r := range c.taken {
+		if br := c.txn.branchIn(r.shard); br != nil && br.belief < releasing {
+			if i, found := slices.BinarySearch(br.rounds, r.id); found {
+				br.rounds = slices.Delete(br.rounds, i, i+1)
+			}
+			visit(br, r)
+		}
+	}
+	c.taken = nil
+}
+
+func (c *Call) keepRounds() {
+	c.endRounds(func(br *branch, r round) { br.noteReturned(r.id, r.provisional) })
+}
+
+// giveBackRounds makes each round of c a request again, under its old id, and withdraws it.
+func (h *Holder) giveBackRounds(c *Call) {
+	if c.Picked = nil; len(c.taken) == 0 {
+		return
+	}
+	table := c.asks[0].table
+	c.txn.outdateRecounts(table)
+	c.endRounds(func(br *branch, taken round) {
+		r := &request{branch: br, call: c, op: c.op, id: taken.id, level: c.level, since: h.now, sent: true, reserve: tally{table: table}}
+		i, _ := br.findRequest(r.id)
+		br.requests, c.requests = slices.Insert(br.requests, i, r), append(c.requests, r)
+		c.txn.index.add(r)
+		br.unsure = br.reported // as in giveBack
+		h.withdraw(r)
+	})
+}

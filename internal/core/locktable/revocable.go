@@ -1,0 +1,93 @@
+package locktable
+
+import "slices"
+
+// A call can fail while its grant is on the way, and must then leave nothing (rule 2). So a grant is revocable until its client
+// says that the call has returned, which it does with its next request. It is a provisional grant that nobody asks to have back:
+//
+//   - As with any, its claims carry its id and satisfy no other call. So [Shard.Revoke] frees nothing on which another call relies.
+//   - Edges to it are hard, and it is never contested. Its call has most likely returned.
+//   - [Shard.Withdraw] leaves it, since a grant that wins that race is the caller's (rule 5).
+//   - A range absorbs the locks inside it only when it is kept.
+
+// Revocable reports whether t has a revocable grant with that id.
+func (t *Txn) Revocable(id uint64) bool {
+	i, found := t.findProvision(id)
+	return found && t.provisions[i].revocable
+}
+
+// Revoke frees what a call has been granted, unless that has been kept. A replacement that it caused stays.
+func (s *Shard) Revoke(t *Txn, id uint64) {
+	s.takeBack(t, id)
+	s.reconcile()
+}
+
+// KeepBelow keeps the revocable grants of t with lower ids, or one slice of them.
+func (s *Shard) KeepBelow(t *Txn, id uint64) {
+	for i, effort := 0, s.slice(); i < len(t.provisions) && t.provisions[i].id < id && effort > 0; {
+		if p := t.provisions[i]; p.revocable {
+			s.Keep(t, p.id)
+			effort--
+		} else {
+			i++
+		}
+	}
+}
+
+// noteRevocable follows when a grant has made c, and no other claim.
+func (h *holding) noteRevocable(c *claim) {
+	if p := c.provision(); p != nil && p.revocable {
+		p.claim = c
+	}
+}
+
+// putOffAbsorbing changes the plan of a range so that it absorbs nothing, and returns how many entries more that leaves.
+// If the bound of rule 9 has no room for them, it changes nothing and returns -1. That range is final, as a replacement is.
+func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) (entries int) {
+	without := plan{addRange: true, cut: cut{cover: p.cut.cover}}
+	without.count(h, a, keyCount{})
+	after, limits := &without.tally, s.config.Limits(h.table.id)
+	entries = after.entries() - p.tally.entries()
+	if h.table.id.IsSharded() {
+		entries = after.keys.all() - p.tally.keys.all() // see holding.entries
+	} else if entries > 0 && (after.entries() > limits.exact()+2 || after.entries()-after.sharing() > limits.Budget+2) {
+		return -1
+	}
+	p.cut, p.lost, p.tally = without.cut, append(emptied(p.lost), without.lost...), without.tally
+	return entries
+}
+
+// settle leaves the claim of a grant that has been kept as if that had been final from the start.
+func (s *Shard) settle(c *claim) {
+	if c.kind == exactKeys {
+		s.joinOpenClaim(c)
+		return
+	}
+	h, x := c.holding, cut{mode: c.mode, level: c.level, span: c.span}
+	if lost := slices.DeleteFunc(x.lost(nil, h), func(o *claim) bool { return o == c }); len(lost) > 0 {
+		after := x.tally(h, lost)
+		s.apply(&x, h, lost)
+		h.tally = after
+		s.replan(h)
+		s.reclassify(h)
+	}
+}
+
+// joinOpenClaim spares a transaction that locks one key at a time a claim for each. Calls that are parked on c are not disturbed.
+func (s *Shard) joinOpenClaim(c *claim) {
+	h := c.holding
+	if h.tally.twice {
+		if s.dropRedundant(c); c.holding == nil {
+			return
+		}
+	}
+	c.part = 0
+	s.scratch.keys = c.appendKeys(s.scratch.keys[:0])
+	keys, open, o := s.scratch.keys, &h.open[c.mode.Index()], origin{level: c.level}
+	if *open == nil || *open == c || !(*open).sharesOrigin(o) || !(*open).hasRoomFor(keys, tailBytes(keys...)) {
+		*open = c
+	} else if c.parked.first() == nil {
+		s.letGo(h, c)
+		s.holdKeys(h, sorted(keys), c.mode, o)
+	}
+}
