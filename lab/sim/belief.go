@@ -134,6 +134,7 @@ func (r *run) judgeGrant(c *request, told *holder.Grant) {
 		if keys&^c.keys != 0 || len(c.Picked) > c.limit || len(c.Picked) != keys.len() {
 			r.fail(OnlyAsked, "%s, with a limit of %d, took %v", c, c.limit, c.Picked)
 		}
+		r.checkPicks(c, keys)
 		if keys == 0 {
 			return
 		}

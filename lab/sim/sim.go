@@ -30,8 +30,9 @@ type Promise string
 
 // The promises, with the rules of the contract that make them.
 const (
-	Exclusion   Promise = "no two transactions believe in conflicting locks"           // 1
-	Whole       Promise = "a call that fails leaves nothing"                           // 2
+	Exclusion   Promise = "no two transactions believe in conflicting locks" // 1
+	Whole       Promise = "a call that fails leaves nothing"                 // 2
+	Picks       Promise = "LockAvailable takes the first keys that are free, and no others"
 	SingleCall  Promise = "a transaction of one call is no victim, unless it coarsens" // 2
 	OtherKeys   Promise = "a call in a long wait gives its other parts back"           // 4
 	Visible     Promise = "the owners know of every wait of a holder"                  // 12

@@ -15,7 +15,7 @@ import (
 // The oracle does not ask an owner which grants are provisional. It knows which calls have returned.
 
 // firm returns what of h its transaction cannot give back: all but the parts of calls that span and have not been granted.
-// The earlier rounds of LockAvailable are final, so that counts as firm. So does all in a table where a call coarsens, but only
+// Nobody can ask to have a round of LockAvailable back, so that counts as firm. So does all in a table where a call coarsens, but only
 // as to cycles (rule 2).
 func (h *hold) firm() claim {
 	if h.txn.coarsens[h.table] {

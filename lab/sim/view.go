@@ -290,6 +290,9 @@ func (r *run) sumUp() {
 		}
 	}
 	for _, t := range r.open {
+		for _, c := range t.calls {
+			r.noteContention(c)
+		}
 		t.noteLosses()
 		r.forgetPaces(t)
 		r.checkStanding(t)

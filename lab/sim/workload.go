@@ -71,6 +71,8 @@ type call struct {
 	longWaits    int        // how many of its parts have been said to be stuck, or confined by a range
 	replacing    int        // how many of its parts have waited for a replacement
 	limit        int
+	candidates   []keyspace.Key // of a LockAvailable, in its order
+	contended    claim          // what others have held or awaited in its table since it began
 	level        uint32
 	rollbacks    int   // how many its transaction had begun before
 	locked       int64 // its transaction's weight when it began
@@ -92,7 +94,7 @@ type request struct {
 	table    int
 	mode     keyspace.Mode
 	keys     keySet
-	unlocked keySet // those of its keys that an unlock has freed since
+	unlocked keySet // those of its keys that an unlock has freed since, or that a LockAvailable has not returned
 }
 
 func (q *request) claim() claim { return claimOf(q.keys&^q.unlocked, q.mode) }
@@ -238,7 +240,7 @@ func (r *run) prepare(c *call) {
 		c.requests, c.table, c.frees, c.level = nil, q.table, q.keys, r.Rand.Uint32N(c.level)
 		err = c.SetUnlock(r.Shards, tb.id, c.level, keys)
 	case c.op == lockAvailable:
-		c.limit = 1 + r.Rand.IntN(len(keys))
+		c.limit, c.candidates = 1+r.Rand.IntN(len(keys)), keys
 		err = c.SetAvailable(r.Shards, tb.id, q.mode, c.limit, keys)
 	case c.op == tryLock:
 		err = c.SetLock(r.Shards, tb.id, q.mode, true, keys)
@@ -300,6 +302,7 @@ func (r *run) start(c *call) {
 	switch {
 	case c.locks():
 		t.allow(c)
+		r.noteContention(c)
 		if c.op == tryLock || c.op == lockAvailable {
 			t.awaits = nil // a call that cannot wait ends that for its whole transaction
 		}

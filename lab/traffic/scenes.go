@@ -94,8 +94,6 @@ func skipLocked(s *stage) {
 	s.lock(s.enter(), of(1, 3))
 	r := s.must(ask(s.enter(), exclusive(s.table, span(0, 7)).available()))
 	slices.SortFunc(r.Picked, keyspace.Key.Compare)
-	// Rule 2 lets a fault end it between two rounds. On a sharded table the first round takes 0 and 2.
-	s.expect(timely, !s.table.IsSharded() || !slices.Equal(r.Picked, of(0, 2).list()), "it ended after its first round: %v", r)
 	s.expect(always, slices.Equal(r.Picked, of(0, 2, 4).list()), "not the first three that are free: %v", r)
 	s.probe(always, writer, of(0, 4), span(5, 7))
 }

@@ -170,9 +170,9 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 	}
 }
 
-// dropRefused ends a request that its owner has refused. One of several parts may have been granted when it was sent before.
+// dropRefused ends a request that its owner has refused. One that may have been granted when it was sent before is left to be given back.
 func (h *Holder) dropRefused(r *request) {
-	if !r.call.spans {
+	if !r.call.spans && !r.repeated {
 		r.remove()
 		r.part.request = nil
 	}

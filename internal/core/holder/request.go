@@ -24,6 +24,7 @@ type request struct {
 	alone     bool  // it is the first that its transaction has asked, in its only call
 	passive   bool  // see span.go
 	granted   bool  // provisionally, on the present connection
+	repeated  bool  // it has been sent again, and may have been granted the first time
 	givenUp   bool  // it is being withdrawn, and its grant can no longer win the race
 	locked    int64 // the weight that it showed
 	tooSlow   uint8 // how many of its answers in a row have taken longer than their leases
@@ -215,6 +216,7 @@ func (h *Holder) resend(r *request) {
 	if r.op == wire.Op_LOCK {
 		r.part.next = r.part.from
 	}
+	r.repeated = r.repeated || r.sent
 	h.sendRequest(r)
 	if !r.waits() {
 		return

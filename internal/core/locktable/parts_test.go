@@ -134,6 +134,7 @@ func (w *partsWorld) lockAll(t *party) {
 			r.locks = w.locksAskedBy(&r.Request)
 		}
 		r.Provisional, r.Holder, r.NoWait = parts > 1 || w.oneIn(3), w.oneIn(2), w.oneIn(8)
+		r.Revocable = parts == 1 && w.oneIn(2)
 		t.requests = append(t.requests, r)
 		w.send(t, r)
 	}
@@ -189,7 +190,7 @@ func (w *partsWorld) done(real *Txn, id uint64, res Result) {
 // carryOn does what a client may do next with a request.
 func (w *partsWorld) carryOn(t *party, r *request) {
 	switch n := w.number(6); {
-	case n == 0 && (r.status != Granted || r.Provisional):
+	case n == 0 && (r.status != Granted || r.Provisional || r.Revocable):
 		w.withdraw(t, r)
 	case n == 1 && r.status == Waiting:
 		w.shard.Pass(t.real, r.ID)
@@ -216,6 +217,9 @@ func (w *partsWorld) askAgain(t *party, r *request) {
 func (w *partsWorld) withdraw(t *party, r *request) {
 	w.Logf("call %d is withdrawn", r.ID)
 	w.shard.Withdraw(t.real, r.ID)
+	if r.Revocable {
+		w.shard.Revoke(t.real, r.ID)
+	}
 	t.requests = without(t.requests, r)
 }
 

@@ -50,7 +50,7 @@ func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) (entries int) {
 	entries = after.entries() - p.tally.entries()
 	if h.table.id.IsSharded() {
 		entries = after.keys.all() - p.tally.keys.all() // see holding.entries
-	} else if entries > 0 && (after.entries() > limits.exact()+2 || after.entries()-after.sharing() > limits.Budget+2) {
+	} else if after.entries() > max(limits.exact()+2, p.tally.entries()) || after.writing() > max(limits.Budget+2, p.tally.writing()) {
 		return -1
 	}
 	p.cut, p.lost, p.tally = without.cut, append(emptied(p.lost), without.lost...), without.tally

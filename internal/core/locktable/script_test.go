@@ -20,6 +20,7 @@ import (
 //	A unlock 0 5 7 (back to savepoint 0)
 //	A release          A fork            limits 3 6 [gaps]      sharded [2] (the table)
 //	A part x 1 5 (provisional)   A passive x 1   A keep 2
+//	A revocable (its calls, from now on)          A revoke 2    A kept-below 3
 //	show               edges             move                   A obstacle 2 (whom that call is stuck behind)
 //	A holds (elsewhere)                  A is running|blocked|deep|yielding|stuck|stuck-deep|long
 //	bounds PASSES PERMITS FEW (first)    tick (of the gates' clock)
@@ -62,6 +63,8 @@ type actor struct {
 	calls uint64
 	level uint32
 	holds bool
+
+	revocable bool
 }
 
 func nameOf(t *Txn) string { return t.Data.(*actor).name }
@@ -132,6 +135,12 @@ func (s *script) act(a *actor, verb string, words []string, n []int) {
 		s.Withdraw(a.Txn, uint64(n[0]))
 	case "keep":
 		s.Keep(a.Txn, uint64(n[0]))
+	case "revocable":
+		a.revocable = true
+	case "revoke":
+		s.Revoke(a.Txn, uint64(n[0]))
+	case "kept-below":
+		s.KeepBelow(a.Txn, uint64(n[0]))
 	case "pass":
 		s.Pass(a.Txn, uint64(n[0]))
 	case "fork":
@@ -164,7 +173,7 @@ func (s *script) call(a *actor, verb string, mode keyspace.Mode, n []int) {
 	a.calls++
 	r := &Request{ID: a.calls, Table: s.table, Mode: mode, Level: a.level, NoWait: verb == "try", Holder: a.holds}
 	r.Provisional, r.Passive = verb == "part" || verb == "passive", verb == "passive"
-	r.Keys = intKeys(n)
+	r.Keys, r.Revocable = intKeys(n), a.revocable
 	switch verb {
 	case "range":
 		r.IsRange, r.Range, r.Keys = true, keyspace.Range{Lo: r.Keys[0], Hi: r.Keys[1]}, nil

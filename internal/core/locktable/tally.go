@@ -47,6 +47,9 @@ func (t *tally) entriesIn(mode keyspace.Mode) int {
 // sharing is the entries that cannot be coarsened.
 func (t *tally) sharing() int { return t.entriesIn(keyspace.KeyShare) + t.entriesIn(keyspace.Shared) }
 
+// writing is the others.
+func (t *tally) writing() int { return t.entries() - t.sharing() }
+
 // counted is the entries that count against the limit: the bound leaves room for two endpoints more.
 func (t *tally) counted() int { return t.entries() - 2*int(min(t.coarse, 1)) }
 

@@ -66,6 +66,7 @@ func (w *World) showRequest(c *Client, r *wire.Request) string {
 	l.add(r.NoWait, "nowait")
 	l.add(r.Part > 0 || r.More, "part %d more=%t", r.Part, r.More)
 	l.add(r.Provisional, "provisional")
+	l.add(r.Revocable && r.Op == wire.Op_WITHDRAW, "and revoke")
 	l.add(r.Passive, "passive")
 	l.add(len(r.Kept) > 0, "kept %v", r.Kept)
 	w.showProbe(&l, r.Probe)

@@ -4,6 +4,7 @@ package world
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +83,86 @@ func TestAFailedCallLeavesNothingOnceItsShardAnswers(t *testing.T) {
 				t.Error("the key that it held before has been freed")
 			}
 		})
+	}
+}
+
+// What a failed call is granted is taken back, and with it nothing that its transaction holds by another call.
+func TestTakingAGrantBackFreesNothingElse(t *testing.T) {
+	const ms, table = time.Millisecond, 3
+	for name, fault := range map[string]func(d *bed, owner *Node, c *Client){
+		"answers are held up": func(d *bed, owner *Node, c *Client) { d.Deafen(owner.Host, c.Host, 400*ms) },
+		"the owner pauses":    func(d *bed, owner *Node, _ *Client) { d.Pause(&owner.Process, 300*ms) },
+		"the shard moves": func(d *bed, owner *Node, c *Client) {
+			d.Deafen(owner.Host, c.Host, 400*ms)
+			d.After(20*ms, func() { d.Move(table, d.etcd.shards[table+1].owner.node, func(_, _ *Node) {}) })
+		},
+	} {
+		for _, failed := range []string{"keys", "a range"} {
+			t.Run(name+", "+failed, func(t *testing.T) {
+				d := newBed(1, ms)
+				d.slowFailovers()
+				x := d.begin(d.Clients[0])
+				d.take(x, table, 1)
+				x.lock(table, keyspace.Shared, 2, ignore)
+				d.run(10 * ms)
+
+				fault(d, d.etcd.shards[table].owner.node, x.client)
+				call, granted := new(holder.Call), 0
+				keys := []keyspace.Key{keyspace.Int(1), keyspace.Int(2), keyspace.Int(3), keyspace.Int(4), keyspace.Int(5)}
+				if failed == "keys" {
+					x.start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), ignore)
+				} else {
+					x.start(call, call.SetRange(64, table, keyspace.Exclusive, keys[0], keys[4]), ignore)
+				}
+				x.timeOut(call, 10*ms)
+				count := func(err error) { granted += must(1, err) }
+				d.After(5*ms, func() { x.lock(table, keyspace.Exclusive, 3, count) })   // while it is out
+				d.After(280*ms, func() { x.lock(table, keyspace.Exclusive, 4, count) }) // after it has failed
+				d.run(3 * time.Second)
+				if call.Err == nil || granted != 2 {
+					t.Fatalf("the call should fail, and the two others succeed: %v, %d", call.Err, granted)
+				}
+				for _, key := range keys {
+					if free := d.canTake(table, key); free != (key == keys[4]) {
+						t.Errorf("key %v is free: %t", key, free)
+					}
+				}
+				shares := false
+				d.begin(d.Clients[1]).lock(table, keyspace.Shared, 2, func(err error) { shares = err == nil })
+				if d.run(50 * ms); !shares {
+					t.Error("the failed call's upgrade has stayed")
+				}
+			})
+		}
+	}
+}
+
+// An owner remembers which keys it picked for only so many calls. The others pick afresh when they are sent again.
+func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) {
+	const ms, table, calls = time.Millisecond, 3, 20
+	d := newBed(1, ms)
+	d.slowFailovers()
+	x, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(x, table, 1000)
+	for i := range calls {
+		d.take(other, table, 2*i)
+	}
+	d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 700*ms)
+	var made [calls]holder.Call
+	for i := range made {
+		c, keys := &made[i], []keyspace.Key{keyspace.Int(int64(2 * i)), keyspace.Int(int64(2*i + 1))}
+		x.start(c, c.SetAvailable(64, table, keyspace.Exclusive, 1, keys), func(err error) { must(0, err) })
+	}
+	d.After(20*ms, other.release)
+	d.run(3 * time.Second)
+	if !slices.ContainsFunc(made[:], func(c holder.Call) bool { return len(c.Picked) == 1 && c.Picked[0] == keyspace.Int(0) }) {
+		t.Fatal("the first call should have picked afresh")
+	}
+	for i := range 2 * calls {
+		key := keyspace.Int(int64(i))
+		if returned := slices.Contains(made[i/2].Picked, key); d.canTake(table, key) == returned {
+			t.Errorf("key %d was returned: %t, and is free: %[2]t", i, returned)
+		}
 	}
 }
 
