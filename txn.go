@@ -86,7 +86,7 @@ func (t *Txn) LockTable(ctx context.Context, table Table, mode Mode) (Grant, err
 // it takes only the keys that fit.
 //
 // It can take several rounds, on a sharded table or with thousands of candidates. If one of them fails, or the context ends,
-// after it has taken some keys, it returns those with no error. So a short answer does not prove that the rest are held: ask again.
+// it gives back the keys that it had taken, and returns the error.
 func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit int, keys ...Key) ([]Key, Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()

@@ -116,7 +116,7 @@ func (c *Checker) countBesideLongWait(k *call) {
 // firstInTheWay is firstBlocker, but for the calls that had failed and left nothing before k was asked.
 func (c *Checker) firstInTheWay(k *call) *claim {
 	for b := range k.blockers {
-		if b.kind == reach || b.answer == nil || !b.answer.At.Before(k.ask.At) || !c.leftNothing(b.call) {
+		if b.kind == reach || b.answer == nil || !b.answer.At.Before(k.ask.At) || !c.leftNothing(b.call) && !c.takenBack(b.call, k.asked) {
 			return b
 		}
 	}
@@ -129,6 +129,15 @@ func (c *Checker) leftNothing(k *call) bool {
 	refused := k.answer.Outcome == history.Conflict || k.answer.Outcome == history.Limit && c.config.Strict
 	answered := refused || k.answer.Outcome == history.Yield && c.ownerAnswered(k, wait)
 	return answered && !c.faultNear(wait, stallLimit) && wait.to > c.now.Add(-linger/2) // faults are forgotten
+}
+
+// takenBack reports whether k had failed, and its shards had been answering for long enough, to have left nothing by then (rule 2).
+// Only a strict history shows every fault. A caller of the public API can miss a grant of which its node's client has heard.
+func (c *Checker) takenBack(k *call, by clock.Time) bool {
+	outcome, calm := k.answer.Outcome, period{by.Add(-stallLimit - c.config.Stalls), by}
+	gaveUp := outcome == history.Timeout || outcome == history.Unavailable || outcome == history.Yield
+	answering := !c.faultNear(calm, aftermath) && !c.causes.starved(calm, 0) && by > c.now.Add(-linger/2)
+	return c.config.Strict && gaveUp && k.txn.via == "" && k.answer.At.Latest < calm.from && answering
 }
 
 // ownerAnswered reports whether a call that yielded, with no fault near, must have waited for its owner to confirm the withdrawal.

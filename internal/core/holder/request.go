@@ -136,7 +136,7 @@ func (t *Txn) removeCall(c *Call) {
 // proceed asks for the parts of c, or finishes it if there are none left.
 func (h *Holder) proceed(c *Call) {
 	switch t := c.txn; {
-	case c.isFailing():
+	case c.isFailing(), c.failure != nil:
 	case c.pending == 0:
 		h.finishIfAnswered(c)
 	case c.spans:

@@ -34,6 +34,28 @@ func (s *Shard) KeepBelow(t *Txn, id uint64) {
 	}
 }
 
+// Picked is for a LockAvailable that comes again while its grant is revocable. It returns the positions of the keys that only
+// that grant holds, and up to limit those of the first that t has anyway. To revoke the grant and pick afresh would not be safe:
+// a request can come twice on one connection, and its client then relies on the first answer.
+func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
+	h := t.find(r.Table)
+	if h == nil || !t.Revocable(r.ID) {
+		return nil
+	}
+	var anyway []uint32
+	with, without := r.ask(), ask{mode: r.Mode, level: r.Level}
+	for i := range r.Keys {
+		if lacks, _ := s.sift(h, &without, r.Keys[i:i+1]); len(lacks) == 0 {
+			anyway = append(anyway, uint32(i))
+		} else if lacks, _ := s.sift(h, &with, r.Keys[i:i+1]); len(lacks) == 0 {
+			positions = append(positions, uint32(i))
+		}
+	}
+	positions = append(positions, anyway[:min(len(anyway), max(limit-len(positions), 0))]...)
+	slices.Sort(positions)
+	return positions
+}
+
 // noteRevocable follows when a grant has made c, and no other claim.
 func (h *holding) noteRevocable(c *claim) {
 	if p := c.provision(); p != nil && p.revocable {

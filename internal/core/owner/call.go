@@ -11,9 +11,6 @@ import (
 
 // call handles the requests that name keys.
 func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
-	if rec != nil && r.Op == wire.Op_LOCK_AVAILABLE {
-		o.revokeForgottenPicks(rec, r.Id)
-	}
 	req, problem := o.parse(s, r)
 	if problem != "" {
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_INVALID)
@@ -226,25 +223,27 @@ func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) 
 // were unanswered when a connection broke do, and a worker has one or two out at a time.
 const maxPicks = 16
 
-// revokeForgottenPicks is for a call that comes again after more than maxPicks others. It picks afresh, and perhaps other keys.
-func (o *Owner) revokeForgottenPicks(rec *record, id uint64) {
-	if rec.locks.Revocable(id) && !slices.ContainsFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == id }) {
-		rec.shard.locks.Revoke(rec.locks, id)
-		o.noteRollback(rec)
+// takePicks returns what a call took when it first came, if it did. If that has been forgotten, its grant may still show it.
+func (rec *record) takePicks(req *locktable.Request, limit int) (positions []uint32, again bool) {
+	if i := slices.IndexFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == req.ID }); i >= 0 {
+		positions, rec.picks = rec.picks[i].Picked, slices.Delete(rec.picks, i, i+1)
+		return positions, true
 	}
+	positions = rec.shard.locks.Picked(rec.locks, req, limit)
+	return positions, len(positions) > 0
 }
 
 func (o *Owner) lockAvailable(l *Link, rec *record, req *locktable.Request, limit int) {
 	// The first time may have taken keys that the client has not heard of. Ask for just those again.
 	positions := []uint32(nil)
-	if i := slices.IndexFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == req.ID }); i >= 0 {
+	if first, again := rec.takePicks(req, limit); again {
 		var keys []keyspace.Key
-		for _, position := range rec.picks[i].Picked {
+		for _, position := range first {
 			if int(position) < len(req.Keys) {
 				keys, positions = append(keys, req.Keys[position]), append(positions, position)
 			}
 		}
-		req.Keys, rec.picks = keys, slices.Delete(rec.picks, i, i+1)
+		req.Keys = keys
 	} else if !o.config.Memory.Admits(pickBytes * int64(len(req.Keys))) {
 		o.send(l, o.outcome(rec, req.ID, req.Table, locktable.Result{Status: locktable.OverMemory}))
 		return

@@ -137,7 +137,7 @@ func TestTakingAGrantBackFreesNothingElse(t *testing.T) {
 	}
 }
 
-// An owner remembers which keys it picked for only so many calls. The others pick afresh when they are sent again.
+// An owner remembers which keys it picked for only so many calls. The others must not take further keys when they are sent again.
 func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) {
 	const ms, table, calls = time.Millisecond, 3, 20
 	d := newBed(1, ms)
@@ -155,8 +155,8 @@ func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) 
 	}
 	d.After(20*ms, other.release)
 	d.run(3 * time.Second)
-	if !slices.ContainsFunc(made[:], func(c holder.Call) bool { return len(c.Picked) == 1 && c.Picked[0] == keyspace.Int(0) }) {
-		t.Fatal("the first call should have picked afresh")
+	if slices.ContainsFunc(made[:], func(c holder.Call) bool { return len(c.Picked) != 1 }) {
+		t.Fatal("each call should have taken a key")
 	}
 	for i := range 2 * calls {
 		key := keyspace.Int(int64(i))

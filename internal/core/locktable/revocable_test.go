@@ -1,0 +1,53 @@
+package locktable
+
+import (
+	"bytes"
+	"encoding/gob"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
+)
+
+// Each revocable grant has a claim of its own, which takes many times the memory of a key.
+func TestKeysThatAreLockedOneByOneShareClaimsOnceTheyAreKept(t *testing.T) {
+	const calls = 1000
+	r := newRig(t, 10_000, 1<<30)
+	txn := r.Begin()
+	for id := uint64(1); id <= calls; id++ {
+		r.KeepBelow(txn, id)
+		r.want(Granted, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{int(id)}), Revocable: true}))
+	}
+	if claims := len(txn.find(1).claims); claims > calls/20 || len(txn.provisions) != 1 {
+		t.Errorf("%d keys are in %d claims, and %d grants are revocable", calls, claims, len(txn.provisions))
+	}
+}
+
+// Version 0.1.0 frees a provisional grant on any withdrawal, though the grant has won the race and its caller relies on it.
+func TestASnapshotShowsNothingRevocableAsProvisional(t *testing.T) {
+	r := newRig(t, 10, 1<<20)
+	for _, status := range []Status{Granted, Waiting} {
+		r.want(status, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), Revocable: true}))
+	}
+	var snap snapshot
+	_, state := r.Export()
+	if err := gob.NewDecoder(bytes.NewReader(state)).Decode(&snap); err != nil {
+		t.Fatal(err)
+	}
+	if held, waiting := snap.Txns[0].Holdings[0].Claims[0], snap.Calls[0]; held.Part != 0 || waiting.Provisional {
+		t.Errorf("it has %+v and %+v", held, waiting)
+	}
+}
+
+// Rule 2: a call that fails leaves nothing. This range has room only in place of the key inside it.
+func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 2, 1<<20)
+	txn, ends := r.Begin(), intKeys([]int{10, 20})
+	r.want(Granted, r.Lock(txn, &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1, 2, 3})}))
+	r.want(Granted, r.Lock(txn, &Request{ID: 2, Table: 1, Mode: keyspace.Exclusive, Keys: ends[:1]}))
+	r.want(Granted, r.Lock(txn, &Request{ID: 3, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: keyspace.Range{Lo: ends[0], Hi: ends[1]}, Revocable: true}))
+	r.Revoke(txn, 3)
+	r.want(Conflict, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: ends[:1], NoWait: true}))
+	r.want(Granted, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: ends[1:], NoWait: true}))
+}
