@@ -226,7 +226,8 @@ const maxPicks = 16
 // takePicks returns what a call took when it first came, if it did. If that has been forgotten, its grant may still show it.
 func (rec *record) takePicks(req *locktable.Request, limit int) (positions []uint32, again bool) {
 	if i := slices.IndexFunc(rec.picks, func(p *wire.Picks) bool { return p.Id == req.ID }); i >= 0 {
-		positions, rec.picks = rec.picks[i].Picked, slices.Delete(rec.picks, i, i+1)
+		positions = rec.picks[i].Picked
+		rec.picks = slices.Delete(rec.picks, i, i+1)
 		return positions, true
 	}
 	positions = rec.shard.locks.Picked(rec.locks, req, limit)
