@@ -27,13 +27,17 @@ func (t *Txn) HoldsIn(table keyspace.Table) bool {
 
 // Ranges appends to buf the lowest ranges that t holds in a table in the writing modes, at most 16.
 func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []HeldRange) []HeldRange {
+	return t.ranges(table, func(*claim) bool { return true }, buf)
+}
+
+func (t *Txn) ranges(table keyspace.Table, shown func(*claim) bool, buf []HeldRange) []HeldRange {
 	h, start := t.find(table), len(buf)
 	if h == nil || h.entries() == h.tally.keys.all() {
 		return buf
 	}
 	for _, mode := range keyspace.Modes {
 		if mode.Writes() && h.tally.ranges[mode.Index()] > 0 {
-			buf = h.appendRanges(buf, mode)
+			buf = h.appendRanges(buf, mode, shown)
 		}
 	}
 	slices.SortStableFunc(buf[start:], lowestFirst)
@@ -41,10 +45,10 @@ func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []HeldRange) []HeldRang
 }
 
 // appendRanges appends the ranges of h in one mode: at least the lowest 16.
-func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode) []HeldRange {
+func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode, shown func(*claim) bool) []HeldRange {
 	if len(h.claims) <= fewClaims {
 		for _, c := range h.claims {
-			if c.value.kind != exactKeys && c.value.mode == mode {
+			if c.value.kind != exactKeys && c.value.mode == mode && shown(c.value) {
 				buf = append(buf, c.value.describe())
 			}
 		}
@@ -52,7 +56,9 @@ func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode) []HeldRange 
 	}
 	most := len(buf) + min(shownRanges, int(h.tally.ranges[mode.Index()]))
 	h.table.held.of(mode).ranges.meet(piece{span: h.bounds, kind: explicitRange}, own(h), func(c *claim, _ keyspace.Range) step {
-		buf = append(buf, c.describe())
+		if shown(c) {
+			buf = append(buf, c.describe())
+		}
 		if len(buf) == most {
 			return stop
 		}

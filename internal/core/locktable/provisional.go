@@ -101,7 +101,7 @@ func (s *Shard) Keep(t *Txn, id uint64) bool {
 	defer s.reconcile()
 	p, found := s.endProvision(t, id)
 	t.partsPass = t.partsPass && (!found || p.revocable)
-	if c := p.claim; c != nil && c.holding == p.holding && c.call == nil && c.part == id {
+	if c := p.ownClaim(); c != nil {
 		s.settle(c)
 	} else if h := p.holding; found && h.tally.twice {
 		h.unmerged = len(h.claims)

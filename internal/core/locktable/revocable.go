@@ -1,6 +1,10 @@
 package locktable
 
-import "slices"
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
 
 // A call can fail while its grant is on the way, and must then leave nothing (rule 2). So a grant is revocable until its client
 // says that the call has returned, which it does with its next request. It is a provisional grant that nobody asks to have back:
@@ -56,6 +60,29 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 	return positions
 }
 
+// RangesFor is Ranges as the caller of a call that has just been granted is told of them, and may rely on them.
+// It leaves out those that may yet be taken back from other calls, and those that the call's own range is about to absorb.
+func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRange) []HeldRange {
+	var absorbs cut
+	if i, found := t.findProvision(id); found {
+		if c := t.provisions[i].ownClaim(); c != nil && c.kind != exactKeys {
+			absorbs = c.absorbs()
+		}
+	}
+	return t.ranges(table, func(c *claim) bool { return c.part == id || !c.provisional() && !absorbs.takes(c, c.span) }, buf)
+}
+
+// ownClaim returns p.claim, unless that has been dropped.
+func (p *provision) ownClaim() *claim {
+	if c := p.claim; c != nil && c.holding == p.holding && c.call == nil && c.part == p.id {
+		return c
+	}
+	return nil
+}
+
+// absorbs names the locks that a held range makes redundant, and that range too.
+func (c *claim) absorbs() cut { return cut{mode: c.mode, level: c.level, span: c.span} }
+
 // noteRevocable follows when a grant has made c, and no other claim.
 func (h *holding) noteRevocable(c *claim) {
 	if p := c.provision(); p != nil && p.revocable {
@@ -85,7 +112,7 @@ func (s *Shard) settle(c *claim) {
 		s.joinOpenClaim(c)
 		return
 	}
-	h, x := c.holding, cut{mode: c.mode, level: c.level, span: c.span}
+	h, x := c.holding, c.absorbs()
 	if lost := slices.DeleteFunc(x.lost(nil, h), func(o *claim) bool { return o == c }); len(lost) > 0 {
 		after := x.tally(h, lost)
 		s.apply(&x, h, lost)

@@ -23,6 +23,23 @@ func TestKeysThatAreLockedOneByOneShareClaimsOnceTheyAreKept(t *testing.T) {
 	}
 }
 
+func TestACallIsToldOfNoRangeThatMayGoWithAnother(t *testing.T) {
+	r := newRig(t, 10, 1<<20)
+	txn := r.Begin()
+	lock := func(id uint64, lo, hi int64, want int) {
+		t.Helper()
+		span := keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(hi)}
+		r.want(Granted, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Revocable: true}))
+		if told := r.RangesFor(txn, id, 1, nil); len(told) != want || told[want-1].Range != span {
+			t.Errorf("call %d is told of %v", id, told)
+		}
+	}
+	lock(1, 1, 2, 1)
+	lock(2, 4, 5, 1) // the first may yet be revoked
+	r.KeepBelow(txn, 3)
+	lock(3, 4, 9, 2) // it takes the place of the second
+}
+
 // Version 0.1.0 frees a provisional grant on any withdrawal, though the grant has won the race and its caller relies on it.
 func TestASnapshotShowsNothingRevocableAsProvisional(t *testing.T) {
 	r := newRig(t, 10, 1<<20)

@@ -368,7 +368,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		o.setSettlement(rec, result.Locked >= settlementKeys)
 		reply.Fence, reply.RecordId = rec.shard.nextFence(), rec.recordID
 		reply.Entries, reply.Locked = uint64(result.Entries), result.Locked
-		reply.Ranges, reply.RangeModes = o.packRanges(rec, table)
+		reply.Ranges, reply.RangeModes = o.packRanges(rec, id, table)
 		if result.Coarsened {
 			o.counts.Coarsenings++
 		}
@@ -393,8 +393,8 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 	return reply
 }
 
-func (o *Owner) packRanges(rec *record, table keyspace.Table) (ends, modes []byte) {
-	o.ranges = rec.shard.locks.Ranges(rec.locks, table, o.ranges[:0])
+func (o *Owner) packRanges(rec *record, id uint64, table keyspace.Table) (ends, modes []byte) {
+	o.ranges = rec.shard.locks.RangesFor(rec.locks, id, table, o.ranges[:0])
 	if len(o.ranges) == 0 {
 		return nil, nil
 	}
