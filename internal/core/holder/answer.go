@@ -188,7 +188,8 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 		h.resend(r)
 	case reply.Status == wire.Status_WITHDRAWN:
 		r.remove()
-		if reply.HoldsNothing && br.belief == held && br.recordID == reply.RecordId && h.now < br.shard.trustedUntil() {
+		br.emptied = br.emptied || reply.HoldsNothing && br.recordID == reply.RecordId
+		if br.emptied && br.belief == held && h.now < br.shard.trustedUntil() {
 			br.believe(none)
 		}
 		r.branch.updateEntries(r.reserve.table, reply.Retained)

@@ -90,7 +90,7 @@ type branch struct {
 	belief     belief
 	asked      bool // something may have reached an owner
 	checking   bool // it is in doubt, and only the owner's answer can end that
-	emptied    bool // a rollback or an unlock has left nothing here, and nothing has been granted since
+	emptied    bool // a rollback, an unlock or a withdrawal has left nothing here, and nothing has been granted since
 	somePutOff bool // some request may be waiting for credit
 	reported   bool // its owner has been told of the transaction's progress
 	unsure     bool // but may not have heard
