@@ -222,7 +222,7 @@ type answer struct {
 func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
 	p.answer = answer{recordID: reply.RecordId, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
-	p.answer.ranges, p.answer.modes = unpackRanges(reply)
+	p.answer.ranges, p.answer.modes = br.unpackRanges(reply)
 	p.ask.Waited += time.Duration(reply.WaitedNs)
 	if p.ask.table.IsSharded() {
 		br.noteEntries(p.ask.table, p.answer.entries)
@@ -317,12 +317,18 @@ func (a *ask) noteFence(shard int, fence int64) {
 	a.Fences[shard], a.Fence = max(a.Fences[shard], fence), min(a.Fence, fence)
 }
 
-func unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode) {
+// unpackRanges leaves out those of calls that have not been granted as far as the caller knows. They may yet be taken back.
+func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode) {
 	if len(reply.Ranges) == 0 {
 		return nil, nil
 	}
 	ends, _ := keyspace.Unpack(nil, reply.Ranges)
 	for i := range min(len(ends)/2, len(reply.RangeModes)) {
+		if i < len(reply.RangeGrants) {
+			if _, unsettled := br.findRequest(reply.RangeGrants[i]); unsettled {
+				continue
+			}
+		}
 		ranges, modes = append(ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]}), append(modes, keyspace.Mode(reply.RangeModes[i]))
 	}
 	return ranges, modes

@@ -60,8 +60,7 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 	return positions
 }
 
-// RangesFor is Ranges as the caller of a call that has just been granted is told of them, and may rely on them.
-// It leaves out those that may yet be taken back from other calls, and those that the call's own range is about to absorb.
+// RangesFor is Ranges for the answer to a call that has just been granted. It leaves out those that the call's own range is about to absorb.
 func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRange) []HeldRange {
 	var absorbs cut
 	if i, found := t.findProvision(id); found {
@@ -69,7 +68,7 @@ func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRan
 			absorbs = c.absorbs()
 		}
 	}
-	return t.ranges(table, func(c *claim) bool { return c.part == id || !c.provisional() && !absorbs.takes(c, c.span) }, buf)
+	return t.ranges(table, func(c *claim) bool { return c.part == id || !absorbs.takes(c, c.span) }, buf)
 }
 
 // ownClaim returns p.claim, unless that has been dropped.

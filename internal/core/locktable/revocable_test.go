@@ -23,7 +23,7 @@ func TestKeysThatAreLockedOneByOneShareClaimsOnceTheyAreKept(t *testing.T) {
 	}
 }
 
-func TestACallIsToldOfNoRangeThatMayGoWithAnother(t *testing.T) {
+func TestACallIsNotToldOfTheRangesThatItsOwnWillAbsorb(t *testing.T) {
 	r := newRig(t, 10, 1<<20)
 	txn := r.Begin()
 	lock := func(id uint64, lo, hi int64, want int) {
@@ -35,7 +35,7 @@ func TestACallIsToldOfNoRangeThatMayGoWithAnother(t *testing.T) {
 		}
 	}
 	lock(1, 1, 2, 1)
-	lock(2, 4, 5, 1) // the first may yet be revoked
+	lock(2, 4, 5, 2)
 	r.KeepBelow(txn, 3)
 	lock(3, 4, 9, 2) // it takes the place of the second
 }

@@ -137,6 +137,27 @@ func TestTakingAGrantBackFreesNothingElse(t *testing.T) {
 	}
 }
 
+// A caller may rely on Grant.Ranges. So that shows the range of a concurrent call if that has been granted, and not if it is failing.
+func TestAGrantShowsNoRangeThatIsBeingTakenBack(t *testing.T) {
+	const ms, table = time.Millisecond, 3
+	for _, fails := range []bool{false, true} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, ranged, other := d.begin(d.Clients[0]), new(holder.Call), new(holder.Call)
+		d.take(x, table, 1)
+		d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 200*ms)
+		x.start(ranged, ranged.SetRange(64, table, keyspace.Exclusive, keyspace.Int(5), keyspace.Int(9)), ignore)
+		x.start(other, other.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(2)}), func(err error) { must(0, err) })
+		if fails {
+			x.timeOut(ranged, 10*ms)
+		}
+		d.run(time.Second)
+		if shown := other.Grant(0).Ranges; (ranged.Err != nil) != fails || (len(shown) == 0) != fails {
+			t.Errorf("the call for the range returned %v, and the other shows %v", ranged.Err, shown)
+		}
+	}
+}
+
 // An owner remembers which keys it picked for only so many calls. The others must not take further keys when they are sent again.
 func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) {
 	const ms, table, calls = time.Millisecond, 3, 20
