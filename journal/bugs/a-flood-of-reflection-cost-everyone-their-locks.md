@@ -10,4 +10,4 @@ Ids: a19. State: fixed.
 
 **Cost.** Health checks in gRPC queue like other requests when the cores are busy. The probes do not.
 
-**Test.** `TestEachQuestionOfReflectionWaitsForATurn` in `internal/node/gateway/callers_test.go`. The offence "endless reflection" in `TestNoOffenceHarmsABystander` is a smaller flood than the one that showed it. Without the fix it raises the others' p99 from 0.1 s to 2 s, but does not fail.
+**Test.** `TestEachQuestionOfReflectionWaitsForATurn` in `internal/node/gateway/callers_test.go`. A flood of 300 connections was tried as an offence in `TestNoOffenceHarmsABystander`, and left out, because it passed without the fix too. The one that showed the bug had 1,500 for 20 s, against a node of two cores.

@@ -75,7 +75,6 @@ var offences = []offence{
 	}},
 	{name: "costly keep-alives", connections: 100, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 10_000) }, flood: true},
 	{name: "endless keep-alives", connections: 300, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 1) }, flood: true},
-	{name: "endless reflection", connections: 300, commit: offender.askForDescriptors, flood: true},
 	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
 	{name: "wide calls", connections: 32, commit: offender.lockWidely, flood: true},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
@@ -165,22 +164,6 @@ func (o offender) keepNothingAlive(ctx context.Context, i, txns int) {
 	}
 }
 
-// askForDescriptors sends streams of gRPC reflection, with a thousand questions each. It reads the answers.
-func (o offender) askForDescriptors(ctx context.Context, _ int) {
-	const file = "google/protobuf/descriptor.proto"
-	question := append([]byte{3<<3 | 2, byte(len(file))}, file...) // file_by_filename
-	body := bytes.Repeat(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(question))), question...), 1000)
-	web, url := o.overHTTP2(ctx), scheme(o.Certs)+"://"+o.HTTP+"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
-	for {
-		answer, err := web.Post(url, "application/grpc", bytes.NewReader(body))
-		if err != nil {
-			return
-		}
-		io.Copy(io.Discard, answer.Body)
-		answer.Body.Close()
-	}
-}
-
 // An h2 is an HTTP/2 connection that reads its socket, but gives no stream any window for an answer.
 type h2 struct {
 	*http2.Framer
@@ -216,12 +199,8 @@ func (c *h2) open(method, path string, more ...string) error {
 	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: method == "GET"})
 }
 
+// publicAPI returns a client whose connection is closed when ctx ends.
 func (o offender) publicAPI(ctx context.Context) pb.LocksClient {
-	return pb.NewLocksClient(o.overHTTP2(ctx), scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
-}
-
-// overHTTP2 returns a client whose connection is closed when ctx ends.
-func (o offender) overHTTP2(ctx context.Context) *http.Client {
 	web := webClient(o.Certs, true)
 	web.Transport.(*http.Transport).DialContext = func(_ context.Context, _, addr string) (net.Conn, error) {
 		if conn := o.dial(ctx, 0, addr); conn != nil {
@@ -229,7 +208,7 @@ func (o offender) overHTTP2(ctx context.Context) *http.Client {
 		}
 		return nil, net.ErrClosed
 	}
-	return web
+	return pb.NewLocksClient(web, scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
 }
 
 // lockWidely makes calls of thousands of parts, all for the same keys. Each answer makes the gateway's client go through all parts of its call.
