@@ -10,4 +10,4 @@ Ids: a15. State: fixed.
 
 **Cost.** When the room for links is full, a new caller may wait 2 s longer for that of one who has left.
 
-**Test.** `TestTheRoomOfBrokenLinksIsKeptForTheirCaller` in `internal/node/callers/pool_test.go`.
+**Test.** `TestTheRoomOfBrokenLinksIsKeptForTheirCaller` and `TestARealLinkLeavesItsRoomToItsCallersNext` in `internal/node/callers/pool_test.go`.

@@ -10,6 +10,6 @@ Ids: a13. State: fixed.
 
 The first fix counted the 1.5 s from the abort, for every victim. So one that had been told by its call's failure, and needed no `KeepAlive`, kept its locks for 1.5 s where rule 15 allows one. And one that had long been silent held up a cycle for longer than a silent Go client can.
 
-**Cost.** A victim whose `KeepAlive`s stop just as it is aborted holds the others up for 1.5 s, and not 0.82 s. The node cannot tell that from a stall. The TypeScript library of 0.1.0 stops them, so its victims do that if they take so long to release.
+**Cost.** A victim whose `KeepAlive`s stop just as it is aborted holds the others up for 1.5 s, and not 0.82 s. If it has been told by then, that is [a new bug](a-told-victim-whose-keepalives-stop-keeps-its-locks.md).
 
-**Test.** `TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease` and `TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost` in `internal/node/gateway/lease_test.go`, and `TestARelayedVictimsTimeToUndoBeginsWhenItIsTold` in `internal/core/holder`.
+**Test.** `TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease`, `TestAVictimThatGoesOnWithKeepAlivesKeepsItsLocksForASecondAtMost` and `TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost` in `internal/node/gateway/lease_test.go`, and `TestARelayedVictimsTimeToUndoBeginsWhenItIsTold` in `internal/core/holder`.

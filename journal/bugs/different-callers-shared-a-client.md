@@ -8,6 +8,6 @@ Ids: a10. State: fixed.
 
 **Fix.** The gateway names a caller as the front end does, so without TLS by its address. It has up to 256 clients, and refuses a further caller rather than let it share one. A client with no open transaction passes to the next caller.
 
-**Cost.** The 257th caller with a transaction open at one node gets `RESOURCE_EXHAUSTED`. Each client that has been used has a link to every owner that it has used, and the node that runs it does not charge for those. With 256 callers that each held locks at 16 owners, without TLS, the node grew by 90 MiB and spent 1.2 cores while they were idle. Both should grow with the number of owners, and TLS about doubles the memory of a link.
+**Cost.** The 257th caller with a transaction open at one node gets `RESOURCE_EXHAUSTED`. Each client has a link to every owner that it has used, and [those are not charged](the-links-of-the-gateways-clients-are-not-charged.md).
 
 **Test.** `TestNoTwoCallersShareAClient` in `internal/node/gateway/callers_test.go`.

@@ -19,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -130,6 +131,45 @@ func TestTheRoomOfBrokenLinksIsKeptForTheirCaller(t *testing.T) {
 			t.Errorf("%d bytes are still kept", b.used)
 		}
 	})
+}
+
+// The node closes each link at once. On a machine that stands still for long enough the room is rightly given up.
+func TestARealLinkLeavesItsRoomToItsCallersNext(t *testing.T) {
+	var room atomic.Int64
+	f := New(Config{LockMemory: 1 << 30, Link: func(l *Link) {
+		room.Store(l.account.own.bytes)
+		l.WhenUnused(func() time.Duration { return 0 })
+	}})
+	defer f.Close(0)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	go f.Serve(l)
+	began := time.Now()
+	for range 2 {
+		socket, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		link, err := transport.Client(t.Context(), socket, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		link.Queue(&wire.Reply{Text: "any first message"})
+		link.Flush()
+		for err == nil {
+			_, err = link.Read()
+		}
+		link.Free()
+		f.links.mu.Lock()
+		kept := f.links.used
+		f.links.mu.Unlock()
+		if want := room.Load(); (want == 0 || kept != want) && time.Since(began) < keepRoomFor {
+			t.Fatalf("%d bytes are kept, and a link takes %d", kept, want)
+		}
+	}
 }
 
 func TestOnlyTheCallerThatHasFilledTheRoomForCallsIsRefused(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -14,12 +15,14 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
+	"rowlock/internal/clock"
 	members "rowlock/internal/core/deadlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
 )
 
@@ -92,6 +95,31 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
+// Some libraries send the headers of a whole burst before its bodies, so the requests of a new transaction can overtake a KeepAlive.
+func TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled(t *testing.T) {
+	mux, through := http.NewServeMux(), make(chan clock.Time, 1)
+	mux.HandleFunc("/through", func(_ http.ResponseWriter, r *http.Request) {
+		through <- callers.ChargeOf(r.Context()).RenewedThrough()
+	})
+	_, addr := listen(t, mux, nil)
+	web := h2c(t)
+	handledThrough := func() clock.Time {
+		must(web.Get("http://" + addr + "/through"))(t).Body.Close()
+		return <-through
+	}
+	body, rest := io.Pipe()
+	defer rest.Close()
+	go web.Post("http://"+addr+pb.LocksKeepAliveProcedure, "application/json", body)
+	must(rest.Write(bytes.Repeat([]byte{' '}, 256<<10)))(t) // more than the connection's window, so its handler has begun
+	sent, locks := clock.Now(), pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
+	renew(t, locks, begin(t, locks, minute))
+	if handledThrough() >= sent {
+		t.Fatal("a KeepAlive is taken for handled before its body has come")
+	}
+	rest.Close()
+	localtest.Eventually(t, "the KeepAlive has been handled", func() bool { return handledThrough() >= sent })
+}
+
 // Behind a proxy, the connection of a caller that has died carries others' work, and always has a request that waits for a turn.
 // Their transactions begin after its lease has ended, so all that it sent has been read.
 func TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease(t *testing.T) {
@@ -140,6 +168,32 @@ func dieOnABusyConnection(t *testing.T, beginners int) {
 		}
 	})
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted)
+}
+
+// Each caller has a client in the gateway, and that has a link to every owner that it has used. Here there are only two owners.
+func TestTheLinksOfCallersClientsAreCharged(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	inUse := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // for what pools keep
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc + m.StackInuse)
+	}
+	front, addr := listen(t, http.NewServeMux(), nil)
+	before, tables := inUse(), []uint64{newTable(), newTable(), newTable(), newTable()}
+	for n := range 200 {
+		from := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, byte(1+n))}}
+		locks := pb.NewLocksClient(&http.Client{Transport: &http.Transport{DialContext: from.DialContext, DisableKeepAlives: true}}, "http://"+addr)
+		txn := begin(t, locks, minute)
+		for _, table := range tables {
+			must(locks.Lock(soon(t), exclusive(txn, table, int64(n))))(t)
+		}
+	}
+	charged, _ := front.HTTPMemory()
+	if grown := inUse() - before; grown > 2*charged {
+		t.Errorf("200 callers take %d KiB, and are charged %d", grown>>10, charged>>10)
+	}
 }
 
 // Callers who shared a client would lose their locks together when the calls of one cost it its lease.
@@ -202,15 +256,17 @@ func TestAWaitingCallIsChargedForTheRangesInItsGrants(t *testing.T) {
 		if rangeComesFirst {
 			lockRange()
 		}
+		before := used()
 		var call sync.WaitGroup
 		call.Go(func() { _, _ = locks.LockAll(t.Context(), wide) })
 		awaitWaiter(t, blocked)
 		if !rangeComesFirst {
+			before = used()
 			lockRange()
 		}
 		// They are kept by the client, encoded, and written.
-		if least := int64(requests * 3 * 2 * keyLen); used() < least {
-			t.Errorf("%d bytes are charged, and the ranges in the answer will take %d", used(), least)
+		if more, least := used()-before, int64(requests*3*2*keyLen); more < least {
+			t.Errorf("%d more bytes are charged, and the ranges in the answer will take %d", more, least)
 		}
 		must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
 		must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: blocker}))(t)

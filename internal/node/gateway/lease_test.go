@@ -112,6 +112,20 @@ func stallVictim(t *testing.T, requestsToo bool) {
 // A slow machine can only add to the time, so the least of a few is the node's.
 func TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost(t *testing.T) {
 	t.Parallel()
+	tellVictim(t, false, false)
+}
+
+func TestAVictimThatGoesOnWithKeepAlivesKeepsItsLocksForASecondAtMost(t *testing.T) {
+	t.Parallel()
+	tellVictim(t, true, true)
+}
+
+func TestAVictimWhoseKeepAlivesStopKeepsItsLocksForASecondAtMost(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	tellVictim(t, true, false)
+}
+
+func tellVictim(t *testing.T, renewsBefore, renewsAfter bool) {
 	var kept []time.Duration
 	for range 8 {
 		locks, table := sharedLocks(t), newTable()
@@ -119,7 +133,13 @@ func TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost(t *testing.T) 
 		must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
 		must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
 		granted := rival(t, winner, table, 1)
+		if renewsBefore {
+			renew(t, locks, txn)
+		}
 		wantCode(t, second(locks.Lock(soon(t), exclusive(txn, table, 2))), connect.CodeAborted)
+		if renewsAfter {
+			must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{txn}}))(t)
+		}
 		told := time.Now()
 		if kept = append(kept, granted().Sub(told)); slices.Min(kept) <= time.Second {
 			return
