@@ -13,7 +13,7 @@ import (
 const (
 	// CallAfter is how long a node goes without an answer from etcd before it calls the coordinators. That is two of its checks.
 	CallAfter = time.Second
-	// CallEvery is how often it then calls.
+	// CallEvery is how often it then calls one that does not answer.
 	CallEvery = 250 * time.Millisecond
 	// listenFor leaves time for a second call, if the first was lost.
 	listenFor = CallAfter + 2*CallEvery

@@ -97,13 +97,29 @@ func (g *Greeter) askInformants(ctx context.Context, wanted func(membership.Disk
 	}
 }
 
+// answerLasts makes a node call once a second while a coordinator answers, or hundreds of callers would keep that from its plan.
+// One that restarts just after it has answered still listens for long enough to get two calls.
+const answerLasts = coordinator.CallAfter - coordinator.CallEvery + time.Millisecond
+
 // CallCoordinators is rule 3, until ctx ends. A silent coordinator does not hold up the calls to the others.
 func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	var called sync.Map // the addresses that are being called, or have just answered
 	for clock.Sleep(ctx, coordinator.CallEvery) == nil {
-		if !hasQuorum() {
-			calls.Go(func() { g.compare(ctx, g.coordinators()) })
+		if hasQuorum() {
+			continue
+		}
+		for _, addr := range g.coordinators() {
+			if _, already := called.LoadOrStore(addr, nil); already {
+				continue
+			}
+			calls.Go(func() {
+				defer called.Delete(addr)
+				if said := g.compare(ctx, []string{addr}); len(said) > 0 {
+					clock.Sleep(ctx, answerLasts)
+				}
+			})
 		}
 	}
 }

@@ -1,11 +1,17 @@
 package discovery
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/membership"
@@ -49,4 +55,26 @@ func TestWhichSeedsMayHideAMove(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACoordinatorThatAnswersIsCalledOnceASecond(t *testing.T) {
+	var calls atomic.Int32
+	peers := api.Client{HTTP: &http.Client{Transport: answering{&calls}}}
+	disk := membership.Disk{Checkpoint: record.Checkpoint{Coordinators: record.Coordinators{Nodes: []record.Node{{Addr: "n0:1"}}}}}
+	g := &Greeter{Peers: peers, Draining: func() bool { return false }, Supervisor: coordinator.New(coordinator.Config{Disk: disk})}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		g.CallCoordinators(ctx, func() bool { return false })
+	})
+	if n := calls.Load(); n < 10 || n > 12 {
+		t.Errorf("it was called %d times in 10 s", n)
+	}
+}
+
+type answering struct{ calls *atomic.Int32 }
+
+func (a answering) RoundTrip(*http.Request) (*http.Response, error) {
+	a.calls.Add(1)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
 }
