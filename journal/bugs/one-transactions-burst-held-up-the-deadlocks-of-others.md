@@ -10,4 +10,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** Requests of different transactions of one client can reach an owner in another order than they were made, while the window is full.
 
-**Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirClientsOtherTransactions` in `lab/sim/world/window_test.go`.
+**Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirClientsOtherTransactions` in `lab/sim/world/window_test.go`. `TestRequestsThatPassOthersKeepTheirTransactionsOrderAndTakeBackNoCredit` in `internal/core/holder/window_test.go` guards the fix itself.

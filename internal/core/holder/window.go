@@ -39,7 +39,7 @@ const (
 
 func (l *Link) windowIsFull() bool { return l.window.used >= windowMargin+l.credit.limit }
 
-// send keeps the order of a link's requests.
+// send keeps the order of each transaction's requests.
 func (h *Holder) send(l *Link, r *wire.Request) {
 	// In order too: more probes would only make the line longer.
 	l.credit.giveProbeCredit(r)
