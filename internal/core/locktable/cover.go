@@ -94,7 +94,12 @@ func (s *Shard) fold(h *holding, a *ask, limits Limits) {
 	}
 	ends := []keyspace.Key{a.keys[0], a.keys[last]}
 	a.keys = a.keys[1:last]
-	_, fresh := s.alreadyHeld(h, a, a.keys)
+	has, fresh := s.alreadyHeld(h, a, a.keys)
+	for _, key := range has {
+		if key == hasEnough { // a range has come to cover it since it was staged, and it counts as in sift
+			a.locked++
+		}
+	}
 	o := newOutline(a.mode, limits.coverSize(limits.Budget))
 	o.addAsk(a)
 	a.folded, a.keys, a.locked = o.close(h), ends, a.locked+int64(fresh.all())

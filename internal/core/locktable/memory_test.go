@@ -186,6 +186,21 @@ func TestCallsOutsideAGateAreChargedAndAllGetInWithinMemory(t *testing.T) {
 	}
 }
 
+// Rule 14: keys that are folded into a range count. Between the parts of a big call, another call of its transaction gets a range over the first.
+func TestTheKeysOfABigCallCountThoughARangeCoversThemMidway(t *testing.T) {
+	r := newRig(t, 100, 1<<30)
+	txn := r.Begin()
+	part := func(n int64) Result {
+		return r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 80*n, 80*n+79), Part: uint32(n), More: n == 0})
+	}
+	r.want(Staged, part(0))
+	before := r.lockRange(txn, keyspace.Exclusive, 0, 79)
+	r.want(Granted, before)
+	if res := part(1); res.Status != Granted || res.Locked != before.Locked+160 {
+		t.Errorf("the transaction had locked %d keys, and a call for 160 more gives %+v", before.Locked, res)
+	}
+}
+
 func TestSettlementOfEightMillionKeysStaysSmall(t *testing.T) {
 	const rows, budget = 8_000_000, 10_000
 	for name, c := range map[string]struct{ keys, parts int }{"calls of 1000": {1000, 1}, "one call": {4000, rows / 4000}} {
