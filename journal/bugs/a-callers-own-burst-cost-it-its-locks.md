@@ -10,6 +10,8 @@ Ids: a11. State: fixed.
 
 That fix had two faults. A caller that died behind a busy proxy kept its locks for 30 s, because the others' requests excused it. And 30 s, which was the limit then, was too little: the burst can take 45 s. Now the excuse ends as soon as the connection shows that it hides no `KeepAlive`. A request that names a transaction was sent after that was begun, so all that was sent earlier has arrived. Once the `KeepAlive`s among that have been handled, a lease that had ended by then is over.
 
+The burst still cost its locks now and then. The connection had no request waiting for a turn during up to 28% of it, and those gaps added up to a lease. So each wait now counts twice, and a connection that waits for half of the time is wholly excused.
+
 **Cost.** A transaction that is abandoned on a busy connection keeps its locks longer, by a few of that connection's round trips. If no new transaction is used there, it is far longer. That is [a new bug](a-busy-connection-keeps-a-dead-callers-locks.md), whose file says why this fix stays all the same.
 
-**Test.** `TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence`, `TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled` and `TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease` in `internal/node/gateway/callers_test.go`, and `TestARenewalThatIsOvertakenIsWaitedFor` in `internal/node/callers/backlog_test.go`.
+**Test.** `TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence`, `TestTheGapsBetweenAConnectionsWaitsAreNotItsCallersSilence`, `TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled` and `TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease` in `internal/node/gateway/callers_test.go`, and `TestARenewalThatIsOvertakenIsWaitedFor` in `internal/node/callers/backlog_test.go`.

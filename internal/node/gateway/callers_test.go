@@ -95,6 +95,19 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
+// In a long burst the gaps between a connection's waits for turns add up to more than a lease. Here they are all in one.
+func TestTheGapsBetweenAConnectionsWaitsAreNotItsCallersSilence(t *testing.T) {
+	t.Parallel()
+	const lease = 3 * time.Second
+	addr, hog := listenWithHogs(t)
+	locks := locksAt(t, addr)
+	txn := begin(t, locks, uint32(lease.Milliseconds()))
+	hog(2 * lease)
+	must(locks.Begin(t.Context(), &pb.BeginRequest{}))(t)
+	time.Sleep(lease + time.Second)
+	renew(t, locks, txn)
+}
+
 // Some libraries send the headers of a whole burst before its bodies, so the requests of a new transaction can overtake a KeepAlive.
 func TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled(t *testing.T) {
 	mux, through := http.NewServeMux(), make(chan clock.Time, 1)

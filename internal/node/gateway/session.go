@@ -122,8 +122,10 @@ func (s *session) reprieve() time.Duration {
 	if unread <= 0 {
 		return 0
 	}
+	// Between its waits for turns, a connection's reader waits for a core, and that is not measured. So each wait counts twice.
+	excused := min(2*(s.heard.Behind()-s.behind), mostExcused)
 	// It looks again when that much may have been read, and ever less often: a burst can leave thousands of reapers waiting.
-	return min(left+min(s.heard.Behind()-s.behind, mostExcused), max(unread, -left, 10*time.Millisecond))
+	return min(left+excused, max(unread, -left, 10*time.Millisecond))
 }
 
 // reap releases the transaction of a caller that has been silent for a whole lease.
