@@ -194,6 +194,7 @@ func (s *Shard) letGo(h *holding, c *claim) {
 	if open := &h.open[c.mode.Index()]; *open == c {
 		*open = nil
 	}
+	c.leaveProvision()
 	h.claims.remove(&c.slot)
 	h.awaited.remove(&c.awaited)
 	h.claims, h.awaited = fifo.Trim(h.claims), fifo.Trim(h.awaited)

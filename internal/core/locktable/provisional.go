@@ -32,7 +32,7 @@ type provision struct {
 	contested, pinned bool
 
 	revocable bool
-	claim     *claim // of a revocable grant: its range, or its keys if they are few. It may have been dropped since.
+	claim     *claim // of a revocable grant: its range, or its keys if they are few. It is nil once that is dropped.
 }
 
 func (t *Txn) findProvision(id uint64) (at int, found bool) {
@@ -101,7 +101,7 @@ func (s *Shard) Keep(t *Txn, id uint64) bool {
 	defer s.reconcile()
 	p, found := s.endProvision(t, id)
 	t.partsPass = t.partsPass && (!found || p.revocable)
-	if c := p.ownClaim(); c != nil {
+	if c := p.claim; c != nil {
 		s.settle(c)
 	} else if h := p.holding; found && h.tally.twice {
 		h.unmerged = len(h.claims)

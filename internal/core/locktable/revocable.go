@@ -30,8 +30,12 @@ func (s *Shard) Revoke(t *Txn, id uint64) {
 func (s *Shard) KeepBelow(t *Txn, id uint64) {
 	for i, effort := 0, s.slice(); i < len(t.provisions) && t.provisions[i].id < id && effort > 0; {
 		if p := t.provisions[i]; p.revocable {
+			h, had := p.holding, p.holding.records
+			recounts := h.tally.twice && p.claim != nil && p.claim.kind != exactKeys // if it absorbs anything: see cut.tally
 			s.Keep(t, p.id)
-			effort--
+			if effort--; recounts && h.records < had {
+				effort -= had / fewClaims
+			}
 		} else {
 			i++
 		}
@@ -64,19 +68,18 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRange) []HeldRange {
 	var absorbs cut
 	if i, found := t.findProvision(id); found {
-		if c := t.provisions[i].ownClaim(); c != nil && c.kind != exactKeys {
+		if c := t.provisions[i].claim; c != nil && c.kind != exactKeys {
 			absorbs = c.absorbs()
 		}
 	}
 	return t.ranges(table, func(c *claim) bool { return c.part == id || !absorbs.takes(c, c.span) }, buf)
 }
 
-// ownClaim returns p.claim, unless that has been dropped.
-func (p *provision) ownClaim() *claim {
-	if c := p.claim; c != nil && c.holding == p.holding && c.call == nil && c.part == p.id {
-		return c
+// leaveProvision must come before a held claim is dropped, since any shard may use it afterwards.
+func (c *claim) leaveProvision() {
+	if p := c.provision(); p != nil && p.claim == c {
+		p.claim = nil
 	}
-	return nil
 }
 
 // absorbs names the locks that a held range makes redundant, and that range too.

@@ -3,6 +3,7 @@ package locktable
 import (
 	"bytes"
 	"encoding/gob"
+	"slices"
 	"testing"
 
 	"rowlock/internal/core/keyspace"
@@ -67,4 +68,70 @@ func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
 	r.Revoke(txn, 3)
 	r.want(Conflict, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: ends[:1], NoWait: true}))
 	r.want(Granted, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: ends[1:], NoWait: true}))
+}
+
+// Version 0.1.0 cannot tell one revocable grant from another, or from a final one, and breaks its index if it reads a key twice.
+func TestASnapshotShowsAnEarlierVersionAKeyOfSeveralGrantsOnce(t *testing.T) {
+	for kept := range uint64(4) {
+		r := newRig(t, 10, 1<<20)
+		txn := r.Begin()
+		for id := int64(1); id <= 3; id++ {
+			r.want(Granted, r.Lock(txn, &Request{ID: uint64(id), Table: 1, Mode: keyspace.Shared, Keys: keysEvery(1, id, id+1), Revocable: true}))
+		}
+		r.Keep(txn, kept)
+		var snap snapshot
+		_, state := r.Export()
+		if err := gob.NewDecoder(bytes.NewReader(state)).Decode(&snap); err != nil {
+			t.Fatal(err)
+		}
+		var keys []keyspace.Key
+		for _, c := range snap.Txns[0].Holdings[0].Claims {
+			p, _ := c.piece(1)
+			keys = append(keys, p.keys...)
+		}
+		if !slices.Equal(sorted(keys), keysEvery(1, 1, 4)) {
+			t.Errorf("with grant %d kept, it reads the keys %v", kept, keys)
+		}
+
+		// This version still knows whose they are.
+		txn = r.takeOver(state)[0]
+		for id := int64(1); id <= 3; id++ {
+			r.Revoke(txn, uint64(id))
+		}
+		for k := range uint64(5) {
+			want := Granted
+			if kept > 0 && (k == kept || k == kept+1) {
+				want = Conflict
+			}
+			r.want(want, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(int64(k))))
+		}
+	}
+}
+
+// A claim that has been dropped is used again by any shard, on any goroutine. Even to look at it then is a data race.
+func TestAGrantForgetsAClaimThatIsDropped(t *testing.T) {
+	r := newRig(t, 10, 1<<20)
+	txn, keys := r.Begin(), intKeys([]int{1})
+	r.want(Granted, r.Lock(txn, &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keys, Level: 1, Revocable: true}))
+	r.Unlock(txn, 1, keys, 0)
+	if txn.provisions[0].claim != nil {
+		t.Error("it still points at the claim")
+	}
+}
+
+// Once a key is held in two modes, a range that absorbs anything has all keys counted afresh. That takes a millisecond here.
+func TestOneStepKeepsFewRangesThatNeedARecount(t *testing.T) {
+	const ranges = 200
+	r := newRig(t, keyspace.DefaultBudget, 1<<30)
+	txn := r.Begin()
+	r.want(Granted, r.lock(txn, keyspace.Shared, keysEvery(1, 0, 8999)...))
+	r.want(Granted, r.lock(txn, keyspace.Exclusive, keyspace.Int(8999)))
+	for i := range int64(ranges) {
+		span := keyspace.Range{Lo: keyspace.Int(20 * i), Hi: keyspace.Int(20*i + 2)}
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(100 + i), Table: 1, Mode: keyspace.Shared, IsRange: true, Range: span, Revocable: true}))
+	}
+	r.KeepBelow(txn, 100+ranges)
+	if kept := ranges - len(txn.provisions); kept < 1 || kept > 4 {
+		t.Errorf("one step has kept %d", kept)
+	}
 }

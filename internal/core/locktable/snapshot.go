@@ -32,6 +32,9 @@ type savedHolding struct {
 	Table  keyspace.Table
 	Locked int64
 	Claims []savedClaim
+
+	// The records that differ from an earlier one only in Revocable. Version 0.1.0 would take them for twins, and must not see them.
+	Repeats []savedClaim
 }
 
 type savedClaim struct {
@@ -135,13 +138,24 @@ func (h *holding) save() savedHolding {
 			keys = append(keys, c.span.Lo, c.span.Hi)
 		} else if h.tally.twice {
 			keys = h.withoutTwins(keys, claim, c.slot)
+			if claim.Part == 0 && len(keys) > 0 && len(h.txn.provisions) > 0 {
+				var repeats []keyspace.Key
+				keys, repeats = h.splitTwins(keys, claim, c.slot, func(grant uint64) bool { return grant == 0 || h.txn.Revocable(grant) })
+				saved.Repeats = claim.appendTo(saved.Repeats, repeats)
+			}
 		}
-		if len(keys) > 0 {
-			claim.Keys = keyspace.Pack(nil, keys)
-			saved.Claims = append(saved.Claims, claim)
-		}
+		saved.Claims = claim.appendTo(saved.Claims, keys)
 	}
 	return saved
+}
+
+// appendTo appends c with the given keys, if there are any.
+func (c savedClaim) appendTo(claims []savedClaim, keys []keyspace.Key) []savedClaim {
+	if len(keys) == 0 {
+		return claims
+	}
+	c.Keys = keyspace.Pack(nil, keys)
+	return append(claims, c)
 }
 
 // savedPart is the part that a snapshot names for c. A grant that has been kept is like any other.
@@ -159,20 +173,25 @@ func (c savedClaim) grant() uint64 { return cmp.Or(c.Revocable, c.Part) }
 // Two parts that were granted one key have a record each, and once they are kept nothing in a snapshot tells those apart.
 // They could then come into one claim, which no index can hold. Version 0.1.0 neither leaves twins out nor expects them, so both ends do this.
 func (h *holding) withoutTwins(keys []keyspace.Key, like savedClaim, before slot) []keyspace.Key {
-	var twins []keyspace.Key
+	keys, _ = h.splitTwins(keys, like, before, func(grant uint64) bool { return grant == like.grant() })
+	return keys
+}
+
+// splitTwins returns the twins too. alike says which grants a reader cannot tell from theirs.
+func (h *holding) splitTwins(keys []keyspace.Key, like savedClaim, before slot, alike func(grant uint64) bool) (rest, twins []keyspace.Key) {
 	p := keysPiece(keys, like.Mode)
 	h.meet(&p, func(c *claim, at keyspace.Range) step {
-		if c.kind == exactKeys && c.slot < before && c.mode == like.Mode && c.level == like.Level && c.savedPart() == like.grant() {
+		if c.kind == exactKeys && c.slot < before && c.mode == like.Mode && c.level == like.Level && alike(c.savedPart()) {
 			twins = append(twins, at.Lo)
 			return nextKey
 		}
 		return next
 	})
-	twins = sorted(twins)
+	twins = slices.Compact(sorted(twins))
 	return slices.DeleteFunc(keys, func(k keyspace.Key) bool {
 		_, found := slices.BinarySearchFunc(twins, k, keyspace.Key.Compare)
 		return found
-	})
+	}), twins
 }
 
 func (c *call) save() savedCall {
@@ -258,7 +277,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		return errNoRoom
 	}
 	h.locked, t.locked = saved.Locked, t.locked+saved.Locked
-	for _, c := range saved.Claims {
+	for _, c := range slices.Concat(saved.Claims, saved.Repeats) {
 		p, ok := c.piece(saved.Table)
 		if !ok || !h.table.held.conflicts(&p, others(h), func(*claim, keyspace.Range) step { return stop }) {
 			return errSnapshot
