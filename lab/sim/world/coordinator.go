@@ -167,7 +167,7 @@ func (w *World) MoveCoordinator(d time.Duration) {
 // It has no members and no owners. One of the old coordinators never hears of it.
 func (w *World) Recover(others bool) {
 	e := &w.etcd
-	w.note(Crash, Etcd, Everyone, slowFailover+time.Second)
+	f := w.note(Crash, Etcd, Everyone, slowFailover+time.Second)
 	for _, name := range e.coordinators[1:] {
 		if c := e.coordinatorAt(name); c != nil {
 			c.grantor.Retire()
@@ -181,7 +181,7 @@ func (w *World) Recover(others bool) {
 		e.coordinators = []string{e.newAddress(), e.newAddress(), e.newAddress()}
 	}
 	for _, in := range e.members {
-		in.ended = true
+		in.ended, in.failover = true, f
 	}
 	e.members, e.joining = nil, ""
 	e.list = lease.List{Group: e.list.Group + "'", Version: e.list.Version + 1}

@@ -44,7 +44,7 @@ type Fault struct {
 	Extra    time.Duration // what a Delay adds to each message
 	Held     time.Duration // until when a Stall holds up its connection: past To, if that is idle and nobody notices
 	Long     bool          // of a Failover: the node had wanted a long lease, as it does with a settlement
-	Promised time.Duration // of a Failover: when the last lease ends that the node was granted afterwards, which its successor must wait out
+	Promised time.Duration // of a Failover or a recovery: when the last lease ends that the node was granted afterwards, which its successor must wait out
 }
 
 // Among reports whether f comes between any of the given hosts.
