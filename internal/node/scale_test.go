@@ -16,14 +16,34 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/node/api"
+	"rowlock/lab/cores"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 var (
 	nodes  = flag.Int("nodes", 5, "how many nodes the benchmarks run")
 	shards = flag.Int("shards", 64, "how many shards they have")
 )
+
+// The calls of nodes that have no quorum take the cores that the coordinators need to agree on a new one.
+func TestHundredsOfNodesOnAFewCoresGetTheirQuorumBack(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	if len(cores.Allowed()) < 4 {
+		t.Skip("it needs four cores to pin its nodes to")
+	}
+	few := cores.Allowed()[:4]
+	c := start(t, local.Config{Nodes: 300, Coordinators: 3, Wrap: func(_ int, argv []string) []string {
+		return append([]string{"taskset", "-c", few.String()}, argv...)
+	}})
+	c.kill(1, 2)
+	time.Sleep(8 * time.Second)
+	c.start(1, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	c.must(c.WaitReady(ctx))
+}
 
 // BenchmarkIdle reports the time to form a cluster, and what it costs while nobody locks anything.
 func BenchmarkIdle(b *testing.B) {

@@ -9,19 +9,161 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 
 | ids | what went wrong |
 | --- | --- |
+| a14 | [A client that fills lock memory with small transactions locks everyone out](small-transactions-filled-lock-memory.md) |
+| d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
+| d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
+| d19 | [Asking again for a key inside its own range makes a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
+| k3 | [A `LockAll` that waited for a settlement held keys outside every range](a-waiting-lockall-holds-keys-outside-the-range.md) |
+| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
+| k5 | [A cycle stands for the whole of a failed client's long lease](a-cycle-stands-for-a-failed-clients-long-lease.md) |
+| m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
+| m10 | [After a full stop during a move, the cluster waits for the dead coordinator that was being replaced](a-full-stop-during-a-move-waits-for-the-dead-coordinator.md) |
+| m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
+| s1 | [After a few slow holders a busy table falls to a hundredth of its rate, and stays there](a-jam-outlives-its-cause.md) |
+| t9 | [A failed call's key stays locked, as the end of a range that another call made](a-failed-calls-key-stays-in-another-calls-range.md) |
+| x2 | [A transaction that holds nothing goes first, if it has made any call before](a-failed-call-earns-a-place-in-front.md) |
+| x3 | [Bystanders are refused when a very large exact transaction ends](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
+|  | [A busy connection on which nothing new begins keeps a dead caller's locks](a-busy-connection-keeps-a-dead-callers-locks.md) |
+|  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
+|  | [The idle limit counts the time for which a node holds its caller's answer back](a-held-back-answer-counts-as-idle-time.md) |
+|  | [A node that starts after certain records were deleted from an external etcd does not notice](a-later-node-misses-some-deletions-in-an-external-etcd.md) |
+|  | [A `LockAll` in two tables starves while short ranges follow one another in both](a-lockall-starves-under-short-ranges.md) |
+|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
+|  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
+|  | [A setting that old folders have lost twice may not be brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
+|  | [A stopping node gives up before it has offered its shard to the one node that has room](a-stopping-node-gives-up-before-it-has-tried-every-node.md) |
+|  | [A victim that has been told, and whose KeepAlives stop, keeps its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
+|  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
+|  | [A victim whose answers alone stall hears of the deadlock after others have its locks](a-victim-whose-answers-stall-hears-late.md) |
+|  | [With 300 nodes on four cores, the coordinators do not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
+|  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
+|  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
+|  | [Short ranges can pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
+|  | [The links that a node opens for its callers of the public API are not charged](the-links-of-the-gateways-clients-are-not-charged.md) |
+|  | [Two nodes of one name both get in if they join at the same moment](two-nodes-of-one-name-can-join-at-once.md) |
 
 ## Fixed
 
 | ids | what went wrong |
 | --- | --- |
+| a1 | [Fifty small calls took a node past its memory](grants-repeated-ranges-that-were-not-charged.md) |
+| a3, o1 | [Requests of the public API succeeded after a rival had been granted the lock](requests-succeeded-after-a-rival-had-the-lock.md) |
+| a4 | [A caller's trust moved past the instant at which a rival was granted its lock](trust-moved-past-a-rivals-grant.md) |
+| a5 | [TypeScript's `run` froze its process when its signal had a retryable reason](typescript-run-froze-its-process.md) |
+| a6 | [A TypeScript caller lost its locks in a cut of 0.9 s](typescript-lost-its-locks-in-a-short-cut.md) |
 | a7 | [The ledger example reported a committed transfer as refused](ledger-refused-a-committed-transfer.md) |
+| a8, x1 | [Without TLS, a web page could end a node through ports that nobody had been told of](a-web-page-ended-a-node-through-etcds-own-ports.md) |
+| a9 | [Without TLS, another site's page got requests through to a node](another-sites-page-got-requests-through.md) |
+| a10 | [Different callers of the public API shared a client, and lost their locks together](different-callers-shared-a-client.md) |
+| a11 | [On one core, a caller's own burst of requests cost it its locks](a-callers-own-burst-cost-it-its-locks.md) |
+| a12 | [A flood of wide calls cost others who had the same certificate their locks](wide-calls-cost-those-with-the-same-certificate-their-locks.md) |
+| a13 | [A victim behind the public API heard of the deadlock only after others had its locks](a-victim-heard-after-others-had-its-locks.md) |
+| a15 | [A caller that hoarded links cost holders their locks when their connections broke](a-hoarder-took-the-room-of-broken-links.md) |
 | a16 | [pgfence did not guard a table's partitions, so a committed update was lost](pgfence-missed-partitions.md) |
+| a17 | [A renewed certificate that was seen a moment too early was never taken up](a-certificate-seen-too-early-was-never-used.md) |
+| a18 | [An admin could borrow a node's certificate](an-admin-borrowed-a-nodes-certificate.md) |
+| a19 | [A flood of gRPC reflection made the lease of a node lapse](a-flood-of-reflection-cost-everyone-their-locks.md) |
+| a20 | [TypeScript's `lockAvailable` took nothing when it had no limit](typescript-wrapped-its-numbers.md) |
+| a21 | [TypeScript's `run` and `close` waited a whole lease for a node that was dead](typescript-waited-a-whole-lease-for-a-dead-node.md) |
+| a22, a23 | [HTTP/2 requests on streams that were out of order ended the node, or took it past its memory](streams-out-of-order-ended-the-node.md) |
+| c1, s4 | [A client's renewals queued behind its own calls, and all its transactions lost their locks](renewals-queued-behind-a-clients-own-calls.md) |
+| c2 | [Two thousand calls at a sharded table's limit stalled their client for seconds](recounts-stalled-the-holder.md) |
+| c4 | [Keys that were freed during a client's pause still counted against a sharded table's limit](keys-freed-during-a-pause-still-counted.md) |
+| c6 | [In a busy process, one call that spanned many nodes held back the renewals to all of them](a-turn-yielded-for-each-connection.md) |
 | c7, a24 | [A large `Unlock` freed keys, and then failed with an error that says that nothing changed](a-refused-unlock-had-freed-keys.md) |
+| c8 | [`Close` left `Done` open for a transaction that had not locked yet](close-left-done-open.md) |
+| c9, d6 | [Recounts on a sharded table hid a cycle for over 2 s, and could starve a call](recounts-hid-a-cycle.md) |
+| c10 | [A large transaction was refused for the load that it made itself, at every attempt](a-large-transaction-was-refused-for-its-own-load.md) |
+| c11 | [All the calls that waited for the holder began in one turn, ahead of renewals](all-waiting-calls-began-in-one-turn.md) |
+| c12 | [A node took a closed connection's hang-up for that of the next one with its descriptor](a-closed-connections-event-was-taken-for-its-successors.md) |
+| c13, k11 | [A client whose round trip rose past 0.3 s was locked out of that node](a-slow-route-locked-a-client-out.md) |
+| c14 | [`WithTLS(nil)` connected in the clear](with-tls-nil-connected-in-the-clear.md) |
+| d2 | [A client could put off an operator's kill for ever](a-client-could-put-off-a-kill.md) |
+| d3 | [A break during a flood took a cycle of two past 2 s](a-break-in-a-flood-took-a-cycle-past-its-bound.md) |
+| d4 | [A few forged probes kept the deadlock of two others standing](forged-probes-kept-a-deadlock-standing.md) |
+| d5 | [One client could stop both probes and sweeps](one-client-could-stop-probes-and-sweeps.md) |
+| d7 | [An Unlock was never answered](an-unlock-was-never-answered.md) |
+| d8 | [A passive part that a break had lost hid a cycle](a-passive-part-lost-in-a-break-hid-a-cycle.md) |
+| d9 | [A cycle behind more than 4,096 holders was never broken, if the word that a part was kept had been lost](a-cycle-stood-behind-thousands-of-holders.md) |
+| d10 | [The probes of a few dozen wide calls in a deadlock cost their client its lease](probes-of-wide-calls-cost-a-lease.md) |
+| d11 | [`LockAvailable` returns nil, and holds keys that it did not return](lockavailable-holds-keys-that-it-did-not-return.md) |
+| d12 | [Retries never came back while ranges were busy at their owner](busy-ranges-kept-retries-from-coming-back.md) |
+| d17 | [After a move or a break, a cycle through a provisional grant stood for seconds](a-cycle-through-a-provisional-grant-stood-after-a-move.md) |
+| d20 | [The notices for one client's calls made the yields of all others late](other-calls-notices-made-yields-late.md) |
+| d21 | [Beside a dense convoy, sweeps found nothing and a ring of four stood](a-dense-convoy-used-up-every-sweep.md) |
+| d22 | [Sweeps never reached the oldest waiters of a very full shard](sweeps-never-reached-the-oldest-waiters.md) |
+| k1, c3, d18 | [A call that has failed keeps its keys until `Release`](a-failed-call-keeps-its-keys.md) |
+| k2, o2 | [A stream of short ranges starved a settlement, a `LockTable`, a wide range and even a `Lock` of two keys](short-ranges-starved-a-writer.md) |
+| k6 | [`LockAvailable` leaves out free keys, and returns no error](lockavailable-leaves-out-free-keys.md) |
+| k7, c5 | [A client that was behind yielded to a shard that had answered](a-client-that-was-behind-yielded-to-a-live-shard.md) |
+| k8, d16 | [After an unlock or a rollback, retries came back whose keys were still held, and others did not whose keys were free](retries-came-back-for-the-wrong-keys.md) |
+| k12 | [A yield that was due was missed when its obstacle came and went](a-yield-was-missed-when-its-obstacle-came-and-went.md) |
+| k13, d13 | [Under a long lease, a cycle stood for the whole of a heavy move](a-cycle-stands-through-a-heavy-move.md) |
+| k14 | [A settlement lost to a transaction of six keys, for 2 s after it had refused a verdict](a-settlement-lost-to-a-short-transaction.md) |
+| k15 | [The list of deadlocks named a victim that was never aborted](a-victim-that-lived-was-listed.md) |
+| m1, m15 | [A restored backup was deleted in silence if another node founded the cluster](a-restored-backup-was-dropped-in-silence.md) |
+| m2 | [An emptied external etcd got a second cluster beside the live one](an-emptied-etcd-got-a-second-cluster.md) |
+| m3 | [An old folder took settings and fences back, although a running node knew better](an-old-folder-took-settings-and-fences-back.md) |
 | m4 | [A recovery lost confirmed settings that the running nodes had in force](a-recovery-lost-settings-that-running-nodes-had.md) |
+| m5 | [An owner that was refused every lease was never replaced](an-owner-that-was-refused-every-lease-was-never-replaced.md) |
+| m7 | [One full disk kept the other coordinators from starting after a full stop](one-full-disk-kept-the-other-coordinators-from-starting.md) |
+| m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
+| m9 | [An idle cluster filled its external etcd in two or three weeks, and then could not fail over](an-idle-cluster-filled-its-external-etcd.md) |
+| m10 | [A move from a dead coordinator stopped the cluster if its target restarted](a-move-stopped-the-cluster-when-its-target-restarted.md) |
+| m11 | [After two moves, one old folder started a second cluster, which outlived the partition](one-old-folder-started-a-second-cluster.md) |
+| m12, o4 | [Fences fell when a backup from before a recovery was restored](fences-fell-when-an-old-backup-was-restored.md) |
+| m13 | [A cluster with thousands of table settings never started again after a full stop](a-cluster-with-thousands-of-settings-never-started-again.md) |
+| m14 | [Deleting rowlock's keys from an external etcd ended every node](deleting-keys-from-etcd-ended-every-node.md) |
+| o3, k10 | [A call with `no_wait` was told to yield, under the code that means a conflict](no-wait-was-told-to-yield.md) |
+| o5 | [A coordinator whose disk was full ended its whole process](a-full-disk-ended-a-coordinator.md) |
+| o6 | [A client never again used a node that lost power while it had no lease](a-dead-connection-to-a-node-without-a-lease-was-kept.md) |
+| o11 | [A transaction yielded for a waiter that had left before its call began](a-transaction-yielded-for-a-waiter-that-had-left.md) |
+| s2 | [The client kept released transactions in memory without bound](released-transactions-stayed-in-memory.md) |
+| s3 | [With TLS, a thousand nodes could keep one another from ever reaching etcd](nodes-kept-one-another-from-reaching-etcd.md) |
+| t1 | [After a move, a key that one transaction had been granted twice broke the index, and was then granted to two transactions](a-move-put-one-key-into-a-claim-twice.md) |
 | t2, d1 | [A scrape of the metrics ended a node that was taking in a shard](a-scrape-during-a-move-ended-the-node.md) |
+| t3 | [Waiting calls grew past lock memory, since nothing was admitted after a call's first look](waiting-calls-grew-past-lock-memory.md) |
+| t4 | [A big call in a sharing mode was kept whole, and then judged in one step](a-big-sharing-call-was-kept-whole.md) |
+| t5 | [Calls that waited for a coarsened range shut the table's gate to keys outside it](waits-for-a-range-shut-the-gate.md) |
+| t6 | [An owner kept many times the memory that it charged](an-owner-kept-memory-that-it-did-not-charge.md) |
+| t7, k9 | [A call outside a table's gate was passed without that being counted, on a sharded table without bound](a-call-outside-a-gate-was-passed-uncounted.md) |
+| t8 | [A big call that had been granted was refused when it was asked again, and kept its locks](a-granted-call-was-refused-when-asked-again.md) |
+| t10 | [Requests that overlapped kept a key once each, far past the budget](overlapping-requests-kept-a-key-once-each.md) |
+| t11 | [One call within the budget held a node for seconds, and other clients lost their locks](one-call-within-the-budget-held-a-node-for-seconds.md) |
 | u1 | [A node that was drained first handed nothing over when it was stopped](a-drain-delayed-the-hand-over.md) |
 | u2 | [A stopping node never tried the node that had room for its shard](a-stopping-node-never-tried-the-node-with-room.md) |
+| u3 | [The idle limit never ended a holder that others had yielded to](the-idle-limit-spared-a-holder-that-others-had-yielded-to.md) |
+| u4 | [A node with `--lock-memory 2048` took its share of the shards, served nobody, and was ready](a-node-with-no-room-for-a-link-was-ready.md) |
+| u5 | [A node deleted whatever was called `etcd` in its data folder](a-node-deleted-another-programs-etcd-folder.md) |
+| u6 | [`rowlock restore` took any JSON for a backup, and overwrote it](restore-took-any-json-for-a-backup.md) |
+| u7 | [Two nodes could have one name, and commands then acted on the wrong one](two-nodes-could-have-one-name.md) |
+| u8 | [With over some 20,000 blockers on a node, the idle limit ended none of them](the-idle-limit-failed-with-very-many-blockers.md) |
 | u9 | [No shard moved while table settings were being changed, so a stop aborted transactions](settings-held-moves-back.md) |
 | u10 | [The manual's check between two upgrades passed although the node had not started](the-upgrade-check-passed-without-the-node.md) |
 | z1 | [A client believed a grant from a connection that had been fenced, and the key was held twice](a-grant-from-a-fenced-connection-was-believed.md) |
 | z2 | [`Release` returned nil for a victim whose locks had gone to another](release-returned-nil-for-a-victim-that-had-lost-its-locks.md) |
+|  | [`rowlock backup` replaced a symbolic link, and left its target as it was](a-backup-replaced-a-symbolic-link.md) |
+|  | [With TLS, a coordinator whose folder had `%`, `#` or `?` in its name never got a quorum](a-folders-name-kept-a-coordinator-from-its-quorum.md) |
+|  | [A call that had been granted was refused under a lowered limit, and kept its locks](a-granted-call-was-refused-under-a-lowered-limit-and-kept-its-locks.md) |
+|  | [A node that turns up late did not bring back the settings that old folders had lost](a-late-node-does-not-bring-lost-settings-back.md) |
+|  | [A coordinator that rejoined an idle etcd with a long history waited ten seconds or more for its vote](a-learner-with-only-a-snapshot-waited-for-others-to-write.md) |
+|  | [A LockAll that kept swapping its parts hid a cycle of its transaction](a-lockall-that-swapped-its-parts-hid-a-cycle.md) |
+|  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
+|  | [A node ended when one of its shards had used all the fences of an epoch](a-node-ended-when-an-epoch-ran-out-of-fences.md) |
+|  | [A node overwrote another program's `node.json` in its data folder](a-node-overwrote-another-programs-node-json.md) |
+|  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
+|  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
+|  | [A short stall of a node cost a client its lease if its calls spanned thousands of shards](a-stall-under-very-wide-calls-cost-the-lease.md) |
+|  | [`rowlock lease 500us` set the default lease without an error](a-tiny-lease-set-the-default.md) |
+|  | [`rowlock certs` synced no file, so a power cut could lose the CA's key](certs-synced-no-file.md) |
+|  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
+|  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
+|  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
+|  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
+|  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
+|  | [`rowlock demo` said that every promise held when it had not tested one](the-demo-claimed-a-promise-that-it-had-not-tested.md) |
+|  | [The fault tests no longer noticed a panic of etcd](the-fault-tests-no-longer-noticed-a-panic-of-etcd.md) |
+|  | [During a move, two empty folders of three did not make the cluster wait](two-empty-folders-did-not-wait-during-a-move.md) |
+|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
+|  | [Two recoveries at once made two clusters](two-recoveries-at-once-made-two-clusters.md) |
+|  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
