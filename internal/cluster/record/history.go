@@ -90,9 +90,12 @@ func (c Checkpoint) LostBy(live Checkpoint) (tables []string) {
 	if shared < 0 || c.Cluster.Group == live.Cluster.Group {
 		return nil
 	}
+	forked := !theirs.includes(ours[len(ours)-1])
 	for table, change := range c.Changes {
 		present, known := live.Changes[table]
-		missed := ours.index(change.Group) >= shared && !theirs.includes(change) && change != present
+		made := ours.index(change.Group)
+		broughtBack := made < 0 // from a third history: Bequeath leaves no change of an ancestor that it drops
+		missed := forked && (made >= shared || broughtBack) && !theirs.includes(change) && change != present
 		supersedes := !known || ours.includes(present)
 		if missed && supersedes {
 			tables = append(tables, table)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-
-	"rowlock/lab/suite"
 )
 
 // startFrom returns the first checkpoint of a raft group, by way of JSON.
@@ -61,6 +59,7 @@ func TestOnlySettingsFromBeyondAForkAreLost(t *testing.T) {
 		"one that is already back":            {later, withChange(fork, "3", later.Changes["3"]), []string{"2"}},
 		"one that came back in a later form":  {later, withChange(fork, "3", latest.Changes["3"]), []string{"2"}},
 		"one that came back in an older form": {latest, withChange(fork, "3", later.Changes["3"]), []string{"2", "3", "4"}},
+		"an old folder that had one back":     {withChange(fork, "3", latest.Changes["3"]), startFrom(t, fork, "next"), nil},
 		"the last ancestor that is known":     {latest, startFrom(t, farOn, "y"), nil},
 		"no ancestor in common":               {latest, startFrom(t, startFrom(t, farOn, "y"), "z"), nil},
 		"another cluster":                     {later, startFrom(t, Checkpoint{}, "other"), nil},
@@ -73,7 +72,6 @@ func TestOnlySettingsFromBeyondAForkAreLost(t *testing.T) {
 
 // Table 7 is set in the group b, lost, brought back into the next group, and lost again. Only a node of that next group is left.
 func TestASettingThatIsLostTwiceComesBackTwice(t *testing.T) {
-	suite.KnownIssue(t)
 	copied := startFrom(t, Checkpoint{}, "a")
 	lost := set(startFrom(t, copied, "b"), "7")
 	healed := withChange(startFrom(t, copied, "fork"), "7", lost.Changes["7"])
