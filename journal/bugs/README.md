@@ -144,6 +144,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | z2 | [`Release` returned nil for a victim whose locks had gone to another](release-returned-nil-for-a-victim-that-had-lost-its-locks.md) |
 |  | [`rowlock backup` replaced a symbolic link, and left its target as it was](a-backup-replaced-a-symbolic-link.md) |
 |  | [With TLS, a coordinator whose folder had `%`, `#` or `?` in its name never got a quorum](a-folders-name-kept-a-coordinator-from-its-quorum.md) |
+|  | [A grant showed a range that an earlier grant had shown to be absorbed](a-grant-showed-a-range-that-had-been-absorbed.md) |
 |  | [A call that had been granted was refused under a lowered limit, and kept its locks](a-granted-call-was-refused-under-a-lowered-limit-and-kept-its-locks.md) |
 |  | [A node that turns up late did not bring back the settings that old folders had lost](a-late-node-does-not-bring-lost-settings-back.md) |
 |  | [A coordinator that rejoined an idle etcd with a long history waited ten seconds or more for its vote](a-learner-with-only-a-snapshot-waited-for-others-to-write.md) |
@@ -159,6 +160,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
 |  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
+|  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
 |  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
 |  | [`rowlock demo` said that every promise held when it had not tested one](the-demo-claimed-a-promise-that-it-had-not-tested.md) |

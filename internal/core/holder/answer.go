@@ -318,18 +318,33 @@ func (a *ask) noteFence(shard int, fence int64) {
 }
 
 // unpackRanges leaves out those of calls that have not been granted as far as the caller knows. They may yet be taken back.
+// It also leaves out what the ranges of the other calls absorb, which their owner keeps until it hears that those have returned.
 func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode) {
 	if len(reply.Ranges) == 0 {
 		return nil, nil
 	}
 	ends, _ := keyspace.Unpack(nil, reply.Ranges)
 	for i := range min(len(ends)/2, len(reply.RangeModes)) {
-		if i < len(reply.RangeGrants) {
-			if _, unsettled := br.findRequest(reply.RangeGrants[i]); unsettled {
-				continue
-			}
-		}
 		ranges, modes = append(ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]}), append(modes, keyspace.Mode(reply.RangeModes[i]))
 	}
-	return ranges, modes
+	grants, levels := reply.RangeGrants, reply.RangeLevels
+	if len(grants) != len(ranges) || len(levels) != len(ranges) {
+		return ranges, modes
+	}
+	hidden := make([]bool, len(ranges))
+	for i, id := range grants {
+		_, hidden[i] = br.findRequest(id)
+	}
+	for i, id := range grants {
+		for j := 0; j < len(ranges) && id != 0 && !hidden[i]; j++ {
+			hidden[j] = hidden[j] || j != i && modes[j] <= modes[i] && levels[j] >= levels[i] && ranges[i].Covers(ranges[j])
+		}
+	}
+	n := 0
+	for i := range ranges {
+		if !hidden[i] {
+			ranges[n], modes[n], n = ranges[i], modes[i], n+1
+		}
+	}
+	return ranges[:n], modes[:n]
 }

@@ -83,11 +83,12 @@ type HeldRange struct {
 	Range     keyspace.Range
 	Mode      keyspace.Mode
 	Coarsened bool
+	Level     uint32
 	Grant     uint64 // unless 0, the id of the grant with which it may yet be taken back
 }
 
 func (c *claim) describe() HeldRange {
-	return HeldRange{c.span, c.mode, c.kind == coarseRange, c.savedPart()}
+	return HeldRange{c.span, c.mode, c.kind == coarseRange, c.level, c.savedPart()}
 }
 
 func lowestFirst(a, b HeldRange) int { return byLo(a.Range, b.Range) }

@@ -369,7 +369,7 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		reply.Fence, reply.RecordId = rec.shard.nextFence(), rec.recordID
 		reply.Entries, reply.Locked = uint64(result.Entries), result.Locked
 		reply.Ranges, reply.RangeModes = o.packRanges(rec, id, table)
-		reply.RangeGrants = otherGrants(o.ranges, id)
+		reply.RangeGrants, reply.RangeLevels = otherGrants(o.ranges, id)
 		if result.Coarsened {
 			o.counts.Coarsenings++
 		}
@@ -395,14 +395,17 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 }
 
 // otherGrants says which of the ranges in the answer to a call may yet be taken back from other calls. Only the client knows if they will be.
-func otherGrants(ranges []locktable.HeldRange, id uint64) (grants []uint64) {
+func otherGrants(ranges []locktable.HeldRange, id uint64) (grants []uint64, levels []uint32) {
 	for i, r := range ranges {
 		if r.Grant != 0 && r.Grant != id {
 			grants = append(grants, make([]uint64, len(ranges)-len(grants))...)
 			grants[i] = r.Grant
 		}
 	}
-	return grants
+	for i := range grants {
+		levels = append(levels, ranges[i].Level)
+	}
+	return grants, levels
 }
 
 func (o *Owner) packRanges(rec *record, id uint64, table keyspace.Table) (ends, modes []byte) {

@@ -1064,6 +1064,8 @@ type Reply struct {
 	RangeModes []byte `protobuf:"bytes,105,opt,name=range_modes,json=rangeModes,proto3" json:"range_modes,omitempty"`
 	// And for each, the id of its grant if that is another call's and revocable, or else 0. It is empty if none is.
 	RangeGrants []uint64 `protobuf:"varint,86,rep,packed,name=range_grants,json=rangeGrants,proto3" json:"range_grants,omitempty"`
+	// With those, the savepoint level of each range. It tells which ranges a revocable one absorbs, if its call has been granted.
+	RangeLevels []uint32 `protobuf:"varint,87,rep,packed,name=range_levels,json=rangeLevels,proto3" json:"range_levels,omitempty"`
 	WaitedNs    int64    `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// LOCK_AVAILABLE: the positions of the keys taken.
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
@@ -1244,6 +1246,13 @@ func (x *Reply) GetRangeModes() []byte {
 func (x *Reply) GetRangeGrants() []uint64 {
 	if x != nil {
 		return x.RangeGrants
+	}
+	return nil
+}
+
+func (x *Reply) GetRangeLevels() []uint32 {
+	if x != nil {
+		return x.RangeLevels
 	}
 	return nil
 }
@@ -1766,7 +1775,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xab\n" +
+	"wantRoutes\"\xce\n" +
 	"\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
@@ -1784,7 +1793,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06ranges\x18\v \x01(\fR\x06ranges\x12\x1f\n" +
 	"\vrange_modes\x18i \x01(\fR\n" +
 	"rangeModes\x12!\n" +
-	"\frange_grants\x18V \x03(\x04R\vrangeGrants\x12\x1b\n" +
+	"\frange_grants\x18V \x03(\x04R\vrangeGrants\x12!\n" +
+	"\frange_levels\x18W \x03(\rR\vrangeLevels\x12\x1b\n" +
 	"\twaited_ns\x18\f \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +

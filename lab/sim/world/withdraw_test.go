@@ -249,3 +249,33 @@ func TestACallThatARollbackHasFailedIsOnNoCycle(t *testing.T) {
 		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
 	}
 }
+
+// A range absorbs those inside it only once its owner hears that its call has returned. No caller sees that: one that is gone does not come back.
+func TestAGrantShowsNoRangeThatAConcurrentCallHasAbsorbed(t *testing.T) {
+	const ms, table = time.Millisecond, 3
+	for _, c := range []struct {
+		fails, savepoint bool
+		want             int
+	}{{want: 1}, {fails: true, want: 1}, {savepoint: true, want: 2}} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, inner, outer, other := d.begin(d.Clients[0]), new(holder.Call), new(holder.Call), new(holder.Call)
+		x.start(inner, inner.SetRange(64, table, keyspace.Exclusive, keyspace.Int(6), keyspace.Int(7)), ignore)
+		d.run(100 * ms)
+		if c.savepoint {
+			x.Savepoint()
+		}
+		d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 200*ms)
+		x.start(outer, outer.SetRange(64, table, keyspace.Exclusive, keyspace.Int(5), keyspace.Int(9)), ignore)
+		x.start(other, other.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(2)}), func(err error) { must(0, err) })
+		lowest := keyspace.Int(5)
+		if c.fails {
+			lowest = keyspace.Int(6)
+			x.timeOut(outer, 10*ms)
+		}
+		d.run(time.Second)
+		if shown := other.Grant(0).Ranges; len(shown) != c.want || shown[0].Lo != lowest {
+			t.Errorf("%+v: it shows %v", c, shown)
+		}
+	}
+}
