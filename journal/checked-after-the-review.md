@@ -1,0 +1,70 @@
+# Every promise, checked from outside after the review's fixes
+
+- **Problem.** A review of `01b90d7` reproduced about [a hundred bugs](bugs/README.md). After their fixes, do [the promises](promises.md) hold for real clients while nodes fail under load?
+- **Options.** Trust the project's own checkers, which had passed that commit, or have a reviewer who wrote none of the code run a black-box one. This is the second.
+- **Choice.** The checker that the list names, unchanged and with none of its optional excuses, and small programs for what it leaves out. They are not kept in the repository.
+- **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost.
+- **Status.** It stands. P17, P37, P40 and P90 broke, and are known issues; those of P17 and P90 were found here. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced.
+
+*The code of what lost.* No design lost here. The [check before the release](checked-before-release.md) is the one before this.
+
+## The runs
+
+Five nodes and six client processes each have a network namespace on one machine. Every call and its answer is recorded on one clock, and judged afterwards.
+
+| code | seed | scenarios | cores | transactions | faults | broke |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f433078` | 9101 | the default 27 | busy | 1,294,457 | 839 | P8, P13, P17, P37, P67, P79 |
+| `3d9368e` with `01b90d7` | 9201 | three upgrades | busy | 416,094 | 66 | P8, P13, P47, P73, P79 |
+| `90e785e` | 9301 | `twin-storm`, `balancers`, `memory`, `idle`, `stutter`, `succession` | 5 | 602,923 | 801 | P13, P37, P90 |
+| `886ed14` | 9401 | the first 9, stopped when the fix for P8 and P13 arrived | 13, idle | 1,069,295 | 43 | P13, P17, P40 |
+| **`d9dc139`** | 9501 | **the default 27** | 13, idle | 2,658,770 | 923 | P8 once, P17, P67 once |
+| `b4a74eb` | 9501 | `twin-storm`, `balancers` | 6, idle | 334,090 | 501 | none |
+| `b4a74eb` with `01b90d7` | 9601 | three upgrades | 7, idle | 707,633 | 78 | P13, P73 and P80, in the old build |
+| `b4a74eb` with `01b90d7` | 9701, 9702 | four runs of drains of an old node | 6 or 7, idle | 566,473 | 101 | none |
+
+An upgrade is a copy of the checker with both builds. Half of the client processes and of the commands are old. The nodes go to the new build one by one and back, with their own etcd and with an external one.
+In the third, a mixed cluster also meets kills, a pause, resets, a move of a coordinator, and full stops with old and empty folders. `01b90d7` stands for release 0.1.0, whose protocol it speaks.
+
+## What broke
+
+| promise | what was seen | verdict |
+| --- | --- | --- |
+| P17 | With no fault, short ranges passed 80 waiting calls more than 64 times, one of them 132 times. | **Broken: [a new known issue](bugs/short-ranges-pass-a-call-more-than-64-times.md).** No fix caused it: at `01b90d7` those calls starved. |
+| P90 | Six transactions of the public API were ended after 0.7 to 0.9 s, under an idle limit of 1 s. | **Broken: [a new known issue](bugs/a-held-back-answer-counts-as-idle-time.md).** `01b90d7` breaks P90 in that scenario too. |
+| P40 | Once, with no fault, a victim's cycle went through a call that a rollback had already failed. | **Broken: [a known issue](bugs/a-victim-of-a-call-that-had-returned.md).** |
+| P37 | One ring stood for 2.22 s at 10% loss, and one for 2.10 s while links stalled one after another. | **Broken: [no protocol can prevent it](bugs/no-bound-on-a-cycle-under-heavy-loss.md).** At `d9dc139` all 9,554 cycles ended within 1.2 s. |
+| P13 | `LockAvailable` stopped short of free keys with no error, in most scenarios. | Fixed. It held from `d9dc139` on, but for clients and public APIs of the old build. |
+| P8 | Three times a `TryLock` failed long after the last rival had gone. The checker filed one of them under P13. In the two that were traced, `Entries` shows that a call which had timed out had kept its keys. | [Fixed](bugs/a-failed-call-keeps-its-keys.md), and not seen from `d9dc139` on. |
+| P8 | Once at `d9dc139`, in a storm, a key that `LockAvailable` had not returned was still taken 0.2 ms later. Its table had served again 3 ms before. The busy upgrades had four more of that kind. | Rule 2 allows it, for a shard that is away or moving. The strong form does not hold. That the client still took the shard for away is inferred, not shown. |
+| P67 | At `d9dc139`, a `LockAvailable` yielded while one of its shards was paused, and was said to hold nobody up. | The checker's fault: another call had waited 98 ms for a key that this very call had taken, and the checker leaves those out. |
+| P67 | At `f433078`, a call yielded after 78 ms to a shard that did not answer, with no fault. | Most likely too little CPU: a node logged just then that it was behind with its links. A call in the client's backlog counts as unanswered at once, as at `01b90d7`. Not seen on idle cores. |
+| P47, P79 | On busy cores, leases ran out during planned stops: 5 times at `f433078`, and 57 times in one upgrade. The examples that were read had a lease of 0.5 s. | Too little CPU: nodes logged that they were behind with those links. Not seen on idle cores. |
+| P80 | On the way back from `b4a74eb`, an old node panicked in its key tree during an `Unlock`, 0.2 s after three shards were sent to it. One other node was old, and three were new. | **Not fully traced.** It looks like [the old build's twin keys](bugs/a-move-put-one-key-into-a-claim-twice.md), which a move between two old nodes still causes. The logs do not say where the shard came from, so a move from a new node is not ruled out. Four runs of drains, with one to three old nodes, did not bring it back. |
+| P73 | In upgrades, a call with `no_wait` was asked to yield. | [Fixed](bugs/no-wait-was-told-to-yield.md). All three went through a node of the old build. |
+
+## What the checker leaves out
+
+These ran against four node processes with TLS, at `3d9368e` and again at `b4a74eb`, with the same verdicts. The figures are those of the first. The open address, and a web page without TLS, were tried only there.
+
+| promise | tried | verdict |
+| --- | --- | --- |
+| P15 | Calls of 1 to 500 keys, in up to 64 shards, at a round trip of 100 ms. | It held: 100 to 104 ms. |
+| P20 | 2,000 `KeyShare` calls beside a `NoKeyUpdate` settlement, and ten exclusive calls that waited for it. | It held: none was refused or held up. |
+| P64 | Three processes added to a partitioned table in PostgreSQL, and were paused past their leases, while nodes were killed and paused. | It held: 3,583 commits, none lost or repeated, and 5 writes refused as stale. An `UPDATE` and a `TRUNCATE` of a partition were refused. |
+| P74 | Three TypeScript processes, under the same faults. | It held: in 1,398 holds none overlapped and every fence rose. That `run` never repeats a function was not checked. |
+| P86 | A node and a client for another name, and a new cluster of the same name at the same addresses. | It held: none joined or followed. |
+| P87 | The upgrades above. | No key was held twice and no setting was lost, but an old node crashed once: see P80 above. A release with no protocol in common was not tried. |
+| P91 | One certificate sent half handshakes, unfinished bodies, unread scrapes, noise and endless `Begin`s, and hoarded locks, for 12 s. | It held: a bystander kept its 64 locks, and none of its 2,229 transactions failed. The node peaked at 311 MiB of the 672 allowed. Forged frames were not tried, and the README's known issues of callers stand. |
+| P92, P93 | 26 routes and etcd's ports, as a stranger, under another CA, as a client and as an admin; another's handle; a web page's origin and host. | They held. Posing as another client on a link was not tried. |
+| P94 | An open address without certificates. A new CA and new certificates, under open locks. | It held: no lock was lost, and the old certificate was refused afterwards. |
+
+P95, the brief's load on 200 nodes, was not checked. P31, P42, P57, P59, P68, P82, P85 and P89 were checked only in part, as the list says.
+
+## What held
+
+At `d9dc139`: P1 to P7, P9 to P14, P16, P18, P19, P21 to P63 (P37 and P40 in that run only), P65, P66, P68 to P73, P75 to P85, P88, P89 and P91.
+P1 rests on 22.8 million holds, P62 on 10.7 million fences, and P77 on 97,223 observations of settings.
+The checker excused 4,994 of its observations for P18 and 424 for P88, under its own rules for faults and late processes, and none for any other promise.
+
+That a promise held here does not clear the README's known issues. These runs do not provoke most of them, and several break promises of this list, P1 among them.
