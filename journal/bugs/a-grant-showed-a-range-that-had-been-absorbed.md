@@ -7,7 +7,8 @@ Ids: none (found later). State: fixed.
 **Cause.** A revocable range absorbs nothing until it is kept. The owner left what it was about to absorb out of its own call's answer, but not out of any other.
 
 **Fix.** Only the client knows whether that call has been granted, so it leaves those ranges out (`unpackRanges` in `holder/answer.go`). The answer gives it the level of each range for that.
+Such a range also came back if the shard moved to a node of 0.1.0 before the grant was kept, which was found by reading. A snapshot now has it in `savedHolding.Repeats`, which that version ignores.
 
 **Cost.** One field is added to the link. It is sent only beside another call's revocable range.
 
-**Test.** `TestAGrantShowsNoRangeThatAConcurrentCallHasAbsorbed` in `lab/sim/world/withdraw_test.go`.
+**Test.** `TestAGrantShowsNoRangeThatAConcurrentCallHasAbsorbed` in `lab/sim/world/withdraw_test.go`, and `TestASnapshotShowsAnEarlierVersionNoRangeThatIsAboutToBeAbsorbed` in `internal/core/locktable/revocable_test.go`.

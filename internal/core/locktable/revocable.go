@@ -85,6 +85,19 @@ func (c *claim) leaveProvision() {
 // absorbs names the locks that a held range makes redundant, and that range too.
 func (c *claim) absorbs() cut { return cut{mode: c.mode, level: c.level, span: c.span} }
 
+// aboutToBeAbsorbed reports whether a held range goes once a revocable one is kept. Of two that are alike, the first stays.
+func (c *claim) aboutToBeAbsorbed() bool {
+	h, lo, x := c.holding, keysPiece([]keyspace.Key{c.span.Lo}, c.mode), c.absorbs()
+	return len(h.txn.provisions) > 0 && !h.meet(&lo, func(o *claim, _ keyspace.Range) step {
+		if o.kind == explicitRange && h.txn.Revocable(o.savedPart()) {
+			if y := o.absorbs(); y.takes(c, c.span) && (o.slot < c.slot || !x.takes(o, o.span)) {
+				return stop
+			}
+		}
+		return next
+	})
+}
+
 // noteRevocable follows when a grant has made c, and no other claim.
 func (h *holding) noteRevocable(c *claim) {
 	if p := c.provision(); p != nil && p.revocable {

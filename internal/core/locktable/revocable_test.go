@@ -135,3 +135,30 @@ func TestOneStepKeepsFewRangesThatNeedARecount(t *testing.T) {
 		t.Errorf("one step has kept %d", kept)
 	}
 }
+
+// Version 0.1.0 takes a revocable range for final. It would go on to report the ranges inside, which callers have been shown to be gone.
+func TestASnapshotShowsAnEarlierVersionNoRangeThatIsAboutToBeAbsorbed(t *testing.T) {
+	r := newRig(t, 10, 1<<20)
+	txn := r.Begin()
+	r.want(Granted, r.lock(txn, keyspace.Exclusive, keysEvery(1, 10, 30)...))
+	outer := keyspace.Range{Lo: keyspace.Int(5), Hi: keyspace.Int(35)}
+	for id := uint64(2); id <= 3; id++ {
+		r.want(Granted, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: outer, Revocable: true}))
+	}
+	var snap snapshot
+	_, state := r.Export()
+	if err := gob.NewDecoder(bytes.NewReader(state)).Decode(&snap); err != nil {
+		t.Fatal(err)
+	}
+	if claims := snap.Txns[0].Holdings[0].Claims; len(claims) != 1 || !bytes.Equal(claims[0].Keys, packRanges(outer)) {
+		t.Errorf("it reads %+v", claims)
+	}
+
+	// This version still has them all.
+	txn = r.takeOver(state)[0]
+	r.Revoke(txn, 2)
+	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, outer.Lo))
+	r.Revoke(txn, 3)
+	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, outer.Lo))
+	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(20)))
+}

@@ -34,6 +34,7 @@ type savedHolding struct {
 	Claims []savedClaim
 
 	// The records that differ from an earlier one only in Revocable. Version 0.1.0 would take them for twins, and must not see them.
+	// And the ranges that a revocable one is about to absorb, which it would keep for good.
 	Repeats []savedClaim
 }
 
@@ -136,6 +137,10 @@ func (h *holding) save() savedHolding {
 		keys = sorted(c.appendKeys(keys[:0]))
 		if c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
+			if claim.Part == 0 && c.aboutToBeAbsorbed() {
+				saved.Repeats = claim.appendTo(saved.Repeats, keys)
+				continue
+			}
 		} else if h.tally.twice {
 			keys = h.withoutTwins(keys, claim, c.slot)
 			if claim.Part == 0 && len(keys) > 0 && len(h.txn.provisions) > 0 {
