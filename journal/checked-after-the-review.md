@@ -3,8 +3,8 @@
 - **Problem.** A review of `01b90d7` reproduced about [a hundred bugs](bugs/README.md). After their fixes, do [the promises](promises.md) hold for real clients while nodes fail under load?
 - **Options.** Trust the project's own checkers, which had passed that commit, or have a reviewer who wrote none of the code run a black-box one. This is the second.
 - **Choice.** The checker that the list names, unchanged and with none of its optional excuses, and small programs for what it leaves out. They are not kept in the repository.
-- **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost.
-- **Status.** It stands. P17, P37, P40 and P90 broke, and are known issues; those of P17 and P90 were found here. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced.
+- **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost. A second reviewer found the same in 2.7 million more at `e677ad0`.
+- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced.
 
 *The code of what lost.* No design lost here. The [check before the release](checked-before-release.md) is the one before this.
 
@@ -22,26 +22,41 @@ Five nodes and six client processes each have a network namespace on one machine
 | `b4a74eb` | 9501 | `twin-storm`, `balancers` | 6, idle | 334,090 | 501 | none |
 | `b4a74eb` with `01b90d7` | 9601 | three upgrades | 7, idle | 707,633 | 78 | P13, P73 and P80, in the old build |
 | `b4a74eb` with `01b90d7` | 9701, 9702 | four runs of drains of an old node | 6 or 7, idle | 566,473 | 101 | none |
+| **`e677ad0`** | 9801 | **the default 27** | 12, idle | 2,656,764 | 976 | P17, P44 twice |
 
 An upgrade is a copy of the checker with both builds. Half of the client processes and of the commands are old. The nodes go to the new build one by one and back, with their own etcd and with an external one.
 In the third, a mixed cluster also meets kills, a pause, resets, a move of a coordinator, and full stops with old and empty folders. `01b90d7` stands for release 0.1.0, whose protocol it speaks.
+The last run is the second reviewer's. It came before `a2496a8`, which changes snapshots, and it has no upgrade.
 
 ## What broke
 
 | promise | what was seen | verdict |
 | --- | --- | --- |
-| P17 | With no fault, short ranges passed 80 waiting calls more than 64 times, one of them 132 times. | **Broken: [a new known issue](bugs/short-ranges-pass-a-call-more-than-64-times.md).** No fix caused it: at `01b90d7` those calls starved. |
+| P17 | With no fault, short ranges passed 80 waiting calls more than 64 times, one of them 132 times. | **Broken: [a new known issue](bugs/short-ranges-pass-a-call-more-than-64-times.md).** No fix caused it: at `01b90d7` those calls starved. At `e677ad0` it was 93 calls, and the examples are of the same two kinds. |
+| P44 | Twice at `e677ad0`, with no fault, the winner got a victim's key 1.42 and 1.44 s after the victim had been told. | **Broken: [a known issue](bugs/a-told-victim-whose-keepalives-stop-keeps-its-locks.md), which a fix caused.** Both victims used the public API, and their last `KeepAlive` that succeeded came at most 16 ms before the abort. The checker objects only past 1.4 s, so it misses smaller excesses. |
 | P90 | Six transactions of the public API were ended after 0.7 to 0.9 s, under an idle limit of 1 s. | **Broken: [a new known issue](bugs/a-held-back-answer-counts-as-idle-time.md).** `01b90d7` breaks P90 in that scenario too. |
 | P40 | Once, with no fault, a victim's cycle went through a call that a rollback had already failed. | **Broken: [a known issue](bugs/a-victim-of-a-call-that-had-returned.md).** |
 | P37 | One ring stood for 2.22 s at 10% loss, and one for 2.10 s while links stalled one after another. | **Broken: [no protocol can prevent it](bugs/no-bound-on-a-cycle-under-heavy-loss.md).** At `d9dc139` all 9,554 cycles ended within 1.2 s. |
 | P13 | `LockAvailable` stopped short of free keys with no error, in most scenarios. | Fixed. It held from `d9dc139` on, but for clients and public APIs of the old build. |
 | P8 | Three times a `TryLock` failed long after the last rival had gone. The checker filed one of them under P13. In the two that were traced, `Entries` shows that a call which had timed out had kept its keys. | [Fixed](bugs/a-failed-call-keeps-its-keys.md), and not seen from `d9dc139` on. |
 | P8 | Once at `d9dc139`, in a storm, a key that `LockAvailable` had not returned was still taken 0.2 ms later. Its table had served again 3 ms before. The busy upgrades had four more of that kind. | Rule 2 allows it, for a shard that is away or moving. The strong form does not hold. That the client still took the shard for away is inferred, not shown. |
-| P67 | At `d9dc139`, a `LockAvailable` yielded while one of its shards was paused, and was said to hold nobody up. | The checker's fault: another call had waited 98 ms for a key that this very call had taken, and the checker leaves those out. |
+| P67 | At `d9dc139`, a `LockAvailable` yielded while one of its shards was paused, and was said to hold nobody up. | P67 held: another call had waited 98 ms for a key that this very call had taken, and the checker leaves those out. The second reviewer no longer had that history, but got such a yield in the simulator, and none without a rival. Yet the checker only assumes what rule 2 says, so it was not simply at fault: see the next row. |
+| P7, P19 | In the simulator at `e677ad0`, a `LockAvailable` on a sharded table kept the key of its first round while a later round waited for a paused shard. A rival for that key waited 1.3 s, until the call failed, or 0.2 s if the call could yield. | **Broken, and not fixed.** By rules 2 and 4, a call that waits for a shard holds none of its keys, and holds up nobody who wants the others. No key is held twice. `01b90d7` was not tried. |
 | P67 | At `f433078`, a call yielded after 78 ms to a shard that did not answer, with no fault. | Most likely too little CPU: a node logged just then that it was behind with its links. A call in the client's backlog counts as unanswered at once, as at `01b90d7`. Not seen on idle cores. |
 | P47, P79 | On busy cores, leases ran out during planned stops: 5 times at `f433078`, and 57 times in one upgrade. The examples that were read had a lease of 0.5 s. | Too little CPU: nodes logged that they were behind with those links. Not seen on idle cores. |
-| P80 | On the way back from `b4a74eb`, an old node panicked in its key tree during an `Unlock`, 0.2 s after three shards were sent to it. One other node was old, and three were new. | **Not fully traced.** It looks like [the old build's twin keys](bugs/a-move-put-one-key-into-a-claim-twice.md), which a move between two old nodes still causes. The logs do not say where the shard came from, so a move from a new node is not ruled out. Four runs of drains, with one to three old nodes, did not bring it back. |
+| P80 | On the way back from `b4a74eb`, an old node panicked in its key tree during an `Unlock`, 0.2 s after three shards were sent to it. One other node was old, and three were new. | **Not fully traced.** It looks like [the old build's twin keys](bugs/a-move-put-one-key-into-a-claim-twice.md), which a move between two old nodes still causes. A move from a new node is not ruled out: see [below](#the-old-nodes-crash). Four runs of drains, with one to three old nodes, did not bring it back. |
 | P73 | In upgrades, a call with `no_wait` was asked to yield. | [Fixed](bugs/no-wait-was-told-to-yield.md). All three went through a node of the old build. |
+
+## The old node's crash
+
+[The twins of revocable grants](bugs/revocable-grants-showed-an-earlier-version-twin-keys.md) do not explain it. Their fix, `bf4cbcb`, is already in `b4a74eb`.
+That the new nodes ran `b4a74eb` rests on the run's record: the logs name no version, and the binaries are gone.
+
+The logs cannot show where the shard came from. They count moves, but name neither a shard nor its source. The panic names no shard either, and the clients' histories were not kept.
+The balancer takes from the fullest nodes, and among equals in the order of their names. If the other four had four shards each, which the logs do not show, one of the three came from the other old node and two from new ones.
+
+The stack fits a twin key: `Unlock` met an entry of the key tree that pointed past the end of its claim. Another reviewer gave the lock table of `01b90d7` over 400,000 random snapshots of the new build, and found no twins,
+while a further move between two old tables readily made them. So a move between the two old nodes is the likely cause, and is not proven.
 
 ## What the checker leaves out
 
@@ -66,5 +81,8 @@ P95, the brief's load on 200 nodes, was not checked. P31, P42, P57, P59, P68, P8
 At `d9dc139`: P1 to P7, P9 to P14, P16, P18, P19, P21 to P63 (P37 and P40 in that run only), P65, P66, P68 to P73, P75 to P85, P88, P89 and P91.
 P1 rests on 22.8 million holds, P62 on 10.7 million fences, and P77 on 97,223 observations of settings.
 The checker excused 4,994 of its observations for P18 and 424 for P88, under its own rules for faults and late processes, and none for any other promise.
+
+At `e677ad0` every promise that the default run tries held, but for P17 and P44. No process crashed. P1 rests on 22.2 million holds, P62 on 10.9 million fences, and P67 on 9,079 yields.
+The checker excused 4,457 observations for P18, 401 for P88 and 10 for P8. Those ten are of calls that timed out, under rule 5. None of these was traced. Neither run noticed the breach of P7 and P19 as such.
 
 That a promise held here does not clear the README's known issues. These runs do not provoke most of them, and several break promises of this list, P1 among them.
