@@ -13,6 +13,8 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		if absorbs = s.putOffAbsorbing(h, a, p); absorbs < 0 {
 			o.part, absorbs = 0, 0
 		}
+	} else if a.revocable && h.repeatsInBurst(a, p.keys) {
+		o.part = 0
 	}
 	if o.part != 0 {
 		s.provide(h, a, p)
@@ -32,7 +34,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	s.apply(&p.cut, h, p.lost)
 	open := h.open[a.mode.Index()]
 	s.holdKeys(h, p.keys, a.mode, o)
-	if c := h.open[a.mode.Index()]; a.revocable && c != open && len(p.keys) < minRun {
+	if c := h.open[a.mode.Index()]; a.revocable && o.part != 0 && c != open && len(p.keys) < minRun {
 		h.noteRevocable(c)
 		h.open[a.mode.Index()] = open // which c joins when it is kept
 	}

@@ -121,6 +121,24 @@ func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) (entries int) {
 	return entries
 }
 
+// manyCalls is how many calls of one transaction may be unsettled before a key stops getting a record for each. Every such grant goes through
+// all the records of the key and all who wait for it, so the thousands of calls that may be waiting would hold their owner for seconds.
+const manyCalls = 64
+
+// repeatsInBurst reports whether there are that many, and one already has some of the keys. The grant is then final, and satisfies those that follow.
+func (h *holding) repeatsInBurst(a *ask, keys []keyspace.Key) bool {
+	if len(keys) == 0 || len(h.txn.provisions)+len(h.txn.calls) < manyCalls {
+		return false
+	}
+	p := keysPiece(keys, a.mode)
+	return !h.meet(&p, func(c *claim, _ keyspace.Range) step {
+		if h.txn.Revocable(c.savedPart()) {
+			return stop
+		}
+		return next
+	})
+}
+
 // settle leaves the claim of a grant that has been kept as if that had been final from the start.
 func (s *Shard) settle(c *claim) {
 	if c.kind == exactKeys {

@@ -162,3 +162,36 @@ func TestASnapshotShowsAnEarlierVersionNoRangeThatIsAboutToBeAbsorbed(t *testing
 	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, outer.Lo))
 	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(20)))
 }
+// burst grants one key to many calls of a transaction, whose client has yet to hear of any.
+func (r *rig) burst(calls uint64) *Txn {
+	txn := r.Begin()
+	for id := uint64(1); id <= calls; id++ {
+		r.want(Granted, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), Revocable: true}))
+	}
+	return txn
+}
+
+// Each grant of a key goes through all the records of it.
+func TestManyCallsForOneKeyLeaveFewRecordsOfIt(t *testing.T) {
+	const calls = 5000
+	r := newRig(t, 10, 1<<30)
+	txn := r.burst(calls)
+	if claims := len(txn.find(1).claims); claims > 100 {
+		t.Errorf("one key is in %d claims", claims)
+	}
+	for id := range uint64(calls - 1) {
+		r.Revoke(txn, id+1)
+	}
+	r.want(Conflict, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), NoWait: true}))
+}
+
+func TestAKeyIsFreeOnceAllOfManyCallsForItHaveFailed(t *testing.T) {
+	suite.KnownIssue(t)
+	const calls = 100
+	r := newRig(t, 10, 1<<30)
+	txn := r.burst(calls)
+	for id := range uint64(calls) {
+		r.Revoke(txn, id+1)
+	}
+	r.want(Granted, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), NoWait: true}))
+}

@@ -1,0 +1,15 @@
+# Thousands of one transaction's calls for one key held their owner for so long that leases ran out
+
+Ids: none (found later). State: fixed.
+
+**How it showed.** `TestATransactionMayHaveOnlySoManyCallsWaiting` failed every time under the race detector. When the key that 65,536 calls waited for was released, the node stopped answering, and a bystander lost its lock.
+
+**Cause.** [Revocable grants](a-failed-call-keeps-its-keys.md) caused it. Such a grant satisfies no other call, so each of those calls got a record of the key until its client had answered.
+Each of those grants went through all the records and all the waiters. Before, only the first call was granted anything.
+
+**Fix.** While a transaction has 64 calls unsettled, a grant is final if another revocable grant already has one of its keys. It then satisfies all the calls that follow.
+To allow 64 records of a key was tried first, and was still too slow, since each grant also goes through the waiters.
+
+**Cost.** Such a grant cannot be taken back, as none could in 0.1.0. That is [an open bug](a-failed-call-in-a-burst-keeps-its-keys.md).
+
+**Test.** That one, unchanged, and `TestManyCallsForOneKeyLeaveFewRecordsOfIt` in `internal/core/locktable/revocable_test.go`.
