@@ -131,6 +131,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Checking** | |
 | [promises](promises.md) | what the brief and the documents promised at 01b90d7, which every later check is held to |
 | [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | a tenth of the peak rate, a slower start, and a few new limits |
 | [simulator](simulator.md) | an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |

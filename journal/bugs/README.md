@@ -25,16 +25,17 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | x3 | [Bystanders are refused when a very large exact transaction ends](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [A busy connection on which nothing new begins keeps a dead caller's locks](a-busy-connection-keeps-a-dead-callers-locks.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
+|  | [A failed call keeps its keys if it was one of many, and another wanted the same key](a-failed-call-in-a-burst-keeps-its-keys.md) |
 |  | [The idle limit counts the time for which a node holds its caller's answer back](a-held-back-answer-counts-as-idle-time.md) |
 |  | [A node that starts after certain records were deleted from an external etcd does not notice](a-later-node-misses-some-deletions-in-an-external-etcd.md) |
 |  | [A `LockAll` in two tables starves while short ranges follow one another in both](a-lockall-starves-under-short-ranges.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
-|  | [A setting that old folders have lost twice may not be brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A stopping node gives up before it has offered its shard to the one node that has room](a-stopping-node-gives-up-before-it-has-tried-every-node.md) |
 |  | [A victim that has been told, and whose KeepAlives stop, keeps its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [A victim whose answers alone stall hears of the deadlock after others have its locks](a-victim-whose-answers-stall-hears-late.md) |
+|  | [A `LockAvailable` that waits for a shard holds up those who want the keys that it has taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
 |  | [With 300 nodes on four cores, the coordinators do not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
 |  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
@@ -153,12 +154,14 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A node ended when one of its shards had used all the fences of an epoch](a-node-ended-when-an-epoch-ran-out-of-fences.md) |
 |  | [A node overwrote another program's `node.json` in its data folder](a-node-overwrote-another-programs-node-json.md) |
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
+|  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
 |  | [A short stall of a node cost a client its lease if its calls spanned thousands of shards](a-stall-under-very-wide-calls-cost-the-lease.md) |
 |  | [`rowlock lease 500us` set the default lease without an error](a-tiny-lease-set-the-default.md) |
 |  | [`rowlock certs` synced no file, so a power cut could lose the CA's key](certs-synced-no-file.md) |
 |  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
 |  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
+|  | [Thousands of one transaction's calls for one key held their owner for so long that leases ran out](many-calls-for-one-key-held-their-owner.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |

@@ -162,6 +162,7 @@ func TestASnapshotShowsAnEarlierVersionNoRangeThatIsAboutToBeAbsorbed(t *testing
 	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, outer.Lo))
 	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(20)))
 }
+
 // burst grants one key to many calls of a transaction, whose client has yet to hear of any.
 func (r *rig) burst(calls uint64) *Txn {
 	txn := r.Begin()

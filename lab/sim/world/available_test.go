@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // A's LockAvailable wants two of three keys of a sharded table. It takes the first, finds the second held, and asks for the third.
@@ -67,5 +68,26 @@ func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
 	}
 	if outcome != nil && !errors.Is(outcome, holder.ErrUnavailable) {
 		t.Errorf("the call: %v", outcome)
+	}
+}
+
+// A LockAvailable takes one key in its first round, and its next round waits for a paused shard. By rules 2 and 4 it holds up nobody meanwhile.
+func TestALockAvailableThatWaitsForAShardHoldsNobodyUp(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	shards := d.apart(3)
+	jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, ignore, jobs[0])
+	d.run(50 * time.Millisecond)
+
+	d.Pause(&d.etcd.shards[shards[2]].owner.node.Process, 2*time.Second)
+	call, granted := new(holder.Call), false
+	d.begin(d.Clients[0]).start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 2, jobs), ignore)
+	d.run(20 * time.Millisecond)
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, jobs[1])
+	d.run(time.Second)
+	if !granted {
+		t.Error("after a second, a rival still waits for a key of a call that waits for another shard")
 	}
 }

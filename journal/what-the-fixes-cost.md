@@ -1,0 +1,46 @@
+# What the fixes after the review cost
+
+- **Problem.** Over a hundred [bugs](bugs/README.md) were fixed without regard to speed. What did that cost?
+- **Options.** None: a fix is kept whatever it costs. The old and the new code were run in turn.
+- **Choice.** Record it, and mark the published figures as older.
+- **Deciding number.** The peak rate on four cores fell by 11%, and the p99 of a night rose by 10%. No transaction failed in either version.
+- **Status.** It stands. Each bug's file has that bug's own cost.
+
+*The code of what lost.* No design lost here.
+
+## Speed
+
+These are medians of three runs, with their range, on an otherwise idle 32-core AMD EPYC virtual machine.
+
+    rowlock bench night --no-day --duration 15s
+    rowlock bench rough-night --duration 20s
+    rowlock bench uniform --duration 10s --server-cores 0-3 --generator-cores 8-23
+    rowlock-lab chaos failover
+
+| | `01b90d7` | `e677ad0` |
+| --- | --- | --- |
+| night: bystanders' p99, ms | 2.32 (2.24 to 2.48) | 2.54 (2.48 to 2.59) |
+| the nodes' CPU for a transaction, µs | 65.9 (65.5 to 69.4) | 68.7 (68.2 to 69.8) |
+| peak lock memory of a node, MiB | 0.89 (0.88 to 0.96) | 1.01 (0.95 to 1.05) |
+| rough night: p99 of those who need no lost shard, ms | 2.61 (2.35 to 2.64) | 2.75 (2.70 to 3.01) |
+| p99 of all bystanders, ms | 217 (203 to 301) | 289 (261 to 309) |
+| the killed node's shards were away, s | 0.43 (0.42 to 0.46) | 0.46 (0.44 to 0.46) |
+| uniform: thousands of transactions a second | 235 (226 to 237) | 209 (201 to 212) |
+| failover of one node in eight, s | 0.54 (0.51 to 0.55) | 0.54 (0.54 to 0.57) |
+
+An earlier set, on a noisier machine, compared `90e785e`, which has most of the fixes but no [revocable grants](bugs/a-failed-call-keeps-its-keys.md).
+There `uniform` went from 207,000 (167,000 to 209,000) to 201,000 (166,000 to 201,000), and the night's p99 from 3.5 ms (3.1 to 3.6) to 3.2 (2.8 to 4.3).
+So most of the loss probably comes with those grants. In the lock table alone they add about 0.5 µs to each call after a transaction's first.
+
+## Availability
+
+- A start after a full stop takes 1.5 s longer. With an empty folder among the coordinators, it also waits for every node in their `--join`.
+- A second move of a coordinator can be refused until the first has been heard of.
+- An idle node takes about a third more CPU, and one without a quorum two thirds more. [300 of them on four cores get no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md).
+- `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.
+- There are new limits: 10,000 tables with settings, 256 callers of one node's public API, and 160,000 records of keys for a transaction in a table.
+
+## Formats and the protocol
+
+The protocol is still version 6. The link, a shard's snapshot, the public API, greetings, the records in etcd and a node's folder have all gained fields, which 0.1.0 ignores.
+So an upgrade and its reversal need no stop, but several fixes take effect only once both the nodes and the clients are new.
