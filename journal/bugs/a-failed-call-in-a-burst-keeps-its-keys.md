@@ -3,7 +3,7 @@
 Ids: none (found later). State: open.
 
 **How it showed.** It is a part of [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md) that remains. A transaction has 64 or more calls unsettled at one shard. Two of them are granted one key,
-and the later fails while its grant is on the way. Its keys stay until `Release` or a rollback.
+and the later fails while its grant is on the way. Its keys, or its range, stay until `Release` or a rollback.
 
 **Cause.** That grant is final, because [a record for each call held the owner for seconds](many-calls-for-one-key-held-their-owner.md).
 

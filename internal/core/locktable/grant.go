@@ -9,12 +9,12 @@ import (
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	o, absorbs := origin{level: a.level, part: a.part}, 0
-	if a.revocable && p.addRange {
+	if a.revocable && h.repeatsInBurst(a, p) {
+		o.part = 0
+	} else if a.revocable && p.addRange {
 		if absorbs = s.putOffAbsorbing(h, a, p); absorbs < 0 {
 			o.part, absorbs = 0, 0
 		}
-	} else if a.revocable && h.repeatsInBurst(a, p.keys) {
-		o.part = 0
 	}
 	if o.part != 0 {
 		s.provide(h, a, p)

@@ -309,7 +309,7 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 			req.Keys = append(req.Keys, r.Keys[i])
 		}
 		a := req.ask()
-		a.keys = sorted(a.keys)
+		a.keys, a.picked = sorted(a.keys), true
 		res = s.try(h, &a, &req)
 		if res.Status != Conflict {
 			break

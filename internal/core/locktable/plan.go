@@ -19,6 +19,7 @@ type ask struct {
 	isRange bool
 
 	revocable bool // see revocable.go
+	picked    bool // by LockAvailable
 }
 
 // isPart reports whether a is one part of a call that may wait for others, and give this one back meanwhile.

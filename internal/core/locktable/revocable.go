@@ -125,9 +125,14 @@ func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) (entries int) {
 // all the records of the key and all who wait for it, so the thousands of calls that may be waiting would hold their owner for seconds.
 const manyCalls = 64
 
-// repeatsInBurst reports whether there are that many, and one already has some of the keys. The grant is then final, and satisfies those that follow.
-func (h *holding) repeatsInBurst(a *ask, keys []keyspace.Key) bool {
-	if len(keys) == 0 || len(h.txn.provisions)+len(h.txn.calls) < manyCalls {
+// repeatsInBurst reports whether there are that many, and one already has some of the keys, or the start of the range.
+// The grant is then final, and satisfies those that follow. That of a LockAvailable never is, since [Shard.Picked] reads it.
+func (h *holding) repeatsInBurst(a *ask, planned *plan) bool {
+	keys := planned.keys
+	if planned.addRange {
+		keys = []keyspace.Key{a.span.Lo}
+	}
+	if len(keys) == 0 || a.picked || len(h.txn.provisions)+len(h.txn.calls) < manyCalls {
 		return false
 	}
 	p := keysPiece(keys, a.mode)

@@ -186,6 +186,37 @@ func TestManyCallsForOneKeyLeaveFewRecordsOfIt(t *testing.T) {
 	r.want(Conflict, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), NoWait: true}))
 }
 
+func TestManyCallsForOneRangeLeaveFewRecordsOfIt(t *testing.T) {
+	const calls = 1000
+	r := newRig(t, 10_000, 1<<30)
+	txn, span := r.Begin(), keyspace.Range{Lo: keyspace.Int(1), Hi: keyspace.Int(9)}
+	for id := uint64(1); id <= calls; id++ {
+		r.want(Granted, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Revocable: true}))
+	}
+	if claims := len(txn.find(1).claims); claims > 100 {
+		t.Errorf("one range is in %d claims", claims)
+	}
+	for id := range uint64(calls - 1) {
+		r.Revoke(txn, id+1)
+	}
+	r.want(Conflict, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{5}), NoWait: true}))
+}
+
+// If it comes again, it must be given the same keys, though an earlier one has become free.
+func TestALockAvailableAmongManyCallsStillShowsWhatItPicked(t *testing.T) {
+	r := newRig(t, 1000, 1<<30)
+	rival, txn := r.open(Granted, keyspace.Int(0)), r.Begin()
+	for id := 1; id <= 70; id++ {
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(id), Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{id}), Revocable: true}))
+	}
+	available := &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{0, 1, 500}), Revocable: true}
+	r.LockAvailable(txn, available, 2)
+	r.finish(rival)
+	if picked := r.Picked(txn, available, 2); !slices.Equal(picked, []uint32{1, 2}) {
+		t.Errorf("it shows the positions %v", picked)
+	}
+}
+
 func TestAKeyIsFreeOnceAllOfManyCallsForItHaveFailed(t *testing.T) {
 	suite.KnownIssue(t)
 	const calls = 100
