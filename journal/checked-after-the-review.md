@@ -86,3 +86,7 @@ At `e677ad0` every promise that the default run tries held, but for P17 and P44.
 The checker excused 4,457 observations for P18, 401 for P88 and 10 for P8. Those ten are of calls that timed out, under rule 5. None of these was traced. Neither run noticed the breach of P7 and P19 as such.
 
 That a promise held here does not clear the README's known issues. These runs do not provoke most of them, and several break promises of this list, P1 among them.
+
+## The simulator
+
+Seed 4008802494 fails at `601aee2`. By its trace the oracle is at fault: a recovery began while etcd was paused, so the shards opened 2.6 s after the oracle takes that recovery to end, and a call was rightly refused. That check has not been replaced yet.

@@ -41,6 +41,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
 |  | [Short ranges can pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
 |  | [The links that a node opens for its callers of the public API are not charged](the-links-of-the-gateways-clients-are-not-charged.md) |
+|  | [Thousands of one transaction's unsettled calls that overlap make their owner slow, and a snapshot long](thousands-of-unsettled-calls-make-long-steps.md) |
 |  | [Two nodes of one name both get in if they join at the same moment](two-nodes-of-one-name-can-join-at-once.md) |
 
 ## Fixed

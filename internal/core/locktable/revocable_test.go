@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"slices"
 	"testing"
+	"time"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/suite"
@@ -226,4 +227,31 @@ func TestAKeyIsFreeOnceAllOfManyCallsForItHaveFailed(t *testing.T) {
 		r.Revoke(txn, id+1)
 	}
 	r.want(Granted, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), NoWait: true}))
+}
+
+// A snapshot is one step of its owner. Without revocable grants these take a few milliseconds.
+func TestASnapshotOfThousandsOfUnsettledCallsIsQuick(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	const calls = 4000
+	for name, call := range map[string]func(*rig, *Txn, *Request){
+		"ranges that overlap": func(r *rig, txn *Txn, req *Request) {
+			lo := calls - int64(req.ID)
+			req.IsRange, req.Range = true, keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(lo + calls)}
+			r.want(Granted, r.Lock(txn, req))
+		},
+		"LockAvailable of one key": func(r *rig, txn *Txn, req *Request) {
+			req.Keys = intKeys([]int{1})
+			r.LockAvailable(txn, req, 1)
+		},
+	} {
+		r := newRig(t, 10_000, 1<<30)
+		txn := r.Begin()
+		for id := uint64(1); id <= calls; id++ {
+			call(r, txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Revocable: true})
+		}
+		began := time.Now()
+		if r.Export(); time.Since(began) > 50*time.Millisecond {
+			t.Errorf("%s: it took %v", name, time.Since(began))
+		}
+	}
 }
