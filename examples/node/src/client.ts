@@ -100,7 +100,7 @@ export class Client {
       const connection = this.#current;
       try {
         const earlier = retryOf?.connection === connection ? retryOf.handle : undefined; // another node has never heard of it
-        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier }, { signals: [signal], impatient: true });
+        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier, acknowledges: true }, { signals: [signal], impatient: true });
         if (this.#closed) throw closed();
         const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
         this.#open.add(txn);
@@ -139,7 +139,9 @@ export class Client {
   async #renew(connection: Connection, txns: Txn[]): Promise<void> {
     const sent = performance.now();
     try {
-      const { renewals } = await connection.keepAlive(txns.map((txn) => txn.handle));
+      const ended = txns.filter((txn) => txn.unacknowledged);
+      const { renewals } = await connection.keepAlive({ txns: txns.map((txn) => txn.handle), acknowledged: ended.map((txn) => txn.handle) });
+      ended.forEach((txn) => txn.acknowledged());
       txns.forEach((txn, i) => txn.renewed(sent, renewals[i]));
     } catch {
       this.#leave(connection);

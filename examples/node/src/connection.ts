@@ -47,14 +47,14 @@ export class Connection {
   }
 
   /** After a cut, TCP can take longer than a lease to retransmit, or to repeat a SYN. But a new connection gets through at once. */
-  async keepAlive(txns: string[]): Promise<Message> {
+  async keepAlive(request: Message): Promise<Message> {
     const now = performance.now(), renewer = this.#renewer;
     if (this.#renewals++ === 0) this.#silentSince = now;
-    const attempts = [renewer.call('KeepAlive', { txns }, { impatient: true })];
+    const attempts = [renewer.call('KeepAlive', request, { impatient: true })];
     const silentMs = now - this.#silentSince;
     if (silentMs > silentAfterMs && (silentMs < eagerForMs || now - this.#redialled > redialEveryMs)) {
       this.#redialled = now;
-      attempts.push(this.#keepAliveAnew(txns, renewer));
+      attempts.push(this.#keepAliveAnew(request, renewer));
     }
     try {
       const reply = await Promise.any(attempts);
@@ -67,11 +67,11 @@ export class Connection {
     }
   }
 
-  async #keepAliveAnew(txns: string[], silent: Connection): Promise<Message> {
+  async #keepAliveAnew(request: Message, silent: Connection): Promise<Message> {
     await reach(this.address);
     const fresh = new Connection(this.address, this.credentials);
     try {
-      const reply = await fresh.call('KeepAlive', { txns }, { impatient: true });
+      const reply = await fresh.call('KeepAlive', request, { impatient: true });
       if (this.#renewer === silent && !this.#closed) {
         this.#renewer = fresh;
         if (silent !== this) silent.close();

@@ -30,7 +30,7 @@ export class Txn {
   readonly #handle: string; // a secret, so no log of this object shows it
   readonly #ended = new AbortController();
   readonly #hungUp = new AbortController(); // ends its calls, which a node that is silent never would
-  #undoing = false; // it is a victim, and the node has yet to see that it knows
+  #knows: 'no' | 'unacknowledged' | 'acknowledged' = 'no'; // that the node has ended it; a victim's time to undo begins once the node sees that
   #calls = 0; // under way
   #trustedUntil = 0;
   #heardAt = performance.now();
@@ -123,7 +123,7 @@ export class Txn {
    */
   release(): Promise<void> {
     this.#ended.abort(new RowlockError('invalid', 'the transaction has been released'));
-    this.#undoing = false;
+    this.#knows = 'acknowledged';
     return (this.#released ??= this.#release());
   }
 
@@ -147,8 +147,7 @@ export class Txn {
       this.renewed(sent, reply);
       return reply;
     } catch (err) {
-      if (err instanceof RowlockError && (err.kind === 'aborted' || err.kind === 'deadlock')) this.#ended.abort(err);
-      if (err instanceof RowlockError && err.kind === 'deadlock' && !this.#released) this.#undoing = true;
+      if (err instanceof RowlockError && (err.kind === 'aborted' || err.kind === 'deadlock')) this.#learn(err);
       throw err;
     } finally {
       this.#calls--;
@@ -199,16 +198,29 @@ export class Txn {
 
   /** @internal Whether nothing waits for its node any more. Until then only a KeepAlive can find that the node is silent. */
   get settled(): boolean {
-    return this.signal.aborted && this.#calls === 0 && !this.#undoing;
+    return this.signal.aborted && this.#calls === 0 && !this.unacknowledged;
+  }
+
+  /** @internal */
+  get unacknowledged(): boolean {
+    return this.#knows === 'unacknowledged';
+  }
+
+  /** @internal */
+  acknowledged(): void {
+    this.#knows = 'acknowledged';
+  }
+
+  #learn(end: RowlockError): void {
+    if (this.#knows === 'no') this.#knows = 'unacknowledged';
+    this.#ended.abort(end);
   }
 
   /** @internal Trust is counted from when the request was SENT: the reply may have been under way for any time. */
   renewed(sent: number, { trustMs = 0, ended }: Message): void {
     this.#heardAt = Math.max(this.#heardAt, sent);
     if (trustMs > 0) this.#trustedUntil = Math.max(this.#trustedUntil, sent + trustMs); // else another may have had the locks by `sent`
-    if (!ended) return;
-    this.#undoing = false;
-    this.#ended.abort(new RowlockError('aborted', ended));
+    if (ended) this.#learn(new RowlockError('aborted', ended));
   }
 
   /** @internal A KeepAlive has failed. */
@@ -218,7 +230,7 @@ export class Txn {
 
   /** @internal */
   hangUp(why: RowlockError): void {
-    this.#undoing = false;
+    this.#knows = 'acknowledged';
     this.#ended.abort(why);
     this.#hungUp.abort(why);
   }

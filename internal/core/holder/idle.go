@@ -22,6 +22,9 @@ func (h *Holder) enforceIdleLimit(t *Txn, limit, blocking time.Duration) {
 	} else if h.now.Sub(t.notified) > noticeGap {
 		t.idleSince = max(t.idleSince, h.now.Add(-blocking))
 	}
+	if t.RelayedAnswer != nil {
+		t.idleSince = max(t.idleSince, t.RelayedAnswer())
+	}
 	t.notified = h.now
 	if h.now.Sub(t.idleSince) >= limit {
 		h.abort(t, fmt.Errorf("it sat idle for %v, the idle limit, while others waited for it", limit))

@@ -25,7 +25,9 @@ type Txn struct {
 	// RelayedLease is set if the transaction is held for another process, which hears of an abort only later. It returns when
 	// that one's latest renewal runs out. A deadlock's victim keeps its locks until then, unless it is told: see Holder.Told.
 	RelayedLease func() clock.Time
-	Data         any // the caller's
+	// RelayedAnswer returns until when the answer to a call was last kept from that process, which was not idle meanwhile.
+	RelayedAnswer func() clock.Time
+	Data          any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
 	index     *index     // of those, once they are many

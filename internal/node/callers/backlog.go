@@ -1,61 +1,137 @@
 package callers
 
-import "rowlock/internal/clock"
+import (
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
 
-// A backlog knows how far a connection has got with the renewals that its caller has sent.
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+)
+
+// A connection is read only as fast as its requests get turns, so a renewal can lie unread behind a burst for any time. A lease
+// is therefore over only once the node has heard all that was sent before its end. It finds that out in three steps:
 //
-// A connection is read in order. So once a request is seen that cannot have been sent before some instant, every renewal
-// that was sent before that has arrived. Some of those may still wait for their bodies, and are counted until they end.
+//  1. All that was sent has been read when the answer to a later ping has, or when the socket is empty and the reader waits for more.
+//     A dead peer sends nothing, so the second comes. A live one answers, so the first comes, whatever it goes on to send.
+//  2. Each request that has been read reaches its handler, and has a Charge.
+//  3. Each of those is heard, or else it is the node that waits: for a body, with nothing else of the connection's left to do.
+//
+// So the time that this adds to a lease is that in which the node does what it had been sent by then.
 type backlog struct {
-	through clock.Time // all renewals that were sent before this have been handled
-	next    clock.Time // will be through, once the earlier ones have ended
+	heardThrough atomic.Int64 // a clock.Time
+	checking     atomic.Bool
 
-	round            uint64 // renewals that arrived in another are the earlier ones
-	earlier, current int    // that have not ended
+	reads    atomic.Uint64 // counts the starts and the ends of reads from the stream, so it is odd during one
+	starting atomic.Int64  // HTTP/2 requests that have been read, and have no Charge yet
 }
 
-func (b *backlog) sentAfter(t clock.Time) {
-	if b.earlier == 0 && t > b.through {
-		b.next, b.round, b.earlier, b.current = t, b.round+1, b.current, 0
-		b.settle()
+const lookEvery = 2 * time.Millisecond
+
+// Heard notes that the charge's request has renewed the leases that it names. Its end does that too.
+func (c *Charge) Heard() { c.unheard.Store(false) }
+
+// HeardThrough reports whether every request has been heard that was sent on the charge's connection before t, which has passed.
+// If that is not known yet it sets about finding out, and is to be asked again. It may be called after Free.
+func (c *Charge) HeardThrough(t clock.Time) bool {
+	c.account.pool.mu.Lock()
+	conn := c.account.conn
+	c.account.pool.mu.Unlock()
+	if conn == nil || clock.Time(conn.heardThrough.Load()) >= t {
+		return true
+	}
+	if conn.checking.CompareAndSwap(false, true) {
+		go func() {
+			defer conn.checking.Store(false)
+			began := clock.Now()
+			conn.awaitRead()
+			conn.awaitCharges()
+			conn.awaitHeard()
+			conn.heardThrough.Store(int64(began))
+		}()
+	}
+	return false
+}
+
+// lookAgain waits a moment, and ever longer, since many connections may be behind. It reports whether c is still open.
+func (c *webConn) lookAgain(since clock.Time) bool {
+	time.Sleep(lookEvery + min(clock.Now().Sub(since)/8, longestPause))
+	return c.err() == nil
+}
+
+func (c *webConn) awaitRead() {
+	var answered <-chan struct{}
+	for began := clock.Now(); ; {
+		read, drained := c.reads.Load(), c.drained()
+		// A read that has just emptied the socket looks like one that waits, but not for long.
+		if !c.lookAgain(began) || drained && c.reads.Load() == read {
+			return
+		}
+		if !c.http2 && c.handling.Load() {
+			return // the next request follows the answer to this one
+		} else if c.http2 && answered == nil {
+			answered = c.ping()
+		}
+		select {
+		case <-answered:
+			return
+		default:
+		}
 	}
 }
 
-func (b *backlog) ended(round uint64) {
-	if round == b.round {
-		b.current--
-	} else {
-		b.earlier--
-		b.settle()
+// awaitCharges gives up when awaitHandlers would: net/http answers a malformed request by itself.
+func (c *webConn) awaitCharges() {
+	for began := clock.Now(); c.starting.Load() > 0 && clock.Now().Sub(began) < longestPause && c.lookAgain(began); {
 	}
 }
 
-func (b *backlog) settle() {
-	if b.earlier == 0 {
-		b.through = b.next
+func (c *webConn) awaitHeard() {
+	unheard := c.account.unheard()
+	for began := clock.Now(); ; {
+		for len(unheard) > 0 && !unheard[0].unheard.Load() {
+			unheard = unheard[1:]
+		}
+		// The window for a body is shared, so while other requests wait for turns, it may be they that hold it up.
+		waitsForBodies := !c.account.waitsForTurn() && !slices.ContainsFunc(unheard, (*Charge).waitsForNode) && c.drained()
+		if len(unheard) == 0 || waitsForBodies || !c.lookAgain(began) {
+			return
+		}
 	}
 }
 
-// withBacklog calls f with that of the charge's connection. It may be called after Free.
-func (c *Charge) withBacklog(f func(*backlog)) {
-	t := c.account.pool.turns
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	f(&c.account.backlog)
+func (a *account) unheard() (requests []*Charge) {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	for c := range a.charges {
+		if c.unheard.Load() {
+			requests = append(requests, c)
+		}
+	}
+	return requests
 }
 
-// Renews notes the arrival of a request that renews leases, before its body is read. ended must follow.
-func (c *Charge) Renews() (ended func()) {
-	var round uint64
-	c.withBacklog(func(b *backlog) { b.current, round = b.current+1, b.round })
-	return func() { c.withBacklog(func(b *backlog) { b.ended(round) }) }
+// waitsForNode is false for a request that has been heard, and for one whose handler has been waiting for its body.
+func (c *Charge) waitsForNode() bool {
+	since := clock.Time(c.readingSince.Load())
+	return c.unheard.Load() && (since == 0 || clock.Now().Sub(since) < longestPause)
 }
 
-// SentAfter notes that the charge's request names something that did not exist before t.
-func (c *Charge) SentAfter(t clock.Time) { c.withBacklog(func(b *backlog) { b.sentAfter(t) }) }
+// drained reports whether the reader wants more, and the socket has none.
+func (c *webConn) drained() bool {
+	socket, ok := c.socket.(transport.Incoming)
+	return c.reads.Load()%2 == 1 && !(ok && socket.HasUnread())
+}
 
-// RenewedThrough returns an instant such that every renewal that was sent before it, on the charge's connection, has been handled.
-func (c *Charge) RenewedThrough() (through clock.Time) {
-	c.withBacklog(func(b *backlog) { through = b.through })
-	return through
+// countedReads is what a webConn reads its stream through.
+type countedReads struct {
+	io.Reader
+	count *atomic.Uint64
+}
+
+func (r countedReads) Read(b []byte) (int, error) {
+	r.count.Add(1)
+	defer r.count.Add(1)
+	return r.Reader.Read(b)
 }

@@ -40,6 +40,11 @@ type webConn struct {
 	bodyRead    atomic.Int64  // bytes that handlers have read, since the reader last looked
 	deadlineSet atomic.Int64  // the clock.Time
 
+	backlog
+	pings   pings
+	writing sync.Mutex // the server and the pings share the stream
+	written writtenFrames
+
 	// These are for HTTP/1, where a request's head is parsed as it comes, before any handler can charge for it.
 	footprint int64 // what the connection costs without one
 	handling  atomic.Bool
@@ -56,9 +61,11 @@ type webConn struct {
 }
 
 func newWebConn(stream, socket net.Conn, state *tls.ConnectionState, ignored chan struct{}) *webConn {
-	return &webConn{Conn: stream, socket: socket, tls: state, in: bufio.NewReader(stream), ignored: ignored,
+	c := &webConn{Conn: stream, socket: socket, tls: state, ignored: ignored,
 		footprint: int64(transport.Footprint(state != nil)),
 		closed:    make(chan struct{}), seen: make(chan struct{}, 1), late: time.NewTimer(longestPause)}
+	c.in = bufio.NewReader(countedReads{stream, &c.reads})
+	return c
 }
 
 const (
@@ -159,9 +166,12 @@ func (c *webConn) beginFrame() error {
 	if err != nil {
 		return err
 	}
-	length := int(head[0])<<16 | int(head[1])<<8 | int(head[2])
+	length := frameLen(head)
 	stream := binary.BigEndian.Uint32(head[5:]) &^ (1 << 31)
 	c.frameLeft = frameHeadLen + length
+	if head[3] == pingFrame && head[4]&ackFlag != 0 {
+		c.pingAnswered() // the server sends none of its own, and ignores this
+	}
 	switch {
 	case head[3] == headersFrame && stream <= c.lastStream:
 		// These are trailers, which no caller needs, or a request: net/http forgets the number of a stream that was malformed.
@@ -174,6 +184,7 @@ func (c *webConn) beginFrame() error {
 		}
 		c.pause()
 		c.unseen.Add(1)
+		c.starting.Add(1)
 	case head[3] == dataFrame && length >= smallFrame && c.mayBeRead(length):
 	case c.smallFrames > 0:
 		c.smallFrames--
@@ -195,14 +206,17 @@ func (c *webConn) mayBeRead(length int) bool {
 	return true
 }
 
-// A countedBody tells its connection what has been read of it.
+// A countedBody tells its connection what has been read of it, and its charge when it is waited for.
 type countedBody struct {
 	io.ReadCloser
-	conn *webConn
+	conn   *webConn
+	charge *Charge
 }
 
 func (b countedBody) Read(p []byte) (int, error) {
+	b.charge.readingSince.Store(int64(clock.Now()))
 	n, err := b.ReadCloser.Read(p)
+	b.charge.readingSince.Store(0)
 	b.conn.bodyRead.Add(int64(n))
 	return n, err
 }
@@ -276,8 +290,22 @@ func (c *webConn) ended(seenThrough bool) {
 	}
 }
 
+// Write adds a ping if one is due.
 func (c *webConn) Write(b []byte) (int, error) {
-	if err := c.err(); err != nil {
+	if !c.http2 {
+		return c.write(b)
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	n, err := c.write(b)
+	if c.written.follow(b); err == nil && c.written.atGap() && c.pings.takeDue() {
+		_, err = c.write([]byte(pingRequest))
+	}
+	return n, err
+}
+
+func (c *webConn) write(b []byte) (int, error) {
+	if err := c.err(); err != nil || len(b) == 0 {
 		return 0, err
 	}
 	if now := clock.Now(); now.Sub(clock.Time(c.deadlineSet.Load())) > patience/10 { // to move it costs more than a short write

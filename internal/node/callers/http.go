@@ -61,6 +61,7 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 func (w *webServer) serve(p *pool, name string, stream, socket net.Conn, state *tls.ConnectionState) {
 	c := newWebConn(stream, socket, state, w.ignored)
 	c.account = p.open(name, socket.RemoteAddr(), c.footprint, c.hangUp)
+	c.account.attach(c)
 	select {
 	case w.conns <- c:
 	case <-w.closed:
@@ -105,10 +106,16 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	defer charge.Free()
 	r = r.WithContext(context.WithValue(r.Context(), chargeKey{}, charge))
 	r.TLS = c.tls
-	if c.http2 {
-		r.Body = countedBody{r.Body, c}
-	}
 	essential := w.essential(r)
+	if c.http2 || essential {
+		r.Body = countedBody{r.Body, c, charge}
+	}
+	charge.showsDelivery = showsDelivery(r)
+	charge.unheard.Store(essential)
+	defer charge.Heard()
+	if c.http2 {
+		c.starting.Add(-1)
+	}
 	if essential {
 		// Even one that fails at once must queue. And until it has, its connection is not read much further.
 		charge.TakeTurn()
@@ -124,6 +131,10 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	if essential {
 		c.ended(r.Context().Err() == nil)
 	}
+	if charge.delivered != nil && r.Context().Err() == nil {
+		c.followAnswer(to, charge)
+	}
+	charge.delivered = nil // a transaction keeps the charge of its last request
 }
 
 // headerCost is needed because HTTP/2 can repeat a large header with one byte.

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -91,9 +92,9 @@ type account struct {
 	own     Charge               // for the connection itself; it is reserved while any of its requests is
 	charges map[*Charge]struct{} // those that end with the connection, own among them
 	sums    sums
-	waiting int     // requests that are reserved
-	queue   queue   // as in caller
-	backlog backlog // likewise guarded
+	waiting int      // requests that are reserved
+	queue   queue    // as in caller
+	conn    *webConn // nil once it is closed, and for all but HTTP
 	// hangUp ends the connection without blocking, and is nil once the account is closed.
 	// It is told whether this is a suspect that has left requests stalled once more.
 	hangUp func(again bool)
@@ -107,6 +108,21 @@ type Charge struct {
 	since   clock.Time // since when it has been revocable
 
 	turnBegan clock.Time // 0 unless the request has a turn
+
+	unheard      atomic.Bool  // the request may yet renew a lease: see backlog
+	readingSince atomic.Int64 // the clock.Time since which its handler has waited for its body, or 0
+
+	showsDelivery bool
+	delivered     []func() // see WhenDelivered
+	deliverBy     clock.Time
+}
+
+func (a *account) attach(conn *webConn) {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if a.hangUp != nil {
+		a.conn = conn
+	}
 }
 
 // open makes a revocable charge for a new connection.
@@ -312,7 +328,7 @@ func (a *account) closeLocked(why offence) {
 	for c := range a.charges {
 		c.set(0, revocable)
 	}
-	a.charges, a.hangUp = nil, nil
+	a.charges, a.hangUp, a.conn = nil, nil, nil
 	delete(a.pool.unused, a)
 	delete(a.caller.accounts, a)
 	a.pool.forget(a.caller)

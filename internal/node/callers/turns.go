@@ -33,9 +33,6 @@ type queue struct {
 	level    time.Duration // what the child that was chosen last had had by then
 	children []*queue
 	requests []chan clock.Time // only in a connection's
-	// Likewise: since when it has had requests, and for how long it had any before that.
-	since  clock.Time
-	behind time.Duration
 }
 
 func (q *queue) empty() bool { return len(q.children)+len(q.requests) == 0 }
@@ -51,9 +48,6 @@ func (q *queue) join(child *queue) {
 func (q *queue) next() (request chan clock.Time) {
 	if len(q.requests) > 0 {
 		request, q.requests = q.requests[0], q.requests[1:]
-		if len(q.requests) == 0 {
-			q.behind += clock.Now().Sub(q.since)
-		}
 		return request
 	}
 	child := slices.MinFunc(q.children, func(a, b *queue) int { return cmp.Compare(a.had, b.had) })
@@ -80,9 +74,6 @@ func (c *Charge) TakeTurn() {
 		granted := make(chan clock.Time, 1)
 		t.callers.join(&a.caller.queue)
 		a.caller.queue.join(&a.queue)
-		if len(a.queue.requests) == 0 {
-			a.queue.since = clock.Now()
-		}
 		a.queue.requests = append(a.queue.requests, granted)
 		crowds := len(a.caller.queue.children) > crowd
 		t.mu.Unlock()
@@ -127,14 +118,9 @@ func (c *Charge) EndTurn() {
 	t.callers.next() <- now
 }
 
-// Behind returns for how long in all the charge's connection has had requests that waited for a turn. Whatever its caller
-// sent meanwhile may not have been seen. It may be called after Free.
-func (c *Charge) Behind() time.Duration {
-	q, t := &c.account.queue, c.account.pool.turns
+func (a *account) waitsForTurn() bool {
+	t := a.pool.turns
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(q.requests) == 0 {
-		return q.behind
-	}
-	return q.behind + clock.Now().Sub(q.since)
+	return len(a.queue.requests) > 0
 }

@@ -15,14 +15,12 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
-	"rowlock/internal/clock"
 	members "rowlock/internal/core/deadlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
-	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
 )
 
@@ -95,56 +93,95 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
-// In a long burst the gaps between a connection's waits for turns add up to more than a lease. Here they are all in one.
-func TestTheGapsBetweenAConnectionsWaitsAreNotItsCallersSilence(t *testing.T) {
+// sendKeepAliveLate sends a KeepAlive's head, and its body when the function that it returns is called.
+func sendKeepAliveLate(t *testing.T, web *http.Client, addr, txn string) (finish func() string) {
+	body, rest := io.Pipe()
+	t.Cleanup(func() { rest.Close() })
+	answer := make(chan []byte, 1)
+	go func() {
+		defer close(answer)
+		if response, err := web.Post("http://"+addr+pb.LocksKeepAliveProcedure, "application/json", body); err == nil {
+			defer response.Body.Close()
+			text, _ := io.ReadAll(response.Body)
+			answer <- text
+		}
+	}()
+	must(io.WriteString(rest, `{"txns":`))(t)
+	return func() string {
+		fmt.Fprintf(rest, `[%q]}`, txn)
+		rest.Close()
+		return string(<-answer)
+	}
+}
+
+// Some libraries send the headers of a whole burst before its bodies, and those then wait for the window that the burst has taken.
+func TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled(t *testing.T) {
 	t.Parallel()
 	const lease = 3 * time.Second
 	addr, hog := listenWithHogs(t)
-	locks := locksAt(t, addr)
+	web := h2c(t)
+	locks := pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
 	txn := begin(t, locks, uint32(lease.Milliseconds()))
+	finish := sendKeepAliveLate(t, web, addr, txn)
+	begin(t, locks, 0)
 	hog(2 * lease)
-	must(locks.Begin(t.Context(), &pb.BeginRequest{}))(t)
-	time.Sleep(lease + time.Second)
-	renew(t, locks, txn)
+	go locks.Begin(t.Context(), &pb.BeginRequest{})
+	time.Sleep(lease + 500*time.Millisecond)
+	if answer := finish(); answer != `{"renewals":[{}]}` {
+		t.Fatalf("the KeepAlive was answered with %q", answer)
+	}
 }
 
-// Some libraries send the headers of a whole burst before its bodies, so the requests of a new transaction can overtake a KeepAlive.
-func TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled(t *testing.T) {
-	mux, through := http.NewServeMux(), make(chan clock.Time, 1)
-	mux.HandleFunc("/through", func(_ http.ResponseWriter, r *http.Request) {
-		through <- callers.ChargeOf(r.Context()).RenewedThrough()
-	})
-	_, addr := listen(t, mux, nil)
-	web := h2c(t)
-	handledThrough := func() clock.Time {
-		must(web.Get("http://" + addr + "/through"))(t).Body.Close()
-		return <-through
+func TestACallerThatStopsHalfwayThroughAKeepAliveLosesItsLocks(t *testing.T) {
+	t.Parallel()
+	for name, web := range map[string]*http.Client{"HTTP/2": h2c(t), "HTTP/1": {Transport: &http.Transport{MaxConnsPerHost: 1}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			addr, table := shared.Nodes()[0].HTTP, newTable()
+			locks := pb.NewLocksClient(web, "http://"+addr)
+			txn := begin(t, locks, 3000)
+			must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+			sendKeepAliveLate(t, web, addr, txn)
+			rival(t, native(t, shared).Begin(), table, 1)()
+		})
 	}
-	body, rest := io.Pipe()
-	defer rest.Close()
-	go web.Post("http://"+addr+pb.LocksKeepAliveProcedure, "application/json", body)
-	must(rest.Write(bytes.Repeat([]byte{' '}, 256<<10)))(t) // more than the connection's window, so its handler has begun
-	sent, locks := clock.Now(), pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
-	renew(t, locks, begin(t, locks, minute))
-	if handledThrough() >= sent {
-		t.Fatal("a KeepAlive is taken for handled before its body has come")
-	}
-	rest.Close()
-	localtest.Eventually(t, "the KeepAlive has been handled", func() bool { return handledThrough() >= sent })
 }
 
 // Behind a proxy, the connection of a caller that has died carries others' work, and always has a request that waits for a turn.
-// Their transactions begin after its lease has ended, so all that it sent has been read.
 func TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease(t *testing.T) {
-	dieOnABusyConnection(t, 8)
+	dieOnABusyConnection(t, 8, false)
 }
 
 func TestADeadCallerLosesItsLocksThoughNobodyBeginsOnItsBusyConnection(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	dieOnABusyConnection(t, 0)
+	dieOnABusyConnection(t, 0, false)
 }
 
-func dieOnABusyConnection(t *testing.T, beginners int) {
+func TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	dieOnABusyConnection(t, 0, true)
+}
+
+// The node never finds this connection's socket empty, so only the answer to a ping shows that it hides no renewal.
+func TestADeadCallerLosesItsLocksThoughItsConnectionIsNeverReadToTheEnd(t *testing.T) {
+	t.Parallel()
+	_, addr := listen(t, http.NewServeMux(), nil)
+	proxy, table := h2c(t), newTable()
+	locks := pb.NewLocksClient(proxy, "http://"+addr, connect.WithGRPC())
+	txn := begin(t, locks, 3000)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	for range 100 { // each is a step, and a caller gets 200 of those a second
+		go func() {
+			for t.Context().Err() == nil {
+				if answer, err := proxy.Get("http://" + addr + "/nothing"); err == nil {
+					answer.Body.Close()
+				}
+			}
+		}()
+	}
+	rival(t, native(t, shared).Begin(), table, 1)()
+}
+
+func dieOnABusyConnection(t *testing.T, beginners int, halfway bool) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/compute", func(_ http.ResponseWriter, r *http.Request) {
 		callers.ChargeOf(r.Context()).TakeTurn()
@@ -169,6 +206,9 @@ func dieOnABusyConnection(t *testing.T, beginners int) {
 	txn := begin(t, locks, 3000)
 	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
 	trusted := renew(t, locks, txn)
+	if halfway {
+		sendKeepAliveLate(t, proxy, addr, txn)
+	}
 	repeat(4*runtime.GOMAXPROCS(0), func() {
 		if answer, err := proxy.Get("http://" + addr + "/compute"); err == nil {
 			answer.Body.Close()

@@ -46,7 +46,6 @@ func chargeBody(next http.Handler) http.Handler {
 		body := &chargedBody{ReadCloser: r.Body, charge: callers.ChargeOf(r.Context()), byteCost: bodyByteCost, streams: !Serves(r)}
 		if r.URL.Path == pb.LocksKeepAliveProcedure {
 			body.byteCost = keepAliveByteCost
-			defer body.charge.Renews()()
 		}
 		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), certs.Peer(r.TLS)}))
 		r.Body = body

@@ -106,6 +106,10 @@ func delayed(t testing.TB, due func(opened time.Time) time.Time) (addr string) {
 }
 
 func delayedEachWay(t testing.TB, requests, answers func(opened time.Time) time.Time) (addr string) {
+	return delayedTo(t, shared.Nodes()[0].HTTP, requests, answers)
+}
+
+func delayedTo(t testing.TB, node string, requests, answers func(opened time.Time) time.Time) (addr string) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { l.Close() })
 	pass := func(from, to net.Conn, opened time.Time, due func(time.Time) time.Time) {
@@ -122,7 +126,7 @@ func delayedEachWay(t testing.TB, requests, answers func(opened time.Time) time.
 	}
 	go func() {
 		for outer, err := l.Accept(); err == nil; outer, err = l.Accept() {
-			if inner, err := net.Dial("tcp", shared.Nodes()[0].HTTP); err == nil {
+			if inner, err := net.Dial("tcp", node); err == nil {
 				go pass(outer, inner, time.Now(), requests)
 				go pass(inner, outer, time.Now(), answers)
 			}

@@ -13,7 +13,7 @@ import (
 
 // A node that holds a settlement has a longer lease. After a KeepAlive has promised that, the answer to a grant at another node is held back.
 func TestACallerIsNotIdleWhileItsAnswerIsHeldBack(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Env: []string{"ROWLOCK_IDLE_LIMIT=1s"}})
 	locks, client := locksAt(t, cluster.Nodes()[0].HTTP), native(t, cluster)
 	settled, other := newTable(), newTable()

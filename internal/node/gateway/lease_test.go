@@ -3,6 +3,10 @@ package gateway_test
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -66,19 +70,74 @@ func TestAVictimThatCannotBeToldHasStoppedTrustingInTime(t *testing.T) {
 	wantAfterTrust(t, rival(t, winner, table, 1)(), trusted)
 }
 
+// A way is how a victim talks to the node, which decides what the node can learn of it.
+type way struct{ http1, acknowledges, proxied bool }
+
+func (w way) locksAt(t *testing.T, addr string) pb.LocksClient {
+	if w.http1 {
+		return pb.NewLocksClient(&http.Client{Transport: new(http.Transport)}, "http://"+addr)
+	}
+	return locksAt(t, addr)
+}
+
+// node returns the address of the shared cluster's first node, or of a proxy for it that speaks HTTP/2 to both sides.
+func (w way) node(t *testing.T) string {
+	addr := shared.Nodes()[0].HTTP
+	if !w.proxied {
+		return addr
+	}
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: addr})
+	proxy.Transport = h2c(t).Transport
+	server := httptest.NewUnstartedServer(proxy)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(func() { server.Config.Close() })
+	return server.Listener.Addr().String()
+}
+
+func (w way) begin(t *testing.T, locks pb.LocksClient) string {
+	return must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, Acknowledges: w.acknowledges}))(t).Txn
+}
+
 // The caller's connection stalls, within its lease. The stall lasts until the winner has the key, so only that end is timed,
 // and a slow machine cannot make it early.
 func TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease(t *testing.T) {
 	t.Parallel()
-	stallVictim(t, true)
+	stallVictim(t, way{}, true)
 }
 
 func TestAVictimWhoseAnswersStallKeepsItsLocksForTheDefaultLease(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	stallVictim(t, false)
+	t.Parallel()
+	stallVictim(t, way{}, false)
 }
 
-func stallVictim(t *testing.T, requestsToo bool) {
+// A proxy would answer a ping for a caller that it cannot reach.
+func TestAVictimBehindAProxyKeepsItsLocksUntilItKnows(t *testing.T) {
+	t.Parallel()
+	stallVictim(t, way{proxied: true}, true)
+	stallVictim(t, way{proxied: true, acknowledges: true}, false)
+}
+
+func TestAVictimThatAcknowledgesInHTTP1KeepsItsLocksUntilItKnowsAndASecondAtMostAfter(t *testing.T) {
+	t.Parallel()
+	stallVictim(t, way{http1: true, acknowledges: true}, false)
+	tellVictim(t, way{http1: true, acknowledges: true}, true, false)
+}
+
+func TestAVictimThatDoesNotAcknowledgeInHTTP1KeepsItsLocksForASecondAtMostIfItKeepsToTheGuide(t *testing.T) {
+	t.Parallel()
+	tellVictim(t, way{http1: true}, false, false)
+	tellVictim(t, way{http1: true}, true, true)
+}
+
+// The node gets the same bytes from this caller as from the second of those above, so no node can pass both tests.
+func TestAVictimThatDoesNotAcknowledgeInHTTP1HearsInTimeThoughItsAnswersStall(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	stallVictim(t, way{http1: true}, false)
+}
+
+func stallVictim(t *testing.T, w way, requestsToo bool) {
 	var stalled atomic.Bool
 	due := func(stalls bool) func(time.Time) time.Time {
 		return func(opened time.Time) time.Time {
@@ -88,8 +147,8 @@ func stallVictim(t *testing.T, requestsToo bool) {
 			return opened
 		}
 	}
-	locks, table := locksAt(t, delayedEachWay(t, due(requestsToo), due(true))), newTable()
-	txn, winner := begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
+	locks, table := w.locksAt(t, delayedTo(t, w.node(t), due(requestsToo), due(true))), newTable()
+	txn, winner := w.begin(t, locks), native(t, shared).Begin(rowlock.WithPriority(1))
 	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
 	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
 	outcome := make(chan error, 1)
@@ -108,28 +167,49 @@ func stallVictim(t *testing.T, requestsToo bool) {
 	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
 }
 
+// A short transaction needs no KeepAlive. Its caller's connection stalls as the call that closes the cycle arrives.
+func TestAVictimThatHasSentNoKeepAliveKeepsItsLocksUntilItKnows(t *testing.T) {
+	t.Parallel()
+	var stalled atomic.Bool
+	locks := locksAt(t, delayedEachWay(t, func(opened time.Time) time.Time { return opened }, func(opened time.Time) time.Time {
+		if stalled.Load() {
+			return opened.Add(time.Hour)
+		}
+		return opened
+	}))
+	table, txn, winner := newTable(), begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	granted, closed := rival(t, winner, table, 1), time.Now()
+	stalled.Store(true)
+	go locks.Lock(t.Context(), exclusive(txn, table, 2))
+	if took := granted().Sub(closed); took < 1400*time.Millisecond {
+		t.Errorf("the winner had the key after %v, and the victim had not been told", took)
+	}
+}
+
 // A short transaction needs no KeepAlive, so to send none does not show that its caller is out of touch.
 // A slow machine can only add to the time, so the least of a few is the node's.
 func TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost(t *testing.T) {
 	t.Parallel()
-	tellVictim(t, false, false)
+	tellVictim(t, way{}, false, false)
 }
 
 func TestAVictimThatGoesOnWithKeepAlivesKeepsItsLocksForASecondAtMost(t *testing.T) {
 	t.Parallel()
-	tellVictim(t, true, true)
+	tellVictim(t, way{}, true, true)
 }
 
 func TestAVictimWhoseKeepAlivesStopKeepsItsLocksForASecondAtMost(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	tellVictim(t, true, false)
+	t.Parallel()
+	tellVictim(t, way{}, true, false)
 }
 
-func tellVictim(t *testing.T, renewsBefore, renewsAfter bool) {
+func tellVictim(t *testing.T, w way, renewsBefore, renewsAfter bool) {
 	var kept []time.Duration
 	for range 8 {
-		locks, table := sharedLocks(t), newTable()
-		txn, winner := begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
+		locks, table := w.locksAt(t, w.node(t)), newTable()
+		txn, winner := w.begin(t, locks), native(t, shared).Begin(rowlock.WithPriority(1))
 		must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
 		must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
 		granted := rival(t, winner, table, 1)
@@ -139,6 +219,8 @@ func tellVictim(t *testing.T, renewsBefore, renewsAfter bool) {
 		wantCode(t, second(locks.Lock(soon(t), exclusive(txn, table, 2))), connect.CodeAborted)
 		if renewsAfter {
 			must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{txn}}))(t)
+		} else if w.acknowledges {
+			must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Acknowledged: []string{txn}}))(t)
 		}
 		told := time.Now()
 		if kept = append(kept, granted().Sub(told)); slices.Min(kept) <= time.Second {

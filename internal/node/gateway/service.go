@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -41,7 +40,7 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 			opts, yielded = append(opts, rowlock.WithRetryOf(earlier.txn)), earlier.yielded.Load()
 		}
 	}
-	s, err := g.begin(ctx, lease, opts)
+	s, err := g.begin(ctx, lease, r.Acknowledges, opts)
 	if err != nil {
 		return nil, status(err)
 	}
@@ -85,6 +84,9 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 		trustMs, err = s.promiseAll(arrivalOf(ctx).at, grantTrust)
 	} else if errors.Is(err, rowlock.ErrYield) {
 		s.yielded.Store(true)
+	}
+	if errors.Is(err, rowlock.ErrDeadlock) {
+		s.tell(ctx, false)
 	}
 	if err != nil {
 		return nil, 0, status(s.explain(err))
@@ -206,19 +208,19 @@ func (g service) Unlock(ctx context.Context, r *pb.UnlockRequest) (*pb.UnlockRes
 }
 
 func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.KeepAliveResponse, error) {
-	if len(r.Txns) > maxKeepAlive {
+	if max(len(r.Txns), len(r.Acknowledged)) > maxKeepAlive {
 		return nil, status(fmt.Errorf("%w: one KeepAlive takes at most %d transactions", rowlock.ErrInvalid, maxKeepAlive))
 	}
 	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns))}, arrivalOf(ctx).at
 	reasons := 0
 	for i, handle := range r.Txns {
 		renewal := &pb.Renewal{}
-		s, err := g.resume(ctx, handle)
+		s, err := g.renew(ctx, handle)
 		if err == nil {
-			s.keptAliveUntil.Store(int64(clock.Now().Add(holder.DefaultLease)))
+			s.keepAsVictim()
 			renewal.TrustMs, _, err = s.promise(arrived, s.lease)
 			if errors.Is(err, rowlock.ErrDeadlock) {
-				s.told()
+				s.tell(ctx, true)
 			}
 		}
 		if inDoubt(err) {
@@ -231,6 +233,11 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 			}
 		}
 		reply.Renewals[i] = renewal
+	}
+	for _, handle := range r.Acknowledged {
+		if s, err := g.sessions.find(ctx, handle); err == nil && errors.Is(s.txn.Err(), rowlock.ErrDeadlock) {
+			s.told()
+		}
 	}
 	return reply, nil
 }

@@ -12,7 +12,6 @@ import (
 	"rowlock"
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
-	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
 )
@@ -25,7 +24,8 @@ type session struct {
 	client  *client
 	txn     *rowlock.Txn
 	lease   time.Duration
-	begun   clock.Time // no request that names it was sent earlier
+	// Its caller has undertaken to say when it knows that it is a victim.
+	acknowledges bool
 	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
 	yielded atomic.Bool
 
@@ -33,7 +33,9 @@ type session struct {
 	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
 	holds atomic.Bool
 
-	keptAliveUntil atomic.Int64 // the clock.Time of its last KeepAlive, and the default lease
+	keptUntil atomic.Int64 // the clock.Time until which it keeps its locks as a victim that does not know: see victim.go
+	knows     atomic.Bool  // that it is a victim
+	heldBack  atomic.Int64 // the clock.Time until which an answer was last held back
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
@@ -41,7 +43,6 @@ type session struct {
 	mu         sync.Mutex
 	expires    time.Time
 	heard      *callers.Charge // of the request that set expires
-	behind     time.Duration   // its connection's, by then
 	reaper     *time.Timer
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
@@ -53,7 +54,8 @@ type session struct {
 	rollbacks  uint32 // how many are complete
 }
 
-func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock.TxnOption) (*session, error) {
+func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges bool, opts []rowlock.TxnOption) (*session, error) {
+	callers.ChargeOf(ctx).Heard() // it renews nothing, and may wait for a connection
 	charge, err := callers.ChargeOf(ctx).Transaction(txnCost)
 	if err != nil {
 		return nil, exhausted(err)
@@ -64,7 +66,7 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 		charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, begun: clock.Now(), charge: charge, named: map[rowlock.Table]namedKeys{}}
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, acknowledges: acknowledges, charge: charge, named: map[rowlock.Table]namedKeys{}}
 	s.txn = client.Begin(append(opts, s.relay)...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -74,21 +76,21 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 	return s, nil
 }
 
-// relay keeps the locks of a deadlock's victim for the default lease after its last KeepAlive, unless its caller is told sooner.
-// Only KeepAlives that stop show that a caller is out of touch. One that sends none is taken to be told by its call's failure.
+// relay tells the gateway's client what it cannot see of the caller.
 func (s *session) relay(txn *rowlock.Txn) {
 	_, state := driver.Unwrap(txn)
-	state.RelayedLease = func() clock.Time { return clock.Time(s.keptAliveUntil.Load()) }
-}
-
-// told is for a KeepAlive that is answered with an abort. The failure of a waiting call does not show that the caller is in touch.
-func (s *session) told() {
-	d, state := driver.Unwrap(s.txn)
-	d.With(func(h *holder.Holder, now clock.Time) { h.Told(state, now) })
+	state.RelayedLease = func() clock.Time { return clock.Time(s.keptUntil.Load()) }
+	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
 }
 
 // resume returns the session that a request names, and renews its lease.
 func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
+	defer callers.ChargeOf(ctx).Heard() // what follows may wait for long
+	return g.renew(ctx, handle)
+}
+
+// renew is resume for one of several handles in a request.
+func (g *Gateway) renew(ctx context.Context, handle string) (*session, error) {
 	s, err := g.sessions.find(ctx, handle)
 	if err != nil {
 		return nil, err
@@ -96,36 +98,25 @@ func (g *Gateway) resume(ctx context.Context, handle string) (*session, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.renew(ctx)
-	s.heard.SentAfter(s.begun)
 	return s, s.ended
 }
 
 // renew notes a request. s.mu is held.
 func (s *session) renew(ctx context.Context) {
-	s.heard = callers.ChargeOf(ctx)
-	s.expires, s.behind = time.Now().Add(s.lease), s.heard.Behind()
+	s.heard, s.expires = callers.ChargeOf(ctx), time.Now().Add(s.lease)
+	if s.acknowledges || s.heard.ShowsDelivery() {
+		s.keepAsVictim()
+	}
 }
 
-// mostExcused bounds the wait for a caller that has died on a shared connection, which never shows how far it has been read.
-// Under a flood one core reads 500 of another's requests a second, so this is for a burst of 150,000.
-const mostExcused = 5 * time.Minute
-
-// reprieve returns for how long the reaper has nothing to do. Time in which a KeepAlive may have been waiting behind other
-// requests is not the caller's silence, until the connection shows that none was sent within the lease.
-// That brings no trust, which still ends with s.expires. s.mu is held.
+// reprieve returns for how long the reaper has nothing to do. A renewal that was sent in time counts, however long it lies
+// behind other requests on its connection. That brings no trust, which still ends with s.expires. s.mu is held.
 func (s *session) reprieve() time.Duration {
 	left := time.Until(s.expires)
-	if left > 0 {
+	if left > 0 || s.heard.HeardThrough(clock.Now().Add(left)) {
 		return left
 	}
-	unread := clock.Now().Add(left).Sub(s.heard.RenewedThrough())
-	if unread <= 0 {
-		return 0
-	}
-	// Between its waits for turns, a connection's reader waits for a core, and that is not measured. So each wait counts twice.
-	excused := min(2*(s.heard.Behind()-s.behind), mostExcused)
-	// It looks again when that much may have been read, and ever less often: a burst can leave thousands of reapers waiting.
-	return min(left+excused, max(unread, -left, 10*time.Millisecond))
+	return 5*time.Millisecond - left/4 // ever less often: a burst can leave thousands of reapers waiting
 }
 
 // reap releases the transaction of a caller that has been silent for a whole lease.
@@ -169,6 +160,7 @@ func (s *session) release(ctx context.Context) error {
 	s.end(errReleased)
 	cause, reaped := s.ended, s.reaped
 	s.mu.Unlock()
+	callers.ChargeOf(ctx).Heard()
 	err := s.txn.Release(ctx)
 	if err != nil && !errors.Is(err, rowlock.ErrAborted) {
 		return err // not confirmed: the caller may ask again, and otherwise the reaper tidies up
@@ -247,7 +239,9 @@ func (s *session) promiseAll(arrived time.Time, most time.Duration) (uint32, err
 		if ms, covered, err := s.promise(arrived, most); covered || err != nil && !inDoubt(err) {
 			return ms, err
 		}
-		time.Sleep(5 * time.Millisecond)
+		const pause = 5 * time.Millisecond
+		s.heldBack.Store(int64(clock.Now().Add(pause))) // its caller is not idle
+		time.Sleep(pause)
 	}
 }
 

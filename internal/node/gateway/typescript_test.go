@@ -65,6 +65,27 @@ func TestTypeScriptsTrustNeverPassesARivalsGrant(t *testing.T) {
 	wantAfterTrust(t, granted, must(time.Parse(time.RFC3339, nextLine()))(t))
 }
 
+// It has undertaken to acknowledge, so without that it would keep its locks for 1.5 s. The least of a few times is the library's.
+func TestATypeScriptVictimThatDoesNotReleaseKeepsItsLocksForASecondAtMost(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		const client = new Client([address]), kept = [];
+		const lock = (txn, key) => txn.lock(table, 'EXCLUSIVE', [key]);
+		for (let key = 0; key < 16 && !(Math.min(...kept) <= 1000); key += 2) {
+		  const [victim, winner] = await Promise.all([0, 1].map((priority) => client.begin({ priority, leaseMs: 60_000 })));
+		  await Promise.all([lock(victim, key), lock(winner, key + 1)]);
+		  const won = lock(winner, key);
+		  await lock(victim, key + 1).catch(() => {});
+		  const told = performance.now();
+		  await won;
+		  kept.push(performance.now() - told);
+		}
+		console.log(Math.min(...kept) <= 1000 || kept.join());`)
+	if got := nextLine(); got != "true" {
+		t.Fatalf("victims kept their locks for %s ms", got)
+	}
+}
+
 // The README tells users to pass txn.signal to their work. Here that is another run, and the signal's reason is retryable.
 func TestATypeScriptRunEndsWhenItsSignalAborts(t *testing.T) {
 	t.Parallel()

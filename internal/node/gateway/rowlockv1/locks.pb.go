@@ -210,7 +210,10 @@ type BeginRequest struct {
 	// an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock that the
 	// transaction holds, the call fails with a Yield. Undo the work, release, and begin again with retry_of and may_yield.
 	// A transaction never yields if its priority is above 0, it has locked 1,000 keys, or its work has yielded three times.
-	MayYield      bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	MayYield bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	// The caller will say when it knows that the transaction has ended: see KeepAliveRequest.acknowledged. As a deadlock's victim
+	// it then keeps its locks until it knows, for up to 1.5 s after its last request. Set this in HTTP/1, and behind a proxy.
+	Acknowledges  bool `protobuf:"varint,7,opt,name=acknowledges,proto3" json:"acknowledges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,13 @@ func (x *BeginRequest) GetRetryOf() string {
 func (x *BeginRequest) GetMayYield() bool {
 	if x != nil {
 		return x.MayYield
+	}
+	return false
+}
+
+func (x *BeginRequest) GetAcknowledges() bool {
+	if x != nil {
+		return x.Acknowledges
 	}
 	return false
 }
@@ -1501,7 +1511,10 @@ func (*UnlockResponse) Descriptor() ([]byte, []int) {
 type KeepAliveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
-	Txns          []string `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	Txns []string `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
+	// At most 10,000 transactions that the caller knows to have ended, from ABORTED or from Renewal.ended, and has yet to release.
+	// Name each within 100 ms of learning that, and until a KeepAlive that names it has been answered.
+	Acknowledged  []string `protobuf:"bytes,2,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1552,13 @@ func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
 func (x *KeepAliveRequest) GetTxns() []string {
 	if x != nil {
 		return x.Txns
+	}
+	return nil
+}
+
+func (x *KeepAliveRequest) GetAcknowledged() []string {
+	if x != nil {
+		return x.Acknowledged
 	}
 	return nil
 }
@@ -1821,7 +1841,8 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
-// until Release, but for less than a second. If its KeepAlives stop before one has told it, it has until 1.5 s after the last. It may rely on them as far as its trust already goes.
+// until Release, but for less than a second once it knows. While it cannot be told, it has until 1.5 s after its last request:
+// see BeginRequest.acknowledges. It may rely on them as far as its trust already goes.
 type Deadlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The victim's wait comes first. At most 8 are listed, so that the status fits in gRPC's trailers.
@@ -2048,14 +2069,15 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x06_bytes\"I\n" +
 	"\x05Range\x12\x1f\n" +
 	"\x02lo\x18\x01 \x01(\v2\x0f.rowlock.v1.KeyR\x02lo\x12\x1f\n" +
-	"\x02hi\x18\x02 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\"\xbb\x01\n" +
+	"\x02hi\x18\x02 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\"\xdf\x01\n" +
 	"\fBeginRequest\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\rR\aleaseMs\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12&\n" +
 	"\x0flock_timeout_ms\x18\x04 \x01(\rR\rlockTimeoutMs\x12\x19\n" +
 	"\bretry_of\x18\x05 \x01(\tR\aretryOf\x12\x1b\n" +
-	"\tmay_yield\x18\x06 \x01(\bR\bmayYield\"1\n" +
+	"\tmay_yield\x18\x06 \x01(\bR\bmayYield\x12\"\n" +
+	"\facknowledges\x18\a \x01(\bR\facknowledges\"1\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x01\n" +
@@ -2137,9 +2159,10 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\x04R\x05table\x12\x18\n" +
 	"\asharded\x18\x05 \x01(\bR\asharded\x12#\n" +
 	"\x04keys\x18\x06 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\"\x10\n" +
-	"\x0eUnlockResponse\"&\n" +
+	"\x0eUnlockResponse\"J\n" +
 	"\x10KeepAliveRequest\x12\x12\n" +
-	"\x04txns\x18\x01 \x03(\tR\x04txns\"D\n" +
+	"\x04txns\x18\x01 \x03(\tR\x04txns\x12\"\n" +
+	"\facknowledged\x18\x02 \x03(\tR\facknowledged\"D\n" +
 	"\x11KeepAliveResponse\x12/\n" +
 	"\brenewals\x18\x01 \x03(\v2\x13.rowlock.v1.RenewalR\brenewals\"U\n" +
 	"\aRenewal\x12\x19\n" +

@@ -1,0 +1,142 @@
+package callers
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// HTTP/2 has a peer answer a PING once it has read all that came before, and that answer follows all that the peer has written
+// by then. So a ping shows how far each side has got. net/http offers none to a handler, and a webConn slips its own in between the server's frames.
+const (
+	pushPromiseFrame  = 5
+	pingFrame         = 6
+	continuationFrame = 9
+	ackFlag           = 1
+	endHeadersFlag    = 4
+
+	pingRequest = "\x00\x00\x08\x06\x00\x00\x00\x00\x00rowlock?"
+)
+
+// pings are sent one at a time, so however many ask for one, there is at most one in each round trip.
+type pings struct {
+	mu        sync.Mutex
+	next, out chan struct{} // for the one that has yet to be written, and the one that has yet to be answered; or nil
+}
+
+// ping returns a channel that is closed once the peer has answered a ping that is written after this call. It does not block.
+func (c *webConn) ping() <-chan struct{} {
+	p := &c.pings
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.next == nil {
+		p.next = make(chan struct{})
+		if p.out == nil {
+			go c.Write(nil)
+		}
+	}
+	return p.next
+}
+
+func (c *webConn) pingAnswered() {
+	p := &c.pings
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.out != nil {
+		close(p.out)
+		if p.out = nil; p.next != nil {
+			go c.Write(nil)
+		}
+	}
+}
+
+// takeDue reports whether a ping is to be written now.
+func (p *pings) takeDue() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.next == nil || p.out != nil {
+		return false
+	}
+	p.next, p.out = nil, p.next
+	return true
+}
+
+// writtenFrames follows the server's frames, which its writes cut anywhere.
+type writtenFrames struct {
+	head    [frameHeadLen]byte // the latest
+	headLen int                // how much of it has been written, if not all
+	left    int                // of its payload
+	any     bool
+}
+
+func (w *writtenFrames) follow(b []byte) {
+	for len(b) > 0 {
+		n := min(w.left, len(b))
+		if w.left -= n; n == 0 {
+			n = copy(w.head[w.headLen:], b)
+			if w.headLen += n; w.headLen == frameHeadLen {
+				w.headLen, w.left, w.any = 0, frameLen(w.head[:]), true
+			}
+		}
+		b = b[n:]
+	}
+}
+
+// atGap reports whether another frame may go here. None may precede the server's first, or interrupt a block of headers.
+func (w *writtenFrames) atGap() bool {
+	kind := w.head[3]
+	inHeaders := (kind == headersFrame || kind == pushPromiseFrame || kind == continuationFrame) && w.head[4]&endHeadersFlag == 0
+	return w.any && w.headLen == 0 && w.left == 0 && !inHeaders
+}
+
+func frameLen(head []byte) int { return int(head[0])<<16 | int(head[1])<<8 | int(head[2]) }
+
+// showsDelivery reports whether a ping behind the answer to r would reach whoever sent r. A proxy that names itself would answer it instead.
+func showsDelivery(r *http.Request) bool {
+	for _, name := range []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto"} {
+		if r.Header[name] != nil {
+			return false
+		}
+	}
+	return r.ProtoMajor == 2
+}
+
+// ShowsDelivery reports whether the node can learn that the answer to the charge's request has reached its caller.
+func (c *Charge) ShowsDelivery() bool { return c.showsDelivery }
+
+// WhenDelivered has f called once the caller has read the answer to the charge's request, unless that takes until the instant given.
+// It is for the request's own goroutine, and needs ShowsDelivery.
+func (c *Charge) WhenDelivered(until clock.Time, f func()) {
+	c.delivered, c.deliverBy = append(c.delivered, f), max(c.deliverBy, until)
+}
+
+// followAnswer comes last in a handler. The end of an answer, with gRPC's status, is written only after that has returned.
+func (c *webConn) followAnswer(to http.ResponseWriter, request *Charge) {
+	waiting := c.account.request(requestCost)
+	if waiting == nil {
+		return
+	}
+	ended := to.(interface{ CloseNotify() <-chan bool }).CloseNotify()
+	delivered, late := request.delivered, time.After(request.deliverBy.Sub(clock.Now()))
+	go func() {
+		defer waiting.Free()
+		select {
+		case <-ended:
+		case <-late:
+			return
+		}
+		// A stream ends as its last frame enters the server's buffer, so the first ping may overtake that.
+		for range 2 {
+			select {
+			case <-c.ping():
+			case <-late:
+				return
+			}
+		}
+		for _, f := range delivered {
+			f()
+		}
+	}()
+}
