@@ -122,6 +122,7 @@ const firstUpheavalSeed = 6_000_000_000
 
 // vary makes a cluster of the seed's kind.
 func vary(c *world.Config, seed uint64) {
+	c.Bounds.Burst = int(seed / 3 % 2) // no seed would reach the real bound
 	if seed >= firstUpheavalSeed {
 		c.Bounds.LaterRanges = uint8(seed % 3) // hardly a seed would reach the real bound
 		seed = []uint64{0, 0, firstEagerSeed, firstNarrowSeed, firstSlicedSeed, firstRestlessSeed, firstManyOwnersSeed}[seed%7] + seed/7%1_000_000

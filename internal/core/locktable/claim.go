@@ -56,6 +56,7 @@ type claim struct {
 	parked  line           // the calls that wait for this held claim to go
 	bytes   int64
 	part    uint64 // the id of its grant, if that was provisional
+	count   *count // see counted.go
 	level   uint32
 	id      uint32 // in index.claims
 	slot    slot   // in holding.claims

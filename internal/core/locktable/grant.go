@@ -9,20 +9,28 @@ import (
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	o, absorbs := origin{level: a.level, part: a.part}, 0
-	if a.revocable && h.repeatsInBurst(a, p) {
-		o.part = 0
-	} else if a.revocable && p.addRange {
-		if absorbs = s.putOffAbsorbing(h, a, p); absorbs < 0 {
-			o.part, absorbs = 0, 0
+	var repeats []repeat
+	if a.revocable {
+		absorbed := p.tally
+		if p.addRange {
+			if s.putOffAbsorbing(h, a, p) < 0 {
+				o.part = 0
+			}
 		}
+		if o.part != 0 {
+			repeats = s.repeatsInBurst(h, a, p)
+		}
+		absorbs = h.entriesOf(&p.tally) - h.entriesOf(&absorbed)
 	}
 	if o.part != 0 {
-		s.provide(h, a, p)
+		s.provide(h, a, p, len(repeats) > 0)
 	}
 	h.locked += p.locked
 	h.txn.locked += p.locked
-	if len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
-		return h.result(Granted)
+	if gained := s.shareAll(h, a, repeats); !gained && len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
+		r := h.result(Granted)
+		r.Entries -= absorbs
+		return r
 	}
 	for _, r := range p.cut.cover {
 		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{})
@@ -92,9 +100,11 @@ func (h *holding) result(status Status) Result {
 }
 
 // entries is what h counts towards the limit. In a sharded table a lock on every key has a range in each shard, so its client counts that.
-func (h *holding) entries() int {
+func (h *holding) entries() int { return h.entriesOf(&h.tally) }
+
+func (h *holding) entriesOf(t *tally) int {
 	if h.table.id.IsSharded() {
-		return h.tally.keys.all()
+		return t.keys.all()
 	}
-	return h.tally.entries()
+	return t.entries()
 }

@@ -163,33 +163,36 @@ func (s *Shard) stage(c *call, part []keyspace.Key) Result {
 	return h.result(Staged)
 }
 
-// maxSpares is how many big calls of one transaction can be asked again at once, however full memory is. A worker has one or two out at a time.
+// A staged call that ends leaves its room to its transaction, as a spare. New calls reuse only those beyond maxSpares, so a transaction
+// has room for its last few, and for as many as it has ever had staged at once. That is enough for all that lose their answers with one
+// connection: each had the answer to its first part before any was lost, so they were all staged together.
 const maxSpares = 16
 
 // admitStaged admits the growth of a staged call. While that has named only what its transaction holds, it may be one that was
-// granted and whose answer was lost. To refuse it would tell the caller that it has nothing, so it can use the room of an earlier call.
+// granted and whose answer was lost. It can then use any spare, however full memory is.
 func (s *Shard) admitStaged(c *call, bytes int64) bool {
 	t := c.holding.txn
-	if c.size() > 0 {
-		return s.admit(bytes, t.entries-c.entries+c.size())
+	reuses := c.bytes == 0 && t.spares > maxSpares
+	switch {
+	case c.size() > 0:
+		if !s.admit(bytes, t.entries-c.entries+c.size()) {
+			return false
+		}
+	case !s.admit(bytes, 0):
+		if reuses = true; t.spares == 0 {
+			return false
+		}
 	}
-	if s.admit(bytes, 0) {
-		return true
+	if reuses {
+		t.spares--
+		s.used -= stagedBytes
 	}
-	if t.spares == 0 {
-		return false
-	}
-	t.spares--
-	s.used -= stagedBytes
 	return true
 }
 
-// keepSpare leaves the room of a staged call that has ended to its transaction: see admitStaged.
 func (s *Shard) keepSpare(t *Txn) {
-	if t.spares < maxSpares {
-		t.spares++
-		s.used += stagedBytes
-	}
+	t.spares++
+	s.used += stagedBytes
 }
 
 // try is the first look at a call.
@@ -309,7 +312,7 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 			req.Keys = append(req.Keys, r.Keys[i])
 		}
 		a := req.ask()
-		a.keys, a.picked = sorted(a.keys), true
+		a.keys = sorted(a.keys)
 		res = s.try(h, &a, &req)
 		if res.Status != Conflict {
 			break

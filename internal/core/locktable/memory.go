@@ -77,6 +77,8 @@ const (
 	holdingBytes   = int64(unsafe.Sizeof(holding{})) + 32
 	tableBytes     = int64(unsafe.Sizeof(table{})) + 96
 	provisionBytes = 2 * int64(unsafe.Sizeof(provision{}))
+	countBytes     = int64(unsafe.Sizeof(count{}))
+	shareBytes     = countBytes + 2*(8+8) // in a grant's list and a count's, which may outlive its claim
 	claimBytes     = int64(unsafe.Sizeof(claim{})) + 16
 	spanBytes      = int64(unsafe.Sizeof(spanNode{}))
 	pieceBytes     = int64(unsafe.Sizeof(piece{}))

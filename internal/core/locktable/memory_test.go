@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // ownersShare is what the table charges for each transaction on behalf of its owner, who is absent here.
@@ -283,9 +282,8 @@ func TestBigCallsThatWereGrantedAreGrantedAgainHoweverFullMemoryIs(t *testing.T)
 	}
 }
 
-// A transaction keeps the room of only so many big calls.
+// A transaction keeps the room of all the big calls that it has had out at once.
 func TestAnyNumberOfBigCallsThatWereGrantedAreGrantedAgainWhenMemoryIsFull(t *testing.T) {
-	suite.KnownIssue(t)
 	const limit, calls = 1 << 20, maxSpares + 1
 	r := newRig(t, keyspace.DefaultBudget, limit)
 	txn := r.Begin()

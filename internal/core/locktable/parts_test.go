@@ -58,6 +58,7 @@ func newPartsWorld(t *rapid.T, keys, budget int) *partsWorld {
 	w.shard.Close()
 	w.config.Memory, w.config.Bounds.LaterRanges = NewMemory(4<<20), 1
 	w.config.Done, w.config.Queuing, w.config.Wanted = w.done, nil, nil
+	w.config.Bounds.Burst = w.number(3)
 	w.shard = NewShard(w.config)
 	for i := range w.txns {
 		w.parties = append(w.parties, &party{mtxn: mtxn{name: i}})

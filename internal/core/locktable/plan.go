@@ -19,7 +19,6 @@ type ask struct {
 	isRange bool
 
 	revocable bool // see revocable.go
-	picked    bool // by LockAvailable
 }
 
 // isPart reports whether a is one part of a call that may wait for others, and give this one back meanwhile.
@@ -82,8 +81,23 @@ func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []poss
 }
 
 // notExact counts, for each mode, those of keys that h does not hold exact in that mode or a stronger one.
-func (s *Shard) notExact(h *holding, keys []keyspace.Key) keyCount {
-	_, fresh := s.alreadyHeld(h, &ask{mode: keyspace.Exclusive + 1}, keys) // no claim satisfies that, so ranges hide nothing
+func (s *Shard) notExact(h *holding, keys []keyspace.Key) (fresh keyCount) {
+	if len(keys) == 0 {
+		return fresh
+	}
+	fresh.add(keyspace.Exclusive, len(keys))
+	var counted []bool
+	for _, mode := range slices.Backward(keyspace.Modes[:]) { // so each key is looked at once in a mode, however many records it has
+		h.eachDouble(keys, mode, nil, func(k keyspace.Key, _ *claim) {
+			if counted == nil {
+				counted = make([]bool, len(keys))
+			}
+			if i := below(keys, k); !counted[i] {
+				counted[i] = true
+				fresh.add(mode, -1)
+			}
+		})
+	}
 	return fresh
 }
 
@@ -109,7 +123,7 @@ func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, k
 }
 
 func (c *claim) gives(a *ask) (p possession) {
-	if c.mode >= a.mode && c.level <= a.level && (c.part == a.part || !c.provisional()) {
+	if c.mode >= a.mode && c.level <= a.level && c.serves(a.part) {
 		p = hasEnough
 	}
 	if c.kind == exactKeys {

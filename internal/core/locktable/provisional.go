@@ -32,7 +32,8 @@ type provision struct {
 	contested, pinned bool
 
 	revocable bool
-	claim     *claim // of a revocable grant: its range, or its keys if they are few. It is nil once that is dropped.
+	claim     *claim   // of a revocable grant: its range, or its keys if they are few. It is nil once that is dropped.
+	shares    []*count // see counted.go
 }
 
 func (t *Txn) findProvision(id uint64) (at int, found bool) {
@@ -52,7 +53,15 @@ func (c *claim) provision() *provision {
 	return nil
 }
 
-func (c *claim) provisional() bool { return c.provision() != nil }
+func (c *claim) provisional() bool { return c.count != nil || c.provision() != nil }
+
+// serves reports whether the grant with that id can rely on a held claim.
+func (c *claim) serves(id uint64) bool {
+	if c.count != nil {
+		return c.count.has(id)
+	}
+	return c.part == id || c.provision() == nil
+}
 
 // soft reports whether an edge to a held claim is.
 func (c *claim) soft() bool {
@@ -68,7 +77,7 @@ func (h *holding) pin() {
 }
 
 // provide must come before a provisional grant is carried out.
-func (s *Shard) provide(h *holding, a *ask, p *plan) {
+func (s *Shard) provide(h *holding, a *ask, p *plan, shares bool) {
 	t, id := h.txn, a.part
 	switch i, found := t.findProvision(id); {
 	case found && t.provisions[i].revocable:
@@ -80,7 +89,7 @@ func (s *Shard) provide(h *holding, a *ask, p *plan) {
 				s.wakeAll(&c.value.parked)
 			}
 		}
-	case len(p.keys) > 0 || p.addRange:
+	case len(p.keys) > 0 || p.addRange || shares:
 		t.provisions = slices.Insert(t.provisions, i, provision{id: id, holding: h, locked: p.locked, shed: t.shed, revocable: a.revocable})
 		s.used += provisionBytes
 	}
@@ -92,6 +101,7 @@ func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
 		p = t.provisions[i]
 		t.provisions = fifo.Trim(fifo.Delete(t.provisions, i))
 		s.used -= provisionBytes
+		s.unshare(t, &p)
 	}
 	return p, found
 }
@@ -106,6 +116,12 @@ func (s *Shard) Keep(t *Txn, id uint64) bool {
 	} else if h := p.holding; found && h.tally.twice {
 		h.unmerged = len(h.claims)
 		s.unmerged.add(h, &h.unmergedSlot)
+	}
+	for _, n := range p.shares {
+		if c := n.claim; c != nil {
+			c.uncount()
+			s.settle(c)
+		}
 	}
 	return found
 }
@@ -154,7 +170,16 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	}
 	h, x := p.holding, cut{mode: keyspace.Exclusive, part: id, everywhere: true}
 	before := h.tally.entries()
-	for _, c := range x.lost(nil, h) {
+	lost := x.lost(nil, h)
+	for _, n := range p.shares {
+		if n.claim != nil && len(n.grants) == 0 {
+			lost = append(lost, n.claim)
+		}
+	}
+	if len(lost) == 0 && p.revocable {
+		return
+	}
+	for _, c := range lost {
 		if p.revocable && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 		}

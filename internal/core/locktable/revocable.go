@@ -1,7 +1,9 @@
 package locktable
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -20,25 +22,56 @@ func (t *Txn) Revocable(id uint64) bool {
 	return found && t.provisions[i].revocable
 }
 
+// revocable reports whether only revocable grants rely on a held claim.
+func (c *claim) revocable() bool {
+	p := c.provision()
+	return c.count != nil || p != nil && p.revocable
+}
+
 // Revoke frees what a call has been granted, unless that has been kept. A replacement that it caused stays.
 func (s *Shard) Revoke(t *Txn, id uint64) {
 	s.takeBack(t, id)
 	s.reconcile()
 }
 
-// KeepBelow keeps the revocable grants of t with lower ids, or one slice of them.
+// KeepBelow keeps the revocable grants of t with lower ids. Work does what is left after one slice.
 func (s *Shard) KeepBelow(t *Txn, id uint64) {
-	for i, effort := 0, s.slice(); i < len(t.provisions) && t.provisions[i].id < id && effort > 0; {
-		if p := t.provisions[i]; p.revocable {
-			h, had := p.holding, p.holding.records
-			recounts := h.tally.twice && p.claim != nil && p.claim.kind != exactKeys // if it absorbs anything: see cut.tally
-			s.Keep(t, p.id)
-			if effort--; recounts && h.records < had {
-				effort -= had / fewClaims
-			}
-		} else {
+	i, effort := 0, s.slice()
+	for i < len(t.provisions) && t.provisions[i].id < id {
+		switch p := &t.provisions[i]; {
+		case !p.revocable:
 			i++
+		case effort <= 0:
+			t.keptBelow = max(t.keptBelow, id)
+			s.settling.add(t, &t.settlingSlot)
+			return
+		default:
+			effort -= s.keepWithEffort(t, p)
 		}
+	}
+}
+
+// keepWithEffort is Keep. A range goes through those that it overlaps, and may have all keys counted afresh: see cut.tally.
+func (s *Shard) keepWithEffort(t *Txn, p *provision) (effort int) {
+	h := p.holding
+	effort, had, recounts := 1+len(p.shares), h.records, false
+	if c := p.heldRange(); c != nil {
+		effort, recounts = effort+c.index.ranges.count(c.span, fewClaims*s.slice())/16, h.tally.twice
+	}
+	if s.Keep(t, p.id); recounts && h.records < had {
+		effort += had / fewClaims
+	}
+	return effort
+}
+
+// keepFurther is Work's.
+func (s *Shard) keepFurther() {
+	if n := len(s.settling); n > 0 {
+		t := s.settling[n-1].value
+		id := t.keptBelow
+		t.keptBelow = 0
+		s.settling.remove(&t.settlingSlot)
+		s.KeepBelow(t, id)
 	}
 }
 
@@ -67,12 +100,32 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 // RangesFor is Ranges for the answer to a call that has just been granted. It leaves out those that the call's own range is about to absorb.
 func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRange) []HeldRange {
 	var absorbs cut
+	var own *claim
 	if i, found := t.findProvision(id); found {
-		if c := t.provisions[i].claim; c != nil && c.kind != exactKeys {
-			absorbs = c.absorbs()
+		if own = t.provisions[i].heldRange(); own != nil {
+			absorbs = own.absorbs()
 		}
 	}
-	return t.ranges(table, func(c *claim) bool { return c.part == id || !absorbs.takes(c, c.span) }, buf)
+	start := len(buf)
+	buf = t.ranges(table, func(c *claim) bool { return c == own || !absorbs.takes(c, c.span) }, buf)
+	for i := start; own != nil && i < len(buf); i++ {
+		if buf[i] == own.describe() {
+			buf[i].Grant = id // it may be one of many
+		}
+	}
+	return buf
+}
+
+// heldRange returns the range of a revocable grant, unless that is for keys, or the range has been absorbed or made final.
+func (p *provision) heldRange() *claim {
+	c := p.claim
+	if len(p.shares) > 0 {
+		c = cmp.Or(c, p.shares[0].claim)
+	}
+	if c == nil || c.kind == exactKeys {
+		return nil
+	}
+	return c
 }
 
 // leaveProvision must come before a held claim is dropped, since any shard may use it afterwards.
@@ -80,22 +133,62 @@ func (c *claim) leaveProvision() {
 	if p := c.provision(); p != nil && p.claim == c {
 		p.claim = nil
 	}
+	c.uncount()
 }
 
 // absorbs names the locks that a held range makes redundant, and that range too.
 func (c *claim) absorbs() cut { return cut{mode: c.mode, level: c.level, span: c.span} }
 
-// aboutToBeAbsorbed reports whether a held range goes once a revocable one is kept. Of two that are alike, the first stays.
-func (c *claim) aboutToBeAbsorbed() bool {
-	h, lo, x := c.holding, keysPiece([]keyspace.Key{c.span.Lo}, c.mode), c.absorbs()
-	return len(h.txn.provisions) > 0 && !h.meet(&lo, func(o *claim, _ keyspace.Range) step {
-		if o.kind == explicitRange && h.txn.Revocable(o.savedPart()) {
-			if y := o.absorbs(); y.takes(c, c.span) && (o.slot < c.slot || !x.takes(o, o.span)) {
-				return stop
-			}
+// aboutToBeAbsorbed returns the ranges of h that go once the revocable ones are kept. Of two that are alike, the first stays.
+// There can be thousands that overlap, so it sweeps over them once, from the lowest and widest.
+func (h *holding) aboutToBeAbsorbed() (absorbed map[*claim]bool) {
+	if len(h.txn.provisions) == 0 || h.tally.entries() == h.tally.keys.all() {
+		return nil
+	}
+	var ranges []*claim
+	for _, c := range h.claims {
+		if c.value.kind != exactKeys {
+			ranges = append(ranges, c.value)
 		}
-		return next
+	}
+	slices.SortStableFunc(ranges, func(a, b *claim) int {
+		return cmp.Or(byLo(a.span, b.span), b.span.Hi.Compare(a.span.Hi), cmp.Compare(b.mode, a.mode), cmp.Compare(a.level, b.level))
 	})
+	absorbed = map[*claim]bool{}
+	var fronts [keyspace.NumModes]front
+	for _, c := range ranges {
+		i := c.mode.Index()
+		absorbed[c] = slices.ContainsFunc(fronts[i:], func(f front) bool { return f.reaches(c) })
+		if !absorbed[c] && c.revocable() {
+			fronts[i] = fronts[i].with(c)
+		}
+	}
+	return absorbed
+}
+
+// A front is those of the ranges so far that reach further than all of their level and the earlier ones. It ascends in both respects.
+type front []*claim
+
+func (f front) upTo(level uint32) int {
+	return sort.Search(len(f), func(i int) bool { return f[i].level > level })
+}
+
+func (f front) reaches(c *claim) bool {
+	n := f.upTo(c.level)
+	return n > 0 && !f[n-1].span.Hi.Less(c.span.Hi)
+}
+
+// with adds c, which f does not reach.
+func (f front) with(c *claim) front {
+	from := f.upTo(c.level)
+	to := from
+	if from > 0 && f[from-1].level == c.level {
+		from--
+	}
+	for to < len(f) && !c.span.Hi.Less(f[to].span.Hi) {
+		to++
+	}
+	return slices.Replace(f, from, to, c)
 }
 
 // noteRevocable follows when a grant has made c, and no other claim.
@@ -119,29 +212,6 @@ func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) (entries int) {
 	}
 	p.cut, p.lost, p.tally = without.cut, append(emptied(p.lost), without.lost...), without.tally
 	return entries
-}
-
-// manyCalls is how many calls of one transaction may be unsettled before a key stops getting a record for each. Every such grant goes through
-// all the records of the key and all who wait for it, so the thousands of calls that may be waiting would hold their owner for seconds.
-const manyCalls = 64
-
-// repeatsInBurst reports whether there are that many, and one already has some of the keys, or the start of the range.
-// The grant is then final, and satisfies those that follow. That of a LockAvailable never is, since [Shard.Picked] reads it.
-func (h *holding) repeatsInBurst(a *ask, planned *plan) bool {
-	keys := planned.keys
-	if planned.addRange {
-		keys = []keyspace.Key{a.span.Lo}
-	}
-	if len(keys) == 0 || a.picked || len(h.txn.provisions)+len(h.txn.calls) < manyCalls {
-		return false
-	}
-	p := keysPiece(keys, a.mode)
-	return !h.meet(&p, func(c *claim, _ keyspace.Range) step {
-		if h.txn.Revocable(c.savedPart()) {
-			return stop
-		}
-		return next
-	})
 }
 
 // settle leaves the claim of a grant that has been kept as if that had been final from the start.

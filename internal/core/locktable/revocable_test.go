@@ -5,7 +5,6 @@ import (
 	"encoding/gob"
 	"slices"
 	"testing"
-	"time"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/suite"
@@ -219,7 +218,6 @@ func TestALockAvailableAmongManyCallsStillShowsWhatItPicked(t *testing.T) {
 }
 
 func TestAKeyIsFreeOnceAllOfManyCallsForItHaveFailed(t *testing.T) {
-	suite.KnownIssue(t)
 	const calls = 100
 	r := newRig(t, 10, 1<<30)
 	txn := r.burst(calls)
@@ -229,29 +227,52 @@ func TestAKeyIsFreeOnceAllOfManyCallsForItHaveFailed(t *testing.T) {
 	r.want(Granted, r.Lock(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), NoWait: true}))
 }
 
-// A snapshot is one step of its owner. Without revocable grants these take a few milliseconds.
-func TestASnapshotOfThousandsOfUnsettledCallsIsQuick(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	const calls = 4000
-	for name, call := range map[string]func(*rig, *Txn, *Request){
-		"ranges that overlap": func(r *rig, txn *Txn, req *Request) {
-			lo := calls - int64(req.ID)
-			req.IsRange, req.Range = true, keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(lo + calls)}
-			r.want(Granted, r.Lock(txn, req))
-		},
-		"LockAvailable of one key": func(r *rig, txn *Txn, req *Request) {
-			req.Keys = intKeys([]int{1})
-			r.LockAvailable(txn, req, 1)
-		},
-	} {
-		r := newRig(t, 10_000, 1<<30)
-		txn := r.Begin()
-		for id := uint64(1); id <= calls; id++ {
-			call(r, txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Revocable: true})
+// Any of them may be the one that returns, in any order, and across a move.
+func TestWhatManyCallsShareStaysIfOneOfThemIsKept(t *testing.T) {
+	const calls = 200
+	span := keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(1)}
+	for _, isRange := range []bool{false, true} {
+		for _, kept := range []uint64{0, 1, 70, calls} {
+			r := newRig(t, 1000, 1<<30)
+			txn := r.Begin()
+			for id := uint64(1); id <= calls; id++ {
+				req := Request{ID: id, Table: 1, Mode: keyspace.Exclusive, IsRange: isRange, Range: span, Revocable: true}
+				if !isRange {
+					req.Keys = intKeys([]int{1, 1 + int(id)})
+				}
+				r.want(Granted, r.Lock(txn, &req))
+			}
+			txn = r.move()[0]
+			if records := txn.find(1).records; records > calls+2*manyCalls {
+				t.Errorf("after a move it has %d records", records)
+			}
+			r.Keep(txn, kept)
+			for _, i := range r.rand.Perm(calls) {
+				r.Revoke(txn, uint64(i+1))
+			}
+			for k := range uint64(calls + 2) {
+				want := kept > 0 && (k == 1 || isRange && k == 0 || !isRange && k == 1+kept)
+				if txn.Holds(1, keyspace.Int(int64(k))) != want {
+					t.Errorf("range: %v, kept: %d; that key %d is held should be %v", isRange, kept, k, want)
+				}
+			}
 		}
-		began := time.Now()
-		if r.Export(); time.Since(began) > 50*time.Millisecond {
-			t.Errorf("%s: it took %v", name, time.Since(began))
-		}
+	}
+}
+
+func TestWorkKeepsWhatOneStepCannot(t *testing.T) {
+	const calls = 1000
+	r := newRig(t, 10_000, 1<<30)
+	txn := r.Begin()
+	for i := range int64(calls) {
+		span := keyspace.Range{Lo: keyspace.Int(i), Hi: keyspace.Int(i + calls)}
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(1 + i), Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Revocable: true}))
+	}
+	r.KeepBelow(txn, calls)
+	if kept := calls - len(txn.provisions); kept > 10 {
+		t.Errorf("one step has kept %d ranges, each of which overlaps all the others", kept)
+	}
+	if r.drain(); len(txn.provisions) != 1 {
+		t.Errorf("%d grants are still revocable", len(txn.provisions))
 	}
 }

@@ -24,6 +24,7 @@ type Bounds struct {
 	LaterRanges uint8 // in place of maxLaterRanges
 	Permits     int   // in place of mostPermits
 	Few         int   // see gateBounds
+	Burst       int   // in place of manyCalls
 }
 
 // Config is what a shard needs from its owner.
@@ -64,6 +65,7 @@ type Shard struct {
 	dropped       []*claim // still in their indexes
 	unordered     slotSet[*index]
 	unmerged      slotSet[*holding] // see mergeKept
+	settling      slotSet[*Txn]     // see KeepBelow
 	insisting     []insistence      // the first is the one that Work goes on with
 
 	clock    uint64 // orders calls and claims
@@ -86,29 +88,31 @@ type Txn struct {
 	Data any // the owner's
 	ID   TxnID
 
-	shard      *Shard
-	holdings   []*holding
-	byTable    map[keyspace.Table]*holding // only if there are many
-	calls      []*call                     // by id
-	provisions []provision                 // likewise
-	entries    int                         // held and asked for, in all tables: its size, when memory is short
-	locked     int64
-	seen       uint64 // the last Walk that reported a hard edge to it
-	seenAhead  uint64 // the last that reported a soft one
-	listed     uint64 // the last Listing that found it
-	waiting    int32
-	shed       uint32 // how often it has let go of locks
-	lapses     uint32 // and of one that a call waited for
-	slot       slot
-	forkSlot   slot
-	forked     bool
-	ending     bool // see Dismantle
-	holder     bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
-	coarsened  bool
-	partsPass  bool // see provisional.go
-	state      State
-	spares     uint8  // see admitStaged
-	roots      uint16 // how often NewRoot has been called
+	shard        *Shard
+	holdings     []*holding
+	byTable      map[keyspace.Table]*holding // only if there are many
+	calls        []*call                     // by id
+	provisions   []provision                 // likewise
+	entries      int                         // held and asked for, in all tables: its size, when memory is short
+	locked       int64
+	keptBelow    uint64 // while it is in Shard.settling
+	seen         uint64 // the last Walk that reported a hard edge to it
+	seenAhead    uint64 // the last that reported a soft one
+	listed       uint64 // the last Listing that found it
+	waiting      int32
+	shed         uint32 // how often it has let go of locks
+	lapses       uint32 // and of one that a call waited for
+	slot         slot
+	forkSlot     slot
+	settlingSlot slot
+	forked       bool
+	ending       bool // see Dismantle
+	holder       bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
+	coarsened    bool
+	partsPass    bool // see provisional.go
+	state        State
+	spares       uint32 // see admitStaged
+	roots        uint16 // how often NewRoot has been called
 }
 
 var txns = sync.Pool{New: func() any { return new(Txn) }}
@@ -205,6 +209,7 @@ func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
 		return false
 	}
 	t.ending = true
+	s.settling.remove(&t.settlingSlot)
 	for n := s.slice(); n > 0 && len(t.holdings) > 0; n-- {
 		switch h := t.holdings[len(t.holdings)-1]; {
 		case len(t.calls) > 0:
@@ -234,6 +239,10 @@ func (s *Shard) Release(t *Txn) {
 	}
 	s.txns.remove(&t.slot)
 	s.forks.remove(&t.forkSlot)
+	for i := range t.provisions {
+		s.used -= shareBytes * int64(len(t.provisions[i].shares))
+	}
+	s.settling.remove(&t.settlingSlot)
 	s.used -= provisionBytes*int64(len(t.provisions)) + stagedBytes*int64(t.spares)
 	*t = Txn{provisions: emptied(t.provisions), holdings: emptied(t.holdings), calls: emptied(t.calls)}
 	txns.Put(t)

@@ -24,7 +24,7 @@ type savedTxn struct {
 	Forked, Holder, Coarsened bool
 	State                     State
 	Shed                      uint32
-	Spares                    uint8
+	Spares                    uint32
 	Holdings                  []savedHolding
 }
 
@@ -47,6 +47,7 @@ type savedClaim struct {
 
 	// Its grant's id, if that is revocable. Version 0.1.0 must take it for final: it frees a Part on any withdrawal, even one that lost the race.
 	Revocable uint64
+	Sharers   []uint64 // all its grants, if it is a counted claim
 }
 
 type savedCall struct {
@@ -98,7 +99,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 		t := m.value
 		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.lapses}
 		staged := len(t.calls) - int(t.waiting) // each would leave a spare
-		saved.Spares = uint8(min(int(t.spares)+staged, maxSpares))
+		saved.Spares = t.spares + uint32(staged)
 		for _, h := range t.holdings {
 			saved.Holdings = append(saved.Holdings, h.save())
 		}
@@ -126,30 +127,43 @@ func (t *Txn) Travels(call uint64) bool {
 func (c *call) travels() bool { return c.age != 0 && !c.isAbsorbed() }
 
 func (h *holding) save() savedHolding {
-	saved := savedHolding{Table: h.table.id, Locked: h.locked}
-	var keys []keyspace.Key
+	saved, absorbed, seen := savedHolding{Table: h.table.id, Locked: h.locked}, h.aboutToBeAbsorbed(), twins{}
+	var keys, repeats []keyspace.Key
 	for _, m := range h.claims {
 		c := m.value
-		claim := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Part: c.savedPart()}
-		if h.txn.Revocable(claim.Part) {
-			claim.Part, claim.Revocable = 0, claim.Part
-		}
-		keys = sorted(c.appendKeys(keys[:0]))
+		like := c.saved()
+		keys, repeats = sorted(c.appendKeys(keys[:0])), repeats[:0]
 		if c.kind != exactKeys {
 			keys = append(keys, c.span.Lo, c.span.Hi)
-			if claim.Part == 0 && c.aboutToBeAbsorbed() {
-				saved.Repeats = claim.appendTo(saved.Repeats, keys)
+			if like.Part == 0 && absorbed[c] {
+				saved.Repeats = like.appendTo(saved.Repeats, keys)
 				continue
 			}
 		} else if h.tally.twice {
-			keys = h.withoutTwins(keys, claim, c.slot)
-			if claim.Part == 0 && len(keys) > 0 && len(h.txn.provisions) > 0 {
-				var repeats []keyspace.Key
-				keys, repeats = h.splitTwins(keys, claim, c.slot, func(grant uint64) bool { return grant == 0 || h.txn.Revocable(grant) })
-				saved.Repeats = claim.appendTo(saved.Repeats, repeats)
-			}
+			var left []keyspace.Key
+			h.eachDouble(keys, c.mode, c, func(k keyspace.Key, _ *claim) {
+				if seen.add(k, like) {
+					left = append(left, k)
+				} else if like.Part == 0 && seen.addForEarlierVersion(k, like) {
+					left, repeats = append(left, k), append(repeats, k)
+				}
+			})
+			keys = except(keys, sorted(left))
+			saved.Repeats = like.appendTo(saved.Repeats, sorted(repeats))
 		}
-		saved.Claims = claim.appendTo(saved.Claims, keys)
+		saved.Claims = like.appendTo(saved.Claims, keys)
+	}
+	return saved
+}
+
+// saved returns c without its keys.
+func (c *claim) saved() savedClaim {
+	saved := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Part: c.savedPart()}
+	if c.revocable() {
+		saved.Part, saved.Revocable = 0, saved.Part
+	}
+	if c.count != nil {
+		saved.Sharers = c.count.grants
 	}
 	return saved
 }
@@ -163,9 +177,12 @@ func (c savedClaim) appendTo(claims []savedClaim, keys []keyspace.Key) []savedCl
 	return append(claims, c)
 }
 
-// savedPart is the part that a snapshot names for c. A grant that has been kept is like any other.
+// savedPart is the part that a snapshot names for c: of a counted claim, the first. A grant that has been kept is like any other.
 func (c *claim) savedPart() uint64 {
-	if c.provisional() {
+	switch {
+	case c.count != nil:
+		return c.count.grants[0]
+	case c.provisional():
 		return c.part
 	}
 	return 0
@@ -174,29 +191,64 @@ func (c *claim) savedPart() uint64 {
 // grant returns the id under which c may yet be given back, or 0.
 func (c savedClaim) grant() uint64 { return cmp.Or(c.Revocable, c.Part) }
 
-// withoutTwins removes from the ascending keys those that h has in a claim before the given slot which is saved just like theirs.
-// Two parts that were granted one key have a record each, and once they are kept nothing in a snapshot tells those apart.
-// They could then come into one claim, which no index can hold. Version 0.1.0 neither leaves twins out nor expects them, so both ends do this.
-func (h *holding) withoutTwins(keys []keyspace.Key, like savedClaim, before slot) []keyspace.Key {
-	keys, _ = h.splitTwins(keys, like, before, func(grant uint64) bool { return grant == like.grant() })
-	return keys
+// twins finds the records of one key that are saved alike. Two parts that were granted one key have a record each, and once they are kept
+// nothing in a snapshot tells those apart. They could then come into one claim, which no index can hold. Version 0.1.0 neither leaves
+// twins out nor expects them, so both ends do that. A key can have thousands of records, so they are not compared with each other.
+type twins map[savedRecord]bool
+
+type savedRecord struct {
+	key            keyspace.Key
+	mode           keyspace.Mode
+	level          uint32
+	grant          uint64
+	counted, blind bool
 }
 
-// splitTwins returns the twins too. alike says which grants a reader cannot tell from theirs.
-func (h *holding) splitTwins(keys []keyspace.Key, like savedClaim, before slot, alike func(grant uint64) bool) (rest, twins []keyspace.Key) {
-	p := keysPiece(keys, like.Mode)
-	h.meet(&p, func(c *claim, at keyspace.Range) step {
-		if c.kind == exactKeys && c.slot < before && c.mode == like.Mode && c.level == like.Level && alike(c.savedPart()) {
-			twins = append(twins, at.Lo)
-			return nextKey
+// add reports whether the record of k in c is the twin of one that was added before.
+func (t twins) add(k keyspace.Key, c savedClaim) bool {
+	return t.put(savedRecord{key: k, mode: c.Mode, level: c.Level, grant: c.grant(), counted: len(c.Sharers) > 0})
+}
+
+// addForEarlierVersion is add for a reader that takes revocable grants for final.
+func (t twins) addForEarlierVersion(k keyspace.Key, c savedClaim) bool {
+	return t.put(savedRecord{key: k, mode: c.Mode, level: c.Level, blind: true})
+}
+
+func (t twins) put(r savedRecord) (before bool) {
+	before, t[r] = t[r], true
+	return before
+}
+
+// eachDouble visits, once each, those of the ascending keys that h has exact in just that mode in a claim other than beside. It shows one such claim.
+func (h *holding) eachDouble(keys []keyspace.Key, mode keyspace.Mode, beside *claim, visit func(keyspace.Key, *claim)) {
+	p := keysPiece(keys, mode)
+	var visited []bool
+	once := func(c *claim, at keyspace.Range) step {
+		if c == beside || c.kind != exactKeys || c.mode != mode {
+			return next
 		}
-		return next
-	})
-	twins = slices.Compact(sorted(twins))
+		if visited == nil {
+			visited = make([]bool, len(keys))
+		}
+		if i := below(keys, at.Lo); !visited[i] {
+			visited[i] = true
+			visit(at.Lo, c)
+		}
+		return nextKey
+	}
+	if x := h.table.held.of(mode); h.records <= fewClaims {
+		h.meet(&p, once)
+	} else if x.size > 0 && h.bounds.Overlaps(p.span) {
+		x.meetKeys(&p, own(h), once)
+	}
+}
+
+// except removes some ascending keys from keys.
+func except(keys, some []keyspace.Key) []keyspace.Key {
 	return slices.DeleteFunc(keys, func(k keyspace.Key) bool {
-		_, found := slices.BinarySearchFunc(twins, k, keyspace.Key.Compare)
+		_, found := slices.BinarySearchFunc(some, k, keyspace.Key.Compare)
 		return found
-	}), twins
+	})
 }
 
 func (c *call) save() savedCall {
@@ -255,6 +307,9 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 		if saved.Forked {
 			t.Fork()
 		}
+		if !s.restoreProvisions(t, saved.Holdings) {
+			return nil, errNoRoom
+		}
 		for _, h := range saved.Holdings {
 			if err := s.restoreHolding(t, h); err != nil {
 				return nil, err
@@ -282,44 +337,96 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		return errNoRoom
 	}
 	h.locked, t.locked = saved.Locked, t.locked+saved.Locked
-	for _, c := range slices.Concat(saved.Claims, saved.Repeats) {
+	claims, seen := slices.Concat(saved.Claims, saved.Repeats), twins{}
+	for _, c := range claims { // before h has any, or each search would go through those too
 		p, ok := c.piece(saved.Table)
 		if !ok || !h.table.held.conflicts(&p, others(h), func(*claim, keyspace.Range) step { return stop }) {
 			return errSnapshot
 		}
-		s.reconcile()
-		if !s.admit(cost([]piece{p}), 0) {
-			return errNoRoom
+	}
+	for _, c := range claims {
+		if err := s.restoreClaim(h, c, seen); err != nil {
+			return err
 		}
-		if c.grant() != 0 && !s.restoreProvision(h, c, p) {
-			return errSnapshot
-		}
-		if p.kind != exactKeys {
-			h.noteRevocable(s.hold(h, &p, origin{level: c.Level, part: c.grant()}))
-			h.tally.addRanges(p.mode, p.kind, 1)
-			continue
-		}
-		keys, fresh := p.keys, s.notExact(h, p.keys)
-		if fresh.all() < len(keys) {
-			keys = h.withoutTwins(keys, c, math.MaxInt32)
-			fresh = s.notExact(h, keys)
-		}
-		s.holdKeys(h, keys, p.mode, origin{level: c.Level, part: c.grant()})
-		h.tally.addKeys(p.mode, len(keys), fresh)
 	}
 	s.reclassify(h)
 	return nil
 }
 
-// restoreProvision notes one claim of a provisional grant, and reports false if that grant is in another table.
-func (s *Shard) restoreProvision(h *holding, c savedClaim, p piece) bool {
-	id := c.grant()
-	if _, found := h.txn.findProvision(id); !found {
-		s.provide(h, &ask{part: id, revocable: c.Revocable != 0}, &plan{addRange: true})
+func (s *Shard) restoreClaim(h *holding, c savedClaim, seen twins) error {
+	p, _ := c.piece(h.table.id)
+	s.reconcile()
+	if !s.admit(cost([]piece{p})+shareBytes*int64(len(c.Sharers)), 0) {
+		return errNoRoom
 	}
+	if c.grant() != 0 && !h.adoptProvision(c.grant(), len(p.keys)) || len(c.Sharers) > 0 && !h.mayShare(c, p) {
+		return errSnapshot
+	}
+	if p.kind != exactKeys {
+		h.tally.addRanges(p.mode, p.kind, 1)
+	} else if p.keys = h.withoutTwins(p.keys, c, seen); len(p.keys) == 0 {
+		return nil
+	} else {
+		h.tally.addKeys(p.mode, len(p.keys), s.notExact(h, p.keys))
+	}
+	switch o := (origin{level: c.Level, part: c.grant()}); {
+	case len(c.Sharers) > 0:
+		n := s.holdCounted(h, &p, c.Level)
+		for _, id := range c.Sharers {
+			s.share(h.txn, id, n)
+		}
+	case p.kind != exactKeys:
+		h.noteRevocable(s.hold(h, &p, o))
+	default:
+		s.holdKeys(h, p.keys, p.mode, o)
+	}
+	return nil
+}
+
+// withoutTwins removes from the ascending keys of c those of which h has a twin already.
+func (h *holding) withoutTwins(keys []keyspace.Key, c savedClaim, seen twins) []keyspace.Key {
+	var left []keyspace.Key
+	h.eachDouble(keys, c.Mode, nil, func(k keyspace.Key, earlier *claim) {
+		seen.add(k, earlier.saved()) // the first record of a key was not added when it came
+		if seen.add(k, c) {
+			left = append(left, k)
+		}
+	})
+	return except(keys, sorted(left))
+}
+
+// restoreProvisions gives t all its provisional grants at once, in order, and reports whether there was room. They have no holdings yet.
+func (s *Shard) restoreProvisions(t *Txn, holdings []savedHolding) bool {
+	var all []provision
+	for _, h := range holdings {
+		for _, c := range slices.Concat(h.Claims, h.Repeats) {
+			if c.grant() != 0 {
+				all = append(all, provision{id: c.grant(), revocable: c.Revocable != 0, shed: t.shed})
+			}
+			for _, id := range c.Sharers {
+				all = append(all, provision{id: id, revocable: true, shed: t.shed})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b provision) int { return cmp.Compare(a.id, b.id) })
+	t.provisions = append(t.provisions, slices.CompactFunc(all, func(a, b provision) bool { return a.id == b.id })...)
+	bytes := provisionBytes * int64(len(t.provisions))
+	s.used += bytes
+	return s.admit(bytes, 0)
+}
+
+// adoptProvision notes one claim of a provisional grant, and reports false if that grant is in another table.
+func (h *holding) adoptProvision(id uint64, keys int) bool {
 	i, _ := h.txn.findProvision(id)
-	h.txn.provisions[i].locked += int64(len(p.keys))
-	return h.txn.provisions[i].holding == h
+	p := &h.txn.provisions[i]
+	p.holding, p.locked = cmp.Or(p.holding, h), p.locked+int64(keys)
+	return p.holding == h
+}
+
+// mayShare reports whether c is well formed for a counted claim, and adopts its grants.
+func (h *holding) mayShare(c savedClaim, p piece) bool {
+	return len(p.keys) <= 1 && p.kind != coarseRange && slices.IsSorted(c.Sharers) &&
+		!slices.ContainsFunc(c.Sharers, func(id uint64) bool { return !h.txn.Revocable(id) || !h.adoptProvision(id, 0) })
 }
 
 func (c savedClaim) piece(id keyspace.Table) (p piece, ok bool) {

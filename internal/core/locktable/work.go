@@ -28,9 +28,10 @@ func (s *Shard) Work() (more bool) {
 	effort -= s.tidy(effort)
 	s.order(effort)
 	s.mergeKept(effort)
+	s.keepFurther()
 	s.insistFurther()
 	s.reconcile()
-	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.insisting) > 0
+	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.settling)+len(s.insisting) > 0
 }
 
 func (s *Shard) nextDue() *call {

@@ -1,0 +1,77 @@
+//go:build !race
+
+package locktable
+
+import (
+	"bytes"
+	"encoding/gob"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A snapshot is one step of its owner. Without revocable grants these take a few milliseconds.
+func TestASnapshotOfThousandsOfUnsettledCallsIsQuick(t *testing.T) {
+	const calls = 4000
+	for name, call := range map[string]func(*rig, *Txn, *Request){
+		"ranges that overlap": func(r *rig, txn *Txn, req *Request) {
+			lo := calls - int64(req.ID)
+			req.IsRange, req.Range = true, keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(lo + calls)}
+			r.want(Granted, r.Lock(txn, req))
+		},
+		"LockAvailable of one key": func(r *rig, txn *Txn, req *Request) {
+			req.Keys = intKeys([]int{1})
+			r.LockAvailable(txn, req, 1)
+		},
+	} {
+		r := newRig(t, 10_000, 1<<30)
+		txn := r.Begin()
+		for id := uint64(1); id <= calls; id++ {
+			call(r, txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Revocable: true})
+		}
+		took := time.Hour
+		for range 5 { // a busy machine can delay any one
+			began := time.Now()
+			r.Export()
+			took = min(took, time.Since(began))
+		}
+		if took > 50*time.Millisecond {
+			t.Errorf("%s: it took %v", name, took)
+		}
+	}
+}
+
+// A faulty client need never settle a grant, and can keep them from sharing a claim.
+// So many take half a second to move twice, and minutes if each is compared with the others.
+func TestAMoveDoesNotCompareUnsettledGrantsWithEachOther(t *testing.T) {
+	const grants = 60_000
+	for name, grant := range map[string]func(i int64) savedClaim{
+		"parts for one key": func(i int64) savedClaim {
+			return savedClaim{Part: uint64(grants - i), Keys: keyspace.Pack(nil, intKeys([]int{1}))}
+		},
+		"one key at many levels": func(i int64) savedClaim {
+			return savedClaim{Revocable: uint64(1 + i), Level: uint32(i), Keys: keyspace.Pack(nil, intKeys([]int{1}))}
+		},
+		"ranges that overlap": func(i int64) savedClaim {
+			span := keyspace.Range{Lo: keyspace.Int(i), Hi: keyspace.Int(i + grants)}
+			return savedClaim{Kind: explicitRange, Revocable: uint64(1 + i), Level: uint32(i), Keys: packRanges(span)}
+		},
+	} {
+		h := savedHolding{Table: 1}
+		for i := range int64(grants) {
+			c := grant(i)
+			c.Mode = keyspace.Exclusive
+			h.Claims = append(h.Claims, c)
+		}
+		var state bytes.Buffer
+		if err := gob.NewEncoder(&state).Encode(snapshot{Txns: []savedTxn{{Holdings: []savedHolding{h}}}}); err != nil {
+			t.Fatal(err)
+		}
+		r, began := newRig(t, 2*grants, 1<<30), time.Now()
+		r.takeOver(state.Bytes())
+		if txn := r.move()[0]; len(txn.provisions) != grants || time.Since(began) > 30*time.Second {
+			t.Errorf("%s: %d grants have moved, in %v", name, len(txn.provisions), time.Since(began))
+		}
+	}
+}
