@@ -88,6 +88,9 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 		return nil, err
 	}
 	m, err := in.View.Refresh(ctx)
+	if err == nil {
+		err = in.Tally(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,20 +2,25 @@ package node_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -284,6 +289,120 @@ func TestANewNodeDoesNotJoinAnEtcdThatHasLostARecord(t *testing.T) {
 			c.must(held.Validate(t.Context()))
 		})
 	}
+}
+
+// etcdRecords are the kinds of record in an external etcd, as prefixes of their keys.
+var etcdRecords = []string{"map/shards/", "map/tables/", "map/placed", "map/grantors", "map/version", "members/", "census", "cluster", "leases"}
+
+var everyDeletion = flag.Bool("every-deletion", false, "delete every subset of the kinds of record from an external etcd, and not just a few")
+
+// Some nodes run on, one is restarted and one is new. Then all are restarted. Whoever serves must have forgotten nothing.
+func TestNoDeletionFromAnExternalEtcdCostsALockAFenceOrASetting(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	subsets := [][]string{{"map/tables/"}, {"map/shards/", "map/placed"}, {"map/shards/", "map/tables/", "map/placed", "map/grantors", "members/", "leases"},
+		{"members/", "census", "leases"}}
+	if *everyDeletion {
+		subsets = [][]string{nil}
+		for _, kind := range etcdRecords {
+			for _, subset := range subsets {
+				subsets = append(subsets, append(slices.Clone(subset), kind))
+			}
+		}
+	}
+	for _, kinds := range subsets {
+		t.Run(strings.ReplaceAll(strings.Join(kinds, "+"), "/", ""), func(t *testing.T) {
+			t.Parallel()
+			etcd := etcdtest.Start(t)
+			c := start(t, local.Config{Nodes: 4, Shards: 3, Etcd: etcd})
+			fences := c.fences(3)
+			fences = c.fencesRose(fences)
+			var held []*rowlock.Txn
+			for client := c.dial(); len(held) < len(fences); {
+				txn, _ := c.hold(client, rowlock.Table(len(held)))
+				held = append(held, txn)
+			}
+			c.setBudget("7", 70)
+			deleteRecords(t, etcdtest.Store(t, etcd), kinds)
+
+			c.kill(3)
+			c.start(3)
+			fresh := c.newProcess().run("--cluster", c.ClusterName(), "--etcd", etcd)
+			c.wantNothingForgotten(append(c.Seeds(), fresh.addr), held, fences)
+			c.kill(everyNode(4)...)
+			c.start(everyNode(4)...)
+			c.wantNothingForgotten(append(c.Seeds(), fresh.addr), held, fences)
+		})
+	}
+}
+
+func deleteRecords(t *testing.T, s *store.Store, kinds []string) {
+	var deletions []clientv3.Op
+	for _, kind := range kinds {
+		deletions = append(deletions, clientv3.OpDelete("/rowlock/"+kind, clientv3.WithPrefix()))
+	}
+	_, err := s.Do(t.Context(), deletions...)
+	if err == nil && slices.Contains(kinds, "leases") {
+		_, err = store.Hedge(t.Context(), s, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
+			leases := pb.NewLeaseClient(conn)
+			all, err := leases.LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
+			for _, l := range all.GetLeases() {
+				_, _ = leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.ID}) // a copy of this call may have done so
+			}
+			return nil, err
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// wantNothingForgotten asks each node for some seconds. It need not answer, but what it grants or says must be true.
+// Each transaction holds key 1 of one of the first tables, which have had the fences.
+func (c cluster) wantNothingForgotten(addrs []string, held []*rowlock.Txn, fences []int64) {
+	ctx, cancel := context.WithTimeout(c.Context(), 5*time.Second)
+	defer cancel()
+	ask := func(addr string) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if tables, err := c.admin.Tables(ctx, addr); err == nil && tables.Of("7").Budget != 70 {
+			c.Errorf("%s has the settings %v", addr, tables)
+		}
+	}
+	lock := func(addr string, table int) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		client, err := rowlock.Dial(ctx, []string{addr})
+		if err != nil {
+			return
+		}
+		defer client.Close()
+		txn := client.Begin()
+		defer txn.Release(ctx)
+		if grant, err := txn.TryLock(ctx, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)); err != nil {
+			return
+		} else if grant.Fence <= fences[table] {
+			c.Errorf("through %s, table %d's fence went from %#x to %#x", addr, table, fences[table], grant.Fence)
+		}
+		if held[table].Validate(ctx) == nil {
+			c.Errorf("through %s, a key of table %d is held twice", addr, table)
+		}
+	}
+	var askers sync.WaitGroup
+	for _, addr := range addrs {
+		for table := range len(held) + 1 {
+			askers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
+					if table == len(held) {
+						ask(addr)
+					} else {
+						lock(addr, table)
+					}
+				}
+			})
+		}
+	}
+	askers.Wait()
 }
 
 func TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails(t *testing.T) {

@@ -57,14 +57,6 @@ func HandOver(shard int, old record.Shard, to record.Owner) Change {
 	return replace(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true}, exists(memberPrefix+to.ID))
 }
 
-// NotePlaced returns the change that sets Map.Placed, if it is time for that.
-func NotePlaced(m *Map) []Change {
-	if !m.External() || m.Placed || m.missing() != "" {
-		return nil
-	}
-	return []Change{{then: []clientv3.Op{clientv3.OpPut(placedKey, "")}}}
-}
-
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.
 // When it returns nil, the view shows what happened.
 func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {

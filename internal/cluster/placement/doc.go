@@ -1,6 +1,6 @@
 // Package placement keeps, in etcd, who is a member and who owns each shard. Leases are not here: see package lease.
 //
-//	/rowlock/cluster          record.Cluster, written once
+//	/rowlock/cluster          record.Cluster, which never changes
 //	/rowlock/group            its Group, on which every other call is conditional
 //	/rowlock/founder          with an external etcd: the ID of the last cluster that "rowlock init" began to write
 //	/rowlock/members/ID       record.Member, for as long as that incarnation lasts
@@ -9,7 +9,7 @@
 //	/rowlock/map/tables/T     record.Settings, and where they were made if that was in another raft group
 //	/rowlock/map/coordinators record.Coordinators
 //	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
-//	/rowlock/map/placed       with an external etcd: written once those, and every shard, have a record
+//	/rowlock/map/placed       with an external etcd: the tally of the map's records
 //	/rowlock/map/version      written with every change to the map
 //	/rowlock/heartbeats/ADDR  written just before a failover, and by each of those nodes while there is a member of release 0.1.0
 //
@@ -24,7 +24,7 @@
 //  3. An incarnation that has ended changes no shard, and never comes back: its node joins again under a new ID.
 //  4. A write may be repeated or arrive late (see package store). So its outcome is learnt by reading, never from an error.
 //  5. No key of the map is ever deleted. An incarnation that sees one deleted, or a damaged record, believes that etcd no more.
-//     Nor does a node that comes later, and finds the key "placed" without all the records that were written before it.
+//     Nor does a node that comes later, and finds fewer records than the tally says, or no tally where there has been one (tally.go).
 //
 // # A failover
 //

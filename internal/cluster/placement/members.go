@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -25,7 +26,8 @@ func ReadMemberList(ctx context.Context, s *store.Store) (MemberList, error) {
 // Refresh returns the present member list. It reads the members only if they are not c's.
 func (c MemberList) Refresh(ctx context.Context, s *store.Store) (MemberList, error) {
 	version := clientv3.OpGet(versionKey)
-	resp, err := s.Txn(ctx, []clientv3.Cmp{unchanged(memberListKey, c.Changed)}, []clientv3.Op{version},
+	same := unchanged(memberListKey, cmp.Or(c.Changed, -1)) // a census that has been deleted does not mean that there are no members
+	resp, err := s.Txn(ctx, []clientv3.Cmp{same}, []clientv3.Op{version},
 		version, clientv3.OpGet(memberListKey), clientv3.OpGet(memberPrefix, clientv3.WithPrefix()))
 	if err != nil {
 		return MemberList{}, err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +21,6 @@ import (
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
-	"rowlock/lab/suite"
 )
 
 type member struct {
@@ -315,7 +315,6 @@ func TestAViewTakesInNoDamageAndThenBelievesEtcdNoMore(t *testing.T) {
 }
 
 func TestANewViewNoticesAnyRecordThatWasDeleted(t *testing.T) {
-	suite.KnownIssue(t)
 	for name, keys := range map[string][]string{
 		"a table's settings":                   {tablePrefix + "7"},
 		"a shard, and the note that it exists": {shardKey(0), placedKey},
@@ -338,6 +337,76 @@ func TestANewViewNoticesAnyRecordThatWasDeleted(t *testing.T) {
 				t.Errorf("it believes in the settings %v and the shards %+v", m.Tables, m.Shards)
 			}
 		})
+	}
+}
+
+// setAsTheLastRelease writes a table's settings, and keeps no tally.
+func setAsTheLastRelease(t *testing.T, s *store.Store, table string) {
+	_, err := s.Do(t.Context(), put(tablePrefix+table, record.Settings{Budget: 70}), clientv3.OpPut(versionKey, ""))
+	must(t, err)
+}
+
+func believes(t *testing.T, v *View, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	_, err := v.Refresh(ctx)
+	return err == nil
+}
+
+func TestRecordsThatAreInNoTallyNeitherRaiseAnAlarmNorHideADeletion(t *testing.T) {
+	a := join(t, newCluster(t))
+	var writers sync.WaitGroup
+	for writer := range 8 {
+		writers.Go(func() {
+			for i := range 10 {
+				setAsTheLastRelease(t, a.store, strconv.Itoa(10*writer+i/2))
+				if writer%2 == 0 {
+					_ = a.Tally(t.Context()) // the last one counts
+				}
+				if !believes(t, NewView(a.store.In(testCluster.Group), 2), time.Minute) {
+					t.Error("a false alarm")
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if !believes(t, a.View, time.Minute) {
+		t.Fatal("a false alarm")
+	}
+	must(t, a.Tally(t.Context()))
+	_, err := a.store.Do(t.Context(), clientv3.OpDelete(tablePrefix+"1"))
+	must(t, err)
+	setAsTheLastRelease(t, a.store, "1")
+	setAsTheLastRelease(t, a.store, "1000")
+	if believes(t, NewView(a.store.In(testCluster.Group), 2), time.Second) {
+		t.Error("later records hide the deletion")
+	}
+}
+
+// Its watch was away, and etcd has compacted the deletion.
+func TestAViewNoticesADeletionThatItDidNotWatch(t *testing.T) {
+	s := etcdtest.Store(t, newCluster(t))
+	setAsTheLastRelease(t, s, "7")
+	v := NewView(s.In(testCluster.Group), 2)
+	for _, table := range []string{"7", "8"} {
+		if setAsTheLastRelease(t, s, table); !believes(t, v, time.Minute) {
+			t.Fatal("a false alarm")
+		}
+	}
+	_, err := s.Do(t.Context(), clientv3.OpDelete(tablePrefix+"7"))
+	must(t, err)
+	if setAsTheLastRelease(t, s, "9"); believes(t, v, time.Second) {
+		t.Error("it still believes etcd")
+	}
+}
+
+func TestTheMembersAreReadThoughTheCensusWasDeleted(t *testing.T) {
+	a := join(t, newCluster(t))
+	_, err := a.store.Do(t.Context(), clientv3.OpDelete(memberListKey))
+	must(t, err)
+	if list := a.memberList(); len(list.Members) != 1 {
+		t.Errorf("the member list is %+v", list)
 	}
 }
 

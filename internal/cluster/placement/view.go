@@ -28,6 +28,9 @@ type Map struct {
 	Moved        record.Moved
 	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
 	Placed       bool                // with an external etcd: every shard has been placed, so a record that is missing was deleted
+
+	records int // how many it has been made from, but for the tally
+	tally   tally
 }
 
 // HighestEpoch returns the highest epoch of any shard.
@@ -109,12 +112,14 @@ func (v *View) Refresh(ctx context.Context) (*Map, error) {
 	m, _ := v.Map()
 	// Keys of the map are never deleted, so those written since are all that is missing.
 	resp, err := v.store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)}, nil,
-		clientv3.OpGet(mapPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(m.Version+1)))
+		clientv3.OpGet(mapPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(m.Version+1)), clientv3.OpGet(clusterKey, clientv3.WithKeysOnly()), clientv3.OpGet(placedKey))
 	if err != nil {
 		return m, err
 	}
 	if !resp.Succeeded {
-		err = v.apply(found(resp, 0))
+		if err = m.checkRead(resp); err == nil {
+			err = v.apply(found(resp, 0))
+		}
 	} else if m.Version == 0 {
 		err = deleted(versionKey) // it is written with the cluster's record
 	}
@@ -216,8 +221,9 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 			m.Moved, err = decode(kv, record.Moved{}, nil)
 		} else if key == chosenKey {
 			m.Chosen, err = decode(kv, record.Coordinators{}, nil)
-		} else if key == placedKey {
-			m.Placed = true
+		} else if key == placedKey && len(kv.Value) > 0 {
+			m.tally, err = decode(kv, tally{}, nil)
+			m.Placed = m.tally.Placed
 		}
 		if err != nil {
 			return err
@@ -227,9 +233,12 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 	if m.Version == old.Version {
 		return nil
 	}
-	if key := m.missing(); m.Placed && key != "" {
-		return deleted(key)
+	if old.Version == 0 {
+		if err := m.checkTally(kvs); err != nil {
+			return err
+		}
 	}
+	m.records += createdIn(kvs, old.Version, m.Version)
 	if len(tables) > 0 {
 		m.Tables, m.Changes = record.Tables{}, record.Changes{}
 		maps.Copy(m.Tables, old.Tables)

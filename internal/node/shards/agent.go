@@ -216,6 +216,11 @@ func (a *Agent) open(shard int, s record.Shard) error {
 	if err := a.raiseLimit(s.Epoch); err != nil {
 		return err
 	}
+	if !inherit { // or the owner before has seen to it
+		if err := a.In.Tally(a.ctx); err != nil {
+			return err
+		}
+	}
 	if s.Inherit && !inherit {
 		a.Log.Error("a shard's locks were lost in a move", "shard", shard, "epoch", s.Epoch)
 	}

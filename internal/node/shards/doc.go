@@ -5,7 +5,7 @@
 //
 //  1. The agent acts on the map's state, never on its events. So a step that fails is simply taken again.
 //  2. A shard is opened only once the node's lease covers it, and once no later raft group could issue its epoch again
-//     (rule 5 of package membership).
+//     (rule 5 of package membership). In an external etcd, its record must be in the tally (placement.Incarnation.Tally).
 //  3. A shard keeps its locks only from one epoch to the very next, and only if its record says so.
 //  4. A shard that has been frozen is never served under the same epoch again, because its receiver may have the state.
 //  5. A heavy shard can take longer to move than its clients' leases. So its owner goes on renewing them until the receiver has
