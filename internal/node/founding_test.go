@@ -329,6 +329,10 @@ func TestNoDeletionFromAnExternalEtcdCostsALockAFenceOrASetting(t *testing.T) {
 			c.start(3)
 			fresh := c.newProcess().run("--cluster", c.ClusterName(), "--etcd", etcd)
 			c.wantNothingForgotten(append(c.Seeds(), fresh.addr), held, fences)
+			ofTheMap := func(kind string) bool { return strings.HasPrefix(kind, "map/") }
+			if log, _ := os.ReadFile(fresh.log); slices.ContainsFunc(kinds, ofTheMap) && strings.Contains(string(log), "incarnation=") {
+				t.Error("the new node has joined")
+			}
 			c.kill(everyNode(4)...)
 			c.start(everyNode(4)...)
 			c.wantNothingForgotten(append(c.Seeds(), fresh.addr), held, fences)

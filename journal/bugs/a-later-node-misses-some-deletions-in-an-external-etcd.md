@@ -1,15 +1,22 @@
-# A node that starts after certain records were deleted from an external etcd does not notice
+# A node that started after certain records were deleted from an external etcd did not notice
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** It was found by reading. In the test a table's settings are deleted, or a shard's record together with `/rowlock/map/placed`, and a new view of the map takes what is left for the whole.
-So such a node has the default settings for that table. It takes the shard for one that was never placed, with the outcome that [a-new-node-took-a-deleted-shard-for-a-new-one.md](a-new-node-took-a-deleted-shard-for-a-new-one.md) describes: keys held twice, and lower fences.
+**How it showed.** A table's settings were deleted, or a shard's record together with `/rowlock/map/placed`, and a new view of the map took what was left for the whole.
+So such a node had the default settings for that table. It took the shard for one that was never placed, with the outcome that [a-new-node-took-a-deleted-shard-for-a-new-one.md](a-new-node-took-a-deleted-shard-for-a-new-one.md) describes: keys held twice, and lower fences.
 
-**Cause.** Running nodes see a deletion in their watch. A later node has only what is left, and nothing there says which tables have settings, or that `placed` was ever written.
+**Cause.** Running nodes see a deletion in their watch. A later node has only what is left, and nothing there said which tables have settings, or that `placed` was ever written.
 
-**Fix.** Not reached. No mark in etcd can be enough, since it can be deleted too: `placed` was that attempt. A node that joins would have to compare the map with its own folder and with the running nodes.
-Rowlock deletes none of these keys, and an external etcd is required to keep what it has acknowledged.
+**Fix.** `placed` now holds a tally: at this revision the map had so many records. No key of the map is ever deleted, so a new view must find that many which etcd created by that revision.
+That stays true whatever is written later, so release 0.1.0, which keeps no tally, causes no false alarm. A record that is written again has a later revision, and hides nothing.
+Each write of the tally also touches the cluster's record, without which nobody joins. So a view that finds that record touched, and no tally, knows that the tally was deleted.
+A setting is confirmed, and a shard is opened, only once its record is in the tally. A controller of this release counts what nodes of 0.1.0 have created within a tenth of a second.
 
-**Cost.** None.
+Two twins are fixed too. A running view whose watch had missed a deletion, because etcd had compacted it, now notices at its next read of a change. And a first read of the members no longer takes a deleted `/rowlock/census` to mean that there are none.
 
-**Test.** `TestANewViewNoticesAnyRecordThatWasDeleted` in `internal/cluster/placement/placement_test.go`.
+A node of 0.1.0 still notices nothing, and a record that it has created is not missed until a node of this release has counted it. If every key is deleted, only the nodes know of the cluster: see [an-emptied-etcd-got-a-second-cluster.md](an-emptied-etcd-got-a-second-cluster.md).
+
+**Cost.** With an external etcd, the first setting of a table and the first placing of the shards take one more write. `placed` has a value, which release 0.1.0 ignores. To put a deleted record back by hand does not mend that etcd: restore a backup.
+
+**Test.** `TestANewViewNoticesAnyRecordThatWasDeleted`, `TestRecordsThatAreInNoTallyNeitherRaiseAnAlarmNorHideADeletion`, `TestAViewNoticesADeletionThatItDidNotWatch` and `TestTheMembersAreReadThoughTheCensusWasDeleted` in `internal/cluster/placement/placement_test.go`.
+`TestNoDeletionFromAnExternalEtcdCostsALockAFenceOrASetting` in `internal/node/founding_test.go` uses real processes, and with `-every-deletion` it tries all 512 subsets of nine kinds of record.

@@ -8,6 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Once every shard and the list have a record, the controller writes `/rowlock/map/placed`. A node that finds that key without all of those records treats the etcd as damaged, and says which is missing.
 
-**Cost.** One new key in an external etcd, which release 0.1.0 ignores. It is written a tenth of a second after the shards are first placed, or once an upgraded node is the controller. A deletion goes unnoticed by a later node before then, or if it takes that key too and spares the map's version, or if it is of a table's settings: an external etcd must still keep what it has acknowledged.
+**Cost.** One new key in an external etcd, which release 0.1.0 ignores. It left some deletions unnoticed, and [has since become a tally](a-later-node-misses-some-deletions-in-an-external-etcd.md).
 
 **Test.** `TestANewNodeDoesNotJoinAnEtcdThatHasLostARecord` in `internal/node/founding_test.go`.
