@@ -504,7 +504,6 @@ func TestTwoNodesOfOneNameAreKeptApart(t *testing.T) {
 }
 
 func TestOfTwoNodesOfOneNameThatJoinAtOnceOneIsRefused(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	c := start(t, local.Config{Shards: 1})
 	for round := range 10 {
 		a, b := c.newProcess(), c.newProcess()

@@ -150,14 +150,11 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	go n.endOnNewGroup(life, cluster, end)
-	if n.incarnation() == nil {
-		if err := n.checkMembers(life, cluster); err != nil {
-			return err
-		}
-	}
-	in, err := placement.Join(life, placement.Config{Store: n.store, Cluster: cluster, Self: n.member})
-	if err != nil {
-		return ctx.Err() // it fails only when life ends
+	in, err := n.join(life, cluster)
+	if err != nil && life.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return err
 	}
 	n.log.Info("joined", "cluster", cluster.ID, "addr", n.self.Addr, "http", n.self.HTTP, "incarnation", in.ID)
 	agent := shards.New(shards.Config{In: in, Server: srv, Lease: n.lease, Peers: n.network.peers, Moves: &n.moves, Log: n.log,
@@ -183,17 +180,36 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	return nil
 }
 
-// checkMembers says why this node may not join those that are there, if it may not.
-func (n *node) checkMembers(ctx context.Context, cluster record.Cluster) error {
-	var memberList placement.MemberList
+// join starts an incarnation. The first may be refused because of the members that are there.
+func (n *node) join(ctx context.Context, cluster record.Cluster) (*placement.Incarnation, error) {
+	cfg := placement.Config{Store: n.store, Cluster: cluster, Self: n.member}
+	if n.incarnation() != nil {
+		return placement.Join(ctx, cfg)
+	}
+	var before placement.MemberList
 	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
-		memberList, err = placement.ReadMemberList(ctx, n.store.In(cluster.Group))
+		before, err = placement.ReadMemberList(ctx, n.store.In(cluster.Group))
 		return err
 	})
-	if err != nil && ctx.Err() == nil {
-		return err
+	if err = cmp.Or(err, n.checkVersions(ctx, before.Members), n.checkName(ctx, before.Members)); err != nil {
+		return nil, err
 	}
-	return cmp.Or(n.checkVersions(ctx, memberList.Members), n.checkName(ctx, memberList.Members))
+	in, err := placement.Join(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	// Of two that have both looked before either registered, the later gives way. It has asked for no lease, and so holds no locks.
+	var meanwhile []record.Member
+	err = n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
+		meanwhile, err = in.JoinedAhead(ctx, before.Revision)
+		return err
+	})
+	if err = cmp.Or(err, n.checkName(ctx, meanwhile)); err != nil {
+		resigning, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = in.Resign(resigning) // or else it is found overdue
+	}
+	return in, err
 }
 
 // checkName keeps this node out while a member of its name runs at another address. One that is silent or draining may be the

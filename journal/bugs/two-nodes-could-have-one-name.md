@@ -6,7 +6,7 @@ Ids: u7. State: fixed.
 
 **Cause.** Neither `init` nor a join looked at names, and each command took the first match.
 
-**Fix.** `init` refuses two nodes of one name, and a move may not give two coordinators one. A node ends with an error instead of joining while a member of its name answers at another address. That leaves out a member that is silent or draining, since the new machine may be its replacement, and it never keeps a coordinator from voting. Two nodes that join at the same instant can also both get in. So `drain`, `move-coordinator` and `recover --stopped` refuse a name that two nodes have, and take an address instead.
+**Fix.** `init` refuses two nodes of one name, and a move may not give two coordinators one. A node ends with an error instead of joining while a member of its name answers at another address. That leaves out a member that is silent or draining, since the new machine may be its replacement, and it never keeps a coordinator from voting. So `drain`, `move-coordinator` and `recover --stopped` refuse a name that two nodes have, and take an address instead.
 
 **Cost.** In a cluster that already has two nodes of one name, the first to be upgraded does not start until it has a name of its own, unless it is a coordinator.
 

@@ -1,13 +1,13 @@
-# Two nodes of one name both get in if they join at the same moment
+# Two nodes of one name both got in if they joined at the same moment
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** Two processes with one `--name` were started together, and both joined. No lock is at risk, since shards go by incarnation. Commands refuse that name, and take an address.
+**How it showed.** Two processes with one `--name` were started together, and both joined. No lock was at risk, since shards go by incarnation. Commands refused that name, and took an address.
 
-**Cause.** A node looks for a namesake among the members, and registers afterwards. Both can look before either has registered.
+**Cause.** A node looked for a namesake among the members, and registered afterwards. Both could look before either had registered.
 
-**Fix.** Not reached. A node could look again once it has registered, and the later of the two could resign.
+**Fix.** Once it has registered, a node also looks at those that registered between its first look and itself. etcd orders the two, so the later one finds the earlier, resigns and ends with the usual error. It has not asked for a lease by then, and so holds no locks.
 
-**Cost.** None.
+**Cost.** One more read of etcd when a process first joins.
 
 **Test.** `TestOfTwoNodesOfOneNameThatJoinAtOnceOneIsRefused` in `internal/node/founding_test.go`.

@@ -45,11 +45,12 @@ type Incarnation struct {
 	ID   string
 	View *View
 
-	cfg   Config
-	hurry notify.Signal
-	ctx   context.Context
-	end   context.CancelCauseFunc
-	done  sync.WaitGroup
+	cfg    Config
+	joined int64 // the revision at which it registered
+	hurry  notify.Signal
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	done   sync.WaitGroup
 
 	mu      sync.Mutex
 	last    check
@@ -103,7 +104,11 @@ func (in *Incarnation) register() error {
 		if err != nil {
 			return err
 		}
-		if resp.Succeeded || len(found(resp, 0)) > 0 {
+		if resp.Succeeded {
+			in.joined = resp.Header.Revision
+			return in.check()
+		} else if own := found(resp, 0); len(own) > 0 {
+			in.joined = own[0].CreateRevision
 			return in.check()
 		}
 	}

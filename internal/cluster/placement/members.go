@@ -45,3 +45,17 @@ func (c MemberList) Refresh(ctx context.Context, s *store.Store) (MemberList, er
 	}
 	return c, nil
 }
+
+// JoinedAhead returns the members that registered after a revision, and before this incarnation did.
+func (in *Incarnation) JoinedAhead(ctx context.Context, after int64) (members []record.Member, _ error) {
+	resp, err := in.cfg.Store.Do(ctx, clientv3.OpGet(memberPrefix, clientv3.WithPrefix(), clientv3.WithMinCreateRev(after+1), clientv3.WithMaxCreateRev(in.joined-1)))
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range found(resp, 0) {
+		if m, damage := decode(kv, record.Member{}, record.Member.Check); damage == nil { // damage is for ReadMemberList to report
+			members = append(members, m)
+		}
+	}
+	return members, nil
+}
