@@ -1,8 +1,10 @@
 package rowlock_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"rowlock"
 )
@@ -14,6 +16,22 @@ func TestWithTLSNeverConnectsInTheClear(t *testing.T) {
 	if err == nil {
 		c.Close()
 		t.Error("a client dialled WithTLS(nil) has joined a cluster that showed no certificate")
+	}
+}
+
+// The client keeps such a transaction for Close's sake, and must let go of it when it ends.
+func TestATransactionThatWasOnlyWatchedIsForgottenOnceItIsReleased(t *testing.T) {
+	t.Parallel()
+	txn := dial(t, shared).Begin()
+	done, forgotten := txn.Done(), weak.Make(txn)
+	if err := txn.Release(soon(t)); err != nil {
+		t.Fatal(err)
+	}
+	<-done
+	for ctx := soon(t); forgotten.Value() != nil; time.Sleep(10 * time.Millisecond) {
+		if runtime.GC(); ctx.Err() != nil {
+			t.Fatal("it is still in memory")
+		}
 	}
 }
 

@@ -23,36 +23,38 @@ const (
 type savedDisk struct {
 	membership.Disk
 	TLS bool `json:"tls,omitempty"`
+	// Earlier are the checkpoints that the folder held before, and that the cluster may still need: see stillNeeded.
+	Earlier []record.Checkpoint `json:"earlier,omitempty"`
 }
 
 // readDisk returns what the folder holds, unless the flags contradict it.
-func readDisk(cfg Config) (membership.Disk, error) {
+func readDisk(cfg Config) (savedDisk, error) {
 	var d savedDisk
 	path := filepath.Join(cfg.Dir, diskFile)
 	_, err := folder.Read(path, &d)
 	if errors.As(err, new(*json.UnmarshalTypeError)) {
-		return d.Disk, fmt.Errorf("%s is from a release that chose its own coordinators: take a backup with that release, and restore it into empty folders", cfg.Dir)
+		return d, fmt.Errorf("%s is from a release that chose its own coordinators: take a backup with that release, and restore it into empty folders", cfg.Dir)
 	} else if err != nil && cfg.Single {
-		return d.Disk, err // taken for empty, it would found a cluster
+		return d, err // taken for empty, it would found a cluster
 	} else if err != nil {
 		cfg.Log.Warn("the data folder cannot be read, and counts as empty", "why", errors.Join(err, keepCopy(path)))
-		return membership.Disk{}, nil
+		return savedDisk{}, nil
 	} else if d.Cluster.ID == "" && isForeign(path) {
-		return d.Disk, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
+		return d, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
 	}
 	listed := d.Coordinators.All()
 	switch self := cfg.self(); {
 	case d.Cluster.ID == "":
 	case d.Cluster.Name() != cfg.Cluster:
-		return d.Disk, fmt.Errorf("%s is the data folder of another cluster (%s, and this node is for %q)", cfg.Dir, d.Cluster.ID, cfg.Cluster)
+		return d, fmt.Errorf("%s is the data folder of another cluster (%s, and this node is for %q)", cfg.Dir, d.Cluster.ID, cfg.Cluster)
 	case (len(listed) == 0) != cfg.external():
-		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s an external etcd, and that changes only by a backup and a restore", cfg.Dir, with(len(listed) == 0))
+		return d, fmt.Errorf("%s is the data folder of a cluster %s an external etcd, and that changes only by a backup and a restore", cfg.Dir, with(len(listed) == 0))
 	case !cfg.external() && d.TLS != (cfg.Certs != ""):
-		return d.Disk, fmt.Errorf("%s is the data folder of a cluster %s TLS, and that changes only by a backup and a restore", cfg.Dir, with(d.TLS))
+		return d, fmt.Errorf("%s is the data folder of a cluster %s TLS, and that changes only by a backup and a restore", cfg.Dir, with(d.TLS))
 	case cfg.Single && !d.Coordinators.Has(self.Addr):
-		return d.Disk, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
+		return d, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
 	}
-	return d.Disk, nil
+	return d, nil
 }
 
 // isForeign reports whether the file is whole, and holds something other than a savedDisk.
@@ -82,12 +84,14 @@ func (n *node) save(d membership.Disk) error {
 		}
 		n.backupUsed = d.Cluster.ID != ""
 	}
-	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != ""}); err != nil {
+	earlier := stillNeeded(n.savedEarlier, n.supervisor.Disk().Checkpoint, d.Checkpoint)
+	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != "", earlier}); err != nil {
 		if d.Cluster.ID == n.id() {
 			n.setEtcdMembers(d) // an owner needs no disk to follow the coordinators when they move
 		}
 		return err
 	}
+	n.savedEarlier = earlier
 	n.stopPromising(n.supervisor.Disk(), d)
 	n.setEtcdMembers(d)
 	if old := n.id(); old != "" && old != d.Cluster.ID {

@@ -18,7 +18,10 @@ type epochMemory struct {
 	forgotten atomic.Uint64
 }
 
-func (e *epochMemory) sawOnDisk(c record.Checkpoint) {
+func (e *epochMemory) sawOnDisk(c record.Checkpoint, earlier []record.Checkpoint) {
+	for _, left := range earlier {
+		e.forgotten.Store(max(e.forgotten.Load(), left.Epoch+coordinator.EpochLag))
+	}
 	e.group, e.epoch, e.lag = c.Cluster.Group, c.Epoch, coordinator.EpochLag
 }
 

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -239,6 +240,37 @@ func TestSettingsComeBackWithANodeThatTurnsUpLate(t *testing.T) {
 			c.awaitBudget("7", 70)
 		})
 	}
+}
+
+// n1 saves the new group's checkpoint over its own, and then ends because its name is taken, before it has told anyone what it knew.
+// A folder's epoch lags, so the one that n1 has saved is below the new group's, while the last that it saw is above.
+func TestANodeThatTurnsUpLateForgetsNothingIfItEndsBeforeItHasJoined(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	var mistaken atomic.Bool
+	c := start(t, local.Config{Nodes: 2, Shards: 1, Args: func(int) []string {
+		if mistaken.Load() {
+			return []string{"--name", "n0"}
+		}
+		return nil
+	}})
+	goBack := c.copyDisk(0)
+	c.setBudget("7", 70)
+	c.awaitSavedBudget(1, 70)
+	c.outrunMargin()
+	highest := c.owner(0, 0).Epoch
+	c.kill(0, 1)
+	goBack()
+	c.start(0)
+	c.hold(c.dialVia(0), 2)
+
+	mistaken.Store(true)
+	c.start(1)
+	c.eventually("the node has ended", func() bool { return !c.Running(1) })
+	mistaken.Store(false)
+	c.start(1)
+	c.eventually("the shard's epoch is above those that were lost", func() bool { return c.owner(0, 0).Epoch > highest })
+	c.awaitBudget("7", 70)
 }
 
 // n2 is down before the setting is made, and n1 is out of reach while the cluster is recovered from n2's folder.

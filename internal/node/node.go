@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,8 @@ type node struct {
 	tasks      sync.WaitGroup
 	restart    context.CancelCauseFunc
 	backupUsed bool // its cluster was founded from the backup in its folder; only save touches this
+
+	savedEarlier []record.Checkpoint // savedDisk.Earlier; likewise
 
 	server  atomic.Pointer[server.Server] // nil until the cluster is known
 	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first
@@ -112,15 +115,16 @@ const closeWithin = 10 * time.Second
 // runOnce runs a node for as long as its cluster keeps its ID.
 // It takes and returns node.earlier: a node that has missed a recovery may have settings that the successor lacks.
 func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, handedOver func()) ([]record.Checkpoint, error) {
-	disk, err := readDisk(cfg)
+	saved, err := readDisk(cfg)
 	if err != nil {
 		return nil, err
 	}
+	disk := saved.Disk
 	backup, err := readBackup(cfg.Dir, disk.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New()}
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}
@@ -134,8 +138,8 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, hande
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
-	n.epochs.sawOnDisk(disk.Checkpoint)
-	n.earlier = append(earlier, disk.Checkpoint)
+	n.epochs.sawOnDisk(disk.Checkpoint, saved.Earlier)
+	n.earlier = append(slices.Concat(earlier, saved.Earlier), disk.Checkpoint)
 	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))

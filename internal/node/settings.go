@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 )
@@ -25,4 +27,25 @@ func (n *node) bringBackSettings(in *placement.Incarnation, earlier []record.Che
 		}
 	}
 	return earlier
+}
+
+// stillNeeded returns the earlier checkpoints that a folder must keep when it goes from old to next: those with settings that next has lost,
+// or with epochs that its raft group may use again. A node hears of a new group before it can tell that group anything, and may end in between.
+func stillNeeded(earlier []record.Checkpoint, old, next record.Checkpoint) (needed []record.Checkpoint) {
+	ofNextGroup := func(c record.Checkpoint) bool { return c.Cluster.Group == next.Cluster.Group }
+	// If it returns to a group, it had only been told of the one between, whose epoch it has mixed with the present one's.
+	if old.Cluster.Group != "" && !slices.ContainsFunc(earlier, ofNextGroup) {
+		earlier = append(slices.Clip(earlier), old)
+	}
+	for _, c := range earlier {
+		switch {
+		case ofNextGroup(c):
+		case len(c.LostBy(next)) > 0:
+			needed = append(needed, c)
+		case c.Epoch > 0 && c.Epoch+coordinator.EpochLag > next.Cluster.Floor:
+			c.Tables, c.Changes = nil, nil
+			needed = append(needed, c)
+		}
+	}
+	return needed
 }

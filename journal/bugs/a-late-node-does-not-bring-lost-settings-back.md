@@ -14,7 +14,7 @@ To set a table to the value that it has is now a write too, so that it counts as
 At first, too, a checkpoint named every table that had been cleared, without limit, and three coordinators with 300,000 of those in their folders did not start.
 A checkpoint that would name more than 20,000 tables now has no history at all.
 
-Until that node is back, the cluster serves with the older settings. The node keeps its earlier checkpoint only in memory, so if it is killed in the moment between joining and writing, another late node must do it.
+Until that node is back, the cluster serves with the older settings. The node [keeps its earlier checkpoint in its folder](a-late-node-forgot-what-it-knew-if-it-ended-while-joining.md) until then.
 A raft group that 0.1.0 starts has no ancestors, and nothing is brought back across it. Nor is anything once more than 20,000 tables have been set or cleared, until the next raft group.
 
 **Cost.** A checkpoint has some 12 more bytes for each table, also for one that has been cleared. Checkpoints and tables' records in etcd have new fields, which 0.1.0 ignores.

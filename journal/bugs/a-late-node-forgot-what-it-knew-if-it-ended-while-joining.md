@@ -1,0 +1,14 @@
+# A node that turned up late forgot the lost settings and epochs if it ended while it was joining
+
+Ids: none (found later). State: fixed.
+
+**How it showed.** The only coordinator started from an old folder while the one node that knew better was down. That node started, ended before it had joined, and started again. The setting that only it had never came back, and fences stayed below those of before.
+
+**Cause.** A node saves the new raft group's checkpoint over its own as soon as it hears of it. What it had known before was then only in its memory, until it had joined and [written it back](a-late-node-does-not-bring-lost-settings-back.md).
+The folder did keep its highest epoch, but that lags the map by up to 25, which a node allows for only if the folder is of another group.
+
+**Fix.** In the same write, the folder keeps the checkpoint that is being replaced, if that has settings which the new one has lost, or epochs which the new group may use again. The settings are dropped once the cluster has them, and the epoch once a later group starts above it.
+
+**Cost.** `node.json` has a new field, which is absent unless the cluster has gone back in time, and which release 0.1.0 ignores.
+
+**Test.** `TestANodeThatTurnsUpLateForgetsNothingIfItEndsBeforeItHasJoined` in `internal/node/heal_test.go`.
