@@ -204,7 +204,6 @@ func TestAStoppingNodeFindsTheNodeThatHasRoom(t *testing.T) {
 }
 
 func TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	suite.Long(t)
 	const nodes = 40
 	c := start(t, local.Config{Nodes: nodes, Coordinators: 3, Shards: 1, Budget: 10_000_000, Args: func(i int) []string {

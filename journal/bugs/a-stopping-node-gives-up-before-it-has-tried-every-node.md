@@ -1,13 +1,14 @@
-# A stopping node gives up before it has offered its shard to the one node that has room
+# A stopping node gave up before it had offered its shard to the one node that had room
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **How it showed.** Of 39 other nodes, only the last had the lock memory for a shard. Its owner was stopped, and the shard's transaction was aborted and told so.
 
-**Cause.** Receivers are tried about three a second, and a stopping node waits 8 s for a shard of under 2 MiB to move. It is what is left of [a-stopping-node-never-tried-the-node-with-room.md](a-stopping-node-never-tried-the-node-with-room.md).
+**Cause.** Receivers are tried about three a second, and a stopping node waits 8 s for a shard of under 2 MiB to move. It was what was left of [a-stopping-node-never-tried-the-node-with-room.md](a-stopping-node-never-tried-the-node-with-room.md).
 
-**Fix.** Not reached. Each new receiver could count as progress, but every try freezes the shard, and a large cluster would outlast the time that a node has to stop. It would be better for the offer to name the shard's size, so that a full node declines before the freeze.
+**Fix.** Before it freezes a shard, a draining or stopping node asks the receiver how much lock memory it has free. If that is too little, it asks the other members, in growing batches, and names one that has room instead.
+If nobody says so, the controller's choice is tried as before, since the size is only an estimate. To wait longer would not have done: a thousand tries outlast the time that a node has to stop.
 
-**Cost.** None.
+**Cost.** One more request for each shard that a draining node hands over. `/v1/stats` has a new field, `lock_memory`. Nodes of 0.1.0 lack it, and are still tried one by one.
 
 **Test.** `TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom` in `internal/node/move_test.go`.

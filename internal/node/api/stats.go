@@ -18,6 +18,7 @@ type Stats struct {
 
 	Memory     int64 `json:"memory"` // lock memory in use, in bytes
 	PeakMemory int64 `json:"peak_memory"`
+	LockMemory int64 `json:"lock_memory,omitempty"` // the most that it may use; release 0.1.0 does not say
 	Txns       int   `json:"txns"`
 	Waiters    int   `json:"waiters"`
 	Outside    int   `json:"outside"` // of the waiters, those that have yet to be admitted to their table

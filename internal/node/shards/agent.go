@@ -53,6 +53,8 @@ type slot struct {
 	used  atomic.Bool // somebody has held the mutex
 	phase phase
 	epoch uint64
+
+	suggested []string // the IDs that this node has itself named as the shard's receiver
 }
 
 type phase int
@@ -279,7 +281,7 @@ func (a *Agent) raiseLimit(epoch uint64) error {
 func (a *Agent) drop(shard int) {
 	if slot := &a.slots[shard]; slot.phase != absent {
 		a.Server.Drop(shard)
-		slot.phase, slot.epoch = absent, 0
+		slot.phase, slot.epoch, slot.suggested = absent, 0, nil
 	}
 	a.Lease.Forget(shard)
 }

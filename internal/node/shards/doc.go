@@ -17,6 +17,7 @@
 //
 //	controller  names B as Next in the shard's record
 //	A           offers the shard; if B does not accept, withdraws Next and has frozen nothing
+//	A           if it is draining and B says that it is full, names another node that has room instead (room.go)
 //	A           freezes it, and sends B the snapshot
 //	B           stages it, and answers
 //	A           swaps the record to (B, epoch+1, inherit), or to (A, epoch+1, inherit) if B did not answer

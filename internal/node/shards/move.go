@@ -41,6 +41,13 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
+	if a.Draining() {
+		if to, found := a.roomierThan(s.Next, a.slots[shard].suggested, memory); found {
+			a.Log.Info("a shard's receiver has no room for it: trying another", "shard", shard, "full", s.Next.Name, "to", to.Name)
+			a.slots[shard].suggested = append(a.slots[shard].suggested, to.ID)
+			return a.apply(placement.Propose(shard, s, to))
+		}
+	}
 	began := time.Now()
 	if err := a.freezeAndSend(shard, s, memory); err != nil {
 		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "lock_memory", memory, "why", err)

@@ -1,0 +1,63 @@
+package shards
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
+)
+
+// The controller knows nothing of memory, and tries about three receivers a second. A node that is stopping cannot wait for that.
+// So it asks them itself. Their answers only choose whom to try: a shard's size at its owner is just a guess at its size elsewhere.
+
+// hasRoom goes by the share of lock memory that the largest transactions may fill.
+func hasRoom(node api.Stats, memory int64) bool { return node.Memory+memory <= node.LockMemory/100*80 }
+
+// roomierThan returns a member that has room for a shard, if next has none. It leaves out those that have been suggested: their moves have failed.
+func (a *Agent) roomierThan(next record.Owner, suggested []string, memory int64) (_ record.Owner, found bool) {
+	ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
+	defer cancel()
+	first, stop := context.WithTimeout(ctx, stageWithin)
+	defer stop()
+	if stats, err := a.Peers.Stats(first, next.Addr); err != nil || stats.LockMemory == 0 || hasRoom(stats, memory) {
+		return next, false
+	}
+	list, _ := placement.ReadMemberList(ctx, a.In.Store()) // without it, next is tried
+	members := slices.DeleteFunc(list.Members, func(m record.Member) bool {
+		return m.ID == a.In.ID || m.ID == next.ID || m.Draining || m.Capacity == 0 || slices.Contains(suggested, m.ID)
+	})
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] }) // so that several shards spread
+	// The batches grow, so that few are asked if many have room, and a thousand in five steps.
+	for batch := 4; len(members) > 0; batch *= 4 {
+		batch = min(batch, len(members))
+		if to, found := a.anyWithRoom(ctx, members[:batch], memory); found {
+			return to, true
+		}
+		members = members[batch:]
+	}
+	return next, false
+}
+
+func (a *Agent) anyWithRoom(ctx context.Context, members []record.Member, memory int64) (_ record.Owner, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, stageWithin)
+	defer cancel()
+	answers := make(chan record.Owner, len(members))
+	for _, m := range members {
+		go func() {
+			if stats, err := a.Peers.Stats(ctx, m.Addr); err == nil && stats.Incarnation == m.ID && stats.LeaseMs > 0 && hasRoom(stats, memory) {
+				answers <- m.Owner()
+			} else {
+				answers <- record.Owner{}
+			}
+		}()
+	}
+	for range members {
+		if to := <-answers; to.ID != "" {
+			return to, true
+		}
+	}
+	return record.Owner{}, false
+}
