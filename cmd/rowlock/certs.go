@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/folder"
 	"rowlock/internal/net/certs"
 )
 
@@ -45,7 +46,12 @@ func caCommand(ca *certs.Authority) *cobra.Command {
 	next := cmd.Flags().Bool("next", false, "make a new CA, which signs from now on; ca.crt trusts both")
 	retire := cmd.Flags().Bool("retire", false, "leave only the latest CA in ca.crt")
 	cmd.MarkFlagsMutuallyExclusive("next", "retire")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		release, err := folder.Claim(ca.Dir) // two at once could leave the key of one beside the certificate of the other
+		if err != nil {
+			return err
+		}
+		defer release()
 		switch {
 		case *retire:
 			err = ca.Retire()
@@ -75,6 +81,8 @@ func issueCommand(ca *certs.Authority, role certs.Role) *cobra.Command {
 		id := certs.Identity{Role: role, Name: args[0]}
 		if *life <= 0 {
 			return errors.New("--valid-for must be above 0")
+		} else if role == certs.Node && len(hosts) == 0 {
+			return errors.New("--host names no host")
 		} else if !filepath.IsLocal(id.Name) || filepath.Base(id.Name) != id.Name || id.Name == "." {
 			return fmt.Errorf("%q cannot be the name of a folder", id.Name)
 		}

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -91,6 +92,8 @@ func (a Authority) Issue(dir string, id Identity, life time.Duration, hosts ...s
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else if _, _, err := net.SplitHostPort(host); err == nil {
 			return fmt.Errorf("a certificate names a host without its port, not %s", host)
+		} else if host == "" || strings.ContainsAny(host, " []:/") {
+			return fmt.Errorf("%q is neither a host's name nor an IP address", host)
 		} else {
 			template.DNSNames = append(template.DNSNames, host)
 		}
