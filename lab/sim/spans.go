@@ -170,15 +170,6 @@ func (a *ask) noteLongWait() {
 	}
 }
 
-func (a *ask) noteReplacement() {
-	if !a.replaced {
-		a.replaced = true
-		for _, c := range a.calls {
-			c.replacing++
-		}
-	}
-}
-
 // auditLongWaits looks for a call that waits for an idle holder, and holds someone up with another of its parts.
 // It owes no yield for such a part, so it must give that back, and as soon. LockTable has no other keys.
 func (r *run) auditLongWaits() {
@@ -192,8 +183,7 @@ func (r *run) auditLongWaits() {
 			r.disturbed(r.Now-yieldBound, world.Everyone) || r.stalled(t.client, r.Now) {
 			continue
 		}
-		// Requests that pass the budget only together take turns to need a replacement. One of those stays until its owner asks for it.
-		mustGo := func(o edge) bool { return o.soft || c.replacing < 2 && r.facesAPart(o) }
+		mustGo := func(o edge) bool { return o.soft || r.facesAPart(o) }
 		if !slices.ContainsFunc(r.graph.edges, func(o edge) bool { return o.holder == t && mustGo(o) && r.queues(o) && c.aloneNames(o.ask.table) }) {
 			continue
 		}

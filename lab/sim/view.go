@@ -56,7 +56,6 @@ type ask struct {
 	outside    bool // it is kept outside a gate
 	wasOutside bool
 	waitedLong bool
-	replaced   bool    // it has waited for a replacement
 	calls      []*call // it belongs to one of these
 	cycles     []*knot // those that it has been in
 
@@ -125,9 +124,6 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
 	if m.Kind == wire.Kind_QUEUED && (m.Obstacle != nil || m.Confined) {
 		t.asks[m.Id].noteLongWait()
-	}
-	if m.Kind == wire.Kind_QUEUED && m.Replaces {
-		t.asks[m.Id].noteReplacement()
 	}
 	switch {
 	case m.Kind == wire.Kind_BLOCKING || m.Kind == wire.Kind_PROBED:

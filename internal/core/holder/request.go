@@ -249,6 +249,7 @@ func (h *Holder) sendRequest(r *request) {
 	switch {
 	case r.op == wire.Op_WITHDRAW:
 		out.Table, out.Revocable = uint64(r.reserve.table), r.revokes()
+		out.Lead = r.leadBeside()
 	case r.op == wire.Op_UNLOCK:
 		out.Table, out.Keys = uint64(r.reserve.table), r.keys
 	case r.call != nil && r.call.locks():

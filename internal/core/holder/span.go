@@ -84,13 +84,22 @@ func (p *part) awaitsAdmission() bool {
 }
 
 // keptWithLead reports whether even a lead-only call keeps p, which is in the table of its lead. That is so in two cases.
-// Two requests may pass a budget only together: without p the lead would be granted at once, and p would wait in its place,
-// over and over. Once that has been seen, p is kept for as long as nobody waits for it. If that wait is on a cycle, swapping
+// Two requests may pass a budget only together: without p an owner of version 0.1.0 would grant the lead at once, and p would wait
+// in its place, over and over. Once that has been seen, p is kept for as long as nobody waits for it. If that wait is on a cycle, swapping
 // would only hide it, so p is kept, and the cycle gets a victim.
 // And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
 func (c *Call) keptWithLead(p *part) bool {
 	passTogether := c.replaces && c.swapped
 	return (passTogether && (!p.contended || c.swapsOnCycle) || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
+}
+
+// leadBeside returns the id of the lead for whose sake r is being given back, if that waits in the same shard.
+// The two may pass a budget only together, and the lead must then go on waiting for the replacement.
+func (r *request) leadBeside() uint64 {
+	if c := r.call; c != nil && c.lead != nil && c.lead.request != nil && c.lead.request.branch == r.branch {
+		return c.lead.request.id
+	}
+	return 0
 }
 
 // stopSwapping follows when a probe has found t on a cycle. Edges to the parts that it swaps are hard, so no owner insists on them,
@@ -150,7 +159,7 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		if reply.Next && !c.next {
 			c.leadIsNext()
 		}
-		c.replaces, c.keepsShards = reply.Replaces, c.keepsShards && !stuck
+		c.replaces, c.keepsShards = reply.Replaces && !reply.HeedsLead, c.keepsShards && !stuck
 	}
 	if reply.Replaces && r.branch.provisional > 0 {
 		h.expose(c) // its owner has pinned those grants

@@ -261,6 +261,7 @@ func (s *Shard) keepOut(c *call, a *ask, p *plan) {
 	c.needCost = cost(p.need)
 	s.resize(c, c.size(), c.cost()+2*c.needCost) // what it will take inside, where it cannot be refused
 	c.need, c.cover, c.behind, c.cause.age, c.gap, c.stale = nil, nil, nil, 0, false, true
+	c.joint = nil
 	c.shrunk++
 	c.setSide(outside)
 	c.holding.gate.outside.join(c)

@@ -19,6 +19,7 @@ import (
 //     back while the next found the same cycle.
 //   - It is pinned once another part waits for a replacement in its table, and edges to it are hard from then on.
 //     The two may pass the budget only together, so giving it back would end no cycle: the other would be granted, and it would wait instead.
+//     In a long wait it is given back all the same: see together.go.
 //
 // While one part waits, the others may be passive. Such a call has edges to the holders of what it needs, and nothing else
 // of a call: it reserves nothing, stands in no line, and is never granted. It stays until it is withdrawn.

@@ -21,6 +21,7 @@ type call struct {
 
 	need     []piece      // as of the last look
 	cover    cover        // likewise: the replacement
+	joint    *jointNeed   // see together.go
 	key      keyspace.Key // likewise: where it was stopped
 	cause    cause
 	scope    scope
@@ -61,6 +62,7 @@ func (s *Shard) look(c *call) {
 	h, a := c.holding, c.ask
 	defer s.entered(h.gate, c)
 	p := s.plan(h, &a)
+	s.addJointNeed(c, p)
 	var r Result
 	if p.limit != 0 {
 		s.withdraw(c)
@@ -146,10 +148,14 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 
 // noteCover changes the stamps of c if its replacement has shrunk.
 func (c *call) noteCover(p *plan) {
-	if !p.cut.cover.includes(c.cover) {
+	awaited := p.cut.cover
+	if c.joint != nil {
+		awaited = c.joint.cover
+	}
+	if !awaited.includes(c.cover) {
 		c.shrunk++
 	}
-	c.cover = p.cut.cover
+	c.cover = awaited
 }
 
 // join puts c in the line of its obstacle. It keeps its companions only if nothing has changed that concerns them.
@@ -230,7 +236,7 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 	}
 	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need, inTurn)
 	c.needCost = cost(c.need)
-	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size())
+	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size()) + c.joint.cost()
 	if len(p.cut.cover) > 0 {
 		bytes += keyBytes * int64(cap(p.keys)) // a copy
 	}
@@ -314,6 +320,7 @@ func (s *Shard) replan(h *holding) {
 	}
 	for _, c := range h.txn.calls {
 		if c.holding == h {
+			c.joint = nil
 			s.outdate(c)
 		}
 	}
@@ -321,7 +328,7 @@ func (s *Shard) replan(h *holding) {
 
 // replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
 // Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
-func (s *Shard) replanAfterGain(h *holding) {
+func (s *Shard) replanAfterGain(h *holding, gained *plan) {
 	if h.txn.waiting == 0 || h.txn.ending {
 		return
 	}
@@ -329,6 +336,9 @@ func (s *Shard) replanAfterGain(h *holding) {
 	for _, c := range h.txn.calls {
 		if c.holding != h {
 			continue
+		}
+		if c.joint != nil && !c.joint.standsAfter(gained) {
+			c.joint = nil
 		}
 		onHolder, staysExact := c.behind == nil && !c.accompanies, !c.isRange && c.cover == nil && len(c.keys) <= room
 		if !onHolder || !staysExact {

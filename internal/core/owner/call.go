@@ -280,7 +280,8 @@ func (o *Owner) chargePicks(rec *record) {
 
 func (o *Owner) answerWithdraw(l *Link, rec *record, r *wire.Request) {
 	if rec != nil {
-		o.withdraw(rec, r.Id)
+		rec.shard.locks.WithdrawPart(rec.locks, r.Id, r.Lead)
+		o.stopWaiting(rec, r.Id)
 		if r.Revocable {
 			rec.shard.locks.Revoke(rec.locks, r.Id)
 		}

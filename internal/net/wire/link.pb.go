@@ -626,6 +626,10 @@ type Request struct {
 	Revocable bool `protobuf:"varint,84,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	// With any request of the transaction: its revocable grants in this shard with lower ids are kept.
 	KeptBelow uint64 `protobuf:"varint,85,opt,name=kept_below,json=keptBelow,proto3" json:"kept_below,omitempty"`
+	// WITHDRAW: the id of another part of the same call, in the same table. If that waits for a replacement, it is to go on doing so.
+	Lead uint64 `protobuf:"varint,190,opt,name=lead,proto3" json:"lead,omitempty"`
+	// With a call for locks that is not alone: the transaction holds nothing and has no other call out, so it does not go first.
+	EmptyHanded bool `protobuf:"varint,191,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a call for locks: the transaction would yield, so WANTED is of use to it.
 	MayYield bool      `protobuf:"varint,32,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	Progress Progress  `protobuf:"varint,33,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
@@ -873,6 +877,20 @@ func (x *Request) GetKeptBelow() uint64 {
 	return 0
 }
 
+func (x *Request) GetLead() uint64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
+func (x *Request) GetEmptyHanded() bool {
+	if x != nil {
+		return x.EmptyHanded
+	}
+	return false
+}
+
 func (x *Request) GetMayYield() bool {
 	if x != nil {
 		return x.MayYield
@@ -1110,6 +1128,10 @@ type Reply struct {
 	Outside bool `protobuf:"varint,60,opt,name=outside,proto3" json:"outside,omitempty"`
 	// QUEUED: it waits for a replacement.
 	Replaces bool `protobuf:"varint,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// With replaces: this owner heeds the lead in a WITHDRAW.
+	HeedsLead bool `protobuf:"varint,190,opt,name=heeds_lead,json=heedsLead,proto3" json:"heeds_lead,omitempty"`
+	// With confined: the range was asked for, and is no coarsened one.
+	AskedFor bool `protobuf:"varint,191,opt,name=asked_for,json=askedFor,proto3" json:"asked_for,omitempty"`
 	// QUEUED: it is a part, and no other call is ahead of it.
 	Next bool `protobuf:"varint,83,opt,name=next,proto3" json:"next,omitempty"`
 	// CONTESTED: that wait is on a cycle. The client must give the part back, or else say that it is kept.
@@ -1432,6 +1454,20 @@ func (x *Reply) GetReplaces() bool {
 	return false
 }
 
+func (x *Reply) GetHeedsLead() bool {
+	if x != nil {
+		return x.HeedsLead
+	}
+	return false
+}
+
+func (x *Reply) GetAskedFor() bool {
+	if x != nil {
+		return x.AskedFor
+	}
+	return false
+}
+
 func (x *Reply) GetNext() bool {
 	if x != nil {
 		return x.Next
@@ -1721,7 +1757,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xf1\b\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xaa\t\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1751,7 +1787,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04kept\x18R \x03(\x04R\x04kept\x12\x1c\n" +
 	"\trevocable\x18T \x01(\bR\trevocable\x12\x1d\n" +
 	"\n" +
-	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x1b\n" +
+	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x13\n" +
+	"\x04lead\x18\xbe\x01 \x01(\x04R\x04lead\x12\"\n" +
+	"\fempty_handed\x18\xbf\x01 \x01(\bR\vemptyHanded\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
 	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
@@ -1775,8 +1813,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xce\n" +
-	"\n" +
+	"wantRoutes\"\x8c\v\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1822,7 +1859,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04deep\x18\x1c \x01(\bR\x04deep\x12\x1a\n" +
 	"\bconfined\x18P \x01(\bR\bconfined\x12\x18\n" +
 	"\aoutside\x18< \x01(\bR\aoutside\x12\x1a\n" +
-	"\breplaces\x18R \x01(\bR\breplaces\x12\x12\n" +
+	"\breplaces\x18R \x01(\bR\breplaces\x12\x1e\n" +
+	"\n" +
+	"heeds_lead\x18\xbe\x01 \x01(\bR\theedsLead\x12\x1c\n" +
+	"\tasked_for\x18\xbf\x01 \x01(\bR\baskedFor\x12\x12\n" +
 	"\x04next\x18S \x01(\bR\x04next\x12\x18\n" +
 	"\ainsists\x18Q \x01(\bR\ainsists\x12\x16\n" +
 	"\x06stands\x18T \x01(\bR\x06stands\x12#\n" +

@@ -23,6 +23,7 @@ type bed struct {
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
 	onVerdict       func(*Node, *Client)
+	ignoresLeads    bool // as owners of version 0.1.0 do
 }
 
 func newBed(seed uint64, roundTrip time.Duration) *bed {
@@ -63,12 +64,16 @@ func (d *bed) slowFailovers() {
 }
 
 func (d *bed) Requested(_ *Client, r *wire.Request) {
+	if d.ignoresLeads {
+		r.Lead = 0
+	}
 	if r.Op == wire.Op_PROBE || r.Op == wire.Op_FORK {
 		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
 	}
 }
 
 func (d *bed) Replied(n *Node, c *Client, r *wire.Reply) {
+	r.HeedsLead = r.HeedsLead && !d.ignoresLeads
 	if r.Status == wire.Status_DEADLOCK && d.onVerdict != nil {
 		d.onVerdict(n, c)
 	}

@@ -4,6 +4,7 @@ package world
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -48,11 +48,17 @@ func (d *bed) waitingJob(t *testing.T, table keyspace.Table, reads, updates int)
 // is waiting for the range either". Rule 2: "A waiting call holds none of its keys."
 func TestALockAllThatWaitsForARangeBlocksNothingOutsideIt(t *testing.T) {
 	const table = 3
-	for name, c := range map[string]struct{ reads, updates int }{
-		"one request passes the budget": {1, 10_001}, "two pass it only together": {6000, 6000},
+	for name, c := range map[string]struct {
+		reads, updates int
+		oldOwner       bool
+	}{
+		"one request passes the budget":     {1, 10_001, false},
+		"two pass it only together":         {6000, 6000, false},
+		"and the owner is of version 0.1.0": {6000, 6000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
+			d.ignoresLeads = c.oldOwner
 			settlement, jobGranted := d.waitingJob(t, table, c.reads, c.updates)
 			for range 20 {
 				bystander, granted := d.begin(d.Clients[2]), false
@@ -87,7 +93,6 @@ func TestALockAllThatWaitsForARangeFailsNoTryLockOutsideIt(t *testing.T) {
 }
 
 func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	d.waitingJob(t, 3, 6000, 6000)
 	for _, key := range []int64{1, 90_000} {
@@ -97,12 +102,61 @@ func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
 	}
 }
 
+// No request reaches over the settlement by itself, or passes the budget with just one other.
+func TestNorDoesItInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
+	const table, k, s, n, x = 3, keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
+	starts := []int{1, 200_000, 300_000}
+	for _, modes := range [][3]keyspace.Mode{{x, x, x}, {x, x, s}, {n, n, x}, {n, n, k}} {
+		d := newBed(1, time.Millisecond)
+		settlement, job, call, all, granted := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call), new(holder.Call), false
+		settlement.start(call, call.SetLock(64, table, x, false, consecutive(100_000, 20_000)), ignore)
+		d.run(time.Second)
+		var requests []holder.Request
+		for i, mode := range modes {
+			requests = append(requests, holder.Request{Table: table, Mode: mode, Keys: consecutive(starts[i], 4000)})
+		}
+		job.start(all, all.SetLockAll(64, requests), func(err error) { granted = must(true, err) })
+		target := d.Nodes[(slices.Index(d.Nodes, d.etcd.shards[table].owner.node)+1)%len(d.Nodes)]
+		for _, upset := range []func(){func() {}, func() { d.sever(job.client) }, func() { d.MoveHeavy(0, table, target, func(_, _ *Node) {}) }} {
+			upset()
+			d.run(2 * time.Second)
+			owner := d.etcd.shards[table].owner.node
+			before := owner.Owner.Stats(owner.Clock()).Calls
+			if d.run(time.Second); granted || owner.Owner.Stats(owner.Clock()).Calls > before {
+				t.Fatalf("%v: the LockAll should wait quietly for the settlement", modes)
+			}
+			for _, key := range starts {
+				if !d.canTake(table, keyspace.Int(int64(key))) {
+					t.Errorf("%v: key %d is not available", modes, key)
+				}
+			}
+		}
+		if d.etcd.shards[table].owner.node != target {
+			t.Fatal("the shard has not moved")
+		}
+		settlement.release()
+		if d.run(2 * time.Second); !granted {
+			t.Errorf("%v: the LockAll has not been granted after the settlement", modes)
+		}
+	}
+}
+
 // The settlement comes to need keys of both requests. Whichever the LockAll gives back, it then holds the other.
 func TestACycleThroughRequestsThatPassTheBudgetTogetherEndsInTime(t *testing.T) {
+	withEitherOwner(t, cycleThroughRequestsThatPassTogether)
+}
+
+func withEitherOwner(t *testing.T, test func(t *testing.T, old bool)) {
+	t.Run("this version", func(t *testing.T) { test(t, false) })
+	t.Run("version 0.1.0", func(t *testing.T) { test(t, true) })
+}
+
+func cycleThroughRequestsThatPassTogether(t *testing.T, oldOwner bool) {
 	const table = 3
 	for _, roundTrip := range []time.Duration{time.Millisecond / 5, time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond} {
 		for _, keys := range [][]keyspace.Key{{keyspace.Int(1), keyspace.Int(90_000)}, append(consecutive(1, 10_001), keyspace.Int(140_000))} {
 			d := newBed(1, roundTrip)
+			d.ignoresLeads = oldOwner
 			settlement, _ := d.waitingJob(t, table, 6000, 6000)
 			call, granted := new(holder.Call), false
 			settlement.start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { granted = err == nil })
@@ -115,8 +169,13 @@ func TestACycleThroughRequestsThatPassTheBudgetTogetherEndsInTime(t *testing.T) 
 
 // The job's LockAll swaps its parts for one bystander after another, faster than a probe goes round the cycle that its other call is on.
 func TestACycleBesideALockAllThatSwapsItsPartsEndsInTime(t *testing.T) {
+	withEitherOwner(t, cycleBesideSwaps)
+}
+
+func cycleBesideSwaps(t *testing.T, oldOwner bool) {
 	const table, other = 3, 3 + 64
 	d, broken := newBed(1, time.Millisecond), false
+	d.ignoresLeads = oldOwner
 	d.etcd.shards[table].owner.node.Owner.Of(table).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 4} })
 	ring := make([]*txn, 2)
 	for i := range ring {
