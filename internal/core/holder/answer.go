@@ -239,7 +239,9 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 	if t.reported {
 		h.progressChanged(t) // to these shards too, if another call still waits
 	}
-	if c.op == wire.Op_LOCK_AVAILABLE {
+	if c.startsOver {
+		h.startOver(c)
+	} else if c.op == wire.Op_LOCK_AVAILABLE {
 		c.endRound(len(h.shards))
 	}
 	if len(t.calls) > 1 {

@@ -14,11 +14,13 @@ import (
 // to drop the candidates that are not free, and the one after takes the rest: three round trips, however many are held.
 type picking struct {
 	limit      int
-	candidates []keyspace.Key // those that are left, in the caller's order
+	all        []keyspace.Key
+	candidates []keyspace.Key // those that are left, in the caller's order: the end of all
 	round      int            // how many of the first are out
 	peeking    bool
 	seenFree   int // how many of the first a peek has found free
 	taken      []round
+	startsOver bool // see giveBackPicks
 }
 
 // mostPerRound bounds the step that packs a round. It is about as many integers as fit one request.
@@ -41,7 +43,7 @@ func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode
 			seen[k], c.candidates = true, append(c.candidates, k)
 		}
 	}
-	c.asks = append(c.asks, ask{table: table, mode: mode})
+	c.all, c.asks = c.candidates, append(c.asks, ask{table: table, mode: mode})
 	c.planRound(shards, false)
 	return nil
 }
@@ -107,4 +109,25 @@ func (c *Call) endRound(shards int) {
 	hasChoice := len(c.candidates) > c.missing()
 	peek := c.asks[0].table.IsSharded() && short && c.seenFree == 0 && hasChoice
 	c.planRound(shards, peek)
+}
+
+// giveBackPicks follows when c may have come to wait for a shard that is away. A waiting call holds none of its keys (rule 2),
+// so it gives back its earlier rounds. The present one stays out, to tell when the shard is back, and then the call starts over.
+func (h *Holder) giveBackPicks(c *Call) {
+	waitsForShard := func(r *request) bool { return r.branch.shard.away && !r.granted && r.op != wire.Op_WITHDRAW }
+	if len(c.taken) == 0 || !c.asks[0].table.IsSharded() || !slices.ContainsFunc(c.requests, waitsForShard) {
+		return
+	}
+	picked := c.Picked
+	h.giveBackRounds(c)
+	c.Picked, c.startsOver = picked, true
+}
+
+// startOver is endRound for such a call. The keys that it had picked are its first candidates again.
+func (h *Holder) startOver(c *Call) {
+	c.candidates = c.all[len(c.all)-len(c.candidates)-len(c.Picked):]
+	copy(c.candidates, c.Picked)
+	h.giveBackRounds(c)
+	c.seenFree, c.startsOver, c.asks[0].Fences = 0, false, nil
+	c.planRound(len(h.shards), false)
 }

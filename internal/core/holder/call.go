@@ -142,7 +142,7 @@ func (c *Call) Trim() {
 	if cap(c.keys) > keysPerRequest || cap(c.packed) > 2*wire.MaxKeyBytes || cap(c.parts)+cap(c.asks) > 4*keyspace.DefaultShards {
 		c.keys, c.packed, c.chunks, c.parts, c.asks = nil, nil, nil, nil, nil
 	}
-	c.candidates = nil
+	c.all, c.candidates = nil, nil
 	c.forgetParts()
 }
 

@@ -192,6 +192,7 @@ func (h *Holder) askFor(r *request) {
 	t := r.branch.txn
 	h.ask(r)
 	if r.branch.shard.away {
+		h.giveBackPicks(r.call)
 		h.progressChanged(t)
 	}
 	if len(t.calls) > 1 {

@@ -193,8 +193,11 @@ func (h *Holder) standBack(c *Call) {
 	case c.txn.err != nil:
 	case c.failure != nil:
 		h.fail(c, c.failure)
-	case c.spans:
-		h.arrange(c)
+	default:
+		h.giveBackPicks(c)
+		if c.spans {
+			h.arrange(c)
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // A's LockAvailable wants two of three keys of a sharded table. It takes the first, finds the second held, and asks for the third.
@@ -73,7 +72,6 @@ func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
 
 // A LockAvailable takes one key in its first round, and its next round waits for a paused shard. By rules 2 and 4 it holds up nobody meanwhile.
 func TestALockAvailableThatWaitsForAShardHoldsNobodyUp(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	d.slowFailovers()
 	shards := d.apart(3)
@@ -89,5 +87,46 @@ func TestALockAvailableThatWaitsForAShardHoldsNobodyUp(t *testing.T) {
 	d.run(time.Second)
 	if !granted {
 		t.Error("after a second, a rival still waits for a key of a call that waits for another shard")
+	}
+}
+
+// It has given back its first key meanwhile. It takes that again if it is still free, and otherwise the next that is.
+func TestALockAvailableStartsOverWhenItsShardIsBack(t *testing.T) {
+	for _, rivalStays := range []bool{false, true} {
+		for _, awayFor := range []time.Duration{0, 500 * time.Millisecond} { // before the call begins
+			d := newBed(1, time.Millisecond)
+			d.slowFailovers()
+			shards := d.apart(4)
+			jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0), keyIn(shards[3], 0)}
+			d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, ignore, jobs[0])
+			d.run(50 * time.Millisecond)
+			d.Pause(&d.etcd.shards[shards[2]].owner.node.Process, 1200*time.Millisecond)
+			if awayFor > 0 {
+				d.begin(d.Clients[0]).lock(shards[2], keyspace.Shared, 0, ignore)
+				d.run(awayFor)
+			}
+
+			call, rival, granted, outcome := new(holder.Call), d.begin(d.Clients[1]), false, errors.New("it has not returned")
+			d.begin(d.Clients[0]).start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 2, jobs), func(err error) { outcome = err })
+			d.run(20 * time.Millisecond)
+			rival.lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, jobs[1])
+			if d.run(500 * time.Millisecond); !granted {
+				t.Fatal("the rival still waits")
+			}
+			want := jobs[2:]
+			if !rivalStays {
+				want = jobs[1:3]
+				rival.release()
+			}
+			if d.run(2 * time.Second); outcome != nil || !slices.Equal(call.Picked, want) {
+				t.Fatalf("the call returned %v and %v, and not %v", call.Picked, outcome, want)
+			}
+			rival.release()
+			for _, key := range jobs[1:] {
+				if free := d.canTake(spread, key); free == slices.Contains(want, key) {
+					t.Errorf("the call returned %v, and %v is free: %t", want, key, free)
+				}
+			}
+		}
 	}
 }
