@@ -214,7 +214,7 @@ func (k *call) blockedOnlyBehind(r *claim, end clock.Time) bool {
 	return true
 }
 
-// laterRanges must have stopped a call before rule 10 gives way for it.
+// laterRanges must have passed a call before rule 10 gives way for it.
 const laterRanges = 16
 
 // mayGiveWayTo reports whether the exception to rule 10 could have made k wait for w, which r blocks throughout. k must ask for a range,

@@ -48,7 +48,7 @@
 //     ranges leave it what they have in common, and a call behind a confined call gets that call's scope.
 //     It keeps its age throughout. Inside a writing range it reserves in no stronger mode than the range's, so a foreign-key
 //     check that passes a settlement also passes the deletes that wait for it.
-//     Once 16 later ranges have stopped it, it is starved. Later calls for ranges then wait for all that it needs, and reserve
+//     Once 16 later ranges have passed it, it is starved. Later calls for ranges then wait for all that it needs, and reserve
 //     nothing meanwhile, unless a coarsened range is what confines it, or it is stuck and rule 7 has not ended.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
 //     parked on is stuck. Its scope is then the one key that stops it, until three slow holders have followed one another.

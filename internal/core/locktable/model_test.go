@@ -146,7 +146,7 @@ type mcall struct {
 	arrived       int      // world.grants when it came
 	aged          int      // likewise, or at the last move
 	passed        int      // how often it has surely been passed as the oldest at a key
-	laterRanges   int      // how many ranges others have asked for and been granted since it came
+	laterRanges   int      // how many ranges, asked for by later calls and in conflict with its need, have been granted
 	upgraded      bool     // it asked for more of a key, and what its transaction had would stop that of another
 	passedOutside int      // likewise, as the oldest outside
 	metSlow       bool     // see noteObstacles

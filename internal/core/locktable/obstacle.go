@@ -31,6 +31,12 @@ func (w *scope) clip(pieces []piece) (parts []piece) {
 	return parts
 }
 
+// reserves reports whether w, which is confined, leaves room for a reservation in r.
+func (w *scope) reserves(r keyspace.Range) bool {
+	common := intersect(w.span, r)
+	return !w.empty && !common.Hi.Less(common.Lo)
+}
+
 func (w *scope) inRange() bool { return w.confined && !w.stuck }
 
 // liesIn reports whether p is a range that would leave w as it is.

@@ -146,12 +146,22 @@ func (s *Shard) countPasses(c *call, need []piece) {
 	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {
 		s.countPassOutside(c.holding.gate)
 	}
-	if !c.goesFirst(need) || tb.waiters == 0 {
+	if len(need) == 0 || tb.waiters == 0 {
 		return
 	}
 	grant, mode := s.tick(), need[0].mode
+	isRange := need[len(need)-1].kind == explicitRange
+	if isRange {
+		c.countRangeBesideScopes(need, grant)
+	}
+	if !c.goesFirst(need) {
+		return
+	}
 	count := func(w *call) {
 		if w != nil && w.passedBy != grant && !w.overdue() {
+			if isRange {
+				w.noteLaterRange(grant)
+			}
 			w.passedBy = grant
 			w.passed++
 			if w.overdue() {
@@ -191,7 +201,7 @@ func (c *call) oldestPassed(k keyspace.Key, mode keyspace.Mode) (oldest *call) {
 // and none of them would pass a reservation. After a few such it is starved, and rule 10 gives way as little as it can:
 // later calls for ranges wait for it, and calls for keys still do not. Nothing gives way for the sake of a coarsened range.
 
-// maxLaterRanges stop a call before it is starved. That is less than maxPasses, since it is parked on the youngest in its way, which can stand for several.
+// maxLaterRanges pass a call before it is starved.
 const maxLaterRanges = 16
 
 func (b Bounds) laterRanges() uint8 { return cmp.Or(b.LaterRanges, maxLaterRanges) }
@@ -200,10 +210,26 @@ func (c *call) starved() bool {
 	return c.laterRanges >= c.holding.txn.shard.config.Bounds.laterRanges()
 }
 
-// noteLaterRange counts the ranges that have been granted since c came, and have stopped it.
-func (c *call) noteLaterRange(o obstacle) {
-	if r := o.claim; r != nil && r.call == nil && r.kind == explicitRange && r.age > max(c.age, c.lastRange) && !c.starved() {
-		c.lastRange = r.age
+// countRangeBesideScopes counts the grant of a range to c against the earlier calls that want some of it outside their scopes.
+// Inside, it would pass a reservation.
+func (c *call) countRangeBesideScopes(need []piece, grant uint64) {
+	for i := range need {
+		if need[i].kind != explicitRange {
+			continue
+		}
+		c.holding.table.wanted.conflicts(&need[i], c.earlier(), func(r *claim, at keyspace.Range) step {
+			if w := &r.call.scope; w.confined && !w.reserves(at) {
+				r.call.noteLaterRange(grant)
+			}
+			return next
+		})
+	}
+}
+
+// noteLaterRange counts a range that passes c, once however often they meet. If its need is out of date, they may not meet at all.
+func (c *call) noteLaterRange(grant uint64) {
+	if c.lastRange != grant && !c.stale && !c.starved() {
+		c.lastRange = grant
 		c.setLaterRanges(c.laterRanges + 1)
 	}
 }

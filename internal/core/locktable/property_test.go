@@ -419,7 +419,7 @@ func (w *world) noteGrant(c *mcall, v verdict) {
 	}
 	w.grants++
 	for _, o := range w.waiting {
-		if o.txn != t && c.asked[0].kind == explicitRange {
+		if o.txn != t && o.id < c.id && v.need.where(askedFor).conflict(w.verdict(o).need) {
 			o.laterRanges++
 		}
 	}

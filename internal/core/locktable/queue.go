@@ -36,7 +36,7 @@ type call struct {
 	companions line  // see parkOnHolder
 
 	passedBy      uint64 // the last grant that was counted in passed
-	lastRange     uint64 // the age of the last that was counted in laterRanges
+	lastRange     uint64 // the last that was counted in laterRanges
 	inquiry       uint64 // the shard's, when blocked was worked out
 	shrunk        uint32
 	gathered      uint32 // the shard's, at the last look
@@ -113,7 +113,6 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
 	stood := c.standing()
-	c.noteLaterRange(o)
 	c.noteCover(p)
 	if a.isPart() && len(c.cover) > 0 {
 		c.holding.pin()

@@ -146,6 +146,8 @@ func (w *world) justified(c *mcall, need mlocks) bool {
 	})
 }
 
+func askedFor(l mlock) bool { return l.kind == explicitRange }
+
 // starvedBefore reports whether rule 10 gives way for o, so that c may wait for it. That is only for a range that c has asked for,
 // and not while a coarsened range blocks o, unless a writing range that was asked for does too.
 func (w *world) starvedBefore(o, c *mcall, need mlocks) bool {
@@ -154,9 +156,8 @@ func (w *world) starvedBefore(o, c *mcall, need mlocks) bool {
 		return false
 	}
 	if o.laterRanges < int(bound) {
-		w.Fatalf("call %d is starved, after %d ranges have been granted", o.id, o.laterRanges)
+		w.Fatalf("call %d is starved, after %d ranges have passed it", o.id, o.laterRanges)
 	}
-	askedFor := func(l mlock) bool { return l.kind == explicitRange }
 	may, sure := w.rangesInTheWay(o)
 	forCoarse := len(sure.replacements()) > 0 && len(may.writing().where(askedFor)) == 0
 	return !forCoarse && need.where(askedFor).conflict(w.verdict(o).need)

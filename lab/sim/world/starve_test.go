@@ -142,7 +142,6 @@ func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
 
 // Twelve readers each scan one of four places for 10 ms, again and again. A writer wants one key in each place.
 func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
-	suite.KnownIssue(t)
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	var writing, written bool
