@@ -6,7 +6,7 @@ Ids: k2, o2. State: fixed.
 
 **Cause.** Under rule 10 a call that a range blocks reserves nothing outside that range. So it reserved nothing where the next range landed, that grant passed no reservation, and nothing was counted. Rules 4 and 10 cannot both hold in this schedule: either the next range waits although it lies outside the one that blocks the call, or it passes.
 
-**Fix.** A call counts the later ranges that stop it, and after 16 it is starved. Later calls for ranges that conflict with it then wait for it, and reserve nothing, so no call for keys is held up. That is suspended while a coarsened range confines the call, directly or through a call ahead, and while it waits for one of its first long holders. The count moves with the shard. A `LockAll` whose parts are stopped in turn [still starves](a-lockall-starves-under-short-ranges.md).
+**Fix.** A call counts the later ranges that stop it, and after 16 it is starved. Later calls for ranges that conflict with it then wait for it, and reserve nothing, so no call for keys is held up. That is suspended while a coarsened range confines the call, directly or through a call ahead, and while it waits for one of its first long holders. The count moves with the shard. A `LockAll` whose parts are stopped in turn needed [a fix of its own](a-lockall-starves-under-short-ranges.md), and so did [the count](short-ranges-pass-a-call-more-than-64-times.md).
 
 The first version had a gap. When a long holder coarsened, the calls that were parked on a range which it had asked for moved to the coarsened one unwoken, so a starved call among them went on holding up ranges outside it. They are now woken (`TestAStarvedCallHoldsUpNoRangeOnceTheRangeInItsWayIsCoarsened`). The checker of histories knows the exception too, and allows it only to a call for a range, after 16 others (`lab/check/testdata/blocking`).
 

@@ -16,6 +16,7 @@ import (
 //     mostly in hand when the wait is over.
 //  3. While the lead waits for something long, the call is lead-only: it gives back all other parts, wanted or not.
 //     After three such waits it keeps to rule 2, unless it waits for a range (rule 10 of the contract) or a shard.
+//     Ranges that were asked for could stop its parts in turn for ever. After 16 it is starved, and takes them for any other holder.
 //     Thousands may have piled up with it, and would form a knot. So afterwards it is lead-only in deep waits too.
 //  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns lead-only.
 //  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
@@ -32,6 +33,7 @@ type span struct {
 	replaces, keepsShards bool // see keptWithLead
 	next                  bool // the lead has been first in its line
 	longWaits, deepWaits  int
+	rangeWaits            int // for ranges that were asked for
 	gaveWay               int
 	swapped               bool  // a lead that needed a replacement has been granted
 	swapsOnCycle          bool  // and an owner has since insisted on a part, or a probe has found a cycle
@@ -41,6 +43,9 @@ type span struct {
 
 // Both bounds keep a call from starving. A pile drained as well with 16 deep waits as with 64, and hardly at all with 3.
 const maxLongWaits, maxDeepWaits = 3, 16
+
+// maxRangeWaits is the bound of rule 10 of the contract.
+const maxRangeWaits = 16
 
 // arrange asks for the parts of c and gives them back, as the rules say. It reports false if c has ended.
 func (h *Holder) arrange(c *Call) bool {
@@ -142,15 +147,16 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	c, p := r.call, r.part
 	p.contended = true
 	stuck := reply.Obstacle != nil && c.longWaits < maxLongWaits
+	starved := reply.AskedFor && c.rangeWaits >= maxRangeWaits
 	switch {
 	case reply.Outside:
 		h.setLead(c, p, true)
 	case c.leadOnly:
-	case stuck || reply.Confined:
-		c.longWaits++
+	case stuck || reply.Confined && !starved:
+		c.countWait(reply)
 		h.setLead(c, p, true)
 		c.keepsShards = p.ask.table.IsSharded()
-	case reply.Deep && c.longWaits > 0 && c.deepWaits < maxDeepWaits:
+	case reply.Deep && c.longWaits+c.rangeWaits > 0 && c.deepWaits < maxDeepWaits:
 		c.deepWaits++
 		h.setLead(c, p, true)
 	}
@@ -166,6 +172,16 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	}
 	goesOn := h.arrange(c)
 	return goesOn && p == c.lead && p.request == r
+}
+
+// countWait counts a wait for which c turns lead-only. Short ranges do not use up its patience with long holders.
+func (c *Call) countWait(queued *wire.Reply) {
+	if queued.AskedFor {
+		c.rangeWaits++
+	}
+	if queued.Obstacle != nil || !queued.AskedFor {
+		c.longWaits++
+	}
 }
 
 // leadIsNext has the parts that were given back asked for once more. The lead is about to be granted, and may be a hot key:

@@ -165,6 +165,7 @@ type Queuing struct {
 	Holder   TxnID
 	At       Stop
 	Confined bool // by a range
+	Coarse   bool // and one of those is coarsened
 	Replaces bool // it needs a replacement
 	Next     bool // see isNext
 	Outside  bool
@@ -173,7 +174,7 @@ type Queuing struct {
 // Queuing describes a waiting call.
 func (t *Txn) Queuing(call uint64) Queuing {
 	c := t.call(call)
-	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.scope.inRange(), len(c.cover) > 0, c.isNext(), c.side == outside}
+	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.scope.inRange(), c.scope.coarse, len(c.cover) > 0, c.isNext(), c.side == outside}
 }
 
 // Waiter returns a transaction that waits for a lock of t, or nil. It looks up all that t holds, so it is nil for a large one.

@@ -205,13 +205,13 @@ func (c *call) isNext() bool {
 }
 
 // A standing is what the client of a part must be told of, beside what any holder's is.
-type standing struct{ confined, replaces, next bool }
+type standing struct{ confined, coarse, replaces, next bool }
 
 func (c *call) standing() standing {
 	if !c.isPart() {
 		return standing{}
 	}
-	return standing{c.scope.inRange(), len(c.cover) > 0, c.isNext()}
+	return standing{c.scope.inRange(), c.scope.coarse, len(c.cover) > 0, c.isNext()}
 }
 
 // contest follows when a call has been parked on a held claim.

@@ -200,7 +200,7 @@ func (o *Owner) tellQueued(rec *record, w *waitingCall) {
 	q := rec.locks.Queuing(w.id)
 	reply.Txn, reply.Id, reply.Deep, w.told, w.untold = rec.txn, w.id, q.Deep, true, 0
 	reply.Confined, reply.Replaces, reply.Next, reply.Outside = q.Confined, q.Replaces, q.Next, q.Outside
-	reply.HeedsLead = q.Replaces
+	reply.HeedsLead, reply.AskedFor = q.Replaces, q.Confined && !q.Coarse
 	if q.Stuck {
 		reply.Obstacle = &wire.Obstacle{Shard: uint32(rec.shard.number), Wait: describeStop(rec, deadlock.TxnID(q.Holder), q.At).Wire()}
 		if holder := o.find(deadlock.TxnID(q.Holder), rec.shard); holder != nil {

@@ -106,7 +106,6 @@ func TestNobodyStarvesUnderAStreamOfShortRanges(t *testing.T) {
 }
 
 func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
-	suite.KnownIssue(t)
 	key := []keyspace.Key{keyspace.Int(105)}
 	err := newBed(1, time.Millisecond).amongScans([]int{3, 4}, []int64{100}, func(c *holder.Call) error {
 		return c.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: key}, {Table: 4, Mode: keyspace.Exclusive, Keys: key}})
@@ -114,6 +113,66 @@ func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+// starvedLockAll has short ranges stop a LockAll in tables 3 and 4 in turn, until it holds its key in the first while it waits in the second.
+func (d *bed) starvedLockAll(t *testing.T) (inTheWay *txn) {
+	scan := func(table int) (reader *txn, granted bool) {
+		reader = d.begin(d.Clients[2])
+		reader.lockRange(table, keyspace.Exclusive, 100, 110, func(error) { granted = true })
+		d.run(10 * time.Millisecond)
+		return reader, granted
+	}
+	inTheWay, _ = scan(3)
+	call, key := new(holder.Call), []keyspace.Key{keyspace.Int(105)}
+	d.begin(d.Clients[0]).start(call, call.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: key}, {Table: 4, Mode: keyspace.Exclusive, Keys: key}}), ignore)
+	d.run(10 * time.Millisecond)
+	for turn := 1; turn < 64; turn++ {
+		next, granted := scan(3 + turn%2)
+		if !granted {
+			if turn <= 16 {
+				t.Fatalf("a range waits for a LockAll that only %d have stopped", turn)
+			}
+			next.release()
+			return inTheWay
+		}
+		inTheWay.release()
+		d.run(10 * time.Millisecond)
+		inTheWay = next
+	}
+	t.Fatal("64 ranges have passed the LockAll")
+	return nil
+}
+
+func TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.starvedLockAll(t)
+	if d.run(500 * time.Millisecond); !d.canTake(3, keyspace.Int(105)) {
+		t.Error("it keeps a key while it waits for an idle holder")
+	}
+}
+
+// The holder in its way is long already, so the only news is that its range is now a coarsened one.
+func TestAStarvedLockAllHoldsNothingWhileItWaitsForACoarsenedRange(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	holderOfRange, key := d.starvedLockAll(t), keyspace.Int(105)
+	for turn := 0; turn < 16; turn++ { // long ranges in turn use up its patience
+		d.run(300 * time.Millisecond)
+		if turn%2 == 0 && !d.canTake(3, key) {
+			batch := new(holder.Call)
+			holderOfRange.start(batch, batch.SetLock(64, 4, keyspace.Exclusive, false, consecutive(1000, 10_001)), ignore)
+			if d.run(50 * time.Millisecond); !d.canTake(3, key) {
+				t.Error("it keeps a key while it waits for a settlement")
+			}
+			return
+		}
+		next := d.begin(d.Clients[2])
+		next.lockRange(3+turn%2, keyspace.Exclusive, 100, 110, ignore)
+		d.run(10 * time.Millisecond)
+		holderOfRange.release()
+		holderOfRange = next
+	}
+	t.Error("long ranges starve it")
 }
 
 // Rule 4 lets only transactions that hold locks go first. One whose TryLock has failed holds nothing.
