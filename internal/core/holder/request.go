@@ -22,6 +22,7 @@ type request struct {
 	sent      bool
 	putOff    bool  // it waits for credit
 	alone     bool  // it is the first that its transaction has asked, in its only call
+	opensCall bool  // it is the first that its call has out
 	passive   bool  // see span.go
 	granted   bool  // provisionally, on the present connection
 	repeated  bool  // it has been sent again, and may have been granted the first time
@@ -183,7 +184,7 @@ func (h *Holder) newRequestOf(c *Call, shard int, op wire.Op) *request {
 		r = new(request)
 	}
 	first, onlyCall := !br.asked && len(t.branches) == 1 && len(c.requests) == 0, len(t.calls) == 1
-	*r = request{branch: br, call: c, op: op, level: c.level, since: h.now, alone: first && onlyCall}
+	*r = request{branch: br, call: c, op: op, level: c.level, since: h.now, alone: first && onlyCall, opensCall: len(c.requests) == 0}
 	return r
 }
 
@@ -285,6 +286,7 @@ func (h *Holder) describeTxn(r *request, out *wire.Request) {
 	if !r.alone {
 		h.weigh(t, out)
 		r.locked, out.Holds = out.Locked, r.branch.hasLocks()
+		out.EmptyHanded = r.opensCall && len(t.calls) == 1 && !slices.ContainsFunc(t.branches, (*branch).hasLocks)
 	}
 }
 

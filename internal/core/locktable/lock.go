@@ -8,15 +8,16 @@ import (
 
 // A Request is a call, or one part of a big one.
 type Request struct {
-	ID      uint64
-	Table   keyspace.Table
-	Mode    keyspace.Mode
-	Keys    []keyspace.Key // ascending and distinct; only borrowed
-	IsRange bool
-	Range   keyspace.Range
-	Holder  bool   // its transaction holds locks elsewhere, or has other calls out
-	NoWait  bool   // Conflict instead of Waiting
-	Level   uint32 // the savepoint level
+	ID          uint64
+	Table       keyspace.Table
+	Mode        keyspace.Mode
+	Keys        []keyspace.Key // ascending and distinct; only borrowed
+	IsRange     bool
+	Range       keyspace.Range
+	Holder      bool   // its transaction holds locks elsewhere, or has other calls out
+	EmptyHanded bool   // with Holder: it holds nothing after all, and this is its only call, though not its first
+	NoWait      bool   // Conflict instead of Waiting
+	Level       uint32 // the savepoint level
 
 	// A big call comes in parts, with keys that ascend across them. Part 0 starts it, or starts it again.
 	Part uint32
@@ -83,7 +84,7 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	defer s.reconcile()
 	c := t.call(r.ID)
 	if c != nil && c.age != 0 {
-		if r.Holder {
+		if r.Holder && !r.EmptyHanded {
 			s.becomeHolder(t)
 		}
 		return c.waitingResult()

@@ -35,7 +35,8 @@ func onlyKeys(need []piece) bool { return len(need) == 1 && need[0].kind == exac
 
 // goesFirst reports whether c passes the calls that are not overdue. A replacement keeps its turn, for it would pass thousands at once.
 func (c *call) goesFirst(need []piece) bool {
-	return (c.holding.txn.holder || c.overdue()) && len(need) > 0 && !replaces(need)
+	t := c.holding.txn
+	return (t.holder && !t.emptyHanded || c.overdue()) && len(need) > 0 && !replaces(need)
 }
 
 func replaces(need []piece) bool {
@@ -121,15 +122,17 @@ func (c *call) next() *call {
 
 // noteRequest must come before a call of t is looked at. A second call makes t a holder, since either may be granted first.
 func (s *Shard) noteRequest(t *Txn, r *Request) {
-	if r.Holder || t.waiting > 0 {
+	if r.EmptyHanded && t.waiting == 0 && !t.HoldsAny() {
+		t.holder, t.emptyHanded = true, true
+	} else if r.Holder || t.waiting > 0 {
 		s.becomeHolder(t)
 	}
 }
 
 // becomeHolder makes the calls of t go first from now on, and lets in one that is kept out.
 func (s *Shard) becomeHolder(t *Txn) {
-	if !t.holder {
-		t.holder = true
+	if !t.holder || t.emptyHanded {
+		t.holder, t.emptyHanded = true, false
 		for _, c := range t.calls {
 			if c.age != 0 {
 				s.wake(c)

@@ -108,6 +108,7 @@ type Txn struct {
 	forked       bool
 	ending       bool // see Dismantle
 	holder       bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
+	emptyHanded  bool // it is past its first call, and so past the gates, but holds nothing: it does not go first
 	coarsened    bool
 	partsPass    bool // see provisional.go
 	state        State

@@ -22,6 +22,7 @@ type snapshot struct {
 type savedTxn struct {
 	ID                        TxnID
 	Forked, Holder, Coarsened bool
+	EmptyHanded               bool
 	State                     State
 	Shed                      uint32
 	Spares                    uint32
@@ -97,7 +98,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 	var waiting []*call
 	for _, m := range s.txns {
 		t := m.value
-		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, Coarsened: t.coarsened, State: t.state, Shed: t.lapses}
+		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, EmptyHanded: t.emptyHanded, Coarsened: t.coarsened, State: t.state, Shed: t.lapses}
 		staged := len(t.calls) - int(t.waiting) // each would leave a spare
 		saved.Spares = t.spares + uint32(staged)
 		for _, h := range t.holdings {
@@ -307,6 +308,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 		if saved.Forked {
 			t.Fork()
 		}
+		t.emptyHanded = saved.EmptyHanded
 		if !s.restoreProvisions(t, saved.Holdings) {
 			return nil, errNoRoom
 		}

@@ -111,7 +111,7 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
 		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Passive: r.Passive,
-		Revocable: r.Revocable,
+		Revocable: r.Revocable, EmptyHanded: r.EmptyHanded,
 	}
 	inEveryShard := r.Op == wire.Op_LOCK_RANGE && req.Table.IsSharded()
 	switch {

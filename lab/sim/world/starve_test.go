@@ -4,12 +4,12 @@ package world
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // overload keeps the owner of a table short of time for probes: every 2 ms, a call begins to wait there for 100 readers.
@@ -177,7 +177,6 @@ func TestAStarvedLockAllHoldsNothingWhileItWaitsForACoarsenedRange(t *testing.T)
 
 // Rule 4 lets only transactions that hold locks go first. One whose TryLock has failed holds nothing.
 func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
-	suite.KnownIssue(t)
 	const table, key = 3, 1
 	d := newBed(1, time.Millisecond)
 	first, early, late, try := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), new(holder.Call)
@@ -196,6 +195,45 @@ func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
 	d.run(time.Second)
 	if granted[0] != early {
 		t.Error("a transaction that holds nothing passed a call that came half a second earlier")
+	}
+}
+
+func TestATransactionGoesFirstOnlyWhileItHoldsLocks(t *testing.T) {
+	const table, elsewhere, key = 3, 4, 1
+	for name, c := range map[string]struct{ rollsBack, locksLater, moves, goesFirst bool }{
+		"it holds a lock":                     {goesFirst: true},
+		"it has rolled that back":             {rollsBack: true},
+		"and then the shard moves":            {rollsBack: true, moves: true},
+		"it gets another while it is waiting": {rollsBack: true, locksLater: true, goesFirst: true},
+	} {
+		d := newBed(1, time.Millisecond)
+		first, early, late := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+		d.take(first, table, key)
+		start := late.Savepoint()
+		d.take(late, table, key+1)
+		if c.rollsBack {
+			rollback := new(holder.Call)
+			rollback.SetRollback(start)
+			late.start(rollback, nil, ignore)
+			d.run(10 * time.Millisecond)
+		}
+		var granted []*txn
+		for _, waiter := range []*txn{early, late} {
+			waiter.lock(table, keyspace.Exclusive, key, func(error) { granted = append(granted, waiter) })
+			d.run(10 * time.Millisecond)
+		}
+		if c.locksLater {
+			d.take(late, elsewhere, key)
+		}
+		if c.moves {
+			from := slices.Index(d.Nodes, d.etcd.shards[table].owner.node)
+			d.MoveHeavy(0, table, d.Nodes[(from+1)%len(d.Nodes)], func(_, _ *Node) {})
+		}
+		d.run(time.Second)
+		first.release()
+		if d.run(time.Second); (granted[0] == late) != c.goesFirst {
+			t.Errorf("%s: it should go first: %t", name, c.goesFirst)
+		}
 	}
 }
 
