@@ -1,13 +1,17 @@
-# Asking again for a key inside its own range makes a transaction heavier
+# Asking again for a key inside its own range made a transaction heavier
 
-Ids: d19. State: open.
+Ids: d19. State: fixed, as far as a range allows.
 
 **How it showed.** A locked a range of two keys, and then asked for one of them 20 times. It then weighed more than 20 keys, and B, which had locked 10 different ones, was the victim of their cycle. That breaks rules 1 and 14.
 
-**Cause.** `sift` in `locktable/plan.go` counts every key that lies in a held range, each time that it is named. That is how a settlement goes on gaining weight once it has coarsened.
+**Cause.** `sift` in `locktable/plan.go` counted every key that lay in a held range, each time that it was named. That is how a settlement goes on gaining weight once it has coarsened.
 
-**Fix.** Not reached, and only a part is possible. A range has two endpoints, and a transaction may retain no more than its budget. To tell a new key from an old one inside a range takes memory in proportion to the keys named, which is just what coarsening is there to avoid. So for a coarsened range the count must be of keys named, with repeats, or else an estimate. What can be done: keys inside a range that was asked for could count for nothing, as rule 1 suggests, and a sketch of fixed size could estimate the distinct keys inside a coarsened one. The first would make a job that locks a range and then its rows very light, so it needs a decision.
+**Fix.** A holding keeps a sketch of the keys that its ranges have taken in: the 1,024 smallest of their hashes (`locktable/sketch.go`). Below that many keys it is exact. Beyond, it estimates their number to about 3%, and the count of keys named is capped at a quarter above the estimate. So a settlement that names each key once is weighed exactly, as before, and one that names its keys again and again ends at about 1.25 times their number. The keys of the call that coarsens are never held exact and are not in the sketch, so they can count once more. The sketch moves with its shard. It is not grown while lock memory is over 80% full, and a key that it has no room for counts as new.
 
-**Cost.** None yet.
+To count nothing inside a range that was asked for would have been simpler, but a job that locks a table and then a million of its rows would lose to a transaction of three keys.
 
-**Test.** `TestAskingAgainInsideARangeAddsNoWeight` in `lab/sim/world/weight_test.go`.
+No exact count is possible. Two transactions may have named different sets of keys inside the same range. To weigh the next key rightly for both, an owner must tell any two such sets apart, which takes memory in proportion to the keys. The brief allows the budget and two endpoints. Rule 14 of the contract states the bound.
+
+**Cost.** A key inside a range is hashed once. A holding with ranges takes up to 8 KiB more, which is charged to lock memory. The snapshot has new fields, which 0.1.0 ignores.
+
+**Test.** `TestAskingAgainInsideARangeAddsNoWeight` in `lab/sim/world/weight_test.go`, and `TestAKeyInsideARangeCountsOnce` and `TestASettlementIsWeighedExactlyAndGainsLittleByAskingAgain` in `internal/core/locktable/sketch_test.go`.

@@ -95,9 +95,9 @@ func (s *Shard) fold(h *holding, a *ask, limits Limits) {
 	ends := []keyspace.Key{a.keys[0], a.keys[last]}
 	a.keys = a.keys[1:last]
 	has, fresh := s.alreadyHeld(h, a, a.keys)
-	for _, key := range has {
+	for i, key := range has {
 		if key == hasEnough { // a range has come to cover it since it was staged, and it counts as in sift
-			a.locked++
+			s.noteInRange(h, a, a.keys[i])
 		}
 	}
 	o := newOutline(a.mode, limits.coverSize(limits.Budget))

@@ -8,6 +8,8 @@ import (
 
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
+	p.locked += h.sketch.count(a.inRange)
+	s.noteAbsorbed(h, p.lost)
 	o, absorbs := origin{level: a.level, part: a.part}, 0
 	var repeats []repeat
 	if a.revocable {

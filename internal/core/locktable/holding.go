@@ -44,9 +44,10 @@ type holding struct {
 	tally        tally
 	records      int // the entries of all claims
 	locked       int64
-	topLevel     uint32 // no claim is of a later one, but for the first few:
-	unexamined   int    // those that a rollback has yet to come to
-	unmerged     int    // likewise for mergeKept
+	sketch       *sketch // of the keys in its ranges
+	topLevel     uint32  // no claim is of a later one, but for the first few:
+	unexamined   int     // those that a rollback has yet to come to
+	unmerged     int     // likewise for mergeKept
 	unmergedSlot slot
 	gate         *gate // its table's, or the hotspot's
 	permit       permit
@@ -115,7 +116,7 @@ func (s *Shard) freeHolding(h *holding) {
 	s.uncount(h)
 	s.leaveGate(h)
 	s.leaveTable(h.table)
-	s.used -= holdingBytes + int64(h.boundsBytes)
+	s.used -= holdingBytes + int64(h.boundsBytes) + h.sketch.cost()
 	*h = holding{claims: emptied(h.claims), awaited: emptied(h.awaited)}
 	holdings.Put(h)
 }

@@ -12,7 +12,8 @@ type ask struct {
 	keys    []keyspace.Key
 	folded  []keyspace.Range // in place of keys that were too many to stay exact; see fold and foldAbsorbed
 	span    keyspace.Range
-	locked  int64  // how many keys were folded, or lay in a range already held
+	locked  int64  // how many keys were folded
+	inRange int64  // and how many lay in a range already held: see sketch.go
 	part    uint64 // its id, if it is to be granted provisionally
 	level   uint32
 	mode    keyspace.Mode
@@ -113,7 +114,7 @@ func (s *Shard) sift(h *holding, a *ask, keys []keyspace.Key) ([]keyspace.Key, k
 		if key&hasEnough == 0 {
 			left = append(left, keys[i])
 		} else if key == hasEnough {
-			a.locked++
+			s.noteInRange(h, a, keys[i])
 		}
 	}
 	if len(keys) <= maxClaim {

@@ -34,6 +34,9 @@ type savedHolding struct {
 	Locked int64
 	Claims []savedClaim
 
+	Sketch   []uint64
+	Sketched int64
+
 	// The records that differ from an earlier one only in Revocable. Version 0.1.0 would take them for twins, and must not see them.
 	// And the ranges that a revocable one is about to absorb, which it would keep for good.
 	Repeats []savedClaim
@@ -65,7 +68,7 @@ type savedCall struct {
 	LongHolder          TxnID
 	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
 	Stops               []byte
-	Locked              int64
+	Locked, InRange     int64 // the first includes the second
 	Provisional         bool
 	Revocable           bool
 }
@@ -130,6 +133,9 @@ func (c *call) travels() bool { return c.age != 0 && !c.isAbsorbed() }
 func (h *holding) save() savedHolding {
 	saved, absorbed, seen := savedHolding{Table: h.table.id, Locked: h.locked}, h.aboutToBeAbsorbed(), twins{}
 	var keys, repeats []keyspace.Key
+	if h.sketch != nil {
+		saved.Sketch, saved.Sketched = h.sketch.hashes, h.sketch.counted
+	}
 	for _, m := range h.claims {
 		c := m.value
 		like := c.saved()
@@ -255,7 +261,7 @@ func except(keys, some []keyspace.Key) []keyspace.Key {
 func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
-		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked, Provisional: c.isPart(), Revocable: c.revocable,
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked + c.inRange, InRange: c.inRange, Provisional: c.isPart(), Revocable: c.revocable,
 		Stops: keyspace.Pack(nil, c.stops), Aside: c.passive, Outside: c.side == outside,
 		Passed: c.passed, LaterRanges: c.laterRanges, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
@@ -352,7 +358,7 @@ func (s *Shard) restoreHolding(t *Txn, saved savedHolding) error {
 		}
 	}
 	s.reclassify(h)
-	return nil
+	return s.restoreSketch(h, saved)
 }
 
 func (s *Shard) restoreClaim(h *holding, c savedClaim, seen twins) error {
@@ -462,7 +468,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	r := Request{ID: saved.ID, Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Provisional: saved.Provisional}
 	r.Revocable = saved.Revocable
 	a := r.ask()
-	a.folded, a.locked = ranges[1:], saved.Locked
+	a.folded, a.locked, a.inRange = ranges[1:], saved.Locked-saved.InRange, saved.InRange
 	if !r.valid() {
 		return errSnapshot
 	}

@@ -8,7 +8,6 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // Rule 14: the victim has locked the fewest keys. A has all of its keys well before the second cycle closes.
@@ -54,7 +53,6 @@ func outrankAfterARefusal(t *testing.T, gained int) {
 
 // Rule 1: asking again for what it holds changes nothing. So it must not turn rule 14 against a transaction that has more keys.
 func TestAskingAgainInsideARangeAddsNoWeight(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
 	a.lockRange(tables[0], keyspace.Exclusive, 1, 2, func(err error) { must(0, err) })
