@@ -170,6 +170,14 @@ func (r *run) onlyMoved(since time.Duration, among world.Hosts) bool {
 	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind != world.Moving && felt(f, since, among) })
 }
 
+// onlyClientsPaused reports whether every fault since then was the pause of a client, which silences no shard.
+func (r *run) onlyClientsPaused(since time.Duration) bool {
+	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {
+		paused := f.Kind == world.Pause && slices.ContainsFunc(r.Clients, func(c *world.Client) bool { return c.Host == f.A })
+		return !paused && felt(f, since, world.Everyone)
+	})
+}
+
 func felt(f *world.Fault, since time.Duration, among world.Hosts) bool {
 	return f.Among(among) && f.To+4*f.Extra+aftermath >= since
 }

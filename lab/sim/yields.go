@@ -202,7 +202,9 @@ func (r *run) judgeYield(c *call) {
 	}
 	// A shard is silent for as long as its client has not heard from it since a fault.
 	o, shard := r.txns[y.Stuck.Holder], &r.views[y.Shard]
-	calm := !r.disturbed(min(c.began-aftermath, t.client.Heard[shard.node.Host]), world.Everyone) && !r.stalled(t.client, c.began)
+	since := min(c.began-aftermath, t.client.Heard[shard.node.Host])
+	calm := !r.disturbed(since, world.Everyone) && !r.stalled(t.client, c.began)
+	well := r.onlyClientsPaused(since) && !r.stalled(t.client, c.began) && shard.served() && shard.openedAt < c.began
 	table, stuck := placeOf(y.Stuck.Table), keySet(0)
 	for _, q := range c.requests {
 		if q.table == table && q.mode == y.Stuck.Mode {
@@ -212,7 +214,7 @@ func (r *run) judgeYield(c *call) {
 	switch {
 	case r.txns[y.Stuck.Waiter] != t || stuck == 0:
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
-	case o == nil && calm && shard.served() && shard.openedAt < c.began:
+	case o == nil && well:
 		r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
 	case o == nil:
 	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(stuck|t.mayCover(table).all) == 0 ||
