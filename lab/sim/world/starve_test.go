@@ -115,6 +115,20 @@ func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
 	}
 }
 
+func TestALockAllOfTwoRequestsInOneTableDoesNotStarve(t *testing.T) {
+	for name, keys := range map[string][2][]keyspace.Key{
+		"a key under each range":             {consecutive(105, 1), consecutive(305, 1)},
+		"they pass the budget only together": {consecutive(-10_000, 6000), consecutive(10_000, 6000)},
+	} {
+		err := newBed(1, time.Millisecond).amongScans([]int{3}, []int64{100, 300}, func(c *holder.Call) error {
+			return c.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: keys[0]}, {Table: 3, Mode: keyspace.Exclusive, Keys: keys[1]}})
+		})
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 // starvedLockAll has short ranges stop a LockAll in tables 3 and 4 in turn, until it holds its key in the first while it waits in the second.
 func (d *bed) starvedLockAll(t *testing.T) (inTheWay *txn) {
 	scan := func(table int) (reader *txn, granted bool) {
