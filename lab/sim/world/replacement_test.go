@@ -117,7 +117,12 @@ func TestNorDoesItInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
 		}
 		job.start(all, all.SetLockAll(64, requests), func(err error) { granted = must(true, err) })
 		target := d.Nodes[(slices.Index(d.Nodes, d.etcd.shards[table].owner.node)+1)%len(d.Nodes)]
-		for _, upset := range []func(){func() {}, func() { d.sever(job.client) }, func() { d.MoveHeavy(0, table, target, func(_, _ *Node) {}) }} {
+		cut := func() {
+			k := d.connection(job.client, d.etcd.shards[table].owner.node)
+			k.up.sever(0)
+			k.down.sever(0)
+		}
+		for _, upset := range []func(){func() {}, cut, func() { d.MoveHeavy(0, table, target, func(_, _ *Node) {}) }} {
 			upset()
 			d.run(2 * time.Second)
 			owner := d.etcd.shards[table].owner.node
