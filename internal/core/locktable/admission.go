@@ -254,15 +254,21 @@ func (c *call) noteParked(forRange bool) {
 	}
 }
 
-// keepOut makes c wait outside its table.
-func (s *Shard) keepOut(c *call, a *ask, p *plan) {
+// setAside leaves a newcomer's call with no claims, and no need.
+func (s *Shard) setAside(c *call, a *ask, p *plan) {
 	s.dropClaims(c)
 	s.keep(c, a)
 	c.needCost = cost(p.need)
-	s.resize(c, c.size(), c.cost()+2*c.needCost) // what it will take inside, where it cannot be refused
-	c.need, c.cover, c.behind, c.cause.age, c.gap, c.stale = nil, nil, nil, 0, false, true
+	c.need, c.cover, c.behind, c.cause.age, c.gap = nil, nil, nil, 0, false
 	c.joint = nil
 	c.shrunk++
+}
+
+// keepOut makes c wait outside its table.
+func (s *Shard) keepOut(c *call, a *ask, p *plan) {
+	s.setAside(c, a, p)
+	s.resize(c, c.size(), c.cost()+2*c.needCost) // what it will take inside, where it cannot be refused
+	c.stale = true
 	c.setSide(outside)
 	c.holding.gate.outside.join(c)
 	if c.isPart() && s.config.Queuing != nil {

@@ -11,7 +11,7 @@
 //
 // A claim is some keys or one range, in one mode. For each mode, an index finds claims by key. Read
 // lock.go first, then plan.go (what a call needs), obstacle.go (whether it must wait) and queue.go (how it waits).
-// Then order.go (who goes first), long.go (waits that will last) and admission.go (who is let in).
+// Then order.go (who goes first), long.go (waits that will last), admission.go (who is let in) and tail.go (very long queues).
 // provisional.go is about calls that are only one part of what a client asks for, and revocable.go about
 // grants of which a caller may never hear.
 //
@@ -38,7 +38,7 @@
 //     of another transaction that binds it is in conflict with it. A call that needs nothing is granted at once.
 //  3. A waiting call reserves its need, and that binds later calls. So they cannot keep taking its keys in turn.
 //     A newcomer that joins a crowded table reserves its keys one by one, as each stops it, which comes to the same
-//     in the end and makes no convoy.
+//     in the end and makes no convoy. One that comes to a very long queue waits in its tail, and reserves nothing until it is at the front.
 //  4. Holders go first, since others may be waiting for what they hold. Their calls are bound only by replacements
 //     and by overdue calls, but a replacement itself keeps its turn. While a holder's call for exact keys is parked on
 //     a held claim, it binds earlier newcomers too.
@@ -70,9 +70,10 @@
 //
 // # No wake-up is missed
 //
-// Each waiting call stands in exactly one line: that of a held claim, another call's followers or companions, a gate's,
+// Each waiting call stands in exactly one line: that of a held claim, another call's followers, companions or tail, a gate's,
 // the wake queue, or Work's. Suppose that there is no wake queue, and Work has nothing to do. We show that no call inside can be granted.
 // A companion needs the key at which a holder stops the call that it accompanies, and is woken in its turn when that is no longer so.
+// The same goes for a call in a tail, and the key that its leader waits for.
 // So take any other call. At its last look a call c found an obstacle o in
 // conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
@@ -97,7 +98,7 @@
 //
 // # Nobody starves
 //
-// Take the oldest call inside, and suppose that every holder lets go in the end. At each key that it reserves it is the
+// Take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
 // rule 3, which stops it once at each key; under rule 7, which ends with the third slow holder that came after it; or
 // under rule 6, which ends when it is starved and the present ranges have gone, unless coarsened ones follow one another.
@@ -115,4 +116,5 @@
 // A call outside has no edges, but its transaction holds and reserves nothing, so it is on no cycle. Before it can hold
 // anything it makes a second call. Then its client sends a FORK, it becomes a holder, and the first call is let in.
 // If the call outside is the first part of one that spans shards, its client is told, and gives back the others.
+// A call in a tail is on no cycle for the same reason.
 package locktable

@@ -153,6 +153,7 @@ type mcall struct {
 	metRange      bool     // likewise
 	mayReenter    bool     // see noteCrowd
 	stamp         uint32   // see noteEntry
+	tailStamp     uint32   // see checkQueue
 	longHolder    TxnID    // the last that it was seen stuck behind
 	longHolders   int      // how many of those have surely come after it
 	told          *Queuing // what its owner knows, if that is told at all

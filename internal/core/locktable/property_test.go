@@ -94,6 +94,24 @@ func TestQueuesAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// No other world has a queue long enough for a tail.
+func TestTailsAgreeWithTheModel(t *testing.T) {
+	for name, keys := range map[string]int{"hot": 3, "chains": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			suite.Check(t, 10, func(t *rapid.T) {
+				w := newWorld(t, keys, 40)
+				w.config.Bounds.Front, w.shard.crowd = 1+w.number(2), 0
+				w.shard.Reconfigure(w.config)
+				for w.short = true; len(w.txns) < 16; {
+					w.addTxn()
+				}
+				w.run()
+			})
+		})
+	}
+}
+
 // No other world lasts long enough for a call to be starved.
 func TestStarvedCallsAgreeWithTheModel(t *testing.T) {
 	suite.Check(t, 10, func(t *rapid.T) {

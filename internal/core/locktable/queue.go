@@ -34,6 +34,7 @@ type call struct {
 	behind     *call // the call that it is parked on, if it is not parked on a held claim
 	followers  line  // the calls that are parked on it
 	companions line  // see parkOnHolder
+	tail       line  // see tail.go
 
 	passedBy      uint64 // the last grant that was counted in passed
 	lastRange     uint64 // the last that was counted in laterRanges
@@ -49,6 +50,7 @@ type call struct {
 	stale         bool   // need is out of date until the next look
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
 	accompanies   bool
+	inTail        bool
 	wasStuck      bool // see givesWay and rank
 	side          side
 	deep          bool // the holder in its way was waiting too
@@ -98,6 +100,8 @@ func (c *call) obstacleUnlessPassive(need []piece) obstacle {
 func (s *Shard) admitGrowth(c *call, p *plan, waits bool) bool {
 	h, growth := c.holding, cost(p.need)-c.needCost
 	switch {
+	case !s.admitFromTail(c):
+		return false
 	case growth <= 0:
 		return true
 	case !waits:
@@ -111,13 +115,18 @@ func (s *Shard) admitGrowth(c *call, p *plan, waits bool) bool {
 // park makes c wait for its obstacle, and brings its claims up to date.
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
+	if leader := s.tailFor(c, p.need, o); leader != nil {
+		s.joinTail(c, leader, a, p)
+		return
+	}
+	c.leaveTail()
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
 	stood := c.standing()
 	c.noteCover(p)
 	if a.isPart() && len(c.cover) > 0 {
 		c.holding.pin()
 	}
-	newCause := c.noteCause(o.cause())
+	newCause, queuedAt := c.noteCause(o.cause()), c.key
 	c.noteParked(o.scope.confined)
 	changed := c.need == nil || len(a.keys) != len(c.keys) || !slices.EqualFunc(c.need, p.need, samePiece)
 	stopped := s.noteStop(c, p, o, changed)
@@ -130,6 +139,9 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	}
 	if newCause {
 		s.wakeAll(&c.followers)
+	}
+	if !c.leadsAt(queuedAt) {
+		s.passTailOn(c)
 	}
 	news := newCause || c.deep != o.deep() || c.standing() != stood
 	c.deep = o.deep()
@@ -403,6 +415,8 @@ func (s *Shard) withdraw(c *call) {
 func (s *Shard) dropClaims(c *call) {
 	s.wakeAll(&c.followers)
 	s.leaveCompanions(c)
+	s.passTailOn(c)
+	c.leaveTail()
 	c.wanted, c.reserved = s.replaceClaims(c, nil, c.wanted, nil, inTurn), s.replaceClaims(c, nil, c.reserved, nil, inTurn)
 	c.setScope(scope{})
 }

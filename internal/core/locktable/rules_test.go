@@ -173,6 +173,13 @@ func (w *world) checkQueue() {
 			w.Fatalf("call %d waits for no reason: %+v", c.id, v)
 		}
 		real := c.real()
+		if real.shrunk != c.tailStamp && w.config.Bounds.Front != 0 {
+			c.stops, c.tailStamp = nil, real.shrunk // it may have been in a tail since the last check
+		}
+		if real.inTail {
+			w.checkTail(c)
+			continue
+		}
 		// The stops come from the lock table, so they must be ones that the call may have.
 		forgotten := func(k keyspace.Key) bool { return !slices.Contains(real.stops, k) }
 		if real.stops != nil && (c.among <= w.shard.crowd || slices.ContainsFunc(c.stops, forgotten)) {
@@ -188,6 +195,22 @@ func (w *world) checkQueue() {
 		w.checkStuck(c)
 		w.checkReservation(c)
 		w.checkBand(c)
+	}
+}
+
+// checkTail: only a newcomer stands in a tail, with no claims, and its leader reserves the key that it queues for.
+func (w *world) checkTail(c *mcall) {
+	real := c.real()
+	if c.txn.holder || w.isOverdue(c) || len(real.wanted)+len(real.reserved) > 0 || real.stuck() || real.tail.first() != nil {
+		w.Fatalf("call %d stands in a tail, and reserves %v", c.id, w.reserved(real))
+	}
+	end := &real.link
+	for end.call != nil {
+		end = end.next
+	}
+	i := slices.IndexFunc(w.waiting, func(o *mcall) bool { return &o.real().tail.end == end })
+	if key := below(w.keys, real.key); i < 0 || !c.asked.have(key) || !w.reserved(w.waiting[i].real()).have(key) {
+		w.Fatalf("call %d stands in a tail for key %d, which has no leader", c.id, key)
 	}
 }
 
@@ -230,20 +253,21 @@ func (w *world) checkEdges() {
 		if c.outside() {
 			need, found = nil, true // it holds nothing, so no cycle runs through it
 		}
+		inTail := c.real().inTail // likewise. It has its edges, but its blockers need not be told
 		for _, t := range w.txns {
 			s := sighting{c.id, t}
 			e, ok := edges[s]
 			hard := t != c.txn && t.held.conflict(need)
-			if hard != (ok && !e.Soft) || passive && e.Soft || ok && blockers[t] != 1 {
+			if hard != (ok && !e.Soft) || passive && e.Soft || ok && !inTail && blockers[t] != 1 {
 				w.Fatalf("call %d and txn %d: conflict %v, edge %v %+v, blocker %d times", c.id, t.name, hard, ok, e, blockers[t])
 			}
 			if at := (mlocks{w.mlock(e.Keys, keyspace.Exclusive, 0, 0)}); hard && !(at.conflict(need) && at.conflict(t.held)) {
 				w.Fatalf("edge %+v names keys on which they do not meet", e)
 			}
 			found, inTheWay[t] = found || ok, inTheWay[t] || hard
-			w.checkStamp(s, hard, e.Stamp)
+			w.checkStamp(s, hard && !inTail, e.Stamp)
 		}
-		if passive {
+		if passive || inTail {
 			continue
 		} else if !found {
 			w.Fatalf("call %d has no edge", c.id)

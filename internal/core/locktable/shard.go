@@ -25,6 +25,7 @@ type Bounds struct {
 	Permits     int   // in place of mostPermits
 	Few         int   // see gateBounds
 	Burst       int   // in place of manyCalls
+	Front       int   // in place of queueFront
 }
 
 // Config is what a shard needs from its owner.

@@ -1,0 +1,99 @@
+package locktable
+
+import (
+	"cmp"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A backlog can leave tens of thousands of newcomers waiting for a table's few hottest keys. If they all stood in the indexes,
+// every call would pay for their size. And each holder that turned long would have them all looked at, twice, which takes
+// long enough to turn other holders long: the table would never get back to its rate.
+//
+// So only the front of a long queue waits in the usual way. The rest is its tail, a line that one of those calls leads.
+// A call in a tail has no claims, so it holds up nobody and is never stuck, and nothing wakes it until it is the first.
+// Its leader keeps later newcomers from the key that it queues for. Its other keys stay free, for if it reserved one that is
+// in demand, that key's queue would have to wait for the whole of this one.
+//
+// A call joins a tail only behind an earlier call, and moves up whenever its leader leaves. So the oldest call is not in one for long,
+// and nobody starves. Its transaction holds and reserves nothing, so it is on no cycle, and it is woken if it becomes a holder.
+
+// queueFront is how many calls stand in a queue before it gets a tail. Calm traffic has fewer in a whole table.
+const queueFront = defaultCrowd
+
+func (b Bounds) front() int { return cmp.Or(b.Front, queueFront) }
+
+// sharesQueue reports whether c can lead a tail or stand in one. Of the other three modes, any two either are the same
+// or conflict. So whatever their order, a call in a tail is stopped by its leader, or by what stops its leader.
+func (c *call) sharesQueue() bool { return c.mode != keyspace.KeyShare }
+
+// leadsAt reports whether c waits for k, and keeps it from later newcomers.
+func (c *call) leadsAt(k keyspace.Key) bool {
+	reserves := len(c.reserved) > 0 && onlyKeys(c.need) && !c.scope.inRange()
+	return c.key == k && reserves && c.sharesQueue()
+}
+
+// mayJoinTail is true of a newcomer's call for a few keys. A part stays out, since its client needs to hear of its progress.
+func (c *call) mayJoinTail(need []piece) bool {
+	fewKeys := onlyKeys(need) && len(need[0].keys) <= maxStops
+	return fewKeys && !c.holding.txn.holder && !c.overdue() && c.sharesQueue() && !c.isPart()
+}
+
+// tailFor returns the call in whose tail c is to wait for o, if any.
+func (s *Shard) tailFor(c *call, need []piece, o obstacle) *call {
+	if o.claim == nil || o.claim.call == nil || o.scope.confined || !c.mayJoinTail(need) {
+		return nil
+	}
+	leader := o.claim.call
+	if leader.age > c.age || !leader.leadsAt(o.key) {
+		return nil
+	}
+	for w, n := leader, 1; w != nil; w, n = w.next(), n+1 {
+		if w.tail.first() != nil || n >= s.config.Bounds.front() {
+			return leader
+		}
+	}
+	return nil
+}
+
+// joinTail puts c in the tail of leader. It keeps its need, so that it can say whom it waits for.
+func (s *Shard) joinTail(c, leader *call, a *ask, p *plan) {
+	leader.tail.join(c)
+	if c.key == leader.key {
+		leader.tail.take(&c.tail)
+	}
+	s.setAside(c, a, p)
+	c.need, c.key, c.stops, c.inTail = []piece{keysPiece(c.keys, c.mode)}, leader.key, []keyspace.Key{leader.key}, true
+	s.resize(c, c.size(), c.cost()+pieceBytes+keyBytes)
+	c.setSide(uncounted)
+}
+
+// admitFromTail admits the claims that c is about to get, if it has been in a tail. It may use half of the memory that no
+// new request can have. So it is refused only if memory is full and a whole tail comes forward at once, as when a range appears.
+func (s *Shard) admitFromTail(c *call) bool {
+	if !c.inTail {
+		return true
+	}
+	m, bytes := s.config.Memory, 2*c.needCost
+	if !m.reserve(bytes, (m.ceiling(0)+m.limit)/2) {
+		return false
+	}
+	s.charged += bytes
+	return true
+}
+
+// leaveTail makes c start afresh, as a call that joins a crowd.
+func (c *call) leaveTail() {
+	if c.inTail {
+		c.inTail, c.need, c.stops = false, nil, c.stops[:0:0]
+		c.shrunk++ // nobody has noted whether its edges lapsed
+	}
+}
+
+// passTailOn wakes the first in the tail of c, and hands it the others.
+func (s *Shard) passTailOn(c *call) {
+	if first := c.tail.first(); first != nil {
+		s.wake(first)
+		first.tail.take(&c.tail)
+	}
+}

@@ -1,0 +1,172 @@
+package locktable
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// queueUp has n newcomers wait for key 0 of a table, and each for a key of its own: the first for 1, and so on.
+func (r *rig) queueUp(table keyspace.Table, n int) (queue []*Txn) {
+	for i := range int64(n) {
+		t := r.Begin()
+		r.calls++
+		t.ID.Seq = r.calls
+		r.want(Waiting, r.Lock(t, &Request{ID: r.calls, Table: table, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(0), keyspace.Int(1 + i)}}))
+		queue = append(queue, t)
+	}
+	return queue
+}
+
+// slices counts the slices that Work takes to finish.
+func (r *rig) slices() (n int) {
+	for n = 1; r.Work(); n++ {
+	}
+	return n
+}
+
+// An owner that takes 100 ms over one slow holder makes others slow, and so on for ever.
+func TestSlowHoldersCostNoMoreWorkForALongerQueue(t *testing.T) {
+	work := func(tables, waiters int) (slices int) {
+		r := newRig(t, 100, 1<<30).withoutGates()
+		var queues [][]*Txn
+		for table := range keyspace.Table(tables) {
+			holder, _ := r.lockAs(false, table, 0)
+			queues = append(queues, append([]*Txn{holder}, r.queueUp(table, waiters)...))
+		}
+		for turn := range 2 * queueFront {
+			for _, queue := range queues {
+				r.SetState(queue[turn], Long)
+				slices += r.slices()
+				r.Release(queue[turn])
+				slices += r.slices()
+				if r.granted[len(r.granted)-1] != queue[turn+1] {
+					t.Fatalf("waiter %d has not been granted the key in its turn", turn+1)
+				}
+			}
+		}
+		return slices
+	}
+	for _, tables := range []int{1, 8} {
+		t.Run(fmt.Sprint(tables, " tables"), func(t *testing.T) {
+			if short, long := work(tables, 100), work(tables, 2000); long > short+short/4 {
+				t.Errorf("they cost %d slices with 100 waiters for each hot key, and %d with 2,000", short, long)
+			}
+		})
+	}
+}
+
+func TestALongQueueKeepsNobodyFromOtherKeys(t *testing.T) {
+	const waiters = 4000
+	r := newRig(t, 100, 1<<30).withoutGates()
+	queue := append([]*Txn{r.open(Granted, keyspace.Int(0))}, r.queueUp(1, waiters)...)
+	for turn := range 2 * maxLongHolders {
+		r.SetState(queue[turn], Long)
+		r.drain()
+		r.finish(queue[turn])
+	}
+	r.open(Granted, keyspace.Int(waiters)) // though the last in the queue wants it too
+	r.open(Granted, keyspace.Int(waiters+1))
+}
+
+func TestACallLetsGoOfTheKeyThatStoppedItWhenItComesToALongQueue(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	holder := r.open(Granted, keyspace.Int(-1))
+	r.open(Waiting, keyspace.Int(-1))
+	r.open(Granted, keyspace.Int(0))
+	r.queueUp(1, 1000)
+	r.open(Waiting, keyspace.Int(-1), keyspace.Int(0))
+	r.finish(holder)
+	r.finish(r.granted[0])
+	r.open(Granted, keyspace.Int(-1))
+}
+
+func TestALongQueueIsServedInOrderThroughMovesAndWithdrawals(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	holder := r.open(Granted, keyspace.Int(0))
+	queue := r.queueUp(1, 500)
+	for len(queue) > 0 {
+		switch r.rand.IntN(10) {
+		case 0:
+			old, _ := r.Export()
+			moved := r.move()
+			follow := func(t *Txn) *Txn { return moved[slices.Index(old, t)] }
+			holder = follow(holder)
+			for i := range queue {
+				queue[i] = follow(queue[i])
+			}
+		case 1, 2:
+			i := r.rand.IntN(min(len(queue), 2*queueFront))
+			r.finish(queue[i])
+			queue = slices.Delete(queue, i, i+1)
+		default:
+			r.granted = nil
+			r.finish(holder)
+			if !slices.Equal(r.granted, queue[:1]) {
+				t.Fatalf("with %d left in the queue, %d were granted the key, and it should be just the first", len(queue), len(r.granted))
+			}
+			holder, queue = queue[0], queue[1:]
+		}
+	}
+	r.finish(holder)
+	if used := r.memory.Used(); used != 0 {
+		t.Errorf("%d bytes are left", used)
+	}
+}
+
+func TestACallAtTheBackOfALongQueueHasItsEdgesAndGoesFirstOnceItIsAHolders(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	holder := r.open(Granted, keyspace.Int(0))
+	last := r.queueUp(1, 1000)[999]
+	if blocks := last.Blocks(nil, r.calls, 1); len(blocks) != 1 || blocks[0].Blocker != holder {
+		t.Fatalf("an operator is told that it waits for %+v", blocks)
+	}
+	last.Fork()
+	r.drain()
+	if _, found := last.EdgeTo(holder, 0); !found {
+		t.Fatal("it has no edge to the holder")
+	}
+	r.finish(holder)
+	if !slices.Equal(r.granted, []*Txn{last}) {
+		t.Fatal("it did not go first")
+	}
+}
+
+func TestALongQueueStaysWithinMemory(t *testing.T) {
+	const limit = 8 << 20
+	fill := func(r *rig, mode keyspace.Mode) (waiting int) {
+		for r.lock(r.Begin(), mode, append([]keyspace.Key{keyspace.Int(-1)}, r.scattered(maxStops-1, keyspace.Int)...)...).Status == Waiting {
+			waiting++
+		}
+		return waiting
+	}
+	t.Run("and none is refused in its turn", func(t *testing.T) {
+		r := newRig(t, 10_000, limit).withoutGates()
+		r.config.Done = func(txn *Txn, _ uint64, res Result) { r.want(Granted, res); r.granted = append(r.granted, txn) }
+		r.granted = append(r.granted, r.open(Granted, keyspace.Int(-1)))
+		for turn := range 2 * fill(r, keyspace.Exclusive) {
+			r.Release(r.granted[turn])
+			r.drain()
+			if r.memory.Used() < limit*95/100 {
+				fill(r, keyspace.Exclusive)
+			}
+		}
+	})
+	t.Run("when all of it is granted at once", func(t *testing.T) {
+		r := newRig(t, 10_000, limit).withoutGates()
+		holder := r.open(Granted, keyspace.Int(-1))
+		for range queueFront {
+			r.open(Waiting, keyspace.Int(-1))
+		}
+		fill(r, keyspace.Shared)
+		for r.finish(holder); len(r.granted) == 1; r.drain() {
+			r.Release(r.granted[0])
+			r.granted = nil
+		}
+		if len(r.granted) < 1000 || r.memory.Peak() > limit {
+			t.Errorf("%d calls were answered, and the peak was %d of %d bytes", len(r.granted), r.memory.Peak(), limit)
+		}
+	})
+}
