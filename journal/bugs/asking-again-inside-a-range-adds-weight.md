@@ -6,7 +6,7 @@ Ids: d19. State: fixed, as far as a range allows.
 
 **Cause.** `sift` in `locktable/plan.go` counted every key that lay in a held range, each time that it was named. That is how a settlement goes on gaining weight once it has coarsened.
 
-**Fix.** A holding keeps a sketch of the keys that its ranges have taken in: the 1,024 smallest of their hashes (`locktable/sketch.go`). Below that many keys it is exact. Beyond, it estimates their number to about 3%, and the count of keys named is capped at a quarter above the estimate. So a settlement that names each key once is weighed exactly, as before, and one that names its keys again and again ends at about 1.25 times their number. The keys of the call that coarsens are never held exact and are not in the sketch, so they can count once more. The sketch moves with its shard. It is not grown while lock memory is over 80% full, and a key that it has no room for counts as new.
+**Fix.** A holding keeps a sketch of the keys that its ranges have taken in: the 1,024 smallest of their hashes (`locktable/sketch.go`). Below that many keys it is exact. Beyond, it estimates their number to about 3%, and the count of keys named is capped at a quarter above the estimate. So a settlement that names each key once is weighed exactly, as before, and one that names its keys again and again ends at about 1.25 times their number. The keys of the call that coarsens are never held exact and are not in the sketch, so they can count once more. So can all but 10,000 of those that one range absorbs, which keeps that step short. The sketch moves with its shard. It is not grown while lock memory is over 80% full, and a key that it has no room for counts as new.
 
 To count nothing inside a range that was asked for would have been simpler, but a job that locks a table and then a million of its rows would lose to a transaction of three keys.
 

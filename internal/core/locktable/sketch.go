@@ -107,13 +107,14 @@ func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
 }
 
 // noteAbsorbed must come before a range takes the place of claims. Their keys have been counted.
+// Under a raised budget they can be millions, too many for one step. Those that it leaves out may count once more.
 func (s *Shard) noteAbsorbed(h *holding, lost []*claim) {
-	before := h.sketch.distinct()
+	before, left := h.sketch.distinct(), keyspace.DefaultBudget
 	for _, c := range lost {
 		if c.provisional() {
 			continue // it may yet be taken back, with its weight
 		}
-		for i := range c.len() {
+		for i := 0; i < c.len() && left > 0; i, left = i+1, left-1 {
 			s.addToSketch(h, c.key(i))
 		}
 	}
