@@ -1,13 +1,20 @@
 # A failed call's key stays locked, as the end of a range that another call made
 
-Ids: t9. State: open.
+Ids: t9. State: fixed.
 
 **How it showed.** A `LockAll` has been granted one part and waits for another. A concurrent call of that transaction coarsens in the first part's table. Then the `LockAll` fails. Its key, and all up to it, stay locked until `Release`. That breaks rule 2, and rule 7's smallest range. It is rare, and no key is held twice.
+A plain call that timed out while its grant was on the way had the same fault.
 
-**Cause.** `Shard.cover` takes in provisional claims, and the cut then removes them, so `takeBack` finds nothing to free.
+**Cause.** `Shard.cover` took in provisional and revocable claims, and the cut then removed them, so `takeBack` found nothing to free.
 
-**Fix.** It was not reached. A call that is not itself a part could leave provisional claims out of its cover, and exact, while two parts of one call must still be covered together. In a trial that passed the simulator, but failed five tests of `lab/chaos` on "a range is the smallest that covers". So `lab/check` must first learn that a cover leaves out another call's provisional keys, and stay as strict.
+**Fix.** A replacement leaves out what other calls may yet give back, and those keys stay exact. Parts now name their call, so the parts of one call are still covered together. [Two narrower cases remain](a-replacement-can-still-take-in-a-call-that-fails.md).
 
-**Cost.** None yet.
+A call that has returned must still be covered, so an owner has to know of it. The client now repeats that word after a break or a move, sends all of it ahead of its next request, and sends it at once when a `LockAll` returns beside another call.
+An owner also used to pin the parts of every call in the table when one waited for a replacement. Now it pins only that call's.
 
-**Test.** `TestAFailedCallLeavesNothingInAnotherCallsRange` in `internal/core/locktable/policy_test.go`.
+`lab/check` lets a replacement leave out a key only if that key's call had not returned when the coarsening call began. If the latter waited, the former must also be a `LockAll`. All its earlier histories are judged as before.
+
+**Cost.** One field on the link and three in a snapshot, which 0.1.0 ignores; its parts are covered as they were. Some more messages for transactions with concurrent calls. Such a transaction may coarsen once more than it did.
+
+**Test.** `TestAFailedCallLeavesNothingInAnotherCallsRange` and `TestAReplacementTellsTheCallsOfPartsApart` in `internal/core/locktable/policy_test.go`. `TestAReplacementLeavesOutACallThatMayYetFail`,
+`TestAReplacementCoversEveryCallThatHasReturned` and `TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile` in `lab/sim/world/withdraw_test.go`.

@@ -1,13 +1,19 @@
 # A failed call keeps its range if that fitted only by absorbing other locks
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** It is what remains of [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md). A transaction is within two entries of the bound of rule 9, which usually means that it has a coarsened range and a full budget of keys beside it. It asks for a range over some of those keys, and the call fails while its grant is on the way. The range stays until `Release` or a rollback.
+**How it showed.** It was a remainder of [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md). A transaction is within two entries of the bound of rule 9, which usually means that it has a coarsened range and a full budget of keys beside it. It asks for a range over some of those keys, and the call fails while its grant is on the way. The range stays until `Release` or a rollback.
 
-**Cause.** A range can be taken back because it absorbs nothing until its call has returned. Here the range and the keys together would pass the bound, so it absorbs them at once and is final (`putOffAbsorbing` in `locktable/revocable.go`). To free it then would free those keys.
+**Cause.** A range can be taken back because it absorbs nothing until its call has returned. Here the range and the keys together would pass the bound, so it absorbed them at once and was final. To free it then would have freed those keys.
 
-**Fix.** Keeping both was tried, and the simulator rightly found the bound passed. The absorbed locks could be set aside with the grant, and restored if it is revoked. They would have to follow rollbacks and moves, and still count against concurrent calls, or restoring them would pass the bound. That was not reached. The simulator has no excuse for this case, so a new seed may find it.
+**Fix.** Such a range is now revocable like any other. While its call's outcome is open, the owner has both the range and what it will absorb. No design can keep less, since it must be able to end in either state.
+To set the absorbed locks aside would keep just as much, only out of the checkers' sight. The two extra endpoints are the call's request, which an owner also keeps, uncounted, for as long as a call waits.
+Both outcomes are within the bound, and no caller is told of more entries than that. The owner asks to hear the outcome at once (`keep_at_once`), and the client says it again after a break.
 
-**Cost.** None yet.
+Two checkers had to learn this. The simulator's oracle leaves the ends of a range uncounted only if it overlaps another lock, and only while its call is out or that word is on the way. The lock table's model does so while the grant is revocable.
+`lab/check` is unchanged in this.
 
-**Test.** `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` in `internal/core/locktable/revocable_test.go`.
+**Cost.** One field on the link, and one more message after such a call. For about a round trip the owner has two entries beyond the bound for each such call, which rule 9 now says.
+A concurrent call is planned against both the range and the keys, so it may coarsen sooner, or get `ErrLimit` in a sharing mode.
+
+**Test.** `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` in `internal/core/locktable/revocable_test.go`, and `TestARangeAtTheBoundIsTakenBackOrAbsorbsAtOnce` in `lab/sim/world/withdraw_test.go`.

@@ -124,7 +124,7 @@ func roll(t *testing.T, from, to release) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := check.Run(t.Context(), merge, check.Config{Moves: true})
+	report, err := check.Run(t.Context(), merge, check.Config{Moves: true, OldOwners: true})
 	t.Log(report)
 	if err != nil || !report.Held() || report.Verdicts[check.RealVictim].Evidence == 0 {
 		t.Error("the promises did not hold, or were not tested", err)

@@ -42,6 +42,7 @@ type holding struct {
 	writes   [2]writing // NoKeyUpdate and Exclusive
 
 	unsure       bool  // it may hold more than it was told
+	untold       *call // the earliest call that may have coarsened without a grant to tell of it
 	passedBudget bool  // it may have, at some time
 	entries      int   // asked for, less those that it was known to hold already
 	fence        int64 // of its newest grant

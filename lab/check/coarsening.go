@@ -137,7 +137,7 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	}
 	for cl := range h.claims {
 		// Beside other calls, k may have been granted after the one that coarsened.
-		if cl.mode != r.mode || !cl.held() || r.span.Covers(cl.span) || cl.call == k && k.overlapped {
+		if cl.mode != r.mode || !cl.held() || r.span.Covers(cl.span) || cl.call == k && k.overlapped || cl.mayHaveBeenOutBeside(k) {
 			continue
 		}
 		// A key that is held exclusive needs no weaker record.
@@ -146,6 +146,17 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 			return
 		}
 	}
+}
+
+// mayHaveBeenOutBeside reports whether the call of cl may not have returned when another began that can have made the replacement
+// of which k tells. That leaves out its keys, since it might yet fail (rule 7). The requests of one LockAll are covered together,
+// and a call that has waited in one queue until its grant leaves out only those of a LockAll.
+func (cl *claim) mayHaveBeenOutBeside(k *call) bool {
+	beside := func(o *call) bool {
+		another := o != nil && o.holding == k.holding && o != cl.call && (!o.joined() || o.together != cl.together)
+		return another && o.asked <= cl.answer.At.Latest && (cl.joined() || o.joined() || o.waited() == 0 || !o.granted())
+	}
+	return beside(k) || beside(k.untold) || slices.ContainsFunc(k.txn.open, beside)
 }
 
 // checkBound does not take the owner's word for it: it also counts the granted keys that no range covers.

@@ -116,28 +116,45 @@ func (c *Checker) countBesideLongWait(k *call) {
 // firstInTheWay is firstBlocker, but for the calls that had failed and left nothing before k was asked.
 func (c *Checker) firstInTheWay(k *call) *claim {
 	for b := range k.blockers {
-		if b.kind == reach || b.answer == nil || !b.answer.At.Before(k.ask.At) || !c.leftNothing(b.call) && !c.takenBack(b.call, k.asked) {
+		if !c.isGone(b, k.asked) {
 			return b
 		}
 	}
 	return nil
 }
 
-// leftNothing reports whether k met a conflict, or yielded with an answer from its owner. A strict history expects that of ErrLimit too.
-func (c *Checker) leftNothing(k *call) bool {
-	wait := period{k.asked, k.answer.At.Latest}
-	refused := k.answer.Outcome == history.Conflict || k.answer.Outcome == history.Limit && c.config.Strict
-	answered := refused || k.answer.Outcome == history.Yield && c.ownerAnswered(k, wait)
-	return answered && !c.faultNear(wait, stallLimit) && wait.to > c.now.Add(-linger/2) // faults are forgotten
+// isGone reports whether cl is of a call that had failed, and that by then must have left nothing (rule 2). A range that it coarsened may stay.
+func (c *Checker) isGone(cl *claim, by clock.Time) bool {
+	k := cl.call
+	if cl.kind == reach || cl.kind == coarsened || k.answer == nil || k.answer.At.Latest >= by {
+		return false
+	}
+	switch k.answer.Outcome {
+	case history.Conflict:
+		return c.wasAnswered(k) || c.hasAnsweredSince(k, by)
+	case history.Limit:
+		return !c.config.OldOwners && c.wasAnswered(k) || c.hasAnsweredSince(k, by)
+	case history.Yield:
+		return c.ownerAnswered(k, period{k.asked, k.answer.At.Latest}) && c.wasAnswered(k) || c.hasAnsweredSince(k, by)
+	case history.Timeout, history.Unavailable:
+		// A caller of the public API gets these from its own transport too, when its node's call may have succeeded.
+		return k.txn.via == "" && c.hasAnsweredSince(k, by)
+	}
+	return false
 }
 
-// takenBack reports whether k had failed, and its shards had been answering for long enough, to have left nothing by then (rule 2).
-// Only a strict history shows every fault. A caller of the public API can miss a grant of which its node's client has heard.
-func (c *Checker) takenBack(k *call, by clock.Time) bool {
-	outcome, calm := k.answer.Outcome, period{by.Add(-stallLimit - c.config.Stalls), by}
-	gaveUp := outcome == history.Timeout || outcome == history.Unavailable || outcome == history.Yield
+// wasAnswered reports whether no fault can have kept an owner from answering k before it failed.
+func (c *Checker) wasAnswered(k *call) bool {
+	wait := period{k.asked, k.answer.At.Latest}
+	return !c.faultNear(wait, stallLimit) && wait.to > c.now.Add(-linger/2) // faults are forgotten
+}
+
+// hasAnsweredSince reports whether the shards of k have been answering for long enough, between its failure and then.
+// Only a strict history shows every fault.
+func (c *Checker) hasAnsweredSince(k *call, by clock.Time) bool {
+	calm := period{by.Add(-stallLimit - c.config.Stalls), by}
 	answering := !c.faultNear(calm, aftermath) && !c.causes.starved(calm, 0) && by > c.now.Add(-linger/2)
-	return c.config.Strict && gaveUp && k.txn.via == "" && k.answer.At.Latest < calm.from && answering
+	return c.config.Strict && k.answer.At.Latest < calm.from && answering
 }
 
 // ownerAnswered reports whether a call that yielded, with no fault near, must have waited for its owner to confirm the withdrawal.

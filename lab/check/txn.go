@@ -215,6 +215,9 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 	} else if e.Outcome != history.Conflict && e.Outcome != history.Limit || k.joined() { // a range that it coarsened stays
 		k.unsure = true
 	}
+	if (e.Outcome != history.OK || k.undone) && (k.untold == nil || k.asked < k.untold.asked) && (k.unsure || k.undone) {
+		k.untold = k
+	}
 	c.judgeWait(k)
 	if e.Outcome == history.Deadlock {
 		c.judgeVictim(k)

@@ -92,7 +92,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if (holding == nil || holding.possiblyHeldDuring(k)) && k.search != search && k.possiblyWaiting().overlaps(wait) && k.firstBlocker() != nil {
+			if (holding == nil || c.possiblyHeldDuring(holding, k)) && k.search != search && k.possiblyWaiting().overlaps(wait) && k.firstBlocker() != nil {
 				k.search, ring = search, append(ring, k)
 			}
 		}
@@ -104,12 +104,12 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 		var first *txn
 		for b := range func(yield func(*claim) bool) { edges(k, yield) } {
 			switch {
-			case !wait.overlaps(period{b.asked, b.txn.gone}):
+			case !wait.overlaps(period{b.asked, b.txn.gone}), c.isGone(b, wait.from):
 				continue
 			case b.txn != victim:
 				visit(b.txn, b)
 			default:
-				closes = closes || slices.ContainsFunc(ring[:own], b.possiblyHeldDuring)
+				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool { return c.possiblyHeldDuring(b, k) })
 			}
 			first = cmp.Or(first, b.txn)
 			lone = lone && b.txn == first
@@ -127,15 +127,16 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
-// The exception is a LockAll that names a table twice and coarsens there.
-func (cl *claim) possiblyHeldDuring(k *call) bool {
+// But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another needs the replacement.
+func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
 	case cl.call == k:
 		return false
 	case k.joined() && cl.together == k.together:
-		return cl.overlapped && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
+		twice := slices.ContainsFunc(*k.together, func(o *call) bool { return o != cl.call && o.holding == cl.holding })
+		return (twice || c.config.OldOwners && cl.overlapped) && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
 	}
 	return cl.asked <= k.possiblyWaiting().to
 }

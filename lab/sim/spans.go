@@ -14,17 +14,21 @@ import (
 
 // The oracle does not ask an owner which grants are provisional. It knows which calls have returned.
 
-// firm returns what of h its transaction cannot give back: all but the parts of calls that span and have not been granted.
-// Nobody can ask to have a round of LockAvailable back, so that counts as firm. So does all in a table where a call coarsens, but only
-// as to cycles (rule 2).
+// firm returns what of h its transaction cannot be asked to give back. Parts of a call that needs a replacement in their table
+// are among that, since such a call can be a victim (rule 2).
 func (h *hold) firm() claim {
-	if h.txn.coarsens[h.table] {
-		return h.claim
+	firm := h.final()
+	for _, q := range h.txn.allowed {
+		if q.table == h.table && q.replaces[h.table] {
+			c := q.claim()
+			firm.add(claim{h.all & c.all, h.shared & c.shared, h.written & c.written, h.exclusive & c.exclusive})
+		}
 	}
-	return h.final()
+	return firm
 }
 
 // final returns what of h is no mere part of a call that is still out. A coarsened range never is.
+// Nor is a round of LockAvailable, which nobody can ask to have back.
 func (h *hold) final() claim {
 	granted := h.coarse
 	for _, q := range h.txn.allowed {

@@ -20,6 +20,7 @@ func (h *Holder) answer(t *Txn, l *Link, reply *wire.Reply) {
 		return
 	}
 	br, c := r.branch, r.call
+	br.noteHeard(r.id)
 	switch r.op {
 	case wire.Op_RELEASE:
 		h.removeBranch(br)
@@ -147,6 +148,11 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		if !h.vouched(r, reply) {
 			return
 		}
+		if r.showsTooFewRanges(reply) {
+			h.forgetAnswers(r)
+			h.resend(r) // which tells the owner what it may absorb
+			return
+		}
 		if whole := h.granted(r, reply); whole {
 			h.proceed(c)
 		}
@@ -197,7 +203,7 @@ func (h *Holder) withdrawn(r *request, reply *wire.Reply) {
 			h.fail(c, ErrWithdrawn)
 		}
 	case reply.Status != wire.Status_OK || r.revokes():
-	case !r.branch.shard.vouchesForGrants(h.now):
+	case !r.branch.shard.vouchesForGrants(h.now), r.showsTooFewRanges(reply):
 		h.forgetAnswers(r) // too old a grant to be taken, but the call is behind nothing now, and must not yield for it
 	case h.vouched(r, reply):
 		h.granted(r, reply)
@@ -222,7 +228,7 @@ type answer struct {
 func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
 	p.answer = answer{recordID: reply.RecordId, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
-	p.answer.ranges, p.answer.modes = br.unpackRanges(reply)
+	p.answer.ranges, p.answer.modes, _ = br.unpackRanges(reply)
 	p.ask.Waited += time.Duration(reply.WaitedNs)
 	if p.ask.table.IsSharded() {
 		br.noteEntries(p.ask.table, p.answer.entries)
@@ -234,6 +240,13 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 		}
 	}
 	c.take()
+	if reply.KeepAtOnce {
+		br.pastBound = true
+		h.tellAllKept(br)
+	}
+	if c.spans && len(t.calls) > 1 {
+		h.tellKeptBesideOthers(c)
+	}
 	c.lead, c.leadOnly = nil, false // doubt may hold the call up yet, but it awaits no part and so cannot yield
 	h.setQueuing(t, c, queuing{})
 	if t.reported {
@@ -319,11 +332,20 @@ func (a *ask) noteFence(shard int, fence int64) {
 	a.Fences[shard], a.Fence = max(a.Fences[shard], fence), min(a.Fence, fence)
 }
 
+// showsTooFewRanges reports whether other calls have absorbed so many of the ranges in a grant that the lowest 16 may not all be there.
+func (r *request) showsTooFewRanges(reply *wire.Reply) bool {
+	if len(reply.RangeGrants) <= wire.ListedRanges || r.part.ask.table.IsSharded() {
+		return false
+	}
+	_, _, tooFew := r.branch.unpackRanges(reply)
+	return tooFew
+}
+
 // unpackRanges leaves out those of calls that have not been granted as far as the caller knows. They may yet be taken back.
 // It also leaves out what the ranges of the other calls absorb, which their owner keeps until it hears that those have returned.
-func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode) {
+func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, modes []keyspace.Mode, tooFew bool) {
 	if len(reply.Ranges) == 0 {
-		return nil, nil
+		return nil, nil, false
 	}
 	ends, _ := keyspace.Unpack(nil, reply.Ranges)
 	for i := range min(len(ends)/2, len(reply.RangeModes)) {
@@ -331,7 +353,7 @@ func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, mode
 	}
 	grants, levels := reply.RangeGrants, reply.RangeLevels
 	if len(grants) != len(ranges) || len(levels) != len(ranges) {
-		return ranges, modes
+		return ranges, modes, false
 	}
 	hidden := make([]bool, len(ranges))
 	for i, id := range grants {
@@ -342,11 +364,17 @@ func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, mode
 			hidden[j] = hidden[j] || j != i && modes[j] <= modes[i] && levels[j] >= levels[i] && ranges[i].Covers(ranges[j])
 		}
 	}
-	n := 0
-	for i := range ranges {
+	n, settled := 0, 0
+	for i := 0; i < len(ranges) && n < wire.ShownRanges; i++ {
 		if !hidden[i] {
 			ranges[n], modes[n], n = ranges[i], modes[i], n+1
 		}
+		if grants[i] == 0 {
+			settled++
+		}
+		if settled == wire.ListedRanges && n < wire.ShownRanges {
+			return ranges[:n], modes[:n], true // the owner's list of those ends here
+		}
 	}
-	return ranges[:n], modes[:n]
+	return ranges[:n], modes[:n], false
 }

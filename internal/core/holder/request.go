@@ -246,6 +246,7 @@ func (h *Holder) transmit(r *request) {
 }
 
 func (h *Holder) sendRequest(r *request) {
+	h.tellKeptAhead(r)
 	out := h.newRequest(r.op)
 	out.Id, out.Level = r.id, r.level
 	switch {
@@ -275,6 +276,9 @@ func (r *request) describeKeys(out *wire.Request) {
 	out.Part, out.More = uint32(p.next-p.from), p.next+1 < p.to
 	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
 	out.Revocable = !c.spans || c.op == wire.Op_LOCK_AVAILABLE
+	if c.spans || c.op == wire.Op_LOCK_AVAILABLE {
+		out.Call = c.serial
+	}
 	out.Total, p.ask.sum.sent = uint32(p.ask.sum.total), true
 }
 
@@ -300,6 +304,7 @@ func (h *Holder) sendFor(br *branch, out *wire.Request) {
 			n := max(len(br.kept)-wire.MaxKept, 0)
 			out.Kept, br.kept = br.kept[n:], br.kept[:n]
 			out.KeptBelow = min(br.oldestUnsettled(), h.lastID+1)
+			br.noteTold(out, h.lastID)
 			h.send(s.link, out)
 		}
 	}

@@ -3,6 +3,8 @@ package holder
 import (
 	"math"
 	"slices"
+
+	"rowlock/internal/net/wire"
 )
 
 // A call that fails leaves nothing (rule 2 of the contract), though its grant may be on the way. The parts of a call that spans are
@@ -34,6 +36,61 @@ func (br *branch) oldestUnsettled() uint64 {
 func (br *branch) noteReturned(id uint64, provisional bool) {
 	if provisional || br.oldestUnsettled() < id {
 		br.keep(id)
+	}
+}
+
+// A told is a grant that has been named as kept, and that KeptBelow does not cover. That word is lost if the connection breaks or the
+// shard moves. The owner would then leave the grant out of a later call's replacement, so it is said again.
+type told struct {
+	id    uint64
+	after uint64 // the answer to any request with a higher id shows that the owner has heard
+}
+
+func (br *branch) noteTold(out *wire.Request, lastID uint64) {
+	for _, id := range out.Kept {
+		if id >= out.KeptBelow {
+			br.told = append(br.told, told{id, lastID})
+		}
+	}
+}
+
+func (br *branch) noteHeard(answered uint64) {
+	for len(br.told) > 0 && br.told[0].after < answered {
+		br.told = br.told[1:]
+	}
+}
+
+// tellKeptAhead makes sure that an owner has heard of all the calls that have returned by the time that it reads r, which can name only a few.
+func (h *Holder) tellKeptAhead(r *request) {
+	for br := r.branch; len(br.kept) > wire.MaxKept && br.shard.bound && r.op != h.gathering && br.oldestUnsettled() < r.id; {
+		h.sendFor(br, h.newRequest(wire.Op_KEEP))
+	}
+}
+
+// tellKeptBesideOthers follows when c has all its parts. Another call may be waiting for a replacement, which leaves them out until then.
+func (h *Holder) tellKeptBesideOthers(c *Call) {
+	for i := range c.parts {
+		p := &c.parts[i]
+		if br := p.request.branch; !p.ask.table.IsSharded() && len(br.requests) > 0 && len(br.kept) > 0 {
+			h.tellAllKept(br)
+		}
+	}
+}
+
+// tellKeptAgain comes before the requests of br go again.
+func (h *Holder) tellKeptAgain(br *branch) {
+	for _, t := range br.told {
+		br.keep(t.id)
+	}
+	if len(br.told) > 0 || br.pastBound {
+		br.told = nil
+		h.tellAllKept(br)
+	}
+}
+
+func (h *Holder) tellAllKept(br *branch) {
+	for more := br.belief < releasing; more; more = len(br.kept) > 0 && br.shard.bound {
+		h.sendFor(br, h.newRequest(wire.Op_KEEP))
 	}
 }
 

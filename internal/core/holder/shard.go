@@ -352,6 +352,7 @@ func (h *Holder) resendAll(s *shard) bool {
 		}
 		br.txn.missedProbes = br.txn.missedProbes || br.asked
 		h.reportAgain(br)
+		h.tellKeptAgain(br)
 	}
 	slices.SortFunc(all, func(a, b *request) int { return cmp.Compare(a.id, b.id) })
 	for _, r := range all {

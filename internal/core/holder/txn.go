@@ -94,6 +94,7 @@ type branch struct {
 	checking   bool // it is in doubt, and only the owner's answer can end that
 	emptied    bool // a rollback, an unlock or a withdrawal has left nothing here, and nothing has been granted since
 	somePutOff bool // some request may be waiting for credit
+	pastBound  bool // an owner has asked to be told of a call at once, and may not have heard
 	reported   bool // its owner has been told of the transaction's progress
 	unsure     bool // but may not have heard
 	progress   wire.Progress
@@ -105,6 +106,7 @@ type branch struct {
 
 	provisional int      // how many of those have been granted
 	kept        []uint64 // the provisional grants whose calls have returned, until the owner is told
+	told        []told   // likewise, from then until it has surely heard
 	rounds      []uint64 // ascending: the ids of what calls of LockAvailable that are still out have taken here
 
 	// The last FORK: the requests that it followed, and the weight that it showed.

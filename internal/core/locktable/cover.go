@@ -65,11 +65,11 @@ func (l Limits) coverSize(room int) int {
 }
 
 // cover returns the replacements, of at most so many ranges each, for all that h and a have in some modes, the stronger first.
-func (s *Shard) cover(h *holding, a *ask, most int, modes ...keyspace.Mode) (c cover) {
+func (s *Shard) cover(h *holding, a *ask, leftOut *unsettled, most int, modes ...keyspace.Mode) (c cover) {
 	for _, mode := range modes {
 		o := newOutline(mode, most)
 		for _, m := range h.claims {
-			if m.value.mode == mode {
+			if m.value.mode == mode && !leftOut.has(m.value) {
 				o.claims = append(o.claims, m.value)
 			}
 		}

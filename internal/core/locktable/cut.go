@@ -11,7 +11,8 @@ import (
 // A cut names locks that a holding is to lose: those that a new range makes
 // redundant, or those of a provisional grant that is given back. The zero cut names none.
 type cut struct {
-	cover cover // everything that it absorbs
+	cover  cover     // everything that it absorbs
+	spares unsettled // of which it absorbs only what lies inside
 
 	// And the locks that are no stronger than mode and no earlier than level, inside span or everywhere.
 	mode       keyspace.Mode
@@ -32,7 +33,7 @@ func covering(ranges []keyspace.Range, r keyspace.Range) int {
 
 // takes reports whether the cut takes all that c has in r.
 func (x *cut) takes(c *claim, r keyspace.Range) bool {
-	if x.cover.replaces(c.mode) || x.cover.absorbs(c.mode, r) {
+	if x.cover.replaces(c.mode) && !x.spares.has(c) || x.cover.absorbs(c.mode, r) {
 		return true
 	}
 	return x.concerns(c) && (x.everywhere || x.span.Covers(r))
@@ -136,10 +137,12 @@ func sorted(keys []keyspace.Key) []keyspace.Key {
 // apply takes the lost claims from h, and gives it back what the cut spares of them. That keeps its age,
 // or the calls that wait for it would take it for a new holder's.
 func (s *Shard) apply(x *cut, h *holding, lost []*claim) {
-	for _, c := range lost {
+	spared := make([][]keyspace.Key, len(lost))
+	for i, c := range lost {
+		spared[i] = sorted(x.spared(nil, c))
 		s.letGo(h, c)
 	}
-	for _, c := range lost {
-		s.holdKeys(h, sorted(x.spared(nil, c)), c.mode, origin{c.level, c.part, c.age})
+	for i, c := range lost {
+		s.holdKeys(h, spared[i], c.mode, origin{c.level, c.part, c.age})
 	}
 }

@@ -15,13 +15,9 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	if a.revocable {
 		absorbed := p.tally
 		if p.addRange {
-			if s.putOffAbsorbing(h, a, p) < 0 {
-				o.part = 0
-			}
+			h.putOffAbsorbing(a, p)
 		}
-		if o.part != 0 {
-			repeats = s.repeatsInBurst(h, a, p)
-		}
+		repeats = s.repeatsInBurst(h, a, p)
 		absorbs = h.entriesOf(&p.tally) - h.entriesOf(&absorbed)
 	}
 	if o.part != 0 {
@@ -30,9 +26,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	h.locked += p.locked
 	h.txn.locked += p.locked
 	if gained := s.shareAll(h, a, repeats); !gained && len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
-		r := h.result(Granted)
-		r.Entries -= absorbs
-		return r
+		return s.grantedResult(h, a.part, absorbs)
 	}
 	for _, r := range p.cut.cover {
 		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{})
@@ -64,8 +58,8 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		h.txn.coarsened = true
 	}
 	s.reclassify(h)
-	r := h.result(Granted)
-	r.Coarsened, r.Entries = len(p.cut.cover) > 0, r.Entries-absorbs
+	r := s.grantedResult(h, a.part, absorbs)
+	r.Coarsened = len(p.cut.cover) > 0
 	return r
 }
 

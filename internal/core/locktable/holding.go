@@ -51,6 +51,7 @@ type holding struct {
 	unmergedSlot slot
 	gate         *gate // its table's, or the hotspot's
 	permit       permit
+	leftOut      bool  // a replacement may have been planned around a grant that is not kept: see coarsen
 	counted      State // as it counts in its table: Long for not at all
 }
 

@@ -27,39 +27,39 @@ func (t *Txn) HoldsIn(table keyspace.Table) bool {
 
 // Ranges appends to buf the lowest ranges that t holds in a table in the writing modes, at most 16.
 func (s *Shard) Ranges(t *Txn, table keyspace.Table, buf []HeldRange) []HeldRange {
-	return t.ranges(table, func(*claim) bool { return true }, buf)
+	return t.ranges(table, shownRanges, buf, func(buf []HeldRange, c *claim) []HeldRange { return append(buf, c.describe()) })
 }
 
-func (t *Txn) ranges(table keyspace.Table, shown func(*claim) bool, buf []HeldRange) []HeldRange {
+// A rangeLister appends what is to be shown of a held range, if anything.
+type rangeLister func([]HeldRange, *claim) []HeldRange
+
+func (t *Txn) ranges(table keyspace.Table, most int, buf []HeldRange, list rangeLister) []HeldRange {
 	h, start := t.find(table), len(buf)
 	if h == nil || h.entries() == h.tally.keys.all() {
 		return buf
 	}
 	for _, mode := range keyspace.Modes {
 		if mode.Writes() && h.tally.ranges[mode.Index()] > 0 {
-			buf = h.appendRanges(buf, mode, shown)
+			buf = h.appendRanges(buf, mode, most, list)
 		}
 	}
 	slices.SortStableFunc(buf[start:], lowestFirst)
-	return buf[:min(len(buf), start+shownRanges)]
+	return buf[:min(len(buf), start+most)]
 }
 
-// appendRanges appends the ranges of h in one mode: at least the lowest 16.
-func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode, shown func(*claim) bool) []HeldRange {
+// appendRanges appends the ranges of h in one mode: at least the lowest so many.
+func (h *holding) appendRanges(buf []HeldRange, mode keyspace.Mode, most int, list rangeLister) []HeldRange {
 	if len(h.claims) <= fewClaims {
 		for _, c := range h.claims {
-			if c.value.kind != exactKeys && c.value.mode == mode && shown(c.value) {
-				buf = append(buf, c.value.describe())
+			if c.value.kind != exactKeys && c.value.mode == mode {
+				buf = list(buf, c.value)
 			}
 		}
 		return buf
 	}
-	most := len(buf) + min(shownRanges, int(h.tally.ranges[mode.Index()]))
+	end, left := len(buf)+most, h.tally.ranges[mode.Index()]
 	h.table.held.of(mode).ranges.meet(piece{span: h.bounds, kind: explicitRange}, own(h), func(c *claim, _ keyspace.Range) step {
-		if shown(c) {
-			buf = append(buf, c.describe())
-		}
-		if len(buf) == most {
+		if buf, left = list(buf, c), left-1; len(buf) >= end || left == 0 {
 			return stop
 		}
 		return next

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -23,9 +24,13 @@ type Request struct {
 	Part uint32
 	More bool
 
-	Provisional, Passive bool // see provisional.go
-	Revocable            bool // see revocable.go
+	Provisional, Passive bool   // see provisional.go
+	Revocable            bool   // see revocable.go
+	Call                 uint64 // the same in all parts of one call, and all rounds of one LockAvailable
 }
+
+// UnknownCall is the Call of a part from version 0.1.0, which does not say whose it is, and may never say that it is kept.
+const UnknownCall = math.MaxUint64
 
 // A Status says how a request went.
 type Status uint8
@@ -54,6 +59,7 @@ type Result struct {
 	Limit     int   // the limit that refused it
 	Gap       bool  // it waits only because of someone's coarsened range, held or awaited
 	Coarsened bool  // this grant made a replacement
+	PastBound bool  // its range is to be kept or revoked at once: see grantedResult
 }
 
 // takesRange reports whether a table can be locked over r. A sharded one has its keys in no order, so it must be all of them.
@@ -74,7 +80,7 @@ func (r *Request) valid() bool {
 func (r *Request) ask() ask {
 	a := ask{keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
 	if r.Provisional || r.Revocable {
-		a.part, a.revocable = r.ID, r.Revocable
+		a.part, a.revocable, a.call = r.ID, r.Revocable, r.Call
 	}
 	return a
 }

@@ -124,7 +124,7 @@ func (w *partsWorld) step(t *party) {
 
 // lockAll sends one to three requests. They often name some keys of an earlier one, in its mode and at its level.
 func (w *partsWorld) lockAll(t *party) {
-	parts := 1 + w.number(3)
+	parts, call := 1+w.number(3), uint64(1+len(t.requests))
 	for range parts {
 		c, drawn := w.newCall(&t.mtxn)
 		r := &request{Request: drawn, locks: c.asked}
@@ -135,7 +135,7 @@ func (w *partsWorld) lockAll(t *party) {
 			r.locks = w.locksAskedBy(&r.Request)
 		}
 		r.Provisional, r.Holder, r.NoWait = parts > 1 || w.oneIn(3), w.oneIn(2), w.oneIn(8)
-		r.Revocable = parts == 1 && w.oneIn(2)
+		r.Revocable, r.Call = parts == 1 && w.oneIn(2), call
 		t.requests = append(t.requests, r)
 		w.send(t, r)
 	}
@@ -358,13 +358,23 @@ func (w *partsWorld) checkLocks() {
 			w.Fatalf("txn %d holds a key of another's", t.name)
 		}
 		ofOthers = append(ofOthers, held...)
-		if h, all := t.real.find(w.table), w.locksOf(&t.mtxn); h != nil && (h.tally.entries() != all.entries() || all.entries() > w.limits.exact()+2) {
+		if h, all := t.real.find(w.table), w.locksOf(&t.mtxn); h != nil && (h.tally.entries() != all.entries() || all.entries()-2*t.rangesAskedFor() > w.limits.exact()+2) {
 			w.Fatalf("txn %d retains %d entries under %+v, and counts %+v", t.name, all.entries(), w.limits, h.tally)
 		}
 	}
 	if used := w.config.Memory.Used() - w.ballast; used != w.shard.Memory() {
 		w.Fatalf("the shard uses %d bytes, and has been charged %d", w.shard.Memory(), used)
 	}
+}
+
+// rangesAskedFor counts the revocable ranges, whose ends are still their calls' requests.
+func (t *party) rangesAskedFor() (n int) {
+	for _, r := range t.requests {
+		if r.IsRange && len(r.locks) > 0 && t.real.Revocable(r.ID) {
+			n++
+		}
+	}
+	return n
 }
 
 // checkIndexes: every key and range of every claim is in its index once, in its place, and nothing else is.

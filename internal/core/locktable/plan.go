@@ -15,11 +15,13 @@ type ask struct {
 	locked  int64  // how many keys were folded
 	inRange int64  // and how many lay in a range already held: see sketch.go
 	part    uint64 // its id, if it is to be granted provisionally
+	call    uint64 // as in Request
 	level   uint32
 	mode    keyspace.Mode
 	isRange bool
 
 	revocable bool // see revocable.go
+	waited    bool // this is not its first look
 }
 
 // isPart reports whether a is one part of a call that may wait for others, and give this one back meanwhile.
@@ -232,9 +234,28 @@ func (p *plan) count(h *holding, a *ask, fresh keyCount) {
 	p.tally.addKeys(a.mode, len(p.keys), fresh)
 }
 
-// coarsen changes p so that it replaces all that h and a have in the writing mode with the more entries, and in the other
-// only if that is not enough. A settlement that deletes a few rows must not shut out every foreign-key check between them.
+// coarsen leaves out of the replacement what other calls have been granted and may yet give back, for a range never shrinks (rule 2).
+// If that leaves no room, the bound comes first.
 func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
+	others := unsettled{asking: true, call: a.call, part: a.part, isPart: a.isPart(), waited: a.waited}
+	if len(h.txn.provisions) > 0 && slices.ContainsFunc(h.claims, func(m member[*claim]) bool { return m.value.mode.Writes() && others.has(m.value) }) {
+		before := *p
+		before.lost = nil
+		h.leftOut, p.cut.spares = true, others
+		if s.replaceLarger(p, h, a, limits); len(p.cut.cover) > 0 && p.tally.fits(limits) && !p.cut.cover.leavesOut(h, a) {
+			return
+		}
+		*p = before
+		if p.addRange {
+			p.lost = p.cut.lost(nil, h)
+		}
+	}
+	s.replaceLarger(p, h, a, limits)
+}
+
+// replaceLarger changes p so that it replaces all that h and a have in the writing mode with the more entries, and in the other
+// only if that is not enough. A settlement that deletes a few rows must not shut out every foreign-key check between them.
+func (s *Shard) replaceLarger(p *plan, h *holding, a *ask, limits Limits) {
 	larger, smaller := keyspace.NoKeyUpdate, keyspace.Exclusive
 	exclusiveIsLarger := p.tally.entriesIn(smaller) > p.tally.entriesIn(larger)
 	if a.mustFold(h.table.id, limits) { // its keys may have been folded, and are then in no tally
@@ -247,9 +268,9 @@ func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
 	if a.isAbsorbed() {
 		room = 0 // as it would be if those keys were in the tally
 	}
-	s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room-kept), larger))
+	s.replace(p, h, a, addRange, s.cover(h, a, &p.cut.spares, limits.coverSize(room-kept), larger))
 	if kept > 0 && (!p.tally.fits(limits) || p.cut.cover.leavesOut(h, a)) {
-		s.replace(p, h, a, addRange, s.cover(h, a, limits.coverSize(room/2-1), keyspace.Exclusive, keyspace.NoKeyUpdate))
+		s.replace(p, h, a, addRange, s.cover(h, a, &p.cut.spares, limits.coverSize(room/2-1), keyspace.Exclusive, keyspace.NoKeyUpdate))
 	}
 }
 

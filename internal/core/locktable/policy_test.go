@@ -234,7 +234,6 @@ func TestABudgetOfOneHasNoRoomForASecondRange(t *testing.T) {
 // One call of a transaction has a part here, for one far key, and waits in another shard. A second call of that transaction
 // coarsens meanwhile. Then the first call fails, and its part is given back.
 func TestAFailedCallLeavesNothingInAnotherCallsRange(t *testing.T) {
-	suite.KnownIssue(t)
 	const part, far = 100, 1_000_000_000
 	r := newRig(t, 3, 1<<20)
 	txn := r.Begin()
@@ -247,4 +246,44 @@ func TestAFailedCallLeavesNothingInAnotherCallsRange(t *testing.T) {
 			t.Errorf("the only call that succeeded asked for keys 1 to 4, and a call for key %d is %v behind %v", k, res.Status, r.Ranges(txn, 1, nil))
 		}
 	}
+}
+
+// The parts of one call are covered together, and those of another are not. A move changes neither.
+func TestAReplacementTellsTheCallsOfPartsApart(t *testing.T) {
+	for call, hi := range map[uint64]int64{1: 1000, 2: 4, UnknownCall: 1000} {
+		r := newRig(t, 3, 1<<20)
+		txn := r.Begin()
+		r.open(Granted, keyspace.Int(2))
+		r.want(Granted, r.Lock(txn, &Request{ID: 1, Call: call, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Provisional: true}))
+		r.want(Waiting, r.Lock(txn, &Request{ID: 2, Call: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1, 4), Provisional: true}))
+		moved := r.move()
+		txn = moved[0]
+		r.finish(moved[1])
+		if ranges := r.Ranges(txn, 1, nil); len(ranges) != 1 || ranges[0].Range.Hi != keyspace.Int(hi) || !txn.Holds(1, keyspace.Int(1000)) {
+			t.Errorf("beside a part of call %d, call 1 is granted %v", call, ranges)
+		}
+	}
+}
+
+// A call that may yet fail has filled the limit. A shared key has room only if the keys of that call are coarsened.
+func TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 3, 1<<20)
+	txn := r.Begin()
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(10, 10, 30), Revocable: true}))
+	r.want(Granted, r.lock(txn, keyspace.Shared, keyspace.Int(1)))
+	r.Revoke(txn, 100)
+	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(20)))
+}
+
+// The replacement has waited, so its owner takes the other call to have returned.
+func TestAFailedCallLeavesNothingInAReplacementThatHasWaited(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 3, 1<<20)
+	txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
+	r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 4)...))
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Revocable: true}))
+	r.finish(rival)
+	r.Revoke(txn, 100)
+	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1000)))
 }

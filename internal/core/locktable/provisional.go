@@ -17,7 +17,7 @@ import (
 //   - An edge to it is soft. The first call to be parked on it contests it, and a call that is told to pass insists.
 //   - Once a part has been told to pass, so do those that follow it, until one is kept. Otherwise each would be given
 //     back while the next found the same cycle.
-//   - It is pinned once another part waits for a replacement in its table, and edges to it are hard from then on.
+//   - It is pinned once another part of its call waits for a replacement in its table, and edges to it are hard from then on.
 //     The two may pass the budget only together, so giving it back would end no cycle: the other would be granted, and it would wait instead.
 //     In a long wait it is given back all the same: see together.go.
 //
@@ -26,7 +26,7 @@ import (
 
 // A provision is one provisional grant.
 type provision struct {
-	id                uint64
+	id, call          uint64
 	holding           *holding
 	locked            int64
 	shed              uint32 // its transaction's, at the time
@@ -64,16 +64,36 @@ func (c *claim) serves(id uint64) bool {
 	return c.part == id || c.provision() == nil
 }
 
+// unsettled names the held claims that may yet be given back by other calls than one which is asking. The zero value names none.
+// A request says which calls have returned, so that is known at its first look. Later, a revocable grant has most likely returned
+// without a word, and a replacement must cover what its transaction has gained while it waited (rule 7). Of a part the client does say so.
+type unsettled struct {
+	call, part             uint64 // as in its ask
+	asking, isPart, waited bool
+}
+
+func (u *unsettled) has(c *claim) bool {
+	if !u.asking || c.serves(u.part) {
+		return false
+	}
+	t := c.holding.txn
+	i, _ := t.findProvision(c.savedPart())
+	p := &t.provisions[i]
+	sameCall := p.call == u.call && (u.call != 0 || u.isPart && !p.revocable)
+	mayHaveReturned := p.id < t.keptBelow || p.call == UnknownCall || p.revocable && u.waited
+	return !sameCall && !mayHaveReturned
+}
+
 // soft reports whether an edge to a held claim is.
 func (c *claim) soft() bool {
 	p := c.provision()
 	return p != nil && !p.pinned && !p.revocable
 }
 
-func (h *holding) pin() {
+func (h *holding) pin(call uint64) {
 	for i := range h.txn.provisions {
 		p := &h.txn.provisions[i]
-		p.pinned = p.pinned || p.holding == h
+		p.pinned = p.pinned || p.holding == h && p.call == call
 	}
 }
 
@@ -91,7 +111,7 @@ func (s *Shard) provide(h *holding, a *ask, p *plan, shares bool) {
 			}
 		}
 	case len(p.keys) > 0 || p.addRange || shares:
-		t.provisions = slices.Insert(t.provisions, i, provision{id: id, holding: h, locked: p.locked, shed: t.shed, revocable: a.revocable})
+		t.provisions = slices.Insert(t.provisions, i, provision{id: id, call: a.call, holding: h, locked: p.locked, shed: t.shed, revocable: a.revocable})
 		s.used += provisionBytes
 	}
 }
@@ -112,6 +132,10 @@ func (s *Shard) Keep(t *Txn, id uint64) bool {
 	defer s.reconcile()
 	p, found := s.endProvision(t, id)
 	t.partsPass = t.partsPass && (!found || p.revocable)
+	if h := p.holding; found && h.leftOut {
+		h.leftOut = false
+		s.replan(h)
+	}
 	if c := p.claim; c != nil {
 		s.settle(c)
 	} else if h := p.holding; found && h.tally.twice {

@@ -124,7 +124,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	stood := c.standing()
 	c.noteCover(p)
 	if a.isPart() && len(c.cover) > 0 {
-		c.holding.pin()
+		c.holding.pin(a.call)
 	}
 	newCause, queuedAt := c.noteCause(o.cause()), c.key
 	c.noteParked(o.scope.confined)
@@ -232,6 +232,7 @@ func (c *call) onlyCoarseHolders(need []piece) bool {
 // keep makes c keep its own copy of what it asks for.
 func (s *Shard) keep(c *call, a *ask) {
 	c.ask = *a
+	c.waited = true
 	if limits := s.config.Limits(c.holding.table.id); c.mustFold(c.holding.table.id, limits) {
 		s.fold(c.holding, &c.ask, limits)
 	}

@@ -36,13 +36,13 @@ func (s *Shard) Revoke(t *Txn, id uint64) {
 
 // KeepBelow keeps the revocable grants of t with lower ids. Work does what is left after one slice.
 func (s *Shard) KeepBelow(t *Txn, id uint64) {
+	t.keptBelow = max(t.keptBelow, id)
 	i, effort := 0, s.slice()
 	for i < len(t.provisions) && t.provisions[i].id < id {
 		switch p := &t.provisions[i]; {
 		case !p.revocable:
 			i++
 		case effort <= 0:
-			t.keptBelow = max(t.keptBelow, id)
 			s.settling.add(t, &t.settlingSlot)
 			return
 		default:
@@ -68,10 +68,8 @@ func (s *Shard) keepWithEffort(t *Txn, p *provision) (effort int) {
 func (s *Shard) keepFurther() {
 	if n := len(s.settling); n > 0 {
 		t := s.settling[n-1].value
-		id := t.keptBelow
-		t.keptBelow = 0
 		s.settling.remove(&t.settlingSlot)
-		s.KeepBelow(t, id)
+		s.KeepBelow(t, t.keptBelow)
 	}
 }
 
@@ -98,20 +96,48 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 }
 
 // RangesFor is Ranges for the answer to a call that has just been granted. It leaves out those that the call's own range is about to absorb.
+// Only the client knows which ranges of other calls will stand, and so what they absorb. If there are any, it gets twice as many of each kind.
 func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRange) []HeldRange {
 	var absorbs cut
 	var own *claim
-	if i, found := t.findProvision(id); found {
+	i, found := t.findProvision(id)
+	if found {
 		if own = t.provisions[i].heldRange(); own != nil {
 			absorbs = own.absorbs()
 		}
 	}
-	start := len(buf)
-	buf = t.ranges(table, func(c *claim) bool { return c == own || !absorbs.takes(c, c.span) }, buf)
-	for i := start; own != nil && i < len(buf); i++ {
-		if buf[i] == own.describe() {
-			buf[i].Grant = id // it may be one of many
+	start, most := len(buf), shownRanges
+	if len(t.provisions) > 1 || len(t.provisions) == 1 && !found {
+		buf = t.ranges(table, 2*shownRanges, buf, func(buf []HeldRange, c *claim) []HeldRange {
+			if c.serves(id) || absorbs.takes(c, c.span) {
+				return buf
+			}
+			return c.describeEachGrant(buf, 2*shownRanges)
+		})
+	}
+	if len(buf) > start {
+		most = 2 * shownRanges
+	}
+	buf = t.ranges(table, most, buf, func(buf []HeldRange, c *claim) []HeldRange {
+		if !c.serves(id) || c != own && absorbs.takes(c, c.span) {
+			return buf
 		}
+		r := c.describe()
+		r.Grant = 0
+		return append(buf, r)
+	})
+	slices.SortStableFunc(buf[start:], lowestFirst)
+	return buf
+}
+
+// describeEachGrant appends a held range once for each grant that relies on it, up to most.
+func (c *claim) describeEachGrant(buf []HeldRange, most int) []HeldRange {
+	r := c.describe()
+	if c.count == nil {
+		return append(buf, r)
+	}
+	for _, r.Grant = range c.count.grants[:min(len(c.count.grants), most)] {
+		buf = append(buf, r)
 	}
 	return buf
 }
@@ -198,20 +224,35 @@ func (h *holding) noteRevocable(c *claim) {
 	}
 }
 
-// putOffAbsorbing changes the plan of a range so that it absorbs nothing, and returns how many entries more that leaves.
-// If the bound of rule 9 has no room for them, it changes nothing and returns -1. That range is final, as a replacement is.
-func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) (entries int) {
-	without := plan{addRange: true, cut: cut{cover: p.cut.cover}}
-	without.count(h, a, keyCount{})
-	after, limits := &without.tally, s.config.Limits(h.table.id)
-	entries = after.entries() - p.tally.entries()
-	if h.table.id.IsSharded() {
-		entries = after.keys.all() - p.tally.keys.all() // see holding.entries
-	} else if after.entries() > max(limits.exact()+2, p.tally.entries()) || after.writing() > max(limits.Budget+2, p.tally.writing()) {
-		return -1
+// putOffAbsorbing changes the plan of a range so that it absorbs nothing.
+func (h *holding) putOffAbsorbing(a *ask, p *plan) {
+	p.cut = cut{cover: p.cut.cover, spares: p.cut.spares}
+	p.count(h, a, keyCount{})
+}
+
+// grantedResult is the answer to a call that has been granted. absorbs is how many entries its range is about to take away.
+//
+// A range that has room only in place of what it absorbs takes h past the bound of rule 9 by its two ends, until its call has returned.
+// No less can be remembered while both outcomes are open, and each of them is within the bound. Those ends are still a call's
+// request, as they are while it waits, so no other call is told of them.
+func (s *Shard) grantedResult(h *holding, id uint64, absorbs int) Result {
+	r, t := h.result(Granted), h.txn
+	r.Entries -= absorbs
+	if len(t.provisions) == 0 || h.table.id.IsSharded() || h.tally.entries() == h.tally.keys.all() {
+		return r
 	}
-	p.cut, p.lost, p.tally = without.cut, append(emptied(p.lost), without.lost...), without.tally
-	return entries
+	limits := s.config.Limits(h.table.id)
+	if h.tally.entries() <= limits.exact()+2 && h.tally.writing() <= limits.Budget+2 {
+		return r
+	}
+	i, found := t.findProvision(id)
+	r.PastBound = found && t.provisions[i].heldRange() != nil
+	for i := 0; i < len(h.claims) && r.Entries > limits.exact()+2; i++ {
+		if c := h.claims[i].value; c.kind == explicitRange && c.revocable() {
+			r.Entries -= 2
+		}
+	}
+	return r
 }
 
 // settle leaves the claim of a grant that has been kept as if that had been final from the start.

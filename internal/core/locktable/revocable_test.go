@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // Each revocable grant has a claim of its own, which takes many times the memory of a key.
@@ -59,7 +58,6 @@ func TestASnapshotShowsNothingRevocableAsProvisional(t *testing.T) {
 
 // Rule 2: a call that fails leaves nothing. This range has room only in place of the key inside it.
 func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 2, 1<<20)
 	txn, ends := r.Begin(), intKeys([]int{10, 20})
 	r.want(Granted, r.Lock(txn, &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1, 2, 3})}))

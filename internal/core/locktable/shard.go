@@ -96,7 +96,7 @@ type Txn struct {
 	provisions   []provision                 // likewise
 	entries      int                         // held and asked for, in all tables: its size, when memory is short
 	locked       int64
-	keptBelow    uint64 // while it is in Shard.settling
+	keptBelow    uint64 // its client will give back no grant with a lower id
 	seen         uint64 // the last Walk that reported a hard edge to it
 	seenAhead    uint64 // the last that reported a soft one
 	listed       uint64 // the last Listing that found it

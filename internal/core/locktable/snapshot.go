@@ -26,6 +26,7 @@ type savedTxn struct {
 	State                     State
 	Shed                      uint32
 	Spares                    uint32
+	KeptBelow                 uint64
 	Holdings                  []savedHolding
 }
 
@@ -51,7 +52,8 @@ type savedClaim struct {
 
 	// Its grant's id, if that is revocable. Version 0.1.0 must take it for final: it frees a Part on any withdrawal, even one that lost the race.
 	Revocable uint64
-	Sharers   []uint64 // all its grants, if it is a counted claim
+	Sharers   []uint64        // all its grants, if it is a counted claim
+	Call      savedCallNumber // of its grant
 }
 
 type savedCall struct {
@@ -71,7 +73,13 @@ type savedCall struct {
 	Locked, InRange     int64 // the first includes the second
 	Provisional         bool
 	Revocable           bool
+	Call                savedCallNumber
 }
+
+// A savedCallNumber is a Request.Call plus one, so that it is UnknownCall in a snapshot of version 0.1.0.
+type savedCallNumber uint64
+
+func (n savedCallNumber) call() uint64 { return uint64(n) - 1 }
 
 var (
 	errSnapshot = errors.New("locktable: malformed snapshot")
@@ -101,7 +109,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 	var waiting []*call
 	for _, m := range s.txns {
 		t := m.value
-		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, EmptyHanded: t.emptyHanded, Coarsened: t.coarsened, State: t.state, Shed: t.lapses}
+		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, EmptyHanded: t.emptyHanded, Coarsened: t.coarsened, State: t.state, Shed: t.lapses, KeptBelow: t.keptBelow}
 		staged := len(t.calls) - int(t.waiting) // each would leave a spare
 		saved.Spares = t.spares + uint32(staged)
 		for _, h := range t.holdings {
@@ -166,6 +174,9 @@ func (h *holding) save() savedHolding {
 // saved returns c without its keys.
 func (c *claim) saved() savedClaim {
 	saved := savedClaim{Kind: c.kind, Mode: c.mode, Level: c.level, Part: c.savedPart()}
+	if i, found := c.holding.txn.findProvision(saved.Part); found {
+		saved.Call = savedCallNumber(c.holding.txn.provisions[i].call + 1)
+	}
 	if c.revocable() {
 		saved.Part, saved.Revocable = 0, saved.Part
 	}
@@ -262,6 +273,7 @@ func (c *call) save() savedCall {
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
 		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked + c.inRange, InRange: c.inRange, Provisional: c.isPart(), Revocable: c.revocable,
+		Call:  savedCallNumber(c.ask.call + 1),
 		Stops: keyspace.Pack(nil, c.stops), Aside: c.passive, Outside: c.side == outside,
 		Passed: c.passed, LaterRanges: c.laterRanges, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
@@ -304,7 +316,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 			return nil, errSnapshot
 		}
 		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
-		t.shed, t.lapses = saved.Shed, saved.Shed
+		t.shed, t.lapses, t.keptBelow = saved.Shed, saved.Shed, saved.KeptBelow
 		if !s.admit(stagedBytes*int64(saved.Spares), 0) {
 			return nil, errNoRoom
 		}
@@ -409,7 +421,7 @@ func (s *Shard) restoreProvisions(t *Txn, holdings []savedHolding) bool {
 	for _, h := range holdings {
 		for _, c := range slices.Concat(h.Claims, h.Repeats) {
 			if c.grant() != 0 {
-				all = append(all, provision{id: c.grant(), revocable: c.Revocable != 0, shed: t.shed})
+				all = append(all, provision{id: c.grant(), call: c.Call.call(), revocable: c.Revocable != 0, shed: t.shed})
 			}
 			for _, id := range c.Sharers {
 				all = append(all, provision{id: id, revocable: true, shed: t.shed})
@@ -466,9 +478,10 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 		return errSnapshot
 	}
 	r := Request{ID: saved.ID, Table: saved.Table, Mode: saved.Mode, Keys: keys, IsRange: saved.IsRange, Range: ranges[0], Level: saved.Level, Provisional: saved.Provisional}
-	r.Revocable = saved.Revocable
+	r.Revocable, r.Call = saved.Revocable, saved.Call.call()
 	a := r.ask()
 	a.folded, a.locked, a.inRange = ranges[1:], saved.Locked-saved.InRange, saved.InRange
+	a.waited = true
 	if !r.valid() {
 		return errSnapshot
 	}

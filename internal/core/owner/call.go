@@ -111,7 +111,10 @@ func (o *Owner) parse(s *shard, r *wire.Request) (_ *locktable.Request, problem 
 	*req = locktable.Request{
 		ID: r.Id, Table: keyspace.Table(r.Table), Mode: keyspace.Mode(r.Mode), Keys: keys,
 		Holder: !r.Alone, NoWait: r.NoWait, Level: r.Level, Part: r.Part, More: r.More, Provisional: r.Provisional, Passive: r.Passive,
-		Revocable: r.Revocable, EmptyHanded: r.EmptyHanded,
+		Revocable: r.Revocable, EmptyHanded: r.EmptyHanded, Call: r.Call,
+	}
+	if r.Provisional && r.Call == 0 {
+		req.Call = locktable.UnknownCall
 	}
 	inEveryShard := r.Op == wire.Op_LOCK_RANGE && req.Table.IsSharded()
 	switch {
@@ -370,7 +373,8 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		reply.Fence, reply.RecordId = rec.shard.nextFence(), rec.recordID
 		reply.Entries, reply.Locked = uint64(result.Entries), result.Locked
 		reply.Ranges, reply.RangeModes = o.packRanges(rec, id, table)
-		reply.RangeGrants, reply.RangeLevels = otherGrants(o.ranges, id)
+		reply.RangeGrants, reply.RangeLevels = otherGrants(o.ranges)
+		reply.KeepAtOnce = result.PastBound
 		if result.Coarsened {
 			o.counts.Coarsenings++
 		}
@@ -396,9 +400,9 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 }
 
 // otherGrants says which of the ranges in the answer to a call may yet be taken back from other calls. Only the client knows if they will be.
-func otherGrants(ranges []locktable.HeldRange, id uint64) (grants []uint64, levels []uint32) {
+func otherGrants(ranges []locktable.HeldRange) (grants []uint64, levels []uint32) {
 	for i, r := range ranges {
-		if r.Grant != 0 && r.Grant != id {
+		if r.Grant != 0 {
 			grants = append(grants, make([]uint64, len(ranges)-len(grants))...)
 			grants[i] = r.Grant
 		}

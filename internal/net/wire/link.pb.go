@@ -626,6 +626,8 @@ type Request struct {
 	Revocable bool `protobuf:"varint,84,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	// With any request of the transaction: its revocable grants in this shard with lower ids are kept.
 	KeptBelow uint64 `protobuf:"varint,85,opt,name=kept_below,json=keptBelow,proto3" json:"kept_below,omitempty"`
+	// With a part, or a round of LOCK_AVAILABLE: a number that the requests of its call share. A replacement covers those together.
+	Call uint64 `protobuf:"varint,88,opt,name=call,proto3" json:"call,omitempty"`
 	// WITHDRAW: the id of another part of the same call, in the same table. If that waits for a replacement, it is to go on doing so.
 	Lead uint64 `protobuf:"varint,190,opt,name=lead,proto3" json:"lead,omitempty"`
 	// With a call for locks that is not alone: the transaction holds nothing and has no other call out, so it does not go first.
@@ -877,6 +879,13 @@ func (x *Request) GetKeptBelow() uint64 {
 	return 0
 }
 
+func (x *Request) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 func (x *Request) GetLead() uint64 {
 	if x != nil {
 		return x.Lead
@@ -1081,10 +1090,13 @@ type Reply struct {
 	Ranges     []byte `protobuf:"bytes,11,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	RangeModes []byte `protobuf:"bytes,105,opt,name=range_modes,json=rangeModes,proto3" json:"range_modes,omitempty"`
 	// And for each, the id of its grant if that is another call's and revocable, or else 0. It is empty if none is.
+	// If some is, the list has the lowest 32 of either kind, from which the client takes the lowest 16 that stand.
 	RangeGrants []uint64 `protobuf:"varint,86,rep,packed,name=range_grants,json=rangeGrants,proto3" json:"range_grants,omitempty"`
 	// With those, the savepoint level of each range. It tells which ranges a revocable one absorbs, if its call has been granted.
 	RangeLevels []uint32 `protobuf:"varint,87,rep,packed,name=range_levels,json=rangeLevels,proto3" json:"range_levels,omitempty"`
-	WaitedNs    int64    `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	// The range has room only in place of the locks that it absorbs. So its client says at once that the call has returned.
+	KeepAtOnce bool  `protobuf:"varint,88,opt,name=keep_at_once,json=keepAtOnce,proto3" json:"keep_at_once,omitempty"`
+	WaitedNs   int64 `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// LOCK_AVAILABLE: the positions of the keys taken.
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
 	// ROLLBACK and UNLOCK: what the transaction has in each table. COUNT and WITHDRAW: in the sharded table that they named.
@@ -1277,6 +1289,13 @@ func (x *Reply) GetRangeLevels() []uint32 {
 		return x.RangeLevels
 	}
 	return nil
+}
+
+func (x *Reply) GetKeepAtOnce() bool {
+	if x != nil {
+		return x.KeepAtOnce
+	}
+	return false
 }
 
 func (x *Reply) GetWaitedNs() int64 {
@@ -1757,7 +1776,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xaa\t\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xbe\t\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1787,7 +1806,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04kept\x18R \x03(\x04R\x04kept\x12\x1c\n" +
 	"\trevocable\x18T \x01(\bR\trevocable\x12\x1d\n" +
 	"\n" +
-	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x13\n" +
+	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x12\n" +
+	"\x04call\x18X \x01(\x04R\x04call\x12\x13\n" +
 	"\x04lead\x18\xbe\x01 \x01(\x04R\x04lead\x12\"\n" +
 	"\fempty_handed\x18\xbf\x01 \x01(\bR\vemptyHanded\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
@@ -1813,7 +1833,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x8c\v\n" +
+	"wantRoutes\"\xae\v\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1831,7 +1851,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vrange_modes\x18i \x01(\fR\n" +
 	"rangeModes\x12!\n" +
 	"\frange_grants\x18V \x03(\x04R\vrangeGrants\x12!\n" +
-	"\frange_levels\x18W \x03(\rR\vrangeLevels\x12\x1b\n" +
+	"\frange_levels\x18W \x03(\rR\vrangeLevels\x12 \n" +
+	"\fkeep_at_once\x18X \x01(\bR\n" +
+	"keepAtOnce\x12\x1b\n" +
 	"\twaited_ns\x18\f \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +

@@ -36,6 +36,9 @@ const MaxWaiting = 1 << 16
 // MaxKept is how many ids one request lists as kept, so that they fit in it beside its keys. The rest go with the next.
 const MaxKept = 16
 
+// A grant shows its caller ShownRanges. Beside other calls, its client is sent ListedRanges of theirs and as many of the rest to choose from.
+const ShownRanges, ListedRanges = 16, 2 * ShownRanges
+
 // MaxReturning is how many transactions that have yielded come back for one GONE. So many at once make no jam.
 const MaxReturning = 16
 

@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/lab/suite"
 )
 
@@ -276,6 +277,175 @@ func TestAGrantShowsNoRangeThatAConcurrentCallHasAbsorbed(t *testing.T) {
 		d.run(time.Second)
 		if shown := other.Grant(0).Ranges; len(shown) != c.want || shown[0].Lo != lowest {
 			t.Errorf("%+v: it shows %v", c, shown)
+		}
+	}
+}
+
+// A grant shows the lowest 16 ranges, and a shorter list has them all. Here a concurrent call absorbs some of the lowest, or its own fail.
+func TestAGrantBesideOtherCallsStillShowsTheLowestRanges(t *testing.T) {
+	const ms, table, settled = time.Millisecond, 3, 60
+	for _, c := range []struct{ absorbed, failing int64 }{{absorbed: 5}, {absorbed: 40}, {failing: 5}, {failing: 40}} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, other := d.begin(d.Clients[0]), new(holder.Call)
+		lockRange := func(lo, hi int64) *holder.Call {
+			call := new(holder.Call)
+			x.start(call, call.SetRange(64, table, keyspace.Exclusive, keyspace.Int(lo), keyspace.Int(hi)), ignore)
+			return call
+		}
+		for i := range int64(settled) {
+			lockRange(1000+10*i, 1001+10*i)
+			d.run(10 * ms)
+		}
+		d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 200*ms)
+		if c.absorbed > 0 {
+			lockRange(1000, 999+10*c.absorbed)
+		}
+		for i := range c.failing {
+			x.timeOut(lockRange(10*i, 10*i+1), 10*ms)
+		}
+		x.start(other, other.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(5000)}), func(err error) { must(0, err) })
+		d.run(time.Second)
+		last := keyspace.Int(1000 + 10*(14+max(c.absorbed, 1)))
+		if shown := other.Grant(0).Ranges; len(shown) != 16 || shown[0].Lo != keyspace.Int(1000) || shown[15].Lo != last {
+			t.Errorf("%+v: it shows %v", c, shown)
+		}
+	}
+}
+
+// entries returns what the owner of a whole table retains there for x.
+func (d *bed) entries(x *txn, table int) (n int) {
+	d.etcd.shards[table].owner.node.Owner.Of(table).Txns(table, func(id deadlock.TxnID, locks *locktable.Txn) {
+		if id.Client == x.client.Holder.ID() && id.Seq == x.Seq {
+			n = locks.Entries(keyspace.Table(table))
+		}
+	})
+	return n
+}
+
+func (t *txn) lockEach(table keyspace.Table, from, to int64) *holder.Call {
+	var keys []keyspace.Key
+	for k := from; k <= to; k++ {
+		keys = append(keys, keyspace.Int(k))
+	}
+	call := new(holder.Call)
+	t.start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { must(0, err) })
+	return call
+}
+
+// The range has room only in place of a key inside it. Whatever becomes of its call, the transaction is back within its bound with no further call.
+func TestARangeAtTheBoundIsTakenBackOrAbsorbsAtOnce(t *testing.T) {
+	const ms, table, budget, lo = time.Millisecond, 3, keyspace.DefaultBudget, 100_000
+	for _, fault := range []string{"none", "a timeout", "a break after the grant"} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, call, owner := d.begin(d.Clients[0]), new(holder.Call), d.etcd.shards[table].owner.node
+		x.lockEach(table, 0, budget)
+		d.run(100 * ms)
+		x.lockEach(table, lo, lo+budget-1)
+		d.run(100 * ms)
+		if fault == "a timeout" {
+			d.Deafen(owner.Host, x.client.Host, 400*ms)
+			x.timeOut(call, 10*ms)
+		}
+		x.start(call, call.SetRange(64, table, keyspace.Exclusive, keyspace.Int(lo-5), keyspace.Int(lo+1)), func(error) {
+			for _, k := range d.conns {
+				if k.node == owner && fault == "a break after the grant" {
+					k.up.sever(0)
+				}
+			}
+		})
+		d.run(2 * time.Second)
+		failed := call.Err != nil
+		if n := d.entries(x, table); n != budget+2 || failed != (fault == "a timeout") {
+			t.Errorf("%s: the call returned %v, and %d entries are retained", fault, call.Err, n)
+		}
+		if d.canTake(table, keyspace.Int(lo-5)) != failed || d.canTake(table, keyspace.Int(lo)) {
+			t.Errorf("%s: the call returned %v, and the wrong keys are held", fault, call.Err)
+		}
+	}
+}
+
+// Rule 2: a call that fails leaves nothing, not even as the end of a range that another has coarsened meanwhile.
+func TestAReplacementLeavesOutACallThatMayYetFail(t *testing.T) {
+	const ms, table, elsewhere, budget, far = time.Millisecond, 3, 4, keyspace.DefaultBudget, 1_000_000
+	farKey := []keyspace.Key{keyspace.Int(far)}
+	for _, kind := range []string{"one call", "a LockAll", "a LockAll beside a LockAll"} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, failing, big := d.begin(d.Clients[0]), new(holder.Call), new(holder.Call)
+		d.take(d.begin(d.Clients[1]), elsewhere, far)
+		x.lockEach(table, 1, budget-1)
+		d.run(100 * ms)
+		if kind == "one call" {
+			d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 400*ms)
+			x.start(failing, failing.SetLock(64, table, keyspace.Exclusive, false, farKey), ignore)
+		} else {
+			x.start(failing, failing.SetLockAll(64, []holder.Request{{Table: table, Mode: keyspace.Exclusive, Keys: farKey}, {Table: elsewhere, Mode: keyspace.Exclusive, Keys: farKey}}), ignore)
+		}
+		x.timeOut(failing, 20*ms)
+		requests := []holder.Request{{Table: table, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(budget), keyspace.Int(budget + 1)}}}
+		if kind == "a LockAll beside a LockAll" {
+			requests = append(requests, holder.Request{Table: 5, Mode: keyspace.Exclusive, Keys: farKey})
+		}
+		x.start(big, big.SetLockAll(64, requests), func(err error) { must(0, err) })
+		d.run(2 * time.Second)
+		if failing.Err == nil || len(big.Grant(0).Ranges) != 1 || !d.canTake(table, farKey[0]) || !d.canTake(table, keyspace.Int(far/2)) {
+			t.Errorf("%s: it returned %v, and the other shows %v", kind, failing.Err, big.Grant(0).Ranges)
+		}
+	}
+}
+
+// Rule 7: it does cover every call that returned before it began, though an older one still waits, and the word of that is lost or long.
+func TestAReplacementCoversEveryCallThatHasReturned(t *testing.T) {
+	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
+	for _, c := range []struct {
+		calls  int64
+		breaks bool
+	}{{1, true}, {50, false}, {50, true}} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x := d.begin(d.Clients[0])
+		d.take(d.begin(d.Clients[1]), table+64, 1)
+		x.lockEach(table, 1, budget-c.calls)
+		d.run(20 * ms)
+		x.lock(table+64, keyspace.Exclusive, 1, ignore)
+		for i := range c.calls {
+			x.lockEach(table, far-i, far-i)
+		}
+		d.run(20 * ms)
+		big := x.lockEach(table, budget+1, budget+2)
+		for _, k := range d.conns {
+			if c.breaks && k.node == d.etcd.shards[table].owner.node {
+				k.up.sever(0)
+			}
+		}
+		d.run(2 * time.Second)
+		if shown := big.Grant(0).Ranges; len(shown) != 1 || shown[0].Hi != keyspace.Int(far) {
+			t.Errorf("%+v: it shows %v", c, shown)
+		}
+	}
+}
+
+// And what its transaction gains while it waits, though that makes no further call.
+func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
+	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
+	for _, tables := range [][]keyspace.Table{{table}, {table, table + 1}} {
+		d := newBed(1, ms)
+		x, rival, gain := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+		d.take(rival, table, 1)
+		big := x.lockEach(table, 0, budget)
+		d.run(50 * ms)
+		var requests []holder.Request
+		for _, table := range tables {
+			requests = append(requests, holder.Request{Table: table, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(far)}})
+		}
+		x.start(gain, gain.SetLockAll(64, requests), func(err error) { must(0, err) })
+		d.run(10 * ms)
+		rival.release()
+		d.run(50 * ms)
+		if shown := big.Grant(0).Ranges; len(shown) != 1 || shown[0].Hi != keyspace.Int(far) {
+			t.Errorf("after a call in tables %v it shows %v", tables, shown)
 		}
 	}
 }
