@@ -15,5 +15,6 @@ Two checkers had to learn this. The simulator's oracle leaves the ends of a rang
 
 **Cost.** One field on the link, and one more message after such a call. For about a round trip the owner has two entries beyond the bound for each such call, which rule 9 now says.
 A concurrent call is planned against both the range and the keys, so it may coarsen sooner, or get `ErrLimit` in a sharing mode.
+Such ranges are admitted to lock memory, and rule 11 has a new limit on them, since a faulty client need never say how its calls ended.
 
 **Test.** `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` in `internal/core/locktable/revocable_test.go`, and `TestARangeAtTheBoundIsTakenBackOrAbsorbsAtOnce` in `lab/sim/world/withdraw_test.go`.

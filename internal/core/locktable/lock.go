@@ -79,7 +79,7 @@ func (r *Request) valid() bool {
 
 func (r *Request) ask() ask {
 	a := ask{keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
-	if r.Provisional || r.Revocable {
+	if (r.Provisional || r.Revocable) && r.ID != 0 {
 		a.part, a.revocable, a.call = r.ID, r.Revocable, r.Call
 	}
 	return a
@@ -258,7 +258,7 @@ func (s *Shard) arrival(h *holding) *call {
 func (s *Shard) admitGrant(h *holding, p *plan) bool {
 	growth := p.tally.entries() - h.tally.entries()
 	if len(p.keys) == 0 && growth <= 0 {
-		return true
+		return !p.absorbsLater || s.admit(cost(p.need), 0)
 	}
 	return s.admit(cost(p.need), h.txn.entries+growth)
 }

@@ -274,3 +274,43 @@ func TestWorkKeepsWhatOneStepCannot(t *testing.T) {
 		t.Errorf("%d grants are still revocable", len(txn.provisions))
 	}
 }
+
+// Each of these fits in place of the last, and a faulty client never says how any has ended.
+func TestRangesThatAreNeverKeptAreBounded(t *testing.T) {
+	lock := func(r *rig, txn *Txn, i int64) Status {
+		span := keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(i)}
+		return r.Lock(txn, &Request{ID: uint64(i), Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Revocable: true}).Status
+	}
+	r := newRig(t, 4, 64<<10)
+	txn, status := r.Begin(), Granted
+	for i := int64(1); i < 1000 && status == Granted; i++ {
+		status = lock(r, txn, i)
+	}
+	if status != OverMemory || r.memory.Peak() > 64<<10 {
+		t.Errorf("the last was %v, and the peak %d bytes", status, r.memory.Peak())
+	}
+
+	r = newRig(t, 4, 1<<30)
+	txn = r.burst(1)
+	for i := range int64(keyspace.DefaultBudget / 2) { // quicker than by calls, each of which goes through all the others
+		h := txn.find(1)
+		r.hold(h, &piece{span: only(keyspace.Int(i)), mode: keyspace.Exclusive, kind: explicitRange}, origin{})
+		h.tally.addRanges(keyspace.Exclusive, explicitRange, 1)
+	}
+	for i, want := range []Status{Granted, Granted, OverLimit} {
+		if status := lock(r, txn, int64(keyspace.DefaultBudget+i)); status != want {
+			t.Errorf("beside %d entries a range is %v", txn.Entries(1), status)
+		}
+	}
+}
+
+// No client numbers a request 0, but a faulty one can.
+func TestAGrantWithNoIDIsFinalInABurstToo(t *testing.T) {
+	r := newRig(t, 10, 1<<30)
+	txn := r.burst(2 * manyCalls)
+	r.want(Granted, r.Lock(txn, &Request{Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), Revocable: true}))
+	for id := range uint64(2*manyCalls + 1) {
+		r.Revoke(txn, id)
+	}
+	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1)))
+}
