@@ -10,6 +10,7 @@ and the later fails while its grant is on the way. Its keys, or its range, stay 
 **Fix.** No grant is final any more. In a burst, the calls that repeat a key or a range share one *counted* claim, which lists their grants (`locktable/counted.go`).
 It goes when the last is revoked, and becomes final when any is kept. The number 64 now decides only how a grant is stored, so the simulator and the lock table's model also run with a burst of 1.
 To hold calls back in the client was considered and dropped: the calls of a burst have mostly been waiting at the owner, where their edges must stay in sight.
+The first form of this fix had each such grant go through the waiting calls again, and 65,536 took 47 s. A key in a counted claim is now left out of those searches (`TestAllTheCallsThatMayWaitForOneKeyAreGrantedQuickly`).
 
 **Cost.** One more field in a snapshot, which 0.1.0 ignores. In a burst each repeated key has a claim of its own, about 500 bytes, which is admitted like any growth.
 

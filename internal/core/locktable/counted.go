@@ -16,6 +16,37 @@ import (
 // manyCalls is how many unsettled calls make a burst. Below that, a record for each is cheaper than a claim for each key.
 const manyCalls = 64
 
+func (t *Txn) inBurst() bool {
+	return len(t.provisions)+len(t.calls) >= cmp.Or(t.shard.config.Bounds.Burst, manyCalls)
+}
+
+// beyondCounted returns need without what h has in counted claims of the same mode. Nobody is in the way of that, nor is anybody
+// passed for it, and a search there would go through the thousands of its own calls that still wait.
+func (h *holding) beyondCounted(need []piece) []piece {
+	if len(need) != 1 || len(h.txn.provisions) == 0 || !h.txn.inBurst() {
+		return need
+	}
+	p, at := need[0], need[0]
+	if p.kind != exactKeys {
+		at = keysPiece([]keyspace.Key{p.span.Lo}, p.mode)
+	}
+	var counted []keyspace.Key
+	h.meet(&at, func(c *claim, where keyspace.Range) step {
+		if c.count == nil || c.mode != p.mode || c.kind != p.kind || p.kind != exactKeys && c.span != p.span {
+			return next
+		}
+		counted = append(counted, where.Lo)
+		return nextKey
+	})
+	if len(counted) == 0 {
+		return need
+	}
+	if keys := except(slices.Clone(p.keys), sorted(counted)); len(keys) > 0 {
+		return []piece{keysPiece(keys, p.mode)}
+	}
+	return nil
+}
+
 // A count is the grants that share a claim.
 type count struct {
 	claim  *claim   // nil once that is final, or dropped
@@ -40,8 +71,7 @@ func (s *Shard) repeatsInBurst(h *holding, a *ask, planned *plan) (repeats []rep
 	if planned.addRange {
 		keys, kind = []keyspace.Key{a.span.Lo}, explicitRange
 	}
-	inBurst := len(t.provisions)+len(t.calls) >= cmp.Or(s.config.Bounds.Burst, manyCalls)
-	if _, again := t.findProvision(a.part); !inBurst || again || len(keys) == 0 || len(planned.cut.cover) > 0 {
+	if _, again := t.findProvision(a.part); !t.inBurst() || again || len(keys) == 0 || len(planned.cut.cover) > 0 {
 		return nil
 	}
 	p, repeated, counts := keysPiece(keys, a.mode), make([]bool, len(keys)), make([]*count, len(keys))

@@ -76,6 +76,7 @@ type obstacle struct {
 // A call that goes first prefers a holder to a call ahead: see dueBand.
 func (c *call) obstacle(need []piece) obstacle {
 	c.holding.txn.shard.inquiry++
+	need = c.holding.beyondCounted(need)
 	if o := c.anotherObstacle(need); o.claim != nil {
 		return o
 	}

@@ -144,6 +144,7 @@ func (s *Shard) becomeHolder(t *Txn) {
 // countPasses must come just before c is granted need. It counts that against the oldest call that c passes at each key,
 // and against the oldest range.
 func (s *Shard) countPasses(c *call, need []piece) {
+	need = c.holding.beyondCounted(need)
 	tb := c.holding.table
 	s.countTakenFromOutside(c, need)
 	if len(need) > 0 && (c.holding.txn.holder || c.age == latest) {

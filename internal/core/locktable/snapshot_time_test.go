@@ -75,3 +75,19 @@ func TestAMoveDoesNotCompareUnsettledGrantsWithEachOther(t *testing.T) {
 		}
 	}
 }
+
+// A grant must not go through the other calls of its transaction. These take half a second, and most of a minute if it does.
+func TestAllTheCallsThatMayWaitForOneKeyAreGrantedQuickly(t *testing.T) {
+	const calls = 1 << 16
+	r := newRig(t, 10_000, 1<<30)
+	rival, txn := r.open(Granted, keyspace.Int(0)), r.open(Granted, keyspace.Int(1))
+	for id := range uint64(calls) {
+		r.want(Waiting, r.Lock(txn, &Request{ID: 10 + id, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{0}), Revocable: true}))
+	}
+	began := time.Now()
+	r.finish(rival)
+	r.KeepBelow(txn, 10+calls)
+	if r.drain(); len(r.granted) != calls || time.Since(began) > 20*time.Second {
+		t.Errorf("%d were granted in %v", len(r.granted), time.Since(began))
+	}
+}
