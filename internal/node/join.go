@@ -75,12 +75,15 @@ func (n *node) lookInEtcd(ctx context.Context) error {
 	return n.supervisor.Learn(c)
 }
 
+// seldom is how much less often a node asks around while a coordinator answers it that has no news.
+const seldom = 5
+
 // rediscover asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
 // With an external etcd that has been emptied, it is how a new node hears that the cluster lives, and must not be founded again.
 // Every node does so at once, so each asks only two others, and seldom.
 func (n *node) rediscover(ctx context.Context) {
 	for clock.Sleep(ctx, 3*searchEvery) == nil {
-		if n.hasQuorum() {
+		if n.hasQuorum() || n.greeter.HearsCoordinator() && rand.N(seldom) > 0 {
 			continue
 		}
 		var addrs []string
@@ -100,10 +103,10 @@ func (n *node) hasQuorum() bool {
 	return in != nil && in.HasQuorum()
 }
 
-// hearsEtcd is hasQuorum, but sooner false.
+// hearsEtcd is hasQuorum, but sooner false. It waits for as long as it is true, so that an idle node is not woken to ask.
 func (n *node) hearsEtcd() bool {
 	in := n.incarnation()
-	return in != nil && in.AnsweredWithin(coordinator.CallAfter)
+	return in != nil && in.AwaitSilence(coordinator.CallAfter)
 }
 
 // connect waits for a quorum of an etcd that holds this node's cluster.

@@ -29,7 +29,14 @@ type canvass struct {
 func (sv *Supervisor) listen(ctx context.Context) {
 	for served := clock.Now(); clock.Sleep(ctx, pollEvery) == nil; {
 		self, began := sv.Report(), clock.Now()
-		if self.Serves() || !record.Among(self.Disk.Coordinators.All(), self.Node.Addr) {
+		if !record.Among(self.Disk.Coordinators.All(), self.Node.Addr) {
+			select { // most nodes never become one, and must not be woken to look
+			case <-sv.saved:
+			case <-ctx.Done():
+			}
+			served = clock.Now()
+			continue
+		} else if self.Serves() {
 			served = began
 			continue
 		}

@@ -221,6 +221,19 @@ func (in *Incarnation) AnsweredWithin(limit time.Duration) bool {
 	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < limit
 }
 
+// AwaitSilence returns once AnsweredWithin is false, and reports whether that had to be waited for.
+func (in *Incarnation) AwaitSilence(limit time.Duration) (waited bool) {
+	for ; in.AnsweredWithin(limit); waited = true {
+		last, checked := in.lastCheck()
+		select {
+		case <-checked:
+		case <-time.After(last.sent.Add(limit).Sub(clock.Now())):
+		case <-in.ctx.Done():
+		}
+	}
+	return waited
+}
+
 // Context ends when the incarnation does, with the reason as its cause.
 func (in *Incarnation) Context() context.Context { return in.ctx }
 

@@ -189,6 +189,21 @@ func TestAnIncarnationEndsIfEtcdForgetsWhatItHasSeen(t *testing.T) {
 	}
 }
 
+func TestAStoreThatRestsAsksNothingUntilItIsWokenOrTheRestIsOver(t *testing.T) {
+	s := etcdtest.Store(t, newCluster(t))
+	s.Rest(time.Hour)
+	if believes(t, NewView(s, 2), 300*time.Millisecond) {
+		t.Error("etcd was asked")
+	}
+	time.AfterFunc(100*time.Millisecond, s.Wake)
+	if !believes(t, NewView(s, 2), time.Minute) {
+		t.Error("a call was not woken")
+	}
+	if s.Rest(100 * time.Millisecond); !believes(t, NewView(s, 2), time.Minute) {
+		t.Error("the rest did not end")
+	}
+}
+
 func TestASilentMemberStopsNeitherChecksNorTheView(t *testing.T) {
 	etcd := newCluster(t)
 	silent, err := net.Listen("tcp", "127.0.0.1:0") // connects, and never answers

@@ -49,6 +49,7 @@ func (s *Store) after(last *member) (*member, int) {
 func (s *Store) answered(m *member, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.endRest()
 	// One answer that waited out an election says little.
 	s.latency += (min(took, 2*s.latency+minHedgeDelay/2) - s.latency) / 4
 	if slices.Contains(s.members, m) {
@@ -80,6 +81,9 @@ func Hedge[T any](ctx context.Context, s *Store, try func(context.Context, *grpc
 	for {
 		select {
 		case <-next.C:
+			if !s.awaitRest(ctx) {
+				continue
+			}
 			next.Reset(delay)
 			// A member is asked again in the end: what it passed to a dying leader is lost without a word.
 			last, members = s.after(last)

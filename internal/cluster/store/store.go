@@ -54,10 +54,12 @@ type pool struct {
 	mu        sync.Mutex
 	members   []*member
 	preferred *member
-	switched  chan struct{} // closed when another member is preferred
-	home      *member       // drawn at random, and tried again now and then, so that nodes stay spread
-	retryHome time.Time     // when
-	latency   time.Duration // of answers, smoothed
+	switched  chan struct{}   // closed when another member is preferred
+	home      *member         // drawn at random, and tried again now and then, so that nodes stay spread
+	retryHome time.Time       // when
+	latency   time.Duration   // of answers, smoothed
+	rest      <-chan struct{} // see Rest
+	wake      context.CancelFunc
 }
 
 type member struct {
@@ -92,7 +94,10 @@ const (
 
 // dial leaves it to TCP's probes to tell a member that is busy with other handshakes from one that has vanished.
 // They end when gRPC is done with connecting, because one that is lost costs the connection.
-func dial(ctx context.Context, addr string) (net.Conn, error) {
+func (p *pool) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if !p.awaitRest(ctx) {
+		return nil, ctx.Err()
+	}
 	probes := net.KeepAliveConfig{Enable: true, Idle: connectWithin, Interval: time.Second, Count: 2}
 	conn, err := (&net.Dialer{Timeout: connectWithin, KeepAliveConfig: probes}).DialContext(ctx, "tcp", addr)
 	if err == nil {
@@ -118,7 +123,7 @@ func (s *Store) SetMembers(addrs []string) {
 			continue
 		}
 		conn, err := grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{grpc.WithNoProxy(),
-			grpc.WithContextDialer(dial),
+			grpc.WithContextDialer(s.dial),
 			grpc.WithChainUnaryInterceptor(checkGroup, checkShape),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256 << 20)), // the whole map comes in one reply
 			grpc.WithKeepaliveParams(keepAlive),

@@ -2,15 +2,19 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 )
 
@@ -53,23 +57,25 @@ func (g *Greeter) noteCaller(from api.Greeting) {
 	}
 }
 
-// compare tells the nodes at addrs how far this one has got, and notes those that are further. It returns what each has said.
-func (g *Greeter) compare(ctx context.Context, addrs []string) map[string]api.Hello {
-	said := map[string]api.Hello{}
+// compare tells the nodes at addrs how far this one has got, and notes those that are further. It returns what each has said,
+// and whether nothing listens at one of the others.
+func (g *Greeter) compare(ctx context.Context, addrs []string) (said map[string]api.Hello, stopped bool) {
+	said = map[string]api.Hello{}
 	own, _ := g.Hello(ctx, api.Greeting{})
 	for a := range g.ask(ctx, addrs, api.Greeting{Has: new(brief(own).Disk.Checkpoint)}) {
 		if a.Err == nil {
 			said[a.Addr] = brief(a.Hello)
 			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr].Disk.Checkpoint)})
 		}
+		stopped = stopped || errors.Is(a.Err, syscall.ECONNREFUSED)
 	}
-	return said
+	return said, stopped
 }
 
 // Canvass learns from the seeds that know better, and from the nodes that have called to say that they do.
 // It returns the seeds that may hide a move all the same: the silent, the empty, and those whose word of one could not be fetched or saved.
 func (g *Greeter) Canvass(ctx context.Context) (unheard []string) {
-	said := g.compare(ctx, g.Seeds)
+	said, _ := g.compare(ctx, g.Seeds)
 	g.askInformants(ctx, membership.Disk.Lacks)
 	disk := g.Supervisor.Disk()
 	return slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool {
@@ -97,30 +103,94 @@ func (g *Greeter) askInformants(ctx context.Context, wanted func(membership.Disk
 	}
 }
 
-// answerLasts makes a node call once a second while a coordinator answers, or hundreds of callers would keep that from its plan.
-// One that restarts just after it has answered still listens for long enough to get two calls.
+// answerLasts makes a node call once a second while a coordinator answers or its port is closed, or hundreds of callers would keep that from its plan.
+// One that restarts just after a call still listens for long enough to get two calls.
 const answerLasts = coordinator.CallAfter - coordinator.CallEvery + time.Millisecond
 
 // CallCoordinators is rule 3, until ctx ends. A silent coordinator does not hold up the calls to the others.
+// hasQuorum may take until the quorum is lost to say that there was one.
 func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var called sync.Map // the addresses that are being called, or have just answered
-	for clock.Sleep(ctx, coordinator.CallEvery) == nil {
+	rests := rests{etcd: g.Etcd}
+	for rests.putOff(); clock.Sleep(ctx, coordinator.CallEvery) == nil; {
 		if hasQuorum() {
+			rests.putOff()
 			continue
 		}
-		for _, addr := range g.coordinators() {
+		addrs := g.coordinators()
+		isCoordinator := slices.Contains(addrs, g.Self.Addr)
+		if isCoordinator {
+			rests.putOff()
+		}
+		rests.takeIfDue()
+		for _, addr := range addrs {
 			if _, already := called.LoadOrStore(addr, nil); already {
 				continue
 			}
 			calls.Go(func() {
 				defer called.Delete(addr)
-				if said := g.compare(ctx, []string{addr}); len(said) > 0 {
+				said, stopped := g.compare(ctx, []string{addr})
+				if h, answered := said[addr]; answered && !isCoordinator {
+					g.noteCoordinator(h, &rests)
+				}
+				if len(said) > 0 || stopped {
 					clock.Sleep(ctx, answerLasts)
 				}
 			})
 		}
+	}
+}
+
+func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
+	if h.Serves() {
+		rests.putOff()
+	}
+	if disk := g.Supervisor.Disk(); h.Disk.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(h.Disk.Checkpoint) {
+		g.noNews.Store(int64(clock.Now()))
+	} else {
+		g.noNews.Store(0)
+	}
+}
+
+// HearsCoordinator reports whether a coordinator has just answered a call, and knew of no move and no recovery that this node does not.
+func (g *Greeter) HearsCoordinator() bool {
+	last := clock.Time(g.noNews.Load())
+	return last != 0 && clock.Now().Sub(last) < 2*coordinator.CallAfter
+}
+
+const (
+	// restAfter outlasts an election, and the start of coordinators that all come back at once.
+	restAfter = 2 * time.Second
+	// restFor is how long a node then leaves etcd alone, unless a coordinator says that it serves. It may be that etcd
+	// answers while those that serve cannot be greeted, so between two rests it tries for tryFor.
+	restFor, tryFor = 8 * time.Second, time.Second
+)
+
+// rests decides when a node that is no coordinator does not try etcd, and goes by the answers to its calls.
+type rests struct {
+	etcd *store.Store // may be nil
+
+	mu   sync.Mutex
+	next clock.Time
+}
+
+func (r *rests) putOff() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.next = clock.Now().Add(restAfter); r.etcd != nil {
+		r.etcd.Wake()
+	}
+}
+
+func (r *rests) takeIfDue() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now := clock.Now(); now >= r.next && r.etcd != nil {
+		lasts := restFor/2 + rand.N(restFor) // so that the nodes do not all try together
+		r.etcd.Rest(lasts)
+		r.next = now.Add(lasts + tryFor)
 	}
 }
 

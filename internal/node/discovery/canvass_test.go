@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,4 +79,24 @@ type answering struct{ calls *atomic.Int32 }
 func (a answering) RoundTrip(*http.Request) (*http.Response, error) {
 	a.calls.Add(1)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+// One that starts just after a call listens for longer than that.
+func TestACoordinatorWhosePortIsClosedIsCalledOnceASecond(t *testing.T) {
+	var calls atomic.Int32
+	refuse := func(context.Context, string, string) (net.Conn, error) {
+		calls.Add(1)
+		return nil, syscall.ECONNREFUSED
+	}
+	disk := membership.Disk{Checkpoint: record.Checkpoint{Coordinators: record.Coordinators{Nodes: []record.Node{{Addr: "n0:1"}}}}}
+	g := &Greeter{Peers: api.Client{HTTP: &http.Client{Transport: &http.Transport{DialContext: refuse}}}, Draining: func() bool { return false },
+		Supervisor: coordinator.New(coordinator.Config{Disk: disk})}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		g.CallCoordinators(ctx, func() bool { return false })
+	})
+	if n := calls.Load(); n < 10 || n > 12 {
+		t.Errorf("it was called %d times in 10 s", n)
+	}
 }

@@ -10,6 +10,7 @@
 //  2. A node with an empty folder takes the first cluster that it meets with the name that it was started for.
 //     From then on it believes only nodes of that ID, or of one that "rowlock recover" has put in its place.
 //  3. A node without a quorum calls every coordinator, and says how far it has got. One that is behind asks it for the rest (canvass.go).
+//     If that lasts, a node that is no coordinator leaves etcd alone, most of the time, until one of them says that it serves.
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
 package discovery
@@ -31,6 +32,7 @@ import (
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/api"
@@ -50,11 +52,13 @@ type Greeter struct {
 	External   bool     // the cluster has an external etcd, and so no coordinators
 	Supervisor *coordinator.Supervisor
 	Peers      api.Client
+	Etcd       *store.Store // which is left alone while no coordinator serves; it may be nil
 	Draining   func() bool
 	Backup     *record.Backup                          // what "rowlock restore" has left, or nil
 	Map        func() (record.Cluster, *placement.Map) // the node's last view of etcd; the map is nil if it has had none
 
 	lastCaller atomic.Pointer[string]
+	noNews     atomic.Int64 // a clock.Time: see HearsCoordinator
 	informants informants
 	callers    callers
 }
