@@ -36,7 +36,7 @@ So most of the loss probably comes with those grants. In the lock table alone th
 
 - A start after a full stop takes 1.5 s longer. With an empty folder among the coordinators, it also waits for every node in their `--join`.
 - A second move of a coordinator can be refused until the first has been heard of.
-- An idle node takes about a third more CPU, and one without a quorum two thirds more. [300 of them on four cores get no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md).
+- An idle node took about a third more CPU, and one without a quorum two thirds more, so that [300 of them on four cores got no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md). That has since been fixed.
 - `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.
 - There are new limits: 10,000 tables with settings, 256 callers of one node's public API, and 160,000 records of keys for a transaction in a table.
 
