@@ -19,6 +19,9 @@ func NewMemory(limit int64) *Memory { return &Memory{limit: limit} }
 // Used returns the bytes in use.
 func (m *Memory) Used() int64 { return m.used.Load() }
 
+// Limit returns the most bytes that can be in use.
+func (m *Memory) Limit() int64 { return m.limit }
+
 // Peak returns the most bytes that were ever in use.
 func (m *Memory) Peak() int64 { return m.peak.Load() }
 
@@ -28,8 +31,13 @@ func (m *Memory) Reserve(n int64) bool { return m.reserve(n, m.limit) }
 // Admits reports whether a short transaction could grow by n bytes.
 func (m *Memory) Admits(n int64) bool { return m.Used()+n <= m.ceiling(1) }
 
-// Scarce reports whether what is left for short transactions should be kept for clients that have few.
-func (m *Memory) Scarce() bool { return m.Used() > m.limit/100*92 }
+// Scarce reports whether what is left is to be rationed: see Shard.Ration.
+func (m *Memory) Scarce() bool { return m.Used() > m.scarceAbove() }
+
+func (m *Memory) scarceAbove() int64 { return m.limit / 100 * 92 }
+
+// Left returns how many bytes short transactions could still take. It can be negative.
+func (m *Memory) Left() int64 { return m.ceiling(1) - m.Used() }
 
 // Free gives n bytes back.
 func (m *Memory) Free(n int64) { m.used.Add(-n) }
@@ -112,12 +120,19 @@ func cost(pieces []piece) (bytes int64) {
 
 // admit reserves about the bytes that a transaction needs to grow to the given number of entries.
 func (s *Shard) admit(bytes int64, entries int) bool {
-	if !s.config.Memory.reserve(bytes, s.config.Memory.ceiling(entries)) {
+	ceiling := s.config.Memory.ceiling(entries)
+	if s.rationed {
+		ceiling = min(ceiling, s.config.Memory.scarceAbove())
+	}
+	if !s.config.Memory.reserve(bytes, ceiling) {
 		return false
 	}
 	s.charged += bytes
 	return true
 }
+
+// Ration says whether requests are from now on refused all memory that is scarce. It must be off during Work.
+func (s *Shard) Ration(on bool) { s.rationed = on }
 
 // reconcile ends every step: it corrects what was admitted to what was used.
 func (s *Shard) reconcile() {

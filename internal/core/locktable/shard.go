@@ -75,6 +75,7 @@ type Shard struct {
 	inquiry  uint64 // counts the searches for obstacles: see isBlockedBy
 
 	used, charged int64 // bytes: in use, and taken from config.Memory
+	rationed      bool
 
 	scratch struct {
 		plan plan

@@ -54,6 +54,8 @@ func (s *Shard) MakeWay(t *Txn, r *Request) {
 	defer s.reconcile()
 	s.noteRequest(t, r)
 	h, mode, keys := s.holding(t, r.Table, r.Keys), r.Mode, slices.Clone(r.Keys)
+	defer s.Ration(s.rationed)
+	s.Ration(false) // the calls in its way are others'
 	for h != nil && len(keys) > 0 {
 		o := s.arrival(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
 		if o.claim == nil || o.claim.call == nil || o.claim.call.gathered == s.gathered {

@@ -27,6 +27,9 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		o.send(l, reply)
 		return
 	}
+	if o.config.Memory.Scarce() {
+		defer o.ration(l, s, r.Txn)()
+	}
 	if rec == nil {
 		locks := s.locks.Begin()
 		if locks == nil {
@@ -85,17 +88,11 @@ func (rec *record) mayHaveBeenGranted(req *locktable.Request, r *wire.Request) b
 	return r.Op == wire.Op_LOCK && rec.shard.locks.Missing(rec.locks, req) == 0
 }
 
-// A client with so many transactions is refused new ones a little before the others are. Lock memory ranks transactions
-// by their size alone, so small ones that are never released would otherwise take it all.
-const manyTxns = 1024
-
 // limitPassed words the limit on one caller that a call in table would pass, if any. rec is nil for a transaction's first call here.
 func (o *Owner) limitPassed(c *client, rec *record, table keyspace.Table) string {
 	switch {
 	case rec == nil && c.tally.records.Load() >= int64(o.config.MaxTxns):
 		return fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", o.config.MaxTxns)
-	case rec == nil && c.tally.records.Load() >= manyTxns && o.config.Memory.Scarce():
-		return fmt.Sprintf("the node is short of lock memory, and this client has %d transactions open there; release some", c.tally.records.Load())
 	case rec != nil && rec.locks.Tables() >= wire.MaxTables && !rec.locks.Uses(table):
 		return fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
 			"split the work, or put several tables' keys into one", wire.MaxTables, table, rec.shard.number)

@@ -92,7 +92,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	}
 	// Whatever is still under way on the old connection must not land after what comes on the new one.
 	o.Disconnect(c.link)
-	if !c.tally.keepRoom(l.Footprint, o.config.Memory) {
+	if !o.keepRoom(c, l, o.config.Memory) {
 		o.refuse(l, "the node has no lock memory left for another connection")
 		return
 	}
@@ -142,7 +142,7 @@ func (o *Owner) Disconnect(l *Link) {
 	}
 	l.client.link = nil
 	if t := l.client.tally; l.Footprint > 0 && t.records.Load() == 0 {
-		t.freeRoom(o.config.Memory)
+		o.freeRoom(t, o.config.Memory)
 	}
 }
 

@@ -39,9 +39,9 @@ func (o *Owner) putOff(l *Link, r *wire.Request) {
 	d.requests, d.bytes = append(d.requests, request), d.bytes+bytes
 }
 
-// reserve takes lock memory, unless even a short transaction would be refused as much.
+// reserve takes lock memory, unless it is scarce: what is left then is for locks, and is rationed.
 func (o *Owner) reserve(bytes int64) (fits bool) {
-	return o.config.Memory.Admits(bytes) && o.config.Memory.Reserve(bytes)
+	return !o.config.Memory.Scarce() && o.config.Memory.Admits(bytes) && o.config.Memory.Reserve(bytes)
 }
 
 // deferredOf returns the deferred requests of a transaction in a shard, and starts their task if there are none yet.

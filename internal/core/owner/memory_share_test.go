@@ -1,12 +1,12 @@
 package owner
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // A taker asks for one new key at a time.
@@ -25,6 +25,11 @@ func (k *taker) take(txn uint64) (granted bool) {
 	k.inbox.replies = nil
 	k.owner.Receive(k.link, r, at(0))
 	return k.inbox.last().Status == wire.Status_OK
+}
+
+func (k *taker) release(txn uint64) {
+	k.calls++
+	k.owner.Receive(k.link, &wire.Request{Op: wire.Op_RELEASE, Txn: txn, Id: k.calls, Epoch: 1}, at(0))
 }
 
 // leak has one client open transactions of one key until it is refused, as a program does that forgets to release.
@@ -61,9 +66,75 @@ func TestAClientThatLeaksTransactionsLeavesMemoryForOthers(t *testing.T) {
 }
 
 func TestAClientThatGrowsManySmallTransactionsLeavesMemoryForOthers(t *testing.T) {
-	suite.KnownIssue(t)
 	hog, bystander, leaked := leak(t)
 	for n := uint64(0); hog.take(1 + n%leaked); n++ {
 	}
 	wantShortTransactionsServed(t, bystander)
+}
+
+// connectAs is connect for a link that has a caller, and takes lock memory.
+func connectAs(o *Owner, caller string, client int) *taker {
+	k := &taker{owner: o, inbox: new(inbox), table: uint64(client)}
+	k.link = NewLink(k.inbox)
+	k.link.Caller, k.link.Footprint = caller, 28<<10
+	token := binary.BigEndian.AppendUint64(make([]byte, wire.TokenLen-8), uint64(client))
+	o.Receive(k.link, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, Generation: 1, LeaseNs: int64(time.Hour)}}, at(0))
+	return k
+}
+
+func TestACallerWithManyClientsLeavesMemoryForOthers(t *testing.T) {
+	for _, txnsEach := range []uint64{0, 1, 100, 1 << 20} {
+		hog, _, _ := leak(t)
+		o := hog.owner
+		for client := 10; client < 1000; client++ {
+			k := connectAs(o, "", client)
+			for txn := uint64(0); k.link.Open() && txn < txnsEach && k.take(1+txn); txn++ {
+			}
+		}
+		bystander := connectAs(o, "another", 3)
+		if !bystander.link.Open() {
+			t.Fatalf("with %d transactions in each client, another caller cannot connect: %v", txnsEach, bystander.inbox.last())
+		}
+		const atOnce = 20 // it may have an eighth of the last 4% of 16 MiB, its link included
+		for txn := uint64(1); txn < 1000; txn++ {
+			if !bystander.take(atOnce + txn) {
+				t.Fatalf("with %d transactions in each client, another caller got %v", txnsEach, bystander.inbox.last())
+			}
+			bystander.release(1 + txn)
+		}
+	}
+}
+
+// What it frees is from before memory was scarce, or from after, or both in turn.
+func TestAClientGainsNothingByFreeingMemoryAndTakingItAgain(t *testing.T) {
+	hog, bystander, leaked := leak(t)
+	oldest, newest := uint64(1), leaked
+	for round := range uint64(60) {
+		for n := range uint64(300) {
+			if round%3 == 0 {
+				hog.release(newest - n)
+			} else {
+				hog.release(oldest)
+				oldest++
+			}
+		}
+		for newest += 2; hog.take(newest); newest++ {
+		}
+	}
+	wantShortTransactionsServed(t, bystander)
+	for txn := oldest; txn <= newest; txn++ {
+		hog.release(txn)
+	}
+	if taken := hog.owner.rations.taken[drawer{client: hog.link.client.id}]; taken != 0 {
+		t.Errorf("it has released everything, and %d bytes still count against it", taken)
+	}
+}
+
+// Its answer may have been lost, and a refusal would tell the caller that it does not have the key.
+func TestAClientThatHasHadItsRationIsGrantedWhatItHoldsAgain(t *testing.T) {
+	hog, _, leaked := leak(t)
+	hog.calls = leaked - 1
+	if !hog.take(leaked) {
+		t.Fatalf("it got %v", hog.inbox.last())
+	}
 }

@@ -52,6 +52,7 @@ type record struct {
 	waiting      []waitingCall // by id
 	picks        []*wire.Picks
 	picksCharged int64
+	draw         *draw // nil unless it has made a call while memory was scarce
 }
 
 // recordKey is one word, for which a map is quicker than for two. A client's numbers would take centuries to overflow it.
@@ -139,6 +140,7 @@ func (o *Owner) forget(rec *record) {
 	delete(c.records, recordKey(rec.txn, s.number))
 	c.shrinkRecords()
 	c.tally.records.Add(-1)
+	o.rations.giveBack(rec.draw)
 	if bytes := rec.picksCharged + watchBytes*int64(len(rec.watches)); bytes > 0 {
 		o.config.Memory.Free(bytes)
 	}

@@ -194,6 +194,45 @@ func TestATransactionMayHaveOnlySoManyCallsWaiting(t *testing.T) {
 	}
 }
 
+// Memory is scarce, and a caller's links ask without end and read nothing. What is left would be enough for a few of them.
+func TestUnreadRepliesLeaveMemoryForShortTransactions(t *testing.T) {
+	const lockMemory, hogs = 8 << 20, 6
+	r := newRigOf(t, Config{LockMemory: lockMemory})
+	var links []*rawLink
+	for client := range hogs {
+		links = append(links, r.as(client))
+		links[client].settle()
+	}
+	r.server.memory.Reserve(lockMemory/100*93 - r.server.memory.Used())
+	for _, l := range links {
+		go func() {
+			for t.Context().Err() == nil {
+				for range 1000 {
+					l.conn.Queue(&wire.Request{Op: wire.Op_RENEW})
+				}
+				l.conn.Flush()
+				l.conn.AwaitSent()
+				time.Sleep(time.Millisecond)
+			}
+		}()
+	}
+	stillRead := func() (n int) {
+		r.server.mu.Lock()
+		defer r.server.mu.Unlock()
+		for l := range r.server.links {
+			if !l.Congested() {
+				n++
+			}
+		}
+		return n
+	}
+	for stillRead() > 1 { // the rig's own client
+		time.Sleep(10 * time.Millisecond)
+	}
+	_, err := r.client.Begin().Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(7))
+	r.must(err)
+}
+
 func heap() int64 {
 	runtime.GC()
 	var m runtime.MemStats

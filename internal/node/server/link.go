@@ -36,6 +36,7 @@ type link struct {
 
 	charging sync.Mutex
 	charged  atomic.Int64 // lock memory, for the replies that its client has yet to read
+	unread   owner.Unread
 
 	// The rest belongs to whoever is between begin and end.
 	mu      sync.Mutex
@@ -129,9 +130,7 @@ func (l *link) charge() bool {
 	}
 	l.charging.Lock()
 	defer l.charging.Unlock()
-	if more := due - l.charged.Load(); more < 0 {
-		s.memory.Free(-more)
-	} else if !s.memory.Reserve(more) {
+	if !s.shared.ChargeUnread(&l.unread, l.caller.Name, due-l.charged.Load(), s.memory) {
 		return false
 	}
 	l.charged.Store(due)
@@ -181,7 +180,9 @@ func (s *Server) Serve(caller *callers.Link) {
 	l.leaving = true
 	l.state.Disconnect()
 	l.end()
-	s.memory.Free(l.charged.Load())
+	l.charging.Lock()
+	s.shared.ChargeUnread(&l.unread, caller.Name, -l.charged.Load(), s.memory)
+	l.charging.Unlock()
 	s.mu.Lock()
 	delete(s.links, l)
 	s.mu.Unlock()

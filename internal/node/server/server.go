@@ -61,6 +61,7 @@ type Server struct {
 	workers []*worker
 	shards  *dispatch.Map // to workers
 	memory  *locktable.Memory
+	shared  *owner.Shared
 	closing sync.Once
 	closed  chan struct{}
 	running sync.WaitGroup
@@ -90,11 +91,11 @@ func New(config Config) *Server {
 		surveying:   make(chan struct{}, 1),
 		sweepWanted: notify.New(),
 		memory:      locktable.NewMemory(config.LockMemory),
+		shared:      owner.NewShared(),
 		links:       map[*link]struct{}{},
 	}
-	shared := owner.NewShared()
 	for range workers {
-		s.workers = append(s.workers, s.newWorker(shared))
+		s.workers = append(s.workers, s.newWorker(s.shared))
 	}
 	s.running.Go(s.workers[0].run)
 	return s
