@@ -6,7 +6,7 @@ Ids: a15. State: fixed.
 
 **Cause.** The room of a link was freed as soon as it closed.
 
-**Fix.** The room of a link that was in use is kept for its caller for 2 s, and that caller's next link takes it. This does not reach a link that dies without a word, which the node takes to be open: its replacement needs room of its own for a moment. A hoarder has to leave enough for that, unless the fleet has about half of all the room.
+**Fix.** The room of a link that was in use is kept for its caller for 2 s, and that caller's next link takes it. A link that dies without a word was [mended later](a-silent-links-replacement-found-no-room.md).
 
 **Cost.** When the room for links is full, a new caller may wait 2 s longer for that of one who has left.
 

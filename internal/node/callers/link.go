@@ -35,6 +35,13 @@ func (f *Frontend) serveLink(name string, s *stranger, stream net.Conn) {
 	s.admit()
 	l.account = f.links.open(name, conn.Stream().RemoteAddr(), int64(l.Footprint), func(bool) { conn.Close() })
 	defer l.account.closeLink()
+	var first wire.Request
+	_ = first.UnmarshalVT(l.Hello) // it is for the server to judge
+	if token := first.Hello.GetToken(); len(token) == wire.TokenLen {
+		f.links.mu.Lock()
+		l.account.token, l.account.generation = [wire.TokenLen]byte(token), first.Hello.Generation
+		f.links.mu.Unlock()
+	}
 	if err := l.account.reserveLink(); err != nil {
 		l.Refuse(err.Error())
 		return
@@ -67,20 +74,39 @@ func (a *account) closeLink() {
 	a.closeLocked("")
 }
 
-// reserveLink takes room that was kept for the caller, if there is any. It cannot gain room in that way.
+// reserveLink takes room that its caller has already, if there is any for it. It cannot gain room in that way.
 func (a *account) reserveLink() error {
+	if !a.inherit() {
+		if err := a.own.reserve(links); err != nil {
+			return err
+		}
+	}
 	a.pool.mu.Lock()
-	inherits := len(a.caller.keptRoom) > 0 && a.hangUp != nil
-	if inherits {
+	defer a.pool.mu.Unlock()
+	if latest := a.caller.links[a.token]; a.hangUp != nil && a.generation > 0 && (latest == nil || latest.generation < a.generation) {
+		a.caller.links[a.token] = a
+	}
+	return nil
+}
+
+// inherit takes the room of the client's earlier link, which may have died without a word, or else of one that has broken.
+func (a *account) inherit() bool {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	switch earlier := a.caller.links[a.token]; {
+	case a.hangUp == nil:
+		return false
+	case earlier != nil && earlier.generation < a.generation:
+		earlier.hangUp(false)
+		earlier.closeLocked("")
+	case len(a.caller.keptRoom) > 0:
 		a.caller.giveUpKeptRoom(0)
-		a.waiting++
-		a.own.set(a.own.bytes, links)
+	default:
+		return false
 	}
-	a.pool.mu.Unlock()
-	if inherits {
-		return nil
-	}
-	return a.own.reserve(links)
+	a.waiting++
+	a.own.set(a.own.bytes, links)
+	return true
 }
 
 func (c *caller) giveUpKeptRoom(i int) {

@@ -14,6 +14,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
 )
 
 // A kind says what a charge is for. All but the first are reservations.
@@ -71,11 +72,12 @@ func newPool(what string, size, files int64, offenders *offenders) *pool {
 type caller struct {
 	name         string
 	sums         sums
-	accounts     map[*account]struct{} // those that are open
-	stepsUntil   clock.Time            // when it will have paid for the steps that it has taken
-	suspectUntil clock.Time            // a connection of its has lately been closed with requests stalled
-	forgetting   bool                  // a timer will see whether it can be forgotten
-	keptRoom     []*Charge             // of its links that have lately broken, oldest first
+	accounts     map[*account]struct{}            // those that are open
+	stepsUntil   clock.Time                       // when it will have paid for the steps that it has taken
+	suspectUntil clock.Time                       // a connection of its has lately been closed with requests stalled
+	forgetting   bool                             // a timer will see whether it can be forgotten
+	keptRoom     []*Charge                        // of its links that have lately broken, oldest first
+	links        map[[wire.TokenLen]byte]*account // the latest of each of its clients, while that is open
 
 	queue queue           // guarded by the mutex of the pool's turns
 	share transport.Share // of the time in which links are read
@@ -95,6 +97,9 @@ type account struct {
 	waiting int      // requests that are reserved
 	queue   queue    // as in caller
 	conn    *webConn // nil once it is closed, and for all but HTTP
+	// A link's, from its first message.
+	token      [wire.TokenLen]byte
+	generation uint64
 	// hangUp ends the connection without blocking, and is nil once the account is closed.
 	// It is told whether this is a suspect that has left requests stalled once more.
 	hangUp func(again bool)
@@ -131,7 +136,7 @@ func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func(again b
 	defer p.mu.Unlock()
 	c := p.callers[name]
 	if c == nil {
-		c = &caller{name: name, accounts: map[*account]struct{}{}}
+		c = &caller{name: name, accounts: map[*account]struct{}{}, links: map[[wire.TokenLen]byte]*account{}}
 		p.callers[name] = c
 	}
 	a := &account{pool: p, caller: c, from: from, hangUp: hangUp}
@@ -331,6 +336,9 @@ func (a *account) closeLocked(why offence) {
 	a.charges, a.hangUp, a.conn = nil, nil, nil
 	delete(a.pool.unused, a)
 	delete(a.caller.accounts, a)
+	if a.caller.links[a.token] == a {
+		delete(a.caller.links, a.token)
+	}
 	a.pool.forget(a.caller)
 }
 

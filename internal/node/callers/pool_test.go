@@ -172,6 +172,59 @@ func TestARealLinkLeavesItsRoomToItsCallersNext(t *testing.T) {
 	}
 }
 
+// A fleet has more than half of the room for links, and another caller has taken the rest. The fleet's links then die without a word.
+func TestALinkThatReplacesASilentOneTakesItsRoom(t *testing.T) {
+	f := New(Config{LockMemory: 4 << 20, Link: func(l *Link) {
+		l.WhenUnused(func() time.Duration { return 0 })
+		l.Queue(&wire.Reply{Kind: wire.Kind_WELCOME})
+		l.Flush()
+		_, _ = l.Read()
+	}})
+	defer f.Close(0)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	go f.Serve(l)
+	const fleet, hoarder = "127.0.0.1", "127.0.0.2"
+	connect := func(from string, client int, generation uint64) (welcomed bool) {
+		socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { socket.Close() })
+		link, err := transport.Client(t.Context(), socket, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		token := binary.BigEndian.AppendUint64(make([]byte, wire.TokenLen-8), uint64(client))
+		link.Queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, Generation: generation}})
+		link.Flush()
+		var reply wire.Reply
+		message, err := link.Read()
+		return err == nil && reply.UnmarshalVT(message) == nil && reply.Kind == wire.Kind_WELCOME
+	}
+	const clients = 45
+	for client := range clients {
+		if !connect(fleet, client, 2) {
+			t.Fatalf("there is room for only %d links", client)
+		}
+	}
+	for client := 100; connect(hoarder, client, 1); client++ {
+	}
+	for client := range clients {
+		if connect(fleet, client, 1) || connect(hoarder, client, 9) {
+			t.Fatal("a link took the room of a later one, or of another caller's")
+		} else if !connect(fleet, client, 3) {
+			t.Fatalf("client %d of %d could not replace its link", client, clients)
+		}
+	}
+	if connect(fleet, clients, 1) {
+		t.Error("the fleet has gained room by replacing its links")
+	}
+}
+
 func TestOnlyTheCallerThatHasFilledTheRoomForCallsIsRefused(t *testing.T) {
 	const size, each = 800_000, 100
 	b := newBench(size, size)
