@@ -29,6 +29,7 @@ type Txn struct {
 
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
+	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 }
 
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.

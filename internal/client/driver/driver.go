@@ -195,3 +195,6 @@ func (e *env) Dial(addr string) {
 
 // Unwrap returns what is inside a *rowlock.Txn. That package sets it, so that the gateway can do what is no part of the client's API.
 var Unwrap func(txn any) (*Driver, *holder.Txn)
+
+// UnwrapClient is Unwrap for a *rowlock.Client.
+var UnwrapClient func(client any) *Pool

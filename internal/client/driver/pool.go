@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
 
@@ -52,6 +53,21 @@ func Start(ctx context.Context, config Config) (*Pool, error) {
 
 // Shards returns how many shards the cluster has.
 func (p *Pool) Shards() int { return (*p.inUse.Load())[0].shards }
+
+// What a driver takes beside its links, and for each shard, in bytes of memory.
+const driverBytes, shardBytes = 64 << 10, 512
+
+// Footprint returns about how much memory the pool takes without any transaction, once it has a link to every owner.
+func (p *Pool) Footprint() (bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.all {
+		var links int
+		d.With(func(h *holder.Holder, _ clock.Time) { links = h.MostLinks() })
+		bytes += int64(driverBytes + d.shards*shardBytes + links*transport.Footprint(d.config.TLS != nil))
+	}
+	return bytes
+}
 
 // Pick returns the driver for the nth transaction.
 func (p *Pool) Pick(n uint64, now clock.Time) *Driver {

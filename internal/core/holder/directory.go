@@ -25,6 +25,22 @@ func (h *Holder) Directory() Directory {
 	return d
 }
 
+// MostLinks returns how many connections the Holder has, or would open if it were asked for locks in every shard.
+func (h *Holder) MostLinks() int {
+	links := map[*Link]bool{}
+	for i := range h.shards {
+		if l := h.shards[i].link; l != nil {
+			links[l] = true
+		}
+	}
+	for _, l := range h.linkList {
+		if l.conn != nil {
+			links[l] = true
+		}
+	}
+	return len(links)
+}
+
 // Learn takes in another Holder's Directory. A new Holder then needs no seed, which may have died
 // or may lead to another cluster by now: it follows only the cluster that the other does.
 func (h *Holder) Learn(d Directory, now clock.Time) {

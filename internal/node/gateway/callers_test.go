@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,12 +17,15 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
+	"rowlock"
 	members "rowlock/internal/core/deadlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
 )
 
@@ -223,16 +228,65 @@ func dieOnABusyConnection(t *testing.T, beginners int, halfway bool) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted)
 }
 
+func inUse() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for what pools keep
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc + m.StackInuse)
+}
+
+// Callers take locks at every owner, under TLS, until the smallest node refuses one. Then all but one leave.
+func TestCallersClientsStayWithinTheirRoomAndGiveItBack(t *testing.T) {
+	suite.Long(t)
+	cluster := localtest.Start(t, local.Config{Nodes: 6, TLS: true})
+	g, mux := gateway.New(gateway.Config{Seeds: cluster.Seeds()[:1], Options: []rowlock.Option{rowlock.WithCerts(cluster.Certs("client"))}}), http.NewServeMux()
+	g.Mount(mux)
+	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go front.Serve(l)
+	defer front.Close(0)
+	defer l.Close()
+	defer g.Close()
+	caller := func(n int) pb.LocksClient {
+		from := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, byte(1+n))}}
+		return pb.NewLocksClient(&http.Client{Transport: &http.Transport{DialContext: from.DialContext, DisableKeepAlives: true}}, "http://"+l.Addr().String())
+	}
+	before, served := inUse(), 0
+	var open []func()
+	var silent []string
+	for ; served < 250; served++ {
+		locks := caller(served)
+		begun, err := locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: 10 * minute})
+		if err != nil {
+			wantCode(t, err, connect.CodeResourceExhausted)
+			break
+		}
+		must(locks.LockTable(soon(t), &pb.LockTableRequest{Txn: begun.Txn, Table: 1, Sharded: true, Mode: pb.Mode_SHARED}))(t)
+		open = append(open, func() {
+			must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: begun.Txn}))(t)
+			silent = append(silent, begin(t, locks, 500))
+		})
+	}
+	charged, limit := front.HTTPMemory()
+	if grown := inUse() - before; grown > limit/4 || served < 10 {
+		t.Fatalf("%d callers take %d KiB, are charged %d, and may have %d", served, grown>>10, charged>>10, limit/4>>10)
+	}
+	for _, leave := range open[:len(open)-1] {
+		leave()
+	}
+	localtest.Eventually(t, "the next caller is served", func() bool { return second(caller(served).Begin(soon(t), &pb.BeginRequest{})) == nil })
+	localtest.Eventually(t, "the idle clients are closed", func() bool {
+		left, _ := front.HTTPMemory()
+		return left < 2*charged/int64(served)
+	})
+	// An aborted transaction that was still remembered would keep the memory of its client.
+	if err := second(caller(0).Validate(soon(t), &pb.ValidateRequest{Txn: silent[0]})); !strings.Contains(fmt.Sprint(err), "does not know") {
+		t.Errorf("a transaction of a client that has been closed gets: %v", err)
+	}
+}
+
 // Each caller has a client in the gateway, and that has a link to every owner that it has used. Here there are only two owners.
 func TestTheLinksOfCallersClientsAreCharged(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	inUse := func() int64 {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.GC() // for what pools keep
-		runtime.ReadMemStats(&m)
-		return int64(m.HeapAlloc + m.StackInuse)
-	}
 	front, addr := listen(t, http.NewServeMux(), nil)
 	before, tables := inUse(), []uint64{newTable(), newTable(), newTable(), newTable()}
 	for n := range 200 {
@@ -246,6 +300,26 @@ func TestTheLinksOfCallersClientsAreCharged(t *testing.T) {
 	charged, _ := front.HTTPMemory()
 	if grown := inUse() - before; grown > 2*charged {
 		t.Errorf("200 callers take %d KiB, and are charged %d", grown>>10, charged>>10)
+	}
+}
+
+// A KeepAlive has a turn for all its work, and others' KeepAlives wait for that. A slow machine can only add to a time, so the least are compared.
+func TestAKeepAliveTakesNoLongerForRepeatingATransactionOfManyShards(t *testing.T) {
+	suite.Long(t)
+	locks := locksAt(t, localtest.Start(t, local.Config{Shards: 4096}).Nodes()[0].HTTP)
+	narrow, wide := begin(t, locks, 10*minute), begin(t, locks, 10*minute)
+	must(locks.Lock(soon(t), exclusive(narrow, 1, 1)))(t)
+	must(locks.LockTable(soon(t), &pb.LockTableRequest{Txn: wide, Table: 1, Sharded: true, Mode: pb.Mode_SHARED}))(t)
+	least := map[string]time.Duration{narrow: time.Hour, wide: time.Hour}
+	for range 20 {
+		for txn := range least {
+			handles, began := slices.Repeat([]string{txn}, 10_000), time.Now()
+			must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: handles, Acknowledged: handles}))(t)
+			least[txn] = min(least[txn], time.Since(began))
+		}
+	}
+	if least[wide] > 3*least[narrow] {
+		t.Errorf("it takes %v, and %v for a transaction of one shard", least[wide], least[narrow])
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/node/callers"
 )
 
 // maxClients bounds the gateway's links, of which each Client has one to every owner that it uses. So many callers can have
@@ -25,27 +28,43 @@ var (
 	errCrowded = fmt.Errorf("%d other callers have transactions open at this node, which is its limit: use more nodes", maxClients)
 )
 
+// A client that has had no transaction for so long is closed, so that its room is free for any use.
+const closeIdleAfter = 10 * time.Second
+
+// measureEvery is how soon a client pays for owners that are new, or for a further driver. To measure takes a turn of each.
+const measureEvery = 100 * time.Millisecond
+
 // clients give each caller that has transactions open a rowlock.Client to itself. A Client does one thing at a time, and has one
 // share of each owner's credit. So calls of thousands of parts would hold up the calls of all who shared it, and their leases too.
+//
+// The caller pays beforehand for a link to every owner. A link cannot be refused when it is needed: one call can open
+// them all at once, and a transaction whose shard has moved would lose its locks.
 type clients struct {
-	config Config
-	closed atomic.Bool
+	config  Config
+	closed  atomic.Bool
+	closing func(*client) // is told of one that has been idle
 
 	mu  sync.Mutex
-	all [maxClients]client
+	all []*client
 }
 
 type client struct {
 	// These are guarded by clients.mu.
-	caller string // the last that it was given to
-	txns   int    // that are open
+	caller    string // the last that it was given to
+	txns      int    // that are open
+	idleSince time.Time
+	closer    *time.Timer // nil unless it is running
 
-	dialling sync.Mutex
+	preparing sync.Mutex
 	*rowlock.Client
+	footprint, paid int64
+	measured        time.Time
+	charge          *callers.Charge // of what has been paid, or nil
 }
 
-// take returns the client for a new transaction of a caller. It must be given back.
-func (cs *clients) take(ctx context.Context, caller string) (*client, error) {
+// take returns the client for a new transaction of a request's caller. It must be given back.
+func (cs *clients) take(ctx context.Context) (*client, error) {
+	caller := callers.ChargeOf(ctx).Caller()
 	cs.mu.Lock()
 	c := cs.choose(caller)
 	if c == nil {
@@ -54,22 +73,26 @@ func (cs *clients) take(ctx context.Context, caller string) (*client, error) {
 	}
 	c.caller, c.txns = caller, c.txns+1
 	cs.mu.Unlock()
-	if err := cs.dial(ctx, c); err != nil {
+	if err := cs.prepare(ctx, c); err != nil {
 		cs.giveBack(c)
 		return nil, err
 	}
 	return c, nil
 }
 
-// choose returns nil if every client has transactions of another caller.
+// choose returns nil if there are too many clients, and each has transactions of another caller.
 func (cs *clients) choose(caller string) *client {
 	var idle *client
-	for i := range cs.all {
-		if c := &cs.all[i]; c.caller == caller {
+	for _, c := range cs.all {
+		if c.caller == caller {
 			return c
 		} else if c.txns == 0 && idle == nil {
 			idle = c
 		}
+	}
+	if idle == nil && len(cs.all) < maxClients {
+		idle = new(client)
+		cs.all = append(cs.all, idle)
 	}
 	return idle
 }
@@ -77,37 +100,90 @@ func (cs *clients) choose(caller string) *client {
 func (cs *clients) giveBack(c *client) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c.txns--
+	if c.txns--; c.txns > 0 {
+		return
+	}
+	if c.idleSince = time.Now(); c.closer == nil {
+		c.closer = time.AfterFunc(closeIdleAfter, func() { cs.closeIfIdle(c) })
+	}
 }
 
-// dial connects c, unless that has been done.
-func (cs *clients) dial(ctx context.Context, c *client) (err error) {
+func (cs *clients) closeIfIdle(c *client) {
+	cs.mu.Lock()
+	left := closeIdleAfter - time.Since(c.idleSince)
+	closes := c.txns == 0 && left <= 0
+	switch {
+	case c.txns > 0:
+		c.closer = nil
+	case closes:
+		cs.all = slices.DeleteFunc(cs.all, func(other *client) bool { return other == c })
+	default:
+		c.closer.Reset(left)
+	}
+	cs.mu.Unlock()
+	if closes {
+		cs.closing(c)
+		c.close()
+	}
+}
+
+// prepare connects c and has its caller pay for it, unless that has been done.
+func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 	deadline := time.Now().Add(dialWithin) // it starts before the queue for the mutex, so that failures do not add up
-	c.dialling.Lock()
-	defer c.dialling.Unlock()
+	c.preparing.Lock()
+	defer c.preparing.Unlock()
 	if cs.closed.Load() {
 		return connect.NewError(connect.CodeUnavailable, errClosing)
 	}
 	if c.Client == nil {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		c.Client, err = rowlock.Dial(ctx, cs.config.Seeds, cs.config.Options...)
+		if c.Client, err = rowlock.Dial(ctx, cs.config.Seeds, cs.config.Options...); err != nil {
+			return err
+		}
+	}
+	if time.Since(c.measured) > measureEvery {
+		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(), time.Now()
+	}
+	return exhausted(c.pay(callers.ChargeOf(ctx)))
+}
+
+// pay brings c's charge up to its footprint, and moves it to the request's caller. c.preparing is held.
+func (c *client) pay(request *callers.Charge) (err error) {
+	if c.charge != nil && c.charge.Caller() != request.Caller() {
+		c.charge.Free()
+		c.charge, c.paid = nil, 0
+	}
+	if c.charge == nil {
+		c.charge, err = request.Transaction(c.footprint)
+	} else if c.footprint > c.paid {
+		err = c.charge.Grow(c.footprint - c.paid)
+	}
+	if err == nil {
+		c.paid = max(c.paid, c.footprint)
 	}
 	return err
 }
 
+func (c *client) close() {
+	c.preparing.Lock()
+	defer c.preparing.Unlock()
+	if c.Client != nil {
+		c.Close()
+	}
+	if c.charge != nil {
+		c.charge.Free()
+	}
+}
+
 // close must come after closed has been set.
 func (cs *clients) close() {
+	cs.mu.Lock()
+	all := slices.Clone(cs.all)
+	cs.mu.Unlock()
 	var closing sync.WaitGroup
-	for i := range cs.all {
-		closing.Go(func() {
-			c := &cs.all[i]
-			c.dialling.Lock()
-			defer c.dialling.Unlock()
-			if c.Client != nil {
-				c.Close()
-			}
-		})
+	for _, c := range all {
+		closing.Go(c.close)
 	}
 	closing.Wait()
 }

@@ -48,7 +48,8 @@ type Gateway struct {
 
 // New returns a Gateway, to be mounted and in the end closed.
 func New(config Config) *Gateway {
-	return &Gateway{ready: config.Ready, sessions: newRegistry(), clients: clients{config: config}}
+	sessions := newRegistry()
+	return &Gateway{ready: config.Ready, sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf}}
 }
 
 // Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.

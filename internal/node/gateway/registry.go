@@ -84,3 +84,14 @@ func (r *registry) finish(s *session, failed bool) bool {
 	}
 	return true
 }
+
+// forgetThoseOf drops the finished sessions of a client that is closing. Each would keep its memory, for which nobody pays any more.
+func (r *registry) forgetThoseOf(c *client) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, handle := range r.failed {
+		if s := r.finished[handle]; s != nil && s.client == c {
+			delete(r.finished, handle)
+		}
+	}
+}

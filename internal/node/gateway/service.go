@@ -212,17 +212,20 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		return nil, status(fmt.Errorf("%w: one KeepAlive takes at most %d transactions", rowlock.ErrInvalid, maxKeepAlive))
 	}
 	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns))}, arrivalOf(ctx).at
-	reasons := 0
+	// A handle can cost a look at thousands of shards, which its transaction has paid for once. So it is renewed only once.
+	type outcome struct {
+		trustMs uint32
+		err     error
+	}
+	outcomes, reasons := map[string]outcome{}, 0
 	for i, handle := range r.Txns {
-		renewal := &pb.Renewal{}
-		s, err := g.renew(ctx, handle)
-		if err == nil {
-			s.keepAsVictim()
-			renewal.TrustMs, _, err = s.promise(arrived, s.lease)
-			if errors.Is(err, rowlock.ErrDeadlock) {
-				s.tell(ctx, true)
+		o, repeated := outcomes[handle]
+		if !repeated {
+			if o.trustMs, o.err = g.keepAlive(ctx, handle, arrived); o.err != errUnknown {
+				outcomes[handle] = o
 			}
 		}
+		renewal, err := &pb.Renewal{TrustMs: o.trustMs}, o.err
 		if inDoubt(err) {
 			renewal.InDoubt = true
 		} else if err != nil {
@@ -234,12 +237,26 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		}
 		reply.Renewals[i] = renewal
 	}
-	for _, handle := range r.Acknowledged {
+	slices.Sort(r.Acknowledged)
+	for _, handle := range slices.Compact(r.Acknowledged) {
 		if s, err := g.sessions.find(ctx, handle); err == nil && errors.Is(s.txn.Err(), rowlock.ErrDeadlock) {
 			s.told()
 		}
 	}
 	return reply, nil
+}
+
+func (g service) keepAlive(ctx context.Context, handle string, arrived time.Time) (trustMs uint32, _ error) {
+	s, err := g.renew(ctx, handle)
+	if err != nil {
+		return 0, err
+	}
+	s.keepAsVictim()
+	trustMs, _, err = s.promise(arrived, s.lease)
+	if errors.Is(err, rowlock.ErrDeadlock) {
+		s.tell(ctx, true)
+	}
+	return trustMs, err
 }
 
 func (g service) Validate(ctx context.Context, r *pb.ValidateRequest) (*pb.ValidateResponse, error) {

@@ -61,7 +61,7 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges b
 		return nil, exhausted(err)
 	}
 	who := arrivalOf(ctx).who
-	client, err := g.clients.take(ctx, charge.Caller())
+	client, err := g.clients.take(ctx)
 	if err != nil {
 		charge.Free()
 		return nil, err
