@@ -10,4 +10,4 @@ Ids: a19. State: fixed.
 
 **Cost.** Health checks in gRPC queue like other requests when the cores are busy. The probes do not.
 
-**Test.** `TestEachQuestionOfReflectionWaitsForATurn` in `internal/node/gateway/callers_test.go`. A flood of 300 connections was tried as an offence in `TestNoOffenceHarmsABystander`, and left out, because it passed without the fix too. The one that showed the bug had 1,500 for 20 s, against a node of two cores.
+**Test.** `TestEachQuestionOfReflectionWaitsForATurn` in `internal/node/gateway/callers_test.go`. `TestNoOffenceHarmsABystander` has "endless reflection" on 200 connections, which passes without the fix too. The one that showed the bug had 1,500 for 20 s, against a node of two cores.

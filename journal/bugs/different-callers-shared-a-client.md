@@ -8,6 +8,6 @@ Ids: a10. State: fixed.
 
 **Fix.** The gateway names a caller as the front end does, so without TLS by its address. It has up to 256 clients, and refuses a further caller rather than let it share one. A client with no open transaction passes to the next caller.
 
-**Cost.** The 257th caller with a transaction open at one node gets `RESOURCE_EXHAUSTED`. Each client has a link to every owner that it has used, and [those are not charged](the-links-of-the-gateways-clients-are-not-charged.md).
+**Cost.** The 257th caller with a transaction open at one node gets `RESOURCE_EXHAUSTED`. Each client has a link to every owner that it has used, and [its caller now pays for those](the-links-of-the-gateways-clients-are-not-charged.md).
 
-**Test.** `TestNoTwoCallersShareAClient` in `internal/node/gateway/callers_test.go`.
+**Test.** The flood is "wide calls without TLS from another address" in `TestNoOffenceHarmsABystander`. What fails without the fix is `TestNoTwoCallersShareAClient` in `internal/node/gateway/callers_test.go`.

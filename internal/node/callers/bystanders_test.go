@@ -62,7 +62,9 @@ func TestNoOffenceHarmsABystander(t *testing.T) {
 	for _, o := range offences {
 		t.Run(o.name, func(t *testing.T) { offend(t, ownCertificate, o) })
 	}
-	but := func(left func(offence) bool) []offence { return slices.DeleteFunc(slices.Clone(offences), left) }
+	but := func(left func(offence) bool) []offence {
+		return slices.DeleteFunc(slices.Clone(offences), func(o offence) bool { return o.alone || left(o) })
+	}
 	stalls := but(func(o offence) bool { return o.flood })
 	t.Run("all stalls", func(t *testing.T) { offend(t, ownCertificate, stalls...) })
 	t.Run("all stalls and floods", func(t *testing.T) {
@@ -72,6 +74,9 @@ func TestNoOffenceHarmsABystander(t *testing.T) {
 	t.Run("all stalls with the bystanders' certificate and address", func(t *testing.T) { offend(t, sameCertificate, stalls...) })
 	t.Run("all stalls without TLS from the bystanders' address", func(t *testing.T) {
 		offend(t, noCertificate, but(func(o offence) bool { return o.flood || o.byStranger })...)
+	})
+	t.Run("wide calls without TLS from another address", func(t *testing.T) {
+		offend(t, ownAddress, slices.DeleteFunc(slices.Clone(offences), func(o offence) bool { return o.name != "wide calls of large transactions" })...)
 	})
 	// The offender needs cores of its own for these. Otherwise it starves the node and the bystanders' process, which no node can prevent.
 	if *otherCores != "" {
@@ -86,6 +91,7 @@ const (
 	ownCertificate disguise = iota // and two addresses of its own
 	sameCertificate
 	noCertificate
+	ownAddress // and no certificate
 )
 
 func check(t *testing.T, err error) {
@@ -104,18 +110,20 @@ func onCores(cores string, argv ...string) []string {
 
 // offend has some offences committed against a node, while bystanders hold locks there and take others.
 func offend(t *testing.T, as disguise, chosen ...offence) {
-	cluster := localtest.Start(t, local.Config{TLS: as != noCertificate, LockMemory: *lockMemory,
+	cluster := localtest.Start(t, local.Config{TLS: as < noCertificate, LockMemory: *lockMemory,
 		Wrap: func(_ int, argv []string) []string { return onCores(*nodeCores, argv...) }})
 	node := cluster.Nodes()[0]
 	o := offender{Addr: node.Addr, HTTP: node.HTTP, Certs: cluster.Certs("client"), From: []string{"127.0.0.1"}}
 	for _, offence := range chosen {
 		o.Offences = append(o.Offences, offence.name)
 	}
-	named := [...]string{ownCertificate: `client "offender"`, sameCertificate: `client "client"`, noCertificate: "127.0.0.1"}[as]
+	named := [...]string{ownCertificate: `client "offender"`, sameCertificate: `client "client"`, noCertificate: "127.0.0.1", ownAddress: "127.0.0.2"}[as]
 	if chosen[0].byStranger {
 		named = "127.0.0.2"
 	}
-	if as == ownCertificate {
+	if as == ownAddress {
+		o.From = []string{"127.0.0.2"}
+	} else if as == ownCertificate {
 		o.Certs, o.From = t.TempDir(), []string{"127.0.0.2", "127.0.0.3"}
 		check(t, cluster.Authority().Issue(o.Certs, certs.Identity{Role: certs.Client, Name: "offender"}, time.Hour))
 	}
@@ -139,6 +147,9 @@ func offend(t *testing.T, as disguise, chosen ...offence) {
 	} else {
 		// On a slow machine the offence takes longer to reach a limit.
 		localtest.Eventually(t, "the metrics and the log name "+named, func() bool { return t.Failed() || isNamed() })
+	}
+	if len(chosen) == 1 && chosen[0].fills {
+		b.workSlowly()
 	}
 	stillHeld()
 	stop()
@@ -256,8 +267,8 @@ func (b *bystanders) hold() (stillHeld func()) {
 	}
 }
 
-// work begins short transactions in each way, and scrapes the metrics and closes rings meanwhile. It returns the p99 of each way.
-func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
+// ways returns a short transaction in each.
+func (b *bystanders) ways() map[string]func(context.Context, int64) error {
 	ways := map[string]func(context.Context, int64) error{"Go": func(ctx context.Context, key int64) error {
 		txn := b.native.Begin()
 		_, err := txn.Lock(ctx, workTable, rowlock.Exclusive, rowlock.Int(key))
@@ -274,6 +285,25 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 			return errors.Join(locked, released)
 		}
 	}
+	return ways
+}
+
+// workSlowly has one transaction open at a time, so its ration of lock memory is enough however slow the machine is.
+func (b *bystanders) workSlowly() {
+	ctx, cancel := context.WithTimeout(b.t.Context(), 2*localtest.Patience)
+	defer cancel()
+	for way, transact := range b.ways() {
+		for range 5 {
+			if err := transact(ctx, rand.Int64()); err != nil {
+				b.t.Errorf("a lone transaction that uses %s: %v", way, err)
+			}
+		}
+	}
+}
+
+// work begins short transactions in each way, and scrapes the metrics and closes rings meanwhile. It returns the p99 of each way.
+func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
+	ways := b.ways()
 	ctx, cancel := context.WithTimeout(b.t.Context(), duration+10*time.Second)
 	defer cancel()
 	var running sync.WaitGroup

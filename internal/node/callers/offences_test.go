@@ -41,10 +41,13 @@ type offence struct {
 	byStranger  bool
 	// A flood is of whole requests, whose answers are read. It gets all the CPU that is to spare, so it does raise the p99 of others.
 	flood bool
-	// One that fills lock memory gets others' new locks refused, which no node prevents. They must keep what they hold.
+	// One that fills lock memory leaves others only a ration, which is for a few hundred transactions at once here. They must keep
+	// what they hold, and be served one at a time.
 	fills bool
 	// A forger's. The node may well keep up with its few links, and names only a caller that it has had to hold back.
 	forged bool
+	// It is left out of the runs that combine offences.
+	alone bool
 }
 
 var offences = []offence{
@@ -77,6 +80,9 @@ var offences = []offence{
 	{name: "endless keep-alives", connections: 300, commit: func(o offender, ctx context.Context, i int) { o.keepNothingAlive(ctx, i, 1) }, flood: true},
 	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
 	{name: "wide calls", connections: 32, commit: offender.lockWidely, flood: true},
+	{name: "wide calls of large transactions", connections: 32, commit: offender.lockWidelyWhenLarge, flood: true, alone: true},
+	{name: "wide calls over long ranges", connections: 1, commit: offender.waitOverLongRanges, flood: true, alone: true},
+	{name: "endless reflection", connections: 200, commit: offender.reflect, flood: true, alone: true},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
 	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
 	{name: "costly requests on one link", connections: 1, commit: forge((*forger).askCostly), flood: true, forged: true},
@@ -199,8 +205,12 @@ func (c *h2) open(method, path string, more ...string) error {
 	return c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream, BlockFragment: c.block.Bytes(), EndHeaders: true, EndStream: method == "GET"})
 }
 
-// publicAPI returns a client whose connection is closed when ctx ends.
 func (o offender) publicAPI(ctx context.Context) pb.LocksClient {
+	return pb.NewLocksClient(o.web(ctx), scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
+}
+
+// web returns a client of HTTP/2 whose connection is closed when ctx ends.
+func (o offender) web(ctx context.Context) *http.Client {
 	web := webClient(o.Certs, true)
 	web.Transport.(*http.Transport).DialContext = func(_ context.Context, _, addr string) (net.Conn, error) {
 		if conn := o.dial(ctx, 0, addr); conn != nil {
@@ -208,26 +218,74 @@ func (o offender) publicAPI(ctx context.Context) pb.LocksClient {
 		}
 		return nil, net.ErrClosed
 	}
-	return pb.NewLocksClient(web, scheme(o.Certs)+"://"+o.HTTP, connect.WithGRPC())
+	return web
 }
 
 // lockWidely makes calls of thousands of parts, all for the same keys. Each answer makes the gateway's client go through all parts of its call.
-func (o offender) lockWidely(ctx context.Context, _ int) {
-	var keys []*pb.Key
-	for key := range int64(64) {
+func (o offender) lockWidely(ctx context.Context, _ int) { o.lockWidelyAfter(ctx, nil) }
+
+// An overloaded client does not refuse the calls of a transaction that has locked 1,000 keys.
+func (o offender) lockWidelyWhenLarge(ctx context.Context, _ int) {
+	o.lockWidelyAfter(ctx, firstKeys(1000))
+}
+
+func firstKeys(n int64) (keys []*pb.Key) {
+	for key := range n {
 		keys = append(keys, &pb.Key{Int: &key})
 	}
-	wide := new(pb.LockAllRequest)
+	return keys
+}
+
+func (o offender) lockWidelyAfter(ctx context.Context, first []*pb.Key) {
+	keys, wide := firstKeys(64), new(pb.LockAllRequest)
 	for table := range uint64(128) {
 		wide.Requests = append(wide.Requests, &pb.TableKeys{Table: 1000 + table, Sharded: true, Mode: pb.Mode_EXCLUSIVE, Keys: keys})
 	}
 	locks := o.publicAPI(ctx)
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		if begun, err := locks.Begin(ctx, &pb.BeginRequest{LeaseMs: 600_000}); err == nil {
-			wide.Txn = begun.Txn
+			if wide.Txn = begun.Txn; first != nil {
+				locks.Lock(ctx, &pb.LockRequest{Txn: begun.Txn, Table: 999, Mode: pb.Mode_SHARED, Keys: first})
+			}
 			locks.LockAll(ctx, wide)
 			locks.Release(ctx, &pb.ReleaseRequest{Txn: begun.Txn})
 		}
+	}
+}
+
+// waitOverLongRanges leaves calls of 11 KiB waiting, each of whose thousand grants repeats 32 KiB of ranges.
+func (o offender) waitOverLongRanges(ctx context.Context, _ int) {
+	const blocked = 5000
+	locks := o.publicAPI(ctx)
+	for table := uint64(blocked); ctx.Err() == nil; table++ {
+		begun, err := locks.Begin(ctx, &pb.BeginRequest{LeaseMs: 600_000})
+		if err != nil {
+			return
+		} else if table == blocked {
+			locks.Lock(ctx, exclusive(begun.Txn, blocked, 0))
+			continue
+		}
+		locks.Lock(ctx, &pb.LockRequest{Txn: begun.Txn, Table: 999, Mode: pb.Mode_SHARED, Keys: firstKeys(1000)})
+		for n := range byte(16) {
+			lo, hi := bytes.Repeat([]byte{2 * n}, 1024), bytes.Repeat([]byte{2*n + 1}, 1024)
+			locks.LockRange(ctx, &pb.LockRangeRequest{Txn: begun.Txn, Table: table, Mode: pb.Mode_EXCLUSIVE, Lo: &pb.Key{Bytes: lo}, Hi: &pb.Key{Bytes: hi}})
+		}
+		requests := slices.Repeat([]*pb.TableKeys{{Table: table, Mode: pb.Mode_EXCLUSIVE, Keys: []*pb.Key{{Bytes: []byte{1}}}}}, 1023)
+		go locks.LockAll(ctx, &pb.LockAllRequest{Txn: begun.Txn, Requests: append(requests, &pb.TableKeys{Table: blocked, Mode: pb.Mode_SHARED, Keys: firstKeys(1)})})
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// reflect asks for one large file over and over in one stream, and reads the answers.
+func (o offender) reflect(ctx context.Context, _ int) {
+	const file = "google/protobuf/descriptor.proto"
+	question := append([]byte{3<<3 | 2, byte(len(file))}, file...) // file_by_filename
+	body := bytes.Repeat(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(question))), question...), 2000)
+	r, _ := http.NewRequestWithContext(ctx, "POST", scheme(o.Certs)+"://"+o.HTTP+"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", bytes.NewReader(body))
+	r.Header.Set("Content-Type", "application/grpc")
+	if response, err := o.web(ctx).Do(r); err == nil {
+		io.Copy(io.Discard, response.Body)
+		response.Body.Close()
 	}
 }
 
