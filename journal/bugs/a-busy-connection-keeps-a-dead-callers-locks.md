@@ -10,4 +10,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** A silent caller's locks go about 5 ms later. On a connection that is behind they go once the node has handled what had been sent by the end of the lease, or up to a quarter of that time later. The node slips pings into connections of HTTP/2. A `KeepAlive` that the caller's own library has not yet written is not waited for.
 
-**Test.** `TestADeadCallerLosesItsLocksThoughNobodyBeginsOnItsBusyConnection`, `TestADeadCallerLosesItsLocksThoughItsConnectionIsNeverReadToTheEnd` and `TestACallerThatStopsHalfwayThroughAKeepAliveLosesItsLocks` in `internal/node/gateway/callers_test.go`.
+**Test.** `TestADeadCallerLosesItsLocksThoughNobodyBeginsOnItsBusyConnection`, `TestADeadCallerLosesItsLocksThoughItsConnectionIsNeverReadToTheEnd`, `TestACallerThatLeavesAnAnswerUnreadLosesItsLocksAfterItsLease` and `TestACallerThatStopsHalfwayThroughAKeepAliveLosesItsLocks` in `internal/node/gateway/callers_test.go`.

@@ -29,7 +29,7 @@ type backlog struct {
 
 const lookEvery = 2 * time.Millisecond
 
-// Heard notes that the charge's request has renewed the leases that it names. Its end does that too.
+// Heard notes that the charge's request has renewed the leases that it names. Its answer does that too, and so does its end.
 func (c *Charge) Heard() { c.unheard.Store(false) }
 
 // HeardThrough reports whether every request has been heard that was sent on the charge's connection before t, which has passed.

@@ -163,6 +163,7 @@ const smallWrite = 4 << 10
 
 func (w *answerWriter) Write(b []byte) (int, error) {
 	w.charge.EndTurn()
+	w.charge.Heard()
 	if more := len(b) - max(w.paid, smallWrite); more > 0 {
 		// The bytes exist already, so it is too late to refuse them.
 		w.paid = len(b)
@@ -180,6 +181,7 @@ func (w *answerWriter) Write(b []byte) (int, error) {
 
 func (w *answerWriter) Flush() {
 	w.charge.EndTurn()
+	w.charge.Heard()
 	if w.flushed {
 		return
 	}

@@ -152,6 +152,22 @@ func TestACallerThatStopsHalfwayThroughAKeepAliveLosesItsLocks(t *testing.T) {
 	}
 }
 
+// The caller stops just after a KeepAlive whose answer is larger than its window. The node waits 10 s for that to be read.
+func TestACallerThatLeavesAnAnswerUnreadLosesItsLocksAfterItsLease(t *testing.T) {
+	t.Parallel()
+	web, addr, table := h2c(t), shared.Nodes()[0].HTTP, newTable()
+	web.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1 << 10
+	locks := pb.NewLocksClient(web, "http://"+addr)
+	txn := begin(t, locks, 3000)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	body := fmt.Sprintf(`{"txns":[%q%s]}`, txn, strings.Repeat(`,""`, 2000))
+	answer := must(web.Post("http://"+addr+pb.LocksKeepAliveProcedure, "application/json", strings.NewReader(body)))(t)
+	defer answer.Body.Close()
+	if stopped := time.Now(); rival(t, native(t, shared).Begin(), table, 1)().Sub(stopped) > 8*time.Second {
+		t.Error("its locks lasted until its connection was closed")
+	}
+}
+
 // Behind a proxy, the connection of a caller that has died carries others' work, and always has a request that waits for a turn.
 func TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease(t *testing.T) {
 	dieOnABusyConnection(t, 8, false)
