@@ -8,7 +8,7 @@ Another call of that transaction coarsens in the same table. Then the first fail
 **Cause.** There are two cases. A replacement that has *waited* takes in revocable grants, since their calls have most likely returned without a word, and rule 7 wants it to cover what was gained meanwhile.
 And if the first call's keys fill the limit, the second may have *no room* unless those are coarsened.
 
-**Fix.** For the first case, leaving those grants out was tried. It broke the rule that a replacement covers a key whose call returned while it waited, and `lab/check` rightly objected. A prompt word from the client only narrows that race.
+**Fix.** For the first case, leaving those grants out was tried. A replacement could then miss a key whose call had returned while it waited, which `lab/check` rightly takes for a stale one. A prompt word from the client only narrows that race.
 What is left to try is a second round trip for a call that is granted beside a waiting replacement, so that it returns only once its owner knows that it will.
 
 For the second case no answer keeps every rule. To keep the keys exact passes the bound for good if the first call succeeds. To refuse the second call is a false `ErrLimit`. To make it wait for the first call's outcome can take as long as another shard's queue,

@@ -105,14 +105,26 @@ func (c *Checker) replaceRanges(k *call) {
 		c.holdRange(cl)
 	}
 	for _, cl := range fresh {
-		c.checkSmallest(cl, slices.Concat(old, h.former))
+		c.checkSmallest(cl, slices.Concat(old, h.former, k.notYetAbsorbed()))
 	}
 	for _, cl := range old {
 		if !h.covers(cl.span, cl.mode) && len(h.ranges) < reportedRanges {
 			c.violate(Smallest, fmt.Sprintf("the range %v is no longer covered", cl.span), cl.answer, k.answer)
 		}
+		if slices.ContainsFunc(h.explicit, cl.liesIn) {
+			h.absorbed = append(h.absorbed, cl)
+		}
 		cl.drop()
 	}
+}
+
+func (cl *claim) liesIn(r *claim) bool { return r.mode >= cl.mode && r.span.Covers(cl.span) }
+
+// notYetAbsorbed returns the ranges that the replacement of which k tells may have widened, as it left out the range that absorbs them.
+func (k *call) notYetAbsorbed() []*claim {
+	return slices.DeleteFunc(slices.Clone(k.absorbed), func(cl *claim) bool {
+		return !slices.ContainsFunc(k.explicit, func(r *claim) bool { return cl.liesIn(r) && (r.answer == nil || r.mayHaveBeenOutBeside(k)) })
+	})
 }
 
 // checkSmallest requires a new range to end at keys that were asked for in its mode, and to leave none of them out.

@@ -13,7 +13,7 @@
 // lock.go first, then plan.go (what a call needs), obstacle.go (whether it must wait) and queue.go (how it waits).
 // Then order.go (who goes first), long.go (waits that will last), admission.go (who is let in) and tail.go (very long queues).
 // provisional.go is about calls that are only one part of what a client asks for, and revocable.go about
-// grants of which a caller may never hear.
+// grants of which a caller may never hear. counted.go is about thousands of those at once.
 //
 // Steps are short. Release marks claims as dropped and wakes calls, and no more; [Shard.Work] looks at the
 // woken calls and tidies the indexes, a slice at a time, with other requests served in between. A [Walk] over
