@@ -39,7 +39,8 @@ func (k *call) closings() []clock.Time {
 }
 
 func (c *Checker) seekClosedBy(k *call, closed clock.Time, member func(*txn) bool) {
-	relevant := c.delays().excusing(closed, c.limit())
+	// Those that need every member to be silent are left to judgeCycle.
+	relevant := slices.DeleteFunc(c.delays(), func(o stall) bool { return o.among != nil }).excusing(closed, c.limit())
 	for touching, avoided := range relevant.choices {
 		due := closed.Add(c.limit() + touching.excusing(closed, c.limit()).extra(closed))
 		s := cycleSearch{id: c.newSearch(), since: closed, home: k.txn}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +22,7 @@ type stall struct {
 	silence time.Duration // for so long it keeps that client from every node, if the history says
 	most    time.Duration // that it can add to a cycle
 	alone   bool          // it can do so without another stall: see extra
+	among   []int32       // unless nil, it delays only a cycle whose members are all of these clients
 	period
 }
 
@@ -61,41 +61,41 @@ func (c *Checker) outlastedLease(t *txn, p period) bool {
 	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host == t.host && s.silence > lease && s.overlaps(p) })
 }
 
-// delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, so
-// rule 17 lets it add as much as that lease. Such a fault is therefore listed again for each such client that it touches.
+// delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, and then a member
+// that can be told is the victim (rule 14). Only if there is none may the fault add as much as that lease. So it is listed again,
+// for the cycles among the clients with longer leases that it touches.
 // One that is over within a second ends nothing under the default lease either, so a longer lease excuses no more of it.
 //
 // In a strict history faults come one at a time, and the 2 s have room for one. All that counts there is the silence of
-// a client with a longer lease, for as much as that lease is longer.
+// a client with a longer lease that has all the members, for as much as that lease is longer.
 func (c *Checker) delays() (all stalls) {
-	longer := map[int32]time.Duration{}
-	for _, p := range c.pulses {
-		if p.lease > defaultLease {
-			longer[p.host] = max(longer[p.host], p.lease)
+	for _, o := range c.stalls {
+		var among []int32
+		var lease time.Duration
+		for _, p := range c.pulses {
+			if p.lease > defaultLease && (o.host == 0 || o.host == p.host) {
+				among, lease = append(among, p.host), max(lease, p.lease)
+			}
 		}
-	}
-	if c.config.Strict {
-		for _, o := range c.stalls {
-			if lease := longer[o.host]; lease != 0 && o.silence > 0 {
-				o.most, o.alone = lease-defaultLease, true
+		if c.config.Strict {
+			if among != nil && o.host != 0 && o.silence > 0 {
+				o.most, o.alone, o.among = lease-defaultLease, true, among
 				all = append(all, o)
 			}
-		}
-		return all
-	}
-	hosts := slices.Sorted(maps.Keys(longer))
-	for _, o := range c.stalls {
-		all = append(all, o)
-		if min(o.to, c.now).Sub(o.from) <= time.Second {
 			continue
 		}
-		for _, host := range hosts {
-			if o.host == 0 || o.host == host {
-				all = append(all, stall{note: fmt.Sprintf("%s under a lease of %v", o.note, longer[host]), host: host, most: longer[host], period: o.period})
-			}
+		all = append(all, o)
+		if among != nil && min(o.to, c.now).Sub(o.from) > time.Second {
+			all = append(all, stall{note: fmt.Sprintf("%s under a lease of %v", o.note, lease), host: o.host, most: lease, among: among, period: o.period})
 		}
 	}
 	return all
+}
+
+// delaysCycle reports whether s can hold up a cycle.
+func (s stall) delaysCycle(cycle []link) bool {
+	canBeTold := func(l link) bool { return l.waiter.ask.Host != 0 && !slices.Contains(s.among, l.waiter.ask.Host) }
+	return slices.ContainsFunc(cycle, s.touches) && (s.among == nil || !slices.ContainsFunc(cycle, canBeTold))
 }
 
 func (s stall) touches(l link) bool {
@@ -105,7 +105,7 @@ func (s stall) touches(l link) bool {
 
 // touching returns those that touch a cycle.
 func (s stalls) touching(cycle []link) stalls {
-	return slices.DeleteFunc(slices.Clone(s), func(o stall) bool { return !slices.ContainsFunc(cycle, o.touches) })
+	return slices.DeleteFunc(slices.Clone(s), func(o stall) bool { return !o.delaysCycle(cycle) })
 }
 
 // choices yields each way to divide s into those that touch a cycle and those that do not.
@@ -167,7 +167,7 @@ func (s stalls) why(closed clock.Time) string {
 		return ""
 	}
 	if s[0].alone {
-		reason = "a member has a longer lease"
+		reason = "no member could be told"
 	} else if s.heldUp(closed) {
 		reason = "its closing call may have been held up"
 	}

@@ -72,7 +72,47 @@ func (r *run) findEdges() {
 				e.ask.cycles = append(e.ask.cycles, k)
 			}
 		}
+		for _, live := range knots(where(edges, func(e edge) bool { return !e.ask.returned() })) {
+			for _, e := range live {
+				e.ask.live = true
+			}
+		}
 	}
+}
+
+// noteSilent finds those whom rule 14 lets n pass over.
+func (r *run) noteSilent(n *world.Node) {
+	for _, v := range r.views {
+		if v.node != n || !v.open {
+			continue
+		}
+		silent := func(t *txn) bool {
+			return r.Now-t.client.Spoke[n] >= holder.DefaultLease && r.disturbed(r.Now-holder.DefaultLease, t.hosts)
+		}
+		for _, w := range v.waits {
+			w.ask.txn.silent = w.ask.txn.silent || silent(w.ask.txn)
+		}
+		for i := range v.holds {
+			t := v.holds[i].txn
+			t.outOfReach = t.outOfReach || silent(t)
+		}
+	}
+}
+
+// checkLive is rule 13 as callers see it: none of the cycle's calls had returned. Its exceptions are a silent member,
+// and a sweep that could not wait for a link which was slow or overloaded.
+func (r *run) checkLive(a *ask) {
+	if a.live {
+		return
+	}
+	for _, k := range a.cycles {
+		for _, e := range k.edges {
+			if t := e.ask.txn; e.ask.returned() && (t.silent || a.swept && (r.Lateness > 0 || r.disturbed(e.since, t.hosts))) {
+				return
+			}
+		}
+	}
+	r.fail(RealCycle, "%s is the victim of a call that had returned: %v", a.txn, a.cycles[len(a.cycles)-1].edges)
 }
 
 // knots returns the edges that lie on cycles, by strongly connected component. It takes up to 64 waiting transactions.
@@ -153,6 +193,9 @@ func (a *ask) isWeakestAt(weight int64) bool {
 	v := a.txn
 	stronger := func(e edge) bool {
 		t := e.ask.txn
+		if t != v && t.silent {
+			return true
+		}
 		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
 	}
 	for _, k := range a.cycles {
@@ -172,6 +215,7 @@ func (r *run) judgeVictim(t *txn) {
 	if t.victim.wrong != "" {
 		r.fail(RightVictim, "%s", t.victim.wrong)
 	}
+	r.checkLive(t.victim)
 	// A victim is the weakest as it is when it gives in. One that has outgrown a verdict may be taken for half of that.
 	if weight := t.Locked(); !t.victim.isWeakestAt(weight) && !(t.spared && t.victim.isWeakestAt((weight+1)/2)) {
 		r.fail(RightVictim, "%s gives in with %d keys, for %v", t, weight, t.victim.cycles[len(t.victim.cycles)-1].edges)
@@ -241,8 +285,8 @@ func (r *run) audit() {
 
 const cycleBound = 2 * time.Second
 
-// auditCycles looks for a cycle that has stood too long. One fault is no excuse, unless a member has a long lease.
-// A move is none even then. Several may add their stalls.
+// auditCycles looks for a cycle that has stood too long. One fault is no excuse, unless it leaves no member that can be told,
+// and none whose lease ends in time. Several may add their stalls.
 func (r *run) auditCycles() {
 	stands := func(e edge) bool {
 		w, h := e.ask.txn, e.holder
@@ -253,19 +297,31 @@ func (r *run) auditCycles() {
 		return r.views[e.shard].served() || w.trusted() && h.trusted() && h.believed[e.ask.table].all != 0
 	}
 	edges := where(r.graph.edges, stands)
+	r.auditKnots(where(edges, func(e edge) bool { return !e.awaitsSilentPart() }))
+	r.auditKnots(edges)
+}
+
+// awaitsSilentPart reports whether e is to a part of a call that has not returned, which only a client that is out of reach can give back.
+// A cycle through it is no deadlock, and must have no victim.
+func (e edge) awaitsSilentPart() bool {
+	return e.soft && e.holder.outOfReach && e.holder.client.Lease > holder.DefaultLease
+}
+
+func (r *run) auditKnots(edges []edge) {
+	canBeTold := func(e edge) bool { return !e.ask.txn.silent || e.ask.txn.client.Lease <= holder.DefaultLease }
 	for len(edges) > 1 {
 		found := knots(edges)
 		edges = nil
 		for _, k := range found {
-			since, hosts, long := time.Duration(0), world.Hosts(0), false
+			since, hosts := time.Duration(0), world.Hosts(0)
 			for _, e := range k {
-				since, hosts, long = max(since, e.since), hosts|e.ask.txn.hosts, long || e.ask.txn.client.Lease > holder.DefaultLease
+				since, hosts = max(since, e.since), hosts|e.ask.txn.hosts
 			}
 			faults, stalls := r.disturbance(since, hosts)
 			bound := cycleBound
 			if faults == 0 {
 				r.counts.LongestCycle = max(r.counts.LongestCycle, r.Now-since)
-			} else if faults > 1 || long && !r.onlyMoved(since, hosts) {
+			} else if faults > 1 || !slices.ContainsFunc(k, canBeTold) || slices.ContainsFunc(k, edge.awaitsSilentPart) {
 				bound += stalls + time.Duration(faults)*aftermath
 			}
 			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {

@@ -165,11 +165,6 @@ func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, t
 	return faults, total
 }
 
-// onlyMoved reports whether all that has come between the given hosts since then was planned moves.
-func (r *run) onlyMoved(since time.Duration, among world.Hosts) bool {
-	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind != world.Moving && felt(f, since, among) })
-}
-
 // onlyClientsPaused reports whether every fault since then was the pause of a client, which silences no shard.
 func (r *run) onlyClientsPaused(since time.Duration) bool {
 	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {

@@ -61,6 +61,8 @@ type ask struct {
 
 	edges   []edge // as they stood when an owner failed it
 	earlier []edge // the same of the ask that it repeats, whose verdict was outgrown
+	live    bool   // it has been on a cycle none of whose calls had returned
+	swept   bool   // a sweep has failed it
 	wrong   string // why it should not have been failed
 }
 
@@ -69,18 +71,25 @@ func (a *ask) wanted() bool {
 	return !slices.ContainsFunc(a.calls, func(c *call) bool { return c.done })
 }
 
+// returned reports whether the application is surely waiting for a no more.
+func (a *ask) returned() bool {
+	return !slices.ContainsFunc(a.calls, func(c *call) bool { return !c.done })
+}
+
 // A standing is what the views say of one transaction.
 type standing struct {
-	has      [maxTables]claim
-	exact    [maxTables]keySet // the keys of that which lie in no range
-	present  bool              // it holds or awaits something
-	involved int               // the last version in which it waited or blocked someone, plus one
-	lately   time.Duration     // when it was last seen to do so
-	victim   *ask              // the call that an owner has failed
-	coarsens [maxTables]bool   // it has held or awaited a replacement there
-	outgrew  bool              // it has refused a verdict
-	spared   bool              // it may have: it has outlived one, perhaps for a call that had ended
-	place    int               // in the graph being built
+	has        [maxTables]claim
+	exact      [maxTables]keySet // the keys of that which lie in no range
+	present    bool              // it holds or awaits something
+	involved   int               // the last version in which it waited or blocked someone, plus one
+	lately     time.Duration     // when it was last seen to do so
+	victim     *ask              // the call that an owner has failed
+	coarsens   [maxTables]bool   // it has held or awaited a replacement there
+	outgrew    bool              // it has refused a verdict
+	spared     bool              // it may have: it has outlived one, perhaps for a call that had ended
+	silent     bool              // an owner where it waited has not heard its client for the default lease
+	outOfReach bool              // the same where it held something
+	place      int               // in the graph being built
 }
 
 // Requested is for world.Observer.
@@ -144,7 +153,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		if t.victim.passive {
 			r.counts.Passive++
 		}
-		if n.Sweeping {
+		if t.victim.swept = n.Sweeping; n.Sweeping {
 			r.counts.Swept++
 		}
 	case m.Kind == wire.Kind_QUEUED && m.Obstacle != nil:
@@ -173,6 +182,7 @@ func (r *run) Opened(n *world.Node, shard int) {
 // NodeStepped is for world.Observer.
 func (r *run) NodeStepped(n *world.Node) {
 	r.look(n)
+	r.noteSilent(n)
 	r.checkProbed(n)
 	r.upheave(n)
 }

@@ -26,8 +26,8 @@
 // the call. If the path crossed a soft edge (a place in a queue) it only goes back that far, and the owner
 // lets that call pass. That is always safe, so nothing is checked on the way.
 //
-// A cycle of two inside one shard, such as a double upgrade, needs neither pass: its owner sees both edges at once,
-// and breaks it in the step that closes it (Pair).
+// A cycle of two inside one shard, such as a double upgrade, needs no search: its owner sees both edges at once,
+// and sends the last step of a confirmation through the stronger member's client (Pair).
 //
 // # Sweeps
 //
@@ -37,10 +37,13 @@
 // or when the Allowance that caps its probes runs out. The first owner that answers leads it, in three steps:
 //
 //  1. It gathers the edges and weights of the waiting calls, and chooses a victim for each cycle (graph.cycles).
-//  2. It has the edges of those cycles checked again.
+//  2. It has the edges of those cycles checked again. Their owners ask the clients whether the calls still wait (RollCall).
 //  3. For each cycle that stood, it tells the victim's owner, which fails the call if its edge stands even then.
 //
 // A cycle through a soft edge ends with a pass instead. A sweep leaves out owners that are silent, and calls that are alone.
+//
+// No probe passes a client that has failed. The default lease ends its cycles in time. If it has a longer one, its owners
+// ask for sweeps, in which its calls count without a roll call, and rank above all others (Silent).
 //
 // A range can wait for 100,000 holders, of which hardly any wait themselves. Step 1 reads only the first few hundred edges
 // of such a waiter. Afterwards the three steps are taken again, with its edges to just those that were found to wait.
@@ -53,6 +56,9 @@
 // instant all the edges stood together. In a sweep it is the instant between steps 1 and 2: a late answer
 // to step 1 is not read. Owners never report an edge from a transaction to itself.
 //
+// A call can return before its owner knows. But after that instant each client passes on the confirmation, answers the
+// roll call or accepts the verdict, and does so only for a call that has not returned. Rule 13 has the two exceptions.
+//
 // # Why a cycle has one victim
 //
 // Any number of probes, pairs and sweeps may find the same members, through the same calls or others, and their verdicts
@@ -62,6 +68,7 @@
 //
 // Suppose that A and B both accept one, at last weights a and b. Whoever chose A saw B as stronger, and at no more than b,
 // so a < b. Likewise b < a. No two transactions weigh the same, so that cannot be.
+// A silent member is outside this order, so its owner refuses verdicts on it until the sweep that passed it over has ended.
 //
 // A transaction that has outgrown a verdict asks again, from the back of the queue. It then shows one weight for 2 s,
 // so it cannot outgrow the next, unless that is for a call that it began when it was already heavier. It also refuses

@@ -3,6 +3,7 @@ package deadlock
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -42,6 +43,13 @@ func mix(a, b uint64) uint64 { return keyspace.Mix(a ^ keyspace.Mix(b)) }
 
 // Weaker reports whether a is a better victim than b: lower priority, then fewer keys, then younger.
 func Weaker(a, b *wire.Member) bool { return compareWeights(a, b) < 0 }
+
+// Silent is how a sweep is shown a transaction whose client could not be told that it is a victim: as stronger than any other.
+func Silent(id TxnID) *wire.Member {
+	return &wire.Member{Id: id.Wire(), Priority: math.MaxInt64, Locked: math.MaxInt64}
+}
+
+func isSilent(m *wire.Member) bool { return m.Priority == math.MaxInt64 && m.Locked == math.MaxInt64 }
 
 func compareWeights(a, b *wire.Member) int {
 	return cmp.Or(

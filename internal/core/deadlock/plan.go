@@ -43,6 +43,9 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 			p.passes = append(p.passes, victim.calls[0])
 			continue
 		}
+		if isSilent(victim.Member) {
+			continue // and so are all the others
+		}
 		var checks []check
 		for i, v := range members {
 			edge := [2]int32{v, members[(i+1)%len(members)]}
@@ -56,17 +59,26 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 	return p
 }
 
-// rank lists each transaction once, strongest first. Calls that only stand in a queue come last,
+// A role is a transaction as the owners see it that hear its client, or as those do that do not.
+// Only for a cycle through a call at the former can it be the victim, so each role has a vertex. An edge to it leads to both.
+type role struct {
+	id     TxnID
+	silent bool
+}
+
+func roleOf(m *wire.Member) role { return role{IDOf(m.Id), isSilent(m)} }
+
+// rank lists each role once, strongest first. Calls that only stand in a queue come last,
 // so that a cycle through one of them is blamed on it, and has no victim.
 func rank(gathered []*wire.SweepReply) []vertex {
 	var txns, queued []vertex
-	places := map[TxnID]int{}
+	places := map[role]int{}
 	for owner, reply := range gathered {
 		for _, w := range reply.GetWaiters() {
 			if !wellFormed(w) {
 				continue
 			}
-			id := IDOf(w.Member.Id)
+			id := roleOf(w.Member)
 			i, known := places[id]
 			if !known {
 				i = len(txns)
@@ -98,18 +110,25 @@ func (w waiter) hop() *wire.Hop {
 }
 
 func (p *plan) graph() graph {
-	g, places := make(graph, len(p.vertices)), make(map[TxnID]int32, len(p.vertices))
+	g, places := make(graph, len(p.vertices)), make(map[role]int32, len(p.vertices))
 	for v, n := range p.vertices {
-		if id := IDOf(n.Id); n.soft {
+		if id := roleOf(n.Member); n.soft {
 			g[places[id]] = append(g[places[id]], int32(v))
 		} else {
 			places[id] = int32(v)
 		}
 	}
+	someSilent := len(p.vertices) > 0 && isSilent(p.vertices[0].Member)
 	for v, n := range p.vertices {
 		for _, w := range n.calls {
 			for i := range w.Stamps {
-				if h, waits := places[w.holder(i)]; waits {
+				if h, waits := places[role{w.holder(i), false}]; waits {
+					g[v] = append(g[v], h)
+				}
+				if !someSilent {
+					continue
+				}
+				if h, waits := places[role{w.holder(i), true}]; waits {
 					g[v] = append(g[v], h)
 				}
 			}
@@ -124,7 +143,7 @@ func (p *plan) ask(n vertex, holder *wire.TxnID) check {
 		for i, stamp := range w.Stamps {
 			if w.holder(i) == IDOf(holder) {
 				hop, r := w.hop(), requestTo(p.checks, w.owner)
-				hop.Stamp, r.Checks = stamp, append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder})
+				hop.Stamp, r.Checks = stamp, append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder, PassedOver: isSilent(n.Member)})
 				return check{w.owner, len(r.Checks) - 1}
 			}
 		}

@@ -259,6 +259,7 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 	}
 	if len(t.calls) > 1 {
 		t.changed = true
+		h.tellKeptEarly(t)
 		h.tendWaits(t)
 	}
 	return true

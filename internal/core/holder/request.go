@@ -87,6 +87,7 @@ func (h *Holder) reviewFirstCall(t *Txn) {
 func (h *Holder) startLock(c *Call) {
 	c.level, c.weight = c.txn.level, c.txn.Locked()
 	h.completeUnlocks(c)
+	h.tellKeptEarly(c.txn)
 	if waits := h.awaitObstacle(c); waits {
 		return
 	}

@@ -293,6 +293,14 @@ func (h *Holder) tellKept(t *Txn) {
 	}
 }
 
+// tellKeptEarly is for a transaction that may be about to wait. If its client fails, no owner can ask whether a provisional grant
+// is kept, so a cycle through that grant would stand until the lease ends. The default lease ends in time.
+func (h *Holder) tellKeptEarly(t *Txn) {
+	if h.config.Lease > DefaultLease {
+		h.tellKept(t)
+	}
+}
+
 func (r *request) setGranted(granted bool) {
 	if r.granted == granted {
 		return

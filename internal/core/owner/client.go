@@ -59,6 +59,8 @@ type client struct {
 	generation uint64
 	lease      time.Duration
 	expires    clock.Time
+	heard      clock.Time // when its lease was last renewed, here or where a shard of its locks came from
+	missedRoll bool       // it has not been heard since a sweep gave up waiting for it
 	itsClock   clock.Remote
 	credit     *credit // of its latest link
 	tally      *tally
@@ -118,6 +120,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 func (o *Owner) renew(l *Link, r *wire.Request) {
 	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
+	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(l.lease-l.client.lease)), false
 	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)
 }
 

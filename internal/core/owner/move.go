@@ -115,6 +115,7 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
+		SilenceNs: int64(o.silence(rec.client)),
 	}
 	for i := range rec.waiting {
 		w := &rec.waiting[i]
@@ -147,7 +148,7 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 		locks.Close()
 		return errors.New("the snapshot's records do not match its lock table")
 	}
-	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks, leasesLeft: map[*client]time.Duration{}}
+	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks, leasesLeft: map[*client]leaseLeft{}}
 	o.shards[number] = s
 	work := o.newSlicer()
 	for i, saved := range snapshot.Records {
@@ -171,7 +172,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work
 	work.did(1)
 	id := deadlock.IDOf(saved.Id)
 	c := o.client(id.Client)
-	s.leasesLeft[c] = max(s.leasesLeft[c], stretch(saved.LeaseLeftNs))
+	s.leasesLeft[c] = leaseLeft{max(s.leasesLeft[c].lease, stretch(saved.LeaseLeftNs)), time.Duration(saved.SilenceNs)}
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
 	rec.timesLetGo = saved.LetGo
@@ -189,10 +190,13 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work
 	}
 }
 
+// A leaseLeft is where a client stood when its shard was frozen.
+type leaseLeft struct{ lease, silence time.Duration }
+
 // resumeLeases is for a shard that opens with its locks. Their clients may trust them on the last owner's word.
 func (o *Owner) resumeLeases(s *shard) {
 	for c, left := range s.leasesLeft { // in any order
-		c.expires = max(c.expires, o.now.Add(left))
+		c.expires, c.heard = max(c.expires, o.now.Add(left.lease)), max(c.heard, o.now.Add(-left.silence))
 	}
 	s.leasesLeft, o.nextReap = nil, o.now
 	o.deferKills(s)

@@ -85,6 +85,7 @@ type Owner struct {
 	unnotified []blocker // the rest of this round's blockers
 	watched    []blocker // for the next round
 	rounds     uint64
+	rolls      uint32 // the number of the latest roll call
 	postponed  postponedProbes
 	wantsSweep bool
 	killed     []killing

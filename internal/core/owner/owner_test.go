@@ -114,7 +114,7 @@ func TestAMoveKeepsHoldersUntilTheirLeaseEnds(t *testing.T) {
 	}
 }
 
-// No time passes, so no probe can be what breaks it.
+// No time passes, so no search can be what breaks it.
 func TestAPairThatClosedWhileALinkWasDownIsBrokenWhenItIsBack(t *testing.T) {
 	o := serving(t, time.Hour)
 	read, upgrade := lockKey(1, 1), lockKey(1, 1)
@@ -129,7 +129,21 @@ func TestAPairThatClosedWhileALinkWasDownIsBrokenWhenItIsBack(t *testing.T) {
 	o.Receive(second, upgrade, at(0))
 	first, in := connect(o, 1, at(1))
 	o.Receive(first, upgrade, at(1))
-	if (in.last().Status == wire.Status_DEADLOCK) == (other.last().Status == wire.Status_DEADLOCK) {
+	for range 2 { // both clients say that they still wait
+		for _, c := range []struct {
+			*Link
+			*inbox
+		}{{first, in}, {second, other}} {
+			if p := c.last().Probe; c.last().Kind == wire.Kind_PROBED {
+				p.Hop = p.Confirmation.Closing
+				o.Receive(c.Link, &wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: p}, at(1))
+			}
+		}
+	}
+	told := func(in *inbox) bool {
+		return slices.ContainsFunc(in.replies, func(r *wire.Reply) bool { return r.Status == wire.Status_DEADLOCK })
+	}
+	if told(in) == told(other) {
 		t.Fatalf("one was sent %v, and the other %v", in.replies, other.replies)
 	}
 }

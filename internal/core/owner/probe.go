@@ -19,8 +19,10 @@ type newWait struct {
 	since  clock.Time
 }
 
+// stands is false too for a call that is about to lose a cycle of two, which will break all its others.
 func (w newWait) stands() bool {
-	return w.call == 0 && len(w.record.waiting) > 0 || w.record.waitingCall(w.call) != nil
+	call := w.record.waitingCall(w.call)
+	return w.call == 0 && len(w.record.waiting) > 0 || call != nil && call.pair == unpaired
 }
 
 // mostNewWaits bounds a list that a client can lengthen for nothing, by asking again. It has room for all the calls of one transaction,
@@ -115,6 +117,7 @@ func (o *Owner) listSlice() (more bool) {
 }
 
 func (o *Owner) notify(rec *record, fresh bool, payer *deadlock.Allowance) {
+	o.afford(!o.isNearlySilent(rec.client)) // it may wait at an owner that hears it
 	if rec.notified != o.now && rec.ending == nil {
 		rec.notified = o.now
 		reply := o.newReply(wire.Kind_BLOCKING)
@@ -149,6 +152,8 @@ func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
 // probe handles a probe from the client of rec: the waiter on the way out, and the holder on the way back.
 func (o *Owner) probe(rec *record, p *wire.Probe) {
 	switch {
+	case deadlock.IsRollCall(p):
+		o.rollAnswered(rec, p)
 	case p.Confirmation != nil:
 		if !o.mayProbe(false) {
 			return
@@ -193,6 +198,7 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 }
 
 func (o *Owner) pass(rec *record, call uint64) {
+	rec.waitingCall(call).passed = true
 	rec.shard.locks.Pass(rec.locks, call)
 	o.counts.Passes++
 	// If it has to wait all the same, that can be on another cycle.
@@ -201,7 +207,7 @@ func (o *Owner) pass(rec *record, call uint64) {
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.
 func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
-	if l := victim.waitingCall(call).link; l != nil && !l.closed {
+	if l := victim.waitingCall(call).link; l != nil && !l.closed && !o.passesOver(victim) {
 		reply := o.newAnswer(victim.txn, call, wire.Status_DEADLOCK)
 		reply.Probe = proof
 		o.send(l, reply) // first, so that the simulator can see the cycle as it stands
@@ -210,35 +216,49 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 	}
 }
 
-// breakPairs breaks the cycles of two that a new wait of rec closes inside its shard, with no probe.
+// A pairing says how far a call has come that is the weaker on a cycle of two inside its shard.
+type pairing uint8
+
+const (
+	unpaired pairing = iota
+	summoned         // its client has been sent a roll call: a verdict that it did not hear would leave the other waiting
+	accused          // the other's client has been asked to confirm the cycle
+)
+
+// breakPairs breaks the cycles of two that rec, whose client has just been heard, is on inside its shard. That takes no search.
 // Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
 // It looks at one slice of the edges, and leaves the rest to a sweep.
 func (o *Owner) breakPairs(rec *record) {
 	if !rec.ranked() {
 		return
 	}
-	type loser struct {
-		edge  locktable.Edge
-		proof *wire.Probe
-	}
-	var losers []loser
-	for _, there := range o.readEdges(rec, &locktable.Walk{}) {
-		other := recordOf(there.Blocker)
-		if !other.ranked() || there.Soft {
+	var losers []*record
+	var there, back locktable.Edge // with the strongest, which is the least likely to lose meanwhile
+	self := rec.member()
+	strongest := self
+	for _, e := range o.readEdges(rec, &locktable.Walk{}) {
+		other := recordOf(e.Blocker)
+		if !other.ranked() || e.Soft {
 			continue
 		}
-		if back, found := other.locks.EdgeTo(rec.locks, 0); found {
-			self := rec.member()
-			proof := deadlock.Pair(self, other.member(), describe(rec, there).Wait, describe(other, back).Wait)
-			if proof.Target == self {
-				o.abort(rec, there.Call, proof) // which breaks the others too
-				return
-			}
-			losers = append(losers, loser{back, proof})
+		reverse, found := other.locks.EdgeTo(rec.locks, 0)
+		switch {
+		case !found:
+		case deadlock.Weaker(strongest, other.member()):
+			strongest, there, back = other.member(), e, reverse
+		case other.waiting[0].pair == unpaired:
+			losers = append(losers, other)
 		}
 	}
-	for _, l := range losers {
-		o.abort(o.find(deadlock.IDOf(l.proof.Target.Id), rec.shard), l.edge.Call, l.proof)
+	if strongest != self { // which breaks the others too
+		other := recordOf(there.Blocker)
+		rec.waiting[0].pair = accused
+		o.forwardProbe(other, o.relay.Pair(self, describe(rec, there), describe(other, back)))
+		return
+	}
+	for _, loser := range losers {
+		loser.waiting[0].pair = summoned
+		o.callRoll(loser, &loser.waiting[0])
 	}
 }
 

@@ -32,6 +32,7 @@ type record struct {
 	idle idleness
 	// The call at which it has been told that it is a victim, or 0; and the generation of the link that carried the verdict.
 	chosen, chosenOn uint64
+	passedOverUntil  clock.Time
 
 	weight weight
 	ending *task // set while it is being released, if that takes several steps
@@ -68,6 +69,10 @@ type waitingCall struct {
 	untold   reason // unless 0, it is in a line of Owner.untold
 	told     bool   // by QUEUED
 	toldNext bool
+	passed   bool // it has been let pass those ahead of it
+
+	pair            pairing
+	asked, answered uint32 // the numbers of the latest roll calls
 }
 
 // A weight is what ranks a transaction as a victim, as its client last showed it.
@@ -81,6 +86,10 @@ func (rec *record) weigh(r *wire.Request) {
 		return
 	}
 	rec.weight = weight{true, r.Priority, r.Locked, r.Born}
+	rec.listForSweeps()
+}
+
+func (rec *record) listForSweeps() {
 	if s := rec.shard; rec.place == 0 {
 		s.weighed = append(s.weighed, rec)
 		rec.place = len(s.weighed)

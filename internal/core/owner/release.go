@@ -47,7 +47,7 @@ func (o *Owner) end(rec *record) (over bool) {
 type reaping struct {
 	task
 	left   int // the clients at the front of clientList that it has yet to come to
-	spared int // the records at the end of the next one's list that are in shards which are not being served
+	spared int // the records at the end of the next one's list that it has left alone
 }
 
 func (o *Owner) reap() {
@@ -64,8 +64,14 @@ func (o *Owner) reapSlice() (more bool) {
 			if c.link == nil && len(c.list) == 0 {
 				o.forgetClient(r.left)
 			}
-		case o.now < c.expires:
+		case o.now < c.expires && !o.isNearlySilent(c):
+			if soon := c.heard.Add(nearlySilentAfter); o.now < soon {
+				o.nextReap = min(o.nextReap, soon)
+			}
 			o.nextReap, r.left, r.spared = min(o.nextReap, c.expires), r.left-1, 0
+		case o.now < c.expires:
+			o.noteSilent(c.list[len(c.list)-1-r.spared])
+			o.nextReap, r.spared = min(o.nextReap, c.expires), r.spared+1
 		case !c.list[len(c.list)-1-r.spared].shard.serving:
 			r.spared++
 		default:

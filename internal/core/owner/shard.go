@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
@@ -20,7 +19,7 @@ type shard struct {
 	vouched bool // replies renew the trust in it: it is serving, or see FreezeVouching
 	fence   int64
 
-	leasesLeft map[*client]time.Duration // only while it is staged
+	leasesLeft map[*client]leaseLeft // only while it is staged
 
 	locks   *locktable.Shard
 	records []*record

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"time"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
@@ -11,6 +13,9 @@ import (
 // A reply holds about maxGathered edges, shared out among the waiters. Any part of the graph has only real cycles,
 // and each sweep takes another part.
 const maxGathered = 1 << 17 // a few megabytes, which can be sent and read within deadlock.SweepPatience
+
+// SweepPause is about a round trip to a client.
+const SweepPause = 500 * time.Microsecond
 
 // WantsSweep reports whether probes have been too slow since it was last called.
 func (o *Owner) WantsSweep() (wanted bool) {
@@ -23,6 +28,12 @@ func (o *Owner) WantsSweep() (wanted bool) {
 type SweepJob struct {
 	Request *wire.SweepRequest
 	Reply   wire.SweepReply
+	// Waits says that the last step did nothing, since a client has yet to answer. The next should come after SweepPause.
+	Waits bool
+
+	began  clock.Time // its checks
+	roll   uint32     // the number of their roll call
+	called int        // how many of them have had it
 
 	turn              uint64 // varies what is left out, if anything must be
 	share             int    // the most edges of one call
@@ -44,12 +55,14 @@ func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 	switch r := j.Request; {
 	case r.Gather:
 		return o.gather(j)
+	case j.called < len(r.Checks):
+		o.beginCheck(j, r.Checks[j.called])
+		j.called++
 	case len(j.Reply.Checked) < len(r.Checks):
-		wait := new(wire.Wait)
-		if waiter, e := o.sightAgain(r.Checks[len(j.Reply.Checked)]); waiter != nil {
-			wait = describe(waiter, e).Wire()
+		wait := o.check(j, r.Checks[len(j.Reply.Checked)])
+		if j.Waits = wait == nil; !j.Waits {
+			j.Reply.Checked = append(j.Reply.Checked, wait)
 		}
-		j.Reply.Checked = append(j.Reply.Checked, wait)
 	case j.delivered < len(r.Verdicts):
 		verdict := r.Verdicts[j.delivered]
 		if victim, e := o.sightAgain(verdict); victim != nil {
@@ -68,6 +81,35 @@ func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 		return false
 	}
 	return true
+}
+
+// beginCheck asks the waiter's client, once for each call.
+func (o *Owner) beginCheck(j *SweepJob, was *wire.Sighting) {
+	if j.called == 0 {
+		o.rolls++
+		j.began, j.roll = o.now, o.rolls
+	}
+	if rec := o.waiterOf(was.GetHop()); rec != nil && !was.PassedOver {
+		if w := rec.waitingCall(was.Hop.Call); w.asked < j.roll {
+			o.callRoll(rec, w)
+		}
+	}
+}
+
+// check returns the wait of an edge that has stood, an empty one if it may not have, and nil if it is too soon to say.
+func (o *Owner) check(j *SweepJob, was *wire.Sighting) *wire.Wait {
+	waiter, e := o.sightAgain(was)
+	if waiter == nil || was.PassedOver && !o.passesOver(waiter) {
+		return new(wire.Wait)
+	}
+	if was.PassedOver {
+		waiter.passedOverUntil = o.now.Add(passedOverFor)
+	} else if waited, known := o.attendance(j, waiter, waiter.waitingCall(e.Call)); !known {
+		return nil
+	} else if !waited {
+		return new(wire.Wait)
+	}
+	return describe(waiter, e).Wire()
 }
 
 func (o *Owner) gather(j *SweepJob) (more bool) {
@@ -155,9 +197,15 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 	if taken < len(edges) {
 		first = (j.turn + rec.txn) * uint64(taken) // so that each sweep takes the next so many, round and round
 	}
+	passedOver := o.passesOver(rec) || o.isNearlySilent(rec.client)
 	for i := range uint64(taken) {
-		if e := edges[(first+i)%uint64(len(edges))]; rec.mayChoose(e.Call) {
-			j.add(rec, e)
+		e := edges[(first+i)%uint64(len(edges))]
+		if e.Soft && o.isSilent(recordOf(e.Blocker).client) && rec.waitingCall(e.Call).passed {
+			continue // a provisional grant that nobody can give back: every sweep would find it, and call for another
+		}
+		// One that has missed a roll call would only hide other cycles. Sweeps go on until its client is back, or silent.
+		if passedOver || rec.mayChoose(e.Call) && o.afford(!rec.client.missedRoll) {
+			j.add(rec, e, passedOver)
 		}
 	}
 	j.room -= taken
@@ -171,13 +219,16 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 }
 
 // add reports one edge, with the others of its call if it follows them.
-func (j *SweepJob) add(rec *record, e locktable.Edge) {
+func (j *SweepJob) add(rec *record, e locktable.Edge, passedOver bool) {
 	var w *wire.Waiter
 	if n := len(j.Reply.Waiters); n > 0 {
 		w = j.Reply.Waiters[n-1]
 	}
 	if w == nil || w.Call != e.Call || w.Soft != e.Soft || deadlock.IDOf(w.Member.Id) != rec.id() {
 		w = &wire.Waiter{Member: rec.member(), Call: e.Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: e.Soft}
+		if passedOver {
+			w.Member = deadlock.Silent(rec.id())
+		}
 		j.Reply.Waiters = append(j.Reply.Waiters, w)
 	}
 	holder := recordOf(e.Blocker).id()
@@ -185,9 +236,9 @@ func (j *SweepJob) add(rec *record, e locktable.Edge) {
 	j.gathered++
 }
 
-// sightAgain returns an edge and its waiter, or nil unless the edge has stood since it was gathered, and the waiter can be told.
+// sightAgain returns an edge and its waiter, or nil unless the edge has stood since it was gathered, and the waiter can be told or is passed over.
 func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
-	if waiter := o.waiterOf(was.GetHop()); waiter != nil && waiter.mayChoose(was.Hop.Call) {
+	if waiter := o.waiterOf(was.GetHop()); waiter != nil && (was.PassedOver || waiter.mayChoose(was.Hop.Call)) {
 		if holder := o.find(deadlock.IDOf(was.Holder), waiter.shard); holder != nil {
 			if e, found := waiter.locks.EdgeTo(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
 				return waiter, e

@@ -230,7 +230,7 @@ type Probe struct {
 	// Who gives way if this path is a cycle: the weakest member, or if soft, the first that only stands in a queue.
 	Target *Member `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	Soft   bool    `protobuf:"varint,5,opt,name=soft,proto3" json:"soft,omitempty"`
-	// How many edges it has crossed.
+	// How many edges it has crossed. A confirmation that has crossed none is a roll call.
 	Length uint32 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	// The edge just crossed, or the one to confirm next.
 	Hop *Hop `protobuf:"bytes,8,opt,name=hop,proto3" json:"hop,omitempty"`

@@ -122,7 +122,9 @@ type Record struct {
 	LastId      uint64         `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	Settlement  bool           `protobuf:"varint,20,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// As in Place. Version 0.1.0 drops it.
-	LetGo         uint32 `protobuf:"varint,21,opt,name=let_go,json=letGo,proto3" json:"let_go,omitempty"`
+	LetGo uint32 `protobuf:"varint,21,opt,name=let_go,json=letGo,proto3" json:"let_go,omitempty"`
+	// For how long its client had not been heard. Version 0.1.0 drops it.
+	SilenceNs     int64 `protobuf:"varint,30,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Record) GetSettlement() bool {
 func (x *Record) GetLetGo() uint32 {
 	if x != nil {
 		return x.LetGo
+	}
+	return 0
+}
+
+func (x *Record) GetSilenceNs() int64 {
+	if x != nil {
+		return x.SilenceNs
 	}
 	return 0
 }
@@ -352,7 +361,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xcb\x02\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xea\x02\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -365,7 +374,9 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\x14 \x01(\bR\n" +
 	"settlement\x12\x15\n" +
-	"\x06let_go\x18\x15 \x01(\rR\x05letGo\"J\n" +
+	"\x06let_go\x18\x15 \x01(\rR\x05letGo\x12\x1d\n" +
+	"\n" +
+	"silence_ns\x18\x1e \x01(\x03R\tsilenceNs\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +

@@ -122,6 +122,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilenceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LetGo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LetGo))
 		i--
@@ -387,6 +394,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.LetGo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LetGo))
+	}
+	if m.SilenceNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilenceNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -893,6 +903,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LetGo |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceNs", wireType)
+			}
+			m.SilenceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1636,6 +1665,25 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LetGo |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceNs", wireType)
+			}
+			m.SilenceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -283,7 +283,9 @@ type Sighting struct {
 	Hop    *Hop                   `protobuf:"bytes,1,opt,name=hop,proto3" json:"hop,omitempty"`
 	Holder *TxnID                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// In a verdict: what the victim is told.
-	Proof         *Probe `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *Probe `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// In a check: the waiter was gathered as silent, and another member is to be the victim.
+	PassedOver    bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Sighting) GetProof() *Probe {
 	return nil
 }
 
+func (x *Sighting) GetPassedOver() bool {
+	if x != nil {
+		return x.PassedOver
+	}
+	return false
+}
+
 var File_rowlock_wire_sweep_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_sweep_proto_rawDesc = "" +
@@ -365,11 +374,13 @@ const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\vholder_seqs\x18\x06 \x03(\x04R\n" +
 	"holderSeqs\x12\x16\n" +
 	"\x06stamps\x18\a \x03(\rR\x06stamps\x12\x12\n" +
-	"\x04soft\x18\b \x01(\bR\x04soft\"\x87\x01\n" +
+	"\x04soft\x18\b \x01(\bR\x04soft\"\xa8\x01\n" +
 	"\bSighting\x12#\n" +
 	"\x03hop\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12)\n" +
-	"\x05proof\x18\x03 \x01(\v2\x13.rowlock.wire.ProbeR\x05proofB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\x05proof\x18\x03 \x01(\v2\x13.rowlock.wire.ProbeR\x05proof\x12\x1f\n" +
+	"\vpassed_over\x18\x04 \x01(\bR\n" +
+	"passedOverB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_sweep_proto_rawDescOnce sync.Once

@@ -23,7 +23,10 @@ func (s *Server) Sweep(ctx context.Context, r *wire.SweepRequest) *wire.SweepRep
 	for i := range jobs {
 		w, job := s.workers[i], &jobs[i]
 		sweeping.Go(func() {
-			_ = inSlices(ctx, w.with, w.sweeping, sweepSlice, func(o *owner.Owner, now clock.Time) bool { return o.Sweep(job, now) }, func() {})
+			step := func(o *owner.Owner, now clock.Time) bool { return o.Sweep(job, now) && !job.Waits }
+			for inSlices(ctx, w.with, w.sweeping, sweepSlice, step, func() {}) == nil && job.Waits {
+				time.Sleep(owner.SweepPause)
+			}
 		})
 	}
 	sweeping.Wait()

@@ -16,6 +16,7 @@ type Client struct {
 	Lease  time.Duration
 	Reply  wire.Reply              // the one being handled
 	Heard  map[Hosts]time.Duration // when each machine's last reply came
+	Spoke  map[*Node]time.Duration // from when each node would count its lease
 
 	mostCredit      int // Config.MostCredit when it started
 	asleep, working bool
@@ -24,7 +25,7 @@ type Client struct {
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.
 func (w *World) AddClient(lease time.Duration) *Client {
-	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}}, len(w.Clients)
+	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}, Spoke: map[*Node]time.Duration{}}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
 	config := holder.Config{Lease: lease, Slice: w.Slice}
 	for len(config.Token) < wire.TokenLen {

@@ -3,19 +3,19 @@
 package world
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // The brief: "Every real deadlock is broken within 2 seconds by aborting one member", also while processes crash or pause.
 // Both waits stand at owners that are well.
 func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) {
-	suite.KnownIssue(t)
 	pause := func(d *bed, c *Client) { d.Pause(&c.Process, 20*time.Second) }
 	kill := func(d *bed, c *Client) { d.Crash(&c.Process, false) }
 	for name, c := range map[string]struct {
@@ -114,7 +114,6 @@ func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
 
 // The dead client has the default lease. An owner that has never heard from it allows for a longer one, and every move adds to that.
 func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -139,5 +138,56 @@ func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 	}
 	if stood := d.Now - closed; stood > wire.CycleBound {
 		t.Errorf("the cycle closed after the last move, and stood for %v", stood.Round(time.Millisecond))
+	}
+}
+
+// Rule 14: the victim is a member that can be told. The silent one is the weaker, keeps its locks, and is granted when it is back.
+func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
+	for _, scene := range []string{"two shards", "one shard", "a key of a LockAll", "a node is down", "cut off where it waits"} {
+		t.Run(scene, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			patient := d.AddClient(30 * time.Second)
+			d.run(time.Second)
+			tables, a, b := d.apart(4), d.begin(patient), d.begin(d.Clients[1])
+			if scene == "one shard" {
+				tables[1] = tables[0]
+			}
+			if all, key := new(holder.Call), []keyspace.Key{keyspace.Int(1)}; scene == "a key of a LockAll" {
+				a.start(all, all.SetLockAll(64, []holder.Request{
+					{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: key}, {Table: keyspace.Table(tables[2]), Mode: keyspace.Exclusive, Keys: key},
+				}), ignore)
+				d.run(50 * time.Millisecond)
+			} else {
+				d.take(a, tables[0], 1)
+			}
+			d.take(a, tables[1], 9)
+			d.take(b, tables[1], 2, 3, 4, 5)
+			outcome := errors.New("it has not returned")
+			a.lock(tables[1], keyspace.Exclusive, 2, func(err error) { outcome = err })
+			d.run(50 * time.Millisecond)
+
+			if scene == "cut off where it waits" {
+				d.Partition(patient.Host, d.etcd.shards[tables[1]].owner.node.Host, 5*time.Second)
+			} else {
+				d.Pause(&patient.Process, 5*time.Second)
+			}
+			if scene == "a node is down" {
+				d.Crash(&d.etcd.shards[tables[3]].owner.node.Process, true)
+			}
+			var told error
+			b.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
+				told = err
+				b.release()
+			})
+			if d.run(wire.LongestBreak); told != nil {
+				t.Fatalf("during a break that must cost nothing, the stronger is told: %v", told)
+			}
+			if d.run(wire.CycleBound - wire.LongestBreak); !errors.Is(told, deadlock.Err) {
+				t.Fatalf("after 2 s, the stronger has been told: %v", told)
+			}
+			if d.run(6 * time.Second); outcome != nil {
+				t.Errorf("the silent one's call: %v", outcome)
+			}
+		})
 	}
 }

@@ -175,6 +175,9 @@ func (k *conn) request(b []byte) {
 	}
 	k.far.NoteWait(n.world.Now - k.up.arrived + n.world.Lateness)
 	k.far.Receive(r, n.Clock())
+	if !k.down.closed {
+		k.client.Spoke[n] = max(k.client.Spoke[n], n.world.Now-time.Duration(r.UnheardNs))
+	}
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}
 }

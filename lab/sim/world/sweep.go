@@ -110,7 +110,9 @@ func (n *Node) answerSweep(jobs []owner.SweepJob, i int, done func()) {
 		i++
 	}
 	n.Sweeping = false
-	if i < len(jobs) {
+	if i < len(jobs) && jobs[i].Waits {
+		n.After(owner.SweepPause, func() { n.answerSweep(jobs, i, done) })
+	} else if i < len(jobs) {
 		n.After(n.world.Between(0, 20*time.Microsecond), func() { n.answerSweep(jobs, i, done) })
 	} else {
 		done()

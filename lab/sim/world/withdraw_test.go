@@ -12,7 +12,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
 )
 
 // timeOut ends the context of c after d, as Driver.DoWithin does.
@@ -191,7 +190,6 @@ func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) 
 // Rule 13: "Every victim was on a real cycle of two or more transactions at some instant of its wait."
 // A's call has timed out and returned before B's call begins, so at no instant did both wait.
 func TestNobodyIsTheVictimOfACallThatHasReturned(t *testing.T) {
-	suite.KnownIssue(t)
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1]) // B is the younger, and so the weaker
@@ -226,7 +224,6 @@ func TestNobodyIsTheVictimOfACallThatHasReturned(t *testing.T) {
 
 // The same holds when a rollback has failed the call, and there is no fault beyond one packet that is late.
 func TestACallThatARollbackHasFailedIsOnNoCycle(t *testing.T) {
-	suite.KnownIssue(t)
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -447,5 +444,29 @@ func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
 		if shown := big.Grant(0).Ranges; len(shown) != 1 || shown[0].Hi != keyspace.Int(far) {
 			t.Errorf("after a call in tables %v it shows %v", tables, shown)
 		}
+	}
+}
+
+// A sweep reads its cycles off the owners too. Here A's rollback is held up, and there are sweeps meanwhile.
+func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables, a, b := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1)
+	rollback := new(holder.Call)
+	rollback.SetRollback(a.Savepoint())
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+
+	d.Deafen(a.client.Host, d.etcd.shards[tables[1]].owner.node.Host, 400*time.Millisecond)
+	a.start(rollback, nil, ignore)
+	d.run(time.Millisecond)
+	outcome := errors.New("it has not returned")
+	b.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	d.Nodes[0].sweepEagerly()
+	d.run(time.Second)
+	a.release()
+	if d.run(time.Second); outcome != nil {
+		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
 	}
 }

@@ -1,0 +1,81 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+)
+
+// A call can return to its caller before its owner hears of that, so only its client knows whether it still waits. A confirmation
+// passes through every member's client anyway. A sweep asks them by a roll call, and so does an owner that sees a cycle of two.
+//
+// A client that does not answer is waited for until the default lease would have reaped it. If it still has its locks by then
+// it is silent: its calls are taken to wait, and its transactions are passed over as victims, since they could not be told.
+
+const (
+	// silentAfter is when a client with the default lease is reaped.
+	silentAfter = wire.DefaultLease + reapGrace
+	// Sweeps begin so much sooner, and their checks fail until then. A gathering can take that long, if some node is down.
+	nearlySilentAfter = silentAfter - deadlock.SweepPatience
+	// rollPatience is how long a sweep waits for answers. A live client is heard within that time, however far away it is.
+	rollPatience = wire.RenewEvery
+	// passedOverFor covers the two steps of a sweep that remain. A client that comes back meanwhile must not give the cycle a second victim.
+	passedOverFor = 2 * deadlock.SweepPatience
+)
+
+func (o *Owner) silence(c *client) time.Duration { return o.now.Sub(c.heard) }
+
+func (o *Owner) isSilent(c *client) bool { return o.silence(c) >= silentAfter }
+
+// isNearlySilent is false of a client that will be reaped first.
+func (o *Owner) isNearlySilent(c *client) bool {
+	return o.silence(c) >= nearlySilentAfter && c.expires > c.heard.Add(silentAfter)
+}
+
+// passesOver reports whether rec must not be a victim now.
+func (o *Owner) passesOver(rec *record) bool {
+	return o.isSilent(rec.client) || o.now < rec.passedOverUntil
+}
+
+// noteSilent follows each round for a record of a client that is nearly silent. No probe gets through that, so its cycles take a sweep.
+func (o *Owner) noteSilent(rec *record) {
+	if len(rec.waiting) > 0 && o.serves(rec.shard) {
+		rec.listForSweeps() // it may not have been weighed, or not since a move
+		o.wantsSweep = true
+	}
+}
+
+// callRoll asks the client of rec whether a call still waits.
+func (o *Owner) callRoll(rec *record, w *waitingCall) {
+	w.asked = o.rolls
+	o.forwardProbe(rec, deadlock.RollCall(&wire.Hop{Waiter: rec.id().Wire(), Call: w.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}, o.rolls))
+}
+
+// rollAnswered handles a client's word that a call still waited after the roll call had reached it.
+func (o *Owner) rollAnswered(rec *record, p *wire.Probe) {
+	w := rec.waitingCall(p.Hop.GetCall())
+	if w == nil || p.Hop.GetEpoch() != rec.shard.epoch || p.Round > w.asked {
+		return
+	}
+	w.answered = max(w.answered, p.Round)
+	if w.pair == summoned {
+		w.pair = unpaired
+		o.breakPairs(rec)
+	}
+}
+
+// attendance reports whether a call may be taken to have waited when the job's checks began, and whether that is known yet.
+// A link that is slow or overloaded need only have delivered something since, and no withdrawal. Its cycles too must end in time.
+func (o *Owner) attendance(j *SweepJob, rec *record, w *waitingCall) (waited, known bool) {
+	c, over := rec.client, o.now.Sub(j.began) >= rollPatience
+	switch {
+	case w.answered >= j.roll:
+		return true, true
+	case w.link.heard > j.began && (over || c.credit.overloaded(o.now)):
+		return true, true
+	case over:
+		c.missedRoll = true
+	}
+	return false, over
+}
