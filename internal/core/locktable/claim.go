@@ -58,6 +58,7 @@ type claim struct {
 	part    uint64 // the id of its grant, if that was provisional
 	count   *count // see counted.go
 	level   uint32
+	lapses  uint32 // its transaction's, when it came to be held: see stamp.go
 	id      uint32 // in index.claims
 	slot    slot   // in holding.claims
 	awaited slot   // in holding.awaited

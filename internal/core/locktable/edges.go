@@ -135,7 +135,11 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 		}
 		if *seen != mark {
 			*seen = mark
-			edges = append(edges, Edge{Call: c.id, Blocker: blocker, Soft: soft, Stamp: c.shrunk + blocker.lapses, Table: c.holding.table.id, Mode: c.mode, Keys: at})
+			edge := Edge{Call: c.id, Blocker: blocker, Soft: soft, Table: c.holding.table.id, Mode: c.mode, Keys: at}
+			if !soft {
+				edge.Stamp = c.stampOf(blocker.find(edge.Table), e)
+			}
+			edges = append(edges, edge)
 		}
 	}
 	over := w.findHolders(e, func(held *holding, at keyspace.Range, soft bool) {
@@ -206,7 +210,7 @@ func (t *Txn) EdgeTo(blocker *Txn, id uint64) (Edge, bool) {
 		}
 		if h := blocker.find(c.holding.table.id); h != nil {
 			if at, soft, found := h.conflict(c.need); found && !soft {
-				return Edge{Call: c.id, Blocker: blocker, Stamp: c.shrunk + blocker.lapses, Table: h.table.id, Mode: c.mode, Keys: at}, true
+				return Edge{Call: c.id, Blocker: blocker, Stamp: c.stampOf(h, new(effort)), Table: h.table.id, Mode: c.mode, Keys: at}, true
 			}
 		}
 	}

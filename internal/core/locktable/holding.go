@@ -166,9 +166,10 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o 
 }
 
 // sharesOrigin reports whether keys that came so would be rolled back and given back together with c, and are no older.
+// Nor may they have come since a lapse: see stamp.go.
 func (c *claim) sharesOrigin(o origin) bool {
 	older := o.since != 0 && o.since < c.age
-	return c.level == o.level && c.part == o.part && !older
+	return c.level == o.level && c.part == o.part && !older && c.lapses == c.holding.txn.lapses
 }
 
 // hasRoomFor reports whether keys may be added to c, which is open. Enough for a run get a claim of their own,
@@ -181,6 +182,7 @@ func (c *claim) hasRoomFor(keys []keyspace.Key, tails int64) bool {
 // hold gives h a new claim.
 func (s *Shard) hold(h *holding, p *piece, o origin) *claim {
 	c := s.newClaim(&h.table.held, h, p, cmp.Or(o.since, s.tick()))
+	c.lapses = h.txn.lapses
 	c.level, c.part, h.topLevel = o.level, o.part, max(h.topLevel, o.level)
 	if len(h.claims) == 0 {
 		h.bounds = p.span

@@ -217,7 +217,8 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 		h.locked, t.locked = h.locked-freed, t.locked-freed
 	}
 	if p.pinned {
-		t.shed, t.lapses = t.shed+1, t.lapses+1 // otherwise no hard edge has lapsed
+		t.shed++
+		t.changeAllStamps() // otherwise no hard edge has lapsed
 	}
 	s.replan(h)
 	s.reclassify(h)

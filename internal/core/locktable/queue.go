@@ -49,6 +49,7 @@ type call struct {
 	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
+	altered       bool   // its need has changed while it waited
 	accompanies   bool
 	inTail        bool
 	wasStuck      bool // see givesWay and rank
@@ -241,6 +242,7 @@ func (s *Shard) keep(c *call, a *ask) {
 
 // want does that for what it needs too.
 func (s *Shard) want(c *call, a *ask, p *plan) {
+	c.altered = c.altered || c.need != nil && !slices.EqualFunc(c.need, p.need, samePiece)
 	c.need = append([]piece{}, p.need...)
 	s.keep(c, a)
 	if len(p.keys) > 0 && len(p.cut.cover) == 0 {

@@ -104,6 +104,7 @@ type Txn struct {
 	waiting      int32
 	shed         uint32 // how often it has let go of locks
 	lapses       uint32 // and of one that a call waited for
+	leastStamp   uint32 // see stamp.go
 	slot         slot
 	forkSlot     slot
 	settlingSlot slot
@@ -196,14 +197,6 @@ func (s *Shard) noteLoss(h *holding) {
 	h.txn.shed++
 }
 
-// noteLapse must come before h lets go of p. It changes the stamps of the edges to h only if p is in someone's way.
-// Otherwise a transaction that kept unlocking other keys would fail every confirmation of a cycle that it is on.
-func (h *holding) noteLapse(p *piece) {
-	if h.table.waiters > 0 && !h.table.wanted.conflicts(p, others(h), func(*claim, keyspace.Range) step { return stop }) {
-		h.txn.lapses++
-	}
-}
-
 // Dismantle takes one slice of its calls and locks from a transaction that is too large to release in one step,
 // and reports whether it still is. Once it has reported that, t must only be dismantled further or released.
 // withdrawn is told of each call that it ends.
@@ -221,7 +214,7 @@ func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
 			withdrawn(c.id)
 		case len(h.claims) > 0:
 			s.letGo(h, h.claims[len(h.claims)-1].value)
-			t.lapses++
+			t.changeAllStamps()
 		default:
 			delete(t.byTable, h.table.id)
 			t.holdings = pop(t.holdings)

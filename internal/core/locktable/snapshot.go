@@ -316,7 +316,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 			return nil, errSnapshot
 		}
 		t.ID, t.holder, t.coarsened, t.state = saved.ID, saved.Holder, saved.Coarsened, saved.State
-		t.shed, t.lapses, t.keptBelow = saved.Shed, saved.Shed, saved.KeptBelow
+		t.shed, t.lapses, t.leastStamp, t.keptBelow = saved.Shed, saved.Shed, saved.Shed, saved.KeptBelow
 		if !s.admit(stagedBytes*int64(saved.Spares), 0) {
 			return nil, errNoRoom
 		}

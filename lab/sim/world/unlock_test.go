@@ -10,7 +10,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // A large Unlock leaves in batches. A call for its last key begins after the first of them, and so comes after the whole Unlock.
@@ -94,8 +93,13 @@ func TestACycleThroughAScanThatGivesRowsBackEndsInTime(t *testing.T) {
 }
 
 func TestSoDoesOneThroughAScanWhoseRowsOthersWaitFor(t *testing.T) {
-	suite.KnownIssue(t)
 	if !scanOnACycle(false, true) {
+		t.Error("the cycle still stands")
+	}
+}
+
+func TestAndOneThroughAScanThatRollsSuchRowsBack(t *testing.T) {
+	if !scanOnACycle(true, true) {
 		t.Error("the cycle still stands")
 	}
 }
