@@ -331,11 +331,22 @@ func (h *Holder) startRelease(c *Call) {
 func (h *Holder) releaseAll(t *Txn) {
 	if !t.releasing {
 		t.releasing = true
+		t.voidWaitingRequests()
 		h.together(t, wire.Op_RELEASE, func() {
 			for i := len(t.branches) - 1; i >= 0; i-- {
 				h.release(t.branches[i])
 			}
 		})
+	}
+}
+
+// voidWaitingRequests lets the releases of t pass what it still has waiting for a window. Those of a transaction that is in doubt
+// do not all leave at once, and it has yet to ask whether its locks have lasted.
+func (t *Txn) voidWaitingRequests() {
+	for _, br := range t.branches {
+		if br.shard.bound && t.doubts == 0 {
+			br.shard.link.window.waiting.makeVoid(t.Seq)
+		}
 	}
 }
 

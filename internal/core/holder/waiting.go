@@ -1,8 +1,13 @@
 package holder
 
+import "rowlock/internal/net/wire"
+
 // A waitingRoom holds the requests that do not fit a link's window. In a single line, one transaction's thousands of calls
 // would hold up another's probes and release for seconds, and with them every cycle that it is on.
 // So what a transaction has beyond its first few waits in a second line, and the two take turns.
+//
+// Nor must that burst hold up the cycles of its own transaction. So a probe always joins the first line: it changes no lock,
+// and only follows the calls that have left. So does a release, once it has made void all that it would pass.
 type waitingRoom struct {
 	few, bulk []waiter // each oldest first
 	bulksTurn bool
@@ -16,10 +21,16 @@ type waiter struct {
 	txn     uint64
 	request []byte
 	resent  *shard
+
+	op             wire.Op
+	spends, search bool // what the window has counted it as
 }
 
 // waiters counts a transaction's requests in each line.
-type waiters struct{ few, bulk int }
+type waiters struct {
+	few, bulk int
+	void      bool // it is being released everywhere
+}
 
 // fewWaiters covers a statement of a short transaction.
 const fewWaiters = 16
@@ -33,7 +44,8 @@ func (q *waitingRoom) push(w waiter) {
 	q.arrivals++
 	w.arrival = q.arrivals
 	n := q.byTxn[w.txn]
-	if w.resent == nil && n.bulk == 0 && n.few < fewWaiters {
+	passes := w.op == wire.Op_PROBE || w.op == wire.Op_RELEASE && n.void
+	if passes || w.resent == nil && n.bulk == 0 && n.few < fewWaiters {
 		q.few, n.few = append(q.few, w), n.few+1
 	} else {
 		q.bulk, n.bulk = append(q.bulk, w), n.bulk+1
@@ -41,8 +53,16 @@ func (q *waitingRoom) push(w waiter) {
 	q.byTxn[w.txn] = n
 }
 
+// makeVoid must be followed by a release of each of the transaction's branches. None of its other requests will leave.
+func (q *waitingRoom) makeVoid(txn uint64) {
+	if n := q.byTxn[txn]; n.bulk > 0 {
+		n.void = true
+		q.byTxn[txn] = n
+	}
+}
+
 // pop lets nothing in bulk pass an older waiter. That keeps each transaction's order, and the end of a resending behind all of it.
-func (q *waitingRoom) pop() (w waiter) {
+func (q *waitingRoom) pop() (w waiter, void bool) {
 	fromBulk := len(q.few) == 0 || len(q.bulk) > 0 && q.bulksTurn && q.bulk[0].arrival < q.few[0].arrival
 	if q.bulksTurn = !fromBulk; fromBulk {
 		w, q.bulk[0], q.bulk = q.bulk[0], waiter{}, q.bulk[1:]
@@ -55,8 +75,8 @@ func (q *waitingRoom) pop() (w waiter) {
 	} else {
 		n.few--
 	}
-	if q.byTxn[w.txn] = n; n == (waiters{}) {
+	if q.byTxn[w.txn] = n; n.few+n.bulk == 0 {
 		delete(q.byTxn, w.txn)
 	}
-	return w
+	return w, n.void && w.op != wire.Op_RELEASE
 }

@@ -10,7 +10,7 @@ import (
 // Credit decides which calls may begin, and much is exempt from it: withdrawals, releases, probes, a holder's further calls.
 // The window bounds all that an owner has yet to read. What does not fit waits in the client, and renewals pass it.
 // So a renewal never waits behind more than a window, whatever the client's transactions do. To every other rule,
-// a request that waits here has been sent: each transaction's requests keep their order.
+// a request that waits here has been sent: each transaction's requests keep their order, but for what waiting.go lets pass.
 type window struct {
 	unread []unread   // oldest first
 	used   int        // the sum of their sizes
@@ -39,7 +39,7 @@ const (
 
 func (l *Link) windowIsFull() bool { return l.window.used >= windowMargin+l.credit.limit }
 
-// send keeps the order of each transaction's requests.
+// send keeps the order of each transaction's requests, as far as that matters.
 func (h *Holder) send(l *Link, r *wire.Request) {
 	// In order too: more probes would only make the line longer.
 	l.credit.giveProbeCredit(r)
@@ -52,7 +52,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 		return
 	}
 	encoded, _ := r.MarshalVT() // it never fails
-	w.waiting.push(waiter{txn: r.Txn, request: encoded})
+	w.waiting.push(waiter{txn: r.Txn, request: encoded, op: r.Op, spends: r.SpendsCredit(), search: isSearch(r)})
 	r.Keys = nil
 	if r.SpendsCredit() {
 		w.spending++
@@ -113,18 +113,28 @@ func (w *window) empty(echo clock.Time) {
 	}
 }
 
+// discard follows when a request that has waited is not to leave.
+func (l *Link) discard(r waiter) {
+	if r.search {
+		l.window.searches--
+	}
+	l.credit.probesLeft = 0 // it may have carried credit for probes, so the next request does
+}
+
 // slideWindow follows a reply, and sends as many of the waiting requests as fit.
 func (h *Holder) slideWindow(l *Link) {
 	w := &l.window
 	w.empty(l.echo)
 	for !w.waiting.empty() && !l.windowIsFull() {
-		next := w.waiting.pop()
-		if s := next.resent; s == nil {
+		next, void := w.waiting.pop()
+		if next.spends {
+			w.spending--
+		}
+		if void {
+			l.discard(next)
+		} else if s := next.resent; s == nil {
 			r := h.newRequest(0)
 			_ = r.UnmarshalVTUnsafe(next.request) // send has encoded it
-			if r.SpendsCredit() {
-				w.spending--
-			}
 			if r.ProbeCredit < l.credit.probeLimit {
 				r.ProbeCredit = 0 // a later grant has passed this one, which would take it back
 			}

@@ -409,10 +409,49 @@ func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirClientsOtherTransactions(t *testi
 }
 
 func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction(t *testing.T) {
-	suite.KnownIssue(t)
 	s := newBurst()
 	defer s.Close()
 	if stood := s.deadlockBeside(s.wide); stood > wire.CycleBound {
 		t.Errorf("the cycle stood for %v", stood)
+	}
+}
+
+// Its release passes the calls that have yet to leave, and none of them takes a lock afterwards.
+func TestNorDoTheyIfItIsTheVictim(t *testing.T) {
+	s := newBurst()
+	defer s.Close()
+	s.wide.Priority = -1
+	if stood := s.deadlockBeside(s.wide); stood > wire.CycleBound {
+		t.Errorf("the cycle stood for %v", stood)
+	}
+	if !s.canTakeAll(1000, 20_000) {
+		t.Error("some of its keys are still held")
+	}
+}
+
+func (s *burst) canTakeAll(table keyspace.Table, keys int64) (granted bool) {
+	x, c := s.begin(s.Clients[1]), new(holder.Call)
+	x.start(c, c.SetRange(64, table, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(keys)), func(err error) { granted = err == nil })
+	s.run(100 * time.Millisecond)
+	return granted
+}
+
+// Here the call on the cycle goes over the link that the burst fills, and comes after it.
+func TestNorDoTheyIfItsCallOnTheCycleComesAfterThem(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newBurst()
+	defer s.Close()
+	y, broken := s.begin(s.Clients[1]), false
+	s.take(s.wide, 1001, -2)
+	s.take(y, 1000, -2)
+	ends := func(err error) { broken = broken || errors.Is(err, deadlock.Err) }
+	y.lock(1001, keyspace.Exclusive, -2, ends)
+	s.slowDown()
+	for key := range 20_000 {
+		s.wide.lock(1000, keyspace.Exclusive, key, ignore)
+	}
+	s.wide.lock(1000, keyspace.Exclusive, -2, ends)
+	if s.run(wire.CycleBound); !broken {
+		t.Error("the cycle still stands")
 	}
 }
