@@ -27,7 +27,7 @@
 // lets that call pass. That is always safe, so nothing is checked on the way.
 //
 // A cycle of two inside one shard, such as a double upgrade, needs no search: its owner sees both edges at once,
-// and sends the last step of a confirmation through the stronger member's client (Pair).
+// and breaks it as soon as both clients have said that their calls still wait (Pair, RollCall).
 //
 // # Sweeps
 //

@@ -12,10 +12,6 @@ type Edge struct {
 	Soft  bool // only the order of a queue is in the way
 }
 
-func (e Edge) hop() *wire.Hop {
-	return &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp}
-}
-
 // A Verdict says what an owner does with an edge that a confirmation has reached.
 type Verdict int
 
@@ -65,7 +61,8 @@ func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
 	}
 	next := &wire.Probe{
 		Origin: p.Origin, Round: p.Round, Fresh: p.Fresh, Target: p.Target, Soft: s.soft,
-		Length: p.Length + 1, Hop: e.hop(),
+		Length: p.Length + 1,
+		Hop:    &wire.Hop{Waiter: e.Waiter.Wire(), Call: e.Call, Shard: e.Shard, Epoch: e.Epoch, Stamp: e.Stamp},
 	}
 	if e.Soft && !p.Soft {
 		next.Target = &wire.Member{Id: next.Hop.Waiter}
@@ -73,14 +70,13 @@ func (r *Relay) Cross(p *wire.Probe, e Edge, fans bool) *wire.Probe {
 	return next
 }
 
-// Pair returns the confirmation of a cycle of two that one owner sees whole, with only its last step left to go.
-// It is for the client of the stronger member, which sends it back if its own call still waits.
-func (r *Relay) Pair(victim *wire.Member, there, back Edge) *wire.Probe {
-	p := &wire.Probe{Origin: there.Holder.Wire(), Target: victim, Length: 2, Hop: back.hop(), Confirmation: &wire.Confirmation{
-		Closing: there.hop(), TargetCall: there.Call, Lapped: true, Report: appendWait(appendWait(nil, there.Wait, true), back.Wait, true),
-	}}
-	r.seal(p, there.Holder)
-	return p
+// Pair returns the proof of a cycle of two that one owner sees whole, as a confirmation would have left it.
+func Pair(a, b *wire.Member, aWaits, bWaits Wait) *wire.Probe {
+	if Weaker(b, a) {
+		a = b
+	}
+	report := appendWait(appendWait(nil, aWaits, true), bWaits, true)
+	return &wire.Probe{Target: a, Length: 2, Confirmation: &wire.Confirmation{Report: report}}
 }
 
 // RollCall returns a probe that a client sends straight back, with its number as its Round, if the call still waits.

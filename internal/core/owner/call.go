@@ -200,7 +200,7 @@ func (o *Owner) refuseToWait(l *Link, rec *record, r *wire.Request) {
 // so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
 func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
 	rec.weigh(r)
-	w.pair = unpaired
+	w.pairing = pairing{} // a roll call may have been lost with a connection
 	if r.Holds {
 		o.breakPairs(rec)
 	}

@@ -129,15 +129,14 @@ func TestAPairThatClosedWhileALinkWasDownIsBrokenWhenItIsBack(t *testing.T) {
 	o.Receive(second, upgrade, at(0))
 	first, in := connect(o, 1, at(1))
 	o.Receive(first, upgrade, at(1))
-	for range 2 { // both clients say that they still wait
-		for _, c := range []struct {
-			*Link
-			*inbox
-		}{{first, in}, {second, other}} {
-			if p := c.last().Probe; c.last().Kind == wire.Kind_PROBED {
-				p.Hop = p.Confirmation.Closing
-				o.Receive(c.Link, &wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: p}, at(1))
-			}
+	// Both clients say that they still wait.
+	for _, c := range []struct {
+		*Link
+		*inbox
+	}{{first, in}, {second, other}} {
+		if p := c.last().Probe; c.last().Kind == wire.Kind_PROBED {
+			p.Hop = p.Confirmation.Closing
+			o.Receive(c.Link, &wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: p}, at(1))
 		}
 	}
 	told := func(in *inbox) bool {

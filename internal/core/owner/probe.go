@@ -19,10 +19,14 @@ type newWait struct {
 	since  clock.Time
 }
 
-// stands is false too for a call that is about to lose a cycle of two, which will break all its others.
 func (w newWait) stands() bool {
+	return w.call == 0 && len(w.record.waiting) > 0 || w.record.waitingCall(w.call) != nil
+}
+
+// isAboutToLose reports whether a cycle of two should soon end the call, and with it all its other cycles.
+func (w newWait) isAboutToLose(now clock.Time) bool {
 	call := w.record.waitingCall(w.call)
-	return w.call == 0 && len(w.record.waiting) > 0 || call != nil && call.pair == unpaired
+	return call != nil && call.isLosing() && now.Sub(call.since) < wire.LongAfter
 }
 
 // mostNewWaits bounds a list that a client can lengthen for nothing, by asking again. It has room for all the calls of one transaction,
@@ -45,7 +49,9 @@ func (o *Owner) notifyForNewWaits() {
 	for effort := o.config.Slice; effort > 0 && o.newWaitIsDue(); effort-- {
 		w := o.newWaits[0]
 		o.newWaits = o.newWaits[1:]
-		if rec := w.record; w.stands() && o.serves(rec.shard) && o.mayProbe(rec.fans) {
+		if w.isAboutToLose(o.now) {
+			o.noteNewWait(w.record, w.call)
+		} else if rec := w.record; w.stands() && o.serves(rec.shard) && o.mayProbe(rec.fans) {
 			walk := locktable.Walk{Call: w.call}
 			edges, spent := o.readEdgesForProbes(rec, &walk)
 			for _, e := range edges {
@@ -213,52 +219,6 @@ func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
 		o.send(l, reply) // first, so that the simulator can see the cycle as it stands
 		o.withdraw(victim, call)
 		o.remember(victim, call, deadlock.ErrorOf(proof))
-	}
-}
-
-// A pairing says how far a call has come that is the weaker on a cycle of two inside its shard.
-type pairing uint8
-
-const (
-	unpaired pairing = iota
-	summoned         // its client has been sent a roll call: a verdict that it did not hear would leave the other waiting
-	accused          // the other's client has been asked to confirm the cycle
-)
-
-// breakPairs breaks the cycles of two that rec, whose client has just been heard, is on inside its shard. That takes no search.
-// Readers of a hot key who all upgrade it would otherwise pile up into a knot where each waits for every other.
-// It looks at one slice of the edges, and leaves the rest to a sweep.
-func (o *Owner) breakPairs(rec *record) {
-	if !rec.ranked() {
-		return
-	}
-	var losers []*record
-	var there, back locktable.Edge // with the strongest, which is the least likely to lose meanwhile
-	self := rec.member()
-	strongest := self
-	for _, e := range o.readEdges(rec, &locktable.Walk{}) {
-		other := recordOf(e.Blocker)
-		if !other.ranked() || e.Soft {
-			continue
-		}
-		reverse, found := other.locks.EdgeTo(rec.locks, 0)
-		switch {
-		case !found:
-		case deadlock.Weaker(strongest, other.member()):
-			strongest, there, back = other.member(), e, reverse
-		case other.waiting[0].pair == unpaired:
-			losers = append(losers, other)
-		}
-	}
-	if strongest != self { // which breaks the others too
-		other := recordOf(there.Blocker)
-		rec.waiting[0].pair = accused
-		o.forwardProbe(other, o.relay.Pair(self, describe(rec, there), describe(other, back)))
-		return
-	}
-	for _, loser := range losers {
-		loser.waiting[0].pair = summoned
-		o.callRoll(loser, &loser.waiting[0])
 	}
 }
 

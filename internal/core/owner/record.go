@@ -71,7 +71,7 @@ type waitingCall struct {
 	toldNext bool
 	passed   bool // it has been let pass those ahead of it
 
-	pair            pairing
+	pairing
 	asked, answered uint32 // the numbers of the latest roll calls
 }
 

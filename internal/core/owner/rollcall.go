@@ -8,7 +8,7 @@ import (
 )
 
 // A call can return to its caller before its owner hears of that, so only its client knows whether it still waits. A confirmation
-// passes through every member's client anyway. A sweep asks them by a roll call, and so does an owner that sees a cycle of two.
+// passes through every member's client anyway. A sweep asks them by a roll call, and so does an owner that sees a cycle of two (pair.go).
 //
 // A client that does not answer is waited for until the default lease would have reaped it. If it still has its locks by then
 // it is silent: its calls are taken to wait, and its transactions are passed over as victims, since they could not be told.
@@ -59,8 +59,7 @@ func (o *Owner) rollAnswered(rec *record, p *wire.Probe) {
 		return
 	}
 	w.answered = max(w.answered, p.Round)
-	if w.pair == summoned {
-		w.pair = unpaired
+	if w.paired {
 		o.breakPairs(rec)
 	}
 }
