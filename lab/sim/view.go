@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
@@ -111,7 +113,10 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 				return !slices.ContainsFunc(c.requests, func(q *request) bool { return q.table == table && q.mode == mode && set&^q.keys == 0 })
 			})}
 			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
-				t.asks[m.Id].earlier = t.asks[c.Reply.Id].edges
+				// A verdict that could not be told for so long had ended its cycle (rule 15).
+				if c.Clock().Sub(clock.Time(c.Reply.Echo)) < holder.DefaultLease {
+					t.asks[m.Id].earlier = t.asks[c.Reply.Id].edges
+				}
 				r.counts.Outgrown++
 			}
 		}

@@ -47,6 +47,11 @@ func (h *Holder) weigh(t *Txn, out *wire.Request) {
 	out.Weighed, out.Priority, out.Locked, out.Born = true, t.Priority, h.weight(t), t.Born
 }
 
+// isTimely reports whether a verdict has come before its owner can have taken the client for silent, and chosen another member (rule 14).
+func (h *Holder) isTimely(verdict *wire.Reply) bool {
+	return h.now.Sub(clock.Time(verdict.Echo)) < DefaultLease
+}
+
 // judged handles a verdict, which has ended a request of c at its owner. If the transaction has gained keys since it was weighed,
 // another member may have been chosen in its place. So it is no victim, and must ask again.
 func (h *Holder) judged(c *Call, verdict *wire.Probe) (victim bool) {

@@ -191,3 +191,26 @@ func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
 		})
 	}
 }
+
+// The weaker has two calls on the cycle, and is paused while the verdict on one is under way.
+func TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1, 2)
+	d.take(b, tables[2], 1, 2)
+	d.onVerdict = func(*Node, *Client) {
+		d.onVerdict = nil
+		d.Pause(&patient.Process, 5*time.Second)
+	}
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	a.lock(tables[2], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { b.release() })
+	d.run(7 * time.Second)
+	if a.Cause() != nil || !errors.Is(b.Cause(), deadlock.Err) {
+		t.Errorf("the silent member has ended with %v, and the other with %v", a.Cause(), b.Cause())
+	}
+}
