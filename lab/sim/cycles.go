@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
@@ -167,9 +168,9 @@ func where(edges []edge, keep func(edge) bool) (kept []edge) {
 // checkChoice checks that a call which an owner is failing has been on a cycle, and on one of which its transaction
 // is the weakest. Weights change while a probe goes round, so the victim counts at its lightest and the others as now.
 //
-// A search in slices can weigh a transaction, and then cross the edge of a call that began later. Such a choice must be right
-// for the weight that the verdict shows, and the client must refuse it.
-func (r *run) checkChoice(a *ask, shown int64) {
+// A search in slices can pass a transaction, and then cross the edge of a call that began later. Such a choice must be right
+// for what the transaction truly weighed when that very search passed it, and the client must refuse it.
+func (r *run) checkChoice(a *ask, verdict *wire.Probe) {
 	v := a.txn
 	if len(a.cycles) == 0 {
 		r.fail(RealCycle, "call %d of %s never was on one", a.id, v)
@@ -183,8 +184,30 @@ func (r *run) checkChoice(a *ask, shown int64) {
 	}
 	// One that has outgrown a verdict shows an old weight for a while. It must refuse what that leads to wrongly.
 	a.wrong = fmt.Sprintf("%s was chosen from %v", v, a.cycles[len(a.cycles)-1].edges)
-	if weighedBeforeItsCall := shown < least && a.isWeakestAt(shown); !v.outgrew && !weighedBeforeItsCall {
+	then, passed := v.searches[searchOf(verdict)]
+	if passedBeforeItsCall := passed && then == verdict.GetTarget().GetLocked() && a.isWeakestAt(then); !v.outgrew && !passedBeforeItsCall {
 		r.fail(RightVictim, "%s", a.wrong)
+	}
+}
+
+// A search is all the probes that stem from one.
+type search struct {
+	origin deadlock.TxnID
+	round  uint32
+}
+
+func searchOf(p *wire.Probe) search { return search{deadlock.IDOf(p.GetOrigin()), p.GetRound()} }
+
+// noteSearch follows a client's passing on of a probe for t.
+func (t *txn) noteSearch(p *wire.Probe) {
+	if p == nil || p.Confirmation != nil {
+		return
+	}
+	if t.searches == nil {
+		t.searches = map[search]int64{}
+	}
+	if _, passed := t.searches[searchOf(p)]; !passed {
+		t.searches[searchOf(p)] = t.Locked()
 	}
 }
 

@@ -91,6 +91,7 @@ type standing struct {
 	spared     bool              // it may have: it has outlived one, perhaps for a call that had ended
 	silent     bool              // an owner where it waited has not heard its client for the default lease
 	outOfReach bool              // the same where it held something
+	searches   map[search]int64  // that have passed it, with its weight then
 	place      int               // in the graph being built
 }
 
@@ -122,6 +123,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		}
 		t.asks[m.Id].add(claimOf(set, mode))
 	case wire.Op_PROBE, wire.Op_FORK:
+		t.noteSearch(m.Probe)
 		// A client cannot tell a call that waits from one that is held up on its way.
 		stalled := func(f *world.Fault) bool { return f.Held > t.began && f.A == c.Host && f.Among(t.hosts) }
 		if t.involved == 0 && 2*(r.Latency+r.Jitter) < 9*time.Millisecond && !r.disturbed(t.began, world.Everyone) && !slices.ContainsFunc(r.Faults, stalled) {
@@ -154,7 +156,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		t.victim = t.asks[m.Id]
 		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
 		r.checkSingleCall(t)
-		r.checkChoice(t.victim, m.Probe.GetTarget().GetLocked())
+		r.checkChoice(t.victim, m.Probe)
 		if t.victim.passive {
 			r.counts.Passive++
 		}

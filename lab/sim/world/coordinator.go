@@ -18,6 +18,7 @@ type coordinator struct {
 	revision int // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
 	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
+	recovery *Fault                // that started it, if any
 }
 
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
@@ -26,6 +27,9 @@ func (e *etcd) startCoordinator(name string) *coordinator {
 	c := &coordinator{Process: w.newProcess(name, Etcd, func() {}), long: map[*incarnation]bool{}}
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
+		if c.recovery != nil { // its wait for the old leases begins only now, however long etcd has stood still
+			c.recovery.To = max(c.recovery.To, w.Now+slowFailover)
+		}
 		p := e.snapshot()
 		w.Post(&e.Process, &c.Process, func() { c.follow(p) })
 	})
@@ -187,7 +191,7 @@ func (w *World) Recover(others bool) {
 	e.list = lease.List{Group: e.list.Group + "'", Version: e.list.Version + 1}
 	e.publish()
 	for _, name := range e.coordinators {
-		e.revive(name)
+		e.startCoordinator(name).recovery = f
 	}
 }
 

@@ -168,3 +168,19 @@ func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 		t.Errorf("its lock lasted %v after the move, under a lease of %v", lasted, dead.Lease)
 	}
 }
+
+// The oracle excuses a call that fails while a recovery lasts, and none after it. So a recovery must end as its shards are back.
+func TestARecoveryLastsUntilItsShardsAreBack(t *testing.T) {
+	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 4 * time.Second} {
+		d := newBed(1, time.Millisecond)
+		d.LoseQuorum(pause)
+		d.Recover(true)
+		recovery := d.Faults[len(d.Faults)-1]
+		for slices.Contains(d.etcd.latest, 1) {
+			d.Step()
+		}
+		if left := recovery.To - d.Now; left < 0 || left > 1200*time.Millisecond {
+			t.Errorf("with etcd paused for %v, the shards are back %v before the recovery is taken to end", pause, left)
+		}
+	}
+}
