@@ -221,7 +221,7 @@ func (w *world) checkOutside() {
 func (w *world) tick() {
 	w.Logf("the clock ticks")
 	bystander := w.bystander()
-	waited := bystander != nil && w.gate(tableGate).outside.first() != nil && w.gate(tableGate).closedTicks > 0
+	waited := bystander != nil && w.gate(tableGate).outside.first() != nil && (w.gate(tableGate).closedTicks > 0 || w.permits(tableGate) < 0)
 	w.shard.Admit()
 	if waited && w.gate(tableGate).entering == nil {
 		bystander.txn.exempt = true
