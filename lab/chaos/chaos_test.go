@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -304,5 +305,25 @@ func TestAnAuditFindsNoWrongAnswer(t *testing.T) {
 		if v := r.Report.Verdicts[promise]; v.Violations > 0 || v.Evidence == 0 {
 			t.Errorf("%q is broken, or was not tested:\n%v", v.Promise, r)
 		}
+	}
+}
+
+// The same under faults, and through the public API too. Under the race detector the nodes have it as well, and a race in one fails the run.
+// It runs by itself, so that those slow nodes take no time from the tests that hold the system to its limits.
+func TestAnAuditUnderFaultsFindsNoWrongAnswerNorCrash(t *testing.T) {
+	suite.Long(t)
+	r, err := Audit{Config: Config{Binary: localtest.RacingBinary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Nodes: 3, Rate: 150,
+		Kinds: []string{"drain", "term-node", "kill-node", "short-cut", "pause-client"}}, Duration: 25 * time.Second, API: true}.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log(r)
+	for _, promise := range []check.Promise{check.Exclusion, check.Bound, check.Smallest, check.Fences} {
+		if v := r.Report.Verdicts[promise]; v.Violations > 0 || v.Evidence == 0 {
+			t.Errorf("%q is broken, or was not tested", v.Promise)
+		}
+	}
+	if len(r.Faults) == 0 || slices.ContainsFunc(r.Problems, func(p string) bool { return strings.Contains(p, endedByItself) }) {
+		t.Error("there was no fault, or a node has crashed")
 	}
 }

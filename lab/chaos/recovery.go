@@ -39,6 +39,8 @@ func (r *run) voters() (nodes []int) {
 	return nodes
 }
 
+const endedByItself = "ended by itself"
+
 // watch writes the timeline, and notices nodes that end with no fault to blame.
 func (r *run) watch(ctx context.Context) {
 	for second := 1; workload.Sleep(ctx, time.Until(r.start.Add(time.Duration(second)*time.Second))); second++ {
@@ -47,7 +49,7 @@ func (r *run) watch(ctx context.Context) {
 			if mu := r.owner(n.Name); mu.TryLock() {
 				if !r.cluster.Running(i) {
 					log, _ := os.ReadFile(n.Log)
-					r.problem("node %s ended by itself; its log ends:\n%s", n.Name, log[max(0, len(log)-1500):])
+					r.problem("node %s %s; its log ends:\n%s", n.Name, endedByItself, log[max(0, len(log)-1500):])
 					_ = r.cluster.StartNode(i) // or it is reported again
 				}
 				mu.Unlock()

@@ -154,13 +154,18 @@ func (c *Cluster) Hung() error {
 var (
 	memberFailed = regexp.MustCompile(`why"?[=:]"(its etcd member has failed(?:[^"\\\n]|\\.)*)"}?\n`)
 	diskIsFull   = regexp.MustCompile(`no space left on device|file too large`)
+	dataRace     = regexp.MustCompile(`(?s)WARNING: DATA RACE\n.*?\n==================`) // as a binary that was built with -race reports it
 )
 
-// Broken is Hung, and an error for each member of etcd so far that has failed for any reason but a full disk.
+// Broken is Hung, and an error for each member of etcd so far that has failed for any reason but a full disk,
+// and for each node that has reported a data race.
 func (c *Cluster) Broken() error {
 	err := c.Hung()
 	for _, n := range c.Nodes() {
 		log, _ := os.ReadFile(n.Log) // it may never have started
+		if race := dataRace.Find(log); race != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %s", n.Name, race))
+		}
 		for _, match := range memberFailed.FindAllSubmatch(log, -1) {
 			if !diskIsFull.Match(match[1]) {
 				err = errors.Join(err, fmt.Errorf("%s: %s", n.Name, match[1]))

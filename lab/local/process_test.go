@@ -31,3 +31,14 @@ func TestOnlyAFullDiskExcusesAFailureOfEtcd(t *testing.T) {
 		}
 	}
 }
+
+func TestADataRaceInANodeIsAFailure(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "n0.log")
+	log := "serving\n==================\nWARNING: DATA RACE\nWrite at 0x00c000012345 by goroutine 7:\n==================\nstopped\n"
+	if err := os.WriteFile(path, []byte(log), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if c := (&Cluster{nodes: []*process{{Node: Node{Name: "n0", Log: path}}}}); c.Broken() == nil {
+		t.Error("it has gone unnoticed")
+	}
+}

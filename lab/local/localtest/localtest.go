@@ -13,6 +13,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,6 +29,14 @@ import (
 // Binary returns the path of a rowlock binary built from the tree under test.
 func Binary(t testing.TB) string { return built(t, Build) }
 
+// RacingBinary is Binary, but built with the race detector if the test is. Such nodes are several times slower.
+func RacingBinary(t testing.TB) string {
+	if info, _ := debug.ReadBuildInfo(); info == nil || !slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return Binary(t)
+	}
+	return built(t, buildRacing)
+}
+
 // Lab returns the path of a rowlock-lab binary built from the tree under test.
 func Lab(t testing.TB) string { return built(t, buildLab) }
 
@@ -40,13 +50,14 @@ func built(t testing.TB, build func() (string, error)) string {
 
 var (
 	// Build is Binary for a TestMain.
-	Build    = sync.OnceValues(func() (string, error) { return build("rowlock") })
-	buildLab = sync.OnceValues(func() (string, error) { return build("rowlock-lab") })
+	Build       = sync.OnceValues(func() (string, error) { return build("rowlock") })
+	buildLab    = sync.OnceValues(func() (string, error) { return build("rowlock-lab") })
+	buildRacing = sync.OnceValues(func() (string, error) { return build("rowlock", "-race") })
 )
 
 // build keeps one binary of a command for each source tree, so that the tests of many packages link it once:
 // go build leaves alone a binary that is up to date.
-func build(command string) (string, error) {
+func build(command string, flags ...string) (string, error) {
 	mod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
@@ -65,8 +76,8 @@ func build(command string) (string, error) {
 		return "", err
 	}
 	defer lock.Close()
-	path := filepath.Join(dir, command)
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/"+command)
+	path := filepath.Join(dir, command+strings.Join(flags, ""))
+	cmd := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/" + command})...)
 	cmd.Dir = tree
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, out)
