@@ -185,7 +185,7 @@ func (r *run) judgeFailure(c *call) {
 	case errors.Is(err, holder.ErrUnavailable):
 		// Any node may be asked the way to a shard.
 		r.counts.Unavailable++
-		if !r.excused(t, r.troubleSince(c), t.hosts|r.nodeHosts()) {
+		if !r.excused(t, r.troubleSince(c), t.hosts|r.nodeHosts()) && !r.connectsSlowly(c) {
 			r.fail(Justified, "%s: %v", c, err)
 		}
 	case errors.Is(err, holder.ErrConflict) && (c.op == tryLock || c.op == lockAvailable):
@@ -260,6 +260,9 @@ func (r *run) ClientStepped(c *world.Client) {
 		t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
 		t.spared = t.spared || t.cause == nil
 		t.outgrew = t.outgrew || t.cause == nil && t.asks[m.Id].wanted()
+		if t.cause == nil {
+			t.refusedAt = r.Now
+		}
 	}
 	r.checkBeliefs()
 }

@@ -299,6 +299,7 @@ func (r *run) audit() {
 	r.auditGates()
 	r.auditYields()
 	r.auditDoubt()
+	r.auditSlowRoute()
 	for _, t := range r.open {
 		if t.present && t.undoing() && r.Now-t.endedAt > time.Second && !r.disturbed(t.began, t.hosts) {
 			r.fail(Undo, "%s still has its locks after %v", t, r.Now-t.endedAt)
@@ -360,7 +361,7 @@ func (r *run) auditKnots(edges []edge) {
 // two rounds of blocking notices, and then three round trips a member. It passes the bound only when messages are delayed,
 // and once the last of those has arrived the bound holds again.
 func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time.Duration {
-	oneWay, calm := r.Latency+r.Jitter, since
+	oneWay, calm, began := r.Latency+r.Jitter, since, since
 	for _, f := range r.Faults {
 		if f.Among(among) && f.Extra > 0 && f.To+f.Extra > since {
 			oneWay, calm = oneWay+f.Extra, max(calm, f.To+f.Extra)
@@ -370,7 +371,13 @@ func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time
 	for _, e := range cycle {
 		members[e.holder] = true
 	}
-	return min(500*time.Millisecond+time.Duration(3*len(members))*2*oneWay, calm-since+cycleBound)
+	// Where one lap alone takes over 2 s, there is no room for the search that follows a refused verdict. It begins afresh.
+	for t := range members {
+		if r.slowRoute != nil && felt(r.slowRoute, since, among) {
+			began = max(began, t.refusedAt)
+		}
+	}
+	return min(began-since+500*time.Millisecond+time.Duration(3*len(members))*2*oneWay, calm-since+cycleBound)
 }
 
 // auditQueues looks for a missed wake-up: calls that wait inside a table where none of them waits for a holder.

@@ -26,6 +26,7 @@ func (r *run) planFaults() {
 	if r.kills {
 		sometime(3, r.kill)
 	}
+	r.planLasting()
 }
 
 // faultLength favours the lengths around a lease, where the mistakes are.
@@ -165,6 +166,11 @@ func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, t
 	return faults, total
 }
 
+// only reports whether all that has come between the given hosts since then was of one kind.
+func (r *run) only(kind world.Kind, since time.Duration, among world.Hosts) bool {
+	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind != kind && felt(f, since, among) })
+}
+
 // onlyClientsPaused reports whether every fault since then was the pause of a client, which silences no shard.
 func (r *run) onlyClientsPaused(since time.Duration) bool {
 	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {
@@ -206,6 +212,7 @@ func (r *run) mayBeAborted(t *txn) bool {
 // outlasted reports whether faults among the given hosts left less than half a second of a lease.
 // Several add up, each with its aftermath.
 func (r *run) outlasted(since time.Duration, among world.Hosts, lease time.Duration) bool {
-	faults, total := r.disturbance(since-max(lease, holder.DefaultLease), among)
-	return faults > 0 && total+time.Duration(faults-1)*aftermath > lease-500*time.Millisecond
+	since -= max(lease, holder.DefaultLease)
+	faults, total := r.disturbance(since, among)
+	return faults > 0 && !r.servedSlowly(since, among, lease) && total+time.Duration(faults-1)*aftermath > lease-500*time.Millisecond
 }

@@ -28,6 +28,7 @@ type profile struct {
 	overlap, timeouts, anyLease, kills, moves, yields bool
 
 	upheaval
+	lasting
 }
 
 type table struct {
@@ -114,6 +115,9 @@ func (p *profile) String() string {
 	s += fmt.Sprintf("; modes %v; bounds %+v", p.modes, p.cluster.Bounds)
 	if p.upheaval != (upheaval{}) {
 		s += fmt.Sprintf("; %+v", p.upheaval)
+	}
+	if p.lasting != (lasting{}) {
+		s += fmt.Sprintf("; %+v", p.lasting)
 	}
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)

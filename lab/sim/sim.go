@@ -87,6 +87,9 @@ type run struct {
 	closing map[*world.Client]bool
 	workers []int // by client: how many are still at work
 
+	slowRoute  *world.Fault
+	lastReturn time.Duration // of a call that is no scan's
+
 	views   []view // by shard
 	scratch view
 	version int // counts changes to the views
@@ -120,6 +123,10 @@ const firstManyOwnersSeed = 5_000_000_000
 // Clients know nodes by several addresses. Each of these seeds is also of one of the kinds above.
 const firstUpheavalSeed = 6_000_000_000
 
+// From firstLastingSeed on, trouble may last for as long as the work does: a route stays slow, a connection stays dead, and scans
+// never cease. There are up to 64 shards. Each of these seeds is also of one of the kinds above, and one in three is an upheaval.
+const firstLastingSeed = 7_000_000_000
+
 // vary makes a cluster of the seed's kind.
 func vary(c *world.Config, seed uint64) {
 	c.Bounds.Burst = int(seed / 3 % 2) // no seed would reach the real bound
@@ -147,8 +154,11 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
 	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
 	vary(&r.cluster, seed)
-	if seed >= firstUpheavalSeed {
+	if seed >= firstUpheavalSeed && (seed < firstLastingSeed || random.IntN(3) == 0) {
 		r.addUpheaval(random)
+	}
+	if seed >= firstLastingSeed {
+		r.addLasting(random)
 	}
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
@@ -221,6 +231,7 @@ func (r *run) leftOver() (_ Promise, what string) {
 		case c.Dead:
 		case r.workers[i] > 0:
 			return Live, fmt.Sprintf("%s is still at work; open: %v", c.Name, r.open)
+		case r.scans && r.atWork(): // they go on for so long
 		case c.Holder.Open() > 0 || !c.Holder.Idle():
 			return Clean, fmt.Sprintf("%s is not idle, and has %d transactions", c.Name, c.Holder.Open())
 		}

@@ -75,10 +75,18 @@ func TestEveryPromiseHoldsInAnUpheaval(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenTroubleLasts(t *testing.T) {
+	if counts := sweep(t, firstLastingSeed, *seeds/2); counts.Scans < 1000 || counts.Victims < 20 {
+		t.Fatal("too little happened")
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
-	for i := range uint64(22) {
+	for i := range uint64(28) {
 		seed := i
-		if i >= 15 {
+		if i >= 22 {
+			seed += firstLastingSeed
+		} else if i >= 15 {
 			seed += firstUpheavalSeed
 		}
 		var first, second strings.Builder

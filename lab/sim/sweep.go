@@ -16,7 +16,7 @@ type Counts struct {
 	Seeds, Steps, Faults, Moves          int
 	Txns, Grants, Coarsened, Staged      int
 	Victims, Passes, Aborts, Unavailable int
-	Unlocks, Surveyed                    int
+	Unlocks, Surveyed, Scans             int
 	Swept                                int // victims that a sweep chose
 	Passive                              int // victims that were chosen at a passive part
 	Spanned, Insisted                    int // calls of several parts that were granted, and parts that a cycle called back
@@ -34,7 +34,7 @@ func (c *Counts) add(o Counts) {
 	c.Swept, c.Passive, c.Outgrown = c.Swept+o.Swept, c.Passive+o.Passive, c.Outgrown+o.Outgrown
 	c.Spanned, c.Insisted = c.Spanned+o.Spanned, c.Insisted+o.Insisted
 	c.Doubted, c.Yields, c.Returned, c.KeptOut = c.Doubted+o.Doubted, c.Yields+o.Yields, c.Returned+o.Returned, c.KeptOut+o.KeptOut
-	c.Unlocks, c.Surveyed = c.Unlocks+o.Unlocks, c.Surveyed+o.Surveyed
+	c.Unlocks, c.Surveyed, c.Scans = c.Unlocks+o.Unlocks, c.Surveyed+o.Surveyed, c.Scans+o.Scans
 	c.Simulated, c.LongestCycle = c.Simulated+o.Simulated, max(c.LongestCycle, o.LongestCycle)
 }
 

@@ -89,6 +89,7 @@ type standing struct {
 	coarsens   [maxTables]bool   // it has held or awaited a replacement there
 	outgrew    bool              // it has refused a verdict
 	spared     bool              // it may have: it has outlived one, perhaps for a call that had ended
+	refusedAt  time.Duration     // when it last has
 	silent     bool              // an owner where it waited has not heard its client for the default lease
 	outOfReach bool              // the same where it held something
 	searches   map[search]int64  // that have passed it, with its weight then

@@ -53,6 +53,7 @@ type txn struct {
 	asks      map[uint64]*ask
 
 	hasty                       bool // it starts all its calls without waiting for any
+	scans                       bool // it is one of an endless stream, and no part of the work
 	killed, releasing, released bool
 	cause                       error // why it ended
 	endedAt                     time.Duration
@@ -134,25 +135,31 @@ func (r *run) addClient() {
 // begin starts a worker's next transaction, which like Run takes over the age and the keys of one that was aborted or yielded.
 func (r *run) begin(c *world.Client, last *txn) {
 	switch {
-	case r.Now > r.length:
+	case r.Now > r.lastBegin(c):
 		r.workers[slices.Index(r.Clients, c)]--
 		return
 	case c.Holder.Shards() == 0:
 		c.After(holder.TickEvery, func() { r.begin(c, last) })
 		return
 	}
-	r.lastSeq++
-	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, stepsLeft: 1 + r.Rand.IntN(8), asks: map[uint64]*ask{}}
-	t.Seq, t.Data, t.Born, t.Priority = r.lastSeq, t, int64(r.Now), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
+	t := r.newTxn(c)
+	t.stepsLeft, t.Priority = 1+r.Rand.IntN(8), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
 	t.MayYield = r.yields && !r.OneIn(4)
 	if last != nil && (errors.Is(last.cause, holder.ErrAborted) || last.yieldedTo != nil) {
 		t.inherit(last)
 	}
 	t.Label = oneOf(r.Rand, "", "", "transfer", strings.Repeat("x", wire.MaxLabel))
 	t.hasty = r.overlap && r.OneIn(6)
+	r.next(t)
+}
+
+func (r *run) newTxn(c *world.Client) *txn {
+	r.lastSeq++
+	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, asks: map[uint64]*ask{}}
+	t.Seq, t.Data, t.Born = r.lastSeq, t, int64(r.Now)
 	r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: t.Seq}] = t
 	r.open = append(r.open, t)
-	r.next(t)
+	return t
 }
 
 func (r *run) next(t *txn) {
@@ -343,6 +350,9 @@ func (r *run) Finished(finished *holder.Call) {
 	}
 	c.done, c.ended, c.txn.calls = true, r.Now, slices.DeleteFunc(c.txn.calls, func(o *call) bool { return o == c })
 	c.txn.lastCallEnded = r.Now
+	if !c.txn.scans {
+		r.lastReturn = r.Now
+	}
 	r.judge(c)
 	if c.then != nil {
 		c.then()

@@ -217,6 +217,8 @@ func (r *run) judgeYield(c *call) {
 	case o == nil && well:
 		r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
 	case o == nil:
+	case c.op == tryLock || c.op == lockAvailable:
+		r.fail(RightYield, "%s waits for no transaction, and yields to one: %v", c, y)
 	case !r.mayBeLong(o) || spanOf(y.Stuck.Keys)&(stuck|t.mayCover(table).all) == 0 ||
 		!slices.ContainsFunc(o.blocked, func(b blocking) bool { return b.shard == y.Shard && b.ask.table == table }):
 		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)

@@ -25,6 +25,8 @@ const (
 	Partition  Kind = "partition"
 	OneWay     Kind = "one-way partition"
 	Delay      Kind = "delay"
+	SlowRoute  Kind = "slow route"
+	Death      Kind = "silent death of a connection"
 	Cut        Kind = "cut"
 	Stall      Kind = "stall"
 	Detour     Kind = "detour"
@@ -41,8 +43,8 @@ type Fault struct {
 	Kind     Kind
 	A, B     Hosts
 	From, To time.Duration
-	Extra    time.Duration // what a Delay adds to each message
-	Held     time.Duration // until when a Stall holds up its connection: past To, if that is idle and nobody notices
+	Extra    time.Duration // what a SlowRoute adds to each message, and the most that a Delay does
+	Held     time.Duration // until when a Stall or a Death holds up its connection: past To, if that is idle and nobody notices
 	Long     bool          // of a Failover: the node had wanted a long lease, as it does with a settlement
 	Promised time.Duration // of a Failover or a recovery: when the last lease ends that the node was granted afterwards, which its successor must wait out
 }
@@ -142,17 +144,20 @@ func (w *World) pick() *conn {
 func (w *World) Cut(late time.Duration) {
 	if k := w.pick(); k != nil {
 		w.note(Cut, k.client.Host, k.node.Host, 0)
+		k.client.reached[k.node] = false
 		k.up.sever(w.Rand.IntN(len(k.up.packets) + 1))
 		k.down.sever(w.Rand.IntN(len(k.down.packets) + 1))
 		k.up.held = w.Now + w.Between(0, late)
 	}
 }
 
+// timeToNotice is all that a client need lose when a connection stops delivering, however long that lasts.
+const timeToNotice = 600 * time.Millisecond
+
 // Stall holds up one connection for d, one way or both. New ones work, and leave the old one to deliver late.
 func (w *World) Stall(d time.Duration) {
 	if k := w.pick(); k != nil {
-		// However long it lasts, a client need lose only the time that it takes to notice.
-		w.note(Stall, k.client.Host, k.node.Host, min(d, 600*time.Millisecond)).Held = w.Now + d
+		w.note(Stall, k.client.Host, k.node.Host, min(d, timeToNotice)).Held = w.Now + d
 		for _, p := range [][]*pipe{{&k.up}, {&k.down}, {&k.up, &k.down}}[w.Rand.IntN(3)] {
 			p.held = max(p.held, w.Now+d)
 		}
@@ -187,7 +192,11 @@ func (w *World) staleUntil(h Hosts) (until time.Duration) {
 func (w *World) delay(from, to Hosts) time.Duration {
 	d := w.Latency + w.Between(0, w.Jitter)
 	for _, f := range w.Faults {
-		if f.Extra > 0 && f.To > w.Now && (f.joins(from, to) || f.joins(to, from)) {
+		switch {
+		case f.Extra == 0 || f.To <= w.Now || !f.joins(from, to) && !f.joins(to, from):
+		case f.Kind == SlowRoute:
+			d += f.Extra
+		default:
 			d += w.Between(0, f.Extra)
 		}
 	}

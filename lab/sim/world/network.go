@@ -99,6 +99,7 @@ type conn struct {
 	up, down pipe
 	near     *holder.Link
 	far      *dispatch.Link
+	death    *death // if it has died without a word
 }
 
 // The two ends of a conn, as a holder.Conn and an owner.Conn.
@@ -109,10 +110,14 @@ type (
 
 func (c *clientEnd) Send(r *wire.Request) {
 	c.client.world.observer.Requested(c.client, r)
+	(*conn)(c).noteUse()
 	c.up.write(must(r.MarshalVT()))
 }
 
-func (c *clientEnd) Close() { c.up.write(nil) }
+func (c *clientEnd) Close() {
+	(*conn)(c).noteClose()
+	c.up.write(nil)
+}
 
 func (c *nodeEnd) Owner(i int) (*owner.Owner, clock.Time) {
 	return c.node.Owner.all[i], c.node.Clock()
@@ -159,7 +164,7 @@ func (w *World) connect(c *Client, addr string, n *Node, took time.Duration) {
 	if k.near == nil {
 		return
 	}
-	w.conns = append(w.conns, k)
+	w.conns, c.reached[n] = append(w.conns, k), true
 	c.detour.connected(k)
 	if n.Dead {
 		k.down.write(nil)
