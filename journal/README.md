@@ -143,6 +143,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [checking-the-promises](checking-the-promises.md) | an independent check |
 | [checked-from-outside](checked-from-outside.md) | the same for queues, yielding and short leases, with a load of its own: it found a jam |
 | [checked-before-release](checked-before-release.md) | every promise again on the final code, on one machine and on ten |
+| [checking-the-checkers](checking-the-checkers.md) | seeds in which trouble lasts, nodes with the race detector, and what CI still cannot require |
 | [checked-after-the-review](checked-after-the-review.md) | every promise again after the fixes of a hundred bugs, with upgrades, TLS, pgfence and TypeScript |
 
 ## Older words

@@ -89,4 +89,4 @@ That a promise held here does not clear the README's known issues. These runs do
 
 ## The simulator
 
-Seed 4008802494 fails at `601aee2`. By its trace the oracle is at fault: a recovery began while etcd was paused, so the shards opened 2.6 s after the oracle takes that recovery to end, and a call was rightly refused. That check has not been replaced yet.
+Seed 4008802494 fails at `601aee2`. By its trace the oracle is at fault: a recovery began while etcd was paused, so the shards opened 2.6 s after the oracle takes that recovery to end, and a call was rightly refused. That check [has since been replaced](checking-the-checkers.md).

@@ -114,14 +114,15 @@ const mostTooSlow = 5
 // askAgain follows an answer that was older than its lease. If the way is too long for any lease, the call fails instead.
 func (h *Holder) askAgain(r *request) {
 	s, c := r.branch.shard, r.call
-	if s.link.distance() < silentAfter {
+	way := s.link.way(h.now)
+	if way < silentAfter {
 		r.tooSlow = 0 // it was held up by something that passes
 	}
 	h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
 	r.tooSlow = min(r.tooSlow+1, mostTooSlow)
 	h.resend(r) // in any case: a rollback has yet to be confirmed, and a withdrawal must have something to follow
 	if c != nil && r.tooSlow == mostTooSlow {
-		h.refuse(c, s, tooFar(s.link))
+		h.refuse(c, s, tooFar(s.link.addr, way))
 	}
 }
 

@@ -52,7 +52,7 @@ func failure(table keyspace.Table, r *wire.Reply) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, r.Text)
 }
 
-func tooFar(l *Link) error {
+func tooFar(addr string, roundTrip time.Duration) error {
 	return fmt.Errorf("%w: a round trip to the node at %s takes %v, and its answers are older than their lease; lengthen the cluster's lease and the client's",
-		ErrUnavailable, l.addr, l.distance().Round(time.Millisecond))
+		ErrUnavailable, addr, roundTrip.Round(time.Millisecond))
 }

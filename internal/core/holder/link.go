@@ -68,6 +68,15 @@ func (h *Holder) link(addr string) *Link {
 // distance is how much longer an answer may take on l than from a node nearby.
 func (l *Link) distance() time.Duration { return max(l.slowness, l.roundTrip) }
 
+// way is how long a round trip is, as a reply arrives. A route that has grown slow by degrees never fell silent, and so was never
+// measured. The reply itself shows it, unless it has waited at an owner that is overloaded.
+func (l *Link) way(now clock.Time) time.Duration {
+	if l.overloaded {
+		return l.distance()
+	}
+	return max(l.distance(), now.Sub(l.echo))
+}
+
 func (l *Link) silent(now clock.Time) bool {
 	return l.owedSince != 0 && now.Sub(l.owedSince) > silentAfter+l.distance()
 }

@@ -62,12 +62,15 @@ func (l *Link) renewAfter() time.Duration {
 
 // unheard is taken off the lease. An overloaded owner reads each link in turn, and the wait for that would then count twice.
 // So it is given as long as passes anyway before an idle link can tell that it is deaf.
+// Over a slow route nothing can be heard for a round trip, and the lease has not that much to spare.
 func (l *Link) unheard(now clock.Time) time.Duration {
 	switch {
 	case l.owedSince == 0:
 		return 0
 	case l.overloaded:
 		return now.Sub(max(l.owedSince, l.heard.Add(renewEvery)))
+	case l.roundTrip > silentAfter:
+		return now.Sub(max(l.owedSince.Add(l.roundTrip), l.heard))
 	}
 	return now.Sub(max(l.owedSince, l.heard))
 }

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/lease"
 	"rowlock/internal/core/locktable"
 )
 
@@ -124,6 +126,75 @@ func TestACallFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
 		if !errors.Is(outcome, holder.ErrUnavailable) || !strings.Contains(outcome.Error(), "round trip") {
 			t.Errorf("with a lease of %v and round trips of %v: %v", c.lease, c.roundTrip, outcome)
 		}
+	}
+}
+
+// The replies never cease for long enough to seem a silence, so the client never measures the route.
+func TestSoDoesOneWhoseRouteHasGrownSlowByDegrees(t *testing.T) {
+	const table = 3
+	for _, c := range []struct{ lease, roundTrip time.Duration }{
+		{500 * time.Millisecond, 650 * time.Millisecond}, {holder.DefaultLease, 1400 * time.Millisecond}, {time.Minute, 2500 * time.Millisecond},
+	} {
+		d := newBed(1, time.Millisecond)
+		client := d.AddClient(c.lease)
+		d.run(time.Second)
+		d.take(d.begin(client), table, 0)
+		d.begin(client).lock(table, keyspace.Exclusive, 0, func(error) {}) // which keeps the link in use
+		for range 20 {
+			d.Reroute(client.Host, d.etcd.shards[table].owner.node.Host, c.roundTrip/20)
+			d.run(100 * time.Millisecond)
+		}
+		outcome := errors.New("it has not returned")
+		d.begin(client).lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
+		d.run(time.Minute)
+		if !errors.Is(outcome, holder.ErrUnavailable) || !strings.Contains(outcome.Error(), "round trip") {
+			t.Errorf("with a lease of %v and round trips of %v: %v", c.lease, c.roundTrip, outcome)
+		}
+	}
+}
+
+// A link that wakes from idleness hears nothing for a round trip. That is no deafness, and must not come out of its lease.
+func TestALinkThatWakesOverASlowRouteKeepsItsLease(t *testing.T) {
+	const table, roundTrip = 3, 750 * time.Millisecond
+	for idle := 3 * time.Second; idle < 4*time.Second; idle += 100 * time.Millisecond {
+		d := newBed(1, time.Millisecond)
+		client, owner := d.AddClient(holder.DefaultLease), d.etcd.shards[table].owner.node
+		d.SetLease(lease.Max)
+		d.Reroute(client.Host, owner.Host, roundTrip)
+		first := d.begin(client)
+		d.run(time.Second)
+		first.lock(table, keyspace.Exclusive, 0, func(error) { first.release() })
+		d.run(5*time.Second + idle)
+
+		// It asks the way to a shard that is away, and then for a lock.
+		d.Pause(&d.etcd.shards[table+1].owner.node.Process, time.Second)
+		d.begin(client).lock(table+1, keyspace.Exclusive, 0, func(error) {})
+		d.run(idle - 3*time.Second)
+		x, outcome := d.begin(client), errors.New("it has not returned")
+		x.lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
+		d.run(5 * time.Second)
+		if err := errors.Join(outcome, x.Cause()); err != nil {
+			t.Errorf("after %v: %v", idle, err)
+		}
+	}
+}
+
+// Each part of the call takes a round trip. An owner that let the lease end in between would never get to answer it.
+func TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	client := d.AddClient(500 * time.Millisecond)
+	d.Reroute(client.Host, d.etcd.shards[table].owner.node.Host, 600*time.Millisecond)
+	d.run(time.Second)
+	keys := make([]keyspace.Key, 40)
+	for i := range keys {
+		keys[i] = keyspace.Bytes(bytes.Repeat([]byte{byte(i)}, keyspace.MaxKeyLen))
+	}
+	c, outcome := new(holder.Call), errors.New("it has not returned")
+	d.begin(client).start(c, c.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { outcome = err })
+	d.run(time.Minute)
+	if !errors.Is(outcome, holder.ErrUnavailable) {
+		t.Error(outcome)
 	}
 }
 

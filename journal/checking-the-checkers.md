@@ -1,0 +1,43 @@
+# Checking the checkers: what they excused, never drew, and still cannot say
+
+- **Problem.** A hundred bugs had passed the simulator and the fault tests. Their fixes then changed those checkers too.
+- **Options.** Trust the changes, or have someone who made none of them read each, and try it against a planted bug.
+- **Choice.** The second. The simulator also gets a family of seeds in which trouble lasts, and CI an audit under faults whose nodes have the race detector.
+- **Deciding number.** The check of victims catches a planted bug within 25 seeds that it had missed in 500. The new family found two bugs in its first 16,000 seeds.
+- **Status.** It stands. CI still holds real processes to 4 s for rule 12, and to only some of the audit's promises.
+
+*The code of what lost.* No design lost here.
+
+## Seeds that failed by the oracle's fault
+
+- **5000822926.** A search passed a transaction, and in a later slice crossed the edge of a call that began afterwards. The first mend believed whatever weight a verdict showed, so it missed an owner that halves all weights (`owner-halves-the-weight`).
+  The oracle now keeps its own note of what a transaction weighed as each search passed it. Only that very search, with that very weight, may choose it, and the client must still refuse. At `01b90d7` the seed fails with the old check and passes with this one.
+- **4050030055 and 1050045699.** A call that yields to a shard that is away returns at once, and the oracle looked before its withdrawals could arrive. It looks one message later. At `01b90d7` both fail without that change and pass with it.
+- **4008802494 and 6020030270.** A recovery began while etcd was paused. The new coordinators begin to wait out the old leases when they first read etcd, so the shards opened 3 s after the pause, and the oracle had counted from the recovery's start.
+  Such a recovery now ends one longest lease after that read. Any other ends as it did (`TestARecoveryLastsUntilItsShardsAreBack`).
+
+## Trouble that lasts
+
+Every fault of the earlier families passes by itself, so a client that hangs for as long as it lasts looked well. The seeds from 7,000,000,000 on draw these too (`lab/sim/lasting.go`):
+
+| what | what is required |
+| --- | --- |
+| A route of 0.1 to 0.7 s, until the work is done | Calls go on returning. Under a lease of 1.5 s or more it excuses no abort, once it and any other fault are 3 s old. It excuses an `ErrUnavailable` only for those 3 s, and while a connection is first made over it. |
+| Connections that die without a word, idle ones too, with at most one end told | That costs 0.6 s, from when the client first uses it, as a stall does. |
+| Short ranges at two places, each granted before the last leaves, until the work is done | The work gets done. |
+| Up to 64 shards on 8 nodes | Every promise. |
+| Budgets that no transaction reaches | `LockAvailable` passes over no free key. Beyond the budget it may, so in whole tables the tiny budgets had turned that check off for most calls. |
+
+It found [a call that hung](bugs/a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md) and [a lease that was cut short](bugs/a-slow-route-was-taken-off-the-lease.md). The planted bugs `ranges-starve-a-call` and `slow-route-taken-for-silence` bring back two of the review's bugs, which the earlier families had missed.
+While a route is slow, a cycle gets three round trips a member, counted afresh after a verdict that was refused, and the checks of times under a second are off. Owners that say that they are overloaded are not drawn with it.
+
+## The fault tests in CI
+
+`TestAnAuditUnderFaultsFindsNoWrongAnswerNorCrash` runs the audit, with the public API, under faults. Under the race detector its nodes have that too, and a race in any node's log fails any test of real processes.
+The other fault tests, and an audit with all twenty kinds of fault, were run once with such nodes and clients at `b3f136f`. No race showed.
+
+Two gaps stay, since to close them would make CI fail by chance:
+
+- **Only the audit's promises that no delay can break are required:** no key held twice, the bound, the smallest range, rising fences, and no crash. The others need idle cores. The audit excuses what happens while a recorder is starved, but it cannot see that a node is.
+  With the race detector, on four cores that a simulation shared, it counted 29,950 refusals for overload and 76 aborts without a cause. `rowlock-lab chaos audit` requires them all, and belongs before a release.
+- **Rule 12 is held to 4 s on real processes.** The contract's 2 s assume CPU. In that audit 26 cycles of 10,372 stood for longer, up to 3.4 s, and only 4 met a starvation that it had seen. The simulator holds every cycle to 2 s, in CI too.
