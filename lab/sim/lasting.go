@@ -44,9 +44,7 @@ func (p *profile) addLasting(random *rand.Rand) {
 			p.tables[i].limits.Budget, p.tables[i].limits.ExactLimit = 500, 500
 		}
 	}
-	if p.scans = p.scans && !p.tables[0].id.IsSharded(); p.scans {
-		p.operations = slices.DeleteFunc(p.operations, func(op operation) bool { return op == lockAll }) // it starves: see the known issues
-	}
+	p.scans = p.scans && !p.tables[0].id.IsSharded()
 }
 
 func (r *run) planLasting() {
