@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -114,16 +115,21 @@ const mostTooSlow = 5
 // askAgain follows an answer that was older than its lease. If the way is too long for any lease, the call fails instead.
 func (h *Holder) askAgain(r *request) {
 	s, c := r.branch.shard, r.call
-	way := s.link.way(h.now)
-	if way < silentAfter {
+	h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
+	hopeless := r.countTry(h.now)
+	h.resend(r) // in any case: a rollback has yet to be confirmed, and a withdrawal must have something to follow
+	if c != nil && hopeless {
+		h.refuse(c, s, tooFar(s.link, h.now))
+	}
+}
+
+// countTry notes that an answer to r has outlasted its lease, and reports whether a slow route has done that too often.
+func (r *request) countTry(now clock.Time) (hopeless bool) {
+	if r.branch.shard.link.way(now) < silentAfter {
 		r.tooSlow = 0 // it was held up by something that passes
 	}
-	h.forgetAnswers(r) // or it would yield to an obstacle that has gone, for its own grant
 	r.tooSlow = min(r.tooSlow+1, mostTooSlow)
-	h.resend(r) // in any case: a rollback has yet to be confirmed, and a withdrawal must have something to follow
-	if c != nil && r.tooSlow == mostTooSlow {
-		h.refuse(c, s, tooFar(s.link.addr, way))
-	}
+	return r.tooSlow == mostTooSlow
 }
 
 // forgetAnswers must come before r is sent again, since its owner will say everything again.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -52,7 +53,7 @@ func failure(table keyspace.Table, r *wire.Reply) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, r.Text)
 }
 
-func tooFar(addr string, roundTrip time.Duration) error {
+func tooFar(l *Link, now clock.Time) error {
 	return fmt.Errorf("%w: a round trip to the node at %s takes %v, and its answers are older than their lease; lengthen the cluster's lease and the client's",
-		ErrUnavailable, addr, roundTrip.Round(time.Millisecond))
+		ErrUnavailable, l.addr, l.way(now).Round(time.Millisecond))
 }

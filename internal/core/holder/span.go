@@ -319,8 +319,9 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 	r.setGranted(true)
 	p.contended = false
 	last := c.pending == 0
+	var far *shard
 	if last {
-		h.askAgainIfUntrusted(c)
+		far = h.askAgainIfUntrusted(c)
 		if c.pending == 0 {
 			return true
 		}
@@ -332,6 +333,10 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 		t.noteSafety()
 		h.expose(c)
 		rearrange = true
+	}
+	if far != nil {
+		h.refuse(c, far, tooFar(far.link, h.now))
+		return false
 	}
 	if p == c.lead {
 		c.swapped = c.swapped || c.replaces
@@ -356,16 +361,21 @@ func (h *Holder) expose(c *Call) {
 }
 
 // askAgainIfUntrusted makes each part of c pending again whose grant is not sure to stand.
-func (h *Holder) askAgainIfUntrusted(c *Call) {
+// It returns a shard that is too far away for its trust to last until the other parts have come, if there is one.
+func (h *Holder) askAgainIfUntrusted(c *Call) (far *shard) {
 	for i := range c.parts {
 		r := c.parts[i].request
 		if s := r.branch.shard; !s.vouchesForGrants(h.now) {
 			h.forgetAnswers(r)
 			if s.bound {
 				h.resend(r)
+				if r.countTry(h.now) {
+					far = s
+				}
 			}
 		}
 	}
+	return far
 }
 
 // giveBack takes back a part, whether it waits or has been granted.

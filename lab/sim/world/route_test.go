@@ -198,6 +198,32 @@ func TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
 	}
 }
 
+// The lease covers a round trip, but not the wait for the next renewal too. So the trust in each owner lapses again and again,
+// and a call needs all its owners to be trusted at one instant.
+func TestACallAtManyOwnersEndsThoughTheirTrustKeepsLapsing(t *testing.T) {
+	for roundTrip := 440 * time.Millisecond; roundTrip <= 480*time.Millisecond; roundTrip += 10 * time.Millisecond {
+		for _, spread := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+			d := newBed(1, time.Millisecond)
+			client := d.AddClient(500 * time.Millisecond)
+			for i, n := range d.Nodes {
+				d.Reroute(client.Host, n.Host, roundTrip-time.Duration(i)*spread/16)
+			}
+			d.run(3 * time.Second)
+			for table := range 8 { // so that only some owners are in use, and their renewals are out of step
+				d.begin(client).lock(table, keyspace.Exclusive, 0, func(error) {})
+				d.run(11 * time.Millisecond)
+			}
+			d.run(3 * time.Second)
+			c, outcome := new(holder.Call), errors.New("it has not returned")
+			d.begin(client).start(c, c.SetTable(64, keyspace.Sharded(0), keyspace.Shared), func(err error) { outcome = err })
+			d.run(30 * time.Second)
+			if outcome != nil && !errors.Is(outcome, holder.ErrUnavailable) {
+				t.Errorf("with round trips of %v, less up to %v: %v", roundTrip, spread, outcome)
+			}
+		}
+	}
+}
+
 // Had the client gone on expecting late replies, it would wait too long before it replaced a connection that has died.
 func TestADeadConnectionIsNoticedAsSoonAsEverOnceTheRouteIsFastAgain(t *testing.T) {
 	const table = 3
