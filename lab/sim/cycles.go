@@ -328,7 +328,15 @@ func (r *run) auditCycles() {
 // awaitsSilentPart reports whether e is to a part of a call that has not returned, which only a client that is out of reach can give back.
 // A cycle through it is no deadlock, and must have no victim.
 func (e edge) awaitsSilentPart() bool {
-	return e.soft && e.holder.outOfReach && e.holder.client.Lease > holder.DefaultLease
+	h := e.holder
+	if !h.outOfReach || h.client.Lease <= holder.DefaultLease {
+		return false
+	}
+	// An edge counts as hard if any plain call has asked for the key, though it may be a part that has it.
+	asksInParts := func(q *request) bool {
+		return q.spans && !q.done && q.table == e.ask.table && q.claim().conflicts(e.ask.claim)
+	}
+	return e.soft || !h.believed[e.ask.table].conflicts(e.ask.claim) && slices.ContainsFunc(h.allowed, asksInParts)
 }
 
 func (r *run) auditKnots(edges []edge) {
