@@ -221,9 +221,11 @@ func (w *world) checkOutside() {
 func (w *world) tick() {
 	w.Logf("the clock ticks")
 	bystander := w.bystander()
-	waited := bystander != nil && w.gate(tableGate).outside.first() != nil && (w.gate(tableGate).closedTicks > 0 || w.permits(tableGate) < 0)
+	inLine := bystander != nil && w.gate(tableGate).outside.first() != nil
+	waited := inLine && w.gate(tableGate).closedTicks > 0
 	w.shard.Admit()
-	if waited && w.gate(tableGate).entering == nil {
+	inDebt := inLine && w.permits(tableGate) < 0 // which shows as well that this is no burst
+	if (waited || inDebt) && w.gate(tableGate).entering == nil {
 		bystander.txn.exempt = true
 		if w.gate(tableGate).outside.first() != nil {
 			w.Fatalf("call %d is kept out of a table in which nobody waits", bystander.id)
