@@ -13,6 +13,6 @@ To allow 64 records of a key was tried first, and was still too slow, since each
 Ranges had the same fault: 8,000 calls for one range took 6 s to grant, and a snapshot of them seconds more. A range is now final in the same case, going by its first key.
 The first form of this fix also made a `LockAvailable` final, which could then hold a key that it did not return if it was sent again. That call is now exempt.
 
-**Cost.** Such a grant could not be taken back. [Counted claims](a-failed-call-in-a-burst-keeps-its-keys.md) have since taken the place of this fix.
+**Cost.** Such a grant could not be taken back. [Counted claims](a-failed-call-in-a-burst-keeps-its-keys.md) have since taken the place of this fix. Their first form brought the failure back on a loaded machine: each grant again searched the whole queue, and under the race detector the node was held for up to 4 s. A grant now searches no queue for a key that a counted claim holds (`beyondCounted`).
 
 **Test.** That one, unchanged, and `TestManyCallsForOneKeyLeaveFewRecordsOfIt`, `TestManyCallsForOneRangeLeaveFewRecordsOfIt` and `TestALockAvailableAmongManyCallsStillShowsWhatItPicked` in `internal/core/locktable/revocable_test.go`.

@@ -3,6 +3,7 @@ package holder
 import (
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 )
 
@@ -31,14 +32,16 @@ type span struct {
 	lead                  *part // nil while none is known to wait
 	leadOnly              bool
 	replaces, keepsShards bool // see keptWithLead
+	heeded                bool // with replaces: the lead goes on waiting for that when the other parts have been given back
 	next                  bool // the lead has been first in its line
 	longWaits, deepWaits  int
 	rangeWaits            int // for ranges that were asked for
 	gaveWay               int
-	swapped               bool  // a lead that needed a replacement has been granted
-	swapsOnCycle          bool  // and an owner has since insisted on a part, or a probe has found a cycle
-	exposed               bool  // see rule 5
-	failure               error // it will end with this, once its parts have been given back
+	swapped               bool       // a lead that needed a replacement has been granted
+	swappedAt             clock.Time // the last time
+	swapsOnCycle          bool       // and an owner has since insisted on a part, or a probe has found a cycle
+	exposed               bool       // see rule 5
+	failure               error      // it will end with this, once its parts have been given back
 }
 
 // Both bounds keep a call from starving. A pile drained as well with 16 deep waits as with 64, and hardly at all with 3.
@@ -91,10 +94,10 @@ func (p *part) awaitsAdmission() bool {
 // keptWithLead reports whether even a lead-only call keeps p, which is in the table of its lead. That is so in two cases.
 // Two requests may pass a budget only together: without p an owner of version 0.1.0 would grant the lead at once, and p would wait
 // in its place, over and over. Once that has been seen, p is kept for as long as nobody waits for it. If that wait is on a cycle, swapping
-// would only hide it, so p is kept, and the cycle gets a victim.
+// would only hide it, so p is kept, and the cycle gets a victim. With a later owner that holds only for a while: see noteSwap.
 // And a range on a sharded table leaves no key outside: two calls for one would swap their shards for ever.
 func (c *Call) keptWithLead(p *part) bool {
-	passTogether := c.replaces && c.swapped
+	passTogether := c.replaces && c.swapped && (!c.heeded || c.txn.keepsPartsUntil != 0)
 	return (passTogether && (!p.contended || c.swapsOnCycle) || c.keepsShards) && p.ask.table == c.lead.ask.table && p.request != nil && p.request.granted
 }
 
@@ -105,6 +108,33 @@ func (r *request) leadBeside() uint64 {
 		return c.lead.request.id
 	}
 	return 0
+}
+
+// noteSwap follows when a lead that needed a replacement has been granted. An owner that heeds the lead lets that happen too soon
+// only when the transaction's locks there have changed. But another call can change them so often that no probe gets round a cycle.
+func (h *Holder) noteSwap(c *Call) {
+	if c.heeded && c.swapped && h.now.Sub(c.swappedAt) < wire.CycleBound {
+		c.txn.keepsPartsUntil = h.now.Add(wire.CycleBound)
+		h.watch(c.txn)
+	}
+	c.swapped, c.swappedAt = true, h.now
+}
+
+// tendKeptParts gives back the parts that t has kept since noteSwap, once any cycle has had its time.
+func (h *Holder) tendKeptParts(t *Txn) {
+	switch {
+	case t.keepsPartsUntil == 0:
+	case h.now < t.keepsPartsUntil && len(t.calls) > 0:
+		h.watch(t)
+	default:
+		t.keepsPartsUntil = 0
+		for _, c := range slices.Clone(t.calls) {
+			if c.txn == t && c.swapped && c.heeded {
+				c.swapsOnCycle = false
+				h.arrange(c)
+			}
+		}
+	}
 }
 
 // stopSwapping follows when a probe has found t on a cycle. Edges to the parts that it swaps are hard, so no owner insists on them,
@@ -165,7 +195,7 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 		if reply.Next && !c.next {
 			c.leadIsNext()
 		}
-		c.replaces, c.keepsShards = reply.Replaces && !reply.HeedsLead, c.keepsShards && !stuck
+		c.replaces, c.heeded, c.keepsShards = reply.Replaces, reply.HeedsLead, c.keepsShards && !stuck
 	}
 	if reply.Replaces && r.branch.provisional > 0 {
 		h.expose(c) // its owner has pinned those grants
@@ -339,7 +369,9 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 		return false
 	}
 	if p == c.lead {
-		c.swapped = c.swapped || c.replaces
+		if c.replaces {
+			h.noteSwap(c)
+		}
 		h.setLead(c, nil, false)
 	}
 	goesOn := true

@@ -52,6 +52,8 @@ type Txn struct {
 
 	largeUnlocks []*Call // those of its calls that leave in several batches
 
+	keepsPartsUntil clock.Time // see noteSwap
+
 	sharded   bool // it has called on a sharded table, so some call may have a recount
 	waits     waits
 	said      wire.Progress // as last reported
@@ -395,6 +397,7 @@ func (h *Holder) tendTxn(t *Txn) {
 	}
 	switch {
 	case t.err == nil:
+		h.tendKeptParts(t)
 		h.startRecount(t)
 		h.tendWaits(t)
 	case t.releasing:

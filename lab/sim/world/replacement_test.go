@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -169,6 +170,95 @@ func cycleThroughRequestsThatPassTogether(t *testing.T, oldOwner bool) {
 				t.Errorf("with a round trip of %v, the settlement still waits for %d keys", roundTrip, len(keys))
 			}
 		}
+	}
+}
+
+// Each of these changes the job's locks in table 3 so that its owner forgets what a waiting part needed together with others.
+var scans = map[string]func(job *txn, key int, then func(error)){
+	"keys in the other writing mode": func(job *txn, key int, then func(error)) { job.lock(3, keyspace.NoKeyUpdate, key, then) },
+	"ranges": func(job *txn, key int, then func(error)) {
+		job.lockRange(3, keyspace.Shared, int64(key), int64(key), then)
+	},
+	"rollbacks": func(job *txn, key int, then func(error)) {
+		rollback := new(holder.Call)
+		rollback.SetRollback(job.Savepoint())
+		job.lock(3, keyspace.Shared, key, func(error) { job.start(rollback, nil, then) })
+	},
+}
+
+// scanningJob leaves a LockAll waiting for a settlement in table 3, with two requests that pass the budget only together.
+// Meanwhile its transaction, which holds key 1 of table 4, takes one step of a scan after another for so long.
+func (d *bed) scanningJob(step func(*txn, int, func(error)), length time.Duration) (job, settlement *txn) {
+	job, settlement = d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(job, 4, 1)
+	call, all := new(holder.Call), new(holder.Call)
+	settlement.start(call, call.SetLock(64, 3, keyspace.Exclusive, false, consecutive(100_000, 20_000)), ignore)
+	d.run(time.Second)
+	job.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(1, 6000)},
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(130_000, 6000)},
+	}), ignore)
+	d.run(200 * time.Millisecond)
+	key, end := 500_000, d.Now+length
+	var scan func(error)
+	scan = func(err error) {
+		if key++; err == nil && d.Now < end {
+			step(job, key, scan)
+		}
+	}
+	scan(nil)
+	return job, settlement
+}
+
+func TestACycleThroughSuchRequestsEndsInTimeWhileTheirTransactionScans(t *testing.T) {
+	for name, step := range scans {
+		for _, after := range []time.Duration{50 * time.Millisecond, 1980 * time.Millisecond} {
+			d := newBed(1, time.Millisecond)
+			_, settlement := d.scanningJob(step, time.Minute)
+			third := d.begin(d.Clients[2])
+			d.take(third, 5, 1)
+			d.slowRoute(third.client, 4, 30*time.Millisecond, time.Minute)
+			d.run(after)
+			settlement.lock(5, keyspace.Exclusive, 1, ignore)
+			third.lock(4, keyspace.Exclusive, 1, ignore)
+			for closed := d.Now; !third.lost(); d.run(10 * time.Millisecond) {
+				if d.Now-closed > 1900*time.Millisecond {
+					t.Errorf("%s, after %v: the cycle still stands", name, after)
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.scanningJob(scans["rollbacks"], 100*time.Millisecond)
+	if d.run(2200 * time.Millisecond); !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
+		t.Error("it keeps a part")
+	}
+}
+
+func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.scanningJob(scans["rollbacks"], time.Minute)
+	for _, key := range []int{1, 130_000, 1, 130_000} {
+		d.run(50 * time.Millisecond)
+		bystander, granted := d.begin(d.Clients[2]), false
+		bystander.lock(3, keyspace.Exclusive, key, func(err error) { granted = err == nil })
+		if d.run(20 * time.Millisecond); !granted {
+			t.Fatalf("a bystander waits for key %d", key)
+		}
+		bystander.release()
+	}
+}
+
+func TestDuringSuchAScanItFailsNoTryLock(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.scanningJob(scans["rollbacks"], time.Minute)
+	if d.run(100 * time.Millisecond); !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
+		t.Error("it keeps a part")
 	}
 }
 
