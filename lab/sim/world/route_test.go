@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/locktable"
+	"rowlock/lab/suite"
 )
 
 // The way between the clients and the nodes becomes slow, and stays so: a round trip takes 0.42 s. Nothing is lost.
@@ -221,6 +222,59 @@ func TestACallAtManyOwnersEndsThoughTheirTrustKeepsLapsing(t *testing.T) {
 				t.Errorf("with round trips of %v, less up to %v: %v", roundTrip, spread, outcome)
 			}
 		}
+	}
+}
+
+// A LockAll has been granted its key nearby, and its part far away waits for credit to be asked for again. The holder of that
+// part's key then wants the nearby one. One of them must get on within three round trips for each.
+func TestACycleIsSeenThroughAPartThatWaitsForCredit(t *testing.T) {
+	suite.KnownIssue(t)
+	const near, far, calls, roundTrip = 2, 3, 8, 400 * time.Millisecond
+	d := newBed(1, time.Millisecond)
+	d.MostCredit = 1
+	client := d.AddClient(holder.DefaultLease)
+	d.Reroute(client.Host, d.etcd.shards[far].owner.node.Host, roundTrip)
+	d.run(3 * time.Second)
+	idle, late := d.begin(d.Clients[0]), calls
+	for key := range calls {
+		d.take(idle, near, key)
+		x, c := d.begin(client), new(holder.Call)
+		d.take(x, near, 100+key)
+		keys := []keyspace.Key{keyspace.Int(int64(key))}
+		requests := []holder.Request{{Table: near, Mode: keyspace.Exclusive, Keys: keys}, {Table: far, Mode: keyspace.Exclusive, Keys: keys}}
+		x.start(c, c.SetLockAll(64, requests), func(error) { x.release() })
+		d.run(3 * time.Second)
+	}
+	var rivals []*txn
+	for key := range calls {
+		rivals = append(rivals, d.begin(d.Clients[1]))
+		d.take(rivals[key], far, key)
+	}
+	d.run(3 * time.Second)
+	var load func()
+	load = func() {
+		x := d.begin(client)
+		x.lock(near, keyspace.Shared, 1000, func(error) {
+			x.lock(far, keyspace.Shared, 1000, func(error) {
+				x.release()
+				load()
+			})
+		})
+	}
+	load()
+	load()
+	d.run(time.Second)
+	idle.release()
+	d.run(100 * time.Millisecond)
+	for key, x := range rivals {
+		x.lock(near, keyspace.Exclusive, key, func(error) {
+			late--
+			x.release()
+		})
+	}
+	d.run(500*time.Millisecond + 6*roundTrip)
+	if late > 0 {
+		t.Errorf("%d of %d cycles still stand", late, calls)
 	}
 }
 
