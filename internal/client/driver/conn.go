@@ -24,6 +24,11 @@ type conn struct {
 	busy        atomic.Bool  // its last read woke several callers
 	linger      atomic.Int64 // the time.Duration for which the node last asked that requests be gathered
 	lingerUntil atomic.Int64 // the clock.Time when that is too old to go by
+
+	// These belong to whoever has the holder. See sound.
+	direct   bool // no proxy lies between the two kernels
+	losses   uint32
+	lossesAt clock.Time
 }
 
 func (c *conn) Send(r *wire.Request) {
@@ -72,8 +77,12 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 		if err := reply.UnmarshalVT(message); err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
+		if reply.Kind == wire.Kind_WELCOME {
+			c.direct = reply.SeenFrom == c.stream.Stream().LocalAddr().String()
+		}
 		d.holder.Receive(c.link, c, reply, now)
 	}
+	c.noteLosses(now)
 	c.busy.Store(len(d.finished)-before >= busyBatch)
 	c.linger.Store(reply.LingerNs)
 	if first := c.lingerUntil.Swap(int64(now.Add(holder.TickEvery))) == 0; first {

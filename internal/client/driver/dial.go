@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
 )
 
 // The holder asks for another attempt every 80 ms until one succeeds, because TCP takes a second to send a lost SYN again.
@@ -24,6 +25,9 @@ import (
 //  2. A connection that was slow to make will be slow to answer. It is given patiencePerHandshake times as long before
 //     another is tried, or each would be replaced before the node had read anything from it.
 //  3. Once an attempt succeeds the others are given up.
+//
+// Even while a lease may be saved, a new connection cannot help if the old one is sound, and only the node's process is silent.
+// So then none is made. Those of hundreds of clients would cost a node that has paused for a second the rest of their leases.
 const (
 	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
 	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
@@ -43,6 +47,7 @@ type attempts struct {
 
 type target struct {
 	pending  map[*attempt]struct{}
+	latest   *conn      // the connection in use, if any
 	open     int        // connections
 	trialEnd clock.Time // until when rule 2 spares the latest of those
 }
@@ -84,6 +89,34 @@ func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 	return queued
 }
 
+// hasSoundConn must be called with the holder.
+func (a *attempts) hasSoundConn(addr string) bool {
+	var c *conn
+	a.with(addr, func(t *target) { c = t.latest })
+	return c != nil && c.sound()
+}
+
+// A silent link is sent a renewal every wire.RenewEvery, and TCP may delay its acknowledgement.
+const ackPatience = wire.RenewEvery + wire.LongAfter
+
+// sound reports whether the node's kernel has acknowledged all that c has carried, with no loss, since before the node fell silent.
+// After a loss, TCP may keep the node's answers back for longer than a lease has left. A proxy acknowledges what it may never pass on.
+func (c *conn) sound() bool {
+	if !c.direct || c.closing.Load() {
+		return false
+	}
+	p, known := c.stream.Path()
+	return known && !p.Stalled && p.Losses == c.losses && p.Unacknowledged < ackPatience
+}
+
+// noteLosses follows replies, and forgets the losses that came before them. It costs a system call, so it is not done for each.
+func (c *conn) noteLosses(now clock.Time) {
+	if c.direct && now.Sub(c.lossesAt) >= wire.LongestBreak {
+		p, _ := c.stream.Path()
+		c.losses, c.lossesAt = p.Losses, now
+	}
+}
+
 // connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
 func (d *Driver) connect(addr string) {
 	defer d.answer.Send()
@@ -102,9 +135,14 @@ func (d *Driver) connect(addr string) {
 	})
 	if c.link != nil {
 		trial := min(patiencePerHandshake*time.Since(began), handshakeTimeout)
-		d.attempts.with(addr, func(t *target) { t.open, t.trialEnd = t.open+1, clock.Now().Add(trial) })
+		d.attempts.with(addr, func(t *target) { t.latest, t.open, t.trialEnd = c, t.open+1, clock.Now().Add(trial) })
 		err = c.read()
-		d.attempts.with(addr, func(t *target) { t.open-- })
+		d.attempts.with(addr, func(t *target) {
+			t.open--
+			if t.latest == c {
+				t.latest = nil
+			}
+		})
 		d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 	} else if err == nil {
 		stream.Close()

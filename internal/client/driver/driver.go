@@ -187,7 +187,10 @@ func (e *env) Ended(t *holder.Txn) {
 }
 
 func (e *env) Dial(addr string) {
-	mayDial := e.holder.MaySaveLease(addr) || !e.attempts.inQueue(addr, clock.Now())
+	mayDial := !e.attempts.inQueue(addr, clock.Now())
+	if e.holder.MaySaveLease(addr) {
+		mayDial = !e.attempts.hasSoundConn(addr)
+	}
 	if mayDial && e.ctx.Err() == nil {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
 	}
