@@ -52,7 +52,8 @@
 //     Once 16 later ranges have passed it, it is starved. Later calls for ranges then wait for all that it needs, and reserve
 //     nothing meanwhile, unless a coarsened range is what confines it, or it is stuck and rule 7 has not ended.
 //  7. A call is stuck if the holder that it is parked on will be slow to let go (see [State]), or if the call that it is
-//     parked on is stuck. Its scope is then the one key that stops it, until three slow holders have followed one another.
+//     parked on is stuck. Its scope is then the one key that stops it, until three slow holders have followed one another
+//     while it was parked on no earlier call.
 //     If an awaited range was in its way too, rule 6 may forbid that key, and it reserves nothing while that holder stays.
 //     Afterwards, until it is overdue, it is looked at after the others that are woken with it. If it is for a range in
 //     a sharing mode, it also gives way to holders' calls as a newcomer does under rule 4.

@@ -116,16 +116,20 @@ const maxLongHolders = 3
 func (c *call) outOfPatience() bool { return c.longHolders >= maxLongHolders }
 
 // noteCause reports whether c has become stuck, has ceased to be, or is stuck behind another holder or root.
-func (c *call) noteCause(why cause) (changed bool) {
-	was := c.cause
+// A slow holder does not count against the patience of c while an earlier call is in its way too, for then c has lost nothing to it.
+// If all of a queue reserved their other keys, a stall of many holders would chain the table's queues into one convoy.
+func (c *call) noteCause(o obstacle) (changed bool) {
+	was, why := c.cause, o.cause()
 	c.cause.age = why.age
 	if why.age == 0 {
 		return was.age != 0 // it remembers the holder, which may turn slow again
 	}
 	c.wasStuck, c.cause.roots = true, why.roots
 	c.cause.holder = why.holder
-	if why.holder != was.holder && why.age > c.age && !c.outOfPatience() {
-		c.longHolders++
+	c.causeCounted = c.causeCounted && why.holder == was.holder
+	behindEarlier := o.claim.call != nil && o.claim.call.age < c.age
+	if !c.causeCounted && !behindEarlier && why.age > c.age && !c.outOfPatience() {
+		c.longHolders, c.causeCounted = c.longHolders+1, true
 	}
 	return was.age == 0 || why.holder != was.holder || why.roots != was.roots
 }

@@ -186,7 +186,8 @@ func (w *world) checkStuck(c *mcall) {
 	}) {
 		w.Fatalf("call %d is %+v, and no holder in its way fits that and knows of it", c.id, q)
 	}
-	if i := slices.IndexFunc(w.txns, func(t *mtxn) bool { return t.real.ID == q.Holder }); q.Stuck && q.Holder != c.longHolder {
+	itsTurn := real.behind == nil || real.behind.id > c.id
+	if i := slices.IndexFunc(w.txns, func(t *mtxn) bool { return t.real.ID == q.Holder }); q.Stuck && itsTurn && q.Holder != c.longHolder {
 		c.longHolder = q.Holder
 		if w.txns[i].firstGrant > c.aged {
 			c.longHolders++

@@ -45,6 +45,7 @@ type call struct {
 	passedOutside uint8  // see countPassOutside
 	laterRanges   uint8  // see noteLaterRange
 	longHolders   uint8  // see noteCause
+	causeCounted  bool   // likewise
 	passes        bool   // it ignores reservations
 	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
@@ -127,7 +128,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	if a.isPart() && len(c.cover) > 0 {
 		c.holding.pin(a.call)
 	}
-	newCause, queuedAt := c.noteCause(o.cause()), c.key
+	newCause, queuedAt := c.noteCause(o), c.key
 	c.noteParked(o.scope.confined)
 	changed := c.need == nil || len(a.keys) != len(c.keys) || !slices.EqualFunc(c.need, p.need, samePiece)
 	stopped := s.noteStop(c, p, o, changed)

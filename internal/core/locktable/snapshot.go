@@ -495,6 +495,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	}
 	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, passive: saved.Aside}
 	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
+	c.causeCounted = true
 	c.passedOutside = min(saved.PassedOutside, maxPasses)
 	// A call whose need has changed since its last look gives up its stops, and reserves all that it needs.
 	unneeded := func(k keyspace.Key) bool { from, to := within(p.keys, only(k)); return from == to }

@@ -170,3 +170,16 @@ func TestALongQueueStaysWithinMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowHoldersDoNotMakeAQueueReserveItsOtherKeys(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	queue := append([]*Txn{r.open(Granted, keyspace.Int(0))}, r.queueUp(1, 10)...)
+	for turn := range 2 * maxLongHolders {
+		r.SetState(queue[turn], Long)
+		r.drain()
+		r.finish(queue[turn])
+	}
+	r.SetState(queue[2*maxLongHolders], Long)
+	r.drain()
+	r.open(Granted, keyspace.Int(10)) // the last in the queue wants it, but has lost no key to any of those
+}
