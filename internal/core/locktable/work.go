@@ -12,7 +12,30 @@ const sliceEffort = 384
 // Work does one bounded slice of what other steps have put off, and reports whether there is more.
 // The owner calls it after every step, and between steps for as long as it returns true.
 func (s *Shard) Work() (more bool) {
-	effort := sliceEffort
+	effort := s.lookAtDue()
+	effort -= s.tidy(effort)
+	s.order(effort)
+	s.mergeKept(effort)
+	s.keepFurther()
+	s.insistFurther()
+	s.reconcile()
+	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.settling)+len(s.insisting) > 0
+}
+
+// WorkUrgently may take the place of Work after a step, if Work is to follow anyway. It only looks at calls, unless memory is short.
+// Tidying up after millions of keys takes seconds. If each request did a slice of that, it would cost several times what it does otherwise.
+func (s *Shard) WorkUrgently() {
+	if effort := s.lookAtDue(); s.memoryIsShort() {
+		s.tidy(effort)
+	}
+	s.reconcile()
+}
+
+func (s *Shard) memoryIsShort() bool { m := s.config.Memory; return m.Used() > m.ceiling(1<<30) }
+
+// lookAtDue returns the effort that it has left of a slice.
+func (s *Shard) lookAtDue() (effort int) {
+	effort = sliceEffort
 	if c := s.runQueue.first(); c != nil {
 		s.wake(c) // so that the run queue moves however many others fall due
 	}
@@ -21,17 +44,11 @@ func (s *Shard) Work() (more bool) {
 		s.look(c)
 		effort -= 32 + 6*keys
 		// While many calls wait to be granted, tidying up after them can wait, unless memory is short.
-		if m := s.config.Memory; s.runQueue.first() == nil || m.Used() > m.ceiling(1<<30) {
+		if s.runQueue.first() == nil || s.memoryIsShort() {
 			effort -= s.tidy(min(16+16*keys, sliceEffort))
 		}
 	}
-	effort -= s.tidy(effort)
-	s.order(effort)
-	s.mergeKept(effort)
-	s.keepFurther()
-	s.insistFurther()
-	s.reconcile()
-	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.settling)+len(s.insisting) > 0
+	return effort
 }
 
 func (s *Shard) nextDue() *call {

@@ -66,7 +66,11 @@ func (s *slicer) did(effort int) {
 
 // work does one slice of what a shard's lock table has put off, such as a mass wake-up.
 func (o *Owner) work(s *shard) {
-	if more := o.workSlice(s); more {
+	if s.task.queued && o.serves(s) {
+		o.letWakeQueueGo(s)
+		s.locks.WorkUrgently()
+		o.noteClosed(s)
+	} else if more := o.workSlice(s); more {
 		o.schedule(s)
 	}
 }
