@@ -15,8 +15,8 @@ import (
 // Its leader keeps later newcomers from the key that it queues for. Its other keys stay free, for if it reserved one that is
 // in demand, that key's queue would have to wait for the whole of this one.
 //
-// A call joins a tail only behind an earlier call, and moves up whenever its leader leaves. So the oldest call is not in one for long,
-// and nobody starves. Its transaction holds and reserves nothing, so it is on no cycle, and it is woken if it becomes a holder.
+// A call joins a tail only behind an earlier call, moves up whenever its leader leaves, and is passed there only by earlier calls.
+// So nobody starves. Its transaction holds and reserves nothing, so it is on no cycle, and it is woken if it becomes a holder.
 
 // queueFront is how many calls stand in a queue before it gets a tail. Calm traffic has fewer in a whole table.
 const queueFront = defaultCrowd
@@ -45,7 +45,8 @@ func (s *Shard) tailFor(c *call, need []piece, o obstacle) *call {
 		return nil
 	}
 	leader := o.claim.call
-	if leader.age > c.age || !leader.leadsAt(o.key) {
+	hasOwn := c.key == o.key && c.tail.first() != nil // those would all lose their places
+	if hasOwn || leader.age > c.age || !leader.leadsAt(o.key) {
 		return nil
 	}
 	for w, n := leader, 1; w != nil; w, n = w.next(), n+1 {
@@ -58,10 +59,8 @@ func (s *Shard) tailFor(c *call, need []piece, o obstacle) *call {
 
 // joinTail puts c in the tail of leader. It keeps its need, so that it can say whom it waits for.
 func (s *Shard) joinTail(c, leader *call, a *ask, p *plan) {
+	c.wasStuck = false // or every later call would go before it: see rank
 	leader.tail.join(c)
-	if c.key == leader.key {
-		leader.tail.take(&c.tail)
-	}
 	s.setAside(c, a, p)
 	c.need, c.key, c.stops, c.inTail = []piece{keysPiece(c.keys, c.mode)}, leader.key, []keyspace.Key{leader.key}, true
 	s.resize(c, c.size(), c.cost()+pieceBytes+keyBytes)

@@ -183,3 +183,25 @@ func TestSlowHoldersDoNotMakeAQueueReserveItsOtherKeys(t *testing.T) {
 	r.drain()
 	r.open(Granted, keyspace.Int(10)) // the last in the queue wants it, but has lost no key to any of those
 }
+
+// Elsewhere in a table, a call that has been stuck stands behind later ones.
+func TestACallThatHasBeenStuckKeepsItsPlaceInALongQueue(t *testing.T) {
+	const ahead = 100
+	r := newRig(t, 100, 1<<30).withoutGates()
+	slow := r.open(Granted, keyspace.Int(-1))
+	r.SetState(slow, Long)
+	r.open(Waiting, keyspace.Int(-1))
+	holder := r.open(Granted, keyspace.Int(0))
+	r.queueUp(1, ahead)
+	patient := r.open(Waiting, keyspace.Int(-1), keyspace.Int(0))
+	r.finish(slow)
+	r.finish(r.granted[0])
+	for gone := 0; holder != patient; gone++ {
+		if gone > ahead {
+			t.Fatal("all who came first have gone, and it still waits")
+		}
+		r.open(Waiting, keyspace.Int(0))
+		r.finish(holder)
+		holder = r.granted[len(r.granted)-1]
+	}
+}
