@@ -4,7 +4,7 @@
 - **Options.** Never dial beside an open connection; slow every dial down; or slow them down only once no lease can be saved.
 - **Choice.** The last. Each attempt under way then doubles the wait for the next, and a connection that was slow to make is given time to answer.
 - **Deciding number.** On a path of 6,000 packets a second, 200 clients never recovered from their owner's pause of one or two seconds, in four runs. Now they do in 8 to 11 s, in six runs of six.
-- **Status.** It stands. **The first second and a half is still a storm**, and can cost locks.
+- **Status.** It stands. The first second and a half was still a storm, and could cost locks. [That is mended](bugs/clients-dialled-a-paused-owner-until-their-leases-ran-out.md) where the client can ask its kernel.
 
 *The code of what lost.* The old rules are in the parent of 63a8032. The trials below were switches of a few lines, and have no commit.
 
@@ -32,7 +32,7 @@ In a network namespace, `tc qdisc add dev lo root tbf rate 48mbit burst 80k mpu 
 | never dial beside an open connection | 3 of 3, **at once** | 0.2 |
 
 The last two rows are better here. We did not take them because a client would then lose its locks to a break of under a second that leaves its connection dead, which rule 17 forbids.
-Asking the kernel whether the node still acknowledges what is sent would tell the two cases apart. That was not tried.
+Asking the kernel whether the node still acknowledges what is sent would tell the two cases apart. That was done later.
 
 On the 200 machines, at 40,000 a second, we then stopped the busiest owner for a second. It accepted 1,600 connections, and served as before within 3 s. It did end 100 transactions whose leases had run out.
 
