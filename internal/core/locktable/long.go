@@ -36,10 +36,11 @@ type TxnID struct{ Client, Seq uint64 }
 func (t *Txn) State() State { return t.state }
 
 // SetState changes the state of t, unless t has coarsened: a settlement is Long for good. Work must follow.
-func (s *Shard) SetState(t *Txn, st State) {
+// It returns how many waiting calls it has had to search.
+func (s *Shard) SetState(t *Txn, st State) (searched int) {
 	was := t.state
 	if t.coarsened || st == was {
-		return
+		return 0
 	}
 	t.state = st
 	for _, h := range t.holdings {
@@ -49,8 +50,9 @@ func (s *Shard) SetState(t *Txn, st State) {
 		}
 	}
 	if st.Slow() && !was.Slow() && t.entries <= fewClaims {
-		s.wakeParkedElsewhere(t)
+		return s.wakeParkedElsewhere(t)
 	}
+	return 0
 }
 
 // NewRoot says that the chain in which t is stuck now ends elsewhere. Config.Queuing is told of each call that is stuck behind t. Work must follow.
@@ -63,18 +65,18 @@ func (s *Shard) NewRoot(t *Txn) {
 
 // wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked elsewhere.
 // Whom they are parked on may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
-func (s *Shard) wakeParkedElsewhere(t *Txn) {
-	looks := fewClaims
+func (s *Shard) wakeParkedElsewhere(t *Txn) (searched int) {
 	t.meetWaiters(true, func(w *claim, _ keyspace.Range) step {
 		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.passive {
 			s.wake(c)
 		}
-		looks--
-		if looks == 0 {
+		searched++
+		if searched == fewClaims {
 			return stop
 		}
 		return next
 	})
+	return searched
 }
 
 // A cause is the slow holder that a call waits for, directly or through the calls that it is parked behind.

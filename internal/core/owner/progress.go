@@ -80,11 +80,12 @@ func (o *Owner) checkRoot(l *Link, s *shard, root deadlock.Root) {
 	}
 }
 
-func (o *Owner) setState(rec *record, state locktable.State) {
-	if state != rec.locks.State() {
-		rec.wantedBy, rec.root = nil, deadlock.Root{}
-		rec.shard.locks.SetState(rec.locks, state)
+func (o *Owner) setState(rec *record, state locktable.State) (effort int) {
+	if state == rec.locks.State() {
+		return 0
 	}
+	rec.wantedBy, rec.root = nil, deadlock.Root{}
+	return rec.shard.locks.SetState(rec.locks, state)
 }
 
 // reviewHolders makes those long that have not let go in time. One that stands in a queue is believed for as long as
@@ -108,7 +109,7 @@ func (o *Owner) reviewHolders() {
 				state = rec.said
 			}
 		}
-		o.setState(rec, state)
+		effort -= o.setState(rec, state)
 		o.schedule(rec.shard)
 	}
 }
