@@ -65,13 +65,14 @@ func (o *Owner) rollAnswered(rec *record, p *wire.Probe) {
 }
 
 // attendance reports whether a call may be taken to have waited when the job's checks began, and whether that is known yet.
-// A link that is slow or overloaded need only have delivered something since, and no withdrawal. Its cycles too must end in time.
+// A slow link need only have delivered something since, and no withdrawal. An overloaded one need only be in touch:
+// after a break, its cycles have no time to spare for another turn.
 func (o *Owner) attendance(j *SweepJob, rec *record, w *waitingCall) (waited, known bool) {
 	c, over := rec.client, o.now.Sub(j.began) >= rollPatience
 	switch {
 	case w.answered >= j.roll:
 		return true, true
-	case w.link.heard > j.began && (over || c.credit.overloaded(o.now)):
+	case over && w.link.heard > j.began, c.credit.overloaded(o.now) && j.began.Sub(w.link.heard) < rollPatience:
 		return true, true
 	case over:
 		c.missedRoll = true
