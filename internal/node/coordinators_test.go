@@ -230,7 +230,7 @@ func TestAMoveFromADeadCoordinatorFinishesAfterItsTargetRestarts(t *testing.T) {
 }
 
 func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
 	c := moveFromASilentCoordinator(t)
 	c.kill(3, 2, 1, 0)
@@ -240,7 +240,7 @@ func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
 
 // n0 has been dead for a while. n1 restarts with its own folder, and n2 runs throughout.
 func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	for name, stop := range map[string]func(cluster){
 		"SIGTERM": func(c cluster) { c.term(1) },
 		"SIGKILL": func(c cluster) { c.kill(1) },
@@ -269,6 +269,92 @@ func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
 				t.Errorf("the fence went from %#x to %#x", fence, grant.Fence)
 			}
 		})
+	}
+}
+
+func (c cluster) awaitPair(a, b int) {
+	c.Helper()
+	c.eventually("the two have paired", func() bool {
+		first, _ := c.admin.Hello(c.Context(), c.addr(a), api.Greeting{})
+		second, _ := c.admin.Hello(c.Context(), c.addr(b), api.Greeting{})
+		return first.Serves() && second.Serves() && first.Trust.In == second.Party() && second.Trust.In == first.Party()
+	})
+}
+
+// Each of the two restarts in turn with a folder from before a change, which only the other's memory and disk then have.
+func TestAPairLosesNothingWithAnOldFolder(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1)}
+	c.must(c.Signal(2, syscall.SIGSTOP))
+	var fence int64
+	for i := range 2 {
+		c.awaitPair(0, 1)
+		c.setBudget("7", 70+i)
+		_, fence = c.hold(c.dialVia(0, 1), 0)
+		c.kill(i)
+		goBack[i]()
+		c.start(i)
+		c.awaitPair(0, 1)
+		if txn, next := c.hold(c.dialVia(0, 1), 0); next <= fence {
+			t.Errorf("the fence went from %#x to %#x", fence, next)
+		} else {
+			c.must(txn.Release(t.Context()))
+		}
+		c.wantBudget(i, "7", 70+i)
+	}
+	// It wakes as a voter of a group that has ended.
+	c.must(c.Signal(2, syscall.SIGCONT))
+	c.wantCoordinators("n0 n1 n2")
+	c.wantBudget(2, "7", 71)
+}
+
+// n2 is cut off until the others have paired, and then n1 is. If n0 and n2 saved a change, n1 could start without it beside an old folder of n0's.
+func TestAPairSavesNothingThatOneOfThemHasNotHeard(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 3, Shards: 3})
+	heal := network.apart([]int{2}, []int{0, 1})
+	c.awaitPair(0, 1)
+	healAgain := network.apart([]int{1}, []int{0, 2})
+	heal()
+	c.eventually("n0 and n2 are a quorum", func() bool {
+		s, _ := c.admin.Status(t.Context(), c.addr(2))
+		return s.Quorum
+	})
+	for table := range rowlock.Table(3) {
+		c.hold(c.dialVia(0, 2), table)
+	}
+	if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)}); err == nil {
+		t.Error("a change was acknowledged without n1")
+	}
+	healAgain()
+	c.eventually("the pair has ended", func() bool {
+		return !slices.ContainsFunc(everyNode(3), func(i int) bool {
+			h, err := c.admin.Hello(t.Context(), c.addr(i), api.Greeting{})
+			return err != nil || h.Pledged()
+		})
+	})
+	c.status()
+	c.kill(1)
+	c.eventually("n0 and n2 save a change", func() bool {
+		_, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(71)})
+		return err == nil
+	})
+}
+
+func TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
+	c.kill(3, 4)
+	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
+	c.kill(1)
+	c.start(1)
+	time.Sleep(15 * time.Second)
+	if s, _ := c.admin.Status(t.Context(), c.addr(0)); !s.Quorum {
+		t.Fatalf("15 s after the restart the status says: %s", s.Problem)
 	}
 }
 

@@ -244,7 +244,7 @@ func (n *node) member() record.Member {
 func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
 	for clock.Sleep(ctx, searchEvery) == nil {
 		if cluster, m := n.lastMap(); m != nil && cluster.Group == joined.Group {
-			if disk := n.supervisor.Disk(); disk.Cluster.Group != joined.Group && disk.Disowns(m.Checkpoint(cluster)) {
+			if disk := n.supervisor.Known(); disk.Cluster.Group != joined.Group && disk.Disowns(m.Checkpoint(cluster)) {
 				end(errOutranked)
 			}
 		}
@@ -255,7 +255,7 @@ func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end con
 		live, err := placement.ReadCluster(read, n.store, joined.ID)
 		if err == nil && live.Group != joined.Group {
 			// A group of former coordinators succeeds nothing.
-			if c, err := placement.ReadCheckpoint(read, n.store, joined.ID); err == nil && c.Cluster.Group != joined.Group && !n.supervisor.Disk().Disowns(c) {
+			if c, err := placement.ReadCheckpoint(read, n.store, joined.ID); err == nil && c.Cluster.Group != joined.Group && !n.supervisor.Known().Disowns(c) {
 				end(errNewGroup)
 			}
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -146,4 +147,35 @@ func TestAMemberThatCannotWriteAtItsStartIsAnError(t *testing.T) {
 		}
 		untilVoting(t, r)
 	}
+}
+
+func TestACoordinatorWithAFullDiskActsOnWhatItHears(t *testing.T) {
+	t.Parallel()
+	fill := func(r *rig) { r.cfg.Save = func(membership.Disk) error { return errors.New("no space") } }
+	t.Run("it gives way to a move that its group has missed", func(t *testing.T) {
+		r := voters(t, 3)[1]
+		moved := r.Disk().Checkpoint
+		moved.Cluster.Group, moved.Coordinators.Version = "real", 3
+		fill(r)
+		if err := r.Learn(moved); !errors.Is(err, ErrDisk) {
+			t.Fatalf("it has saved the move (%v)", err)
+		}
+		if r.step(t.Context()); r.runs() {
+			t.Error("its member goes on")
+		}
+	})
+	t.Run("a plan has what only it was told", func(t *testing.T) {
+		rigs := voters(t, 3)
+		for _, r := range rigs {
+			r.stop()
+		}
+		later := rigs[1].Disk().Checkpoint
+		later.Revision, later.Epoch = later.Revision+1000, 5000
+		fill(rigs[1])
+		_ = rigs[1].Learn(later) // it cannot be saved
+		stepUntil(t, "the others serve", func() bool { return rigs[0].Report().Serves() && rigs[2].Report().Serves() }, rigs...)
+		if floor := rigs[0].Disk().Cluster.Floor; floor < later.Epoch {
+			t.Errorf("epochs begin above %d, and %d was used", floor, later.Epoch)
+		}
+	})
 }

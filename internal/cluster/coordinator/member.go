@@ -163,14 +163,16 @@ func (m *member) find(id types.ID) *etcdmembership.Member {
 	return nil
 }
 
-// voters lists them in the order of their IDs. A member's name is its attempt.
-func (m *member) voters() (voters []membership.Party) {
+// parties lists them in the order of their IDs. A member's name is its attempt.
+func (m *member) parties() (voters, learners []membership.Party) {
 	for _, v := range m.members() {
-		if u, err := url.Parse(v.PeerURLs[0]); err == nil && !v.IsLearner {
+		if u, err := url.Parse(v.PeerURLs[0]); err == nil && v.IsLearner {
+			learners = append(learners, membership.Party{Peer: u.Host, Attempt: v.Name})
+		} else if err == nil {
 			voters = append(voters, membership.Party{Peer: u.Host, Attempt: v.Name})
 		}
 	}
-	return voters
+	return voters, learners
 }
 
 // ready reports whether the member has applied its own announcement. It serves no client before that.

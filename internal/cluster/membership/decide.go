@@ -22,15 +22,16 @@ type Action int
 
 // The actions.
 const (
-	Rest       Action = iota // all is as it should be
-	Wait                     // for what Decision.Why says
-	Join                     // add a learner to the live group
-	Accept                   // Decision.Plan
-	Found                    // start the member of the accepted plan
-	Vote                     // finish founding, or have the learner promoted
-	FinishMove               // remove the old coordinator's member, and end the move
-	Stop                     // the member, if any, and begin a new attempt
-	RemoveOld                // the member of the silent coordinator that a move replaces
+	Rest         Action = iota // all is as it should be
+	Wait                       // for what Decision.Why says
+	Join                       // add a learner to the live group
+	Accept                     // Decision.Plan
+	Found                      // start the member of the accepted plan
+	Vote                       // finish founding, or have the learner promoted
+	FinishMove                 // remove the old coordinator's member, and end the move
+	Stop                       // the member, if any, and begin a new attempt
+	RemoveOld                  // the member of the silent coordinator that a move replaces
+	RemoveStrays               // the learners that a finished move has left behind
 )
 
 // A Decision is an Action, and what goes with it.
@@ -50,7 +51,7 @@ func (s State) Settled() bool {
 	if !record.Among(list.All(), s.Node.Addr) {
 		return s.Phase == Idle
 	}
-	return s.Serves() && !s.Outranked && list.Move.To.Addr != s.Node.Addr
+	return s.Serves() && !s.Outranked && list.Move.To.Addr != s.Node.Addr && !s.hasStrays()
 }
 
 // Decide says what a node does next. The answers are other nodes' states, each at some time since its last decision.
@@ -59,10 +60,11 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 	if self.Settled() {
 		return Decision{Action: Rest}
 	}
-	states := []State{self}
+	states := append(make([]State, 0, 1+len(answers)), self)
+	self.Disk, self.Heard = self.Known(), nil // from here on its disk stands for all that it knows
 	for _, s := range answers {
 		if s.Disk.Cluster.ID == self.Disk.Cluster.ID && s.Node.Addr != self.Node.Addr {
-			states, self = append(states, s), self.Learn(s.Disk.Checkpoint)
+			states, self = append(states, s), self.take(s.Known().Checkpoint)
 		}
 	}
 	switch named := record.Among(self.Disk.Coordinators.All(), self.Node.Addr); {
@@ -84,6 +86,8 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 		return whileLeaderless(self, states, waited)
 	case self.Phase == Founding:
 		return Decision{Action: Vote}
+	case self.hasStrays():
+		return Decision{Action: RemoveStrays}
 	case self.Disk.Coordinators.Move.To.Addr != self.Node.Addr:
 		return Decision{Action: Rest}
 	case !moveIsSaved(self.Disk.Checkpoint, states):
@@ -144,10 +148,10 @@ func awaitMove(self State) Decision {
 	return because(Wait, "it takes the place of %s once a majority of the old coordinators have saved that", self.Disk.Coordinators.Move.From.Name)
 }
 
-// plan is rules 2, 4, 8 and 10. The first party makes the plan, so that there is as a rule only one.
+// plan is rules 2, 4, 8, 10, 14 and 15. The first party makes the plan, or the one that vouches for it, so that there is as a rule only one.
 func plan(self State, states []State) Decision {
 	list, p := self.Disk.Coordinators, &Plan{From: self.Disk.Checkpoint}
-	var parties []State
+	parties := make([]State, 0, len(states))
 	var missing, empty []string
 	for _, n := range list.All() {
 		s, ok := stateOf(n, states)
@@ -163,27 +167,40 @@ func plan(self State, states []State) Decision {
 		p.Generation = max(p.Generation, s.Disk.Promised+1, p.From.Cluster.Generation+1)
 		p.From.Epoch = max(p.From.Epoch, s.Disk.Epoch)
 	}
+	omit, maker := mayOmit(list), 0
+	if i := voucher(self.Disk.Checkpoint, parties); i >= 0 {
+		omit, maker = 1, i
+	} else if oldCoordinatorIsSpared(list, parties) {
+		omit = 1
+	}
 	switch unheard := unheardSeeds(list, parties); {
-	case len(missing) > mayOmit(list):
+	case len(missing) > omit:
 		return awaitSilent(list, states, missing)
 	case count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
 		return because(Wait, "too few coordinators have their data folders to be sure of the last epoch, for those of %s are empty: "+
 			"start them with their own folders, or run \"rowlock recover\"", strings.Join(empty, ", "))
 	case slices.ContainsFunc(parties, func(s State) bool { return s.Listening }):
 		return because(Wait, "the coordinators are about to start etcd afresh, once any node that knows better has had the time to say so")
-	case len(parties)-len(empty) < len(list.All())-mayOmit(list) && len(unheard) > 0:
+	case len(parties)-len(empty) < len(list.All())-omit && len(unheard) > 0:
 		return because(Wait, "waiting for %s, which --join names: the folder of %s is empty, so it cannot know whether the coordinators have been moved. "+
 			"Start or reach those nodes, with their own folders, or take them out of --join, "+
 			"or if the cluster serves nowhere else, run \"rowlock recover\"",
 			strings.Join(unheard, ", "), strings.Join(empty, ", "))
-	case parties[0].Node.Addr != self.Node.Addr:
-		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))
+	case parties[maker].Node.Addr != self.Node.Addr:
+		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[maker].Node))
 	}
 	p.Group, p.Floor = self.Disk.Cluster.ID+"/"+self.Attempt, p.From.Epoch+record.EpochMargin
 	if count(list.Nodes, parties, func(s State) bool { return s.New }) >= list.Majority() {
 		p.Floor = p.From.Epoch
 	}
 	return Decision{Action: Accept, Plan: p}
+}
+
+// oldCoordinatorIsSpared is the second half of rule 15: the parties are the new list and no more, and the move is known to be saved.
+func oldCoordinatorIsSpared(list record.Coordinators, parties []State) bool {
+	target, _ := stateOf(list.Move.To, parties)
+	_, oldIsAParty := stateOf(list.Move.From, parties)
+	return list.Moving() && target.Disk.SavedMove == list.Version && !oldIsAParty
 }
 
 // unheardSeeds lists the addresses that an operator has given the parties, that are not on their list, and that have not answered.
@@ -289,6 +306,8 @@ func whileLeaderless(self State, states []State, waited time.Duration) Decision 
 	switch {
 	case superseded || quorumIsDead(self, states):
 		return because(Stop, "its raft group has lost its quorum for good")
+	case pairCanStartAfresh(self, states):
+		return because(Stop, "one coordinator is silent and the other has restarted, and this one can vouch for a new raft group")
 	case waited > stuckAfter && slices.ContainsFunc(states, differs):
 		return because(Stop, "it has no leader, and is not sure who votes")
 	}

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"testing"
-	"time"
 
 	"rowlock/lab/suite"
 )
@@ -43,20 +42,21 @@ func (w *world) runWithFullDisks() {
 		m.frozenUntil, m.full = 0, false
 		w.boot(m)
 	}
-	runUntil := func(problem string, holds func() bool) {
-		for deadline := w.now + 10*time.Minute; w.broken == "" && !holds(); w.step() {
-			if w.now > deadline {
-				w.fail("%s", problem)
-			}
-		}
-	}
 	if m := w.machines[w.IntN(w.size)]; w.size > 1 && w.badDisks == 0 && !moved {
 		m.full = true
-		runUntil("there is no quorum beside one full disk", func() bool { return w.live(m) != nil })
+		w.runUntil("there is no quorum beside one full disk", func() bool { return w.live(m) != nil })
 		m.full = false
 	}
 	if !w.anyDisks {
-		runUntil("it has not healed", w.whole)
+		w.runUntil("it has not healed", w.whole)
+	}
+}
+
+// failToSave takes back what a step has written. The process still knows it.
+func (w *world) failToSave(m *machine, disk Disk) {
+	unsaved := m.Disk.Checkpoint
+	if m.Disk = disk; !m.oldRelease && disk.Cluster.ID != "" {
+		m.State = m.Hear(unsaved)
 	}
 }
 

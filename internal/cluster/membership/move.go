@@ -13,6 +13,18 @@ func hasSaved(n record.Node, c record.Checkpoint, version int, states []State) b
 	return ok && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.Coordinators.Version >= version
 }
 
+// NoteMove is the first half of rule 15: the target of a move saves that the answers show the move to be a saved change.
+func (s State) NoteMove(answers []State) State {
+	list, group := s.Disk.Coordinators, s.Disk.Cluster.Group
+	hasItAndVotes := func(o State) bool {
+		return o.Phase == Voting && o.Group == group && o.Disk.Cluster.Group == group && o.Disk.Coordinators.Version == list.Version
+	}
+	if list.Move.To.Addr == s.Node.Addr && count(list.Before(), answers, hasItAndVotes) >= list.Majority() {
+		s.Disk.SavedMove = list.Version
+	}
+	return s
+}
+
 // AfterMove returns what is left behind when the move that is under way in c finishes.
 func AfterMove(c record.Checkpoint, states []State) record.Moved {
 	list := c.Coordinators

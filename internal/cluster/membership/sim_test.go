@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 var (
 	seeds     = flag.Int("seeds", 3000, "how many schedules to run")
 	heal      = flag.Bool("heal", true, "require that each schedule ends in a whole cluster")
+	trusts    = flag.Bool("trusts", true, "fail as soon as a coordinator would vouch wrongly, and not only once that does harm")
 	firstSeed = flag.Int("first", 0, "the seed of the first; with -seeds 1 and -v it is traced")
 )
 
@@ -53,6 +55,10 @@ type machine struct {
 	away        bool // until the former coordinators return
 	full        bool // its disk, in the schedules of full_test.go
 	frozenUntil time.Duration
+	busyUntil   time.Duration // its supervisor and its view of etcd stall, while its member goes on
+	oldRelease  bool          // in the schedules of pair_test.go
+	answered    [8]time.Duration
+	applied     [2][]Party // the voters and learners that its member would list if it stopped now
 	since       time.Duration
 	next        func() // what its supervisor does next; nil between decisions
 	copies      []Disk
@@ -70,19 +76,26 @@ type world struct {
 	cuts     map[[2]*machine]time.Duration // until when the first cannot hear the second
 	late     []func()                      // messages on their way
 	attempts int
-	former   *former // only in the schedules of former_test.go
+	patience time.Duration // stands for SilentAfter, and is far shorter
+	former   *former       // only in the schedules of former_test.go
 
 	opened  uint64 // no epoch above this has been used
 	setting int    // the latest that was acknowledged
 
 	moves, badDisks int
+	pairPlans       int // groups that two of three have started
 	broken          string
 	trace           func(string, ...any)
 }
 
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64) *world { return newWorldOf(seed, 0) }
+
+// newWorldOf takes the number of coordinators from the seed if size is 0.
+func newWorldOf(seed uint64, size int) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), cuts: map[[2]*machine]time.Duration{}, trace: func(string, ...any) {}}
 	w.size, w.anyDisks = []int{1, 3, 3, 5, 5, 5}[w.IntN(6)], w.IntN(4) == 0
+	w.size = cmp.Or(size, w.size)
+	w.patience = 20 * time.Millisecond << (seed % 6)
 	first := record.Checkpoint{Cluster: record.Cluster{ID: "test/1"}, Coordinators: record.Coordinators{Version: 1}}
 	for i := range w.size + 3 {
 		name := "n" + strconv.Itoa(i)
@@ -139,7 +152,7 @@ func (w *world) step() {
 	w.now += time.Millisecond
 	m := pick(w, w.machines)
 	if m.full {
-		defer func(disk Disk) { m.Disk = disk }(m.Disk) // a step changes no other machine's
+		defer w.failToSave(m, m.Disk) // a step changes no other machine's
 	}
 	switch dice := w.IntN(20); {
 	case dice == 0 && len(w.late) > 0:
@@ -147,7 +160,7 @@ func (w *world) step() {
 		deliver := w.late[i]
 		w.late = slices.Delete(w.late, i, i+1)
 		deliver()
-	case !w.awake(m):
+	case !w.awake(m) || m.busyUntil > w.now:
 	case dice == 1 && w.former.hasReturned():
 	case dice == 1:
 		w.write(m)
@@ -157,15 +170,19 @@ func (w *world) step() {
 		w.canvass(m)
 	case dice < 6:
 		w.followEtcd(m)
+		w.noticeSilence(m)
 	case m.next != nil:
 		next := m.next
 		m.next = nil
 		next()
-	case !m.Settled():
+	case !m.Settled() || m.Watchful():
 		w.survey(m, w.others(m), nil)
 	}
 	if able := w.able(); len(able) > 1 && !w.former.looksLikeAPowerLoss() {
 		w.fail("two groups can commit: %v", able)
+	}
+	if *trusts && m.Trust != (Trust{}) && !w.former.looksLikeAPowerLoss() {
+		w.checkTrust(m)
 	}
 }
 
@@ -229,12 +246,14 @@ func (w *world) whole() bool {
 }
 
 func (w *world) boot(m *machine) {
-	m.up, m.New = true, false
+	m.up, m.New, m.HadMember = true, false, false
+	m.Heard, m.Trust = nil, Trust{}
 	w.stop(m)
 }
 
 func (w *world) stop(m *machine) {
 	w.attempts++
+	m.Voters, m.Learners, m.applied = m.applied[0], m.applied[1], [2][]Party{}
 	m.State, m.started, m.next, m.since = m.Stop(strconv.Itoa(w.attempts)), false, nil, w.now
 	m.Listening = w.former != nil
 }
@@ -258,7 +277,8 @@ func (w *world) followEtcd(m *machine) {
 		}
 		return
 	}
-	m.Voters = slices.Clone(g.voters)
+	m.Voters, m.Learners = slices.Clone(g.voters), slices.Clone(g.learners)
+	m.apply(g)
 	if m.Phase == Voting {
 		m.since = w.now
 	}
@@ -269,12 +289,12 @@ func (w *world) followEtcd(m *machine) {
 
 func (w *world) hearsay(m, other *machine) {
 	if w.hears(m, other) && other.Disk.Cluster.ID != "" && (m.Disk.Cluster.ID == "" || w.live(m) == nil) {
-		m.State = m.Learn(other.Disk.Checkpoint)
+		m.State = m.Learn(m.reads(other.State).Known().Checkpoint)
 	}
 }
 
 func (w *world) others(m *machine) (others []*machine) {
-	for _, n := range m.Disk.Coordinators.All() {
+	for _, n := range m.Known().Coordinators.All() {
 		if n != m.Node {
 			others = append(others, w.at(n.Addr))
 		}
@@ -297,7 +317,7 @@ func (w *world) answers(m *machine) (states []State) {
 func (w *world) survey(m *machine, left []*machine, answers []State) {
 	for len(left) > 0 {
 		if w.hears(m, left[0]) {
-			answers = append(answers, left[0].State)
+			answers = append(answers, m.reads(left[0].State))
 		}
 		left = left[1:]
 		if w.IntN(4) == 0 {
@@ -306,7 +326,16 @@ func (w *world) survey(m *machine, left []*machine, answers []State) {
 		}
 	}
 	for _, s := range answers {
-		m.State = m.Learn(s.Disk.Checkpoint)
+		m.State = m.Learn(s.Known().Checkpoint)
+	}
+	if m.oldRelease { // it knows nothing of rules 12 to 15, and takes any plan that names it
+		w.act(m, Decide(m.State, answers, w.now-m.since))
+		m.Pledge, m.HadMember = Pledge{}, false
+		return
+	}
+	before := m.State
+	if m.State = m.Pair(answers).Flush(answers).NoteMove(answers); m.Pledge != before.Pledge || m.Trust != before.Trust {
+		w.trace("%v %s is pledged to %v, and trusts %v", w.now, m.Node.Name, m.Pledge, m.Trust)
 	}
 	w.act(m, Decide(m.State, answers, w.now-m.since))
 }
@@ -330,7 +359,7 @@ func (w *world) act(m *machine, d Decision) {
 			if w.group(m.Group) == nil {
 				w.groups = append(w.groups, &group{name: m.Group, voters: slices.Clone(m.Plan.Parties)})
 			}
-			m.started, m.Voters = true, m.Plan.Parties
+			m.started, m.Voters, m.applied[0] = true, m.Plan.Parties, m.Plan.Parties
 		}
 		if m == w.unlucky && w.IntN(4) > 0 {
 			w.powerCut()
@@ -342,6 +371,12 @@ func (w *world) act(m *machine, d Decision) {
 	case RemoveOld:
 		if g := w.confirm(m, m.Disk.Coordinators); g != nil && g.holds.Coordinators.Moving() {
 			w.remove(m, g, g.holds.Coordinators.Move.From.Peer, nil)
+		}
+	case RemoveStrays:
+		if g := w.confirm(m, m.Known().Coordinators); g != nil && !g.holds.Coordinators.Moving() {
+			if i := slices.IndexFunc(g.learners, func(p Party) bool { return !hasPeer(g.holds.Coordinators.Nodes, p) }); i >= 0 {
+				w.remove(m, g, g.learners[i].Peer, nil)
+			}
 		}
 	case Stop:
 		w.stop(m)
@@ -368,6 +403,7 @@ func (w *world) remove(m *machine, g *group, peer string, then func()) {
 		if !w.quorum(g, w.awake) {
 			return false
 		}
+		w.beforeReconfiguring(g)
 		isDoomed := func(p Party) bool { return slices.Contains(doomed, p) }
 		g.voters, g.learners = slices.DeleteFunc(g.voters, isDoomed), slices.DeleteFunc(g.learners, isDoomed)
 		return true
@@ -392,6 +428,7 @@ func (w *world) join(m *machine) {
 			w.stop(m)
 			return
 		}
+		w.beforeReconfiguring(g)
 		g.learners = append(g.learners, m.Party())
 		m.next = func() {
 			m.started, m.Voters = w.confirm(m, known) == g, slices.Clone(g.voters)
@@ -408,6 +445,7 @@ func (w *world) vote(m *machine) {
 		return
 	}
 	if i := slices.Index(g.learners, m.Party()); i >= 0 {
+		w.beforeReconfiguring(g)
 		g.learners, g.voters = slices.Delete(g.learners, i, i+1), append(g.voters, m.Party())
 	}
 	if m.Phase == Founding && g.holds.Cluster.ID == "" {
@@ -421,6 +459,9 @@ func (w *world) vote(m *machine) {
 func (w *world) fill(g *group, first record.Checkpoint) {
 	w.trace("%v %s is filled: voters %v, generation %d, floor %d", w.now, g.name, g.voters, first.Cluster.Generation, first.Cluster.Floor)
 	g.holds = first
+	if len(g.voters) == 2 {
+		w.pairPlans++
+	}
 	switch {
 	case w.anyDisks, w.former.hasReturned():
 	case first.Cluster.Floor < w.opened:
@@ -548,6 +589,7 @@ func (w *world) partition(until time.Duration) {
 func (w *world) crash(m *machine) {
 	w.stop(m)
 	m.up, m.copies = false, append(m.copies, m.Disk)
+	m.Heard, m.Trust = nil, Trust{}
 	anotherIsBad := slices.ContainsFunc(w.machines, func(o *machine) bool { return o != m && o.bad() })
 	if w.IntN(2) == 0 && w.former == nil && (w.anyDisks || w.size > 1 && !anotherIsBad) {
 		if !m.bad() {
@@ -570,5 +612,5 @@ func (m *machine) bad() bool {
 }
 
 func (a Action) String() string {
-	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop RemoveOld")[a]
+	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop RemoveOld RemoveStrays")[a]
 }

@@ -38,9 +38,9 @@ type Hello struct {
 // Latest returns all that the node knows of its cluster.
 func (h Hello) Latest() record.Checkpoint {
 	if h.Seen == nil {
-		return h.Disk.Checkpoint
+		return h.Report.Known().Checkpoint
 	}
-	return h.Disk.Learn(*h.Seen).Checkpoint
+	return h.Report.Known().Learn(*h.Seen).Checkpoint
 }
 
 // Hello greets the node at addr, whatever its cluster. The caller must check which that is.

@@ -47,12 +47,12 @@ func (in *informants) take() map[string]record.Checkpoint {
 // brief leaves out the tables, which may be megabytes. Nothing may be learnt from what is left.
 func brief(h api.Hello) api.Hello {
 	h.Disk.Checkpoint = h.Latest()
-	h.Disk.Tables, h.Disk.Changes, h.Seen, h.Plan, h.Backup = nil, nil, nil, nil, nil
+	h.Disk.Tables, h.Disk.Changes, h.Seen, h.Heard, h.Plan, h.Backup = nil, nil, nil, nil, nil, nil
 	return h
 }
 
 func (g *Greeter) noteCaller(from api.Greeting) {
-	if from.Name == g.Cluster && g.Supervisor.Disk().Lacks(*from.Has) {
+	if from.Name == g.Cluster && g.Supervisor.Known().Lacks(*from.Has) {
 		g.informants.add(from.Addr, *from.Has)
 	}
 }
@@ -89,7 +89,7 @@ func (g *Greeter) Canvass(ctx context.Context) (unheard []string) {
 // askInformants learns from those whose word is still wanted, the latest first.
 func (g *Greeter) askInformants(ctx context.Context, wanted func(membership.Disk, record.Checkpoint) bool) {
 	for has := g.informants.take(); ctx.Err() == nil; {
-		disk := g.Supervisor.Disk()
+		disk := g.Supervisor.Known()
 		maps.DeleteFunc(has, func(_ string, c record.Checkpoint) bool { return !wanted(disk, c) })
 		if len(has) == 0 {
 			return

@@ -101,7 +101,7 @@ func (g *Greeter) Known() []string {
 }
 
 func (g *Greeter) coordinators() []string {
-	return record.Addrs(g.Supervisor.Disk().Coordinators.All())
+	return record.Addrs(g.Supervisor.Known().Coordinators.All())
 }
 
 // An Answer is what came of greeting one address.
@@ -130,6 +130,9 @@ func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting
 					a.Hello, a.Err = g.Hello(ctx, api.Greeting{Founding: greeting.Founding})
 				} else {
 					a.Hello, a.Err = g.Peers.Hello(ctx, addr, greeting)
+				}
+				if a.Err == nil {
+					g.Supervisor.Answered(addr)
 				}
 				answers <- a
 			}()

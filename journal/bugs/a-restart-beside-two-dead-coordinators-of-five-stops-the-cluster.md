@@ -1,0 +1,13 @@
+# Two coordinators of five are dead, a third restarts, and the cluster stops
+
+Ids: none (found later). State: open.
+
+**How it showed.** It is the twin of [the same stop with three coordinators](a-restart-beside-a-dead-coordinator-stops-the-cluster.md). Nothing is granted until a node runs at the address of one of the dead, or an operator runs `rowlock recover`.
+
+**Cause.** A plan needs four of five, because three cannot know that they have missed nothing if the folder of one is old.
+
+**Fix.** Not tried. The three could pledge to one another as a pair does. But the two that are left out can be the quorum of a group that is down to three voters, so the proof for a pair does not carry over.
+
+**Cost.** None.
+
+**Test.** `TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`.
