@@ -3,7 +3,7 @@
 - **Problem.** A hundred bugs had passed the simulator and the fault tests. Their fixes then changed those checkers too.
 - **Options.** Trust the changes, or have someone who made none of them read each, and try it against a planted bug.
 - **Choice.** The second. The simulator also gets a family of seeds in which trouble lasts, and CI an audit under faults whose nodes have the race detector.
-- **Deciding number.** The check of victims catches a planted bug within 25 seeds that it had missed in 500. The new family found four bugs in its first 16,000 seeds.
+- **Deciding number.** The check of victims catches a planted bug within 25 seeds that it had missed in 500. The new family found five bugs in its first 60,000 seeds.
 - **Status.** It stands. CI still holds real processes to 4 s for rule 12, and to only some of the audit's promises.
 
 *The code of what lost.* No design lost here.
@@ -28,7 +28,7 @@ Every fault of the earlier families passes by itself, so a client that hangs for
 | Up to 64 shards on 8 nodes | Every promise. |
 | Budgets that no transaction reaches | `LockAvailable` passes over no free key. Beyond the budget it may, so in whole tables the tiny budgets had turned that check off for most calls. |
 
-It found [a cycle that hid](bugs/a-cycle-hid-behind-a-part-that-waited-for-credit.md), [a call that hung](bugs/a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md), [another](bugs/a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md), and [a lease that was cut short](bugs/a-slow-route-was-taken-off-the-lease.md). The planted bugs `ranges-starve-a-call` and `slow-route-taken-for-silence` bring back two of the review's bugs, which the earlier families had missed.
+It found [a miscounted cycle](bugs/a-deadlock-error-miscounted-its-cycle.md), [a cycle that hid](bugs/a-cycle-hid-behind-a-part-that-waited-for-credit.md), [a call that hung](bugs/a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md), [another](bugs/a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md), and [a lease that was cut short](bugs/a-slow-route-was-taken-off-the-lease.md). The planted bugs `ranges-starve-a-call` and `slow-route-taken-for-silence` bring back two of the review's bugs, which the earlier families had missed.
 While a route is slow, a cycle gets three round trips a member, counted afresh after a verdict that was refused, and the checks of times under a second are off. Owners that say that they are overloaded are not drawn with it.
 
 ## The fault tests in CI

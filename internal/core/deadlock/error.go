@@ -81,7 +81,21 @@ func ErrorOf(p *wire.Probe) *Error {
 	}
 	victim := IDOf(p.GetTarget().GetId())
 	first := max(0, slices.IndexFunc(waits, func(w Wait) bool { return w.Waiter == victim }))
-	return &Error{Cycle: slices.Concat(waits[first:], waits[:first]), Length: int(p.GetLength())}
+	length := max(int(p.GetLength()), len(waits))
+	if isWhole(waits) {
+		length = len(waits) // the confirmation may have gone back by another way than the one that the search counted
+	}
+	return &Error{Cycle: slices.Concat(waits[first:], waits[:first]), Length: length}
+}
+
+// isWhole reports whether each wait leads to the next, and the last to the first.
+func isWhole(cycle []Wait) bool {
+	for i, w := range cycle {
+		if w.Holder != cycle[(i+1)%len(cycle)].Waiter {
+			return false
+		}
+	}
+	return len(cycle) > 1
 }
 
 func (e *Error) Error() string {
