@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: open.
 
-**How it showed.** It was found by reading. The coordinators start from old folders, in which a table's budget is 50, while the node that knows of 70 is out of reach. An operator sets that budget to 50 through a node of 0.1.0.
+**How it showed.** It was found by reading, and then shown with a binary of 0.1.0. The coordinators start from old folders, in which a table's budget is 50, while the node that knows of 70 is out of reach. An operator sets that budget to 50 through a node of 0.1.0.
 The late node then [brings its setting back](a-late-node-does-not-bring-lost-settings-back.md), and the budget is 70, although 50 was confirmed last.
 
 **Cause.** Release 0.1.0 only reads etcd when a setting already has the value that it is given. This release writes it all the same.
@@ -12,4 +12,5 @@ The node logs each table that it brings back. It cannot happen once every node h
 
 **Cost.** None.
 
-**Test.** None: the fault is in the code of 0.1.0. `TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile` in `internal/node/heal_test.go` covers this release.
+**Test.** `TestASettingThatWasConfirmedThroughTheLastReleaseOutlivesALateNode` in `lab/chaos/upgrade_test.go` is expected to fail.
+`TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile` in `internal/node/heal_test.go` covers this release.

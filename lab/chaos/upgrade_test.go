@@ -85,6 +85,49 @@ func TestARollingUpgradeAndItsReversalAbortNothing(t *testing.T) {
 	t.Run("reversal", func(t *testing.T) { roll(t, present, earlier) })
 }
 
+// n0 is the only coordinator, and starts from an old folder while n2, which knows better, is down. n1 is of release 0.1.0.
+func TestASettingThatWasConfirmedThroughTheLastReleaseOutlivesALateNode(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	suite.Long(t)
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	old := buildCommit(t, previousRelease).node
+	c := localtest.Start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1, Wrap: func(i int, argv []string) []string {
+		if i == 1 {
+			argv[0] = old
+		}
+		return argv
+	}})
+	set := func(via int, table string, budget int) error {
+		_, err := api.Client{}.SetTable(t.Context(), c.Seeds()[via], api.TableChange{Table: table, Budget: &budget})
+		return err
+	}
+	budget := func(table string) int {
+		tables, _ := api.Client{}.Tables(t.Context(), c.Seeds()[0])
+		return tables[table].Budget
+	}
+	must(set(0, "7", 50))
+	dir, saved := c.Nodes()[0].Dir, filepath.Join(t.TempDir(), "disk")
+	must(errors.Join(c.Kill(1), c.Signal(0, syscall.SIGSTOP), os.CopyFS(saved, os.DirFS(dir)), c.Signal(0, syscall.SIGCONT)))
+	must(errors.Join(set(0, "7", 70), set(0, "8", 8080)))
+	localtest.Eventually(t, "n2 has saved the settings", func() bool {
+		file, _ := os.ReadFile(filepath.Join(c.Nodes()[2].Dir, "node.json"))
+		return regexp.MustCompile(`"budget": ?8080`).Match(file)
+	})
+	must(errors.Join(c.Kill(2), c.Kill(0), os.RemoveAll(dir), os.Rename(saved, dir), c.StartNode(0), c.StartNode(1)))
+	localtest.Eventually(t, "n1 confirms the budget that the old folder has", func() bool { return set(1, "7", 50) == nil })
+
+	must(c.StartNode(2))
+	localtest.Eventually(t, "n2 has brought back what was lost", func() bool { return budget("8") == 8080 })
+	if got := budget("7"); got != 50 {
+		t.Errorf("the budget is %d, and 50 was confirmed last", got)
+	}
+}
+
 func fourNodes(t *testing.T) local.Config {
 	t.Parallel()
 	return local.Config{Binary: localtest.Binary(t), Nodes: 4, Shards: 16}
