@@ -273,6 +273,24 @@ func TestANodeThatTurnsUpLateForgetsNothingIfItEndsBeforeItHasJoined(t *testing.
 	c.awaitBudget("7", 70)
 }
 
+// The node has told the cluster the very epoch that it last saw. Its folder only has a bound, which is higher.
+func TestARestartOfANodeThatOnceTurnedUpLateAbortsNobody(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, old, _ := startWithoutTheNodeThatKnowsBetter(t, false)
+	c.hold(old, 0)
+	c.awaitBudget("7", 70)
+	c.must(c.admin.Drain(t.Context(), c.addr(1), api.Drain{}))
+	txn, _ := c.hold(c.dialVia(0), 1)
+	c.term(1)
+	c.start(1)
+	c.must(c.WaitReady(t.Context()))
+	c.must(c.admin.Drain(t.Context(), c.addr(0), api.Drain{})) // a controller starts shards again before it moves any
+	if err := txn.Validate(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
 // n2 is down before the setting is made, and n1 is out of reach while the cluster is recovered from n2's folder.
 func TestSettingsComeBackWithANodeThatMissedARecovery(t *testing.T) {
 	suite.Long(t)

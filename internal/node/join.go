@@ -272,6 +272,9 @@ func (n *node) saveCheckpoints(in *placement.Incarnation) {
 			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
 			_, err = n.supervisor.Refresh(ctx)
 		}
+		if err == nil {
+			err = n.dropEarlierEpochs(in, m)
+		}
 		if err != nil && ctx.Err() == nil {
 			n.log.Error("cannot save a checkpoint", "err", err)
 			clock.Sleep(ctx, time.Second) // a full disk must not fill the log too

@@ -63,7 +63,7 @@ type node struct {
 	restart    context.CancelCauseFunc
 	backupUsed bool // its cluster was founded from the backup in its folder; only save touches this
 
-	savedEarlier []record.Checkpoint // savedDisk.Earlier; likewise
+	savedEarlier []record.Checkpoint // savedDisk.Earlier; only for save, and within Supervisor.WithDisk
 
 	server  atomic.Pointer[server.Server] // nil until the cluster is known
 	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first

@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 )
@@ -34,13 +35,13 @@ func (n *node) bringBackSettings(in *placement.Incarnation, earlier []record.Che
 func stillNeeded(earlier []record.Checkpoint, old, next record.Checkpoint) (needed []record.Checkpoint) {
 	ofNextGroup := func(c record.Checkpoint) bool { return c.Cluster.Group == next.Cluster.Group }
 	// If it returns to a group, it had only been told of the one between, whose epoch it has mixed with the present one's.
-	if old.Cluster.Group != "" && !slices.ContainsFunc(earlier, ofNextGroup) {
+	if old.Cluster.Group != "" && !ofNextGroup(old) && !slices.ContainsFunc(earlier, ofNextGroup) {
 		earlier = append(slices.Clip(earlier), old)
 	}
 	for _, c := range earlier {
 		switch {
-		case ofNextGroup(c):
-		case len(c.LostBy(next)) > 0:
+		case ofNextGroup(c) && !c.After(next):
+		case ofNextGroup(c), len(c.LostBy(next)) > 0:
 			needed = append(needed, c)
 		case c.Epoch > 0 && c.Epoch+coordinator.EpochLag > next.Cluster.Floor:
 			c.Tables, c.Changes = nil, nil
@@ -48,4 +49,26 @@ func stillNeeded(earlier []record.Checkpoint, old, next record.Checkpoint) (need
 		}
 	}
 	return needed
+}
+
+// dropEarlierEpochs takes them out of the folder once every shard is above what this node knew.
+// The folder has only a bound, which may be higher than that. So a restart would begin every shard again, for nothing.
+func (n *node) dropEarlierEpochs(in *placement.Incarnation, m *placement.Map) error {
+	return n.supervisor.WithDisk(func(d membership.Disk) error {
+		hasEpoch := func(c record.Checkpoint) bool { return c.Epoch > 0 }
+		isLow := func(s record.Shard) bool { return s.Epoch <= n.epochs.forgotten.Load() }
+		if !slices.ContainsFunc(n.savedEarlier, hasEpoch) || d.Cluster.Group != in.Cluster().Group || slices.ContainsFunc(m.Shards, isLow) {
+			return nil
+		}
+		kept := n.savedEarlier
+		n.savedEarlier = slices.Clone(kept)
+		for i := range n.savedEarlier {
+			n.savedEarlier[i].Epoch = 0
+		}
+		err := n.save(d)
+		if err != nil {
+			n.savedEarlier = kept
+		}
+		return err
+	})
 }

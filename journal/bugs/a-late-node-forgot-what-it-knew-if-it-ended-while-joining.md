@@ -7,8 +7,12 @@ Ids: none (found later). State: fixed.
 **Cause.** A node saves the new raft group's checkpoint over its own as soon as it hears of it. What it had known before was then only in its memory, until it had joined and [written it back](a-late-node-does-not-bring-lost-settings-back.md).
 The folder did keep its highest epoch, but that lags the map by up to 25, which a node allows for only if the folder is of another group.
 
-**Fix.** In the same write, the folder keeps the checkpoint that is being replaced, if that has settings which the new one has lost, or epochs which the new group may use again. The settings are dropped once the cluster has them, and the epoch once a later group starts above it.
+**Fix.** In the same write, the folder keeps the checkpoint that is being replaced, if that has settings which the new one has lost, or epochs which the new group may use again. The settings are dropped once the cluster has them, and the epoch once every shard, or a later group, is above it.
+
+At first the epoch stayed until the next raft group. That caused a bug: a running node that turns up late names the very epoch that it last saw, but after a restart it named its folder's bound, which is up to 25 higher.
+So its next restart, however much later and however gentle, began every shard again and aborted every transaction. At first, too, the folder let go of its settings if another late node told it of an earlier point of the same lost history.
 
 **Cost.** `node.json` has a new field, which is absent unless the cluster has gone back in time, and which release 0.1.0 ignores.
 
-**Test.** `TestANodeThatTurnsUpLateForgetsNothingIfItEndsBeforeItHasJoined` in `internal/node/heal_test.go`.
+**Test.** `TestANodeThatTurnsUpLateForgetsNothingIfItEndsBeforeItHasJoined` and `TestARestartOfANodeThatOnceTurnedUpLateAbortsNobody` in `internal/node/heal_test.go`,
+and `TestAFolderKeepsALostSettingWhenItIsToldOfAnEarlierPointOfTheLostHistory` in `internal/node/settings_test.go`.
