@@ -8,7 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Before it freezes a shard, a draining or stopping node asks the receiver how much lock memory it has free. If that is too little, it asks the other members, in growing batches, and names one that has room instead.
 If nobody says so, the controller's choice is tried as before, since the size is only an estimate. To wait longer would not have done: a thousand tries outlast the time that a node has to stop.
+At first a node was named only once for a shard. So one offer that timed out, even in a drain long before, brought the bug back. Now those that were named get another chance once no other has room.
 
 **Cost.** One more request for each shard that a draining node hands over. `/v1/stats` has a new field, `lock_memory`. Nodes of 0.1.0 lack it, and are still tried one by one.
 
-**Test.** `TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom` in `internal/node/move_test.go`.
+**Test.** `TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom` in `internal/node/move_test.go`, and `TestTheOnlyNodeWithRoomIsNamedAgainAfterAMoveToItHasFailed` in `internal/node/shards/room_test.go`.

@@ -42,9 +42,8 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
 	if a.Draining() {
-		if to, found := a.roomierThan(s.Next, a.slots[shard].suggested, memory); found {
+		if to, found := a.roomierThan(s.Next, &a.slots[shard], memory); found {
 			a.Log.Info("a shard's receiver has no room for it: trying another", "shard", shard, "full", s.Next.Name, "to", to.Name)
-			a.slots[shard].suggested = append(a.slots[shard].suggested, to.ID)
 			return a.apply(placement.Propose(shard, s, to))
 		}
 	}

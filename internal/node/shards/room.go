@@ -17,7 +17,8 @@ import (
 func hasRoom(node api.Stats, memory int64) bool { return node.Memory+memory <= node.LockMemory/100*80 }
 
 // roomierThan returns a member that has room for a shard, if next has none. It leaves out those that have been suggested: their moves have failed.
-func (a *Agent) roomierThan(next record.Owner, suggested []string, memory int64) (_ record.Owner, found bool) {
+// That may have been for a moment. So once no other is left, next is tried, and then they get another chance.
+func (a *Agent) roomierThan(next record.Owner, slot *slot, memory int64) (_ record.Owner, found bool) {
 	ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
 	defer cancel()
 	first, stop := context.WithTimeout(ctx, stageWithin)
@@ -27,17 +28,19 @@ func (a *Agent) roomierThan(next record.Owner, suggested []string, memory int64)
 	}
 	list, _ := placement.ReadMemberList(ctx, a.In.Store()) // without it, next is tried
 	members := slices.DeleteFunc(list.Members, func(m record.Member) bool {
-		return m.ID == a.In.ID || m.ID == next.ID || m.Draining || m.Capacity == 0 || slices.Contains(suggested, m.ID)
+		return m.ID == a.In.ID || m.ID == next.ID || m.Draining || m.Capacity == 0 || slices.Contains(slot.suggested, m.ID)
 	})
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] }) // so that several shards spread
 	// The batches grow, so that few are asked if many have room, and a thousand in five steps.
 	for batch := 4; len(members) > 0; batch *= 4 {
 		batch = min(batch, len(members))
 		if to, found := a.anyWithRoom(ctx, members[:batch], memory); found {
+			slot.suggested = append(slot.suggested, to.ID)
 			return to, true
 		}
 		members = members[batch:]
 	}
+	slot.suggested = nil
 	return next, false
 }
 
