@@ -308,6 +308,10 @@ func (o offender) dialLink(ctx context.Context, i int) (_ *transport.Conn, clien
 	if conn == nil {
 		return nil, 0
 	}
+	return o.openLink(ctx, i, conn)
+}
+
+func (o offender) openLink(ctx context.Context, i int, conn net.Conn) (_ *transport.Conn, client uint64) {
 	link, err := transport.Client(ctx, conn, presenting(o.Certs))
 	if err != nil {
 		return nil, 0
@@ -317,20 +321,27 @@ func (o offender) dialLink(ctx context.Context, i int) (_ *transport.Conn, clien
 	return link, wire.ClientID(token)
 }
 
-// floodLink sends requests as fast as the node takes them, and reads the replies.
+// floodLink sends requests as fast as the node takes them, and reads the replies. It encodes only one and decodes none.
+// Otherwise the race detector would make it slower than the node, which would then have no flood to hold back.
 func (o offender) floodLink(ctx context.Context, i int) {
-	link, _ := o.dialLink(ctx, i)
+	conn := o.dial(ctx, i, o.Addr)
+	if conn == nil {
+		return
+	}
+	conn.(*net.TCPConn).SetWriteBuffer(64 << 10) // or hundreds of links would take a gigabyte of the kernel's memory
+	link, _ := o.openLink(ctx, i, conn)
 	if link == nil {
 		return
 	}
-	for err := error(nil); err == nil; {
-		for range 5000 {
-			link.Queue(&wire.Request{Op: wire.Op_RENEW})
-		}
-		link.Flush()
-		for n := 0; n < 5000 && err == nil; n++ {
-			_, err = link.Read()
-		}
+	link.Flush()
+	go func() {
+		io.Copy(io.Discard, link.Stream())
+		link.Close()
+	}()
+	renew, _ := (&wire.Request{Op: wire.Op_RENEW}).MarshalVT()
+	burst := bytes.Repeat(append(binary.BigEndian.AppendUint32(nil, uint32(len(renew))), renew...), 5000)
+	for err := error(nil); err == nil; link.AwaitSent() {
+		_, err = link.Stream().Write(burst)
 	}
 }
 
