@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -57,17 +58,20 @@ func (p *Pool) Shards() int { return (*p.inUse.Load())[0].shards }
 // What a driver takes beside its links, and for each shard, in bytes of memory.
 const driverBytes, shardBytes = 64 << 10, 512
 
-// Footprint returns about how much memory the pool takes without any transaction, once it has a link to every owner.
-func (p *Pool) Footprint() (bytes int64) {
+// Footprint returns about how much memory the pool takes without any transaction, once it has links to the owners of the marked shards.
+func (p *Pool) Footprint(shards []bool) (bytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, d := range p.all {
 		var links int
-		d.With(func(h *holder.Holder, _ clock.Time) { links = h.MostLinks() })
+		d.With(func(h *holder.Holder, _ clock.Time) { links = h.MostLinks(shards) })
 		bytes += int64(driverBytes + d.shards*shardBytes + links*transport.Footprint(d.config.TLS != nil))
 	}
 	return bytes
 }
+
+// KeepOneDriver must come before the first transaction.
+func (p *Pool) KeepOneDriver() { p.nextReview.Store(math.MaxInt64) }
 
 // Pick returns the driver for the nth transaction.
 func (p *Pool) Pick(n uint64, now clock.Time) *Driver {

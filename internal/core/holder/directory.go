@@ -25,11 +25,11 @@ func (h *Holder) Directory() Directory {
 	return d
 }
 
-// MostLinks returns how many connections the Holder has, or would open if it were asked for locks in every shard.
-func (h *Holder) MostLinks() int {
+// MostLinks returns how many connections the Holder has, or would have if it were asked for locks in the shards that are marked.
+func (h *Holder) MostLinks(shards []bool) int {
 	links := map[*Link]bool{}
-	for i := range h.shards {
-		if l := h.shards[i].link; l != nil {
+	for i := range min(len(shards), len(h.shards)) {
+		if l := h.shards[i].link; shards[i] && l != nil {
 			links[l] = true
 		}
 	}

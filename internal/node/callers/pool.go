@@ -297,6 +297,11 @@ func (c *Charge) Transaction(bytes int64) (*Charge, error) {
 	return lasting, nil
 }
 
+// RoomForTransactions returns how many bytes all callers together can reserve with Transaction.
+func (c *Charge) RoomForTransactions() int64 {
+	return c.account.pool.size / 8 * ceilings[transactions].eighths
+}
+
 // Free ends a charge. Doing so twice is harmless.
 func (c *Charge) Free() {
 	a := c.account

@@ -252,20 +252,53 @@ func inUse() int64 {
 	return int64(m.HeapAlloc + m.StackInuse)
 }
 
-// Callers take locks at every owner, under TLS, until the smallest node refuses one. Then all but one leave.
-func TestCallersClientsStayWithinTheirRoomAndGiveItBack(t *testing.T) {
-	suite.Long(t)
+// listenAsSmallest is listen for the smallest node, whose links to six owners have TLS. Its callers are told apart by their addresses.
+func listenAsSmallest(t *testing.T) (_ *callers.Frontend, caller func(n int) pb.LocksClient) {
 	cluster := localtest.Start(t, local.Config{Nodes: 6, TLS: true})
 	g, mux := gateway.New(gateway.Config{Seeds: cluster.Seeds()[:1], Options: []rowlock.Option{rowlock.WithCerts(cluster.Certs("client"))}}), http.NewServeMux()
 	g.Mount(mux)
 	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
-	defer front.Close(0)
-	defer l.Close()
-	defer g.Close()
-	caller := func(n int) pb.LocksClient {
+	t.Cleanup(func() {
+		g.Close()
+		l.Close()
+		front.Close(0)
+	})
+	return front, func(n int) pb.LocksClient {
 		from := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, byte(1+n))}}
 		return pb.NewLocksClient(&http.Client{Transport: &http.Transport{DialContext: from.DialContext, DisableKeepAlives: true}}, "http://"+l.Addr().String())
+	}
+}
+
+// Its room of 8 MiB would be spent on 16 callers if each paid for every owner. And it must not all go on links.
+func TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions(t *testing.T) {
+	suite.Long(t)
+	_, caller := listenAsSmallest(t)
+	served := 0
+	for ; ; served++ {
+		begun, err := caller(served).Begin(soon(t), &pb.BeginRequest{LeaseMs: 10 * minute})
+		if err == nil {
+			_, err = caller(served).Lock(soon(t), exclusive(begun.Txn, 1, int64(served)))
+		}
+		if err != nil {
+			wantCode(t, err, connect.CodeResourceExhausted)
+			break
+		}
+	}
+	if served < 28 {
+		t.Errorf("only %d callers of one table were served", served)
+	}
+	for n := range 300 {
+		must(caller(n%served).Lock(soon(t), exclusive(begin(t, caller(n%served), 10*minute), 1, int64(1000+n))))(t)
+	}
+}
+
+// Callers take locks at every owner, under TLS, until the smallest node refuses one. Then all but one leave.
+func TestCallersClientsStayWithinTheirRoomAndGiveItBack(t *testing.T) {
+	suite.Long(t)
+	front, caller := listenAsSmallest(t)
+	lockEverywhere := func(locks pb.LocksClient, txn string) error {
+		return second(locks.LockTable(soon(t), &pb.LockTableRequest{Txn: txn, Table: 1, Sharded: true, Mode: pb.Mode_SHARED}))
 	}
 	before, served := inUse(), 0
 	var open []func()
@@ -273,11 +306,15 @@ func TestCallersClientsStayWithinTheirRoomAndGiveItBack(t *testing.T) {
 	for ; served < 250; served++ {
 		locks := caller(served)
 		begun, err := locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: 10 * minute})
+		if err == nil {
+			if err = lockEverywhere(locks, begun.Txn); err != nil {
+				must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: begun.Txn}))(t)
+			}
+		}
 		if err != nil {
 			wantCode(t, err, connect.CodeResourceExhausted)
 			break
 		}
-		must(locks.LockTable(soon(t), &pb.LockTableRequest{Txn: begun.Txn, Table: 1, Sharded: true, Mode: pb.Mode_SHARED}))(t)
 		open = append(open, func() {
 			must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: begun.Txn}))(t)
 			silent = append(silent, begin(t, locks, 500))
@@ -290,7 +327,10 @@ func TestCallersClientsStayWithinTheirRoomAndGiveItBack(t *testing.T) {
 	for _, leave := range open[:len(open)-1] {
 		leave()
 	}
-	localtest.Eventually(t, "the next caller is served", func() bool { return second(caller(served).Begin(soon(t), &pb.BeginRequest{})) == nil })
+	localtest.Eventually(t, "the next caller is served", func() bool {
+		begun, err := caller(served).Begin(soon(t), &pb.BeginRequest{})
+		return err == nil && lockEverywhere(caller(served), begun.Txn) == nil
+	})
 	localtest.Eventually(t, "the idle clients are closed", func() bool {
 		left, _ := front.HTTPMemory()
 		return left < 2*charged/int64(served)
@@ -299,6 +339,25 @@ func TestCallersClientsStayWithinTheirRoomAndGiveItBack(t *testing.T) {
 	if err := second(caller(0).Validate(soon(t), &pb.ValidateRequest{Txn: silent[0]})); !strings.Contains(fmt.Sprint(err), "does not know") {
 		t.Errorf("a transaction of a client that has been closed gets: %v", err)
 	}
+}
+
+// The first attempt has locked more keys than the other member of the cycle, and the retry alone has not.
+func TestARetryKeepsItsWeightThoughItsCallersClientHasBeenClosed(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	front, addr := listen(t, http.NewServeMux(), nil)
+	locks := pb.NewLocksClient(&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, "http://"+addr)
+	table, other, first := newTable(), native(t, shared).Begin(), begin(t, locks, 3000)
+	must(locks.Lock(soon(t), exclusive(first, newTable(), 1, 2, 3)))(t)
+	localtest.Eventually(t, "its lease runs out, and then its client is closed", func() bool {
+		used, _ := front.HTTPMemory()
+		return used == 0
+	})
+	must(other.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1), rowlock.Int(2)))(t)
+	retry := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, RetryOf: first}))(t).Txn
+	must(locks.Lock(soon(t), exclusive(retry, table, 3)))(t)
+	go other.Lock(t.Context(), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(3))
+	must(locks.Lock(soon(t), exclusive(retry, table, 1)))(t)
 }
 
 // Each caller has a client in the gateway, and that has a link to every owner that it has used. Here there are only two owners.
@@ -373,6 +432,34 @@ func TestNoTwoCallersShareAClient(t *testing.T) {
 			must(caller(mostCallers-1).Release(soon(t), &pb.ReleaseRequest{Txn: begun.Txn}))(t)
 			must(caller(mostCallers).Begin(soon(t), request))(t)
 		})
+	}
+}
+
+// Owners ration scarce lock memory by client, and all of a node's callers share one ration that three clients could spend.
+func TestABusyCallerStaysOneClient(t *testing.T) {
+	suite.Long(t)
+	_, addr := listen(t, http.NewServeMux(), nil)
+	locks, until := locksAt(t, addr), time.Now().Add(3*time.Second)
+	clientOf := func(begun *pb.BeginResponse) uint64 { return must(members.ParseTxnID(begun.Id))(t).Client }
+	var wide []*pb.TableKeys
+	for range 128 {
+		wide = append(wide, &pb.TableKeys{Table: newTable(), Sharded: true, Mode: pb.Mode_SHARED, Keys: keys(1, 2, 3, 4, 5, 6, 7, 8)})
+	}
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	for range 8 {
+		txn := begin(t, locks, minute)
+		busy.Go(func() {
+			for time.Now().Before(until) {
+				_, _ = locks.LockAll(soon(t), &pb.LockAllRequest{Txn: txn, Requests: wide})
+			}
+		})
+	}
+	first := clientOf(must(locks.Begin(t.Context(), &pb.BeginRequest{}))(t))
+	for ; time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+		if client := clientOf(must(locks.Begin(t.Context(), &pb.BeginRequest{}))(t)); client != first {
+			t.Fatalf("it is clients %x and %x", first, client)
+		}
 	}
 }
 

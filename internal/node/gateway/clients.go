@@ -26,23 +26,25 @@ const dialWithin = 2 * time.Second
 var (
 	errClosing = errors.New("this node is stopping")
 	errCrowded = fmt.Errorf("%d other callers have transactions open at this node, which is its limit: use more nodes", maxClients)
+	errNoLinks = fmt.Errorf("%w for its callers' links to the owners: use more nodes, or give it more lock memory", callers.ErrFull)
 )
 
 // A client that has had no transaction for so long is closed, so that its room is free for any use.
 const closeIdleAfter = 10 * time.Second
 
-// measureEvery is how soon a client pays for owners that are new, or for a further driver. To measure takes a turn of each.
+// measureEvery is how soon a client pays for the new owners of shards that have moved. To measure takes a turn of its driver.
 const measureEvery = 100 * time.Millisecond
 
 // clients give each caller that has transactions open a rowlock.Client to itself. A Client does one thing at a time, and has one
 // share of each owner's credit. So calls of thousands of parts would hold up the calls of all who shared it, and their leases too.
 //
-// The caller pays beforehand for a link to every owner. A link cannot be refused when it is needed: one call can open
-// them all at once, and a transaction whose shard has moved would lose its locks.
+// Before its first call in a shard, the caller pays for a link to the owner. The link itself cannot be refused, for a transaction
+// whose shard has moved would lose its locks.
 type clients struct {
 	config  Config
 	closed  atomic.Bool
 	closing func(*client) // is told of one that has been idle
+	paid    atomic.Int64  // for all of them
 
 	mu  sync.Mutex
 	all []*client
@@ -57,6 +59,7 @@ type client struct {
 
 	preparing sync.Mutex
 	*rowlock.Client
+	reached         []bool // the shards that it has been asked for
 	footprint, paid int64
 	measured        time.Time
 	charge          *callers.Charge // of what has been paid, or nil
@@ -123,7 +126,7 @@ func (cs *clients) closeIfIdle(c *client) {
 	cs.mu.Unlock()
 	if closes {
 		cs.closing(c)
-		c.close()
+		cs.closeOne(c)
 	}
 }
 
@@ -141,39 +144,84 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 		if c.Client, err = rowlock.Dial(ctx, cs.config.Seeds, cs.config.Options...); err != nil {
 			return err
 		}
+		// Owners ration scarce memory by driver, and take all of the gateway's for one caller's. Three could spend its whole ration.
+		// One is enough: a request takes the node some forty times as long as it does the driver.
+		driver.UnwrapClient(c.Client).KeepOneDriver()
+		c.reached = make([]bool, c.Shards())
 	}
 	if time.Since(c.measured) > measureEvery {
-		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(), time.Now()
+		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(c.reached), time.Now()
 	}
-	return exhausted(c.pay(callers.ChargeOf(ctx)))
+	request := callers.ChargeOf(ctx)
+	if c.charge != nil && c.charge.Caller() != request.Caller() {
+		cs.refund(c)
+	}
+	return exhausted(cs.pay(c, c.footprint, request))
 }
 
-// pay brings c's charge up to its footprint, and moves it to the request's caller. c.preparing is held.
-func (c *client) pay(request *callers.Charge) (err error) {
-	if c.charge != nil && c.charge.Caller() != request.Caller() {
+// reach comes before a call, and pays for the links that it may open. A sharded table is taken to need every shard.
+func (cs *clients) reach(ctx context.Context, c *client, requests []rowlock.Request) error {
+	c.preparing.Lock()
+	defer c.preparing.Unlock()
+	sharded := slices.ContainsFunc(requests, func(r rowlock.Request) bool { return r.Table.IsSharded() })
+	isNew := func(r rowlock.Request) bool { return !c.reached[r.Table.Shard(len(c.reached))] }
+	if c.charge == nil {
+		return nil // it has been closed, so the call fails
+	} else if sharded && !slices.Contains(c.reached, false) || !sharded && !slices.ContainsFunc(requests, isNew) {
+		return nil
+	}
+	reached := slices.Clone(c.reached)
+	for i := range reached {
+		reached[i] = reached[i] || sharded
+	}
+	for _, r := range requests {
+		reached[r.Table.Shard(len(reached))] = true
+	}
+	footprint := driver.UnwrapClient(c.Client).Footprint(reached)
+	if err := cs.pay(c, footprint, callers.ChargeOf(ctx)); err != nil {
+		return exhausted(err)
+	}
+	c.reached, c.footprint = reached, footprint
+	return nil
+}
+
+// pay brings c's charge up to a footprint. The clients leave an eighth of their room to transactions, or none could begin. c.preparing is held.
+func (cs *clients) pay(c *client, footprint int64, request *callers.Charge) (err error) {
+	more := footprint - c.paid
+	switch {
+	case more <= 0:
+		return nil
+	case cs.paid.Add(more) > request.RoomForTransactions()/8*7:
+		err = errNoLinks
+	case c.charge == nil:
+		c.charge, err = request.Transaction(more)
+	default:
+		err = c.charge.Grow(more)
+	}
+	if err != nil {
+		cs.paid.Add(-more)
+		return err
+	}
+	c.paid = footprint
+	return nil
+}
+
+// refund ends c's charge. c.preparing is held.
+func (cs *clients) refund(c *client) {
+	if c.charge != nil {
 		c.charge.Free()
+		cs.paid.Add(-c.paid)
 		c.charge, c.paid = nil, 0
 	}
-	if c.charge == nil {
-		c.charge, err = request.Transaction(c.footprint)
-	} else if c.footprint > c.paid {
-		err = c.charge.Grow(c.footprint - c.paid)
-	}
-	if err == nil {
-		c.paid = max(c.paid, c.footprint)
-	}
-	return err
 }
 
-func (c *client) close() {
+func (cs *clients) closeOne(c *client) {
 	c.preparing.Lock()
 	defer c.preparing.Unlock()
 	if c.Client != nil {
 		c.Close()
 	}
-	if c.charge != nil {
-		c.charge.Free()
-	}
+	cs.refund(c)
 }
 
 // close must come after closed has been set.
@@ -183,7 +231,7 @@ func (cs *clients) close() {
 	cs.mu.Unlock()
 	var closing sync.WaitGroup
 	for _, c := range all {
-		closing.Go(c.close)
+		closing.Go(func() { cs.closeOne(c) })
 	}
 	closing.Wait()
 }

@@ -8,6 +8,10 @@ import (
 	"sync"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/certs"
 )
 
 // How many finished transactions are remembered, to tell a late request what became of them.
@@ -28,11 +32,24 @@ type registry struct {
 	mu               sync.Mutex
 	live             map[string]*session
 	finished         map[string]*session // nil for one that was released in good order
-	released, failed []string            // the handles in finished, oldest first
+	attempts         map[string]*attempt // in place of finished sessions whose client has been closed
+	released, failed []string            // the handles in those two, oldest first
+}
+
+// An attempt is as much of a finished session as its retry needs.
+type attempt struct {
+	who     certs.Identity
+	yielded bool
+	state   holder.Txn
+}
+
+func (a *attempt) retry(txn *rowlock.Txn) {
+	_, state := driver.Unwrap(txn)
+	state.Retry(&a.state)
 }
 
 func newRegistry() *registry {
-	return &registry{live: map[string]*session{}, finished: map[string]*session{}}
+	return &registry{live: map[string]*session{}, finished: map[string]*session{}, attempts: map[string]*attempt{}}
 }
 
 func (r *registry) add(s *session) {
@@ -58,6 +75,16 @@ func (r *registry) find(ctx context.Context, handle string) (*session, error) {
 	}
 }
 
+// findAttempt returns nil if there is none.
+func (r *registry) findAttempt(ctx context.Context, handle string) *attempt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a := r.attempts[handle]; a != nil && a.who == arrivalOf(ctx).who {
+		return a
+	}
+	return nil
+}
+
 func (r *registry) open() []*session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -80,18 +107,32 @@ func (r *registry) finish(s *session, failed bool) bool {
 	*queue = append(*queue, s.handle)
 	if len(*queue) > keep {
 		delete(r.finished, (*queue)[0])
+		delete(r.attempts, (*queue)[0])
 		*queue = (*queue)[1:]
 	}
 	return true
 }
 
-// forgetThoseOf drops the finished sessions of a client that is closing. Each would keep its memory, for which nobody pays any more.
+// forgetThoseOf turns the finished sessions of a client that is closing into attempts.
+// Each session would keep the client's memory, for which nobody pays any more.
 func (r *registry) forgetThoseOf(c *client) {
+	var sessions []*session
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	for _, handle := range r.failed {
 		if s := r.finished[handle]; s != nil && s.client == c {
-			delete(r.finished, handle)
+			sessions = append(sessions, s)
 		}
+	}
+	r.mu.Unlock()
+	for _, s := range sessions {
+		a := &attempt{who: s.who, yielded: s.yielded.Load()}
+		d, state := driver.Unwrap(s.txn)
+		d.With(func(*holder.Holder, clock.Time) { a.state.Retry(state) })
+		r.mu.Lock()
+		if r.finished[s.handle] != nil {
+			delete(r.finished, s.handle)
+			r.attempts[s.handle] = a
+		}
+		r.mu.Unlock()
 	}
 }

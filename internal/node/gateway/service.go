@@ -38,6 +38,8 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 	if r.RetryOf != "" {
 		if earlier, _ := g.sessions.find(ctx, r.RetryOf); earlier != nil {
 			opts, yielded = append(opts, rowlock.WithRetryOf(earlier.txn)), earlier.yielded.Load()
+		} else if earlier := g.sessions.findAttempt(ctx, r.RetryOf); earlier != nil {
+			opts, yielded = append(opts, earlier.retry), earlier.yielded
 		}
 	}
 	s, err := g.begin(ctx, lease, r.Acknowledges, opts)
@@ -69,6 +71,9 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 	parts := mostParts(asked, s.client.Shards())
 	if err := s.admitCall(r.GetRollbacks(), parts); err != nil {
 		return nil, 0, status(err)
+	}
+	if err := g.clients.reach(ctx, s.client, requests); err != nil {
+		return nil, 0, err
 	}
 	ranges, err := s.ask(requests)
 	if err != nil {
