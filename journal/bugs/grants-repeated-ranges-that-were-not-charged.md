@@ -10,4 +10,4 @@ Ids: a1. State: fixed.
 
 **Cost.** A call that names one table hundreds of times, with long keys, can get `RESOURCE_EXHAUSTED` with nothing changed. The bound assumes that the keys have become ranges, also when they have not. A Go client still keeps these copies, in its own process.
 
-**Test.** The flood is "wide calls over long ranges" in `TestNoOffenceHarmsABystander`, whose node is too small to pass its allowance even without the fix. What fails without it is `TestAWaitingCallIsChargedForTheRangesInItsGrants` in `internal/node/gateway/callers_test.go`.
+**Test.** The flood is "wide calls over long ranges" in `TestNoOffenceHarmsABystander`, which without the fix takes its node to 2.8 GiB or more, where 2 are allowed. The charge itself is checked by `TestAWaitingCallIsChargedForTheRangesInItsGrants` in `internal/node/gateway/callers_test.go`.

@@ -6,8 +6,14 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Each caller has a client of its own in the gateway, with a link to every owner that it has used. Only the owner's end of a link is charged. That was always so, but [the fix](different-callers-shared-a-client.md) that keeps callers apart raised the number of clients from 16 to 256.
 
-**Fix.** At `Begin` a caller pays for its client and for a link to every owner, out of the room for transactions. It pays beforehand because a link cannot be refused when it is needed: one call can open them all, and a transaction whose shard moves needs one to keep its locks. New owners and further drivers are paid for at a later `Begin`. An idle client goes to the next caller, with its charge, and is closed after 10 s. The aborted transactions that refer to it are forgotten then, or each would keep some 60 KiB. Fifteen callers at six owners under TLS took 4.9 MiB of live heap, and were charged 7.6.
+**Fix.** A caller pays for its client at `Begin`, and for a link to an owner before its first call there, out of the room for transactions. The link itself is never refused, since a transaction whose shard moves needs one to keep its locks; the new owner is paid for at a later `Begin`. An idle client goes to the next caller, with its charge, and is closed after 10 s. Fifteen callers at six owners under TLS took 4.9 MiB of live heap, and were charged 7.6.
 
-**Cost.** Fewer callers fit at a node of a large cluster: at the default, with 64 owners, 28 with TLS and 68 without, by calculation. With a few owners 256 still do. The smallest node cannot serve the API at all beyond about 90 owners with TLS. After 10 s without a transaction a caller's next `Begin` dials anew, and `retry_of` an older transaction is ignored.
+The first form of this fix caused three bugs, which are mended.
 
-**Test.** `TestTheLinksOfCallersClientsAreCharged` and `TestCallersClientsStayWithinTheirRoomAndGiveItBack` in `internal/node/gateway/callers_test.go`.
+- It charged every caller for every owner at `Begin`, so with 64 owners the 29th caller was refused even if each used one table.
+- Links could fill the whole room. On the smallest node, fifteen callers with one transaction each left no room for 300 more. Links now leave an eighth of it.
+- A client that was closed took its aborted and yielded transactions with it, since each would keep some 60 KiB. So `retry_of` was ignored after 10 s of idleness, and the retry lost its age and its weight. What a retry needs is now copied out.
+
+**Cost.** At the default and with TLS, 256 callers fit only if each uses 4 owners or fewer, and 25 if each uses 64; without TLS, 11 owners and 59 callers. These are calculated. A better count would not remove the limit: at the measured 45 KiB a link, 256 callers of 64 owners take 720 MiB, and all of HTTP has 512. When too many callers start together, each can be refused some owners, where before the late ones were refused altogether. The smallest node cannot serve a caller of more than about 90 owners with TLS. After 10 s without a transaction a caller's next `Begin` dials anew.
+
+**Test.** `TestTheLinksOfCallersClientsAreCharged`, `TestCallersClientsStayWithinTheirRoomAndGiveItBack`, `TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions` and `TestARetryKeepsItsWeightThoughItsCallersClientHasBeenClosed` in `internal/node/gateway/callers_test.go`.

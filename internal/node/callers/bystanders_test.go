@@ -110,7 +110,8 @@ func onCores(cores string, argv ...string) []string {
 
 // offend has some offences committed against a node, while bystanders hold locks there and take others.
 func offend(t *testing.T, as disguise, chosen ...offence) {
-	cluster := localtest.Start(t, local.Config{TLS: as < noCertificate, LockMemory: *lockMemory,
+	lockMemory := max(*lockMemory, chosen[0].lockMemory)
+	cluster := localtest.Start(t, local.Config{TLS: as < noCertificate, LockMemory: lockMemory,
 		Wrap: func(_ int, argv []string) []string { return onCores(*nodeCores, argv...) }})
 	node := cluster.Nodes()[0]
 	o := offender{Addr: node.Addr, HTTP: node.HTTP, Certs: cluster.Certs("client"), From: []string{"127.0.0.1"}}
@@ -159,7 +160,7 @@ func offend(t *testing.T, as disguise, chosen ...offence) {
 	stats, err := admin.Stats(t.Context(), node.Addr)
 	check(t, err)
 	// This is what docs/operations.md tells operators to allow.
-	if allowed := *lockMemory*3/2 + 512<<20; stats.PeakRSS > allowed {
+	if allowed := lockMemory*3/2 + 512<<20; stats.PeakRSS > allowed {
 		t.Errorf("the node grew to %d MiB, and is allowed %d", stats.PeakRSS>>20, allowed>>20)
 	}
 	t.Logf("peak memory %d MiB, CPU %.1f s; p99 %v, and before %v", stats.PeakRSS>>20, stats.CPUSeconds, offended, calm)

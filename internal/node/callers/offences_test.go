@@ -48,6 +48,8 @@ type offence struct {
 	forged bool
 	// It is left out of the runs that combine offences.
 	alone bool
+	// The least that its node has. A small node has room for too few calls to pass its allowance, even if they are not charged in full.
+	lockMemory int64
 }
 
 var offences = []offence{
@@ -81,7 +83,7 @@ var offences = []offence{
 	{name: "hoarded calls and transactions", connections: 1, commit: offender.hoard},
 	{name: "wide calls", connections: 32, commit: offender.lockWidely, flood: true},
 	{name: "wide calls of large transactions", connections: 32, commit: offender.lockWidelyWhenLarge, flood: true, alone: true},
-	{name: "wide calls over long ranges", connections: 1, commit: offender.waitOverLongRanges, flood: true, alone: true},
+	{name: "wide calls over long ranges", connections: 1, commit: offender.waitOverLongRanges, flood: true, alone: true, lockMemory: 1 << 30},
 	{name: "endless reflection", connections: 200, commit: offender.reflect, flood: true, alone: true},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
 	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
@@ -255,13 +257,13 @@ func (o offender) lockWidelyAfter(ctx context.Context, first []*pb.Key) {
 
 // waitOverLongRanges leaves calls of 11 KiB waiting, each of whose thousand grants repeats 32 KiB of ranges.
 func (o offender) waitOverLongRanges(ctx context.Context, _ int) {
-	const blocked = 5000
+	const first, blocked = 5000, 1 << 30 // the parts of lower tables are granted first
 	locks := o.publicAPI(ctx)
-	for table := uint64(blocked); ctx.Err() == nil; table++ {
+	for table := uint64(first); ctx.Err() == nil; table++ {
 		begun, err := locks.Begin(ctx, &pb.BeginRequest{LeaseMs: 600_000})
 		if err != nil {
 			return
-		} else if table == blocked {
+		} else if table == first {
 			locks.Lock(ctx, exclusive(begun.Txn, blocked, 0))
 			continue
 		}

@@ -270,7 +270,7 @@ func listenAsSmallest(t *testing.T) (_ *callers.Frontend, caller func(n int) pb.
 	}
 }
 
-// Its room of 8 MiB would be spent on 16 callers if each paid for every owner. And it must not all go on links.
+// Its room of 8 MiB would be spent on 15 callers if each paid for every owner. And it must not all go on links.
 func TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions(t *testing.T) {
 	suite.Long(t)
 	_, caller := listenAsSmallest(t)
@@ -285,7 +285,7 @@ func TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions(t
 			break
 		}
 	}
-	if served < 28 {
+	if served < 20 {
 		t.Errorf("only %d callers of one table were served", served)
 	}
 	for n := range 300 {
