@@ -34,6 +34,9 @@ func (m *Memory) Admits(n int64) bool { return m.Used()+n <= m.ceiling(1) }
 // Scarce reports whether what is left is to be rationed: see Shard.Ration.
 func (m *Memory) Scarce() bool { return m.Used() > m.scarceAbove() }
 
+// AboveScarce returns how many bytes of what is scarce are in use. It can be negative.
+func (m *Memory) AboveScarce() int64 { return m.Used() - m.scarceAbove() }
+
 func (m *Memory) scarceAbove() int64 { return m.limit / 100 * 92 }
 
 // Left returns how many bytes short transactions could still take. It can be negative.

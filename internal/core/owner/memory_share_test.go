@@ -16,11 +16,12 @@ type taker struct {
 	inbox *inbox
 	table uint64
 	calls uint64
+	epoch uint64 // unless it is the first
 }
 
 func (k *taker) take(txn uint64) (granted bool) {
 	k.calls++
-	r := lockKey(int64(k.calls), 1)
+	r := lockKey(int64(k.calls), max(k.epoch, 1))
 	r.Id, r.Txn, r.Table = k.calls, txn, k.table
 	k.inbox.replies = nil
 	k.owner.Receive(k.link, r, at(0))
@@ -128,6 +129,25 @@ func TestAClientGainsNothingByFreeingMemoryAndTakingItAgain(t *testing.T) {
 	if taken := hog.owner.rations.taken[drawer{client: hog.link.client.id}]; taken != 0 {
 		t.Errorf("it has released everything, and %d bytes still count against it", taken)
 	}
+}
+
+func TestAClientGetsNoNewRationWhenItsShardMoves(t *testing.T) {
+	hog, bystander, leaked := leak(t)
+	for epoch := uint64(2); epoch < 10; epoch++ {
+		to := New(Config{Shards: 1, Memory: locktable.NewMemory(16 << 20)})
+		to.SetLease(at(time.Hour), at(0))
+		snapshot, err := hog.owner.Freeze(0, at(0))
+		if err != nil || to.Stage(snapshot, at(0)) != nil || to.Open(0, epoch, true, at(0)) != nil {
+			t.Fatal("the move failed", err)
+		}
+		for i, k := range []*taker{hog, bystander} {
+			k.owner, k.epoch = to, epoch
+			k.link, k.inbox = connect(to, byte(1+i), at(0))
+		}
+		for leaked++; hog.take(leaked); leaked++ {
+		}
+	}
+	wantShortTransactionsServed(t, bystander)
 }
 
 // Its answer may have been lost, and a refusal would tell the caller that it does not have the key.

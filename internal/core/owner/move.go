@@ -151,8 +151,9 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks, leasesLeft: map[*client]leaseLeft{}}
 	o.shards[number] = s
 	work := o.newSlicer()
+	scarceEach := min(locks.Memory(), o.config.Memory.AboveScarce()) / int64(max(len(txns), 1))
 	for i, saved := range snapshot.Records {
-		o.restore(s, saved, txns[i], work)
+		o.restore(s, saved, txns[i], scarceEach, work)
 	}
 	return nil
 }
@@ -168,7 +169,7 @@ func (o *Owner) importTable(state []byte) (locks *locktable.Shard, txns []*lockt
 	return locks, txns, err
 }
 
-func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work *slicer) {
+func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, scarce int64, work *slicer) {
 	work.did(1)
 	id := deadlock.IDOf(saved.Id)
 	c := o.client(id.Client)
@@ -177,6 +178,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, work
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
 	rec.timesLetGo = saved.LetGo
 	o.chargePicks(rec)
+	o.rationArrival(rec, c, scarce)
 	o.setSettlement(rec, saved.Settlement)
 	rec.holds = locks.HoldsAny()
 	if rec.holds && locks.State() != locktable.Long {

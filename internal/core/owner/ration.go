@@ -82,8 +82,20 @@ func (o *Owner) ration(l *Link, s *shard, txn uint64) (done func()) {
 	return func() {
 		s.locks.Ration(false)
 		if rec, after := used(); rec != nil {
+			if arrived := rec.draw; arrived != nil && arrived.by != by {
+				rec.draw = rations.count(nil, by, arrived.bytes)
+				rations.giveBack(arrived)
+			}
 			rec.draw = rations.count(rec.draw, by, after-before)
 		}
+	}
+}
+
+// rationArrival counts a record's part of the scarce memory that its shard has taken by moving here, or each move would bring its client
+// a new ration. A snapshot names no callers, so until its next call the client stands for its caller.
+func (o *Owner) rationArrival(rec *record, c *client, bytes int64) {
+	if bytes > 0 {
+		rec.draw = o.rations.count(nil, [2]drawer{{client: c.id}, {isCaller: true, client: c.id}}, bytes)
 	}
 }
 
