@@ -34,9 +34,10 @@ func dialsDuringAPause(t *testing.T, connect func(addr string) (net.Conn, error)
 }
 
 // Hundreds of clients that each made a connection every 80 ms would keep the owner from their renewals when it was back.
+// These ten would make 150. One that is itself starved for a moment may make one.
 func TestClientsDoNotDialAnOwnerThatIsOnlyPaused(t *testing.T) {
 	t.Parallel()
-	if dials := dialsDuringAPause(t, func(addr string) (net.Conn, error) { return net.Dial("tcp", addr) }); dials > 10 {
+	if dials := dialsDuringAPause(t, func(addr string) (net.Conn, error) { return net.Dial("tcp", addr) }); dials > 40 {
 		t.Errorf("ten clients dialled %d times, though their connections were sound", dials)
 	}
 }

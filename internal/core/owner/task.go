@@ -66,7 +66,7 @@ func (s *slicer) did(effort int) {
 
 // work does one slice of what a shard's lock table has put off, such as a mass wake-up.
 func (o *Owner) work(s *shard) {
-	if s.task.queued && o.serves(s) {
+	if o.serves(s) && s.task.queued {
 		o.letWakeQueueGo(s)
 		s.locks.WorkUrgently()
 		o.noteClosed(s)
