@@ -16,6 +16,16 @@ With the tail only for calls that had reserved nothing yet, the second cause rem
 
 The calls of holders, the parts of calls that span shards, and calls for a range, for over 64 keys or in mode `KeyShare` never stand in a tail. Nothing bounds the number that wait at a gate, but the owner's work does not grow with it.
 
-**Cost.** A call in a tail does not make the holders of its other keys yield until it is at the front. One that wants two keys with long queues can wait for one queue after the other. If lock memory is full and a whole tail comes forward at once, some of its calls fail with `ErrLimit`. Rule 4 of the contract has both new rules. No format or protocol has changed.
+**Measured.** The daytime workload ran through `Run` in an open loop, with all nodes on one core and two client processes on seven. The rates were three quarters of what had been carried calmly: 45,000 a second on one table, and 26,000 on eight tables and four nodes. A full stop lasted about 5 s, and half of the clients paused for 4 s. These are the seconds from the fault's beginning until 93% of that rate completed within 250 ms again. A dash is a run that had not got there after 35 s.
+
+| fault | one table | eight tables |
+| --- | --- | --- |
+| a full stop | 13, 11, 17, 19, 16 | 15, 13, -, 22, 12 |
+| a client's pause | 12, 15, 21, 10, 13 | 12, -, -, 26, 26 |
+| a kill of the busiest of four owners | 3, 2, 8, -, 2 | 2, 3, 2, 2, 3 |
+
+The machine was shared, and a fixed loop on the nodes' core took 7 to 37% longer than it had at about the time that the calm rates were found. The four runs with a dash did not collapse: they went on serving about as much as was offered, with a full core, and so kept their backlog. We ran those three cases again, with the rate scaled by that loop's speed just before each run. They were back after 14, 19, 14, 10 and 10 s (the stop), 15, 17, 19, 12 and 23 s (the pause), and 13, 2, 2, 2 and 2 s (the kill). An earlier series, before the last rule, had 22 runs of 23 within 30 s, and one at 32 s. This has not been measured on a quiet machine. `deep`, `skewed --private`, `deep --sharded`, a stall and a small rough night gave what they had before, in one run each.
+
+**Cost.** A call in a tail does not make the holders of its other keys yield until it is at the front. One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. If lock memory is full and a whole tail comes forward at once, some of its calls fail with `ErrLimit`. Rule 4 of the contract has both new rules. No format or protocol has changed.
 
 **Test.** `TestAJamClearsOnceCommitsAreQuickAgain` in `internal/node/jam_test.go`, on real processes. `TestSlowHoldersCostNoMoreWorkForALongerQueue` counts the work, for one table and for eight. It is in `internal/core/locktable/tail_test.go` with the tests of the other two causes, and `TestTailsAgreeWithTheModel` is in `property_test.go` beside it.
