@@ -24,7 +24,7 @@ The calls of holders, the parts of calls that span shards, and calls for a range
 | a client's pause | 12, 15, 21, 10, 13 | 12, -, -, 26, 26 |
 | a kill of the busiest of four owners | 3, 2, 8, -, 2 | 2, 3, 2, 2, 3 |
 
-The machine was shared, and a fixed loop on the nodes' core took 7 to 37% longer than it had at about the time that the calm rates were found. The four runs with a dash did not collapse: they went on serving about as much as was offered, with a full core, and so kept their backlog. We ran those three cases again, with the rate scaled by that loop's speed just before each run. They were back after 14, 19, 14, 10 and 10 s (the stop), 15, 17, 19, 12 and 23 s (the pause), and 13, 2, 2, 2 and 2 s (the kill). An earlier series, before the last rule, had 22 runs of 23 within 30 s, and one at 32 s. This has not been measured on a quiet machine. `deep`, `skewed --private`, `deep --sharded`, a stall and a small rough night gave what they had before, in one run each.
+The machine was shared, and a fixed loop on the nodes' core took 7 to 37% longer than in earlier, quieter runs (it was not timed while the calm rates were found). The four runs with a dash did not collapse: they went on serving about as much as was offered, with a full core, and so kept their backlog. We ran those three cases again, with the rate scaled by that loop's speed just before each run. They were back after 14, 19, 14, 10 and 10 s (the stop), 15, 17, 19, 12 and 23 s (the pause), and 13, 2, 2, 2 and 2 s (the kill). An earlier series, before the last rule, had 23 runs of 24 within 30 s, and one at 32 s. This has not been measured on a quiet machine. `deep`, `skewed --private`, `deep --sharded`, a stall and a small rough night gave what they had before, in one run each.
 
 **Cost.** A call in a tail does not make the holders of its other keys yield until it is at the front. One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. If lock memory is full and a whole tail comes forward at once, some of its calls fail with `ErrLimit`. Rule 4 of the contract has both new rules. No format or protocol has changed.
 
