@@ -322,10 +322,6 @@ func (r *run) checkHold(h *hold) {
 	all := h.exact.all.len() + 2*h.ranges
 	written := h.exact.written.len() + 2*h.writingRanges
 	sharded := r.tables[h.table].id.IsSharded()
-	if !sharded && (all > limits.ExactLimit+2 || written > limits.Budget+2) {
-		ranges, writing := r.rangesAskedFor(h)
-		all, written = all-2*ranges, written-2*writing
-	}
 	// The keys of a sharded table are summed over its shards in checkStanding. Beside them, LockTable leaves a range for each mode.
 	if all > limits.ExactLimit+2 || sharded && h.ranges > keyspace.NumModes+t.overlappingTableLocks(h.table) || !sharded && written > limits.Budget+2 {
 		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", t, all, h.table, written, limits)
@@ -337,24 +333,6 @@ func (r *run) checkHold(h *hold) {
 	if extra != 0 {
 		r.fail(OnlyAsked, "%s holds %v in table %d", t, extra, h.table)
 	}
-}
-
-// rangesAskedFor counts the ranges in h whose ends are still a call's request, as they are while it waits (rule 9): the call is out,
-// or its outcome is on the way to the owner. Only one that absorbs something can need that.
-func (r *run) rangesAskedFor(h *hold) (ranges, writing int) {
-	t := h.txn
-	for _, q := range t.made {
-		if q.table != h.table || !q.isRange() || q.claim().beyond(h.explicit) != 0 || q.keys&h.exact.all == 0 && h.ranges == 1 {
-			continue
-		}
-		onItsWay := r.Now-q.ended <= 4*(r.Latency+r.Jitter)+slicedRound || r.disturbed(q.ended-spanBound, world.Everyone) || r.stalled(t.client, r.Now)
-		if !q.done || onItsWay || t.cause != nil {
-			if ranges++; q.mode.Writes() {
-				writing++
-			}
-		}
-	}
-	return ranges, writing
 }
 
 // overlappingTableLocks counts the calls of LockTable that began while another was out. Either may be given back, so each

@@ -247,10 +247,6 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 		}
 	}
 	c.take()
-	if reply.KeepAtOnce {
-		br.pastBound = true
-		h.tellAllKept(br)
-	}
 	if c.spans && len(t.calls) > 1 {
 		h.tellKeptBesideOthers(c)
 	}

@@ -82,7 +82,7 @@ func (h *Holder) tellKeptAgain(br *branch) {
 	for _, t := range br.told {
 		br.keep(t.id)
 	}
-	if len(br.told) > 0 || br.pastBound {
+	if len(br.told) > 0 {
 		br.told = nil
 		h.tellAllKept(br)
 	}

@@ -96,7 +96,6 @@ type branch struct {
 	checking   bool // it is in doubt, and only the owner's answer can end that
 	emptied    bool // a rollback, an unlock or a withdrawal has left nothing here, and nothing has been granted since
 	somePutOff bool // some request may be waiting for credit
-	pastBound  bool // an owner has asked to be told of a call at once, and may not have heard
 	reported   bool // its owner has been told of the transaction's progress
 	unsure     bool // but may not have heard
 	progress   wire.Progress

@@ -14,10 +14,11 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	var repeats []repeat
 	if a.revocable {
 		absorbed := p.tally
-		if p.addRange {
-			h.putOffAbsorbing(a, p)
+		if p.addRange && !s.putOffAbsorbing(h, a, p) {
+			o.part = 0
+		} else {
+			repeats = s.repeatsInBurst(h, a, p)
 		}
-		repeats = s.repeatsInBurst(h, a, p)
 		absorbs = h.entriesOf(&p.tally) - h.entriesOf(&absorbed)
 	}
 	if o.part != 0 {
@@ -26,7 +27,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	h.locked += p.locked
 	h.txn.locked += p.locked
 	if gained := s.shareAll(h, a, repeats); !gained && len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
-		return s.grantedResult(h, a.part, absorbs)
+		return h.granted(absorbs)
 	}
 	for _, r := range p.cut.cover {
 		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{})
@@ -58,7 +59,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		h.txn.coarsened = true
 	}
 	s.reclassify(h)
-	r := s.grantedResult(h, a.part, absorbs)
+	r := h.granted(absorbs)
 	r.Coarsened = len(p.cut.cover) > 0
 	return r
 }
@@ -93,6 +94,13 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 
 func (h *holding) result(status Status) Result {
 	return Result{Status: status, Entries: h.entries(), Locked: h.txn.locked}
+}
+
+// granted is the answer to a call whose range, once it is kept, takes away so many entries.
+func (h *holding) granted(absorbs int) Result {
+	r := h.result(Granted)
+	r.Entries -= absorbs
+	return r
 }
 
 // entries is what h counts towards the limit. In a sharded table a lock on every key has a range in each shard, so its client counts that.

@@ -59,7 +59,6 @@ type Result struct {
 	Limit     int   // the limit that refused it
 	Gap       bool  // it waits only because of someone's coarsened range, held or awaited
 	Coarsened bool  // this grant made a replacement
-	PastBound bool  // its range is to be kept or revoked at once: see grantedResult
 }
 
 // takesRange reports whether a table can be locked over r. A sharded one has its keys in no order, so it must be all of them.

@@ -358,23 +358,13 @@ func (w *partsWorld) checkLocks() {
 			w.Fatalf("txn %d holds a key of another's", t.name)
 		}
 		ofOthers = append(ofOthers, held...)
-		if h, all := t.real.find(w.table), w.locksOf(&t.mtxn); h != nil && (h.tally.entries() != all.entries() || all.entries()-2*t.rangesAskedFor() > w.limits.exact()+2) {
+		if h, all := t.real.find(w.table), w.locksOf(&t.mtxn); h != nil && (h.tally.entries() != all.entries() || all.entries() > w.limits.exact()+2) {
 			w.Fatalf("txn %d retains %d entries under %+v, and counts %+v", t.name, all.entries(), w.limits, h.tally)
 		}
 	}
 	if used := w.config.Memory.Used() - w.ballast; used != w.shard.Memory() {
 		w.Fatalf("the shard uses %d bytes, and has been charged %d", w.shard.Memory(), used)
 	}
-}
-
-// rangesAskedFor counts the revocable ranges, whose ends are still their calls' requests.
-func (t *party) rangesAskedFor() (n int) {
-	for _, r := range t.requests {
-		if r.IsRange && len(r.locks) > 0 && t.real.Revocable(r.ID) {
-			n++
-		}
-	}
-	return n
 }
 
 // checkIndexes: every key and range of every claim is in its index once, in its place, and nothing else is.

@@ -32,7 +32,7 @@ type plan struct {
 	need         []piece        // what nobody else may have a conflicting claim on
 	keys         []keyspace.Key // to be held exact
 	addRange     bool           // the call's own range is to be held
-	absorbsLater bool           // that is revocable, so h grows now, whatever the tally says
+	absorbsLater bool           // that is revocable, so h may grow now, whatever the tally says
 	cut          cut            // with the replacement, if the call coarsens
 	lost         []*claim
 	tally        tally // afterwards
@@ -158,13 +158,6 @@ func (l Limits) mostRecords() int {
 	return 4 * keyspace.NumModes * max(l.exact(), keyspace.DefaultBudget)
 }
 
-// isFarPastBound reports whether ranges that have yet to absorb anything may have taken h a whole default budget past its limit.
-// Each can fit in place of the last, and a faulty client need never keep any.
-func (h *holding) isFarPastBound(l Limits) bool {
-	ends := h.tally.entries() - h.tally.keys.all()
-	return len(h.txn.provisions) > 0 && min(ends, h.tally.entries()-l.exact()) >= keyspace.DefaultBudget
-}
-
 // hasRoomForRecords allows as many again while Work is removing the doubles of calls that have returned, for those no longer count.
 func (h *holding) hasRoomForRecords(n int, l Limits) bool {
 	if h.unmergedSlot != 0 {
@@ -222,10 +215,7 @@ func (s *Shard) plan(h *holding, a *ask) *plan {
 		p.limit, p.keys, p.repeats = limits.mostRecords(), nil, true
 		return p
 	}
-	if p.absorbsLater = p.addRange && a.revocable; p.absorbsLater && h.isFarPastBound(limits) {
-		p.limit = limits.exact()
-		return p
-	}
+	p.absorbsLater = p.addRange && a.revocable
 	p.listNeed(a)
 	s.expectRanges(h.table, p.need)
 	return p

@@ -14,7 +14,7 @@ import (
 //   - As with any, its claims carry its id and satisfy no other call. So [Shard.Revoke] frees nothing on which another call relies.
 //   - Edges to it are hard, and it is never contested. Its call has most likely returned.
 //   - [Shard.Withdraw] leaves it, since a grant that wins that race is the caller's (rule 5).
-//   - A range absorbs the locks inside it only when it is kept.
+//   - A range absorbs the locks inside it only when it is kept. One that has no room beside them is final.
 
 // Revocable reports whether t has a revocable grant with that id.
 func (t *Txn) Revocable(id uint64) bool {
@@ -224,35 +224,18 @@ func (h *holding) noteRevocable(c *claim) {
 	}
 }
 
-// putOffAbsorbing changes the plan of a range so that it absorbs nothing.
-func (h *holding) putOffAbsorbing(a *ask, p *plan) {
-	p.cut = cut{cover: p.cut.cover, spares: p.cut.spares}
-	p.count(h, a, keyCount{})
-}
-
-// grantedResult is the answer to a call that has been granted. absorbs is how many entries its range is about to take away.
-//
-// A range that has room only in place of what it absorbs takes h past the bound of rule 9 by its two ends, until its call has returned.
-// No less can be remembered while both outcomes are open, and each of them is within the bound. Those ends are still a call's
-// request, as they are while it waits, so no other call is told of them.
-func (s *Shard) grantedResult(h *holding, id uint64, absorbs int) Result {
-	r, t := h.result(Granted), h.txn
-	r.Entries -= absorbs
-	if len(t.provisions) == 0 || h.table.id.IsSharded() || h.tally.entries() == h.tally.keys.all() {
-		return r
+// putOffAbsorbing changes the plan of a range so that it absorbs nothing. If the bound of rule 9 has no room for both that range
+// and what it absorbs, it changes nothing and reports false. The bound comes first, so that range is final, as a replacement is.
+func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) bool {
+	both := plan{addRange: true, cut: cut{cover: p.cut.cover, spares: p.cut.spares}}
+	both.count(h, a, keyCount{})
+	after, limits := &both.tally, s.config.Limits(h.table.id)
+	passes := after.entries() > max(limits.exact()+2, p.tally.entries()) || after.writing() > max(limits.Budget+2, p.tally.writing())
+	if passes && !h.table.id.IsSharded() { // there see holding.entries
+		return false
 	}
-	limits := s.config.Limits(h.table.id)
-	if h.tally.entries() <= limits.exact()+2 && h.tally.writing() <= limits.Budget+2 {
-		return r
-	}
-	i, found := t.findProvision(id)
-	r.PastBound = found && t.provisions[i].heldRange() != nil
-	for i := 0; i < len(h.claims) && r.Entries > limits.exact()+2; i++ {
-		if c := h.claims[i].value; c.kind == explicitRange && c.revocable() {
-			r.Entries -= 2
-		}
-	}
-	return r
+	p.cut, p.lost, p.tally = both.cut, append(emptied(p.lost), both.lost...), both.tally
+	return true
 }
 
 // settle leaves the claim of a grant that has been kept as if that had been final from the start.

@@ -372,7 +372,6 @@ func (o *Owner) outcome(rec *record, id uint64, table keyspace.Table, result loc
 		reply.Entries, reply.Locked = uint64(result.Entries), result.Locked
 		reply.Ranges, reply.RangeModes = o.packRanges(rec, id, table)
 		reply.RangeGrants, reply.RangeLevels = otherGrants(o.ranges)
-		reply.KeepAtOnce = result.PastBound
 		if result.Coarsened {
 			o.counts.Coarsenings++
 		}

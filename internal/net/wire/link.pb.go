@@ -1094,9 +1094,7 @@ type Reply struct {
 	RangeGrants []uint64 `protobuf:"varint,86,rep,packed,name=range_grants,json=rangeGrants,proto3" json:"range_grants,omitempty"`
 	// With those, the savepoint level of each range. It tells which ranges a revocable one absorbs, if its call has been granted.
 	RangeLevels []uint32 `protobuf:"varint,87,rep,packed,name=range_levels,json=rangeLevels,proto3" json:"range_levels,omitempty"`
-	// The range has room only in place of the locks that it absorbs. So its client says at once that the call has returned.
-	KeepAtOnce bool  `protobuf:"varint,88,opt,name=keep_at_once,json=keepAtOnce,proto3" json:"keep_at_once,omitempty"`
-	WaitedNs   int64 `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
+	WaitedNs    int64    `protobuf:"varint,12,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	// LOCK_AVAILABLE: the positions of the keys taken.
 	Picked []uint32 `protobuf:"varint,13,rep,packed,name=picked,proto3" json:"picked,omitempty"`
 	// ROLLBACK and UNLOCK: what the transaction has in each table. COUNT and WITHDRAW: in the sharded table that they named.
@@ -1291,13 +1289,6 @@ func (x *Reply) GetRangeLevels() []uint32 {
 		return x.RangeLevels
 	}
 	return nil
-}
-
-func (x *Reply) GetKeepAtOnce() bool {
-	if x != nil {
-		return x.KeepAtOnce
-	}
-	return false
 }
 
 func (x *Reply) GetWaitedNs() int64 {
@@ -1842,7 +1833,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xcc\v\n" +
+	"wantRoutes\"\xaa\v\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1860,9 +1851,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vrange_modes\x18i \x01(\fR\n" +
 	"rangeModes\x12!\n" +
 	"\frange_grants\x18V \x03(\x04R\vrangeGrants\x12!\n" +
-	"\frange_levels\x18W \x03(\rR\vrangeLevels\x12 \n" +
-	"\fkeep_at_once\x18X \x01(\bR\n" +
-	"keepAtOnce\x12\x1b\n" +
+	"\frange_levels\x18W \x03(\rR\vrangeLevels\x12\x1b\n" +
 	"\twaited_ns\x18\f \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06picked\x18\r \x03(\rR\x06picked\x122\n" +
 	"\bretained\x18\x0e \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x14\n" +

@@ -766,18 +766,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
-	if m.KeepAtOnce {
-		i--
-		if m.KeepAtOnce {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.RangeLevels) > 0 {
 		var pksize2 int
 		for _, num := range m.RangeLevels {
@@ -1809,9 +1797,6 @@ func (m *Reply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.KeepAtOnce {
-		n += 3
 	}
 	l = len(m.RangeModes)
 	if l > 0 {
@@ -4748,26 +4733,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeLevels", wireType)
 			}
-		case 88:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepAtOnce", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepAtOnce = bool(v != 0)
 		case 105:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeModes", wireType)
@@ -8207,26 +8172,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeLevels", wireType)
 			}
-		case 88:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepAtOnce", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepAtOnce = bool(v != 0)
 		case 105:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeModes", wireType)

@@ -330,8 +330,8 @@ func (t *txn) lockEach(table keyspace.Table, from, to int64) *holder.Call {
 	return call
 }
 
-// The range has room only in place of a key inside it. Whatever becomes of its call, the transaction is back within its bound with no further call.
-func TestARangeAtTheBoundIsTakenBackOrAbsorbsAtOnce(t *testing.T) {
+// The range has room only in place of a key inside it. Whatever becomes of its call, the transaction stays within its bound and loses no key.
+func TestARangeAtTheBoundNeverPassesIt(t *testing.T) {
 	const ms, table, budget, lo = time.Millisecond, 3, keyspace.DefaultBudget, 100_000
 	for _, fault := range []string{"none", "a timeout", "a break after the grant"} {
 		d := newBed(1, ms)
@@ -352,12 +352,14 @@ func TestARangeAtTheBoundIsTakenBackOrAbsorbsAtOnce(t *testing.T) {
 				}
 			}
 		})
-		d.run(2 * time.Second)
-		failed := call.Err != nil
-		if n := d.entries(x, table); n != budget+2 || failed != (fault == "a timeout") {
-			t.Errorf("%s: the call returned %v, and %d entries are retained", fault, call.Err, n)
+		for range 2000 {
+			d.run(ms)
+			if n := d.entries(x, table); n != budget+2 {
+				t.Fatalf("%s: %d entries are retained", fault, n)
+			}
 		}
-		if d.canTake(table, keyspace.Int(lo-5)) != failed || d.canTake(table, keyspace.Int(lo)) {
+		failed := call.Err != nil
+		if failed != (fault == "a timeout") || !failed && d.canTake(table, keyspace.Int(lo-5)) || d.canTake(table, keyspace.Int(lo)) {
 			t.Errorf("%s: the call returned %v, and the wrong keys are held", fault, call.Err)
 		}
 	}
