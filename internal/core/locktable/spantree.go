@@ -10,6 +10,7 @@ type spanNode struct {
 	priority    uint64
 	reach       keyspace.Key // the highest upper bound in the subtree
 	oldest      uint64       // the lowest age in the subtree
+	sole        *holding     // unless nil, all claims in the subtree are its own, or dropped
 }
 
 func spanLess(a, b *claim) bool {
@@ -18,12 +19,15 @@ func spanLess(a, b *claim) bool {
 
 // refresh recomputes what n knows about its subtree.
 func (n *spanNode) refresh() *spanNode {
-	n.reach, n.oldest = n.claim.span.Hi, n.claim.age
+	n.reach, n.oldest, n.sole = n.claim.span.Hi, n.claim.age, n.claim.holding
 	for _, kid := range [...]*spanNode{n.left, n.right} {
 		if kid == nil {
 			continue
 		}
 		n.oldest = min(n.oldest, kid.oldest)
+		if kid.sole != n.sole {
+			n.sole = nil
+		}
 		if n.reach.Less(kid.reach) {
 			n.reach = kid.reach
 		}
@@ -88,7 +92,7 @@ func (n *spanNode) join(after *spanNode) *spanNode {
 // meet visits the claims that meet p and pass f, and reports false if it was told to stop.
 // Keys are narrowed on the way down, so the claims that lie between two of them cost nothing.
 func (n *spanNode) meet(p piece, f filter, visit visitor) bool {
-	for ; n != nil && n.oldest < f.before && !n.reach.Less(p.span.Lo); n = n.right {
+	for ; n != nil && n.mayPass(f) && !n.reach.Less(p.span.Lo); n = n.right {
 		if n.left != nil && !n.left.meet(p, f, visit) {
 			return false
 		}
@@ -104,6 +108,11 @@ func (n *spanNode) meet(p piece, f filter, visit visitor) bool {
 		}
 	}
 	return true
+}
+
+// mayPass reports whether f can pass some claim in the subtree. A transaction may have thousands there, and each of its calls searches.
+func (n *spanNode) mayPass(f filter) bool {
+	return n.oldest < f.before && (f.own || n.sole == nil || n.sole != f.holding)
 }
 
 // count returns how many claims' bounds overlap r, but no more than most.

@@ -231,6 +231,23 @@ func TestLargeCrowdOfReadersUpgrades(t *testing.T) {
 	})
 }
 
+// Each reserves the range, and each later one searches among those reservations.
+func TestLargeTransactionAwaitsOneRangeInManyCalls(t *testing.T) {
+	runLarge(t, 2, 2, 10_000, func(l *large) {
+		row := l.scattered(1)
+		l.holders(1, keyspace.Exclusive, func() []keyspace.Key { return row })
+		w, _ := l.waiter()
+		for range 60 {
+			for range 1000 {
+				c := new(holder.Call)
+				l.start(w, c, c.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1<<40)))
+			}
+			l.run(20 * time.Millisecond)
+		}
+		l.await(nil, l.release(w))
+	})
+}
+
 func TestLargeTransactionInManyTablesWithdraws(t *testing.T) {
 	runLarge(t, 25, 2, 10_000, func(l *large) {
 		row := l.scattered(1)
