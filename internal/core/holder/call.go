@@ -353,6 +353,11 @@ func (c *Call) locks() bool {
 	return c.op == wire.Op_LOCK || c.op == wire.Op_LOCK_RANGE || c.op == wire.Op_LOCK_AVAILABLE
 }
 
+// mayCoarsen reports whether c could leave a range behind if it fails (rule 2).
+func (c *Call) mayCoarsen() bool {
+	return c.locks() && slices.ContainsFunc(c.asks, func(a ask) bool { return a.mode.Writes() && !a.table.IsSharded() })
+}
+
 // waits reports whether c is a call for locks that can stand in a queue.
 func (c *Call) waits() bool { return c.op == wire.Op_LOCK && !c.noWait || c.op == wire.Op_LOCK_RANGE }
 

@@ -238,7 +238,7 @@ func (h *Holder) fork(t *Txn) {
 	weight, soon := h.weight(t), h.now.Sub(t.forked) < TickEvery/2
 	for _, br := range t.branches {
 		switch {
-		case len(t.calls) > 1 && br.owesFork():
+		case (len(t.calls) > 1 || t.failedBeside) && br.owesFork():
 		case !br.owesWeight(weight):
 			continue
 		case soon:

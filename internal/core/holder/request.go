@@ -429,8 +429,12 @@ func (h *Holder) finish(c *Call, err error) {
 	if t.reported {
 		h.watch(t) // it may have been waiting for a shard
 	}
+	if err != nil && len(t.calls) > 0 && c.mayCoarsen() {
+		t.changed, t.failedBeside = true, true
+		h.watch(t)
+	}
 	if len(t.calls) == 0 {
-		t.pin = nil
+		t.pin, t.failedBeside = nil, false
 		if t.tracker != nil {
 			t.tracker.Reset()
 		}

@@ -66,6 +66,7 @@ type Txn struct {
 
 	watched      bool
 	changed      bool // it gained a lock or a call while another call was out, which can close a cycle
+	failedBeside bool // a call has failed beside those that are out, and may have left a range of which their owners know nothing
 	tracker      *deadlock.Tracker
 	inLine       bool // it is in Holder.probeLine
 	missedProbes bool // one of its connections has been replaced since it last started a probe
