@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // A snapshot is one step of its owner. Without revocable grants these take a few milliseconds.
@@ -89,5 +90,24 @@ func TestAllTheCallsThatMayWaitForOneKeyAreGrantedQuickly(t *testing.T) {
 	r.KeepBelow(txn, 10+calls)
 	if r.drain(); len(r.granted) != calls || time.Since(began) > 20*time.Second {
 		t.Errorf("%d were granted in %v", len(r.granted), time.Since(began))
+	}
+}
+
+// Each of the parts has a record of the key, and each call that waits goes through them all. The shard stands still meanwhile.
+func TestAShardMovesQuicklyThoughWaitingCallsNameAKeyOfThousandsOfParts(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	const calls = 4000
+	r := newRig(t, 10_000, 1<<30)
+	r.open(Granted, keyspace.Int(0))
+	txn := r.Begin()
+	for id := uint64(1); id <= calls; id++ {
+		r.want(Granted, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{1}), Provisional: true, Call: id}))
+	}
+	for id := uint64(calls + 1); id <= 2*calls; id++ {
+		r.want(Waiting, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{0, 1}), Revocable: true}))
+	}
+	began := time.Now()
+	if r.move(); time.Since(began) > 500*time.Millisecond {
+		t.Errorf("it took %v", time.Since(began))
 	}
 }
