@@ -10,6 +10,9 @@ Ids: none (found later). State: fixed.
 **Fix.** Beside other calls' ranges, an owner lists the lowest 32 of those and the lowest 32 of the rest, and the client cuts the list after it has chosen. If a concurrent range has absorbed too many even of those, the client asks again, which also tells the owner to absorb them.
 So no range is missing whose call had returned when this one began. One of a concurrent call can be, as if that had come afterwards, if more than 32 such calls are out.
 
-**Cost.** A longer answer beside concurrent calls for ranges, and rarely one more round trip.
+That first fix missed a case. After a burst of 520 calls had returned, the next grant showed one range of 21. The owner keeps a burst's ranges in slices, and had listed those that it had yet to come to among the ones that may be out.
+It now lists them with the rest, and the client asks again if too many of them absorb each other.
 
-**Test.** `TestAGrantBesideOtherCallsStillShowsTheLowestRanges` in `lab/sim/world/withdraw_test.go`.
+**Cost.** A longer answer beside concurrent calls for ranges, and rarely more round trips.
+
+**Test.** `TestAGrantBesideOtherCallsStillShowsTheLowestRanges` and `TestAGrantShowsTheRangesOfABurstThatHasReturned` in `lab/sim/world/withdraw_test.go`.

@@ -338,7 +338,7 @@ func (a *ask) noteFence(shard int, fence int64) {
 
 // showsTooFewRanges reports whether other calls have absorbed so many of the ranges in a grant that the lowest 16 may not all be there.
 func (r *request) showsTooFewRanges(reply *wire.Reply) bool {
-	if len(reply.RangeGrants) <= wire.ListedRanges || r.part.ask.table.IsSharded() {
+	if len(reply.RangeGrants) < wire.ListedRanges || r.part.ask.table.IsSharded() {
 		return false
 	}
 	_, _, tooFew := r.branch.unpackRanges(reply)
@@ -373,7 +373,7 @@ func (br *branch) unpackRanges(reply *wire.Reply) (ranges []keyspace.Range, mode
 		if !hidden[i] {
 			ranges[n], modes[n], n = ranges[i], modes[i], n+1
 		}
-		if grants[i] == 0 {
+		if grants[i] < br.oldestUnsettled() { // which 0 is
 			settled++
 		}
 		if settled == wire.ListedRanges && n < wire.ShownRanges {

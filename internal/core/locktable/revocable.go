@@ -96,7 +96,8 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 }
 
 // RangesFor is Ranges for the answer to a call that has just been granted. It leaves out those that the call's own range is about to absorb.
-// Only the client knows which ranges of other calls will stand, and so what they absorb. If there are any, it gets twice as many of each kind.
+// Only the client knows which ranges of other calls will stand, and so what they absorb. If there are any, it gets twice as many of each kind:
+// those whose calls may be out, and the rest. The rest include those that Work has yet to keep.
 func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRange) []HeldRange {
 	var absorbs cut
 	var own *claim
@@ -106,26 +107,30 @@ func (s *Shard) RangesFor(t *Txn, id uint64, table keyspace.Table, buf []HeldRan
 			absorbs = own.absorbs()
 		}
 	}
+	mayBeOut := func(c *claim) bool { return !c.serves(id) && c.savedPart() >= t.keptBelow }
 	start, most := len(buf), shownRanges
 	if len(t.provisions) > 1 || len(t.provisions) == 1 && !found {
-		buf = t.ranges(table, 2*shownRanges, buf, func(buf []HeldRange, c *claim) []HeldRange {
-			if c.serves(id) || absorbs.takes(c, c.span) {
+		most = 2 * shownRanges
+		buf = t.ranges(table, most, buf, func(buf []HeldRange, c *claim) []HeldRange {
+			if !mayBeOut(c) || absorbs.takes(c, c.span) {
 				return buf
 			}
-			return c.describeEachGrant(buf, 2*shownRanges)
+			return c.describeEachGrant(buf, most)
 		})
 	}
-	if len(buf) > start {
-		most = 2 * shownRanges
-	}
 	buf = t.ranges(table, most, buf, func(buf []HeldRange, c *claim) []HeldRange {
-		if !c.serves(id) || c != own && absorbs.takes(c, c.span) {
+		if mayBeOut(c) || c != own && absorbs.takes(c, c.span) {
 			return buf
 		}
 		r := c.describe()
-		r.Grant = 0
+		if c.serves(id) {
+			r.Grant = 0
+		}
 		return append(buf, r)
 	})
+	if !slices.ContainsFunc(buf[start:], func(r HeldRange) bool { return r.Grant != 0 }) {
+		return buf[:min(len(buf), start+shownRanges)]
+	}
 	slices.SortStableFunc(buf[start:], lowestFirst)
 	return buf
 }

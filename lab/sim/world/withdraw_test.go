@@ -310,6 +310,33 @@ func TestAGrantBesideOtherCallsStillShowsTheLowestRanges(t *testing.T) {
 	}
 }
 
+// An owner takes many steps to keep so many ranges. The next call is still shown the lowest 16 of those that stand.
+func TestAGrantShowsTheRangesOfABurstThatHasReturned(t *testing.T) {
+	const ms, table, nested, apart = time.Millisecond, 3, 500, 20
+	d := newBed(1, ms)
+	x, next, out := d.begin(d.Clients[0]), new(holder.Call), nested+apart
+	lockRange := func(lo, hi int64) {
+		call := new(holder.Call)
+		x.start(call, call.SetRange(64, table, keyspace.Exclusive, keyspace.Int(lo), keyspace.Int(hi)), func(err error) {
+			if must(0, err); out > 1 {
+				out--
+			} else {
+				next = x.lockEach(table, 5000, 5000)
+			}
+		})
+	}
+	for i := range int64(nested) {
+		lockRange(0, i)
+	}
+	for i := range int64(apart) {
+		lockRange(1000+10*i, 1001+10*i)
+	}
+	d.run(time.Second)
+	if shown := next.Grant(0).Ranges; len(shown) != 16 || shown[0].Hi != keyspace.Int(nested-1) || shown[15].Lo != keyspace.Int(1140) {
+		t.Errorf("it shows %v", shown)
+	}
+}
+
 // entries returns what the owner of a whole table retains there for x.
 func (d *bed) entries(x *txn, table int) (n int) {
 	d.etcd.shards[table].owner.node.Owner.Of(table).Txns(table, func(id deadlock.TxnID, locks *locktable.Txn) {
