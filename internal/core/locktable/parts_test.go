@@ -4,6 +4,7 @@ package locktable
 
 import (
 	"bytes"
+	"encoding/gob"
 	"errors"
 	"math"
 	"slices"
@@ -30,11 +31,28 @@ func TestPartsMovesAndFullMemoryKeepTheIndexesTrue(t *testing.T) {
 	}
 }
 
+// This also draws bursts of calls that are alike, grants that are kept in slices, tails, and moves by way of version 0.1.0.
+// Here the call for a range that is final from the start always succeeds: see TestARangeThatFitsOnlyByAbsorbingCanBeRevoked.
+func TestBurstsOfCallsLoseNothingAndKeepTheBound(t *testing.T) {
+	for name, size := range map[string]struct{ keys, budget int }{"tiny": {6, 4}, "small": {24, 20}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			suite.Check(t, 3, func(t *rapid.T) {
+				w := newPartsWorld(t, size.keys, size.budget)
+				w.bursts, w.config.Bounds.Front = true, w.number(3)
+				w.shard.Reconfigure(w.config)
+				w.run()
+			})
+		})
+	}
+}
+
 // A partsWorld has a world's dice, keys and shard, and transactions of its own.
 type partsWorld struct {
 	*world
 	parties []*party
 	ballast int64 // the lock memory that other shards use
+	bursts  bool
 }
 
 // A party is a transaction as its client knows it.
@@ -113,6 +131,10 @@ func (w *partsWorld) step(t *party) {
 		w.shard.SetState(t.real, State(w.number(int(Long)+1)))
 	case n < 26:
 		w.lockAll(t)
+	case n < 28 && w.bursts:
+		w.burst(t)
+	case n < 30 && w.bursts:
+		w.keepBelow(t)
 	default:
 		for _, r := range slices.Clone(t.requests) {
 			if !r.settled && !w.oneIn(3) {
@@ -139,6 +161,35 @@ func (w *partsWorld) lockAll(t *party) {
 		t.requests = append(t.requests, r)
 		w.send(t, r)
 	}
+}
+
+// burst sends revocable calls that are nearly alike: a range slides, so that each can absorb the same keys, and none another.
+func (w *partsWorld) burst(t *party) {
+	_, like := w.newCall(&t.mtxn)
+	lo, width := w.number(len(w.keys)), w.number(len(w.keys))
+	for range 2 + w.number(5) {
+		w.calls++
+		r := &request{Request: like}
+		r.ID, r.Revocable, r.Keys = w.calls, true, slices.Clone(like.Keys)
+		if lo = min(lo+w.number(2), len(w.keys)-1); !w.table.IsSharded() && width%3 > 0 {
+			r.IsRange, r.Keys, r.Range = true, nil, keyspace.Range{Lo: w.keys[lo], Hi: w.keys[min(lo+width, len(w.keys)-1)]}
+		}
+		r.locks, t.requests = w.locksAskedBy(&r.Request), append(t.requests, r)
+		w.send(t, r)
+	}
+}
+
+// keepBelow says that the oldest calls have returned. The shard may take many steps to keep their grants.
+func (w *partsWorld) keepBelow(t *party) {
+	var id uint64
+	for _, r := range t.requests {
+		if !r.settled && (r.status != Granted || !r.Revocable || w.oneIn(8)) {
+			break
+		}
+		r.settled, id = true, r.ID+1
+	}
+	w.Logf("txn %d keeps those below %d", t.name, id)
+	w.shard.KeepBelow(t.real, id)
 }
 
 func (w *partsWorld) locksAskedBy(r *Request) (locks mlocks) {
@@ -175,6 +226,7 @@ func (w *partsWorld) answered(t *party, r *request, res Result) {
 		r.status = Staged
 	case Granted, Waiting:
 		r.status, r.sent = res.Status, 0
+		r.settled = w.bursts && r.status == Granted && r.IsRange && r.Revocable && !t.real.Revocable(r.ID)
 	case Invalid:
 		w.Fatalf("call %d is invalid", r.ID)
 	default:
@@ -217,7 +269,11 @@ func (w *partsWorld) askAgain(t *party, r *request) {
 
 func (w *partsWorld) withdraw(t *party, r *request) {
 	w.Logf("call %d is withdrawn", r.ID)
-	w.shard.Withdraw(t.real, r.ID)
+	if w.bursts && r.Provisional && w.oneIn(2) {
+		w.shard.WithdrawPart(t.real, r.ID, t.requests[w.number(len(t.requests))].ID)
+	} else {
+		w.shard.Withdraw(t.real, r.ID)
+	}
 	if r.Revocable {
 		w.shard.Revoke(t.real, r.ID)
 	}
@@ -281,8 +337,12 @@ func (w *partsWorld) fillMemory() {
 
 func (w *partsWorld) move() {
 	old, state := w.shard.Export()
+	earlier := w.bursts && w.oneIn(8)
+	if earlier {
+		state = w.asAnEarlierVersionReads(state)
+	}
 	shard, txns, err := Import(w.config, state)
-	w.Logf("the shard moves: %v", err)
+	w.Logf("the shard moves, by way of an earlier version (%v): %v", earlier, err)
 	if errors.Is(err, errNoRoom) {
 		return
 	} else if err != nil {
@@ -293,6 +353,9 @@ func (w *partsWorld) move() {
 		t.real, real.Data = real, t
 		for _, r := range t.requests {
 			r.sent = 0 // what was staged does not move
+			if earlier && r.Revocable {
+				r.Revocable, r.Provisional, r.settled = false, false, r.status == Granted
+			}
 		}
 	}
 	w.shard.Close()
@@ -300,6 +363,32 @@ func (w *partsWorld) move() {
 	if w.oneIn(2) {
 		w.survey()
 	}
+}
+
+// asAnEarlierVersionReads takes from a snapshot what version 0.1.0 does not know of. It takes revocable grants for final.
+func (w *partsWorld) asAnEarlierVersionReads(state []byte) []byte {
+	var snap snapshot
+	if err := gob.NewDecoder(bytes.NewReader(state)).Decode(&snap); err != nil {
+		w.Fatal(err)
+	}
+	for i := range snap.Txns {
+		t := &snap.Txns[i]
+		t.KeptBelow, t.Spares = 0, 0
+		for j, h := range t.Holdings {
+			for k, c := range h.Claims {
+				h.Claims[k] = savedClaim{Kind: c.Kind, Mode: c.Mode, Level: c.Level, Part: c.Part, Keys: c.Keys}
+			}
+			t.Holdings[j] = savedHolding{Table: h.Table, Locked: h.Locked, Claims: h.Claims}
+		}
+	}
+	for i := range snap.Calls {
+		snap.Calls[i].Revocable, snap.Calls[i].Call = false, 0
+	}
+	var b bytes.Buffer
+	if err := gob.NewEncoder(&b).Encode(snap); err != nil {
+		w.Fatal(err)
+	}
+	return b.Bytes()
 }
 
 // survey reads all that an operator can. That must be true, and change nothing.
