@@ -12,7 +12,7 @@ A plain call that timed out while its grant was on the way had the same fault.
 A call that has returned must still be covered, so an owner has to know of it. The client now repeats that word after a break or a move, sends all of it ahead of its next request, and sends it at once when a `LockAll` returns beside another call.
 An owner also used to pin the parts of every call in the table when one waited for a replacement. Now it pins only that call's.
 
-`lab/check` lets a replacement leave out a key only if that key's call had not returned when the coarsening call began. If the latter waited, the former must also be a `LockAll`. It may then also end where an earlier range did that the left-out call absorbs: an audit showed that the checker had forgotten those ends. All its earlier histories are judged as before.
+`lab/check` lets a replacement leave out a key only if that key's call had not returned when the coarsening call began. If the latter waited, the former must also be a `LockAll`. It may then also end where an earlier range did that the left-out call absorbs: an audit showed that the checker had forgotten those ends. A call that failed can be the one that coarsened only until a later call is granted, since that grant would have told of its range. All its earlier histories are judged as before.
 
 **Cost.** One field on the link and three in a snapshot, which 0.1.0 ignores; its parts are covered as they were. Some more messages for transactions with concurrent calls. Such a transaction may coarsen once more than it did.
 

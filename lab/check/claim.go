@@ -42,12 +42,13 @@ type holding struct {
 	absorbed []*claim   // those that have gone into a range that was asked for
 	writes   [2]writing // NoKeyUpdate and Exclusive
 
-	unsure       bool  // it may hold more than it was told
-	untold       *call // the earliest call that may have coarsened without a grant to tell of it
-	passedBudget bool  // it may have, at some time
-	entries      int   // asked for, less those that it was known to hold already
-	fence        int64 // of its newest grant
-	index        int   // in table.holdings
+	unsure       bool       // it may hold more than it was told
+	untold       *call      // the earliest call that may have coarsened without a grant to tell of it
+	untoldUntil  clock.Time // when the last such call ended
+	passedBudget bool       // it may have, at some time
+	entries      int        // asked for, less those that it was known to hold already
+	fence        int64      // of its newest grant
+	index        int        // in table.holdings
 
 	firstCall  call
 	firstCalls [1]*call

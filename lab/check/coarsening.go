@@ -74,6 +74,10 @@ func (c *Checker) checkRanges(k *call) {
 			!slices.EqualFunc(h.ranges, k.answer.RangeModes, func(cl *claim, m keyspace.Mode) bool { return cl.mode == m }) {
 			c.replaceRanges(k)
 		}
+		// It has told of whatever the calls before it left. But behind the public API, one that has failed for its caller can go on.
+		if k.asked > h.untoldUntil && k.txn.via == "" {
+			h.untold = nil
+		}
 	}
 	if len(h.ranges) > 0 {
 		c.foldKeys(h)

@@ -215,8 +215,11 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 	} else if e.Outcome != history.Conflict && e.Outcome != history.Limit || k.joined() { // a range that it coarsened stays
 		k.unsure = true
 	}
-	if (e.Outcome != history.OK || k.undone) && (k.untold == nil || k.asked < k.untold.asked) && (k.unsure || k.undone) {
-		k.untold = k
+	if k.undone || e.Outcome != history.OK && k.unsure {
+		if k.untold == nil || k.asked < k.untold.asked {
+			k.untold = k
+		}
+		k.untoldUntil = max(k.untoldUntil, e.At.Latest)
 	}
 	c.judgeWait(k)
 	if e.Outcome == history.Deadlock {
