@@ -117,6 +117,8 @@ func (h *Holder) Tick(now clock.Time) {
 	h.now = now
 	if gap := now.Sub(h.ticked); gap > renewEvery {
 		h.excusePause(gap - TickEvery)
+	} else if h.stoodStill() {
+		h.excuseFirstDials(gap - TickEvery)
 	}
 	if h.stoodStill() {
 		h.woke = now
@@ -147,6 +149,15 @@ func (h *Holder) Tick(now clock.Time) {
 
 // stoodStill reports whether the next tick is so late that answers may be lying unread in the client's own sockets.
 func (h *Holder) stoodStill() bool { return h.now.Sub(h.ticked) > 3*TickEvery }
+
+// excuseFirstDials is for a shorter pause, which can still take all the time that is allowed for a first connection.
+func (h *Holder) excuseFirstDials(pause time.Duration) {
+	for _, s := range h.wanted {
+		if !s.tried && !s.away && s.downSince != 0 {
+			s.downSince = min(s.downSince.Add(pause), h.now)
+		}
+	}
+}
 
 // excusePause keeps the client from blaming its own pause on the nodes. Leases are not excused.
 func (h *Holder) excusePause(pause time.Duration) {

@@ -79,6 +79,31 @@ func TestNobodyYieldsToAShardThatOnlyHasToBeDialledAgain(t *testing.T) {
 	}
 }
 
+// Nor if its own client pauses meanwhile, for too short a time to matter to a lease.
+func TestNobodyYieldsToAShardForAPauseDuringItsFirstDial(t *testing.T) {
+	const ms = time.Millisecond
+	for _, pause := range []time.Duration{70 * ms, 100 * ms, 130 * ms, 160 * ms} {
+		d := newBed(1, 10*ms)
+		k := d.connection(d.Clients[0], d.etcd.shards[1].owner.node)
+		k.up.sever(0)
+		k.down.sever(0)
+		d.run(time.Second)
+
+		x := d.begin(d.Clients[0])
+		x.MayYield = true
+		outcome := errors.New("it has not returned")
+		x.lock(0, keyspace.Exclusive, 1, func(error) {
+			d.begin(d.Clients[1]).lock(0, keyspace.Exclusive, 1, ignore)
+			x.lock(1, keyspace.Exclusive, 1, func(err error) { outcome = err })
+			d.After(ms, func() { d.Pause(&x.client.Process, pause) })
+		})
+		d.run(time.Second)
+		if outcome != nil {
+			t.Errorf("after a pause of %v: %v", pause, outcome)
+		}
+	}
+}
+
 // The client knows that it hears nothing from the owner, so it has no reason to think that the calls stand in a queue.
 func TestCallsOnASilentConnectionCostNoDetectionMessage(t *testing.T) {
 	d := newBed(1, time.Millisecond)
