@@ -39,14 +39,21 @@ func TestARepeatedRollbackFailsOnceAnotherHasTheLock(t *testing.T) {
 	}
 }
 
-// A severable link carries nothing either way once it is cut.
+// A severable link carries nothing either way once it is cut. It stays so, for TCP never goes on after a gap.
 type severable struct {
 	net.Conn
-	cut *atomic.Bool
+	cut, lossy *atomic.Bool
+}
+
+func (c severable) loses() bool {
+	if c.cut.Load() {
+		c.lossy.Store(true)
+	}
+	return c.lossy.Load()
 }
 
 func (c severable) Write(b []byte) (int, error) {
-	if c.cut.Load() {
+	if c.loses() {
 		return len(b), nil
 	}
 	return c.Conn.Write(b)
@@ -54,7 +61,7 @@ func (c severable) Write(b []byte) (int, error) {
 
 func (c severable) Read(b []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(b); err != nil || !c.cut.Load() {
+		if n, err := c.Conn.Read(b); err != nil || !c.loses() {
 			return n, err
 		}
 	}
@@ -73,7 +80,7 @@ func TestNoRequestSucceedsInDoubt(t *testing.T) {
 				return nil, net.ErrClosed
 			}
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			return severable{conn, &cut}, err
+			return severable{conn, &cut, new(atomic.Bool)}, err
 		}),
 	}})
 	const table, untouched = 1, 2
