@@ -29,7 +29,7 @@ Every fault of the earlier families passes by itself, so a client that hangs for
 | Budgets that no transaction reaches | `LockAvailable` passes over no free key. Beyond the budget it may, so in whole tables the tiny budgets had turned that check off for most calls. |
 
 It found [a miscounted cycle](bugs/a-deadlock-error-miscounted-its-cycle.md), [a cycle that hid](bugs/a-cycle-hid-behind-a-part-that-waited-for-credit.md), [a call that hung](bugs/a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md), [another](bugs/a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md), and [a lease that was cut short](bugs/a-slow-route-was-taken-off-the-lease.md). The planted bugs `ranges-starve-a-call` and `slow-route-taken-for-silence` bring back two of the review's bugs, which the earlier families had missed.
-While a route is slow, a cycle gets three round trips a member, counted afresh after a verdict that was refused, and the checks of times under a second are off. Owners that say that they are overloaded are not drawn with it.
+While a route is slow, a cycle gets three round trips a member, counted afresh after a verdict that was refused if those take over 2 s, and the checks of times under a second are off. Owners that say that they are overloaded are not drawn with it.
 
 ## The fault tests in CI
 

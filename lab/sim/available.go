@@ -33,7 +33,7 @@ func (r *run) checkPicks(q *request, picked keySet) {
 			}
 		}
 	}
-	if !tb.id.IsSharded() && t.entries[q.table]-q.keys.len()+q.limit > tb.limits.Budget {
+	if !tb.id.IsSharded() && t.entries[q.table]-max(q.keys.len()-q.limit, 0) > tb.limits.Budget {
 		return // it may have left out keys that would have needed a replacement
 	}
 	passed := q.candidates

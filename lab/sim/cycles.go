@@ -379,13 +379,14 @@ func (r *run) lapTime(cycle []edge, since time.Duration, among world.Hosts) time
 	for _, e := range cycle {
 		members[e.holder] = true
 	}
+	lap := 500*time.Millisecond + time.Duration(3*len(members))*2*oneWay
 	// Where one lap alone takes over 2 s, there is no room for the search that follows a refused verdict. It begins afresh.
 	for t := range members {
-		if r.slowRoute != nil && felt(r.slowRoute, since, among) {
+		if lap > cycleBound && r.slowRoute != nil && felt(r.slowRoute, since, among) {
 			began = max(began, t.refusedAt)
 		}
 	}
-	return min(began-since+500*time.Millisecond+time.Duration(3*len(members))*2*oneWay, calm-since+cycleBound)
+	return min(began-since+lap, calm-since+cycleBound)
 }
 
 // auditQueues looks for a missed wake-up: calls that wait inside a table where none of them waits for a holder.

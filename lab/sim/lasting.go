@@ -115,7 +115,15 @@ func (r *run) servedSlowly(since time.Duration, among world.Hosts, lease time.Du
 // connectsSlowly reports whether the client of c has had to make a connection over the slow route, which until then is as good as silent.
 func (r *run) connectsSlowly(c *call) bool {
 	f, client := r.slowRoute, c.txn.client
-	return f != nil && f.A&client.Host != 0 && client.Sought > max(f.From, c.began-settling)
+	if f == nil || f.A&client.Host == 0 {
+		return false
+	}
+	for n, sought := range client.Sought {
+		if f.B&n.Host != 0 && sought > max(f.From, c.began-settling) {
+			return true
+		}
+	}
+	return false
 }
 
 // scanFor is the most that a scan waits for the next to be granted. It is too short to make it long.

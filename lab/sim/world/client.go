@@ -17,8 +17,8 @@ type Client struct {
 	Reply  wire.Reply              // the one being handled
 	Heard  map[Hosts]time.Duration // when each machine's last reply came
 	Spoke  map[*Node]time.Duration // from when each node would count its lease
-	// Sought is when it last dialled a node that it had never reached, or had been cut off from since.
-	Sought time.Duration
+	// Sought is when it last dialled each node while it had never reached it, or had been cut off from it since.
+	Sought map[*Node]time.Duration
 
 	reached         map[*Node]bool
 	mostCredit      int // Config.MostCredit when it started
@@ -28,7 +28,7 @@ type Client struct {
 
 // AddClient starts a client. It can make calls once its holder knows the number of shards.
 func (w *World) AddClient(lease time.Duration) *Client {
-	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}, Spoke: map[*Node]time.Duration{}, reached: map[*Node]bool{}}, len(w.Clients)
+	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}, Spoke: map[*Node]time.Duration{}, Sought: map[*Node]time.Duration{}, reached: map[*Node]bool{}}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
 	config := holder.Config{Lease: lease, Slice: w.Slice}
 	for len(config.Token) < wire.TokenLen {
@@ -73,8 +73,8 @@ func (e *env) Ended(t *holder.Txn) { e.world.observer.Ended(t) }
 func (e *env) Dial(addr string) {
 	w := e.world
 	machine := w.resolve(addr)
-	if !e.reached[w.Nodes[machine]] {
-		e.Sought = w.Now
+	if n := w.Nodes[machine]; !e.reached[n] {
+		e.Sought[n] = w.Now
 	}
 	e.After(0, func() { w.dial((*Client)(e), addr, machine, w.Now) })
 }
