@@ -8,6 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** On a link whose round trip is known to be over 0.3 s, that wait is counted from when a reply could first have come (`unheard` in `holder/renewal.go`). It is still the owner's reply that says how long a lock is trusted, so safety does not depend on this.
 
-**Cost.** If a client on such a route turns deaf, its locks last one round trip longer.
+The first form of this fix added the round trip to every wait. A client that turned deaf on a busy link then kept a key of which it had never heard for that much longer, and a cycle through it stood for 2.1 to 2.5 s. So the round trip counts from the oldest request that is under way, which on a busy link adds nothing.
 
-**Test.** `TestALinkThatWakesOverASlowRouteKeepsItsLease` and `TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip` in `lab/sim/world/route_test.go`.
+**Cost.** If a client on such a route turns deaf while its link is idle, what it is then granted lasts one round trip longer.
+
+**Test.** `TestALinkThatWakesOverASlowRouteKeepsItsLease`, `TestACycleThroughADeafClientEndsInTimeOverASlowRoute` and `TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip` in `lab/sim/world/route_test.go`.

@@ -76,7 +76,7 @@ func (h *Holder) dial(l *Link) {
 func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock.Time) *Link {
 	h.now = now
 	l := h.link(addr)
-	if !l.needsDial(now) {
+	if !l.needsDial(now) || h.isSuperseded(l) {
 		return nil
 	}
 	h.hangup(l)
@@ -89,6 +89,20 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0}
 	h.send(l, r)
 	return l
+}
+
+// isSuperseded reports whether l has broken, and nothing is wanted of it any more. Its node may have been reached by another address
+// meanwhile. A new connection would then fence that one, which would be dialled again in its turn, for ever.
+func (h *Holder) isSuperseded(l *Link) bool {
+	if l.conn != nil || l.broke == 0 {
+		return false
+	}
+	for i := range h.shards {
+		if h.shards[i].link == l {
+			return false
+		}
+	}
+	return slices.ContainsFunc(h.linkList, h.knowsRoutes)
 }
 
 // DialFailed reports an attempt that came to nothing.

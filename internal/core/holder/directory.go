@@ -82,6 +82,9 @@ func (h *Holder) pruneLinks() {
 	h.pruneAt = 2 * len(h.linkList)
 }
 
+// knowsRoutes reports whether the node of l can be asked where shards are.
+func (h *Holder) knowsRoutes(l *Link) bool { return l.welcomed && l.trouble == nil && !l.silent(h.now) }
+
 // lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind.
 func (h *Holder) lookup(shards []uint32) {
 	if h.now < h.nextLookup {
@@ -90,7 +93,7 @@ func (h *Holder) lookup(shards []uint32) {
 	h.nextLookup = h.now.Add(2 * TickEvery)
 	for range h.linkList {
 		h.turn = (h.turn + 1) % len(h.linkList)
-		if l := h.linkList[h.turn]; l.welcomed && l.trouble == nil && !l.silent(h.now) {
+		if l := h.linkList[h.turn]; h.knowsRoutes(l) {
 			r := h.newRequest(wire.Op_LOOKUP)
 			r.Shards = shards
 			h.send(l, r)

@@ -21,6 +21,12 @@ const (
 // waitingAt reports whether the transaction may be standing in a queue of the branch's shard.
 func (br *branch) waitingAt() bool { return slices.ContainsFunc(br.requests, (*request).waits) }
 
+// asksAgainLater reports whether a part waits for credit to be asked for again. A probe sends it, and then follows it.
+func (br *branch) asksAgainLater() bool {
+	mayWait := func(r *request) bool { return r.putOff && r.part != nil && r.call != nil && !r.call.noWait }
+	return br.asked && br.somePutOff && slices.ContainsFunc(br.requests, mayWait)
+}
+
 // waitingBranches is how many messages a probe from t takes: a call that spans has a part in each of its shards.
 func (t *Txn) waitingBranches() (n int) {
 	for _, br := range t.branches {
@@ -33,7 +39,7 @@ func (t *Txn) waitingBranches() (n int) {
 
 // member returns t as probes know it, or nil if it is not waiting and so is on no cycle.
 func (h *Holder) member(t *Txn) *wire.Member {
-	if !slices.ContainsFunc(t.branches, (*branch).waitingAt) {
+	if !slices.ContainsFunc(t.branches, (*branch).waitingAt) && !slices.ContainsFunc(t.branches, (*branch).asksAgainLater) {
 		return nil
 	}
 	if t.tracker == nil {

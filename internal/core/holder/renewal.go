@@ -62,15 +62,16 @@ func (l *Link) renewAfter() time.Duration {
 
 // unheard is taken off the lease. An overloaded owner reads each link in turn, and the wait for that would then count twice.
 // So it is given as long as passes anyway before an idle link can tell that it is deaf.
-// Over a slow route nothing can be heard for a round trip, and the lease has not that much to spare.
+// Over a slow route nothing can be heard until a round trip after the oldest request that is under way, and the lease has not that much to spare.
 func (l *Link) unheard(now clock.Time) time.Duration {
 	switch {
 	case l.owedSince == 0:
 		return 0
 	case l.overloaded:
 		return now.Sub(max(l.owedSince, l.heard.Add(renewEvery)))
-	case l.roundTrip > silentAfter:
-		return now.Sub(max(l.owedSince.Add(l.roundTrip), l.heard))
+	case l.roundTrip > silentAfter && len(l.window.unread) > 0:
+		due := min(l.window.unread[0].sent, l.owedSince).Add(l.roundTrip)
+		return now.Sub(max(l.owedSince, l.heard, due))
 	}
 	return now.Sub(max(l.owedSince, l.heard))
 }

@@ -263,6 +263,8 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 		r.part.contended = true
 		if reply.Insists && c.queued {
 			h.giveWay(c, r)
+		} else if reply.Insists && c.lead != nil && !c.next {
+			c.leadIsNext() // or each part that was given back would become the lead in turn, and take a round trip
 		}
 		h.arrange(c)
 		if r.op == wire.Op_WITHDRAW {

@@ -15,7 +15,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
+	"rowlock/internal/net/wire"
 )
 
 // The way between the clients and the nodes becomes slow, and stays so: a round trip takes 0.42 s. Nothing is lost.
@@ -180,6 +180,33 @@ func TestALinkThatWakesOverASlowRouteKeepsItsLease(t *testing.T) {
 	}
 }
 
+// A link that is in use has renewals under way, so it needs no round trip to tell that it is deaf. Its client is granted a key
+// and never hears of it, so only its lease can end the cycle.
+func TestACycleThroughADeafClientEndsInTimeOverASlowRoute(t *testing.T) {
+	const table = 3
+	for _, roundTrip := range []time.Duration{450 * time.Millisecond, 750 * time.Millisecond} {
+		for phase := time.Duration(0); phase < wire.RenewEvery; phase += wire.RenewEvery / 2 {
+			d := newBed(1, time.Millisecond)
+			client, owner := d.AddClient(holder.DefaultLease), d.etcd.shards[table].owner.node
+			d.Reroute(client.Host, owner.Host, roundTrip)
+			d.run(2 * time.Second)
+			d.begin(client).lock(table, keyspace.Exclusive, 0, ignore) // which keeps the link in use
+			deaf, other, granted := d.begin(client), d.begin(d.Clients[0]), false
+			d.take(other, table, 2)
+			d.run(5*time.Second + phase)
+
+			d.Deafen(owner.Host, client.Host, time.Minute)
+			deaf.lock(table, keyspace.Exclusive, 1, ignore)
+			deaf.lock(table, keyspace.Exclusive, 2, ignore)
+			d.run(roundTrip/2 + 10*time.Millisecond)
+			other.lock(table, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
+			if d.run(wire.CycleBound); !granted {
+				t.Errorf("with round trips of %v, the cycle still stands", roundTrip)
+			}
+		}
+	}
+}
+
 // Each part of the call takes a round trip. An owner that let the lease end in between would never get to answer it.
 func TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
 	const table = 3
@@ -228,7 +255,6 @@ func TestACallAtManyOwnersEndsThoughTheirTrustKeepsLapsing(t *testing.T) {
 // A LockAll has been granted its key nearby, and its part far away waits for credit to be asked for again. The holder of that
 // part's key then wants the nearby one. One of them must get on within three round trips for each.
 func TestACycleIsSeenThroughAPartThatWaitsForCredit(t *testing.T) {
-	suite.KnownIssue(t)
 	const near, far, calls, roundTrip = 2, 3, 8, 400 * time.Millisecond
 	d := newBed(1, time.Millisecond)
 	d.MostCredit = 1
@@ -275,6 +301,59 @@ func TestACycleIsSeenThroughAPartThatWaitsForCredit(t *testing.T) {
 	d.run(500*time.Millisecond + 6*roundTrip)
 	if late > 0 {
 		t.Errorf("%d of %d cycles still stand", late, calls)
+	}
+}
+
+// The parts of a call were given back while another transaction had their keys, and are now free. Asked for one after another,
+// they would take a round trip each, and a cycle through the first of them can get no victim until the call has returned.
+func TestACycleThroughACallThatIsFetchingItsPartsEndsInTime(t *testing.T) {
+	const table, roundTrip = 3, 100 * time.Millisecond
+	d := newBed(1, time.Millisecond)
+	client := d.AddClient(holder.DefaultLease)
+	for _, n := range d.Nodes {
+		d.Reroute(client.Host, n.Host, roundTrip)
+	}
+	d.run(time.Second)
+	lockKeys := func(x *txn, then func(error)) {
+		c := new(holder.Call)
+		x.start(c, c.SetLock(64, keyspace.Sharded(0), keyspace.Exclusive, false, consecutive(0, 200)), then)
+	}
+	first, far, near, ended := d.begin(d.Clients[0]), d.begin(client), d.begin(d.Clients[1]), false
+	ends := func(error) { ended = true }
+	warm := d.begin(client)
+	lockKeys(warm, func(error) { warm.release() })
+	d.take(near, table, 1)
+	d.run(2 * time.Second)
+	far.lock(table, keyspace.Exclusive, 1, ends)
+	lockKeys(first, ignore)
+	lockKeys(far, ignore)
+	d.run(roundTrip * 3 / 4)
+	first.release()
+	d.run(3 * roundTrip)
+	lockKeys(near, ends)
+	if d.run(wire.CycleBound); !ended {
+		t.Error("the cycle still stands")
+	}
+}
+
+// Each connection fences the other, and its client may see the old one end before the new one is welcomed.
+func TestAClientSettlesOnOneOfTwoAddressesOfANode(t *testing.T) {
+	const table = 3
+	for seed := range uint64(4) {
+		roundTrip := []time.Duration{time.Millisecond, 400 * time.Millisecond}[seed%2]
+		d := newBed(seed, time.Millisecond)
+		client, owner := d.AddClient(holder.DefaultLease), d.etcd.shards[table].owner.node
+		d.Reroute(client.Host, owner.Host, roundTrip)
+		d.run(2 * time.Second)
+		x := d.begin(client)
+		x.lock(table, keyspace.Exclusive, 1, ignore)
+		d.run(3 * time.Second)
+		before := len(d.conns)
+		(*env)(client).Dial(owner.alias())
+		d.run(5 * time.Second)
+		if made := len(d.conns) - before; made != 1 || x.Cause() != nil {
+			t.Errorf("with round trips of %v it has connected %d times, and its transaction has ended with %v", roundTrip, made, x.Cause())
+		}
 	}
 }
 
