@@ -31,6 +31,9 @@ Every fault of the earlier families passes by itself, so a client that hangs for
 It found [a miscounted cycle](bugs/a-deadlock-error-miscounted-its-cycle.md), [a cycle that hid](bugs/a-cycle-hid-behind-a-part-that-waited-for-credit.md), [a call that hung](bugs/a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md), [another](bugs/a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md), and [a lease that was cut short](bugs/a-slow-route-was-taken-off-the-lease.md). The planted bugs `ranges-starve-a-call` and `slow-route-taken-for-silence` bring back two of the review's bugs, which the earlier families had missed.
 While a route is slow, a cycle gets three round trips a member, counted afresh after a verdict that was refused if those take over 2 s, and the checks of times under a second are off. Owners that say that they are overloaded are not drawn with it.
 
+About one seed in 20,000 of this family, such as 7000319045, runs out of the oracle's 30 s of patience. Two calls of several parts, both over a route of 0.6 s, keep giving way to each other at the same moment.
+In the two that were traced, the calls were served within a minute. No promise bounds that time, and the limit was left as it is.
+
 ## The fault tests in CI
 
 `TestAnAuditUnderFaultsFindsNoWrongAnswerNorCrash` runs the audit, with the public API, under faults. Under the race detector its nodes have that too, and a race in any node's log fails any test of real processes.
