@@ -26,7 +26,8 @@ type conn struct {
 	lingerUntil atomic.Int64 // the clock.Time when that is too old to go by
 
 	// These belong to whoever has the holder. See sound.
-	direct   bool // no proxy lies between the two kernels
+	direct   bool       // no proxy lies between the two kernels
+	echo     clock.Time // when the latest request left that the node has heard
 	losses   uint32
 	lossesAt clock.Time
 }
@@ -78,8 +79,10 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
 		if reply.Kind == wire.Kind_WELCOME {
-			c.direct = reply.SeenFrom == c.stream.Stream().LocalAddr().String()
+			own := c.stream.Stream().LocalAddr() // a dialer's connection may have none
+			c.direct = own != nil && reply.SeenFrom == own.String()
 		}
+		c.echo = max(c.echo, clock.Time(reply.Echo))
 		d.holder.Receive(c.link, c, reply, now)
 	}
 	c.noteLosses(now)

@@ -28,6 +28,7 @@ import (
 //
 // Even while a lease may be saved, a new connection cannot help if the old one is sound, and only the node's process is silent.
 // So then none is made. Those of hundreds of clients would cost a node that has paused for a second the rest of their leases.
+// But a transparent proxy passes for the node's kernel. So under a longer lease that holds only for the default one, and then the three rules do.
 const (
 	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
 	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
@@ -89,11 +90,13 @@ func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 	return queued
 }
 
-// hasSoundConn must be called with the holder.
-func (a *attempts) hasSoundConn(addr string) bool {
-	var c *conn
+// soundConn returns the connection in use if it is sound, or else nil. It must be called with the holder.
+func (a *attempts) soundConn(addr string) (c *conn) {
 	a.with(addr, func(t *target) { c = t.latest })
-	return c != nil && c.sound()
+	if c == nil || !c.sound() {
+		return nil
+	}
+	return c
 }
 
 // A silent link is sent a renewal every wire.RenewEvery, and TCP may delay its acknowledgement.

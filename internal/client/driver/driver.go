@@ -189,7 +189,8 @@ func (e *env) Ended(t *holder.Txn) {
 func (e *env) Dial(addr string) {
 	mayDial := !e.attempts.inQueue(addr, clock.Now())
 	if e.holder.MaySaveLease(addr) {
-		mayDial = !e.attempts.hasSoundConn(addr)
+		sound := e.attempts.soundConn(addr)
+		mayDial = sound == nil || mayDial && clock.Now().Sub(sound.echo) >= holder.DefaultLease
 	}
 	if mayDial && e.ctx.Err() == nil {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })

@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 func (t *txn) lockRange(table int, mode keyspace.Mode, lo, hi int64, then func(error)) {
@@ -532,5 +533,34 @@ func TestAFirstCallYieldsForARangeThatAFailedCallHasLeft(t *testing.T) {
 		if !errors.Is(outcome, holder.ErrYield) {
 			t.Errorf("seed %d: the first call has not yielded: %v", seed, outcome)
 		}
+	}
+}
+
+// The waiter's call has failed before x makes its own, so x holds nobody up. But the owner has yet to read the rollback that failed it.
+func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, delay := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
+		d := newBed(1, time.Millisecond)
+		tables := d.apart(2)
+		idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+		x.MayYield = true
+		d.take(idle, tables[0], 1)
+		d.run(200 * time.Millisecond)
+		d.take(x, tables[1], 1)
+		savepoint, left := waiter.Savepoint(), time.Duration(0)
+		waiter.lock(tables[1], keyspace.Exclusive, 1, func(error) { left = d.Now })
+		d.run(10 * time.Millisecond)
+
+		d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, delay)
+		rollback := new(holder.Call)
+		rollback.SetRollback(savepoint)
+		waiter.start(rollback, nil, ignore)
+		if d.run(delay / 2); left == 0 {
+			t.Fatal("the rollback has not failed the waiter's call")
+		}
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
+			t.Errorf("with a link delayed by %v, %v after the waiter's call had failed: %v", delay, d.Now-left, err)
+		})
+		d.run(2 * time.Second)
 	}
 }
