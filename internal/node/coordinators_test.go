@@ -344,6 +344,56 @@ func TestAPairSavesNothingThatOneOfThemHasNotHeard(t *testing.T) {
 	})
 }
 
+// n2 is cut off until the others have paired, and n1 is lost before it returns. A majority runs, as it did before there were pairs.
+func TestTwoOfThreeSaveAChangeAfterOneOfAPairIsLost(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 3, Shards: 3})
+	heal := network.apart([]int{2}, []int{0, 1})
+	c.awaitPair(0, 1)
+	c.kill(1)
+	heal()
+	c.hold(c.dialVia(0, 2), 0)
+	c.eventually("n0 and n2 save a change", func() bool {
+		_, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)})
+		return err == nil
+	})
+}
+
+// It is a round of reboots, each longer than the silence after which two pair up. The next begins as soon as the last node votes again.
+func TestOneOfAPairThatStopsByChoiceLeavesTheOtherFreeToSave(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 1})
+	c.must(c.admin.Drain(t.Context(), c.addr(1), api.Drain{})) // so that it has nothing to hand over
+	c.term(2)
+	c.awaitPair(0, 1)
+	c.start(2)
+	c.term(1)
+	c.hold(c.dialVia(0, 2), 0)
+	c.eventually("n0 and n2 save a change", func() bool {
+		_, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)})
+		return err == nil
+	})
+}
+
+// n3 was the last to become a coordinator, and is the one that runs throughout.
+func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.move(2, 0, 3)
+	c.status()
+	c.kill(0, 2)
+	c.awaitPair(1, 3)
+	c.kill(1)
+	c.start(1)
+	time.Sleep(15 * time.Second)
+	if s, _ := c.admin.Status(t.Context(), c.addr(3)); !s.Quorum {
+		t.Fatalf("15 s after the restart the status says: %s", s.Problem)
+	}
+}
+
 func TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	t.Parallel()
@@ -517,6 +567,40 @@ func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
 			if _, err := client.Begin().Lock(ctx, table, rowlock.Exclusive, rowlock.Int(1)); err == nil && held.Validate(ctx) == nil {
 				t.Fatal("the key is held twice")
 			}
+		}
+	}
+}
+
+// n3 has taken the place of n0, and has paired with n1. Old folders then start a group by the list from before, which n3 is not on.
+// n1 restarts on n3's side of the partition. n0 and n2 go on serving, so n3 must not vouch for a plan with n1.
+func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+	goBack := []func(){c.copyDisk(1), c.copyDisk(2)}
+	c.move(2, 0, 3)
+	c.status()
+	c.kill(0, 2)
+	c.awaitPair(1, 3)
+	network.apart([]int{0, 2}, []int{3})
+	heal := network.apart([]int{1}, []int{3})
+	c.kill(1)
+	c.empty(0)
+	for _, restore := range goBack {
+		restore()
+	}
+	c.start(0, 1, 2)
+	c.hold(c.dialVia(0), 0)
+
+	c.kill(1)
+	network.apart([]int{0, 2}, []int{1})
+	heal()
+	held, _ := c.hold(c.dialVia(0, 2), 6)
+	c.start(1)
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if s, _ := c.admin.Status(t.Context(), c.addr(3)); s.Quorum {
+			c.hold(c.dialVia(3), 6)
+			t.Fatalf("n3 has granted the key as well, and its first holder's check says: %v", held.Validate(t.Context()))
 		}
 	}
 }

@@ -12,6 +12,6 @@ A trial had removed the silent coordinator's member instead. That was not taken.
 
 The simulator's first checks, which wait for two groups or a lost change, caught none of eight planted weakenings of these rules. So it now checks after each step of a coordinator that trusts that it would be right to vouch at once. That check found two holes in the first version of the fix: a third coordinator that had missed the last move, and an epoch that the partner had from an earlier group. The final code passed 1,002,000 schedules of `TestPairs`, in which a pair started 752,657 groups. A third of them have processes that act as release 0.1.0 does. Real processes showed one more fault, only now and then: beside a silent peer etcd can take too long to close, and the survivor gave up its trust when it abandoned such a member.
 
-**Cost.** The restart still aborts every transaction. While two are paired, they ask each other for a report once a second, and a change takes one more round of greetings to be saved, which is up to a second beside a machine that is silent. If the third was only cut off, and one of the pair is lost before it returns, nothing can be saved until the lost one's address answers: locks and failovers go on, but settings and moves of coordinators wait. No fix can avoid that while a folder may be old. For the same reason the cluster still waits if the restart comes before the two have paired, or if both restart. It also waits if the dead one had missed the last move. Reports have five new fields, and the protocol's version is the same. [Five coordinators](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) do not pair.
+**Cost.** The restart still aborts every transaction. While two are paired, they ask each other for a report once a second, and a change takes one more round of greetings to be saved, which is about a second and a half beside a machine that is silent. If the third was only cut off, and one of the pair is lost before it returns, nothing can be saved until the lost one's address answers: locks and failovers go on, but settings and moves of coordinators wait. That is [an open bug](a-pair-saves-nothing-once-one-of-the-two-is-lost.md). Because a folder may be old, the cluster still waits if the restart comes before the two have paired, or if both restart. It also waits if the dead one had missed the last move, or [the survivor is that move's newcomer](a-restart-beside-the-last-newcomer-stops-the-cluster.md). Reports have five new fields, and the protocol's version is the same. [Five coordinators](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) do not pair.
 
 **Test.** `TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts`, `TestAPairLosesNothingWithAnOldFolder` and `TestAPairSavesNothingThatOneOfThemHasNotHeard` in `internal/node/coordinators_test.go`, and `TestPairs` in `internal/cluster/membership/pair_test.go`.

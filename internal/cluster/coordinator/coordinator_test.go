@@ -410,3 +410,49 @@ func TestOnlyOneMemberAtATimeMayStop(t *testing.T) {
 	untilVoting(t, first)
 	stepUntil(t, "the second may stop", func() bool { return second.AskToStop(t.Context()) })
 }
+
+// The third has just returned to a pair. If one of the two stopped now, the other would stay pledged to it, and no change could be saved.
+func TestOneOfAPairStopsOnlyOnceItsPartnerIsReleased(t *testing.T) {
+	t.Parallel()
+	rigs := voters(t, 3)
+	stopping, partner := rigs[1], rigs[2]
+	stepUntil(t, "it may stop", func() bool { return stopping.AskToStop(t.Context()) })
+	must(t, partner.update(func(s membership.State) membership.State {
+		s.Pledge.To = stopping.Report().Party()
+		return s
+	}))
+	if stopping.AskToStop(t.Context()) {
+		t.Fatal("it may stop while its partner is pledged to it")
+	}
+	stepUntil(t, "it may stop again", func() bool { return stopping.AskToStop(t.Context()) }, rigs...)
+}
+
+// A noticingContext closes used when it is first used.
+type noticingContext struct {
+	context.Context
+	once sync.Once
+	used chan struct{}
+}
+
+func (c *noticingContext) Done() <-chan struct{} {
+	c.once.Do(func() { close(c.used) })
+	return c.Context.Done()
+}
+
+// A partner's disk takes what this one has heard, so that must never go back.
+func TestASlowReadDoesNotUndoWhatWasHeardMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := voters(t, 1)[0]
+	later := r.Disk().Checkpoint
+	later.Revision += 1000
+	ctx, read := &noticingContext{Context: t.Context(), used: make(chan struct{})}, make(chan error)
+	must(t, r.update(func(s membership.State) membership.State {
+		go func() { _, err := r.Refresh(ctx); read <- err }()
+		<-ctx.used
+		return s.Hear(later)
+	}))
+	must(t, <-read)
+	if got := r.Known().Revision; got != later.Revision {
+		t.Errorf("it has gone back from revision %d to %d", later.Revision, got)
+	}
+}

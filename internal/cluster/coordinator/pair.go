@@ -62,7 +62,7 @@ func (sv *Supervisor) pair(answers []membership.State) {
 		return s
 	})
 	if now := sv.state.Load(); now.Trust != self.Trust && now.Trust != (membership.Trust{}) {
-		sv.cfg.Log.Info("this coordinator has paired with the other that answers: either may now restart, and no change is saved without both", "peer", now.Trust.In.Peer)
+		sv.cfg.Log.Info("this coordinator has paired with the other that answers: no change is saved without both", "peer", now.Trust.In.Peer)
 	} else if self.Pledged() && !now.Pledged() {
 		sv.cfg.Log.Info("this coordinator is no longer one of a pair")
 	}

@@ -275,6 +275,30 @@ func TestATrustEndsOnceOthersCouldGoOnWithoutIt(t *testing.T) {
 	}
 }
 
+// a has run throughout, b has restarted, and c is silent. Old folders may have started a group by the list from before the move, unless a was on that.
+func TestWhoVouchesAfterAMove(t *testing.T) {
+	states := coordinators("ggg")
+	for name, c := range map[string]struct {
+		moved record.Moved
+		want  Action
+	}{
+		"b was the newcomer":           {record.Moved{To: "b", List: 5}, Accept},
+		"c was the newcomer":           {record.Moved{To: "c", List: 5}, Accept},
+		"the cluster was recovered":    {record.Moved{List: 5}, Accept},
+		"a was the newcomer":           {record.Moved{To: "a", List: 5}, Wait},
+		"c missed the move":            {record.Moved{To: "b", List: 5, Unaware: []record.Node{states[2].Node}}, Wait},
+		"0.1.0 has finished each move": {record.Moved{}, Wait},
+		"0.1.0 has finished the last":  {record.Moved{To: "b", List: 3}, Wait},
+	} {
+		a, b := states[0], states[1]
+		a.Disk.Coordinators.Version, a.Disk.Moved = 5, c.moved
+		a.Trust = Trust{In: Party{Peer: "b", Attempt: "earlier"}, List: 5}
+		if d := Decide(a, []State{b}, 0); d.Action != c.want {
+			t.Errorf("%s: got %+v, want %v", name, d, c.want)
+		}
+	}
+}
+
 // Three old folders have started a group by the list from before c was moved to d, and it is the only one that serves. It cannot know that,
 // for d may have gone on through further moves. So it gives way to any node that knew of the move, and then needs only d's address to answer.
 func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T) {

@@ -45,7 +45,8 @@
 //  13. One that has pledged, and then sees its partner's pledge, hears what that one's disk has, and trusts it. The trust is only in memory.
 //     It outlasts the member if that listed the partner's as a voter to the end, and no member that is off the list.
 //     It ends with a change of the list, a join, a plan of three, or the start of a group in which the partner has not pledged.
-//  14. A coordinator that trusts another vouches for a plan of just those two addresses, unless the third was not known to have saved the last move.
+//  14. A coordinator that trusts another vouches for a plan of just those two addresses, unless the last move has brought it onto the list.
+//     No two pair up or vouch if the third was not known to have saved that move, or if there is no record of it.
 //  15. The target of a move saves it when it sees that a majority of the old list have the move on disk while they vote.
 //     From then on, a plan whose parties are all of the new list may leave out the coordinator that is being replaced.
 //
@@ -114,12 +115,13 @@
 // started a group that A has not heard of, since it needs both members. So at most C has a member, which is no quorum, and the plan has all that was saved.
 // Both parties save its generation, and they are a majority. None of that reads a disk that a restart could have changed.
 //
-// That leaves plans by an earlier list, which A may not have been on. B with an old folder, an emptied former coordinator, and a C that missed the move
-// could start such a group, and B could then be asked to start a second with A. So A does not vouch unless C is known to have saved the move, and trusts
-// only a partner that has saved the present list. A move that release 0.1.0 has finished leaves no record of who missed it, here as for rule 9.
-// A folder that is put back again after it has helped to start such a group counts as a second old folder.
+// That leaves plans by an earlier list, which A may not have been on. B and C with old folders, and an emptied former coordinator, could start such a group.
+// It goes on without B, which could then be asked to start a second with A. So A vouches only if it was on the list before the last move: a plan by that
+// list needs A, which knows better, however many disks are bad. A plan by a still earlier list takes two old folders from before two moves, as it does without pairs.
+// Release 0.1.0 leaves no record of a move that it finishes, and drops the record from a checkpoint that it passes on. Then A cannot tell, and does not vouch.
+// Nor does it unless C is known to have saved the move, and it trusts only a partner that has saved the present list.
 //
-// The price cannot be avoided. If A and an unknown folder of B's can go on without C, then B and C must not save anything without A.
+// The price cannot be avoided without a clock. If A and an unknown folder of B's can go on without C, then B and C must not save anything without A.
 // So if C was only cut off, and A is lost before C returns, etcd and the leases go on, but no change is saved until A's address answers.
 // And if B restarts before the two have paired, or both restart, they cannot tell that B and C have not gone on, and they wait.
 //

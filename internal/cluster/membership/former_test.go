@@ -11,7 +11,7 @@ import (
 
 // TestFormerCoordinatorsReturn is TestSeededSchedules with an ending that chance would hardly find. Coordinators are moved, often
 // while one is away. Then those of an earlier list start again, cut off from the rest, and any that has been replaced may have been emptied.
-// With one old folder there is never a second group. With more, it must give way once the partition has healed.
+// With one old folder, or after one move, there is never a second group. Otherwise it must give way once the partition has healed.
 func TestFormerCoordinatorsReturn(t *testing.T) {
 	var moves, refused, second int
 	schedules := suite.Seeds(*seeds / 3)
@@ -36,6 +36,7 @@ type former struct {
 	lists    []pastList
 	returned bool
 	oldDisks int
+	oneMove  bool // no second move had begun since the list of those that returned
 
 	refused, secondClusters int
 }
@@ -49,7 +50,7 @@ type pastList struct {
 func (f *former) hasReturned() bool { return f != nil && f.returned }
 
 // looksLikeAPowerLoss is the case in which, by the package's comment, no rule can prevent a second group.
-func (f *former) looksLikeAPowerLoss() bool { return f != nil && f.oldDisks > 1 }
+func (f *former) looksLikeAPowerLoss() bool { return f != nil && f.oldDisks > 1 && !f.oneMove }
 
 func (w *world) runWithFormerCoordinators() {
 	w.former, w.anyDisks, w.unlucky = new(former), false, nil
@@ -145,6 +146,7 @@ func (w *world) bringBack(past pastList) (known int) {
 			present = g.holds
 		}
 	}
+	w.former.oneMove = present.Coordinators.Version <= past.Version+2
 	one, many := pick(w, past.Nodes), w.IntN(3) == 0
 	for _, m := range w.machines {
 		m.away, m.frozenUntil = false, 0

@@ -29,7 +29,7 @@ func (s State) NoteMove(answers []State) State {
 func AfterMove(c record.Checkpoint, states []State) record.Moved {
 	list := c.Coordinators
 	unaware := slices.DeleteFunc(list.Before(), func(n record.Node) bool { return hasSaved(n, c, list.Version, states) })
-	return c.Moved.Next(list.Move, unaware)
+	return c.Moved.Next(list, unaware)
 }
 
 // CheckMove is rule 9: it says why the move to the list next may not begin. An operator has named the stopped nodes, by name or address.

@@ -75,8 +75,11 @@ func (s State) Pair(answers []State) State {
 // offer pledges it to a voter of its group that misses the same coordinator. One of release 0.1.0 never says that it does.
 func (s State) offer(answers []State) State {
 	list := s.Known().Coordinators
+	if !mayLeaveOut(s.Known().Checkpoint, s.Silent) {
+		return s // neither could vouch, so a pair would only hold changes back
+	}
 	hasItsGroup := s.Disk.Cluster.Group == s.Group && s.Known().Cluster.Group == s.Group
-	if _, answered := stateOf(record.Node{Addr: s.Silent}, answers); answered || !s.Serves() || !hasItsGroup || !mayPair(list) || !list.Has(s.Silent) {
+	if _, answered := stateOf(record.Node{Addr: s.Silent}, answers); answered || !s.Serves() || !hasItsGroup {
 		return s
 	}
 	for _, o := range answers {
@@ -149,15 +152,21 @@ func pairCanStartAfresh(self State, states []State) bool {
 	return thirdIsSilent && voucher(self.Disk.Checkpoint, []State{self.Stop(""), partner}) == 0
 }
 
+// mayLeaveOut reports whether the last move, if there was one, lets the other two go on without the coordinator at addr (rule 14).
+func mayLeaveOut(c record.Checkpoint, addr string) bool {
+	list := c.Coordinators
+	return mayPair(list) && list.Has(addr) && c.Moved.Explains(list) && !record.Among(c.Moved.Unaware, addr)
+}
+
 // voucher returns the one of two parties that vouches for a plan without the third coordinator, or -1 (rule 14).
 func voucher(c record.Checkpoint, parties []State) int {
 	list := c.Coordinators
-	isTheThird := func(n record.Node) bool { _, isAParty := stateOf(n, parties); return list.Has(n.Addr) && !isAParty }
-	if !mayPair(list) || len(parties) != 2 || slices.ContainsFunc(c.Moved.Unaware, isTheThird) {
+	third := slices.IndexFunc(list.Nodes, func(n record.Node) bool { _, isAParty := stateOf(n, parties); return !isAParty })
+	if len(parties) != 2 || third < 0 || !mayLeaveOut(c, list.Nodes[third].Addr) {
 		return -1
 	}
 	for i, s := range parties {
-		if s.Trust.List == list.Version && s.Trust.In.Peer == parties[1-i].Node.Peer {
+		if s.Trust.List == list.Version && s.Trust.In.Peer == parties[1-i].Node.Peer && s.Node.Addr != c.Moved.To {
 			return i
 		}
 	}

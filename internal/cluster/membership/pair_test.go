@@ -99,7 +99,11 @@ func (w *world) restartOneOf(pair []*machine, dead *machine) {
 	}
 	w.runUntil("the two that are left have not paired", havePaired)
 	for range 1 + w.IntN(2) {
-		w.boot(pick(w, pair))
+		restarts := w.IntN(2)
+		if pair[1-restarts].Node.Addr == pair[0].Known().Moved.To {
+			restarts = 1 - restarts // the newcomer does not vouch
+		}
+		w.boot(pair[restarts])
 		w.runUntil("two of three have not started again", func() bool { return pair[0].started && pair[1].started && pair[0].Group == pair[1].Group })
 		if !havePaired() {
 			w.runUntil("the two have not paired again", havePaired)

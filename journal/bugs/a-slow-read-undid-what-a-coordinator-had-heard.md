@@ -1,0 +1,13 @@
+# A slow read from etcd could undo what a coordinator had heard meanwhile
+
+Ids: none (found later). State: fixed.
+
+**How it showed.** It was found by reading, and shown in a unit test. A coordinator that heard of a later checkpoint during a read from the quorum, and kept it in memory only, went back to the one that it had read. [A pair](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) counts on that memory, so a saved setting could have been lost, if the read had outlasted the partner's restart.
+
+**Cause.** To tell whether there had been news during the read, `Refresh` looked only at the disk.
+
+**Fix.** It looks at all that the node knows.
+
+**Cost.** None.
+
+**Test.** `TestASlowReadDoesNotUndoWhatWasHeardMeanwhile` in `internal/cluster/coordinator/coordinator_test.go`.
