@@ -369,6 +369,10 @@ func TestOneOfAPairThatStopsByChoiceLeavesTheOtherFreeToSave(t *testing.T) {
 	c.term(2)
 	c.awaitPair(0, 1)
 	c.start(2)
+	c.eventually("n2 votes", func() bool {
+		h, _ := c.admin.Hello(t.Context(), c.addr(2), api.Greeting{})
+		return h.Serves()
+	})
 	c.term(1)
 	c.hold(c.dialVia(0, 2), 0)
 	c.eventually("n0 and n2 save a change", func() bool {
