@@ -91,13 +91,24 @@ func (r *run) noteSilent(n *world.Node) {
 			return r.Now-t.client.Spoke[n] >= holder.DefaultLease && r.disturbed(r.Now-holder.DefaultLease, t.hosts)
 		}
 		for _, w := range v.waits {
-			w.ask.txn.silent = w.ask.txn.silent || silent(w.ask.txn)
+			if t := w.ask.txn; silent(t) {
+				t.silentAt = r.Now
+			}
 		}
 		for i := range v.holds {
-			t := v.holds[i].txn
-			t.outOfReach = t.outOfReach || silent(t)
+			if t := v.holds[i].txn; silent(t) {
+				t.outOfReachAt = r.Now
+			}
 		}
 	}
+}
+
+// passedOverFor is how long after a member's silence a verdict can still be given in its place: 0.8 s by rule 14, and the two steps of that sweep.
+const passedOverFor = 4 * deadlock.SweepPatience
+
+// wasSilent reports whether t may have been passed over at the given time, or since.
+func (t *txn) wasSilent(at time.Duration) bool {
+	return t.silentAt != 0 && t.silentAt >= at-passedOverFor
 }
 
 // checkLive is rule 13 as callers see it: none of the cycle's calls had returned. Its exceptions are a silent member,
@@ -108,7 +119,7 @@ func (r *run) checkLive(a *ask) {
 	}
 	for _, k := range a.cycles {
 		for _, e := range k.edges {
-			if t := e.ask.txn; e.ask.returned() && (t.silent || a.swept && (r.Lateness > 0 || r.disturbed(e.since, t.hosts))) {
+			if t := e.ask.txn; e.ask.returned() && (t.wasSilent(a.failedAt) || a.swept && (r.Lateness > 0 || r.disturbed(e.since, t.hosts))) {
 				return
 			}
 		}
@@ -216,7 +227,7 @@ func (a *ask) isWeakestAt(weight int64) bool {
 	v := a.txn
 	stronger := func(e edge) bool {
 		t := e.ask.txn
-		if t != v && t.silent {
+		if t != v && t.wasSilent(a.failedAt) {
 			return true
 		}
 		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
@@ -329,7 +340,7 @@ func (r *run) auditCycles() {
 // A cycle through it is no deadlock, and must have no victim.
 func (e edge) awaitsSilentPart() bool {
 	h := e.holder
-	if !h.outOfReach || h.client.Lease <= holder.DefaultLease {
+	if h.outOfReachAt < e.since || h.client.Lease <= holder.DefaultLease {
 		return false
 	}
 	// An edge counts as hard if any plain call has asked for the key, though it may be a part that has it.
@@ -340,7 +351,6 @@ func (e edge) awaitsSilentPart() bool {
 }
 
 func (r *run) auditKnots(edges []edge) {
-	canBeTold := func(e edge) bool { return !e.ask.txn.silent || e.ask.txn.client.Lease <= holder.DefaultLease }
 	for len(edges) > 1 {
 		found := knots(edges)
 		edges = nil
@@ -349,6 +359,7 @@ func (r *run) auditKnots(edges []edge) {
 			for _, e := range k {
 				since, hosts = max(since, e.since), hosts|e.ask.txn.hosts
 			}
+			canBeTold := func(e edge) bool { return !e.ask.txn.wasSilent(since) || e.ask.txn.client.Lease <= holder.DefaultLease }
 			faults, stalls := r.disturbance(since, hosts)
 			bound := cycleBound
 			if faults == 0 {

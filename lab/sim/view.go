@@ -61,11 +61,12 @@ type ask struct {
 	calls      []*call // it belongs to one of these
 	cycles     []*knot // those that it has been in
 
-	edges   []edge // as they stood when an owner failed it
-	earlier []edge // the same of the ask that it repeats, whose verdict was outgrown
-	live    bool   // it has been on a cycle none of whose calls had returned
-	swept   bool   // a sweep has failed it
-	wrong   string // why it should not have been failed
+	edges    []edge        // as they stood when an owner failed it
+	earlier  []edge        // the same of the ask that it repeats, whose verdict was outgrown
+	live     bool          // it has been on a cycle none of whose calls had returned
+	failedAt time.Duration // when an owner failed it
+	swept    bool          // a sweep has failed it
+	wrong    string        // why it should not have been failed
 }
 
 // wanted reports whether the application is surely still waiting for a.
@@ -80,20 +81,20 @@ func (a *ask) returned() bool {
 
 // A standing is what the views say of one transaction.
 type standing struct {
-	has        [maxTables]claim
-	exact      [maxTables]keySet // the keys of that which lie in no range
-	present    bool              // it holds or awaits something
-	involved   int               // the last version in which it waited or blocked someone, plus one
-	lately     time.Duration     // when it was last seen to do so
-	victim     *ask              // the call that an owner has failed
-	coarsens   [maxTables]bool   // it has held or awaited a replacement there
-	outgrew    bool              // it has refused a verdict
-	spared     bool              // it may have: it has outlived one, perhaps for a call that had ended
-	refusedAt  time.Duration     // when it last has
-	silent     bool              // an owner where it waited has not heard its client for the default lease
-	outOfReach bool              // the same where it held something
-	searches   map[search]int64  // that have passed it, with its weight then
-	place      int               // in the graph being built
+	has          [maxTables]claim
+	exact        [maxTables]keySet // the keys of that which lie in no range
+	present      bool              // it holds or awaits something
+	involved     int               // the last version in which it waited or blocked someone, plus one
+	lately       time.Duration     // when it was last seen to do so
+	victim       *ask              // the call that an owner has failed
+	coarsens     [maxTables]bool   // it has held or awaited a replacement there
+	outgrew      bool              // it has refused a verdict
+	spared       bool              // it may have: it has outlived one, perhaps for a call that had ended
+	refusedAt    time.Duration     // when it last has
+	silentAt     time.Duration     // when an owner where it waited had last not heard its client for the default lease
+	outOfReachAt time.Duration     // the same where it held something
+	searches     map[search]int64  // that have passed it, with its weight then
+	place        int               // in the graph being built
 }
 
 // Requested is for world.Observer.
@@ -146,7 +147,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	case m.Kind == wire.Kind_BLOCKING || m.Kind == wire.Kind_PROBED:
 		// A confirmation that ends is answered, to a client that was waiting when it sent that.
 		// So is the word that a grant on a cycle is kept.
-		answers := m.Kind == wire.Kind_BLOCKING && n.Request.Txn == m.Txn && (n.Request.Probe.GetConfirmation() != nil || n.Request.Op == wire.Op_KEEP)
+		asked := n.Handling()
+		answers := m.Kind == wire.Kind_BLOCKING && asked.Txn == m.Txn && (asked.Probe.GetConfirmation() != nil || asked.Op == wire.Op_KEEP)
 		// A round lists the blockers and then notifies them. In tiny slices that takes several steps, and a wait may end in between.
 		listed := m.Kind == wire.Kind_BLOCKING && !m.Fresh && r.Slice != 0 && r.Now-t.lately <= slicedRound
 		if !answers && !listed && t.involved != r.version+1 {
@@ -155,6 +157,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	case m.Status == wire.Status_DEADLOCK:
 		r.look(n) // the cycle may have closed in this very step
 		t.victim = t.asks[m.Id]
+		t.victim.failedAt = r.Now
 		t.victim.edges = where(r.graph.edges, func(e edge) bool { return e.ask == t.victim })
 		r.checkSingleCall(t)
 		r.checkChoice(t.victim, m.Probe)

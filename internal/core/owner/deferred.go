@@ -67,6 +67,9 @@ func (o *Owner) deferredOf(c *client, key uint64) *deferred {
 	return d
 }
 
+// TakenUp returns the deferred request that is being handled, or nil. It tells an observer what a reply answers.
+func (o *Owner) TakenUp() *wire.Request { return o.takenUp }
+
 // takeUp handles the first request of d as if it had just arrived. If its link has closed or its epoch is over, its client sends it again.
 func (o *Owner) takeUp(d *deferred) {
 	if o.Stalled(o.now) {
@@ -75,7 +78,9 @@ func (o *Owner) takeUp(d *deferred) {
 	first, r := d.requests[0], new(wire.Request)
 	_ = r.UnmarshalVTUnsafe(first.encoded)
 	if s := o.servedFor(r); s != nil && !first.link.closed {
+		o.takenUp = r
 		done := o.step(first.link, s, r)
+		o.takenUp = nil
 		o.sendPiggybacks(first.link)
 		o.work(s)
 		if !done {

@@ -73,6 +73,7 @@ type Owner struct {
 	tasks      []*task // in the order of their turns
 	announcing announcing
 	reaping    reaping
+	takenUp    *wire.Request // see TakenUp
 
 	lastLate       clock.Time // when a request was last read later than targetOfOne
 	lastOverloaded clock.Time // and when one last came on a link that is overloaded

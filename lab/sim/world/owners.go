@@ -34,6 +34,16 @@ func newOwners(n *Node, count int, config owner.Config, limits func(keyspace.Tab
 // Of returns the owner of a shard.
 func (os *Owners) Of(shard int) *owner.Owner { return os.all[os.shards.Owner(shard)] }
 
+// Handling returns the request to which the node is replying, if any: one that has just come, or one that was deferred.
+func (n *Node) Handling() *wire.Request {
+	for _, o := range n.Owner.all {
+		if r := o.TakenUp(); r != nil {
+			return r
+		}
+	}
+	return &n.Request
+}
+
 func (os *Owners) assign(shard int) *owner.Owner {
 	if os.shards.Assign(shard) {
 		for _, k := range os.node.world.conns {
