@@ -10,7 +10,7 @@ Ids: k5. State: fixed.
 
 Only its client can say whether a provisional grant is kept. So one with a long lease says so before its transaction can wait again, and not only when it is asked.
 
-Three waits still last for the lease, as any wait for a dead holder does. If no member can be told, there is nobody to abort. If the victim fails while its verdict is under way, the cycle has been broken and it keeps its locks (rule 15). And a provisional grant that no owner has heard to be kept is on no deadlock, as far as anyone can know. The checkers allow the first, and the simulator the third. Their excuse for any member's long lease has gone.
+Three waits still last for the lease, as any wait for a dead holder does. If no member can be told, there is nobody to abort. If the victim fails while its verdict is under way, the cycle has been broken and it keeps its locks (rule 15). And a provisional grant that no owner has heard to be kept is on no deadlock, as far as anyone can know. The checkers allow the first, and the simulator the third. [The second](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) and [the third](a-cycle-through-a-silent-clients-part-stands.md) are open bugs. The checkers' excuse for any member's long lease has gone.
 
 **Cost.** The victim may be stronger than the silent member, whose call may also have returned unheard (rules 13 and 14). While a silent client has a waiting call or blocks someone, there is a sweep about four times a second. A client with a long lease sends one more message to each shard of a call that spans shards, if the transaction locks again. A sweep's check and a snapshot each gain a field. An owner of 0.1.0 does none of this.
 

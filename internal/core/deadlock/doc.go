@@ -68,7 +68,7 @@
 //
 // Suppose that A and B both accept one, at last weights a and b. Whoever chose A saw B as stronger, and at no more than b,
 // so a < b. Likewise b < a. No two transactions weigh the same, so that cannot be.
-// A silent member is outside this order, so its owner refuses verdicts on it until the sweep that passed it over has ended,
+// A silent member is outside this order, so its owner refuses verdicts on it until the one in its place can no longer be taken,
 // and its client refuses one that has been under way for the default lease.
 //
 // A transaction that has outgrown a verdict asks again, from the back of the queue. It then shows one weight for 2 s,

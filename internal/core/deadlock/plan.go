@@ -54,6 +54,9 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 			}
 			checks = append(checks, asked[edge])
 		}
+		if slices.ContainsFunc(members, func(v int32) bool { return isSilent(p.vertices[v].Member) }) {
+			p.checks[checks[0].owner].Checks[checks[0].index].StandsIn = true
+		}
 		p.cycles = append(p.cycles, cycle{victim.Member, checks})
 	}
 	return p
@@ -167,7 +170,7 @@ func (p *plan) verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 			edge := p.checks[first.owner].Checks[first.index]
 			proof := &wire.Probe{Target: c.victim, Length: uint32(len(c.checks)), Confirmation: &wire.Confirmation{Report: report}}
 			r := requestTo(verdicts, first.owner)
-			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof})
+			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof, StandsIn: edge.StandsIn})
 		}
 	}
 	for _, w := range p.passes {

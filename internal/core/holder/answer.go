@@ -169,7 +169,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 			h.transmit(r)
 		}
 	case reply.Status == wire.Status_DEADLOCK:
-		if victim := h.isTimely(reply) && h.judged(c, reply.Probe); !victim {
+		if victim := h.isTimely(r.branch.shard.link, reply) && h.judged(c, reply.Probe); !victim {
 			h.tellSpared(r)
 			h.forgetAnswers(r)
 			r.remove()

@@ -45,6 +45,7 @@ type Link struct {
 	echo      clock.Time    // when the latest left that it has heard
 	advanced  clock.Time    // when that last changed
 	heard     clock.Time    // when its latest reply came
+	prompt    clock.Time    // and the latest whose echo was less than a break old
 	owedSince clock.Time    // 0 unless an answer is due and nothing has come
 	slowness  time.Duration // how long connecting took
 	roundTrip time.Duration // the shortest since it was last measured: see echoed
@@ -88,6 +89,9 @@ func (l *Link) silent(now clock.Time) bool {
 // If it too is answered late, that is how long the way has become. The first quicker answer shortens it again.
 func (l *Link) echoed(echo, now clock.Time) {
 	took := now.Sub(echo)
+	if took < wire.LongestBreak {
+		l.prompt = now
+	}
 	if l.stirred != 0 && echo >= l.stirred || took < l.roundTrip {
 		l.roundTrip = took
 	}

@@ -48,8 +48,10 @@ func (h *Holder) weigh(t *Txn, out *wire.Request) {
 }
 
 // isTimely reports whether a verdict has come before its owner can have taken the client for silent, and chosen another member (rule 14).
-func (h *Holder) isTimely(verdict *wire.Reply) bool {
-	return h.now.Sub(clock.Time(verdict.Echo)) < DefaultLease
+// A route that has been slow for as long beforehand has not held up just this one. It would make every verdict late, and the cycle would stand.
+func (h *Holder) isTimely(l *Link, verdict *wire.Reply) bool {
+	echo := clock.Time(verdict.Echo)
+	return h.now.Sub(echo) < DefaultLease || echo.Sub(l.prompt) >= DefaultLease
 }
 
 // judged handles a verdict, which has ended a request of c at its owner. If the transaction has gained keys since it was weighed,

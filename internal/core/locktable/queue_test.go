@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // Under traffic that never leaves its keys free, a call is granted once those ahead of it have gone (rule 4).
@@ -160,6 +161,27 @@ func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	r.drain()
 	if len(r.granted) != crowd+1 || slices.Index(r.granted, bystander) > 50 {
 		t.Errorf("%d calls were granted, the bystander's as number %d", len(r.granted), slices.Index(r.granted, bystander))
+	}
+}
+
+// A stamp that changed with each row of the holder's scan would fail the confirmations of a cycle through this edge.
+func TestAnEdgeKeepsItsStampThroughAScanThoughItsCallsNeedHasChanged(t *testing.T) {
+	suite.KnownIssue(t)
+	r, row := newRig(t, 100, 1<<30), []keyspace.Key{keyspace.Int(1000)}
+	job, waiter := r.open(Granted, keyspace.Int(9)), r.Begin()
+	r.want(Waiting, r.lockRange(waiter, keyspace.Exclusive, 0, 9))
+	r.want(Granted, r.lockRange(waiter, keyspace.Exclusive, 0, 1))
+	var stamps []uint32
+	for range 3 {
+		r.calls++
+		r.want(Granted, r.Lock(job, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: row, Level: 1, Holder: true}))
+		payer := r.open(Waiting, row...)
+		r.Unlock(job, 1, row, 0)
+		r.finish(payer)
+		r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+	}
+	if len(stamps) != 3 || len(slices.Compact(slices.Clone(stamps))) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
 	}
 }
 

@@ -213,7 +213,7 @@ func (o *Owner) pass(rec *record, call uint64) {
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.
 func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
-	if l := victim.waitingCall(call).link; l != nil && !l.closed && !o.passesOver(victim) {
+	if l := victim.waitingCall(call).link; l != nil && !l.closed && !o.protects(victim) {
 		reply := o.newAnswer(victim.txn, call, wire.Status_DEADLOCK)
 		reply.Probe = proof
 		o.send(l, reply) // first, so that the simulator can see the cycle as it stands

@@ -32,7 +32,7 @@ type record struct {
 	idle idleness
 	// The call at which it has been told that it is a victim, or 0; and the generation of the link that carried the verdict.
 	chosen, chosenOn uint64
-	passedOverUntil  clock.Time
+	passing          passing
 
 	weight weight
 	ending *task // set while it is being released, if that takes several steps

@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
@@ -20,9 +21,20 @@ const (
 	nearlySilentAfter = silentAfter - deadlock.SweepPatience
 	// rollPatience is how long a sweep waits for answers. A live client is heard within that time, however far away it is.
 	rollPatience = wire.RenewEvery
-	// passedOverFor covers the two steps of a sweep that remain. A client that comes back meanwhile must not give the cycle a second victim.
-	passedOverFor = 2 * deadlock.SweepPatience
+	// A verdict in a silent member's place counts for so long after the victim's edge was checked.
+	standInFor = deadlock.SweepPatience
+	// protectedFor covers that, and the time between the two members' checks.
+	protectedFor = deadlock.SweepPatience + standInFor
 )
+
+// A passing keeps a client that comes back in the middle of a sweep from giving its cycle a second victim. Each time is an end.
+type passing struct {
+	protected clock.Time // it must not be a victim
+	// Sweeps pass it over though it is back, since the one that protected it may have failed to break its cycle.
+	// Only silence renews this, or a stream of cycles would all have the wrong victim.
+	outranks clock.Time
+	standsIn clock.Time // it can be the victim in another's place
+}
 
 func (o *Owner) silence(c *client) time.Duration { return o.now.Sub(c.heard) }
 
@@ -33,9 +45,21 @@ func (o *Owner) isNearlySilent(c *client) bool {
 	return o.silence(c) >= nearlySilentAfter && c.expires > c.heard.Add(silentAfter)
 }
 
-// passesOver reports whether rec must not be a victim now.
+// passesOver reports whether a sweep may choose another member in place of rec.
 func (o *Owner) passesOver(rec *record) bool {
-	return o.isSilent(rec.client) || o.now < rec.passedOverUntil
+	return o.isSilent(rec.client) || o.now < rec.passing.outranks
+}
+
+// protects reports whether rec must not be a victim now.
+func (o *Owner) protects(rec *record) bool {
+	return o.isSilent(rec.client) || o.now < rec.passing.protected
+}
+
+// protect follows when a sweep has passed rec over.
+func (o *Owner) protect(rec *record) {
+	if rec.passing.protected = o.now.Add(protectedFor); o.isSilent(rec.client) {
+		rec.passing.outranks = rec.passing.protected
+	}
 }
 
 // noteSilent follows each round for a record of a client that is nearly silent. No probe gets through that, so its cycles take a sweep.

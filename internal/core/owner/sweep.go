@@ -65,7 +65,7 @@ func (o *Owner) Sweep(j *SweepJob, now clock.Time) (more bool) {
 		}
 	case j.delivered < len(r.Verdicts):
 		verdict := r.Verdicts[j.delivered]
-		if victim, e := o.sightAgain(verdict); victim != nil {
+		if victim, e := o.sightAgain(verdict); victim != nil && (!verdict.StandsIn || o.now < victim.passing.standsIn) {
 			o.abort(victim, e.Call, verdict.Proof)
 			o.work(victim.shard)
 		}
@@ -103,11 +103,14 @@ func (o *Owner) check(j *SweepJob, was *wire.Sighting) *wire.Wait {
 		return new(wire.Wait)
 	}
 	if was.PassedOver {
-		waiter.passedOverUntil = o.now.Add(passedOverFor)
+		o.protect(waiter)
 	} else if waited, known := o.attendance(j, waiter, waiter.waitingCall(e.Call)); !known {
 		return nil
 	} else if !waited {
 		return new(wire.Wait)
+	}
+	if was.StandsIn {
+		waiter.passing.standsIn = o.now.Add(standInFor)
 	}
 	return describe(waiter, e).Wire()
 }

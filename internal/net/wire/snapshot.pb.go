@@ -124,7 +124,9 @@ type Record struct {
 	// As in Place. Version 0.1.0 drops it.
 	LetGo uint32 `protobuf:"varint,21,opt,name=let_go,json=letGo,proto3" json:"let_go,omitempty"`
 	// For how long its client had not been heard. Version 0.1.0 drops it.
-	SilenceNs     int64 `protobuf:"varint,30,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	SilenceNs int64 `protobuf:"varint,30,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	// For how much longer it must not be a victim, since a sweep has passed it over. Version 0.1.0 drops it.
+	ProtectedNs   int64 `protobuf:"varint,31,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *Record) GetLetGo() uint32 {
 func (x *Record) GetSilenceNs() int64 {
 	if x != nil {
 		return x.SilenceNs
+	}
+	return 0
+}
+
+func (x *Record) GetProtectedNs() int64 {
+	if x != nil {
+		return x.ProtectedNs
 	}
 	return 0
 }
@@ -361,7 +370,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xea\x02\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\x8d\x03\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -376,7 +385,8 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"settlement\x12\x15\n" +
 	"\x06let_go\x18\x15 \x01(\rR\x05letGo\x12\x1d\n" +
 	"\n" +
-	"silence_ns\x18\x1e \x01(\x03R\tsilenceNs\"J\n" +
+	"silence_ns\x18\x1e \x01(\x03R\tsilenceNs\x12!\n" +
+	"\fprotected_ns\x18\x1f \x01(\x03R\vprotectedNs\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +

@@ -122,6 +122,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProtectedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtectedNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.SilenceNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNs))
 		i--
@@ -397,6 +404,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.SilenceNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilenceNs))
+	}
+	if m.ProtectedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtectedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -922,6 +932,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SilenceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtectedNs", wireType)
+			}
+			m.ProtectedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtectedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1684,6 +1713,25 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SilenceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtectedNs", wireType)
+			}
+			m.ProtectedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtectedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -285,7 +285,9 @@ type Sighting struct {
 	// In a verdict: what the victim is told.
 	Proof *Probe `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// In a check: the waiter was gathered as silent, and another member is to be the victim.
-	PassedOver    bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// In a check or a verdict: the waiter is to be the victim of a cycle on which another is passed over.
+	StandsIn      bool `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *Sighting) GetPassedOver() bool {
 	return false
 }
 
+func (x *Sighting) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
+	}
+	return false
+}
+
 var File_rowlock_wire_sweep_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_sweep_proto_rawDesc = "" +
@@ -374,13 +383,14 @@ const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\vholder_seqs\x18\x06 \x03(\x04R\n" +
 	"holderSeqs\x12\x16\n" +
 	"\x06stamps\x18\a \x03(\rR\x06stamps\x12\x12\n" +
-	"\x04soft\x18\b \x01(\bR\x04soft\"\xa8\x01\n" +
+	"\x04soft\x18\b \x01(\bR\x04soft\"\xc5\x01\n" +
 	"\bSighting\x12#\n" +
 	"\x03hop\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.rowlock.wire.ProbeR\x05proof\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
-	"passedOverB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"passedOver\x12\x1b\n" +
+	"\tstands_in\x18\x05 \x01(\bR\bstandsInB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_sweep_proto_rawDescOnce sync.Once

@@ -4,6 +4,7 @@ package world
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // The brief: "Every real deadlock is broken within 2 seconds by aborting one member", also while processes crash or pause.
@@ -212,5 +214,145 @@ func TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim(t *testing.T) {
 	d.run(7 * time.Second)
 	if a.Cause() != nil || !errors.Is(b.Cause(), deadlock.Err) {
 		t.Errorf("the silent member has ended with %v, and the other with %v", a.Cause(), b.Cause())
+	}
+}
+
+// Over this route every verdict is older than the default lease when it arrives, though its client is never silent.
+func TestAVerdictIsAcceptedOverARouteThatMakesEveryOneLate(t *testing.T) {
+	const table = 3
+	for _, roundTrip := range []time.Duration{1350 * time.Millisecond, 1600 * time.Millisecond, 2 * time.Second} {
+		d := newBed(1, time.Millisecond)
+		far := d.AddClient(time.Minute)
+		d.run(time.Second)
+		a, b := d.begin(far), d.begin(d.Clients[1])
+		d.take(a, table, 1)
+		d.take(b, table, 2, 3)
+		d.slowRoute(far, table, roundTrip, Forever)
+		d.run(15 * time.Second)
+		a.lock(table, keyspace.Exclusive, 2, ignore)
+		b.lock(table, keyspace.Exclusive, 1, ignore)
+		if d.run(3 * roundTrip); !errors.Is(a.Cause(), deadlock.Err) {
+			t.Errorf("after three round trips of %v, the weaker has ended with: %v", roundTrip, a.Cause())
+		}
+	}
+}
+
+// A passing is a cycle whose weaker member is paused for long enough to be passed over. More can close on the same call.
+type passing struct {
+	*bed
+	tables  []int // where the silent one holds a key, and where it waits; neither is at the node that leads sweeps
+	silent  *txn
+	readers []*txn
+	back    time.Duration // when its pause ends
+}
+
+func newPassing() *passing {
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.slowFailovers() // so that no other node takes over the sweeps
+	s := &passing{bed: d, silent: d.begin(patient)}
+	s.tables = slices.DeleteFunc(d.apart(4), func(table int) bool { return d.etcd.shards[table].owner.node == d.Nodes[0] })
+	d.take(s.silent, s.tables[0], 1)
+	for range 20 {
+		reader := d.begin(d.Clients[1])
+		reader.Priority, s.readers = 1, append(s.readers, reader)
+		reader.lock(s.tables[1], keyspace.Shared, 1, ignore)
+	}
+	d.run(50 * time.Millisecond)
+	s.silent.lock(s.tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+	s.back = d.Now + 1700*time.Millisecond
+	d.Pause(&patient.Process, s.back-d.Now)
+	s.closeCycle(0)
+	return s
+}
+
+func (s *passing) closeCycle(i int) {
+	s.readers[i].lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.readers[i].release() })
+}
+
+// Each sweep that passes a member over protects it for a while longer, which must not be why the next one passes it over.
+func TestAMemberThatIsBackIsSoonRankedAsItIs(t *testing.T) {
+	s := newPassing()
+	s.Nodes[0].sweepEagerly()
+	s.run(s.back - s.Now)
+	for i := 1; i < len(s.readers) && s.silent.Cause() == nil; i++ {
+		s.closeCycle(i)
+		closed := s.Now - s.back
+		if s.run(300 * time.Millisecond); closed > time.Second && s.readers[i].Cause() != nil {
+			t.Fatalf("%v after the weaker came back, the stronger is told: %v", closed, s.readers[i].Cause())
+		}
+	}
+	if !errors.Is(s.silent.Cause(), deadlock.Err) {
+		t.Errorf("the weaker has ended with: %v", s.silent.Cause())
+	}
+}
+
+// The node that leads the sweep is paused just before it sends its verdict, and meanwhile the silent member comes back.
+func TestASweepThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
+	rehearsal, verdict := newPassing(), time.Duration(0)
+	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
+	rehearsal.run(wire.CycleBound)
+	for _, moves := range []bool{false, true} {
+		for delay := 300 * time.Millisecond; delay < 2*time.Second; delay += 200 * time.Millisecond {
+			s := newPassing()
+			for s.Now < verdict-1200*time.Microsecond {
+				s.Step()
+			}
+			s.Pause(&s.Nodes[0].Process, delay)
+			if s.run(10 * time.Millisecond); s.readers[0].Cause() != nil {
+				t.Fatal("the verdict has got through")
+			}
+			if moves {
+				s.MoveHeavy(time.Millisecond, s.tables[1], s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
+			}
+			s.run(4 * time.Second)
+			if errors.Is(s.silent.Cause(), deadlock.Err) == errors.Is(s.readers[0].Cause(), deadlock.Err) {
+				t.Errorf("with a delay of %v and a move: %t, one member has ended with %v, and the other with %v", delay, moves, s.silent.Cause(), s.readers[0].Cause())
+			}
+		}
+	}
+}
+
+// The verdict has withdrawn the victim's call, but only its lease frees its locks.
+func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1, 2)
+	d.onVerdict = func(*Node, *Client) {
+		d.onVerdict = nil
+		d.Crash(&patient.Process, true)
+	}
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+	ended := false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	if d.run(wire.CycleBound + time.Second); !ended {
+		t.Error("no member has been told, and the other still waits")
+	}
+}
+
+// A's call has its part in one shard and waits for B in another. B asks for that part, which a live client would give back.
+func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
+	d.take(b, tables[1], 1)
+	all, key := new(holder.Call), []keyspace.Key{keyspace.Int(1)}
+	a.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: key}, {Table: keyspace.Table(tables[1]), Mode: keyspace.Exclusive, Keys: key},
+	}), ignore)
+	d.run(750 * time.Microsecond)
+	d.Crash(&patient.Process, true)
+	ended := false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	if d.run(wire.CycleBound); !ended {
+		t.Error("the cycle still stands")
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A large Unlock leaves in batches. A call for its last key begins after the first of them, and so comes after the whole Unlock.
@@ -102,4 +104,58 @@ func TestAndOneThroughAScanThatRollsSuchRowsBack(t *testing.T) {
 	if !scanOnACycle(true, true) {
 		t.Error("the cycle still stands")
 	}
+}
+
+// The job gives back rows that others want, in so many tables of one shard that no confirmation fits between two of those.
+// It also makes one LockAll after another with a part in that shard.
+func TestAndOneThroughSuchScansBesideOneLockAllAfterAnother(t *testing.T) {
+	suite.KnownIssue(t)
+	d, broken := newBed(1, time.Millisecond), false
+	tables, job, rival := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	ended := func(err error) { broken = broken || errors.Is(err, deadlock.Err) }
+	d.take(job, tables[0], 1)
+	d.take(rival, tables[1], 1)
+	job.lock(tables[1], keyspace.Exclusive, 1, ended)
+	for i := range 12 {
+		job.client.After(time.Duration(i)*260*time.Microsecond, func() { d.scanHotRow(job, tables[0]+64*(2+i)) })
+	}
+	var lockAll func(key int64)
+	lockAll = func(key int64) {
+		c, keys := new(holder.Call), []keyspace.Key{keyspace.Int(key)}
+		job.start(c, c.SetLockAll(64, []holder.Request{
+			{Table: keyspace.Table(tables[0] + 64), Mode: keyspace.Exclusive, Keys: keys}, {Table: keyspace.Table(tables[2]), Mode: keyspace.Exclusive, Keys: keys},
+		}), func(err error) {
+			if err == nil {
+				lockAll(key + 1)
+			}
+		})
+	}
+	lockAll(1)
+	d.run(20 * time.Millisecond)
+	rival.lock(tables[0], keyspace.Exclusive, 1, ended)
+	if d.run(wire.CycleBound); !broken {
+		t.Error("the cycle still stands")
+	}
+}
+
+// scanHotRow has job lock a row and give it back, again and again, while others queue for it.
+func (d *bed) scanHotRow(job *txn, table int) {
+	var scan, pay func()
+	scan = func() {
+		savepoint, c := job.Savepoint(), new(holder.Call)
+		job.lock(table, keyspace.Exclusive, 1, func(err error) {
+			if err == nil {
+				job.start(c, c.SetUnlock(64, keyspace.Table(table), savepoint, []keyspace.Key{keyspace.Int(1)}), func(error) { scan() })
+			}
+		})
+	}
+	pay = func() {
+		x := d.begin(d.Clients[2])
+		x.lock(table, keyspace.Exclusive, 1, func(error) {
+			x.release()
+			pay()
+		})
+	}
+	scan()
+	pay()
 }
