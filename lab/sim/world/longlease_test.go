@@ -356,3 +356,21 @@ func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
 		t.Error("the cycle still stands")
 	}
 }
+
+// Each reply renews the client's lease, and comes too late to end its doubt.
+func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
+	suite.KnownIssue(t)
+	const table, lease = 3, 10 * time.Second
+	d := newBed(1, time.Millisecond)
+	far := d.AddClient(lease)
+	d.run(time.Second)
+	x, granted := d.begin(far), false
+	d.take(x, table, 1)
+	d.slowRoute(far, table, 1600*time.Millisecond, Forever)
+	d.run(5 * time.Second)
+	x.release()
+	d.begin(d.Clients[1]).lock(table, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
+	if d.run(3 * lease); !granted {
+		t.Error("the key is still held")
+	}
+}
