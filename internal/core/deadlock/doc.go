@@ -36,7 +36,7 @@
 // An owner asks for one when a probe suggests it (CallsForSweep), when a waiter has more edges than one step reads,
 // or when the Allowance that caps its probes runs out. The first owner that answers leads it, in three steps:
 //
-//  1. It gathers the edges and weights of the waiting calls, and chooses a victim for each cycle (graph.cycles).
+//  1. It gathers the edges and weights of the waiting calls, and chooses a victim for each cycle (graph.cyclesSparing).
 //  2. It has the edges of those cycles checked again. Their owners ask the clients whether the calls still wait (RollCall).
 //  3. For each cycle that stood, it tells the victim's owner, which fails the call if its edge stands even then.
 //

@@ -37,7 +37,11 @@ type check struct{ owner, index int }
 func newPlan(gathered []*wire.SweepReply) *plan {
 	p := &plan{vertices: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
 	asked := map[[2]int32]check{}
-	for _, members := range p.graph().cycles() {
+	silent := 0
+	for silent < len(p.vertices) && !p.vertices[silent].soft && isSilent(p.vertices[silent].Member) {
+		silent++
+	}
+	for _, members := range p.graph().cyclesSparing(silent) {
 		victim := p.vertices[members[0]]
 		if victim.soft {
 			p.passes = append(p.passes, victim.calls[0])

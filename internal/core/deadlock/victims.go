@@ -14,13 +14,14 @@ const (
 	maxCycleEdges = 1 << 16 // each becomes a check, which its owner must answer within SweepPatience
 )
 
-// cycles returns one cycle for each victim, which comes first in it.
+// cyclesSparing returns one cycle for each victim, which comes first in it. The first so many waiters cannot be told,
+// so they are admitted whatever cycles they close: to take one for a victim would hide its other cycles.
 //
 // Waiters are admitted strongest first, and one that would close a cycle is a victim instead. So the others on
-// its cycle are all stronger and none is a victim, and those admitted have no cycle among them.
+// its cycle are all stronger and none is a victim, and those admitted have no other cycle among them.
 //
 // Each knot is planned by itself, the smallest first, so that a large one cannot use up the sweep before a simple cycle has its turn.
-func (g graph) cycles() (found [][]int32) {
+func (g graph) cyclesSparing(silent int) (found [][]int32) {
 	knots, inner := g.knots()
 	if len(knots) == 0 {
 		return nil
@@ -32,13 +33,15 @@ func (g graph) cycles() (found [][]int32) {
 			if w.steps > maxSteps || edges > maxCycleEdges {
 				break
 			}
-			if cycle := w.home(v); cycle != nil {
+			if int(v) < silent {
+				w.admit(v)
+			} else if cycle := w.home(v); cycle != nil {
 				found, edges = append(found, cycle), edges+len(cycle)
 			} else {
 				w.admit(v)
 			}
 		}
-		if len(found) == before && edges <= maxCycleEdges { // the steps ran out, and would again in the next sweep
+		if len(found) == before && edges <= maxCycleEdges { // the steps ran out, and would again in the next sweep; or all are silent
 			cycle := inner.anyCycle(knot[0])
 			found, edges = append(found, cycle), edges+len(cycle)
 		}

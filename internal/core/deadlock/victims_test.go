@@ -117,3 +117,6 @@ func TestAKnotDoesNotCrowdOutACycleBesideIt(t *testing.T) {
 		t.Error("the pair has no victim")
 	}
 }
+
+// cycles is for a graph in which nobody is silent.
+func (g graph) cycles() [][]int32 { return g.cyclesSparing(0) }

@@ -314,6 +314,31 @@ func TestASweepThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
 	}
 }
 
+// Two transactions of a silent client wait for each other. A third is on a cycle with one of them, whichever that is.
+func TestACycleOfSilentMembersHidesNoOther(t *testing.T) {
+	for shared := range 2 {
+		d := newBed(1, time.Millisecond)
+		patient := d.AddClient(30 * time.Second)
+		d.run(time.Second)
+		tables, pair, third := d.apart(3), []*txn{d.begin(patient), d.begin(patient)}, d.begin(d.Clients[1])
+		for i, x := range pair {
+			d.take(x, tables[i], 1, 2)
+		}
+		d.take(third, tables[2], 1)
+		pair[shared].lock(tables[2], keyspace.Exclusive, 1, ignore)
+		d.run(50 * time.Millisecond)
+		for i, x := range pair {
+			x.lock(tables[1-i], keyspace.Exclusive, 1, ignore)
+		}
+		d.run(750 * time.Microsecond)
+		d.Crash(&patient.Process, true)
+		third.lock(tables[shared], keyspace.Exclusive, 2, ignore)
+		if d.run(wire.CycleBound); !errors.Is(third.Cause(), deadlock.Err) {
+			t.Errorf("on a cycle with member %d, the one that can be told has ended with: %v", shared, third.Cause())
+		}
+	}
+}
+
 // The verdict has withdrawn the victim's call, but only its lease frees its locks.
 func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
 	suite.KnownIssue(t)
