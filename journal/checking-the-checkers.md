@@ -32,7 +32,7 @@ It found [a miscounted cycle](bugs/a-deadlock-error-miscounted-its-cycle.md), [a
 While a route is slow, a cycle gets three round trips a member, counted afresh after a verdict that was refused if those take over 2 s, and the checks of times under a second are off. Owners that say that they are overloaded are not drawn with it.
 
 About one seed in 20,000 of this family, such as 7000319045, runs out of the oracle's 30 s of patience. Two calls of several parts, both over a route of 0.6 s, keep giving way to each other at the same moment.
-In the two that were traced, the calls were served within a minute. No promise bounds that time, and the limit was left as it is.
+In the two that were traced, the calls were served within a minute. That is [an open bug](bugs/two-calls-keep-giving-way-to-each-other.md), and the limit was left as it is.
 
 ## The fault tests in CI
 

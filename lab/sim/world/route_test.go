@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // The way between the clients and the nodes becomes slow, and stays so: a round trip takes 0.42 s. Nothing is lost.
@@ -397,5 +399,49 @@ func TestAClientNoticesADeadConnectionToANodeThatHadNoLease(t *testing.T) {
 	d.run(10 * time.Second)
 	if outcome != nil {
 		t.Errorf("long after the node was well again: %v", outcome)
+	}
+}
+
+// Two calls for the same two keys have waited for long, and the keys come free at about the same time. Each call can then be granted
+// what the other waits for. If both give that back, they have only changed places. One after the other they need about ten round trips.
+func TestTwoCallsDoNotKeepGivingWayToEachOther(t *testing.T) {
+	suite.KnownIssue(t)
+	const roundTrip, mostRoundTrips = 150 * time.Millisecond, 30
+	tables, keys := []int{2, 3}, []keyspace.Key{keyspace.Int(1)}
+	for seed := range uint64(144) {
+		repeats, firstFree, gap := []uint64{seed % 3, seed / 3 % 3}, seed/9%2, roundTrip*time.Duration(seed/18)/4
+		d := newBed(seed, time.Millisecond)
+		clients := []*Client{d.AddClient(holder.DefaultLease), d.AddClient(holder.DefaultLease)}
+		for _, client := range clients {
+			for _, n := range d.Nodes {
+				d.Reroute(client.Host, n.Host, roundTrip)
+			}
+		}
+		d.run(3 * time.Second)
+		var callers, idle []*txn
+		var requests []holder.Request
+		for i, table := range tables {
+			callers, idle = append(callers, d.begin(clients[i])), append(idle, d.begin(d.Clients[0]))
+			callers[i].lock(tables[0], keyspace.Exclusive, 10+i, ignore)
+			callers[i].lock(tables[1], keyspace.Exclusive, 10+i, ignore)
+			d.take(idle[i], table, 1)
+			requests = append(requests, holder.Request{Table: keyspace.Table(table), Mode: keyspace.Exclusive, Keys: keys})
+		}
+		d.run(3 * time.Second)
+		out := len(callers)
+		for i, x := range callers {
+			c := new(holder.Call)
+			x.start(c, c.SetLockAll(64, slices.Concat(requests, slices.Repeat(requests[:1], int(repeats[i])))), func(err error) {
+				out -= must(1, err)
+				x.release()
+			})
+			d.run(2 * time.Second)
+		}
+		idle[firstFree].release()
+		d.run(gap)
+		idle[1-firstFree].release()
+		if d.run(mostRoundTrips * roundTrip); out > 0 {
+			t.Fatalf("seed %d: %d calls are still out after %d round trips, though nobody else wants their keys", seed, out, mostRoundTrips)
+		}
 	}
 }
