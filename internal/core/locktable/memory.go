@@ -98,6 +98,11 @@ const (
 	hashedBytes    = bucketBytes * fullBuckets / segmentKeys // in a large hash table
 )
 
+// Bulk estimates the bytes that t takes, to compare it with other transactions.
+func (t *Txn) Bulk() int64 {
+	return txnBytes + holdingBytes*int64(len(t.holdings)) + (8+entryBytes)*int64(t.entries)
+}
+
 // tailBytes returns what keys keep on the heap beyond their first 8 bytes.
 func tailBytes(keys ...keyspace.Key) (n int64) {
 	for i := range keys {

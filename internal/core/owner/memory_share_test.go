@@ -1,12 +1,14 @@
 package owner
 
 import (
+	"cmp"
 	"encoding/binary"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A taker asks for one new key at a time.
@@ -148,6 +150,66 @@ func TestAClientGetsNoNewRationWhenItsShardMoves(t *testing.T) {
 		}
 	}
 	wantShortTransactionsServed(t, bystander)
+}
+
+// moveTo moves the only shard to an owner that has so much of its 16 MiB in use already.
+func moveTo(t *testing.T, from *Owner, epoch uint64, inUse int64) *Owner {
+	t.Helper()
+	to := New(Config{Shards: 1, Memory: locktable.NewMemory(16 << 20)})
+	to.SetLease(at(time.Hour), at(0))
+	to.config.Memory.Reserve(inUse)
+	snapshot, err := from.Freeze(0, at(0))
+	if err == nil {
+		err = cmp.Or(to.Stage(snapshot, at(0)), to.Open(0, epoch, true, at(0)))
+	}
+	if err != nil {
+		t.Fatal("the move failed", err)
+	}
+	return to
+}
+
+// After each move the caller fills its ration with new clients, and the earlier ones make no call.
+func TestACallerWithManyClientsGetsNoNewRationWhenItsShardMoves(t *testing.T) {
+	suite.KnownIssue(t)
+	hog, _, _ := leak(t)
+	o, client := hog.owner, 10
+	for epoch := uint64(2); epoch < 10; epoch++ {
+		o = moveTo(t, o, epoch, 0)
+		for range 100 {
+			client++
+			k := connectAs(o, "", client)
+			k.epoch = epoch
+			for txn := uint64(1); k.link.Open() && k.take(txn); txn++ {
+			}
+		}
+		bystander := connectAs(o, "another", 3)
+		if bystander.epoch, bystander.calls = epoch, epoch; !bystander.link.Open() || !bystander.take(epoch) {
+			t.Fatalf("after %d moves another caller got %v", epoch-1, bystander.inbox.last())
+		}
+	}
+}
+
+// The shard has one large transaction and one of a single key, and fills its new owner to 95.5%. The first move only measures it.
+func TestASmallTransactionDoesNotPayForALargeOneThatMovesWithIt(t *testing.T) {
+	o := New(Config{Shards: 1, Memory: locktable.NewMemory(16 << 20)})
+	o.SetLease(at(time.Hour), at(0))
+	if err := o.Open(0, 1, false, at(0)); err != nil {
+		t.Fatal(err)
+	}
+	large, bystander := connectAs(o, "", 1), connectAs(o, "another", 2)
+	for range 9000 {
+		if !large.take(1) {
+			t.Fatalf("it got %v", large.inbox.last())
+		}
+	}
+	bystander.take(1)
+	o = moveTo(t, o, 2, 0)
+	o = moveTo(t, o, 3, o.config.Memory.Limit()/1000*955-o.config.Memory.Used())
+	bystander = connectAs(o, "another", 2)
+	bystander.epoch, bystander.calls = 3, 1
+	if !bystander.take(2) {
+		t.Fatalf("a transaction of one key got %v", bystander.inbox.last())
+	}
 }
 
 // Its answer may have been lost, and a refusal would tell the caller that it does not have the key.

@@ -151,9 +151,12 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 	s := &shard{number: number, epoch: snapshot.Epoch, origin: snapshot.Origin, locks: locks, leasesLeft: map[*client]leaseLeft{}}
 	o.shards[number] = s
 	work := o.newSlicer()
-	scarceEach := min(locks.Memory(), o.config.Memory.AboveScarce()) / int64(max(len(txns), 1))
+	scarce, bulk := min(locks.Memory(), o.config.Memory.AboveScarce()), int64(0)
+	for _, t := range txns {
+		bulk += t.Bulk()
+	}
 	for i, saved := range snapshot.Records {
-		o.restore(s, saved, txns[i], scarceEach, work)
+		o.restore(s, saved, txns[i], int64(float64(scarce)*float64(txns[i].Bulk())/float64(bulk)), work)
 	}
 	return nil
 }
