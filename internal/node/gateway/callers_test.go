@@ -98,6 +98,36 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
+// The burst is more than the sockets hold, so the KeepAlives wait inside net/http, which answers the node's ping before it writes them.
+func TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	const lease = 3 * time.Second
+	addr, hog := listenWithHogs(t)
+	web := h2c(t)
+	locks := pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
+	txn := begin(t, locks, uint32(lease.Milliseconds()))
+	must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t)
+	hog(lease + time.Second)
+	var asking sync.WaitGroup
+	padding := strings.Repeat("~", 7<<10)
+	for range 3500 {
+		asking.Go(func() {
+			r, _ := http.NewRequestWithContext(t.Context(), "POST", "http://"+addr+pb.LocksBeginProcedure, strings.NewReader("{}"))
+			r.Header = http.Header{"Content-Type": {"application/json"}, "Padding": {padding}}
+			if answer, err := web.Do(r); err == nil {
+				answer.Body.Close()
+			}
+		})
+	}
+	time.Sleep(lease / 3)
+	for range lease / (100 * time.Millisecond) {
+		asking.Go(func() { _, _ = locks.KeepAlive(t.Context(), &pb.KeepAliveRequest{Txns: []string{txn}}) })
+		time.Sleep(100 * time.Millisecond)
+	}
+	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t)
+	asking.Wait()
+}
+
 // sendKeepAliveLate sends a KeepAlive's head, and its body when the function that it returns is called.
 func sendKeepAliveLate(t *testing.T, web *http.Client, addr, txn string) (finish func() string) {
 	body, rest := io.Pipe()
@@ -290,6 +320,45 @@ func TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions(t
 	}
 	for n := range 300 {
 		must(caller(n%served).Lock(soon(t), exclusive(begin(t, caller(n%served), 10*minute), 1, int64(1000+n))))(t)
+	}
+}
+
+// There is room for more than ten callers that use every owner. Twenty go through the same tables in step, and each leaves when it is refused.
+func TestSomeCallersAreServedThoughTooManyStartTogether(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	_, caller := listenAsSmallest(t)
+	txns := map[int]string{}
+	for n := range 20 {
+		txns[n] = begin(t, caller(n), 10*minute)
+	}
+	for table := range uint64(64) {
+		for n, txn := range txns {
+			if _, err := caller(n).Lock(soon(t), exclusive(txn, 1+table, int64(n))); err != nil {
+				wantCode(t, err, connect.CodeResourceExhausted)
+				must(caller(n).Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
+				delete(txns, n)
+			}
+		}
+	}
+	if len(txns) < 10 {
+		t.Errorf("%d of 20 callers were served", len(txns))
+	}
+}
+
+// A fresh node has room for twenty callers of one table. Here they are given the idle clients of callers that used every owner.
+func TestACallerDoesNotPayForTheOwnersThatAnEarlierCallerUsed(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	_, caller := listenAsSmallest(t)
+	var earlier []string
+	for n := range 13 {
+		earlier = append(earlier, begin(t, caller(100+n), 10*minute))
+		must(caller(100+n).LockTable(soon(t), &pb.LockTableRequest{Txn: earlier[n], Table: 1, Sharded: true, Mode: pb.Mode_SHARED}))(t)
+	}
+	for n, txn := range earlier {
+		must(caller(100+n).Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
+	}
+	for n := range 20 {
+		must(caller(n).Lock(soon(t), exclusive(begin(t, caller(n), 10*minute), 1, int64(n))))(t)
 	}
 }
 
