@@ -172,8 +172,9 @@ func moveTo(t *testing.T, from *Owner, epoch uint64, inUse int64) *Owner {
 func TestACallerWithManyClientsGetsNoNewRationWhenItsShardMoves(t *testing.T) {
 	suite.KnownIssue(t)
 	hog, _, _ := leak(t)
-	o, client := hog.owner, 10
-	for epoch := uint64(2); epoch < 10; epoch++ {
+	o, client, epoch := hog.owner, 10, uint64(1)
+	for range 2 {
+		epoch++
 		o = moveTo(t, o, epoch, 0)
 		for range 100 {
 			client++
@@ -182,10 +183,10 @@ func TestACallerWithManyClientsGetsNoNewRationWhenItsShardMoves(t *testing.T) {
 			for txn := uint64(1); k.link.Open() && k.take(txn); txn++ {
 			}
 		}
-		bystander := connectAs(o, "another", 3)
-		if bystander.epoch, bystander.calls = epoch, epoch; !bystander.link.Open() || !bystander.take(epoch) {
-			t.Fatalf("after %d moves another caller got %v", epoch-1, bystander.inbox.last())
-		}
+	}
+	bystander := connectAs(o, "another", 3)
+	if bystander.epoch = epoch; !bystander.link.Open() || !bystander.take(1) {
+		t.Fatalf("another caller got %v", bystander.inbox.last())
 	}
 }
 

@@ -154,6 +154,7 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 	scarce, bulk := min(locks.Memory(), o.config.Memory.AboveScarce()), int64(0)
 	for _, t := range txns {
 		bulk += t.Bulk()
+		work.did(1)
 	}
 	for i, saved := range snapshot.Records {
 		o.restore(s, saved, txns[i], int64(float64(scarce)*float64(txns[i].Bulk())/float64(bulk)), work)
