@@ -59,7 +59,7 @@ func TestAccountingFollowsTheHeap(t *testing.T) {
 			r, before := newRig(t, 10_000, 1<<30).withoutGates(), liveHeap()
 			fill(r)
 			r.drain()
-			heap, charged := liveHeap()-before, r.memory.Used()-ownersShare*int64(len(r.txns))
+			heap, charged := liveHeap()-before, r.memory.Used()-ownersShare*int64(len(r.txns))-r.keptForTails()
 			t.Logf("heap %d, charged %d: %.2f", heap, charged, float64(charged)/float64(heap))
 			if charged < heap*85/100 || charged > heap*115/100 {
 				t.Errorf("charged %d bytes for a heap of %d", charged, heap)
@@ -74,6 +74,18 @@ func TestAccountingFollowsTheHeap(t *testing.T) {
 			runtime.KeepAlive(r)
 		})
 	}
+}
+
+// keptForTails is what the calls in tails are charged for claims that they do not have yet.
+func (r *rig) keptForTails() (bytes int64) {
+	for _, t := range r.txns {
+		for _, c := range t.value.calls {
+			if c.inTail {
+				bytes += 2 * cost(c.need)
+			}
+		}
+	}
+	return bytes
 }
 
 func TestShortTransactionsGetThroughWhenMemoryIsFull(t *testing.T) {

@@ -102,8 +102,6 @@ func (c *call) obstacleUnlessPassive(need []piece) obstacle {
 func (s *Shard) admitGrowth(c *call, p *plan, waits bool) bool {
 	h, growth := c.holding, cost(p.need)-c.needCost
 	switch {
-	case !s.admitFromTail(c):
-		return false
 	case growth <= 0:
 		return true
 	case !waits:
@@ -117,7 +115,7 @@ func (s *Shard) admitGrowth(c *call, p *plan, waits bool) bool {
 // park makes c wait for its obstacle, and brings its claims up to date.
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
-	if leader := s.tailFor(c, p.need, o); leader != nil {
+	if leader := s.tailFor(c, p.need, o); leader != nil && s.admitToTail(c, p) {
 		s.joinTail(c, leader, a, p)
 		return
 	}

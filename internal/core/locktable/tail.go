@@ -57,28 +57,19 @@ func (s *Shard) tailFor(c *call, need []piece, o obstacle) *call {
 	return nil
 }
 
+// admitToTail reports whether c has room in a tail, where it is charged for a whole reservation. Only one that has claims may have less.
+func (s *Shard) admitToTail(c *call, p *plan) bool {
+	return len(c.wanted) == 0 || s.admit(cost(p.need), 0)
+}
+
 // joinTail puts c in the tail of leader. It keeps its need, so that it can say whom it waits for.
 func (s *Shard) joinTail(c, leader *call, a *ask, p *plan) {
 	c.wasStuck = false // or every later call would go before it: see rank
 	leader.tail.join(c)
 	s.setAside(c, a, p)
 	c.need, c.key, c.stops, c.inTail = []piece{keysPiece(c.keys, c.mode)}, leader.key, []keyspace.Key{leader.key}, true
-	s.resize(c, c.size(), c.cost()+pieceBytes+keyBytes)
+	s.resize(c, c.size(), c.cost()+pieceBytes+keyBytes+2*c.needCost) // with what it will take at the front, where it cannot be refused
 	c.setSide(uncounted)
-}
-
-// admitFromTail admits the claims that c is about to get, if it has been in a tail. It may use half of the memory that no
-// new request can have. So it is refused only if memory is full and a whole tail comes forward at once, as when a range appears.
-func (s *Shard) admitFromTail(c *call) bool {
-	if !c.inTail {
-		return true
-	}
-	m, bytes := s.config.Memory, 2*c.needCost
-	if !m.reserve(bytes, (m.ceiling(0)+m.limit)/2) {
-		return false
-	}
-	s.charged += bytes
-	return true
 }
 
 // leaveTail makes c start afresh, as a call that joins a crowd.

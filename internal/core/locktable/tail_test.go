@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -135,7 +136,7 @@ func TestACallAtTheBackOfALongQueueHasItsEdgesAndGoesFirstOnceItIsAHolders(t *te
 }
 
 func TestALongQueueStaysWithinMemory(t *testing.T) {
-	const limit = 8 << 20
+	const limit = 16 << 20
 	fill := func(r *rig, mode keyspace.Mode) (waiting int) {
 		for r.lock(r.Begin(), mode, append([]keyspace.Key{keyspace.Int(-1)}, r.scattered(maxStops-1, keyspace.Int)...)...).Status == Waiting {
 			waiting++
@@ -156,6 +157,7 @@ func TestALongQueueStaysWithinMemory(t *testing.T) {
 	})
 	t.Run("when all of it is granted at once", func(t *testing.T) {
 		r := newRig(t, 10_000, limit).withoutGates()
+		r.config.Done = func(txn *Txn, _ uint64, res Result) { r.want(Granted, res); r.granted = append(r.granted, txn) }
 		holder := r.open(Granted, keyspace.Int(-1))
 		for range queueFront {
 			r.open(Waiting, keyspace.Int(-1))
@@ -203,5 +205,33 @@ func TestACallThatHasBeenStuckKeepsItsPlaceInALongQueue(t *testing.T) {
 		r.open(Waiting, keyspace.Int(0))
 		r.finish(holder)
 		holder = r.granted[len(r.granted)-1]
+	}
+}
+
+// A call takes more memory at the front than in a tail. That must not come out of the room which is left for others.
+func TestATailThatComesForwardLeavesRoomForShortTransactions(t *testing.T) {
+	for name, each := range map[string]struct {
+		keys     int
+		rationed bool
+	}{"of larger calls": {maxStops, false}, "of a client that has had its ration": {16, true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 10_000, 8<<20).withoutGates()
+			r.config.Done = func(_ *Txn, _ uint64, res Result) { t.Errorf("a call that waited was answered %v", res.Status) }
+			r.open(Granted, keyspace.Int(-2))
+			r.Ration(each.rationed)
+			for txn := r.Begin(); txn != nil; txn = r.Begin() {
+				if r.lock(txn, keyspace.Exclusive, append([]keyspace.Key{keyspace.Int(-2)}, r.scattered(each.keys-1, keyspace.Int)...)...).Status != Waiting {
+					break
+				}
+			}
+			r.Ration(false)
+			r.calls++
+			everything := keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(math.MaxInt64)}
+			r.want(Granted, r.Lock(r.Begin(), &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: everything, Holder: true}))
+			r.drain()
+			if !r.memory.Admits(4096) {
+				t.Errorf("%d%% of the memory is in use, so short transactions are refused", 100*r.memory.Used()/r.memory.Limit())
+			}
+		})
 	}
 }
