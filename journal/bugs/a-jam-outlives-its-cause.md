@@ -26,6 +26,8 @@ The calls of holders, the parts of calls that span shards, and calls for a range
 
 The machine was shared, and a fixed loop on the nodes' core took 7 to 37% longer than in earlier, quieter runs (it was not timed while the calm rates were found). The four runs with a dash did not collapse: they went on serving about as much as was offered, with a full core, and so kept their backlog. We ran those three cases again, with the rate scaled by that loop's speed just before each run. They were back after 14, 19, 14, 10 and 10 s (the stop), 15, 17, 19, 12 and 23 s (the pause), and 13, 2, 2, 2 and 2 s (the kill). An earlier series, before the last rule, had 23 runs of 24 within 30 s, and one at 32 s. This has not been measured on a quiet machine. `deep`, `skewed --private`, `deep --sharded`, a stall and a small rough night gave what they had before, in one run each.
 
-**Cost.** A call in a tail does not make the holders of its other keys yield until it is at the front. One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. If lock memory is full and a whole tail comes forward at once, some of its calls fail with `ErrLimit`. Rule 4 of the contract has both new rules. No format or protocol has changed.
+At first a call in a tail was charged only for what it used there, and was admitted again at the front, up to 98% of the lock memory. One range over a long tail then took the node to that mark, past the room that is kept for short transactions and past the ration of the tail's client. Over a thousand of its calls failed with `ErrLimit`, and so did everybody's short transactions for as long as the range stayed. Now it pays beforehand (`TestATailThatComesForwardLeavesRoomForShortTransactions`).
+
+**Cost.** A call in a tail does not make the holders of its other keys yield until it is at the front. One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. It is charged for the claims that it will have at the front, as a call outside a gate is. Rule 4 of the contract has both new rules. No format or protocol has changed.
 
 **Test.** `TestAJamClearsOnceCommitsAreQuickAgain` in `internal/node/jam_test.go`, on real processes. `TestSlowHoldersCostNoMoreWorkForALongerQueue` counts the work, for one table and for eight. It is in `internal/core/locktable/tail_test.go` with the tests of the other two causes, and `TestTailsAgreeWithTheModel` is in `property_test.go` beside it.

@@ -312,6 +312,21 @@ func TestAJamOnShardedTablesClears(t *testing.T) {
 // Behind the same gate, the table's other users would wait for up to a second.
 func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
 	t.Parallel()
+	jamAmongAFewKeys(t, func(int64) []statement { return nil })
+}
+
+// A holder counts at the gate that it came by. So these jam the one that the table's other users come by.
+func TestAJamAmongAFewKeysSparesTheRestIfSomeBeginWithAnotherKey(t *testing.T) {
+	suite.KnownIssue(t)
+	jamAmongAFewKeys(t, func(transfer int64) []statement {
+		if transfer%2 == 0 {
+			return nil
+		}
+		return []statement{{mode: keyspace.Exclusive, keys: []keyspace.Key{keyspace.Int(1<<40 + transfer)}}}
+	})
+}
+
+func jamAmongAFewKeys(t *testing.T, beginning func(transfer int64) []statement) {
 	l := newLedger("deep", 2*time.Millisecond)
 	l.draw = func() []statement { return []statement{l.statement(0, 3, func() int64 { return l.Rand.Int64N(1e6) })} }
 	l.arrive(2000)
@@ -330,10 +345,10 @@ func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
 			}
 		})
 	}
-	for range 6000 {
+	for i := range int64(6000) {
 		from, to := []keyspace.Key{keyspace.Int(-1 - int64(accounts.Uint64()))}, []keyspace.Key{keyspace.Int(-1 - int64(accounts.Uint64()))}
 		l.After(l.Between(0, 4*time.Second), func() {
-			attempt([]statement{{mode: keyspace.Shared, keys: from}, {mode: keyspace.Shared, keys: to}, {mode: keyspace.Exclusive, keys: from}, {mode: keyspace.Exclusive, keys: to}})
+			attempt(append(beginning(i), []statement{{mode: keyspace.Shared, keys: from}, {mode: keyspace.Shared, keys: to}, {mode: keyspace.Exclusive, keys: from}, {mode: keyspace.Exclusive, keys: to}}...))
 		})
 	}
 	l.run(time.Second) // until the table knows which keys are hot

@@ -1,0 +1,13 @@
+# A jam among a few keys can close the whole table, if some of its members begin with another key
+
+Ids: none (found later). State: open.
+
+**How it showed.** The guarantees say that if a jam is among a few keys, only those who ask for one of them wait outside. `TestAJamAmongAFewKeysSparesTheRestOfTheTable` shows that for its own random stream, but fails for 1 of 24 others, where the bystanders' p99 goes from 3 ms to 9 ms. With 3,000 accounts in place of 1,000 it fails for 2 of 8. If every other transfer first locks a key of its own, their p99 is 30 to 50 ms, and 2 s at nearly three times the load.
+
+**Cause.** A transaction comes to the hotspot's gate only if its first call in the table names a hot key, and it counts for good at the gate that it came by. One that begins with a cold key and then gets into a deep wait at a hot one counts at the table's first gate. Eight of those jam that gate, and as its running holders drain, the ratio that says so only gets worse.
+
+**Fix.** It was tried to count such a holder at the hotspot's gate from its first deep wait, while that gate keeps calls out. That spared the bystanders in all of those cases. But nothing then holds back those who begin with a cold key, and they keep the hotspot shut, which keeps the rule in force. With 10,000 transfers a second, of which 95% began so, the hot keys went from 900 transfers a second to none, and stayed there. That is worse, so it was not kept. At its first call the owner cannot tell such a transaction from a bystander, so under that load it must hold back both or neither. A fix for lighter loads would let the hotspot take over a bounded number of such holders, and that was not tried.
+
+**Cost.** None, since nothing has changed.
+
+**Test.** `TestAJamAmongAFewKeysSparesTheRestIfSomeBeginWithAnotherKey` in `lab/sim/world/jam_test.go`.
