@@ -115,7 +115,7 @@ func (s *Shard) admitGrowth(c *call, p *plan, waits bool) bool {
 // park makes c wait for its obstacle, and brings its claims up to date.
 func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.stale, c.gathered = false, s.gathered
-	if leader := s.tailFor(c, p.need, o); leader != nil && s.admitToTail(c, p) {
+	if leader := s.tailFor(c, a, p.need, o); leader != nil && s.admitToTail(c, p) {
 		s.joinTail(c, leader, a, p)
 		return
 	}

@@ -23,9 +23,9 @@ const queueFront = defaultCrowd
 
 func (b Bounds) front() int { return cmp.Or(b.Front, queueFront) }
 
-// sharesQueue reports whether c can lead a tail or stand in one. Of the other three modes, any two either are the same
+// sharesQueue reports whether a call can lead a tail or stand in one. Of the other three modes, any two either are the same
 // or conflict. So whatever their order, a call in a tail is stopped by its leader, or by what stops its leader.
-func (c *call) sharesQueue() bool { return c.mode != keyspace.KeyShare }
+func (a *ask) sharesQueue() bool { return a.mode != keyspace.KeyShare }
 
 // leadsAt reports whether c waits for k, and keeps it from later newcomers.
 func (c *call) leadsAt(k keyspace.Key) bool {
@@ -34,14 +34,15 @@ func (c *call) leadsAt(k keyspace.Key) bool {
 }
 
 // mayJoinTail is true of a newcomer's call for a few keys. A part stays out, since its client needs to hear of its progress.
-func (c *call) mayJoinTail(need []piece) bool {
+// At its first look c does not have its ask yet.
+func (c *call) mayJoinTail(a *ask, need []piece) bool {
 	fewKeys := onlyKeys(need) && len(need[0].keys) <= maxStops
-	return fewKeys && !c.holding.txn.holder && !c.overdue() && c.sharesQueue() && !c.isPart()
+	return fewKeys && !c.holding.txn.holder && !c.overdue() && a.sharesQueue() && !a.isPart()
 }
 
 // tailFor returns the call in whose tail c is to wait for o, if any.
-func (s *Shard) tailFor(c *call, need []piece, o obstacle) *call {
-	if o.claim == nil || o.claim.call == nil || o.scope.confined || !c.mayJoinTail(need) {
+func (s *Shard) tailFor(c *call, a *ask, need []piece, o obstacle) *call {
+	if o.claim == nil || o.claim.call == nil || o.scope.confined || !c.mayJoinTail(a, need) {
 		return nil
 	}
 	leader := o.claim.call

@@ -235,3 +235,36 @@ func TestATailThatComesForwardLeavesRoomForShortTransactions(t *testing.T) {
 		})
 	}
 }
+
+// A foreign-key check waits for a delete, but not for the updates that queue behind that.
+func TestAKeyShareCallDoesNotWaitForALongQueueOfUpdates(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	r.want(Granted, r.lock(r.Begin(), keyspace.NoKeyUpdate, keyspace.Int(0)))
+	deletes := r.queueUp(1, queueFront)
+	for range 100 {
+		r.want(Waiting, r.lock(r.Begin(), keyspace.NoKeyUpdate, keyspace.Int(0)))
+	}
+	check := r.Begin()
+	r.want(Waiting, r.lock(check, keyspace.KeyShare, keyspace.Int(0)))
+	for _, txn := range deletes {
+		r.finish(txn)
+	}
+	if !slices.Equal(r.granted, []*Txn{check}) {
+		t.Error("it still waits, though nothing that is held or asked for conflicts with it")
+	}
+}
+
+// Its client would otherwise keep the call's other parts for as long as the queue stood still.
+func TestAPartAtTheBackOfALongQueueHearsThatItIsStuck(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	holder := r.open(Granted, keyspace.Int(0))
+	r.queueUp(1, 100)
+	txn, told := r.Begin(), false
+	r.config.Queuing = func(of *Txn, call uint64) { told = told || of == txn && txn.Queuing(call).Stuck }
+	r.want(Waiting, r.Lock(txn, &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(0)}, Provisional: true}))
+	r.SetState(holder, Long)
+	r.drain()
+	if !told {
+		t.Error("its owner was not told")
+	}
+}
