@@ -28,8 +28,8 @@ The machine was shared, and a fixed loop on the nodes' core took 7 to 37% longer
 
 At first a call in a tail was charged only for what it used there, and was admitted again at the front, up to 98% of the lock memory. One range over a long tail then took the node to that mark, past the room that is kept for short transactions and past the ration of the tail's client. Over a thousand of its calls failed with `ErrLimit`, and so did everybody's short transactions for as long as the range stayed. Now it pays beforehand (`TestATailThatComesForwardLeavesRoomForShortTransactions`).
 
-Parts and `KeyShare` calls did at first join a tail on arrival, because they were judged by a copy of the request that had not been made yet. A foreign-key check then waited for a whole queue of updates that it does not conflict with (`TestAKeyShareCallDoesNotWaitForALongQueueOfUpdates`), and a part was never told that it was stuck (`TestAPartAtTheBackOfALongQueueHearsThatItIsStuck`).
+Parts and `KeyShare` calls did at first join a tail on arrival, because they were judged by a copy of the request that had not been made yet. A foreign-key check then waited for a whole queue of updates that it does not conflict with (`TestAKeyShareCallDoesNotWaitForALongQueueOfUpdates`), and a part was never told that it was stuck (`TestAPartAtTheBackOfALongQueueHearsThatItIsStuck`). And an upgrade could lead a tail, so that its transaction never heard who waited for it and did not yield (`TestAnUpgradeDoesNotHideThoseWhoWaitForItsTransaction`). Now a leader holds nothing.
 
-**Cost.** A call in a tail does not make the holders of its other keys yield until it is at the front. One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. It is charged for the claims that it will have at the front, as a call outside a gate is. Rule 4 of the contract has both new rules. No format or protocol has changed.
+**Cost.** A call in a tail makes nobody yield until it is at the front: only the calls ahead of it do. One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. It is charged for the claims that it will have at the front, as a call outside a gate is. Rule 4 of the contract has both new rules. No format or protocol has changed.
 
 **Test.** `TestAJamClearsOnceCommitsAreQuickAgain` in `internal/node/jam_test.go`, on real processes. `TestSlowHoldersCostNoMoreWorkForALongerQueue` counts the work, for one table and for eight. It is in `internal/core/locktable/tail_test.go` with the tests of the other two causes, and `TestTailsAgreeWithTheModel` is in `property_test.go` beside it.

@@ -27,10 +27,12 @@ func (b Bounds) front() int { return cmp.Or(b.Front, queueFront) }
 // or conflict. So whatever their order, a call in a tail is stopped by its leader, or by what stops its leader.
 func (a *ask) sharesQueue() bool { return a.mode != keyspace.KeyShare }
 
-// leadsAt reports whether c waits for k, and keeps it from later newcomers.
+// leadsAt reports whether c waits for k, and keeps it from later newcomers. Its transaction must hold nothing:
+// if it held k in a weaker mode, it would never hear that the tail waits for it (rule 22).
 func (c *call) leadsAt(k keyspace.Key) bool {
 	reserves := len(c.reserved) > 0 && onlyKeys(c.need) && !c.scope.inRange()
-	return c.key == k && reserves && c.sharesQueue()
+	t := c.holding.txn
+	return c.key == k && reserves && c.sharesQueue() && (!t.holder || t.emptyHanded)
 }
 
 // mayJoinTail is true of a newcomer's call for a few keys. A part stays out, since its client needs to hear of its progress.

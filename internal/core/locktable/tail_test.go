@@ -268,3 +268,17 @@ func TestAPartAtTheBackOfALongQueueHearsThatItIsStuck(t *testing.T) {
 		t.Error("its owner was not told")
 	}
 }
+
+// If all who want its key stood in the tail of its own upgrade, it would seem to hold up nobody, and would never yield.
+func TestAnUpgradeDoesNotHideThoseWhoWaitForItsTransaction(t *testing.T) {
+	r := newRig(t, 100, 1<<30).withoutGates()
+	r.config.Bounds.Front = 1
+	r.want(Granted, r.lock(r.Begin(), keyspace.KeyShare, keyspace.Int(0)))
+	upgrader := r.Begin()
+	r.want(Granted, r.lock(upgrader, keyspace.NoKeyUpdate, keyspace.Int(0)))
+	r.want(Waiting, r.lock(upgrader, keyspace.Exclusive, keyspace.Int(0)))
+	queue := r.queueUp(1, 3)
+	if waiter, _ := upgrader.Waiter(); waiter != queue[0] {
+		t.Error("it is not told of the first who waits for it")
+	}
+}
