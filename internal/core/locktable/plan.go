@@ -236,15 +236,36 @@ func (p *plan) count(h *holding, a *ask, fresh keyCount) {
 	p.tally.addKeys(a.mode, len(p.keys), fresh)
 }
 
+// sparedPerKey bounds the work of replacements that leave out a burst of calls. Each looks at all their claims,
+// so it must make room for a key for so many of them. Otherwise every further call would need one of its own.
+const sparedPerKey = 64
+
+// hasRoomFor reports whether n more keys in a writing mode would fit.
+func (p *plan) hasRoomFor(n int, l Limits) bool {
+	var fresh keyCount
+	fresh.add(keyspace.Exclusive, n)
+	after := p.tally
+	after.addKeys(keyspace.Exclusive, n, fresh)
+	return after.fits(l)
+}
+
 // coarsen leaves out of the replacement what other calls have been granted and may yet give back, for a range never shrinks (rule 2).
-// If that leaves no room, the bound comes first.
+// If that leaves no room, or hardly any, the bound comes first.
 func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
 	others := unsettled{asking: true, call: a.call, part: a.part, isPart: a.isPart(), waited: a.waited}
-	if len(h.txn.provisions) > 0 && slices.ContainsFunc(h.claims, func(m member[*claim]) bool { return m.value.mode.Writes() && others.has(m.value) }) {
+	spared := 0
+	if len(h.txn.provisions) > 0 {
+		for _, m := range h.claims {
+			if m.value.mode.Writes() && others.has(m.value) {
+				spared++
+			}
+		}
+	}
+	if spared > 0 {
 		before := *p
 		before.lost = nil
 		h.leftOut, p.cut.spares = true, others
-		if s.replaceLarger(p, h, a, limits); len(p.cut.cover) > 0 && p.tally.fits(limits) && !p.cut.cover.leavesOut(h, a) {
+		if s.replaceLarger(p, h, a, limits); len(p.cut.cover) > 0 && p.hasRoomFor(spared/sparedPerKey, limits) && !p.cut.cover.leavesOut(h, a) {
 			return
 		}
 		*p = before

@@ -276,6 +276,24 @@ func TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing(t *testing.T) {
 	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(20)))
 }
 
+// A replacement that left out all those calls would free no room. Each further call would make another, and look at every claim for it.
+func TestCallsBeyondABudgetThatIsFullOfUnsettledOnesDoNotEachMakeAReplacement(t *testing.T) {
+	const budget = 2000
+	for _, unsettled := range []int64{budget / 2, budget - 10, budget} {
+		r := newRig(t, budget, 1<<30)
+		txn, replacements := r.Begin(), 0
+		for i := range int64(2 * budget) {
+			got := r.Lock(txn, &Request{ID: uint64(1 + i), Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, i, i), Revocable: i < unsettled})
+			if r.want(Granted, got); got.Coarsened {
+				replacements++
+			}
+		}
+		if replacements > 10 {
+			t.Errorf("beside %d unsettled calls, %d others made %d replacements", unsettled, 2*budget-unsettled, replacements)
+		}
+	}
+}
+
 // The replacement has waited, so its owner takes the other call to have returned.
 func TestAFailedCallLeavesNothingInAReplacementThatHasWaited(t *testing.T) {
 	suite.KnownIssue(t)
