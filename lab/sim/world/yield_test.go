@@ -564,3 +564,31 @@ func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
 		d.run(2 * time.Second)
 	}
 }
+
+// The owner reads and answers all the time, but gives little credit, and other calls of the client are ahead in the line for it.
+func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
+	suite.KnownIssue(t)
+	const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
+	d := newBed(1, roundTrip)
+	d.MostCredit = 1
+	client := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	var txns []*txn
+	for key := range 50 {
+		txns = append(txns, d.begin(client))
+		txns[key].MayYield = true
+		txns[key].lock(held, keyspace.Exclusive, key, ignore)
+	}
+	d.begin(client).lock(asked, keyspace.Exclusive, -1, ignore)
+	d.run(2 * time.Second)
+	for key, x := range txns {
+		x.lock(asked, keyspace.Exclusive, key, func(err error) {
+			if err != nil {
+				t.Errorf("nobody has key %d, and its call ends with: %v", key, err)
+			}
+		})
+	}
+	d.run(200 * time.Millisecond)
+	d.begin(d.Clients[0]).lock(held, keyspace.Exclusive, len(txns)-1, ignore)
+	d.run(2 * time.Second)
+}
