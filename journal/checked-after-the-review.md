@@ -4,7 +4,7 @@
 - **Options.** Trust the project's own checkers, which had passed that commit, or have a reviewer who wrote none of the code run a black-box one. This is the second.
 - **Choice.** The checker that the list names, unchanged and with none of its optional excuses, and small programs for what it leaves out. They are not kept in the repository.
 - **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost. A second reviewer found the same in 2.7 million more at `e677ad0`.
-- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced.
+- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced. [A later check](#checked-again-after-the-known-issues-were-worked-on) has newer verdicts.
 
 *The code of what lost.* No design lost here. The [check before the release](checked-before-release.md) is the one before this.
 
@@ -90,3 +90,85 @@ That a promise held here does not clear the README's known issues. These runs do
 ## The simulator
 
 Seed 4008802494 fails at `601aee2`. By its trace the oracle is at fault: a recovery began while etcd was paused, so the shards opened 2.6 s after the oracle takes that recovery to end, and a call was rightly refused. That check [has since been replaced](checking-the-checkers.md).
+
+## Checked again after the known issues were worked on
+
+A third reviewer, who wrote none of the code, repeated the check with new seeds. "The checker" is the unchanged one, with none of its optional excuses.
+"The copy" has [three mends, stricter checks and more scenarios](#the-copy-of-the-checker). No key was held twice, no fence fell and no setting was lost in any run. No node of the new build crashed.
+
+| code | by | seed | scenarios | cores | transactions | faults | reported |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `d3a3763` | the checker | 20001 | `queues`, `idle`, `etcd-restore`, `detour` | 3, busy | 236,677 | 43 | P67 once |
+| `4f7ae8e` | the copy | 20002 | five of its own | 3, busy | 114,591 | 87 | none |
+| `4f7ae8e` with `01b90d7` | the copy | 20002 | an upgrade | 3, overloaded | 77,094 | 10 | P8, P13, P37, P47, P57, P73, P79 |
+| `ca9896e` | the copy | 20004 | three of its own | 3, overloaded | 63,616 | 9 | P44, P47, P57 |
+| **`43eadd9`** | **the checker** | 20101 | **the default 27** | 10 | 2,163,253 | 1,037 | P44 once |
+| `5408c99` | the copy | 20201, 20202 | eleven runs of its own | 10 | 756,590 | 478 | P37 once |
+| `5408c99` | the copy | 20301 | `idle`, `queues`, `skips` | 10 | 438,027 | 135 | none |
+| `5408c99` with `01b90d7` | the copy | 20301 | three upgrades, and back | 10 | 510,041 | 37 | P13 and P80, in the old build |
+| `eeb676f` | the copy | 20501 to 20503 | four runs of its own | 10 | 89,681 | 25 | none |
+| **`1d07d15`** | **the checker** | 20601 | **the default 27** | 10 | 2,248,612 | 1,040 | none |
+| `b075b9d` | the copy | 20701 | four of its own | 10 | 179,983 | 273 | P37 once |
+
+After the last full run, the pairing of coordinators, verdicts and dials were changed again. Only the last row covers that, and no upgrade does.
+
+### What was reported
+
+| promise | what was seen | verdict |
+| --- | --- | --- |
+| P67 | With no fault, a call yielded for a waiter whose call a `RollbackTo` had failed 2.4 ms before the yielding call began. The rollback was answered 6 ms after it was made. | **Broken: a [known issue](../README.md#known-issues) now.** The owner takes a call to wait until its withdrawal arrives. A verdict now asks the client first, but a yield does not, and rule 24 names no such bound. It costs a needless retry. It was seen once, on busy cores. |
+| P80 | An old node panicked in its key tree during an `Unlock`, 0.4 s after the first node of an upgrade had got SIGTERM. | **Broken, in `01b90d7`.** It is at the same place as [the earlier crash](#the-old-nodes-crash), but this time all five nodes were old, and no new one had ever started. So a move between old nodes is enough, and the first step of an upgrade can bring it on. |
+| P13, P73 | In the upgrades on ten cores, `LockAvailable` stopped short of free keys 253 times. | Fixed before. Each was a call of an old client, or went through an old node. So did the six calls with `no_wait` that were asked to yield in the overloaded upgrade. |
+| P44 | In `storm`, before any fault, the winner's call returned 1.41 s after the victim had been told. | P44 held, and the checker is wrong. The owner granted the key after 0.82 s, as `Waited` shows. The winner used the public API, whose node then [held the answer back](gateway-lease.md) for 0.59 s. api.md does not say that it can. The three on overloaded cores were the same, against a trial limit of 1.05 s. |
+| P37 | Two rings stood for 2.47 and 2.99 s. Each was closed by a client with a lease of 10 s that had been cut off for 0.5 s. | Within the bound of rule 12: the call reached its owner only when the cut ended, and the ring was broken within 40 ms. The checker excuses this, and the copy does not. |
+| P8, P37, P47, P57, P79 | On three overloaded cores, 477 transactions lost their leases and 254 calls were refused as overload. One cycle stood for 2.37 s, and three keys were still taken just after a call had failed. | Too little CPU. Two or three clusters shared those cores, a sleeper woke 2 to 4 ms late on average, and the checker's own processes stood still for 8 to 23 s of each run. They were not traced one by one. The same scenarios showed none of this on ten cores. |
+
+At `43eadd9`, P1 rests on 19.0 million holds, P62 on 9.2 million fences, P77 on 92,064 observations, P37 on 7,702 cycles, P40 on 9,279 victims and P17 on 6,312 waits.
+The checker excused 3,883 observations for P18, 422 for P88 and one for P8, under its own rules. At `1d07d15` it was 20.0 million holds and 9.4 million fences, and it excused 4,343, 392 and two. Those were not traced.
+
+### The copy of the checker
+
+Its three mends have yet to be confirmed by someone else. With them, the `storm` above holds.
+
+1. Its callers in HTTP/1 acknowledge an abort, as api.md now asks. They do not in upgrades.
+2. For P42, a lighter member may be spared if it has a long lease and a fault has touched it for 1.3 s or more (rule 14).
+3. For P44, a winner behind the public API is judged by the owner's `Waited`, and not by when its call returned.
+
+It is stricter in four ways. A victim's locks must be granted within 1 s by `Waited`. Idle time has no allowance for an answer that was held back. A long lease excuses a cycle only if no member can be told.
+And a victim's cycle must have had all its calls out at one instant also under faults, but for silent clients and disturbed callers of the public API.
+
+| aimed at | on ten cores, up to `eeb676f` | verdict |
+| --- | --- | --- |
+| P40: asking the clients before a verdict | Cycles through calls that time out or are rolled back: calm, amid moves, over links that stall, and at a round trip of 0.45 s. | It held, for 2,009 victims. |
+| P37, P38: silent clients | Clients with leases of 10 s were paused or cut off 16 times. | It held, but only six rings had a silent member whose call had arrived. They ended within 1.21 s. |
+| P17, P8, P13, P90 | `queues`, `skips` and `idle`. | They held. |
+| long queues | 320 transactions at four hot keys, with cycles through them, amid moves and a crash. | All held. A jam of ten thousand was not tried. |
+| P76, P77, P82: two of three coordinators | One was killed, and the others restarted in turn. Or one was cut off until the others had paired, and then sides changed and nodes restarted, one with an old or empty folder. | They held in four runs. The two saved settings again within 6 s of a restart. On overloaded cores they granted after 7 s, but moves then kept timing out for 40 s. |
+| P62, P77, P85: deletions from an external etcd | Settings, shards' records and other records were deleted, and one node or all restarted. A restore followed. | They held in four runs. |
+
+### What the checker leaves out, again
+
+These ran against four node processes with TLS, at `4f7ae8e` (seed 20003) and at `eeb676f` (seed 20502). The figures are those of the second.
+
+| promise | tried | verdict |
+| --- | --- | --- |
+| P64 | Three processes added to a partitioned table in PostgreSQL, and were paused past their leases, while nodes were killed and paused. | It held: 5,367 commits, none lost or repeated, and 8 writes refused as stale. An `UPDATE` and a `TRUNCATE` of a partition were refused. |
+| P74 | Three TypeScript processes, under the same faults. | It held: in 1,505 holds none overlapped and every fence rose. `run` never repeated a function that had returned, although some releases failed. |
+| P86 | A node and a client for another name, and a new cluster of the same name at the same addresses. | It held: none joined or followed. |
+| P91 | One certificate filled lock memory, and sent half handshakes, unfinished bodies, unread scrapes, noise and endless `Begin`s on 2,938 connections. | It held: a bystander kept its 64 locks, and none of its 3,802 transactions failed. The node peaked at 316 MiB. |
+| P92, P93 | 33 routes and etcd's ports, in the clear, with no certificate, under another CA, as a client and as an admin; another's handle; a web page's origin and host. | They held. |
+| P94 | An open address without certificates. A new CA and new certificates, under open locks. | It held: no lock was lost, and the old certificate was refused afterwards. |
+| P95 | At `eeb676f`, 200 node processes with 64 shards and the generator, all on ten cores. `rowlock bench night --tables 64` for 30 s, with settlements of 8M and 3M rows. | **Not shown.** At 40,000 a second (seed 20401) the cores were full: 0.45% failed, many with their leases run out, the p99 was 7.3 s, and one settlement had to begin again. At 20,000 (seed 20402) none failed, and the p99 was 28 ms. That generator is the project's own, and saw no conflict. |
+
+Not tried this time: P15, P20, a release with no protocol in common, forged frames, posing as another client on a link, and victims behind a proxy. The promises that the list marks as partly checked still are.
+
+### What the contract now says differently
+
+| rule | the rewording since `b3f136f` | against the saved promises |
+| --- | --- | --- |
+| 4 | A first call behind over 30 others reserves nothing. A call reserves everything after three long holders only if no earlier call is in its way. | No weaker. P16 and P17 stand as they were. |
+| 7 | A coarsened range may leave out the keys of a concurrent call that may yet fail. | It narrows P24, as was decided, so that P8 holds. |
+| 10 | "Passed" for "stopped". A `LockAll` that ranges have stopped 16 times keeps its parts. | The first is stricter. The second weakens P26 as was decided, for ranges that were asked for. It also **weakens P7**, and rule 2 still says without exception that a waiting call holds none of its keys. |
+| 12, 17 | A silent client's cycle ends in 2 s, unless no member can be told. | Stricter than before. But guarantees.md names two more waits for a long lease, and one of them, a silent client's unsettled part of a `LockAll`, **is an exception to P38** that rule 12 does not make. Both are known issues now. |
+| 13 | A call is taken to wait unconfirmed if its client is silent, or if a sweep's link is overloaded or does not answer in 0.2 s. | The first follows from the choice of rule 12 over rule 14. The second is within P40's saved exception, but **wider than news that is one message old**: 0.2 s is a chosen figure, and the call may have returned long before. No run showed it. |
+| 14 | Asking again can add weight past 1,024 keys, after coarsening, or while lock memory is over 80% full. A silent member is passed over, and for up to 0.8 s after it is back. | The silent member and coarsened ranges were decided. Ranges that were asked for, full memory and those 0.8 s **weaken P42** beyond that. |
