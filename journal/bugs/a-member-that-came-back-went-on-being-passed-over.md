@@ -8,6 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Only a check that finds the client silent prolongs the time in which sweeps pass it over (`owner/rollcall.go`). The simulator allows a verdict in its place only for 1.6 s after its silence: those 0.8 s, and two steps of a sweep.
 
-**Cost.** A cycle that closes in those 0.8 s can still have the stronger victim, and rule 14 says so. Without that, a cycle that the first sweep failed to break would stand for over 2 s. One that closes just afterwards waits up to 0.8 s for its victim.
+**Cost.** A cycle that closes in those 0.8 s can still have the stronger victim, and rule 14 says so. Without that, a cycle that the first sweep failed to break would stand for over 2 s: 2.3 s in `TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost`, against 1.7 s. One that closes just afterwards waits up to 0.8 s for its victim.
 
 **Test.** `TestAMemberThatIsBackIsSoonRankedAsItIs` in `lab/sim/world/longlease_test.go`.

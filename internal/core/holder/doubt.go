@@ -85,6 +85,18 @@ func (h *Holder) endDoubt(br *branch) {
 	}
 }
 
+// tendRelease gives up the doubts that have held up a release for a lease, or a victim's for its time to undo.
+// Over a slow route every reply renews the lease and is too old to be trusted, so nothing else would end them.
+func (h *Holder) tendRelease(t *Txn) {
+	if t.doubts > 0 && h.now < t.releaseAt {
+		h.watch(t)
+		return
+	}
+	for br := t.doubt(); br != nil; br = t.doubt() {
+		h.lose(br, fmt.Errorf("shard %d did not say in time whether it kept its locks", br.shard.number))
+	}
+}
+
 // doubt returns a branch that is in doubt, or nil.
 func (t *Txn) doubt() *branch {
 	for _, br := range t.branches {

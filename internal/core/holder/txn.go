@@ -318,7 +318,7 @@ func (h *Holder) startRelease(c *Call) {
 	h.endGraceIfOver(t)
 	ends := h.ended(t) == nil
 	if ends {
-		t.err, t.failure = errReleased, errReleased
+		t.err, t.failure, t.releaseAt = errReleased, errReleased, h.now.Add(h.config.Lease)
 		t.noteSafety()
 		h.env.Ended(t)
 	}
@@ -326,6 +326,9 @@ func (h *Holder) startRelease(c *Call) {
 	h.releaseAll(t)
 	if ends {
 		h.failAll(t, errReleased) // afterwards, so that none of them needs a withdrawal of its own
+	}
+	if t.doubts > 0 {
+		h.watch(t)
 	}
 	h.finishReleases(t)
 }
@@ -401,6 +404,7 @@ func (h *Holder) tendTxn(t *Txn) {
 		h.startRecount(t)
 		h.tendWaits(t)
 	case t.releasing:
+		h.tendRelease(t)
 	case !h.endGraceIfOver(t):
 		h.watch(t)
 	}
@@ -416,7 +420,7 @@ func (h *Holder) endGraceIfOver(t *Txn) (over bool) {
 
 // Told says that the process for which an aborted transaction is relayed is in touch, and is being told. Its time to undo begins.
 func (h *Holder) Told(t *Txn, now clock.Time) {
-	if t.err != nil {
+	if t.err != nil && t.err != errReleased {
 		t.releaseAt = min(t.releaseAt, now.Add(undoGrace))
 	}
 }

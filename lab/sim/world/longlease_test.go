@@ -384,7 +384,6 @@ func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
 
 // Each reply renews the client's lease, and comes too late to end its doubt.
 func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
-	suite.KnownIssue(t)
 	const table, lease = 3, 10 * time.Second
 	d := newBed(1, time.Millisecond)
 	far := d.AddClient(lease)
@@ -397,5 +396,48 @@ func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
 	d.begin(d.Clients[1]).lock(table, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
 	if d.run(3 * lease); !granted {
 		t.Error("the key is still held")
+	}
+}
+
+// Rule 15: a victim keeps its locks for at most 1 s after it is told, also if its release is waiting for the end of a doubt.
+func TestAVictimsReleaseInDoubtLeavesWithinItsSecond(t *testing.T) {
+	const table, roundTrip = 3, 1600 * time.Millisecond
+	d := newBed(1, time.Millisecond)
+	far := d.AddClient(time.Minute)
+	d.run(time.Second)
+	a, b, granted := d.begin(far), d.begin(d.Clients[1]), false
+	d.take(a, table, 1)
+	d.take(b, table, 2, 3)
+	d.slowRoute(far, table, roundTrip, Forever)
+	d.run(15 * time.Second)
+	a.lock(table, keyspace.Exclusive, 2, ignore)
+	b.lock(table, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
+	for end := d.Now + 3*roundTrip; a.Cause() == nil && d.Now < end; {
+		d.Step()
+	}
+	a.release()
+	if d.run(time.Second + roundTrip); !errors.Is(a.Cause(), deadlock.Err) || !granted {
+		t.Errorf("the weaker has ended with %v, and its key is free: %t", a.Cause(), granted)
+	}
+}
+
+// The first sweep passes the silent member over, but its leader is paused before the verdict leaves, and the victim's shard moves.
+// Then the silent one is back, and cannot be a victim yet.
+func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.T) {
+	rehearsal, verdict := newPassing(), time.Duration(0)
+	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
+	rehearsal.run(wire.CycleBound)
+	s := newPassing()
+	closed := s.Now
+	for s.Now < verdict-1200*time.Microsecond {
+		s.Step()
+	}
+	s.Pause(&s.Nodes[0].Process, s.back-s.Now)
+	s.MoveHeavy(time.Millisecond, s.tables[0], s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
+	for s.silent.Cause() == nil && s.readers[0].Cause() == nil && s.Now < closed+time.Minute {
+		s.Step()
+	}
+	if stood := s.Now - closed; stood > wire.CycleBound {
+		t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
 	}
 }
