@@ -116,6 +116,7 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
 		SilenceNs: int64(o.silence(rec.client)), ProtectedNs: int64(max(0, rec.passing.protected.Sub(o.now))),
+		OutranksNs: int64(max(0, rec.passing.outranks.Sub(o.now))),
 	}
 	for i := range rec.waiting {
 		w := &rec.waiting[i]
@@ -180,7 +181,8 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, scar
 	s.leasesLeft[c] = leaseLeft{max(s.leasesLeft[c].lease, stretch(saved.LeaseLeftNs)), time.Duration(saved.SilenceNs)}
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
-	rec.timesLetGo, rec.passing.protected = saved.LetGo, o.now.Add(time.Duration(saved.ProtectedNs))
+	rec.timesLetGo = saved.LetGo
+	rec.passing.protected, rec.passing.outranks = o.now.Add(time.Duration(saved.ProtectedNs)), o.now.Add(time.Duration(saved.OutranksNs))
 	o.chargePicks(rec)
 	o.rationArrival(rec, c, scarce)
 	o.setSettlement(rec, saved.Settlement)

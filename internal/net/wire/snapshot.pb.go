@@ -126,7 +126,9 @@ type Record struct {
 	// For how long its client had not been heard. Version 0.1.0 drops it.
 	SilenceNs int64 `protobuf:"varint,30,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
 	// For how much longer it must not be a victim, since a sweep has passed it over. Version 0.1.0 drops it.
-	ProtectedNs   int64 `protobuf:"varint,31,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
+	ProtectedNs int64 `protobuf:"varint,31,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
+	// And for how much longer sweeps pass it over though it is back. Version 0.1.0 drops it.
+	OutranksNs    int64 `protobuf:"varint,32,opt,name=outranks_ns,json=outranksNs,proto3" json:"outranks_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Record) GetSilenceNs() int64 {
 func (x *Record) GetProtectedNs() int64 {
 	if x != nil {
 		return x.ProtectedNs
+	}
+	return 0
+}
+
+func (x *Record) GetOutranksNs() int64 {
+	if x != nil {
+		return x.OutranksNs
 	}
 	return 0
 }
@@ -370,7 +379,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\x8d\x03\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xae\x03\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -386,7 +395,9 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06let_go\x18\x15 \x01(\rR\x05letGo\x12\x1d\n" +
 	"\n" +
 	"silence_ns\x18\x1e \x01(\x03R\tsilenceNs\x12!\n" +
-	"\fprotected_ns\x18\x1f \x01(\x03R\vprotectedNs\"J\n" +
+	"\fprotected_ns\x18\x1f \x01(\x03R\vprotectedNs\x12\x1f\n" +
+	"\voutranks_ns\x18  \x01(\x03R\n" +
+	"outranksNs\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +

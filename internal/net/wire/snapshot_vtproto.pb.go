@@ -122,6 +122,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutranksNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutranksNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ProtectedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtectedNs))
 		i--
@@ -407,6 +414,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.ProtectedNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtectedNs))
+	}
+	if m.OutranksNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutranksNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -951,6 +961,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProtectedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutranksNs", wireType)
+			}
+			m.OutranksNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutranksNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1732,6 +1761,25 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProtectedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutranksNs", wireType)
+			}
+			m.OutranksNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutranksNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -427,17 +427,21 @@ func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.
 	rehearsal, verdict := newPassing(), time.Duration(0)
 	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
 	rehearsal.run(wire.CycleBound)
-	s := newPassing()
-	closed := s.Now
-	for s.Now < verdict-1200*time.Microsecond {
-		s.Step()
-	}
-	s.Pause(&s.Nodes[0].Process, s.back-s.Now)
-	s.MoveHeavy(time.Millisecond, s.tables[0], s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
-	for s.silent.Cause() == nil && s.readers[0].Cause() == nil && s.Now < closed+time.Minute {
-		s.Step()
-	}
-	if stood := s.Now - closed; stood > wire.CycleBound {
-		t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
+	for moves := 1; moves <= 2; moves++ { // the second is of the shard where the silent one waits
+		s := newPassing()
+		closed := s.Now
+		for s.Now < verdict-1200*time.Microsecond {
+			s.Step()
+		}
+		s.Pause(&s.Nodes[0].Process, s.back-s.Now)
+		for _, table := range s.tables[:moves] {
+			s.MoveHeavy(time.Millisecond, table, s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
+		}
+		for s.silent.Cause() == nil && s.readers[0].Cause() == nil && s.Now < closed+time.Minute {
+			s.Step()
+		}
+		if stood := s.Now - closed; stood > wire.CycleBound {
+			t.Errorf("with %d moves, the cycle stood for %v", moves, stood.Round(time.Millisecond))
+		}
 	}
 }
