@@ -9,40 +9,37 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 
 | ids | what went wrong |
 | --- | --- |
-| a14 | [A client that fills lock memory with small transactions locks everyone out](small-transactions-filled-lock-memory.md) |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
-| d19 | [Asking again for a key inside its own range makes a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
-| k3 | [A `LockAll` that waited for a settlement held keys outside every range](a-waiting-lockall-holds-keys-outside-the-range.md) |
-| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
-| k5 | [A cycle stands for the whole of a failed client's long lease](a-cycle-stands-for-a-failed-clients-long-lease.md) |
-| m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
-| m10 | [After a full stop during a move, the cluster waits for the dead coordinator that was being replaced](a-full-stop-during-a-move-waits-for-the-dead-coordinator.md) |
+| d19 | [Asking again for a key inside its own range made a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
-| s1 | [After a few slow holders a busy table falls to a hundredth of its rate, and stays there](a-jam-outlives-its-cause.md) |
-| t9 | [A failed call's key stays locked, as the end of a range that another call made](a-failed-calls-key-stays-in-another-calls-range.md) |
-| x2 | [A transaction that holds nothing goes first, if it has made any call before](a-failed-call-earns-a-place-in-front.md) |
-| x3 | [Bystanders are refused when a very large exact transaction ends](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
-|  | [A busy connection on which nothing new begins keeps a dead caller's locks](a-busy-connection-keeps-a-dead-callers-locks.md) |
+| x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
+|  | [A busy scan can still hide a cycle, beside a LockAll or from a call whose need has changed](a-busy-scan-can-still-hide-a-cycle.md) |
+|  | [A call that waits for credit yields to a shard that is well](a-call-that-waits-for-credit-yields-to-a-shard-that-is-well.md) |
+|  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
+|  | [A caller with many clients gets a new ration of lock memory when its shard moves](a-caller-of-many-clients-gains-a-ration-by-a-move.md) |
+|  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
-|  | [A failed call keeps its keys if it was one of many, and another wanted the same key](a-failed-call-in-a-burst-keeps-its-keys.md) |
-|  | [The idle limit counts the time for which a node holds its caller's answer back](a-held-back-answer-counts-as-idle-time.md) |
-|  | [A node that starts after certain records were deleted from an external etcd does not notice](a-later-node-misses-some-deletions-in-an-external-etcd.md) |
-|  | [A `LockAll` in two tables starves while short ranges follow one another in both](a-lockall-starves-under-short-ranges.md) |
+|  | [A cycle through a part of a silent client's LockAll stands for its long lease](a-cycle-through-a-silent-clients-part-stands.md) |
+|  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
+|  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
+|  | [A move is slow when thousands of waiting calls name a key that thousands of their transaction's parts have been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
+|  | [Two coordinators of three run, and save no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
-|  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
-|  | [A stopping node gives up before it has offered its shard to the one node that has room](a-stopping-node-gives-up-before-it-has-tried-every-node.md) |
-|  | [A victim that has been told, and whose KeepAlives stop, keeps its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
+|  | [A release in doubt waits, with its locks, for as long as its route is too slow](a-release-in-doubt-waits-while-its-route-is-too-slow.md) |
+|  | [A replacement that has waited, or has no room otherwise, takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
+|  | [One coordinator of three is dead, another restarts, and the cluster stops if the survivor came by the last move](a-restart-beside-the-last-newcomer-stops-the-cluster.md) |
+|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
+|  | [A waiting `LockAll` holds a part while another call of its transaction scans that table](a-scan-makes-a-waiting-lockall-hold-a-part.md) |
+|  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [A victim whose answers alone stall hears of the deadlock after others have its locks](a-victim-whose-answers-stall-hears-late.md) |
-|  | [A `LockAvailable` that waits for a shard holds up those who want the keys that it has taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
-|  | [With 300 nodes on four cores, the coordinators do not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
-|  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
-|  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
-|  | [Short ranges can pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
-|  | [The links that a node opens for its callers of the public API are not charged](the-links-of-the-gateways-clients-are-not-charged.md) |
-|  | [Thousands of one transaction's unsettled calls that overlap make their owner slow, and a snapshot long](thousands-of-unsettled-calls-make-long-steps.md) |
-|  | [Two nodes of one name both get in if they join at the same moment](two-nodes-of-one-name-can-join-at-once.md) |
+|  | [A client takes a transparent proxy for the node's kernel, and does not replace a dead connection in time](a-transparent-proxy-passes-for-the-nodes-kernel.md) |
+|  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
+|  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
+|  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
+|  | [Clients behind a proxy dial an owner that is only paused every 80 ms](clients-behind-a-proxy-storm-a-paused-owner.md) |
+|  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
+|  | [Two calls of several parts can give way to each other for about 150 round trips](two-calls-keep-giving-way-to-each-other.md) |
 
 ## Fixed
 
@@ -60,6 +57,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | a11 | [On one core, a caller's own burst of requests cost it its locks](a-callers-own-burst-cost-it-its-locks.md) |
 | a12 | [A flood of wide calls cost others who had the same certificate their locks](wide-calls-cost-those-with-the-same-certificate-their-locks.md) |
 | a13 | [A victim behind the public API heard of the deadlock only after others had its locks](a-victim-heard-after-others-had-its-locks.md) |
+| a14 | [A client that filled lock memory with small transactions locked everyone out](small-transactions-filled-lock-memory.md) |
 | a15 | [A caller that hoarded links cost holders their locks when their connections broke](a-hoarder-took-the-room-of-broken-links.md) |
 | a16 | [pgfence did not guard a table's partitions, so a committed update was lost](pgfence-missed-partitions.md) |
 | a17 | [A renewed certificate that was seen a moment too early was never taken up](a-certificate-seen-too-early-was-never-used.md) |
@@ -96,6 +94,9 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | d22 | [Sweeps never reached the oldest waiters of a very full shard](sweeps-never-reached-the-oldest-waiters.md) |
 | k1, c3, d18 | [A call that has failed keeps its keys until `Release`](a-failed-call-keeps-its-keys.md) |
 | k2, o2 | [A stream of short ranges starved a settlement, a `LockTable`, a wide range and even a `Lock` of two keys](short-ranges-starved-a-writer.md) |
+| k3 | [A `LockAll` that waited for a settlement held keys outside every range](a-waiting-lockall-holds-keys-outside-the-range.md) |
+| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
+| k5 | [A cycle stands for the whole of a failed client's long lease](a-cycle-stands-for-a-failed-clients-long-lease.md) |
 | k6 | [`LockAvailable` leaves out free keys, and returns no error](lockavailable-leaves-out-free-keys.md) |
 | k7, c5 | [A client that was behind yielded to a shard that had answered](a-client-that-was-behind-yielded-to-a-live-shard.md) |
 | k8, d16 | [After an unlock or a rollback, retries came back whose keys were still held, and others did not whose keys were free](retries-came-back-for-the-wrong-keys.md) |
@@ -108,9 +109,11 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | m3 | [An old folder took settings and fences back, although a running node knew better](an-old-folder-took-settings-and-fences-back.md) |
 | m4 | [A recovery lost confirmed settings that the running nodes had in force](a-recovery-lost-settings-that-running-nodes-had.md) |
 | m5 | [An owner that was refused every lease was never replaced](an-owner-that-was-refused-every-lease-was-never-replaced.md) |
+| m6 | [One coordinator of three was dead, another restarted, and the cluster stopped](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | m7 | [One full disk kept the other coordinators from starting after a full stop](one-full-disk-kept-the-other-coordinators-from-starting.md) |
 | m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
 | m9 | [An idle cluster filled its external etcd in two or three weeks, and then could not fail over](an-idle-cluster-filled-its-external-etcd.md) |
+| m10 | [After a full stop during a move, the cluster waited for the dead coordinator that was being replaced](a-full-stop-during-a-move-waits-for-the-dead-coordinator.md) |
 | m10 | [A move from a dead coordinator stopped the cluster if its target restarted](a-move-stopped-the-cluster-when-its-target-restarted.md) |
 | m11 | [After two moves, one old folder started a second cluster, which outlived the partition](one-old-folder-started-a-second-cluster.md) |
 | m12, o4 | [Fences fell when a backup from before a recovery was restored](fences-fell-when-an-old-backup-was-restored.md) |
@@ -120,6 +123,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | o5 | [A coordinator whose disk was full ended its whole process](a-full-disk-ended-a-coordinator.md) |
 | o6 | [A client never again used a node that lost power while it had no lease](a-dead-connection-to-a-node-without-a-lease-was-kept.md) |
 | o11 | [A transaction yielded for a waiter that had left before its call began](a-transaction-yielded-for-a-waiter-that-had-left.md) |
+| s1 | [After a few slow holders a busy table fell to a hundredth of its rate, and stayed there](a-jam-outlives-its-cause.md) |
 | s2 | [The client kept released transactions in memory without bound](released-transactions-stayed-in-memory.md) |
 | s3 | [With TLS, a thousand nodes could keep one another from ever reaching etcd](nodes-kept-one-another-from-reaching-etcd.md) |
 | t1 | [After a move, a key that one transaction had been granted twice broke the index, and was then granted to two transactions](a-move-put-one-key-into-a-claim-twice.md) |
@@ -130,6 +134,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | t6 | [An owner kept many times the memory that it charged](an-owner-kept-memory-that-it-did-not-charge.md) |
 | t7, k9 | [A call outside a table's gate was passed without that being counted, on a sharded table without bound](a-call-outside-a-gate-was-passed-uncounted.md) |
 | t8 | [A big call that had been granted was refused when it was asked again, and kept its locks](a-granted-call-was-refused-when-asked-again.md) |
+| t9 | [A failed call's key stays locked, as the end of a range that another call made](a-failed-calls-key-stays-in-another-calls-range.md) |
 | t10 | [Requests that overlapped kept a key once each, far past the budget](overlapping-requests-kept-a-key-once-each.md) |
 | t11 | [One call within the budget held a node for seconds, and other clients lost their locks](one-call-within-the-budget-held-a-node-for-seconds.md) |
 | u1 | [A node that was drained first handed nothing over when it was stopped](a-drain-delayed-the-hand-over.md) |
@@ -142,34 +147,81 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | u8 | [With over some 20,000 blockers on a node, the idle limit ended none of them](the-idle-limit-failed-with-very-many-blockers.md) |
 | u9 | [No shard moved while table settings were being changed, so a stop aborted transactions](settings-held-moves-back.md) |
 | u10 | [The manual's check between two upgrades passed although the node had not started](the-upgrade-check-passed-without-the-node.md) |
+| x2 | [A transaction that holds nothing went first, if it had made any call before](a-failed-call-earns-a-place-in-front.md) |
 | z1 | [A client believed a grant from a connection that had been fenced, and the key was held twice](a-grant-from-a-fenced-connection-was-believed.md) |
 | z2 | [`Release` returned nil for a victim whose locks had gone to another](release-returned-nil-for-a-victim-that-had-lost-its-locks.md) |
 |  | [`rowlock backup` replaced a symbolic link, and left its target as it was](a-backup-replaced-a-symbolic-link.md) |
+|  | [A busy connection on which nothing new began kept a dead caller's locks](a-busy-connection-keeps-a-dead-callers-locks.md) |
+|  | [A call at many owners hung for ever when its round trips took nearly all of its lease](a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md) |
+|  | [A call hung for ever on a route that had grown too slow for its lease by degrees](a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md) |
+|  | [A client went to and fro between two addresses of one node](a-client-went-to-and-fro-between-two-addresses-of-a-node.md) |
+|  | [A dialer's connection that had no local address crashed the client](a-connection-without-a-local-address-crashed-the-client.md) |
+|  | [A cycle stood unseen while a part of a `LockAll` waited for credit to be asked for again](a-cycle-hid-behind-a-part-that-waited-for-credit.md) |
+|  | [A cycle of silent members hid another, whose victim could be told](a-cycle-of-silent-members-hid-another.md) |
+|  | [A cycle stood while a call fetched its parts one round trip at a time](a-cycle-stood-while-a-call-fetched-its-parts-one-by-one.md) |
+|  | [A deadlock's error said that its cycle had two transactions, and listed three](a-deadlock-error-miscounted-its-cycle.md) |
+|  | [A failed call keeps its keys if it was one of many, and another wanted the same key](a-failed-call-in-a-burst-keeps-its-keys.md) |
+|  | [A first call did not yield, though others waited for a range that a failed call had left](a-first-call-did-not-yield-for-a-range-that-a-failed-call-left.md) |
 |  | [With TLS, a coordinator whose folder had `%`, `#` or `?` in its name never got a quorum](a-folders-name-kept-a-coordinator-from-its-quorum.md) |
+|  | [A coordinator with a full disk ignored what it heard of a later history](a-full-disk-made-a-coordinator-forget-what-it-heard.md) |
 |  | [A grant showed a range that an earlier grant had shown to be absorbed](a-grant-showed-a-range-that-had-been-absorbed.md) |
+|  | [Beside a concurrent call, a grant showed fewer than 16 ranges although its transaction held more](a-grant-showed-too-few-ranges.md) |
 |  | [A call that had been granted was refused under a lowered limit, and kept its locks](a-granted-call-was-refused-under-a-lowered-limit-and-kept-its-locks.md) |
+|  | [The idle limit counted the time for which a node held its caller's answer back](a-held-back-answer-counts-as-idle-time.md) |
+|  | [A KeepAlive that repeated one handle held up every other caller for half a second](a-keepalive-of-one-repeated-handle-held-a-turn.md) |
 |  | [A node that turns up late did not bring back the settings that old folders had lost](a-late-node-does-not-bring-lost-settings-back.md) |
+|  | [A node that turned up late forgot the lost settings and epochs if it ended while it was joining](a-late-node-forgot-what-it-knew-if-it-ended-while-joining.md) |
+|  | [A node that started after certain records were deleted from an external etcd did not notice](a-later-node-misses-some-deletions-in-an-external-etcd.md) |
 |  | [A coordinator that rejoined an idle etcd with a long history waited ten seconds or more for its vote](a-learner-with-only-a-snapshot-waited-for-others-to-write.md) |
+|  | [A `LockAll` in two tables starved while short ranges followed one another in both](a-lockall-starves-under-short-ranges.md) |
 |  | [A LockAll that kept swapping its parts hid a cycle of its transaction](a-lockall-that-swapped-its-parts-hid-a-cycle.md) |
+|  | [A silent member that came back became its cycle's second victim](a-member-that-came-back-was-a-second-victim.md) |
+|  | [A silent member that had come back went on being passed over](a-member-that-came-back-went-on-being-passed-over.md) |
 |  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
 |  | [A node ended when one of its shards had used all the fences of an epoch](a-node-ended-when-an-epoch-ran-out-of-fences.md) |
 |  | [A node overwrote another program's `node.json` in its data folder](a-node-overwrote-another-programs-node-json.md) |
+|  | [A pair of coordinators started a second cluster beside old folders from before one move](a-pair-started-a-second-cluster-after-one-move.md) |
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
+|  | [A cycle through a waiting `LockAll` stood for as long as another call of its transaction scanned that table](a-scan-beside-a-waiting-lockall-hid-a-cycle.md) |
+|  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
+|  | [A call yielded to a shard that was well, after its own client had paused during the first dial](a-short-pause-during-a-first-dial-made-a-call-yield.md) |
+|  | [A link that had died without a word kept the room that its replacement needed](a-silent-links-replacement-found-no-room.md) |
+|  | [A slow read from etcd could undo what a coordinator had heard meanwhile](a-slow-read-undid-what-a-coordinator-had-heard.md) |
+|  | [Over a slow route every verdict was refused as late](a-slow-route-made-every-verdict-late.md) |
+|  | [On a slow route, a link that woke from idleness lost a round trip of its lease](a-slow-route-was-taken-off-the-lease.md) |
 |  | [A short stall of a node cost a client its lease if its calls spanned thousands of shards](a-stall-under-very-wide-calls-cost-the-lease.md) |
+|  | [A stopping node gave up before it had offered its shard to the one node that had room](a-stopping-node-gives-up-before-it-has-tried-every-node.md) |
+|  | [A test failed by chance because its cut left a gap in a live connection](a-tests-cut-left-a-gap-in-a-connection.md) |
 |  | [`rowlock lease 500us` set the default lease without an error](a-tiny-lease-set-the-default.md) |
+|  | [A victim that had been told, and whose KeepAlives stopped, kept its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
+|  | [A victim whose answers alone stalled heard of the deadlock after others had its locks](a-victim-whose-answers-stall-hears-late.md) |
+|  | [A `LockAvailable` that waited for a shard held up those who wanted the keys that it had taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
+|  | [`rowlock certs` could report success and leave certificates that nothing accepts](certs-reported-success-for-useless-certificates.md) |
 |  | [`rowlock certs` synced no file, so a power cut could lose the CA's key](certs-synced-no-file.md) |
+|  | [Clients dialled an owner that was only paused, until their leases ran out](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) |
+|  | [Concurrent calls for ranges took a transaction far past its bound, for good](concurrent-ranges-passed-the-bound.md) |
 |  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
+|  | [Each call beyond a budget that was full of unsettled calls made a replacement of its own](each-call-beyond-a-full-budget-made-a-replacement.md) |
+|  | [Each call for a range that had to wait went through all the others of its transaction](each-waiting-range-went-through-its-transactions-others.md) |
+|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
+|  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
 |  | [Thousands of one transaction's calls for one key held their owner for so long that leases ran out](many-calls-for-one-key-held-their-owner.md) |
+|  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
+|  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
 |  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
 |  | [`rowlock demo` said that every promise held when it had not tested one](the-demo-claimed-a-promise-that-it-had-not-tested.md) |
 |  | [The fault tests no longer noticed a panic of etcd](the-fault-tests-no-longer-noticed-a-panic-of-etcd.md) |
+|  | [The links that a node opens for its callers of the public API were not charged](the-links-of-the-gateways-clients-are-not-charged.md) |
+|  | [Under the race detector, the test of a flood on links failed because it could not flood](the-test-of-a-flood-on-links-could-not-flood.md) |
+|  | [Thousands of one transaction's unsettled calls that overlap make their owner slow, and a snapshot long](thousands-of-unsettled-calls-make-long-steps.md) |
 |  | [During a move, two empty folders of three did not make the cluster wait](two-empty-folders-did-not-wait-during-a-move.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
+|  | [Two nodes of one name both got in if they joined at the same moment](two-nodes-of-one-name-can-join-at-once.md) |
 |  | [Two recoveries at once made two clusters](two-recoveries-at-once-made-two-clusters.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
