@@ -32,6 +32,18 @@ An earlier set, on a noisier machine, compared `90e785e`, which has most of the 
 There `uniform` went from 207,000 (167,000 to 209,000) to 201,000 (166,000 to 201,000), and the night's p99 from 3.5 ms (3.1 to 3.6) to 3.2 (2.8 to 4.3).
 So most of the loss probably comes with those grants. In the lock table alone they add about 0.5 µs to each call after a transaction's first.
 
+Some fifty more fixes later, the same commands were run again, on a machine that gave lower rates. No transaction failed in the two nights.
+
+| | `01b90d7` | `7284661` |
+| --- | --- | --- |
+| night: bystanders' p99, ms | 2.56 (2.42 to 2.58) | 2.75 (2.72 to 2.77) |
+| rough night: p99 of all bystanders, ms | 264 (240 to 264) | 224 (217 to 270) |
+| uniform: thousands of transactions a second | 197 (182 to 201) | 173 (172 to 193) |
+| its nodes' CPU for a transaction, µs | 18.9 (18.7 to 19.7) | 21.3 (19.5 to 21.5) |
+| failover of one node in eight, s | 0.55 (0.55 to 0.56) | 0.54 (0.54 to 0.57) |
+
+So the loss is about what it was: 12% of the peak rate, and 7% on the night's p99.
+
 ## Availability
 
 - A start after a full stop takes 1.5 s longer. With an empty folder among the coordinators, it also waits for every node in their `--join`.
@@ -39,6 +51,9 @@ So most of the loss probably comes with those grants. In the lock table alone th
 - An idle node took about a third more CPU, and one without a quorum two thirds more, so that [300 of them on four cores got no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md). That has since been fixed.
 - `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.
 - There are new limits: 10,000 tables with settings, 256 callers of one node's public API, and 160,000 records of keys for a transaction in a table.
+- A node now charges its API callers for their links. Under TLS, only about 25 fit that each use 64 owners.
+- Two coordinators that have paired beside a silent third save a setting up to a second later, and [save nothing](../README.md#coordinators) if one of them is then lost.
+- A deadlock of two takes one more round trip, in which each member's client confirms that its call still waits.
 
 ## Formats and the protocol
 
