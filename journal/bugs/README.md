@@ -26,7 +26,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A move is slow when thousands of waiting calls name a key that thousands of their transaction's parts have been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
 |  | [Two coordinators of three run, and save no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
-|  | [A release in doubt waits, with its locks, for as long as its route is too slow](a-release-in-doubt-waits-while-its-route-is-too-slow.md) |
 |  | [A replacement that has waited, or has no room otherwise, takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
 |  | [One coordinator of three is dead, another restarts, and the cluster stops if the survivor came by the last move](a-restart-beside-the-last-newcomer-stops-the-cluster.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
@@ -177,11 +176,13 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A LockAll that kept swapping its parts hid a cycle of its transaction](a-lockall-that-swapped-its-parts-hid-a-cycle.md) |
 |  | [A silent member that came back became its cycle's second victim](a-member-that-came-back-was-a-second-victim.md) |
 |  | [A silent member that had come back went on being passed over](a-member-that-came-back-went-on-being-passed-over.md) |
+|  | [A move left the cycle of a member that had been passed over without a victim](a-move-left-a-protected-members-cycle-without-a-victim.md) |
 |  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
 |  | [A node ended when one of its shards had used all the fences of an epoch](a-node-ended-when-an-epoch-ran-out-of-fences.md) |
 |  | [A node overwrote another program's `node.json` in its data folder](a-node-overwrote-another-programs-node-json.md) |
 |  | [A pair of coordinators started a second cluster beside old folders from before one move](a-pair-started-a-second-cluster-after-one-move.md) |
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
+|  | [A release in doubt waited, with its locks, for as long as its route was too slow](a-release-in-doubt-waits-while-its-route-is-too-slow.md) |
 |  | [A cycle through a waiting `LockAll` stood for as long as another call of its transaction scanned that table](a-scan-beside-a-waiting-lockall-hid-a-cycle.md) |
 |  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
