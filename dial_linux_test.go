@@ -11,7 +11,6 @@ import (
 	"rowlock"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/suite"
 )
 
 // dialsDuringAPause has ten clients hold a lock each at an owner that then pauses, and counts the connections that they ask for meanwhile.
@@ -106,7 +105,6 @@ func TestClientsDoDialASilentOwnerBehindAProxy(t *testing.T) {
 
 // A few dials each would show whether it is only the old connection that is dead.
 func TestClientsBehindAProxyDoNotStormAPausedOwner(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	if dials := dialsDuringAPause(t, throughPlainProxy); dials > 40 {
 		t.Errorf("ten clients dialled %d times", dials)
 	}
@@ -135,7 +133,6 @@ func TestAClientWithALongLeaseReplacesADeadConnectionThatSeemsSound(t *testing.T
 }
 
 func TestASilentBreakBehindATransparentProxyLosesNothing(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	wantErr(t, lockAfterASilentDeath(t, 1500*time.Millisecond), nil)
 }
 

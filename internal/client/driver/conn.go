@@ -26,13 +26,17 @@ type conn struct {
 	lingerUntil atomic.Int64 // the clock.Time when that is too old to go by
 
 	// These belong to whoever has the holder. See sound.
-	direct   bool       // no proxy lies between the two kernels
-	echo     clock.Time // when the latest request left that the node has heard
-	losses   uint32
-	lossesAt clock.Time
+	echo      clock.Time    // when the latest request left that the node has heard
+	asked     clock.Time    // when a request left that it has yet to answer, if that is after echo
+	roundTrip time.Duration // the shortest yet
+	losses    uint32
+	lossesAt  clock.Time
 }
 
 func (c *conn) Send(r *wire.Request) {
+	if c.asked <= c.echo {
+		c.asked = clock.Time(r.Sent)
+	}
 	if c.stream.Queue(r) {
 		c.driver.dirty = append(c.driver.dirty, c)
 	}
@@ -78,11 +82,12 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 		if err := reply.UnmarshalVT(message); err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
-		if reply.Kind == wire.Kind_WELCOME {
-			own := c.stream.Stream().LocalAddr() // a dialer's connection may have none
-			c.direct = own != nil && reply.SeenFrom == own.String()
+		if echo := clock.Time(reply.Echo); echo > c.echo {
+			if took := now.Sub(echo); c.echo == 0 || took < c.roundTrip {
+				c.roundTrip = took
+			}
+			c.echo = echo
 		}
-		c.echo = max(c.echo, clock.Time(reply.Echo))
 		d.holder.Receive(c.link, c, reply, now)
 	}
 	c.noteLosses(now)

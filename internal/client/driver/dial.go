@@ -26,9 +26,10 @@ import (
 //     another is tried, or each would be replaced before the node had read anything from it.
 //  3. Once an attempt succeeds the others are given up.
 //
-// Even while a lease may be saved, a new connection cannot help if the old one is sound, and only the node's process is silent.
-// So then none is made. Those of hundreds of clients would cost a node that has paused for a second the rest of their leases.
-// But a transparent proxy passes for the node's kernel. So under a longer lease that holds only for the default one, and then the three rules do.
+// Even while a lease may be saved, attempts are few if the old connection is sound. Most likely only the node's process is silent,
+// and those of hundreds of clients would cost a node that has paused for a second the rest of their leases. But it may be a proxy that
+// acknowledges, whose own connection is dead, and which accepts attempts that lead nowhere. So one is made when the longest break would be over,
+// and another a little later, since the break may have begun after the request arrived. Then the three rules hold.
 const (
 	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
 	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
@@ -90,6 +91,30 @@ func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 	return queued
 }
 
+// mayHelp reports whether another attempt is worth its cost though c, the silent connection, is sound.
+func (a *attempts) mayHelp(addr string, c *conn, now clock.Time) bool {
+	breakOver := min(c.asked, c.echo.Add(wire.RenewEvery)).Add(wire.LongestBreak)
+	latest, since := clock.Time(0), 0 // of the attempts that have been accepted: the last to begin, and how many did after breakOver
+	a.with(addr, func(t *target) {
+		for p := range t.pending {
+			if p.accepted != 0 {
+				latest = max(latest, p.began)
+				if p.began >= breakOver {
+					since++
+				}
+			}
+		}
+	})
+	switch {
+	case now < breakOver:
+		// Over a long route a connection takes too long to make. So one is begun earlier, in case the way is open already.
+		return latest == 0 && breakOver.Sub(now) <= patiencePerHandshake*c.roundTrip
+	case since >= 2 || now.Sub(breakOver) >= handshakePatience:
+		return !a.inQueue(addr, now)
+	}
+	return since == 0 || now.Sub(latest) >= wire.RenewEvery
+}
+
 // soundConn returns the connection in use if it is sound, or else nil. It must be called with the holder.
 func (a *attempts) soundConn(addr string) (c *conn) {
 	a.with(addr, func(t *target) { c = t.latest })
@@ -102,10 +127,10 @@ func (a *attempts) soundConn(addr string) (c *conn) {
 // A silent link is sent a renewal every wire.RenewEvery, and TCP may delay its acknowledgement.
 const ackPatience = wire.RenewEvery + wire.LongAfter
 
-// sound reports whether the node's kernel has acknowledged all that c has carried, with no loss, since before the node fell silent.
-// After a loss, TCP may keep the node's answers back for longer than a lease has left. A proxy acknowledges what it may never pass on.
+// sound reports whether the node's kernel, or a proxy, has acknowledged all that c has carried, with no loss, since before the node fell silent.
+// After a loss, TCP may keep the node's answers back for longer than a lease has left.
 func (c *conn) sound() bool {
-	if !c.direct || c.closing.Load() {
+	if c.echo == 0 || c.closing.Load() {
 		return false
 	}
 	p, known := c.stream.Path()
@@ -114,7 +139,7 @@ func (c *conn) sound() bool {
 
 // noteLosses follows replies, and forgets the losses that came before them. It costs a system call, so it is not done for each.
 func (c *conn) noteLosses(now clock.Time) {
-	if c.direct && now.Sub(c.lossesAt) >= wire.LongestBreak {
+	if now.Sub(c.lossesAt) >= wire.LongestBreak {
 		p, _ := c.stream.Path()
 		c.losses, c.lossesAt = p.Losses, now
 	}

@@ -104,6 +104,33 @@ func TestAttemptsThatAreUnderWayDoubleTheWaitForTheNext(t *testing.T) {
 	}
 }
 
+// A proxy accepts every attempt, even during a break beyond it. So does the kernel of a paused node, for which each is a burden.
+func TestAttemptsBesideASoundConnectionAreFewAndOutlastABreak(t *testing.T) {
+	const answered = clock.Time(time.Hour)
+	for _, c := range []struct {
+		asked, roundTrip time.Duration
+		want             []time.Duration
+	}{
+		{asked: 0, want: []time.Duration{1000, 1200, 2200}},
+		{asked: wire.RenewEvery, want: []time.Duration{1200, 1400, 2400}},
+		{asked: 2 * wire.RenewEvery, want: []time.Duration{1200, 1400, 2400}},
+		{roundTrip: 100 * time.Millisecond, want: []time.Duration{600, 1000, 1200, 2200}},
+	} {
+		var a attempts
+		var began []time.Duration
+		silent := &conn{echo: answered, asked: answered.Add(c.asked), roundTrip: c.roundTrip}
+		for since := time.Duration(0); since < 3*time.Second; since += 50 * time.Millisecond {
+			if now := answered.Add(since); a.mayHelp("node:1", silent, now) {
+				a.with("node:1", func(t *target) { t.pending[&attempt{began: now, accepted: now}] = struct{}{} })
+				began = append(began, since/time.Millisecond)
+			}
+		}
+		if !slices.Equal(began, c.want) {
+			t.Errorf("asked after %v, with a round trip of %v: attempts began after %d ms, and should have after %d", c.asked, c.roundTrip, began, c.want)
+		}
+	}
+}
+
 // A node whose queue is a second long would otherwise see each connection replaced before it had read anything from it.
 func TestAConnectionThatWasSlowToMakeIsSparedOnlyWhileItIsOpen(t *testing.T) {
 	var a attempts

@@ -187,10 +187,11 @@ func (e *env) Ended(t *holder.Txn) {
 }
 
 func (e *env) Dial(addr string) {
-	mayDial := !e.attempts.inQueue(addr, clock.Now())
+	now := clock.Now()
+	mayDial := !e.attempts.inQueue(addr, now)
 	if e.holder.MaySaveLease(addr) {
 		sound := e.attempts.soundConn(addr)
-		mayDial = sound == nil || mayDial && clock.Now().Sub(sound.echo) >= holder.DefaultLease
+		mayDial = sound == nil || e.attempts.mayHelp(addr, sound, now)
 	}
 	if mayDial && e.ctx.Err() == nil {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
