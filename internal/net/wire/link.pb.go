@@ -1116,11 +1116,9 @@ type Reply struct {
 	// The node has no time to spare, and its clients have more to send. They refuse the calls that wait long for credit.
 	Overloaded bool `protobuf:"varint,22,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// With overloaded: the request that is echoed was under way for at least this long. The lease began when it was read.
-	QueuedNs int64    `protobuf:"varint,24,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
-	Text     string   `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
-	Cluster  *Cluster `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// WELCOME: the address that the connection comes from, as the node sees it. It tells the client whether a proxy lies in between.
-	SeenFrom string    `protobuf:"bytes,180,opt,name=seen_from,json=seenFrom,proto3" json:"seen_from,omitempty"`
+	QueuedNs int64     `protobuf:"varint,24,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
+	Text     string    `protobuf:"bytes,16,opt,name=text,proto3" json:"text,omitempty"`
+	Cluster  *Cluster  `protobuf:"bytes,17,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Serving  []*Served `protobuf:"bytes,18,rep,name=serving,proto3" json:"serving,omitempty"`
 	// SERVING: the list has just the shards that have changed, with epoch 0 for those that are no longer served.
 	OnlyChanges bool     `protobuf:"varint,40,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
@@ -1387,13 +1385,6 @@ func (x *Reply) GetCluster() *Cluster {
 		return x.Cluster
 	}
 	return nil
-}
-
-func (x *Reply) GetSeenFrom() string {
-	if x != nil {
-		return x.SeenFrom
-	}
-	return ""
 }
 
 func (x *Reply) GetServing() []*Served {
@@ -1833,7 +1824,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xaa\v\n" +
+	"wantRoutes\"\x8c\v\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1868,8 +1859,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"overloaded\x12\x1b\n" +
 	"\tqueued_ns\x18\x18 \x01(\x03R\bqueuedNs\x12\x12\n" +
 	"\x04text\x18\x10 \x01(\tR\x04text\x12/\n" +
-	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12\x1c\n" +
-	"\tseen_from\x18\xb4\x01 \x01(\tR\bseenFrom\x12.\n" +
+	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12.\n" +
 	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12!\n" +
 	"\fonly_changes\x18( \x01(\bR\vonlyChanges\x12+\n" +
 	"\x06routes\x18\x13 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12)\n" +

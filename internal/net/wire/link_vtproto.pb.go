@@ -741,15 +741,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if len(m.SeenFrom) > 0 {
-		i -= len(m.SeenFrom)
-		copy(dAtA[i:], m.SeenFrom)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SeenFrom)))
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xa2
-	}
 	if m.BlockingNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockingNs))
 		i--
@@ -1804,10 +1795,6 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.BlockingNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BlockingNs))
-	}
-	l = len(m.SeenFrom)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HeedsLead {
 		n += 3
@@ -4786,38 +4773,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 180:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenFrom", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SeenFrom = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeedsLead", wireType)
@@ -8222,42 +8177,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 180:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SeenFrom", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.SeenFrom = stringValue
-			iNdEx = postIndex
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeedsLead", wireType)

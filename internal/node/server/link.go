@@ -107,9 +107,6 @@ func (o outlet) Send(r *wire.Reply) {
 	if o.closing.Load() {
 		return
 	}
-	if r.Kind == wire.Kind_WELCOME {
-		r.SeenFrom = o.conn.Stream().RemoteAddr().String()
-	}
 	if o.conn.Queue(r) {
 		o.worker.dirty = append(o.worker.dirty, o.link)
 	}
