@@ -94,14 +94,12 @@ func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 // mayHelp reports whether another attempt is worth its cost though c, the silent connection, is sound.
 func (a *attempts) mayHelp(addr string, c *conn, now clock.Time) bool {
 	breakOver := min(c.asked, c.echo.Add(wire.RenewEvery)).Add(wire.LongestBreak)
-	latest, since := clock.Time(0), 0 // of the attempts that have been accepted: the last to begin, and how many did after breakOver
+	latest, since := clock.Time(0), 0 // of the attempts that are under way: the last to begin, and how many did after breakOver
 	a.with(addr, func(t *target) {
 		for p := range t.pending {
-			if p.accepted != 0 {
-				latest = max(latest, p.began)
-				if p.began >= breakOver {
-					since++
-				}
+			latest = max(latest, p.began)
+			if p.began >= breakOver {
+				since++
 			}
 		}
 	})
