@@ -11,6 +11,7 @@ import (
 	"rowlock"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // dialsDuringAPause has ten clients hold a lock each at an owner that then pauses, and counts the connections that they ask for meanwhile.
@@ -106,6 +107,18 @@ func TestClientsDoDialASilentOwnerBehindAProxy(t *testing.T) {
 // A few dials each would show whether it is only the old connection that is dead.
 func TestClientsBehindAProxyDoNotStormAPausedOwner(t *testing.T) {
 	if dials := dialsDuringAPause(t, throughPlainProxy); dials > 40 {
+		t.Errorf("ten clients dialled %d times", dials)
+	}
+}
+
+// The kernel cannot be asked about a connection that a dialer has wrapped.
+func TestClientsWithWrappedConnectionsDoNotStormAPausedOwner(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	wrapped := func(addr string) (net.Conn, error) {
+		conn, err := net.Dial("tcp", addr)
+		return struct{ net.Conn }{conn}, err
+	}
+	if dials := dialsDuringAPause(t, wrapped); dials > 40 {
 		t.Errorf("ten clients dialled %d times", dials)
 	}
 }

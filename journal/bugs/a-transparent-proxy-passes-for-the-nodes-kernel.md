@@ -1,13 +1,15 @@
-# A client takes a transparent proxy for the node's kernel, and does not replace a dead connection in time
+# A client took a transparent proxy for the node's kernel, and did not replace a dead connection in time
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **How it showed.** A proxy showed the node the client's own address and port. Its connection then died without a word, though a new one would have worked at once. The client made none until its lease had ended, so its transaction was aborted, against rule 17. With a lease of a minute, its next call had no answer after 20 s.
 
-**Cause.** [The fix for the storm of dials](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) brought this. The client believes TCP's acknowledgements if the node sees the connection come from the client's own address and port. Such a proxy meets that test, and acknowledges what it never passes on.
+**Cause.** [The first fix for the storm of dials](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) brought this. The client believed TCP's acknowledgements if the node saw the connection come from the client's own address and port. Such a proxy meets that test, and acknowledges what it never passes on.
 
-**Fix.** Only for longer leases. The acknowledgements are now believed for no longer than the default lease, after which the client dials at the pace that it keeps when no lease is at stake. Under the default lease that is too late. One earlier dial for each silence would mend it, but every client of a paused owner would make that dial too, and whether the owner bears that on a thin path has not been measured. The fix for the storm stays, since the storm needed no proxy at all.
+**Fix.** The client no longer tries to tell a proxy from the node, and the welcome has lost the field for that. Acknowledgements now only put a dial off until a request has gone unanswered for a second, when any break that rule 17 covers is over. A second attempt follows 200 ms later, in case the break began after the request arrived, and then about one a second. Over a long route one attempt is made four round trips earlier.
 
-**Cost.** A client with a longer lease dials an owner that has been paused for over 1.5 s, as one with the default lease does.
+Two other rules were tried, with 200 clients on [a thin path](../dial-storms.md#trials) and an owner paused for a second. One dial after 0.6 s, besides the later ones, aborted the settlement in 3 runs of 3. Counting only the attempts that had been accepted aborted it in 2 of 15, since a full path delays the acceptance too. The rule that was kept aborted it in none of 21.
 
-**Test.** `TestASilentBreakBehindATransparentProxyLosesNothing` in `dial_linux_test.go` shows what is open, and `TestAClientWithALongLeaseReplacesADeadConnectionThatSeemsSound` what is fixed.
+**Cost.** In that trial the clients make 90 to 230 connections, where they made 0 to 50. A connection that dies beyond any proxy is replaced after 1.0 to 1.3 s. Behind an ordinary proxy that took 0.6 to 0.9 s.
+
+**Test.** `TestASilentBreakBehindATransparentProxyLosesNothing` and `TestAClientWithALongLeaseReplacesADeadConnectionThatSeemsSound` in `dial_linux_test.go`, and `TestAttemptsBesideASoundConnectionAreFewAndOutlastABreak` in `internal/client/driver/dial_test.go`.

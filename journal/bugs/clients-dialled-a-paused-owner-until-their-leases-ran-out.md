@@ -6,10 +6,10 @@ Ids: none (found later). State: fixed.
 
 **Cause.** A client could not tell a dead connection from a paused process. So after 0.6 s of silence it dialled every 80 ms, to save its lease from a break. When the owner woke, those connections took the packets and the time that the renewals needed.
 
-**Fix.** While its lease may still be saved, the client asks its kernel about the old connection. If the node's kernel has acknowledged everything, and nothing has been lost since before the silence, a new connection cannot help, and none is made. A proxy would acknowledge what it never passes on. So the node's welcome now says which address the connection comes from, and the client believes the acknowledgements only if that is its own. The same three runs then made 0 to 2 connections, and aborted nothing. Dropping all packets in either direction for 0.9 s still draws dials, and costs nothing.
+**Fix.** While its lease may still be saved, the client asks its kernel about the old connection. If the node's kernel has acknowledged everything, and nothing has been lost since before the silence, a new connection is unlikely to help. At first none was made, which cut the connections of those three runs to 2 at most, and aborted nothing. But [a proxy can pass for the node](a-transparent-proxy-passes-for-the-nodes-kernel.md), so now a few are made after a second of silence. Dropping packets still draws dials at once.
 
-Behind a proxy or an address translation, with a dialer that wraps its connections, on other systems than Linux, and with a node of 0.1.0, the client dials as before. It has no evidence there, and not to dial would break rule 17. The simulator has no kernel, so its clients dial as before too. [That storm](clients-behind-a-proxy-storm-a-paused-owner.md) is still open, and so is [a proxy that passes for the node](a-transparent-proxy-passes-for-the-nodes-kernel.md).
+With a dialer that wraps its connections, and on other systems than Linux, the client has no such evidence, and dials as before. [That storm](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) is still open. The simulator has no kernel, so its clients dial as before too.
 
-**Cost.** One field in the welcome, and one system call a second for each link in use.
+**Cost.** One system call a second for each link in use.
 
 **Test.** `TestClientsDoNotDialAnOwnerThatIsOnlyPaused` and `TestClientsDoDialASilentOwnerBehindAProxy` in `dial_linux_test.go`.
