@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 Two other rules were tried, with 200 clients on [a thin path](../dial-storms.md#trials) and an owner paused for a second. One dial after 0.6 s, besides the later ones, aborted the settlement in 3 runs of 3. Counting only the attempts that had been accepted aborted it in 2 of 15, since a full path delays the acceptance too. The rule that was kept aborted it in none of 21.
 
-**Cost.** In that trial the clients make 90 to 230 connections, where they made 0 to 50. A connection that dies beyond any proxy is replaced after 1.0 to 1.3 s. Behind an ordinary proxy that took 0.6 to 0.9 s.
+**Cost.** In that trial the clients make 90 to 230 connections, where they made 0 to 50. A connection that dies beyond any proxy is replaced after 1.0 to 1.3 s. Behind an ordinary proxy that took 0.6 to 0.9 s. With long leases and a pause of 2 or 3 s, each client makes one connection more than it did, and in four runs the owner served again about a second later.
 
 **Test.** `TestASilentBreakBehindATransparentProxyLosesNothing` and `TestAClientWithALongLeaseReplacesADeadConnectionThatSeemsSound` in `dial_linux_test.go`, and `TestAttemptsBesideASoundConnectionAreFewAndOutlastABreak` in `internal/client/driver/dial_test.go`.
