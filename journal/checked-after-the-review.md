@@ -57,6 +57,7 @@ The balancer takes from the fullest nodes, and among equals in the order of thei
 
 The stack fits a twin key: `Unlock` met an entry of the key tree that pointed past the end of its claim. Another reviewer gave the lock table of `01b90d7` over 400,000 random snapshots of the new build, and found no twins,
 while a further move between two old tables readily made them. So a move between the two old nodes is the likely cause, and is not proven.
+[A later crash](#what-was-reported) at the same place, while all nodes were old, shows that such a move is enough.
 
 ## What the checker leaves out
 
@@ -119,7 +120,7 @@ After the last full run, the pairing of coordinators, verdicts and dials were ch
 | P67 | With no fault, a call yielded for a waiter whose call a `RollbackTo` had failed 2.4 ms before the yielding call began. The rollback was answered 6 ms after it was made. | **Broken: a [known issue](../README.md#known-issues) now.** The owner takes a call to wait until its withdrawal arrives. A verdict now asks the client first, but a yield does not, and rule 24 names no such bound. It costs a needless retry. It was seen once, on busy cores. |
 | P80 | An old node panicked in its key tree during an `Unlock`, 0.4 s after the first node of an upgrade had got SIGTERM. | **Broken, in `01b90d7`.** It is at the same place as [the earlier crash](#the-old-nodes-crash), but this time all five nodes were old, and no new one had ever started. So a move between old nodes is enough, and the first step of an upgrade can bring it on. |
 | P13, P73 | In the upgrades on ten cores, `LockAvailable` stopped short of free keys 253 times. | Fixed before. Each was a call of an old client, or went through an old node. So did the six calls with `no_wait` that were asked to yield in the overloaded upgrade. |
-| P44 | In `storm`, before any fault, the winner's call returned 1.41 s after the victim had been told. | P44 held, and the checker is wrong. The owner granted the key after 0.82 s, as `Waited` shows. The winner used the public API, whose node then [held the answer back](gateway-lease.md) for 0.59 s. api.md does not say that it can. The three on overloaded cores were the same, against a trial limit of 1.05 s. |
+| P44 | In `storm`, before any fault, the winner's call returned 1.41 s after the victim had been told. | P44 held, and the checker is wrong. The owner granted the key after 0.82 s, as `Waited` shows. The winner used the public API, whose node then [held the answer back](gateway-lease.md) for 0.59 s. api.md now says that it can. The three on overloaded cores were the same, against a trial limit of 1.05 s. |
 | P37 | Two rings stood for 2.47 and 2.99 s. Each was closed by a client with a lease of 10 s that had been cut off for 0.5 s. | Within the bound of rule 12: the call reached its owner only when the cut ended, and the ring was broken within 40 ms. The checker excuses this, and the copy does not. |
 | P8, P37, P47, P57, P79 | On three overloaded cores, 477 transactions lost their leases and 254 calls were refused as overload. One cycle stood for 2.37 s, and three keys were still taken just after a call had failed. | Too little CPU. Two or three clusters shared those cores, a sleeper woke 2 to 4 ms late on average, and the checker's own processes stood still for 8 to 23 s of each run. They were not traced one by one. The same scenarios showed none of this on ten cores. |
 
@@ -128,11 +129,17 @@ The checker excused 3,883 observations for P18, 422 for P88 and one for P8, unde
 
 ### The copy of the checker
 
-Its three mends have yet to be confirmed by someone else. With them, the `storm` above holds.
+It has three mends. With them, the `storm` above holds.
 
 1. Its callers in HTTP/1 acknowledge an abort, as api.md now asks. They do not in upgrades.
 2. For P42, a lighter member may be spared if it has a long lease and a fault has touched it for 1.3 s or more (rule 14).
 3. For P44, a winner behind the public API is judged by the owner's `Waited`, and not by when its call returned.
+
+Another reader judged them from their code, and ran neither checker.
+
+- **The first is confirmed.** It changes no check, and a caller acknowledges only what it has heard. But outside upgrades the copy no longer covers callers that do not acknowledge. The unchanged checker does.
+- **The second is rejected as written.** Rule 14 allows such a mend, but this one is wider. It takes any fault, also a node's, that began 1.3 s before the verdict, however short it was, and it lasts for up to 4 s after the cluster is well. So it would hide [a member that is passed over when it is back](bugs/a-member-that-is-back-is-passed-over-in-new-cycles.md). It should ask that this very client was silent for the default lease while the cycle stood. The copy's runs therefore say nothing of P42 for a lighter member with a long lease near a fault. The unchanged checker's runs are not affected.
+- **The third is confirmed.** Rule 15 is about when the locks go, and not about when the winner's node answers. It relies on the owner's own figure, and leaves out the call's way to the owner. But its limit is 1 s in place of 1.4 s, it applies only without faults, and Go clients are still judged by the clock too.
 
 It is stricter in four ways. A victim's locks must be granted within 1 s by `Waited`. Idle time has no allowance for an answer that was held back. A long lease excuses a cycle only if no member can be told.
 And a victim's cycle must have had all its calls out at one instant also under faults, but for silent clients and disturbed callers of the public API.
@@ -166,9 +173,23 @@ Not tried this time: P15, P20, a release with no protocol in common, forged fram
 
 | rule | the rewording since `b3f136f` | against the saved promises |
 | --- | --- | --- |
-| 4 | A first call behind over 30 others reserves nothing. A call reserves everything after three long holders only if no earlier call is in its way. | No weaker. P16 and P17 stand as they were. |
+| 4 | A first call behind over 30 others reserves nothing, and nobody yields for it. A call reserves everything after three long holders only if no earlier call is in its way. | P16 and P17 stand as they were. The missing yield **weakens P65**. |
 | 7 | A coarsened range may leave out the keys of a concurrent call that may yet fail. | It narrows P24, as was decided, so that P8 holds. |
 | 10 | "Passed" for "stopped". A `LockAll` that ranges have stopped 16 times keeps its parts. | The first is stricter. The second weakens P26 as was decided, for ranges that were asked for. It also **weakens P7**, and rule 2 still says without exception that a waiting call holds none of its keys. |
 | 12, 17 | A silent client's cycle ends in 2 s, unless no member can be told. | Stricter than before. But guarantees.md names two more waits for a long lease, and one of them, a silent client's unsettled part of a `LockAll`, **is an exception to P38** that rule 12 does not make. Both are known issues now. |
 | 13 | A call is taken to wait unconfirmed if its client is silent, or if a sweep's link is overloaded or does not answer in 0.2 s. | The first follows from the choice of rule 12 over rule 14. The second is within P40's saved exception, but **wider than news that is one message old**: 0.2 s is a chosen figure, and the call may have returned long before. No run showed it. |
 | 14 | Asking again can add weight past 1,024 keys, after coarsening, or while lock memory is over 80% full. A silent member is passed over, and for up to 0.8 s after it is back. | The silent member and coarsened ranges were decided. Ranges that were asked for, full memory and those 0.8 s **weaken P42** beyond that. |
+
+Another reader then went through the weaker sentences. Each is now either justified, or an open bug for which the contract makes the whole promise again.
+
+| promise | what falls short | verdict |
+| --- | --- | --- |
+| P7, P26 | A starved `LockAll` keeps its earlier parts. | It follows from the decision that rule 10 gives way for ranges that were asked for, and [less would not do](bugs/a-lockall-starves-under-short-ranges.md). P7 stands: the parts are reserved, as in any short wait of such a call, and are given back to end a cycle. Rules 2 and 10 now say so. |
+| P38 | No member can be told. | It follows from the decision that a silent client's locks last for its lease. |
+| P38 | [A victim fails while it is told](bugs/a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md), or [a client during a `LockAll`](bugs/a-cycle-through-a-silent-clients-part-stands.md). | Open bugs. |
+| P40 | A silent client's call is not confirmed. | It follows from the choice of rule 12, by [the argument about news](bugs/a-victim-of-a-call-that-had-returned.md). |
+| P40 | A sweep does not wait for a slow or overloaded link. | [An open bug](bugs/a-sweep-does-not-wait-for-a-slow-links-answer.md). |
+| P42 | Asking again adds weight beyond the budget, in any range. | [No exact count is possible](bugs/asking-again-inside-a-range-adds-weight.md). |
+| P42 | It does so within the budget, or at 80% of the memory. | [An open bug](bugs/asking-again-adds-weight-within-the-budget.md). |
+| P42 | A member that is back is passed over for 0.8 s. | For a cycle that stood during its silence, that is the decision. For a later one it is [an open bug](bugs/a-member-that-is-back-is-passed-over-in-new-cycles.md). |
+| P65 | Nobody yields for a call in a tail. | [An open bug](bugs/nobody-yields-for-a-call-in-a-tail.md). |

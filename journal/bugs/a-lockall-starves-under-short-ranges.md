@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 To hold the earlier parts only against ranges would not be enough. A stream of calls for one key in the first table and a stream of ranges in the second starve the call in the same way, so calls for keys must wait too.
 
-**Cost.** The exception to rule 10 now reaches calls for the keys of such a `LockAll`, and the contract says so. `QUEUED` has a new field, `asked_for`, which 0.1.0 ignores.
+**Cost.** The exception to rule 10 now reaches calls for the keys of such a `LockAll`, and the contract says so. The parts are reserved and not held (rule 2): the call still gives them back to end a cycle, as in any other wait (`TestAStarvedLockAllGivesItsPartBackToEndACycle`). `QUEUED` has a new field, `asked_for`, which 0.1.0 ignores.
 
 **Test.** `TestALockAllDoesNotStarveUnderShortRangesInTwoTables`, `TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong` and `TestAStarvedLockAllHoldsNothingWhileItWaitsForACoarsenedRange` in `lab/sim/world/starve_test.go`.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 func rowsFrom(first, n int64) (keys []keyspace.Key) {
@@ -25,6 +26,22 @@ func TestAKeyInsideARangeCountsOnce(t *testing.T) {
 	r.move()
 	if got := r.lock(r.txns[0].value, keyspace.Exclusive, rowsFrom(0, 1001)...).Locked; got != 1003 {
 		t.Errorf("after a move, 1001 keys and a range weigh %d", got)
+	}
+}
+
+// Rules 1 and 14. Short transactions are served until memory is 96% full.
+func TestAKeyInsideARangeCountsOnceThoughMemoryIsNearlyFull(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 10_000, 1<<30)
+	r.memory.Reserve(r.memory.Limit() / 100 * 81)
+	short := r.Begin()
+	r.want(Granted, r.lockRange(short, keyspace.Exclusive, 1, 2))
+	once := r.lock(short, keyspace.Exclusive, keyspace.Int(1)).Locked
+	for range 20 {
+		r.want(Granted, r.lock(short, keyspace.Exclusive, keyspace.Int(1)))
+	}
+	if again := r.lock(short, keyspace.Exclusive, keyspace.Int(1)).Locked; again != once {
+		t.Errorf("asking again for one key has taken the weight from %d to %d", once, again)
 	}
 }
 

@@ -288,6 +288,19 @@ func TestAMemberThatIsBackIsSoonRankedAsItIs(t *testing.T) {
 	}
 }
 
+// Rule 14. The second cycle closes when the weaker can be told again, and could wait out its protection within rule 12.
+func TestAMemberThatIsBackIsTheVictimOfACycleThatClosesAfterwards(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newPassing()
+	s.Nodes[0].sweepEagerly()
+	s.run(s.back + 100*time.Millisecond - s.Now)
+	s.closeCycle(1)
+	s.run(wire.CycleBound)
+	if stronger := s.readers[1].Cause(); errors.Is(stronger, deadlock.Err) || !errors.Is(s.silent.Cause(), deadlock.Err) {
+		t.Errorf("the weaker has ended with %v, and the stronger with %v", s.silent.Cause(), stronger)
+	}
+}
+
 // The node that leads the sweep is paused just before it sends its verdict, and meanwhile the silent member comes back.
 func TestASweepThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
 	rehearsal, verdict := newPassing(), time.Duration(0)

@@ -164,3 +164,36 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 		}
 	}
 }
+
+// Rule 13. A's withdrawal is held up for 0.4 s, which leaves time to ask its client within rule 12.
+func TestASweepAtAnOverloadedOwnerChoosesNoVictimForACallThatHasReturned(t *testing.T) {
+	suite.KnownIssue(t)
+	o := newCrowd(4)
+	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[1])
+	o.take(a, o.other, -1)
+	o.take(b, o.slow, -1)
+	rollback, returned := new(holder.Call), false
+	rollback.SetRollback(a.Savepoint())
+	a.lock(o.slow, keyspace.Exclusive, -1, func(error) { returned = true })
+	o.run(50 * time.Millisecond)
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	for range 3 * 2500 * 2 {
+		o.After(o.Between(0, 2*time.Second), func() { o.transact(o.anyClient(), false) })
+	}
+	if o.run(time.Second); returned {
+		t.Fatal("the overload has failed A's call")
+	}
+
+	o.Deafen(a.client.Host, o.Nodes[1].Host, 400*time.Millisecond)
+	for a.start(rollback, nil, ignore); !returned; {
+		o.Step()
+	}
+	outcome := errors.New("it has not returned")
+	b.lock(o.other, keyspace.Exclusive, -1, func(err error) { outcome = err })
+	o.Nodes[0].sweepEagerly()
+	o.run(2 * time.Second)
+	a.release()
+	if o.run(2 * time.Second); outcome != nil {
+		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
+	}
+}

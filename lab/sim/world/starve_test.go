@@ -166,6 +166,21 @@ func TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong(t *testing.T) {
 	}
 }
 
+// Rules 2 and 10: the part that it keeps is only reserved. The holder of the range in its way asks for that key.
+func TestAStarvedLockAllGivesItsPartBackToEndACycle(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	inTheWay, try := d.starvedLockAll(t), new(holder.Call)
+	d.begin(d.Clients[5]).start(try, try.SetLock(64, 3, keyspace.Exclusive, true, []keyspace.Key{keyspace.Int(105)}), ignore)
+	if d.run(5 * time.Millisecond); !errors.Is(try.Err, holder.ErrConflict) {
+		t.Fatalf("it does not keep the part: TryLock returns %v", try.Err)
+	}
+	outcome := errors.New("it has not returned")
+	inTheWay.lock(3, keyspace.Exclusive, 105, func(err error) { outcome = err })
+	if d.run(30 * time.Millisecond); outcome != nil { // before the wait is long, which would free the key too
+		t.Errorf("the holder of the range is told: %v", outcome)
+	}
+}
+
 // The holder in its way is long already, so the only news is that its range is now a coarsened one.
 func TestAStarvedLockAllHoldsNothingWhileItWaitsForACoarsenedRange(t *testing.T) {
 	d := newBed(1, time.Millisecond)

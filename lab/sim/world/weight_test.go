@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // Rule 14: the victim has locked the fewest keys. A has all of its keys well before the second cycle closes.
@@ -66,5 +67,28 @@ func TestAskingAgainInsideARangeAddsNoWeight(t *testing.T) {
 	d.run(2 * time.Second)
 	if !a.lost() || b.lost() {
 		t.Errorf("A, with 2 keys and a weight of %d, lost: %t; B, with 10, lost: %t", a.Locked(), a.lost(), b.lost())
+	}
+}
+
+// Rules 1 and 14. A's keys are far fewer than the budget, so an owner may remember them all.
+func TestAskingAgainForThousandsOfKeysInsideARangeAddsNoWeight(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
+	takeRows := func(x *txn, table, n int) {
+		c := new(holder.Call)
+		x.start(c, c.SetLock(64, keyspace.Table(table), keyspace.Exclusive, false, consecutive(1, n)), func(err error) { must(0, err) })
+		d.run(50 * time.Millisecond)
+	}
+	a.lockRange(tables[0], keyspace.Exclusive, 1, 2000, func(err error) { must(0, err) })
+	d.run(10 * time.Millisecond)
+	takeRows(a, tables[0], 2000)
+	takeRows(a, tables[0], 2000)
+	takeRows(b, tables[1], 2200)
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	b.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	d.run(2 * time.Second)
+	if !a.lost() || b.lost() {
+		t.Errorf("A, with 2,000 keys and a weight of %d, lost: %t; B, with 2,200, lost: %t", a.Locked(), a.lost(), b.lost())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/lab/suite"
 )
 
 // timeOut ends the context of c after d, as Driver.DoWithin does.
@@ -490,6 +491,35 @@ func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
 	d.Deafen(a.client.Host, d.etcd.shards[tables[1]].owner.node.Host, 400*time.Millisecond)
 	a.start(rollback, nil, ignore)
 	d.run(time.Millisecond)
+	outcome := errors.New("it has not returned")
+	b.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	d.Nodes[0].sweepEagerly()
+	d.run(time.Second)
+	a.release()
+	if d.run(time.Second); outcome != nil {
+		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
+	}
+}
+
+// Rule 13. A's client is well, and its answer would come long before the 2 s of rule 12 are over.
+func TestASweepOverASlowRouteChoosesNoVictimForACallThatHasReturned(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	tables, a, b := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1)
+	rollback, returned := new(holder.Call), false
+	rollback.SetRollback(a.Savepoint())
+	a.lock(tables[1], keyspace.Exclusive, 1, func(error) { returned = true })
+	d.run(50 * time.Millisecond)
+	d.slowRoute(a.client, tables[1], 600*time.Millisecond, Forever)
+	if d.run(5 * time.Second); returned {
+		t.Fatal("the route has failed A's call")
+	}
+
+	for a.start(rollback, nil, ignore); !returned; {
+		d.Step()
+	}
 	outcome := errors.New("it has not returned")
 	b.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
 	d.Nodes[0].sweepEagerly()

@@ -565,6 +565,37 @@ func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
 	}
 }
 
+// Rule 22. The waiter wants a hot key, and one that X holds while it waits for an idle holder.
+func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
+	suite.KnownIssue(t)
+	const hot, cold = 1, 2
+	for _, ahead := range []int{20, 100} {
+		d := newBed(1, time.Millisecond)
+		tables := d.apart(2)
+		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		x.MayYield = true
+		d.take(idle, tables[0], 1)
+		d.take(x, tables[1], cold)
+		var outcome error
+		var yielded time.Duration
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome, yielded = err, d.Now })
+		for range ahead {
+			queued := d.begin(d.Clients[2])
+			queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+		}
+		d.run(10 * time.Millisecond)
+
+		both, asked := new(holder.Call), d.Now
+		d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+		if d.run(10 * time.Second); !errors.Is(outcome, holder.ErrYield) {
+			t.Fatalf("with %d calls ahead of the waiter, X's call has ended with: %v", ahead, outcome)
+		}
+		if took := yielded - asked; took > 500*time.Millisecond {
+			t.Errorf("with %d calls ahead of the waiter, X yielded after %v", ahead, took.Round(time.Millisecond))
+		}
+	}
+}
+
 // The owner reads and answers all the time, but gives little credit, and other calls of the client are ahead in the line for it.
 func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
 	suite.KnownIssue(t)
