@@ -12,6 +12,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 | d19 | [Asking again for a key inside its own range made a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
+| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [A busy scan can still hide a cycle, beside a LockAll or from a call whose need has changed](a-busy-scan-can-still-hide-a-cycle.md) |
@@ -19,10 +20,12 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
 |  | [A caller with many clients gets a new ration of lock memory when its shard moves](a-caller-of-many-clients-gains-a-ration-by-a-move.md) |
 |  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
+|  | [A client that cannot ask its kernel dials an owner that is only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A cycle through a part of a silent client's LockAll stands for its long lease](a-cycle-through-a-silent-clients-part-stands.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
+|  | [A member that is back from a silence is passed over in cycles that close afterwards](a-member-that-is-back-is-passed-over-in-new-cycles.md) |
 |  | [A move is slow when thousands of waiting calls name a key that thousands of their transaction's parts have been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
 |  | [Two coordinators of three run, and save no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
@@ -31,13 +34,14 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A waiting `LockAll` holds a part while another call of its transaction scans that table](a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
+|  | [A sweep chooses a victim for a call that has returned, if that call's link is slow or overloaded](a-sweep-does-not-wait-for-a-slow-links-answer.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [A client takes a transparent proxy for the node's kernel, and does not replace a dead connection in time](a-transparent-proxy-passes-for-the-nodes-kernel.md) |
 |  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
 |  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
+|  | [Asking again inside a range adds weight although the keys are within the budget](asking-again-adds-weight-within-the-budget.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
-|  | [Clients behind a proxy dial an owner that is only paused every 80 ms](clients-behind-a-proxy-storm-a-paused-owner.md) |
 |  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
+|  | [A stuck holder does not yield for a call at the back of a long queue](nobody-yields-for-a-call-in-a-tail.md) |
 |  | [Two calls of several parts can give way to each other for about 150 round trips](two-calls-keep-giving-way-to-each-other.md) |
 
 ## Fixed
@@ -94,7 +98,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | k1, c3, d18 | [A call that has failed keeps its keys until `Release`](a-failed-call-keeps-its-keys.md) |
 | k2, o2 | [A stream of short ranges starved a settlement, a `LockTable`, a wide range and even a `Lock` of two keys](short-ranges-starved-a-writer.md) |
 | k3 | [A `LockAll` that waited for a settlement held keys outside every range](a-waiting-lockall-holds-keys-outside-the-range.md) |
-| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
 | k5 | [A cycle stands for the whole of a failed client's long lease](a-cycle-stands-for-a-failed-clients-long-lease.md) |
 | k6 | [`LockAvailable` leaves out free keys, and returns no error](lockavailable-leaves-out-free-keys.md) |
 | k7, c5 | [A client that was behind yielded to a shard that had answered](a-client-that-was-behind-yielded-to-a-live-shard.md) |
@@ -197,10 +200,12 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A test failed by chance because its cut left a gap in a live connection](a-tests-cut-left-a-gap-in-a-connection.md) |
 |  | [`rowlock lease 500us` set the default lease without an error](a-tiny-lease-set-the-default.md) |
 |  | [A victim that had been told, and whose KeepAlives stopped, kept its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
+|  | [A client took a transparent proxy for the node's kernel, and did not replace a dead connection in time](a-transparent-proxy-passes-for-the-nodes-kernel.md) |
 |  | [A victim whose answers alone stalled heard of the deadlock after others had its locks](a-victim-whose-answers-stall-hears-late.md) |
 |  | [A `LockAvailable` that waited for a shard held up those who wanted the keys that it had taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
 |  | [`rowlock certs` could report success and leave certificates that nothing accepts](certs-reported-success-for-useless-certificates.md) |
 |  | [`rowlock certs` synced no file, so a power cut could lose the CA's key](certs-synced-no-file.md) |
+|  | [Clients behind a proxy dialled an owner that was only paused every 80 ms](clients-behind-a-proxy-storm-a-paused-owner.md) |
 |  | [Clients dialled an owner that was only paused, until their leases ran out](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) |
 |  | [Concurrent calls for ranges took a transaction far past its bound, for good](concurrent-ranges-passed-the-bound.md) |
 |  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
