@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 
 	"rowlock/internal/net/wire"
 )
@@ -59,19 +58,6 @@ type Incoming struct{ *socket }
 
 // NewIncoming takes the connection just as a listener has returned it: a wrapper would hide its file from the Poller.
 func NewIncoming(c net.Conn) Incoming { return Incoming{&socket{Conn: c}} }
-
-// HasUnread reports whether the kernel has bytes that nobody has read. It takes none, and waits for no reader.
-func (in Incoming) HasUnread() (has bool) {
-	if conn, ok := in.Conn.(syscall.Conn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-				has = n > 0
-			})
-		}
-	}
-	return has
-}
 
 // OpensLink reports whether a connection without TLS that begins with these bytes is meant to be a link.
 func OpensLink(first []byte) bool { return len(first) > 0 && first[0] == magic[0] }
