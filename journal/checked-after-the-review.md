@@ -111,7 +111,7 @@ A third reviewer, who wrote none of the code, repeated the check with new seeds.
 | **`1d07d15`** | **the checker** | 20601 | **the default 27** | 10 | 2,248,612 | 1,040 | none |
 | `b075b9d` | the copy | 20701 | four of its own | 10 | 179,983 | 273 | P37 once |
 
-After the last full run, the pairing of coordinators, verdicts and dials were changed again. Only the last row covers that, and no upgrade does.
+After the last full run, the pairing of coordinators, verdicts and dials were changed again. Only the last row covers that, and no upgrade does. The pairing has since [been undone](bugs/a-restart-beside-a-dead-coordinator-stops-the-cluster.md).
 
 ### What was reported
 

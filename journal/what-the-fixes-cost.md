@@ -52,7 +52,6 @@ So the loss is about what it was: 12% of the peak rate, and 7% on the night's p9
 - `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.
 - There are new limits: 10,000 tables with settings, 256 callers of one node's public API, and 160,000 records of keys for a transaction in a table.
 - A node now charges its API callers for their links. Under TLS, only about 25 fit that each use 64 owners.
-- Two coordinators that have paired beside a silent third save a setting up to a second later, and [save nothing](../README.md#coordinators) if one of them is then lost.
 - A deadlock of two takes one more round trip, in which each member's client confirms that its call still waits.
 
 ## Formats and the protocol

@@ -240,7 +240,7 @@ func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
 
 // n0 has been dead for a while. n1 restarts with its own folder, and n2 runs throughout.
 func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
-	suite.Long(t)
+	suite.KnownIssueByTiming(t)
 	for name, stop := range map[string]func(cluster){
 		"SIGTERM": func(c cluster) { c.term(1) },
 		"SIGKILL": func(c cluster) { c.kill(1) },
@@ -272,85 +272,13 @@ func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
 	}
 }
 
-func (c cluster) awaitPair(a, b int) {
-	c.Helper()
-	c.eventually("the two have paired", func() bool {
-		first, _ := c.admin.Hello(c.Context(), c.addr(a), api.Greeting{})
-		second, _ := c.admin.Hello(c.Context(), c.addr(b), api.Greeting{})
-		return first.Serves() && second.Serves() && first.Trust.In == second.Party() && second.Trust.In == first.Party()
-	})
-}
-
-// Each of the two restarts in turn with a folder from before a change, which only the other's memory and disk then have.
-func TestAPairLosesNothingWithAnOldFolder(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 3, Shards: 3})
-	goBack := []func(){c.copyDisk(0), c.copyDisk(1)}
-	c.must(c.Signal(2, syscall.SIGSTOP))
-	var fence int64
-	for i := range 2 {
-		c.awaitPair(0, 1)
-		c.setBudget("7", 70+i)
-		_, fence = c.hold(c.dialVia(0, 1), 0)
-		c.kill(i)
-		goBack[i]()
-		c.start(i)
-		c.awaitPair(0, 1)
-		if txn, next := c.hold(c.dialVia(0, 1), 0); next <= fence {
-			t.Errorf("the fence went from %#x to %#x", fence, next)
-		} else {
-			c.must(txn.Release(t.Context()))
-		}
-		c.wantBudget(i, "7", 70+i)
-	}
-	// It wakes as a voter of a group that has ended.
-	c.must(c.Signal(2, syscall.SIGCONT))
-	c.wantCoordinators("n0 n1 n2")
-	c.wantBudget(2, "7", 71)
-}
-
-// n2 is cut off until the others have paired, and then n1 is. If n0 and n2 saved a change, n1 could start without it beside an old folder of n0's.
-func TestAPairSavesNothingThatOneOfThemHasNotHeard(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c, network := startBehindProxies(t, local.Config{Nodes: 3, Shards: 3})
-	heal := network.apart([]int{2}, []int{0, 1})
-	c.awaitPair(0, 1)
-	healAgain := network.apart([]int{1}, []int{0, 2})
-	heal()
-	c.eventually("n0 and n2 are a quorum", func() bool {
-		s, _ := c.admin.Status(t.Context(), c.addr(2))
-		return s.Quorum
-	})
-	for table := range rowlock.Table(3) {
-		c.hold(c.dialVia(0, 2), table)
-	}
-	if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)}); err == nil {
-		t.Error("a change was acknowledged without n1")
-	}
-	healAgain()
-	c.eventually("the pair has ended", func() bool {
-		return !slices.ContainsFunc(everyNode(3), func(i int) bool {
-			h, err := c.admin.Hello(t.Context(), c.addr(i), api.Greeting{})
-			return err != nil || h.Pledged()
-		})
-	})
-	c.status()
-	c.kill(1)
-	c.eventually("n0 and n2 save a change", func() bool {
-		_, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(71)})
-		return err == nil
-	})
-}
-
-// n2 is cut off until the others have paired, and n1 is lost before it returns. A majority runs, as it did before there were pairs.
+// n2 is cut off for a while, and n1 is lost before it returns. A majority runs.
 func TestTwoOfThreeSaveAChangeAfterOneOfAPairIsLost(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
 	c, network := startBehindProxies(t, local.Config{Nodes: 3, Shards: 3})
 	heal := network.apart([]int{2}, []int{0, 1})
-	c.awaitPair(0, 1)
+	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	c.kill(1)
 	heal()
 	c.hold(c.dialVia(0, 2), 0)
@@ -360,19 +288,16 @@ func TestTwoOfThreeSaveAChangeAfterOneOfAPairIsLost(t *testing.T) {
 	})
 }
 
-// It is a round of reboots, each longer than the silence after which two pair up. The next begins as soon as the last node votes again.
+// It is a round of reboots, each long enough for the others to notice. The next begins as soon as the last node votes again.
 func TestOneOfAPairThatStopsByChoiceLeavesTheOtherFreeToSave(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 1})
 	c.must(c.admin.Drain(t.Context(), c.addr(1), api.Drain{})) // so that it has nothing to hand over
 	c.term(2)
-	c.awaitPair(0, 1)
+	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	c.start(2)
-	c.eventually("n2 votes", func() bool {
-		h, _ := c.admin.Hello(t.Context(), c.addr(2), api.Greeting{})
-		return h.Serves()
-	})
+	c.awaitVotes(2)
 	c.term(1)
 	c.hold(c.dialVia(0, 2), 0)
 	c.eventually("n0 and n2 save a change", func() bool {
@@ -389,7 +314,7 @@ func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
 	c.move(2, 0, 3)
 	c.status()
 	c.kill(0, 2)
-	c.awaitPair(1, 3)
+	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	c.kill(1)
 	c.start(1)
 	time.Sleep(15 * time.Second)
@@ -575,7 +500,7 @@ func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
 	}
 }
 
-// n3 has taken the place of n0, and has paired with n1. Old folders then start a group by the list from before, which n3 is not on.
+// n3 has taken the place of n0, and has been left alone with n1. Old folders then start a group by the list from before, which n3 is not on.
 // n1 restarts on n3's side of the partition. n0 and n2 go on serving, so n3 must not vouch for a plan with n1.
 func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 	suite.Long(t)
@@ -585,7 +510,7 @@ func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 	c.move(2, 0, 3)
 	c.status()
 	c.kill(0, 2)
-	c.awaitPair(1, 3)
+	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	network.apart([]int{0, 2}, []int{3})
 	heal := network.apart([]int{1}, []int{3})
 	c.kill(1)
@@ -606,6 +531,68 @@ func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 			c.hold(c.dialVia(3), 6)
 			t.Fatalf("n3 has granted the key as well, and its first holder's check says: %v", held.Validate(t.Context()))
 		}
+	}
+}
+
+// n3 has taken the place of n0 while n2 was down. With one old folder, n1's, the three first coordinators start a group by the list from before,
+// in which n0 and n1 are left alone for a while. n0 is cut off, and never learns that the real list has started again. Then n1 restarts beside it.
+func TestAReplacedCoordinatorStartsNoSecondClusterWithOneOther(t *testing.T) {
+	suite.Long(t)
+	for name, fills := range map[string]bool{"whose folder is put back again": false, "whose disk has been full": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, network := startBehindProxies(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+			goBack, forget := c.copyDisk(1), c.copyDisk(1)
+			c.kill(2)
+			c.move(1, 0, 3)
+			network.apart([]int{0}, []int{3})
+			meetTheNewcomer := network.apart([]int{1, 2}, []int{3})
+			c.kill(0, 1)
+			c.empty(0)
+			goBack()
+			c.start(0, 1, 2)
+			c.hold(c.dialVia(0), 0)
+			c.awaitVotes(0, 1, 2)
+			c.kill(2)
+			time.Sleep(15 * time.Second) // time for the others to draw any conclusion
+
+			network.apart([]int{0}, []int{2})
+			meetTheFormer := network.apart([]int{0}, []int{1})
+			c.kill(1)
+			if fills {
+				inTheWay := filepath.Join(c.Nodes()[1].Dir, "node.json.new")
+				c.must(errors.Join(os.RemoveAll(inTheWay), os.Mkdir(inTheWay, 0o700)))
+				forget = func() { c.must(os.Remove(inTheWay)) }
+			}
+			meetTheNewcomer()
+			c.start(1, 2)
+			if c.awaitVotes(2, 3); !fills {
+				c.awaitVotes(1)
+			}
+
+			c.kill(1)
+			network.apart([]int{1}, []int{2, 3})
+			meetTheFormer()
+			forget()
+			held, _ := c.hold(c.dialVia(2, 3), 6)
+			c.start(1)
+			for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				if s, _ := c.admin.Status(t.Context(), c.addr(0)); s.Quorum {
+					c.hold(c.dialVia(0), 6)
+					t.Fatalf("n0 has granted the key as well, and its first holder's check says: %v", held.Validate(t.Context()))
+				}
+			}
+		})
+	}
+}
+
+func (c cluster) awaitVotes(nodes ...int) {
+	c.Helper()
+	for _, i := range nodes {
+		c.eventually("n"+itoa(i)+" votes", func() bool {
+			h, _ := c.admin.Hello(c.Context(), c.addr(i), api.Greeting{})
+			return h.Serves()
+		})
 	}
 }
 

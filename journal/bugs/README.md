@@ -13,6 +13,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 | d19 | [Asking again for a key inside its own range made a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
 | k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
+| m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [A busy scan can still hide a cycle, beside a LockAll or from a call whose need has changed](a-busy-scan-can-still-hide-a-cycle.md) |
@@ -27,10 +28,8 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
 |  | [A member that is back from a silence is passed over in cycles that close afterwards](a-member-that-is-back-is-passed-over-in-new-cycles.md) |
 |  | [A move is slow when thousands of waiting calls name a key that thousands of their transaction's parts have been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
-|  | [Two coordinators of three run, and save no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [A replacement that has waited, or has no room otherwise, takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
-|  | [One coordinator of three is dead, another restarts, and the cluster stops if the survivor came by the last move](a-restart-beside-the-last-newcomer-stops-the-cluster.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A waiting `LockAll` holds a part while another call of its transaction scans that table](a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
@@ -111,7 +110,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | m3 | [An old folder took settings and fences back, although a running node knew better](an-old-folder-took-settings-and-fences-back.md) |
 | m4 | [A recovery lost confirmed settings that the running nodes had in force](a-recovery-lost-settings-that-running-nodes-had.md) |
 | m5 | [An owner that was refused every lease was never replaced](an-owner-that-was-refused-every-lease-was-never-replaced.md) |
-| m6 | [One coordinator of three was dead, another restarted, and the cluster stopped](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | m7 | [One full disk kept the other coordinators from starting after a full stop](one-full-disk-kept-the-other-coordinators-from-starting.md) |
 | m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
 | m9 | [An idle cluster filled its external etcd in two or three weeks, and then could not fail over](an-idle-cluster-filled-its-external-etcd.md) |
@@ -183,9 +181,11 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
 |  | [A node ended when one of its shards had used all the fences of an epoch](a-node-ended-when-an-epoch-ran-out-of-fences.md) |
 |  | [A node overwrote another program's `node.json` in its data folder](a-node-overwrote-another-programs-node-json.md) |
+|  | [Two coordinators of three ran, and saved no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A pair of coordinators started a second cluster beside old folders from before one move](a-pair-started-a-second-cluster-after-one-move.md) |
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
 |  | [A release in doubt waited, with its locks, for as long as its route was too slow](a-release-in-doubt-waits-while-its-route-is-too-slow.md) |
+|  | [A coordinator that had been replaced vouched for a second cluster](a-replaced-coordinator-vouched-for-a-second-cluster.md) |
 |  | [A cycle through a waiting `LockAll` stood for as long as another call of its transaction scanned that table](a-scan-beside-a-waiting-lockall-hid-a-cycle.md) |
 |  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |

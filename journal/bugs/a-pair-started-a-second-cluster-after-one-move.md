@@ -6,8 +6,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The proof allowed for one old folder, but after one move the cluster had stayed single with any number. A newcomer is not on the earlier list, so a group can start by that list without its hearing of it. The simulator excused every second group once two folders were old, also after one move.
 
-**Fix.** The newcomer of the last move does not vouch. The record of a move now names it, and the version of the list. If that is not the present version, release 0.1.0 has made the last move or recovery, or has dropped the record, and then no two pair up. That also covers a coordinator that missed such a move, of which there was no record. The simulator's excuse now needs two moves, and it finds the bug at its fourth seed.
+**Fix.** At first the newcomer of the last move was kept from vouching. That [was not enough](a-replaced-coordinator-vouched-for-a-second-cluster.md), and coordinators no longer pair. The simulator's excuse now needs two moves, and with that it found the bug at its fourth seed.
 
-**Cost.** [In those cases the cluster waits](a-restart-beside-the-last-newcomer-stops-the-cluster.md), as release 0.1.0 does. The record of a move has two new fields.
+**Cost.** A restart beside a dead coordinator stops the cluster, as it does in release 0.1.0.
 
 **Test.** `TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster` in `internal/node/coordinators_test.go`, and `TestWhoVouchesAfterAMove` and `TestFormerCoordinatorsReturn` in `internal/cluster/membership`.

@@ -6,7 +6,7 @@ Ids: none (found later). State: open.
 
 **Cause.** A plan needs four of five, because three cannot know that they have missed nothing if the folder of one is old.
 
-**Fix.** Not tried. The three could pledge to one another as a pair does. But the two that are left out can be the quorum of a group that is down to three voters, so the proof for a pair does not carry over.
+**Fix.** Not tried. The three could pledge to one another, as was tried for two of three. But that was not safe even there, and here the two that are left out can be the quorum of a group that is down to three voters.
 
 **Cost.** None.
 

@@ -1,47 +1,11 @@
 package coordinator
 
 import (
-	"sync"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
-	"rowlock/internal/cluster/record"
 )
-
-// answers has the time at which each coordinator last answered this node.
-type answers struct {
-	mu    sync.Mutex
-	last  map[string]clock.Time
-	since clock.Time // stands for those that never have
-}
-
-// Answered notes that the node at addr has answered a greeting. One that serves greets the others each second, to look for a second cluster.
-func (sv *Supervisor) Answered(addr string) {
-	if !sv.Disk().Coordinators.Has(addr) {
-		return
-	}
-	a := &sv.answers
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.last == nil {
-		a.last = map[string]clock.Time{}
-	}
-	a.last[addr] = clock.Now()
-}
-
-// silent returns membership.State.Silent.
-func (sv *Supervisor) silent(list record.Coordinators) string {
-	a, now := &sv.answers, clock.Now()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, n := range list.Nodes {
-		if len(list.Nodes) == 3 && n.Addr != sv.cfg.Self.Addr && now.Sub(max(a.last[n.Addr], a.since)) > membership.SilentAfter {
-			return n.Addr
-		}
-	}
-	return ""
-}
 
 // watchEvery is how often one of a pair asks the others while it has nothing to save. A report has every table's settings.
 const watchEvery = time.Second

@@ -96,6 +96,9 @@
 //
 // # Two of three, when one of them has run throughout
 //
+// Pairs are turned off: no node sets State.Silent, so rules 12 to 14 never apply. The argument below has a hole. A may itself have been replaced,
+// and be in a group that an old folder has started by the earlier list. The real list can then start again without A's hearing of it.
+//
 // A and B have paired, C is silent, and B restarts. Its folder may be old, so A's memory must stand in for the second disk.
 // To the arguments above, a pledged disk is only a slow one. It remains to show that when A vouches, and both are idle, A has heard
 // of every saved change and of every move that got anywhere, and that no group can commit. Let B1 be the attempt that A trusts.

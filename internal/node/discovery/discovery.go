@@ -131,9 +131,6 @@ func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting
 				} else {
 					a.Hello, a.Err = g.Peers.Hello(ctx, addr, greeting)
 				}
-				if a.Err == nil {
-					g.Supervisor.Answered(addr)
-				}
 				answers <- a
 			}()
 		}
