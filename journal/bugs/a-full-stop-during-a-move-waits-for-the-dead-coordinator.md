@@ -6,8 +6,8 @@ Ids: m10. State: fixed.
 
 **Cause.** During a move, a plan needed all four nodes. The move might have been forgotten by a later group, in which the old coordinator was one of the two that saved a change.
 
-**Fix.** The target notes in its folder when it sees that a majority of the old list have saved the move while they vote. The move can then never be forgotten, and a plan by the whole new list may leave the old coordinator out. This is rule 15 of package membership. The note comes just before the target joins. A full stop before that still waits, as it would have if the move had not begun.
+**Fix.** The target notes in its folder when it sees that a majority of the old list have saved the move while they vote. The move can then never be forgotten, and a plan by the whole new list may leave the old coordinator out. This is rule 12 of package membership. The note comes just before the target joins. A full stop before that still waits, as it would have if the move had not begun.
 
 **Cost.** One more write in a move, and a new field in the folder, which release 0.1.0 ignores.
 
-**Test.** `TestAMoveFromADeadCoordinatorFinishesAfterAFullStop` in `internal/node/coordinators_test.go`, and `TestPairs` in `internal/cluster/membership/pair_test.go`.
+**Test.** `TestAMoveFromADeadCoordinatorFinishesAfterAFullStop` in `internal/node/coordinators_test.go`, and `TestASilentCoordinatorOfThree` in `internal/cluster/membership/silent_test.go`.

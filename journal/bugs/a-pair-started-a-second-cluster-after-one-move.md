@@ -10,4 +10,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** A restart beside a dead coordinator stops the cluster, as it does in release 0.1.0.
 
-**Test.** `TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster` in `internal/node/coordinators_test.go`, and `TestWhoVouchesAfterAMove` and `TestFormerCoordinatorsReturn` in `internal/cluster/membership`.
+**Test.** `TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster` in `internal/node/coordinators_test.go`, and `TestFormerCoordinatorsReturn` in `internal/cluster/membership`.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**How it showed.** It was found by reading, and shown in a unit test. A coordinator that heard of a later checkpoint during a read from the quorum, and kept it in memory only, went back to the one that it had read. [A pair](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) counts on that memory, so a saved setting could have been lost, if the read had outlasted the partner's restart.
+**How it showed.** It was found by reading, and shown in a unit test. A coordinator that heard of a later checkpoint during a read from the quorum, and kept it in memory only, went back to the one that it had read. One whose disk is full has only that memory to tell the others what it knows.
 
 **Cause.** To tell whether there had been news during the read, `Refresh` looked only at the disk.
 

@@ -181,24 +181,6 @@ func (sv *Supervisor) removeOld(ctx context.Context) error {
 	return removeMembers(ctx, sv.cfg.Store.In(c.Cluster.Group), func(m store.Member) bool { return m.URLs[0].Host == c.Coordinators.Move.From.Peer })
 }
 
-// removeStrays removes the learners at addresses that are not on the list. It reads the members first: one that is there before
-// a list without its address has been confirmed will never start, whereas a later one may be of the next move.
-func (sv *Supervisor) removeStrays(ctx context.Context) error {
-	group := sv.cfg.Store.In(sv.state.Load().Group)
-	members, err := group.Members(ctx)
-	if err != nil {
-		return err
-	}
-	c, err := sv.confirm(ctx, sv.Known().Coordinators)
-	for _, m := range members {
-		isListed := slices.ContainsFunc(c.Coordinators.All(), func(n record.Node) bool { return n.Peer == m.URLs[0].Host })
-		if err == nil && m.Learner && !isListed {
-			err = group.Remove(ctx, m.ID)
-		}
-	}
-	return err
-}
-
 // finishMove is the incoming coordinator's last step, once it votes.
 func (sv *Supervisor) finishMove(ctx context.Context, answers []membership.State) error {
 	c, err := sv.confirm(ctx, sv.Disk().Coordinators)

@@ -411,22 +411,6 @@ func TestOnlyOneMemberAtATimeMayStop(t *testing.T) {
 	stepUntil(t, "the second may stop", func() bool { return second.AskToStop(t.Context()) })
 }
 
-// The third has just returned to a pair. If one of the two stopped now, the other would stay pledged to it, and no change could be saved.
-func TestOneOfAPairStopsOnlyOnceItsPartnerIsReleased(t *testing.T) {
-	t.Parallel()
-	rigs := voters(t, 3)
-	stopping, partner := rigs[1], rigs[2]
-	stepUntil(t, "it may stop", func() bool { return stopping.AskToStop(t.Context()) })
-	must(t, partner.update(func(s membership.State) membership.State {
-		s.Pledge.To = stopping.Report().Party()
-		return s
-	}))
-	if stopping.AskToStop(t.Context()) {
-		t.Fatal("it may stop while its partner is pledged to it")
-	}
-	stepUntil(t, "it may stop again", func() bool { return stopping.AskToStop(t.Context()) }, rigs...)
-}
-
 // A noticingContext closes used when it is first used.
 type noticingContext struct {
 	context.Context
@@ -439,7 +423,7 @@ func (c *noticingContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
-// A partner's disk takes what this one has heard, so that must never go back.
+// A full disk leaves only the memory to tell the others of a later checkpoint, so that must never go back.
 func TestASlowReadDoesNotUndoWhatWasHeardMeanwhile(t *testing.T) {
 	t.Parallel()
 	r := voters(t, 1)[0]

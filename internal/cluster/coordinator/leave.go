@@ -25,7 +25,7 @@ func (sv *Supervisor) StepDown(ctx context.Context) {
 
 // AskToStop reports whether the quorum can do without this node's member, and if so tells the others that it is about to.
 // Two must not each count on the other, so each says that it means to stop before it asks.
-// A single coordinator has nobody to wait for. One that is still pledged to this node could save nothing without it, and does not count.
+// A single coordinator has nobody to wait for.
 func (sv *Supervisor) AskToStop(ctx context.Context) bool {
 	self := sv.Report()
 	if self.Phase == membership.Idle || len(self.Disk.Coordinators.All()) == 1 {
@@ -34,7 +34,7 @@ func (sv *Supervisor) AskToStop(ctx context.Context) bool {
 	sv.stopping.Store(true)
 	staying := 0
 	for _, r := range sv.cfg.Survey(ctx) {
-		if r.Serves() && !r.Stopping && slices.Contains(self.Voters, r.Party()) && r.Pledge.To.Peer != self.Node.Peer {
+		if r.Serves() && !r.Stopping && slices.Contains(self.Voters, r.Party()) {
 			staying++
 		}
 	}

@@ -163,16 +163,14 @@ func (m *member) find(id types.ID) *etcdmembership.Member {
 	return nil
 }
 
-// parties lists them in the order of their IDs. A member's name is its attempt.
-func (m *member) parties() (voters, learners []membership.Party) {
+// voters lists them in the order of their IDs. A member's name is its attempt.
+func (m *member) voters() (voters []membership.Party) {
 	for _, v := range m.members() {
-		if u, err := url.Parse(v.PeerURLs[0]); err == nil && v.IsLearner {
-			learners = append(learners, membership.Party{Peer: u.Host, Attempt: v.Name})
-		} else if err == nil {
+		if u, err := url.Parse(v.PeerURLs[0]); err == nil && !v.IsLearner {
 			voters = append(voters, membership.Party{Peer: u.Host, Attempt: v.Name})
 		}
 	}
-	return voters, learners
+	return voters
 }
 
 // ready reports whether the member has applied its own announcement. It serves no client before that.

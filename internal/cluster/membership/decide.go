@@ -22,16 +22,15 @@ type Action int
 
 // The actions.
 const (
-	Rest         Action = iota // all is as it should be
-	Wait                       // for what Decision.Why says
-	Join                       // add a learner to the live group
-	Accept                     // Decision.Plan
-	Found                      // start the member of the accepted plan
-	Vote                       // finish founding, or have the learner promoted
-	FinishMove                 // remove the old coordinator's member, and end the move
-	Stop                       // the member, if any, and begin a new attempt
-	RemoveOld                  // the member of the silent coordinator that a move replaces
-	RemoveStrays               // the learners that a finished move has left behind
+	Rest       Action = iota // all is as it should be
+	Wait                     // for what Decision.Why says
+	Join                     // add a learner to the live group
+	Accept                   // Decision.Plan
+	Found                    // start the member of the accepted plan
+	Vote                     // finish founding, or have the learner promoted
+	FinishMove               // remove the old coordinator's member, and end the move
+	Stop                     // the member, if any, and begin a new attempt
+	RemoveOld                // the member of the silent coordinator that a move replaces
 )
 
 // A Decision is an Action, and what goes with it.
@@ -51,7 +50,7 @@ func (s State) Settled() bool {
 	if !record.Among(list.All(), s.Node.Addr) {
 		return s.Phase == Idle
 	}
-	return s.Serves() && !s.Outranked && list.Move.To.Addr != s.Node.Addr && !s.hasStrays()
+	return s.Serves() && !s.Outranked && list.Move.To.Addr != s.Node.Addr
 }
 
 // Decide says what a node does next. The answers are other nodes' states, each at some time since its last decision.
@@ -64,7 +63,7 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 	self.Disk, self.Heard = self.Known(), nil // from here on its disk stands for all that it knows
 	for _, s := range answers {
 		if s.Disk.Cluster.ID == self.Disk.Cluster.ID && s.Node.Addr != self.Node.Addr {
-			states, self = append(states, s), self.take(s.Known().Checkpoint)
+			states, self = append(states, s), self.Learn(s.Known().Checkpoint)
 		}
 	}
 	switch named := record.Among(self.Disk.Coordinators.All(), self.Node.Addr); {
@@ -86,8 +85,6 @@ func Decide(self State, answers []State, waited time.Duration) Decision {
 		return whileLeaderless(self, states, waited)
 	case self.Phase == Founding:
 		return Decision{Action: Vote}
-	case self.hasStrays():
-		return Decision{Action: RemoveStrays}
 	case self.Disk.Coordinators.Move.To.Addr != self.Node.Addr:
 		return Decision{Action: Rest}
 	case !moveIsSaved(self.Disk.Checkpoint, states):
@@ -148,7 +145,7 @@ func awaitMove(self State) Decision {
 	return because(Wait, "it takes the place of %s once a majority of the old coordinators have saved that", self.Disk.Coordinators.Move.From.Name)
 }
 
-// plan is rules 2, 4, 8, 10, 14 and 15. The first party makes the plan, or the one that vouches for it, so that there is as a rule only one.
+// plan is rules 2, 4, 8, 10 and 12. The first party makes the plan, so that there is as a rule only one.
 func plan(self State, states []State) Decision {
 	list, p := self.Disk.Coordinators, &Plan{From: self.Disk.Checkpoint}
 	parties := make([]State, 0, len(states))
@@ -167,10 +164,8 @@ func plan(self State, states []State) Decision {
 		p.Generation = max(p.Generation, s.Disk.Promised+1, p.From.Cluster.Generation+1)
 		p.From.Epoch = max(p.From.Epoch, s.Disk.Epoch)
 	}
-	omit, maker := mayOmit(list), 0
-	if i := voucher(self.Disk.Checkpoint, parties); i >= 0 {
-		omit, maker = 1, i
-	} else if oldCoordinatorIsSpared(list, parties) {
+	omit := mayOmit(list)
+	if oldCoordinatorIsSpared(list, parties) {
 		omit = 1
 	}
 	switch unheard := unheardSeeds(list, parties); {
@@ -186,8 +181,8 @@ func plan(self State, states []State) Decision {
 			"Start or reach those nodes, with their own folders, or take them out of --join, "+
 			"or if the cluster serves nowhere else, run \"rowlock recover\"",
 			strings.Join(unheard, ", "), strings.Join(empty, ", "))
-	case parties[maker].Node.Addr != self.Node.Addr:
-		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[maker].Node))
+	case parties[0].Node.Addr != self.Node.Addr:
+		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))
 	}
 	p.Group, p.Floor = self.Disk.Cluster.ID+"/"+self.Attempt, p.From.Epoch+record.EpochMargin
 	if count(list.Nodes, parties, func(s State) bool { return s.New }) >= list.Majority() {
@@ -196,7 +191,7 @@ func plan(self State, states []State) Decision {
 	return Decision{Action: Accept, Plan: p}
 }
 
-// oldCoordinatorIsSpared is the second half of rule 15: the parties are the new list and no more, and the move is known to be saved.
+// oldCoordinatorIsSpared is the second half of rule 12: the parties are the new list and no more, and the move is known to be saved.
 func oldCoordinatorIsSpared(list record.Coordinators, parties []State) bool {
 	target, _ := stateOf(list.Move.To, parties)
 	_, oldIsAParty := stateOf(list.Move.From, parties)
@@ -306,8 +301,6 @@ func whileLeaderless(self State, states []State, waited time.Duration) Decision 
 	switch {
 	case superseded || quorumIsDead(self, states):
 		return because(Stop, "its raft group has lost its quorum for good")
-	case pairCanStartAfresh(self, states):
-		return because(Stop, "one coordinator is silent and the other has restarted, and this one can vouch for a new raft group")
 	case waited > stuckAfter && slices.ContainsFunc(states, differs):
 		return because(Stop, "it has no leader, and is not sure who votes")
 	}

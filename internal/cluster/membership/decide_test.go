@@ -248,57 +248,6 @@ func TestAPlanNeedsAMajorityThatCanSaveIt(t *testing.T) {
 	}
 }
 
-// a accepts a plan of all three, or joins, and then gives up. The other two may have gone on, so a's word is worth nothing any more.
-// The seeded schedules do not come upon this.
-func TestATrustEndsOnceOthersCouldGoOnWithoutIt(t *testing.T) {
-	states := coordinators("ggg")
-	three := Decide(states[0], states[1:], 0).Plan
-	a, b := states[0], states[1]
-	a.Disk.Coordinators.Version, b.Disk.Coordinators.Version = 1, 1
-	a.Trust = Trust{In: Party{Peer: "b", Attempt: "earlier"}, List: 1}
-	two := Decide(a, []State{b}, 0).Plan
-	if two == nil || len(two.Parties) != 2 {
-		t.Fatalf("a does not vouch for a plan with b: %+v", two)
-	}
-	for name, c := range map[string]struct {
-		after State
-		want  Action
-	}{
-		"it has accepted a plan of two":   {a.Accept(two), Accept},
-		"it has accepted a plan of three": {a.Accept(three), Wait},
-		"it is bound to a plan of three":  {a.Bind(three), Wait},
-		"it has begun to join":            {a.Join("last"), Wait},
-	} {
-		if d := Decide(c.after.Stop("later"), []State{b}, 0); d.Action != c.want {
-			t.Errorf("%s: got %+v, want %v", name, d, c.want)
-		}
-	}
-}
-
-// a has run throughout, b has restarted, and c is silent. Old folders may have started a group by the list from before the move, unless a was on that.
-func TestWhoVouchesAfterAMove(t *testing.T) {
-	states := coordinators("ggg")
-	for name, c := range map[string]struct {
-		moved record.Moved
-		want  Action
-	}{
-		"b was the newcomer":           {record.Moved{To: "b", List: 5}, Accept},
-		"c was the newcomer":           {record.Moved{To: "c", List: 5}, Accept},
-		"the cluster was recovered":    {record.Moved{List: 5}, Accept},
-		"a was the newcomer":           {record.Moved{To: "a", List: 5}, Wait},
-		"c missed the move":            {record.Moved{To: "b", List: 5, Unaware: []record.Node{states[2].Node}}, Wait},
-		"0.1.0 has finished each move": {record.Moved{}, Wait},
-		"0.1.0 has finished the last":  {record.Moved{To: "b", List: 3}, Wait},
-	} {
-		a, b := states[0], states[1]
-		a.Disk.Coordinators.Version, a.Disk.Moved = 5, c.moved
-		a.Trust = Trust{In: Party{Peer: "b", Attempt: "earlier"}, List: 5}
-		if d := Decide(a, []State{b}, 0); d.Action != c.want {
-			t.Errorf("%s: got %+v, want %v", name, d, c.want)
-		}
-	}
-}
-
 // Three old folders have started a group by the list from before c was moved to d, and it is the only one that serves. It cannot know that,
 // for d may have gone on through further moves. So it gives way to any node that knew of the move, and then needs only d's address to answer.
 func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T) {
@@ -322,18 +271,5 @@ func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T
 	d := Decide(states[0], states[1:], 0)
 	if d.Action != Accept || d.Plan.Generation <= 8 || d.Plan.Floor <= 9000 || !d.Plan.From.Coordinators.Has("d") {
 		t.Errorf("with d: got %+v, and the plan %+v", d, d.Plan)
-	}
-}
-
-// A partner whose disk is full loses its member, but still grants leases. A plan would end those, and could not be saved.
-func TestOneOfAPairGivesUpItsMemberOnlyForAPartnerThatHasRestarted(t *testing.T) {
-	states := coordinators("ggg")
-	a, b := states[0].Join("last").Vote(), states[1].Join("last").Vote()
-	a.Voters = []Party{a.Party(), b.Party(), states[2].Party()}
-	a.Pledge, a.Trust = Pledge{To: b.Party()}, Trust{In: b.Party()}
-	for want, partner := range map[Action]State{Wait: b.Stop("later"), Stop: states[1].Stop("restarted")} {
-		if d := Decide(a, []State{partner}, time.Hour); d.Action != want {
-			t.Errorf("with the partner's attempt %q: got %+v, want %v", partner.Attempt, d, want)
-		}
 	}
 }

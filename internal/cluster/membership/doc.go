@@ -20,7 +20,7 @@
 //     its own address. It saves the quorum's checkpoint before it votes.
 //  2. A new group starts from a plan. The plan's parties are idle coordinators: all of them, or four of five, and during
 //     a move both of its nodes too. A majority of the coordinators must be parties whose disks have ever caught up.
-//     The one that a move is replacing does not count for that: a change may be saved without it. Rules 14 and 15 let a plan leave out one more.
+//     The one that a move is replacing does not count for that: a change may be saved without it. Rule 12 lets a plan leave it out.
 //  3. A party accepts a plan only in the attempt that the plan names, and while it is still idle. It first saves the plan's
 //     checkpoint and generation. One that cannot save them is Bound instead: it takes no other plan, and starts no member.
 //     Nobody starts a member before every party has accepted or is bound, and a majority of the parties have saved the plan.
@@ -40,19 +40,12 @@
 //     A seed whose own folder is empty has not: it may be a former coordinator too.
 //  11. A checkpoint that shows a finished move outranks any whose list is from before that move, whatever their generations.
 //     A disk never goes back over such a move, and a member stops once it learns of one that its group has missed.
-//  12. When one of three coordinators has long been silent, the other two pair up: each pledges, for one attempt, that its disk will take only what
-//     the other has heard. It is released once the other answers that it does not count on that, or has been moved. A plan of two begins as a pair.
-//  13. One that has pledged, and then sees its partner's pledge, hears what that one's disk has, and trusts it. The trust is only in memory.
-//     It outlasts the member if that listed the partner's as a voter to the end, and no member that is off the list.
-//     It ends with a change of the list, a join, a plan of three, or the start of a group in which the partner has not pledged.
-//  14. A coordinator that trusts another vouches for a plan of just those two addresses, unless the last move has brought it onto the list.
-//     No two pair up or vouch if the third was not known to have saved that move, or if there is no record of it.
-//  15. The target of a move saves it when it sees that a majority of the old list have the move on disk while they vote.
+//  12. The target of a move saves it when it sees that a majority of the old list have the move on disk while they vote.
 //     From then on, a plan whose parties are all of the new list may leave out the coordinator that is being replaced.
 //
 // # There is one group at a time
 //
-// The plans of rules 14 and 15 have their own sections below. For the others:
+// The plans of rule 12 have their own section below. For the others:
 // a party was idle when it reported, and by rule 3 it was still idle in the same attempt when it accepted. So at the instant
 // at which the plan was made, no party had a member. With three coordinators, or one, or during a move, that leaves
 // no member at all. With five it leaves at most one, and one is no quorum: a group starts with at least four voters, outside
@@ -94,43 +87,9 @@
 // that was saved, and by rule 5 the new group's epochs are above all that were opened. An empty disk is known to be bad, so two of
 // three, or three of five, make the coordinators wait. A single coordinator has no other disk to correct its own.
 //
-// # Two of three, when one of them has run throughout
-//
-// Pairs are turned off: no node sets State.Silent, so rules 12 to 14 never apply. The argument below has a hole. A may itself have been replaced,
-// and be in a group that an old folder has started by the earlier list. The real list can then start again without A's hearing of it.
-//
-// A and B have paired, C is silent, and B restarts. Its folder may be old, so A's memory must stand in for the second disk.
-// To the arguments above, a pledged disk is only a slow one. It remains to show that when A vouches, and both are idle, A has heard
-// of every saved change and of every move that got anywhere, and that no group can commit. Let B1 be the attempt that A trusts.
-//
-// While B1 lasts, a majority of the list includes A or B1, and A has heard all that is on B's disk. That stays so for as long as A trusts,
-// since B1 is released only by an answer that A gave after B1 had withdrawn its pledge, and A trusts only on an answer that it asked for after its own.
-// So no change is saved without A's hearing of it, and by rule 6 no move brings in a member. B1 ends as one of at most three voters, all on the list.
-//
-// From then on, the group commits nothing without A's member. A change could still be saved without A's hearing of it, or the group could come to
-// need neither address, but only if a later member of B's, or one at another address, came to vote. The first is preceded by the removal of B1,
-// and the second by the addition of a learner. etcd changes one member at a time, so A's member knew the earlier change to be committed before it
-// acknowledged the promotion. It trusts only if it has applied all that it knew of, so rule 13 would have ended the trust.
-//
-// No later group has started either. A plan of three includes A, and ends its trust. A plan of B and C needs one of them to trust the other.
-// But B1 trusts only the one that it is pledged to, and is pledged to one at a time. Any other attempt of B's could pair only in a later group,
-// or as a new voter of this one, and if C trusted an earlier attempt, its member has seen that one removed. An earlier plan of A and B cannot have
-// started a group that A has not heard of, since it needs both members. So at most C has a member, which is no quorum, and the plan has all that was saved.
-// Both parties save its generation, and they are a majority. None of that reads a disk that a restart could have changed.
-//
-// That leaves plans by an earlier list, which A may not have been on. B and C with old folders, and an emptied former coordinator, could start such a group.
-// It goes on without B, which could then be asked to start a second with A. So A vouches only if it was on the list before the last move: a plan by that
-// list needs A, which knows better, however many disks are bad. A plan by a still earlier list takes two old folders from before two moves, as it does without pairs.
-// Release 0.1.0 leaves no record of a move that it finishes, and drops the record from a checkpoint that it passes on. Then A cannot tell, and does not vouch.
-// Nor does it unless C is known to have saved the move, and it trusts only a partner that has saved the present list.
-//
-// The price cannot be avoided without a clock. If A and an unknown folder of B's can go on without C, then B and C must not save anything without A.
-// So if C was only cut off, and A is lost before C returns, etcd and the leases go on, but no change is saved until A's address answers.
-// And if B restarts before the two have paired, or both restart, they cannot tell that B and C have not gone on, and they wait.
-//
 // # A move that is saved need not wait for the old coordinator
 //
-// The note of rule 15 says that the move is a saved change, so every later group has it, and no plan goes by the old list any more.
+// The note of rule 12 says that the move is a saved change, so every later group has it, and no plan goes by the old list any more.
 // The target's checkpoint is later than any change that was saved under that list, and any other was saved by a majority of the new one, who are all parties.
 // At most the old coordinator has a member, which is no quorum. A majority of the old list stopped granting leases under it when they saved the move.
 // A target that has lost its note only makes the others wait. Until there is a note, a full stop waits for the old coordinator, as it would have before the move.

@@ -13,7 +13,7 @@ func hasSaved(n record.Node, c record.Checkpoint, version int, states []State) b
 	return ok && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.Coordinators.Version >= version
 }
 
-// NoteMove is the first half of rule 15: the target of a move saves that the answers show the move to be a saved change.
+// NoteMove is the first half of rule 12: the target of a move saves that the answers show the move to be a saved change.
 func (s State) NoteMove(answers []State) State {
 	list, group := s.Disk.Coordinators, s.Disk.Cluster.Group
 	hasItAndVotes := func(o State) bool {
@@ -29,7 +29,7 @@ func (s State) NoteMove(answers []State) State {
 func AfterMove(c record.Checkpoint, states []State) record.Moved {
 	list := c.Coordinators
 	unaware := slices.DeleteFunc(list.Before(), func(n record.Node) bool { return hasSaved(n, c, list.Version, states) })
-	return c.Moved.Next(list, unaware)
+	return c.Moved.Next(list.Move, unaware)
 }
 
 // CheckMove is rule 9: it says why the move to the list next may not begin. An operator has named the stopped nodes, by name or address.

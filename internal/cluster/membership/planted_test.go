@@ -39,19 +39,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a higher generation outranks a finished move", "state.go", " || d.MissedMove(c)):", "):", "former: not given way"},
 		{"an outranked member goes on", "decide.go", " && !s.Outranked", "", "TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed"},
 		{"a folder that is leaving makes up for an empty one", "decide.go", "count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp })", "count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp })", "TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo"},
-		{"a pledged disk takes what it is told", "state.go", "} else if s.Pledged() {", "} else if false {", "pairs: vouch wrongly"},
-		{"a pledge ends without the partner's word", "pair.go", "case !answered:\n", "case !answered:\n\t\ts.Pledge = Pledge{}\n", "pairs: vouch wrongly"},
-		{"a pledge ends while it is trusted", "pair.go", "if !partner.offersTo(s) && partner.Trust.In != s.Party() {", "if true {", "pairs: vouch wrongly"},
-		{"a trust outlasts the partner's member", "pair.go", "!slices.Contains(s.Voters, s.Trust.In) || ", "", "pairs: vouch wrongly"},
-		{"a trust outlasts a newcomer's learner", "pair.go", " || slices.ContainsFunc(s.Learners, s.isOffTheList)", "", "pairs: vouch wrongly"},
-		{"a trust outlasts a plan of three", "pair.go", "if len(p.Parties) != 2 {", "if false {", "TestATrustEndsOnceOthersCouldGoOnWithoutIt"},
-		{"a trust outlasts a join", "state.go", "\ts.Trust = Trust{}\n", "", "TestATrustEndsOnceOthersCouldGoOnWithoutIt"},
-		{"a pair leaves out one that missed a move", "pair.go", " && !record.Among(c.Moved.Unaware, addr)", "", "TestWhoVouchesAfterAMove"},
-		{"the last move's newcomer vouches", "pair.go", " && s.Node.Addr != c.Moved.To", "", "former: vouch wrongly"},
-		{"a move that left no record is taken for none", "pair.go", " && c.Moved.Explains(list)", "", "TestWhoVouchesAfterAMove"},
-		{"one that made no pledge is trusted", "pair.go", "case partner.offersTo(s) && partner.Party()", "case partner.Party()", "pairs: vouch wrongly"},
 		{"any move may leave out the old coordinator", "decide.go", "target.Disk.SavedMove == list.Version", "target.Phase == Idle", "TestAPlanDuringAMoveLeavesOutNobody"},
-		{"a pair keeps its dead group", "decide.go", "case pairCanStartAfresh(self, states):", "case false:", "TestPairs"},
 		{"a finished move is forgotten", "state.go", "c.Coordinators.Version < d.savedList()", "false", "former: not given way"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
@@ -68,14 +56,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			test, failure := "SeededSchedules", `seed \d+.*(`+bug.want+`).*`
 			if want, ok := strings.CutPrefix(bug.want, "former: "); ok {
 				test, failure = "FormerCoordinatorsReturn", `seed \d+.*(`+want+`).*`
-			} else if want, ok := strings.CutPrefix(bug.want, "pairs: "); ok {
-				test, failure = "TestPairs", `seed \d+.*(`+want+`).*`
 			} else if strings.HasPrefix(bug.want, "Test") {
 				test, failure = bug.want, "--- FAIL: "+bug.want
 			}
 			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-seeds", "30000",
-				"-trusts="+strconv.FormatBool(strings.HasSuffix(bug.want, "vouch wrongly")),
-				"-heal="+strconv.FormatBool(bug.want == "not healed" || bug.want == "TestPairs")).CombinedOutput()
+				"-heal="+strconv.FormatBool(bug.want == "not healed")).CombinedOutput()
 			found := regexp.MustCompile(failure).Find(out)
 			t.Logf("%s", found)
 			if found == nil {

@@ -18,7 +18,6 @@ import (
 var (
 	seeds     = flag.Int("seeds", 3000, "how many schedules to run")
 	heal      = flag.Bool("heal", true, "require that each schedule ends in a whole cluster")
-	trusts    = flag.Bool("trusts", true, "fail as soon as a coordinator would vouch wrongly, and not only once that does harm")
 	firstSeed = flag.Int("first", 0, "the seed of the first; with -seeds 1 and -v it is traced")
 )
 
@@ -56,9 +55,7 @@ type machine struct {
 	full        bool // its disk, in the schedules of full_test.go
 	frozenUntil time.Duration
 	busyUntil   time.Duration // its supervisor and its view of etcd stall, while its member goes on
-	oldRelease  bool          // in the schedules of pair_test.go
-	answered    [8]time.Duration
-	applied     [2][]Party // the voters and learners that its member would list if it stopped now
+	oldRelease  bool          // in the schedules of silent_test.go
 	since       time.Duration
 	next        func() // what its supervisor does next; nil between decisions
 	copies      []Disk
@@ -76,14 +73,12 @@ type world struct {
 	cuts     map[[2]*machine]time.Duration // until when the first cannot hear the second
 	late     []func()                      // messages on their way
 	attempts int
-	patience time.Duration // stands for SilentAfter, and is far shorter
-	former   *former       // only in the schedules of former_test.go
+	former   *former // only in the schedules of former_test.go
 
 	opened  uint64 // no epoch above this has been used
 	setting int    // the latest that was acknowledged
 
 	moves, badDisks int
-	pairPlans       int // groups that two of three have started
 	broken          string
 	trace           func(string, ...any)
 }
@@ -95,7 +90,6 @@ func newWorldOf(seed uint64, size int) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), cuts: map[[2]*machine]time.Duration{}, trace: func(string, ...any) {}}
 	w.size, w.anyDisks = []int{1, 3, 3, 5, 5, 5}[w.IntN(6)], w.IntN(4) == 0
 	w.size = cmp.Or(size, w.size)
-	w.patience = 20 * time.Millisecond << (seed % 6)
 	first := record.Checkpoint{Cluster: record.Cluster{ID: "test/1"}, Coordinators: record.Coordinators{Version: 1}}
 	for i := range w.size + 3 {
 		name := "n" + strconv.Itoa(i)
@@ -170,19 +164,15 @@ func (w *world) step() {
 		w.canvass(m)
 	case dice < 6:
 		w.followEtcd(m)
-		w.noticeSilence(m)
 	case m.next != nil:
 		next := m.next
 		m.next = nil
 		next()
-	case !m.Settled() || m.Watchful():
+	case !m.Settled():
 		w.survey(m, w.others(m), nil)
 	}
 	if able := w.able(); len(able) > 1 && !w.former.looksLikeAPowerLoss() {
 		w.fail("two groups can commit: %v", able)
-	}
-	if *trusts && m.Trust != (Trust{}) && !w.former.looksLikeAPowerLoss() {
-		w.checkTrust(m)
 	}
 }
 
@@ -246,14 +236,12 @@ func (w *world) whole() bool {
 }
 
 func (w *world) boot(m *machine) {
-	m.up, m.New, m.HadMember = true, false, false
-	m.Heard, m.Trust = nil, Trust{}
+	m.up, m.New, m.Heard = true, false, nil
 	w.stop(m)
 }
 
 func (w *world) stop(m *machine) {
 	w.attempts++
-	m.Voters, m.Learners, m.applied = m.applied[0], m.applied[1], [2][]Party{}
 	m.State, m.started, m.next, m.since = m.Stop(strconv.Itoa(w.attempts)), false, nil, w.now
 	m.Listening = w.former != nil
 }
@@ -277,8 +265,7 @@ func (w *world) followEtcd(m *machine) {
 		}
 		return
 	}
-	m.Voters, m.Learners = slices.Clone(g.voters), slices.Clone(g.learners)
-	m.apply(g)
+	m.Voters = slices.Clone(g.voters)
 	if m.Phase == Voting {
 		m.since = w.now
 	}
@@ -328,14 +315,8 @@ func (w *world) survey(m *machine, left []*machine, answers []State) {
 	for _, s := range answers {
 		m.State = m.Learn(s.Known().Checkpoint)
 	}
-	if m.oldRelease { // it knows nothing of rules 12 to 15, and takes any plan that names it
-		w.act(m, Decide(m.State, answers, w.now-m.since))
-		m.Pledge, m.HadMember = Pledge{}, false
-		return
-	}
-	before := m.State
-	if m.State = m.Pair(answers).Flush(answers).NoteMove(answers); m.Pledge != before.Pledge || m.Trust != before.Trust {
-		w.trace("%v %s is pledged to %v, and trusts %v", w.now, m.Node.Name, m.Pledge, m.Trust)
+	if !m.oldRelease { // which knows nothing of rule 12, and takes any plan that names it
+		m.State = m.Flush().NoteMove(answers)
 	}
 	w.act(m, Decide(m.State, answers, w.now-m.since))
 }
@@ -359,7 +340,7 @@ func (w *world) act(m *machine, d Decision) {
 			if w.group(m.Group) == nil {
 				w.groups = append(w.groups, &group{name: m.Group, voters: slices.Clone(m.Plan.Parties)})
 			}
-			m.started, m.Voters, m.applied[0] = true, m.Plan.Parties, m.Plan.Parties
+			m.started, m.Voters = true, m.Plan.Parties
 		}
 		if m == w.unlucky && w.IntN(4) > 0 {
 			w.powerCut()
@@ -371,12 +352,6 @@ func (w *world) act(m *machine, d Decision) {
 	case RemoveOld:
 		if g := w.confirm(m, m.Disk.Coordinators); g != nil && g.holds.Coordinators.Moving() {
 			w.remove(m, g, g.holds.Coordinators.Move.From.Peer, nil)
-		}
-	case RemoveStrays:
-		if g := w.confirm(m, m.Known().Coordinators); g != nil && !g.holds.Coordinators.Moving() {
-			if i := slices.IndexFunc(g.learners, func(p Party) bool { return !hasPeer(g.holds.Coordinators.Nodes, p) }); i >= 0 {
-				w.remove(m, g, g.learners[i].Peer, nil)
-			}
 		}
 	case Stop:
 		w.stop(m)
@@ -403,7 +378,6 @@ func (w *world) remove(m *machine, g *group, peer string, then func()) {
 		if !w.quorum(g, w.awake) {
 			return false
 		}
-		w.beforeReconfiguring(g)
 		isDoomed := func(p Party) bool { return slices.Contains(doomed, p) }
 		g.voters, g.learners = slices.DeleteFunc(g.voters, isDoomed), slices.DeleteFunc(g.learners, isDoomed)
 		return true
@@ -428,7 +402,6 @@ func (w *world) join(m *machine) {
 			w.stop(m)
 			return
 		}
-		w.beforeReconfiguring(g)
 		g.learners = append(g.learners, m.Party())
 		m.next = func() {
 			m.started, m.Voters = w.confirm(m, known) == g, slices.Clone(g.voters)
@@ -445,7 +418,6 @@ func (w *world) vote(m *machine) {
 		return
 	}
 	if i := slices.Index(g.learners, m.Party()); i >= 0 {
-		w.beforeReconfiguring(g)
 		g.learners, g.voters = slices.Delete(g.learners, i, i+1), append(g.voters, m.Party())
 	}
 	if m.Phase == Founding && g.holds.Cluster.ID == "" {
@@ -459,9 +431,6 @@ func (w *world) vote(m *machine) {
 func (w *world) fill(g *group, first record.Checkpoint) {
 	w.trace("%v %s is filled: voters %v, generation %d, floor %d", w.now, g.name, g.voters, first.Cluster.Generation, first.Cluster.Floor)
 	g.holds = first
-	if len(g.voters) == 2 {
-		w.pairPlans++
-	}
 	switch {
 	case w.anyDisks, w.former.hasReturned():
 	case first.Cluster.Floor < w.opened:
@@ -589,7 +558,7 @@ func (w *world) partition(until time.Duration) {
 func (w *world) crash(m *machine) {
 	w.stop(m)
 	m.up, m.copies = false, append(m.copies, m.Disk)
-	m.Heard, m.Trust = nil, Trust{}
+	m.Heard = nil
 	anotherIsBad := slices.ContainsFunc(w.machines, func(o *machine) bool { return o != m && o.bad() })
 	if w.IntN(2) == 0 && w.former == nil && (w.anyDisks || w.size > 1 && !anotherIsBad) {
 		if !m.bad() {
@@ -612,5 +581,5 @@ func (m *machine) bad() bool {
 }
 
 func (a Action) String() string {
-	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop RemoveOld RemoveStrays")[a]
+	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop RemoveOld")[a]
 }

@@ -113,9 +113,6 @@ type State struct {
 	// If a majority say so, no epoch has been used, and none need be skipped.
 	New bool `json:"new,omitempty"`
 
-	// HadMember means that this process has founded or joined a group. If it is idle, it has lost its member, and may still grant leases.
-	HadMember bool `json:"had_member,omitempty"`
-
 	Attempt string `json:"attempt"` // random, and new each time that it becomes idle
 	Phase   Phase  `json:"phase"`
 	Group   string `json:"group,omitempty"` // unless it is idle or bound
@@ -130,16 +127,11 @@ type State struct {
 	// Outranked means that this attempt's group or plan must give way (rule 11).
 	Outranked bool `json:"outranked,omitempty"`
 
-	// Heard is a checkpoint that it has not saved, because its disk is full or it is pledged. It lasts as long as the process.
+	// Heard is a checkpoint that it has not saved, because its disk is full. It lasts as long as the process.
 	Heard *record.Checkpoint `json:"heard,omitempty"`
-	// Silent is the address of the one of three coordinators that has not answered it for SilentAfter.
-	Silent string `json:"silent,omitempty"`
-	Pledge Pledge `json:"pledge,omitzero"` // ends with the attempt
-	Trust  Trust  `json:"trust,omitzero"`  // may outlast the attempt
 
 	// These are its member's view, which may lag.
 	Voters    []Party `json:"voters,omitempty"`
-	Learners  []Party `json:"-"`
 	HasLeader bool    `json:"has_leader,omitempty"`
 }
 
@@ -179,35 +171,25 @@ func (s State) isOutrankedBy(c record.Checkpoint) bool {
 	return s.Phase != Idle && s.Group != c.Cluster.Group && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.MissedMove(c)
 }
 
-// Learn is Disk.Learn, and notes what that means for the attempt. While it is pledged, it only hears.
+// Learn is Disk.Learn, and notes what that means for the attempt.
 func (s State) Learn(c record.Checkpoint) State {
-	if c.Cluster.Replaces(s.Disk.Cluster.ID) {
-		s.Heard, s.Pledge, s.Trust = nil, Pledge{}, Trust{}
-	} else if s.Pledged() {
-		return s.Hear(c)
-	}
-	return s.take(c)
-}
-
-// take is Learn whatever it has pledged.
-func (s State) take(c record.Checkpoint) State {
 	s.Outranked = s.Outranked || s.isOutrankedBy(c)
 	s.Disk, s.Heard = s.Known().Learn(c), nil
 	return s
 }
 
-// Hear is for a Learn that cannot be saved. Of another group that it need not give way to, a pair takes only the epoch:
-// one that several bad disks have made the cluster forget could hide what its own has done.
+// Flush moves to the disk all that it has heard.
+func (s State) Flush() State {
+	s.Disk, s.Heard = s.Known(), nil
+	return s
+}
+
+// Hear is for a Learn that cannot be saved.
 func (s State) Hear(c record.Checkpoint) State {
 	s.Outranked = s.Outranked || s.isOutrankedBy(c)
 	known := s.Known()
 	if c.Cluster.ID != known.Cluster.ID {
 		return s
-	}
-	if s.Pledged() && c.Cluster.Group != s.Group && !s.Outranked {
-		epoch := c.Epoch
-		c = known.Checkpoint
-		c.Epoch = epoch
 	}
 	if known.Lacks(c) {
 		s.Heard = new(known.Learn(c).Checkpoint)
@@ -218,9 +200,7 @@ func (s State) Hear(c record.Checkpoint) State {
 // CatchUp takes in a checkpoint that a quorum has just given, which has all that was saved.
 // So the target of a move does not count as an empty folder before it has had the time to join.
 func (s State) CatchUp(c record.Checkpoint) State {
-	if s = s.Learn(c); s.Pledged() {
-		return s
-	}
+	s = s.Learn(c)
 	s.Disk = s.Disk.Overwrite(c)
 	s.Disk.CaughtUp = s.Disk.CaughtUp || !s.Disk.Disowns(c)
 	return s
@@ -228,16 +208,12 @@ func (s State) CatchUp(c record.Checkpoint) State {
 
 // Stop begins a new attempt. The member, if any, must have stopped.
 func (s State) Stop(attempt string) State {
-	return State{Node: s.Node, Seeds: s.Seeds, Disk: s.Disk, New: s.New, HadMember: s.HadMember,
-		Heard: s.Heard, Trust: s.trustAfterStop(), Attempt: attempt, Phase: Idle}
+	return State{Node: s.Node, Seeds: s.Seeds, Disk: s.Disk, New: s.New, Heard: s.Heard, Attempt: attempt, Phase: Idle}
 }
 
-// Accept binds this attempt to a plan. Two parties are a pair from the start.
+// Accept binds this attempt to a plan.
 func (s State) Accept(p *Plan) State {
-	s.Disk, s.Heard, s.Trust = s.Known().Learn(p.From), nil, s.trustUnder(p)
-	if len(p.Parties) == 2 {
-		s.Pledge = Pledge{To: p.Parties[1-slices.Index(p.Parties, s.Party())]}
-	}
+	s.Disk, s.Heard = s.Known().Learn(p.From), nil
 	s.Disk.Promised = max(s.Disk.Promised, p.Generation)
 	s.Phase, s.Group, s.Plan = Accepted, p.Group, p
 	return s
@@ -245,25 +221,20 @@ func (s State) Accept(p *Plan) State {
 
 // Bind is for an Accept that cannot be saved. It names no group, or release 0.1.0 would take it for one that has started its member.
 func (s State) Bind(p *Plan) State {
-	s.Phase, s.Plan, s.Trust = Bound, p, s.trustUnder(p)
+	s.Phase, s.Plan = Bound, p
 	return s
 }
 
 // Found comes before the member of the accepted plan starts.
 func (s State) Found() State {
 	s.Disk = s.Disk.Learn(s.Plan.First())
-	s.Disk.CaughtUp, s.Phase, s.New, s.HadMember = true, Founding, false, true
-	if s.Trust.In != s.Pledge.To {
-		s.Trust = Trust{} // it was for the last group
-	}
+	s.Disk.CaughtUp, s.Phase, s.New = true, Founding, false
 	return s
 }
 
 // Join comes before a learner is added to a group, and after its quorum's checkpoint has been saved.
 func (s State) Join(group string) State {
 	s.Disk.CaughtUp, s.Phase, s.Group, s.New = true, Joining, group, false
-	s.HadMember = true
-	s.Trust = Trust{}
 	return s
 }
 

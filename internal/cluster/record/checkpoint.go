@@ -38,6 +38,5 @@ func (c Checkpoint) Recovered(coordinators []Node, epochs uint64, fence int64) (
 	next.Cluster.Former = append(slices.Clone(old.Former), old.ID)
 	next.Cluster.Ancestors, next.Changes = c.Bequeath()
 	next.Coordinators.Version = c.Coordinators.Version + 1
-	next.Moved.List = next.Coordinators.Version
 	return next, err
 }

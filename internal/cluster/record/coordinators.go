@@ -134,18 +134,13 @@ func (c Coordinators) SavedVersion() int {
 type Moved struct {
 	From    []string `json:"from,omitempty"`    // the addresses of the last few coordinators that were replaced
 	Unaware []Node   `json:"unaware,omitempty"` // the coordinators from before the last move that were not known to have saved it
-	To      string   `json:"to,omitempty"`      // the address that the last move added to the list
-	List    int      `json:"list,omitempty"`    // the version of the list that the last move or recovery has left
 }
-
-// Explains reports whether m tells how the list came about. Release 0.1.0 does not write it, and drops it from a checkpoint that it passes on.
-func (m Moved) Explains(list Coordinators) bool { return list.Version <= 1 || m.List == list.Version }
 
 // maxMovedFrom is twice the most coordinators that a cluster has. Each address is called for ever, every few seconds.
 const maxMovedFrom = 10
 
-// Next returns what there is once the move that is under way in list has finished.
-func (m Moved) Next(list Coordinators, unaware []Node) Moved {
-	from := append(slices.Clone(m.From), list.Move.From.Addr)
-	return Moved{From: from[max(len(from)-maxMovedFrom, 0):], Unaware: unaware, To: list.Move.To.Addr, List: list.Finish().Version}
+// Next returns what there is once another move has finished.
+func (m Moved) Next(move Move, unaware []Node) Moved {
+	from := append(slices.Clone(m.From), move.From.Addr)
+	return Moved{From: from[max(len(from)-maxMovedFrom, 0):], Unaware: unaware}
 }

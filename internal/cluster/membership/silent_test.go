@@ -1,0 +1,164 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/lab/suite"
+)
+
+// TestASilentCoordinatorOfThree is TestSeededSchedules for three coordinators, of which one is away for a while.
+// Then supervisors stall, old folders return, moves begin, and processes restart as release 0.1.0 or as this one.
+// The cluster must then heal, and go on through a full stop during the move of a dead coordinator.
+func TestASilentCoordinatorOfThree(t *testing.T) {
+	var groups, moves, badDisks int
+	schedules := max(suite.Seeds(*seeds/3), 1)
+	for seed := *firstSeed; seed < *firstSeed+schedules; seed++ {
+		w := newWorldOf(uint64(seed), 3)
+		if *seeds == 1 {
+			w.trace = t.Logf
+		}
+		w.runWithOneSilent()
+		if w.broken != "" {
+			t.Fatalf("seed %d: %s", seed, w.broken)
+		}
+		groups, moves, badDisks = groups+len(w.groups), moves+w.moves, badDisks+w.badDisks
+	}
+	t.Logf("%d schedules had %d raft groups, %d moves and %d bad disks", schedules, groups, moves, badDisks)
+}
+
+func (w *world) runWithOneSilent() {
+	w.unlucky = nil
+	mixed, pace := w.IntN(3) == 0, 50+w.IntN(400)
+	w.runUntil("it has not started", w.whole)
+	w.isolate(w.machines[w.IntN(3)])
+	for range 250 {
+		w.step()
+	}
+	for range 10 {
+		w.faultOfThree(mixed)
+		for range w.IntN(pace) {
+			w.step()
+		}
+	}
+	if w.anyDisks || !*heal {
+		return
+	}
+	clear(w.cuts)
+	for _, m := range w.machines {
+		if m.busyUntil = 0; !m.up {
+			w.boot(m)
+		}
+	}
+	w.runUntil("it has not healed", w.wholeAndQuiet)
+	for _, m := range w.machines {
+		if m.oldRelease {
+			m.oldRelease = false
+			w.boot(m)
+			w.runUntil("it has not healed after an upgrade", w.wholeAndQuiet)
+		}
+	}
+	if w.broken != "" {
+		return
+	}
+	nodes := slices.Clone(w.live(w.machines[0]).holds.Coordinators.Nodes)
+	w.Shuffle(3, func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	staying, dead := w.at(nodes[0].Addr), w.at(nodes[1].Addr)
+	w.stop(dead)
+	dead.up = false
+	w.stopDuringAMove(staying, dead)
+}
+
+func (w *world) runUntil(problem string, holds func() bool) {
+	for deadline := w.now + 10*time.Minute; w.broken == "" && !holds(); w.step() {
+		if w.now > deadline {
+			w.fail("%s", problem)
+		}
+	}
+}
+
+// wholeAndQuiet also asks that the last fault has left no trace, such as an answer on its way, so that the next is the only one.
+func (w *world) wholeAndQuiet() bool {
+	return w.whole() && !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return m.next != nil || m.started && !slices.Equal(m.Voters, w.group(m.Group).voters)
+	})
+}
+
+// stopDuringAMove cuts the power at any time after the target has noted the move.
+func (w *world) stopDuringAMove(staying, dead *machine) {
+	g := w.live(staying)
+	to := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !g.holds.Coordinators.Has(m.Node.Addr) })]
+	next, _ := g.holds.Coordinators.Begin(dead.Node.Addr, to.Node)
+	w.begin(g, next)
+	w.runUntil("the move has not been noted", func() bool { return to.Disk.SavedMove == next.Version })
+	for range w.IntN(100) {
+		w.step()
+	}
+	for _, m := range w.machines {
+		if m != dead {
+			w.boot(m)
+		}
+	}
+	w.runUntil("the move has not finished after a full stop", w.whole)
+}
+
+func (w *world) isolate(m *machine) {
+	w.trace("%v %s is cut off", w.now, m.Node.Name)
+	for _, other := range w.machines {
+		if other != m {
+			w.cuts[[2]*machine{m, other}], w.cuts[[2]*machine{other, m}] = w.now+time.Hour, w.now+time.Hour
+		}
+	}
+}
+
+func (w *world) faultOfThree(mixed bool) {
+	m := pick(w, w.machines[:3])
+	if list := m.Disk.Coordinators.All(); len(list) > 0 {
+		m = w.at(pick(w, list).Addr)
+	}
+	switch dice := w.IntN(20); {
+	case dice < 3:
+		clear(w.cuts)
+		w.isolate(m)
+	case dice < 5:
+		w.trace("%v the network heals", w.now)
+		clear(w.cuts)
+	case dice < 8:
+		w.trace("%v the network heals, and %s stalls", w.now, m.Node.Name)
+		clear(w.cuts)
+		m.busyUntil = w.now + time.Duration(w.IntN(1500))*time.Millisecond
+	case dice < 14:
+		m.oldRelease = mixed && w.IntN(2) == 0
+		if w.crash(m); m.oldRelease {
+			m.Disk.SavedMove = 0
+		}
+		if !m.up && w.IntN(4) > 0 {
+			w.boot(m)
+		}
+	case dice < 15:
+		w.stop(m) // as when its member fails
+	case dice < 16:
+		for _, m := range w.machines {
+			m.copies = append(m.copies, m.Disk)
+		}
+		w.now += time.Duration(w.IntN(12)) * time.Second
+	case dice < 17:
+		w.partition(w.now + time.Duration(w.IntN(1500))*time.Millisecond)
+	default:
+		to := pick(w, w.machines)
+		if g := w.live(to); g != nil && !w.anyDisks {
+			if next, err := g.holds.Coordinators.Begin(m.Node.Addr, to.Node); err == nil {
+				w.begin(g, next)
+			}
+		}
+	}
+}
+
+// reads returns what m understands of an answer.
+func (m *machine) reads(s State) State {
+	if m.oldRelease {
+		s.Heard, s.Disk.SavedMove = nil, 0
+	}
+	return s
+}
