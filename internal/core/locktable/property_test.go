@@ -545,9 +545,10 @@ func (w *world) move() {
 	standingOf := func(c *mcall) standing {
 		return standing{c.outside() && !c.txn.holder, c.real().passed, c.real().longHolders}
 	}
-	hadStops, stood := map[*mcall]bool{}, map[*mcall]standing{}
+	hadStops, stood, hadLittle := map[*mcall]bool{}, map[*mcall]standing{}, map[*mcall]bool{}
 	for _, c := range w.waiting {
 		hadStops[c], stood[c] = c.real().stops != nil, standingOf(c)
+		hadLittle[c] = c.real().scope.confined || len(c.real().keys) == 1
 	}
 	old, state := w.shard.Export()
 	shard, txns, err := Import(w.config, state)
@@ -569,7 +570,9 @@ func (w *world) move() {
 		if standingOf(c) != stood[c] {
 			w.Fatalf("call %d stood %+v, and after the move %+v", c.id, stood[c], standingOf(c))
 		}
-		if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {
+		if c.real().inTail && hadLittle[c] {
+			w.checkTail(c) // its leader keeps its one key for it, or it had no claim to all of them
+		} else if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {
 			w.Fatalf("call %d reserved all that it needs, and after the move only %v", c.id, stops)
 		}
 	}
