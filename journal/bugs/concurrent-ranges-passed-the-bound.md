@@ -10,6 +10,8 @@ The simulator and the lock table's model had been taught to leave those ranges u
 
 **Fix.** That attempt is undone. A range that has no room beside what it absorbs does so at once, and is final. Both checkers count every range again, and rules 9 and 11 have lost the sentences that allowed the excess.
 
+Sharded tables were at first left out of that rule, and the undo also removed the only cap on their ranges. A faulty client that never said how its calls had ended got 5,000 table locks in one shard under a budget of 4, and each call went through all the earlier ones. The rule now holds there too. The Go client never asks for so many, since it counts each further `LockTable` itself.
+
 **Cost.** The bug that the attempt had mended is open again.
 
-**Test.** `TestConcurrentRangesCannotAllTakeThePlaceOfTheSameKeys` and `TestRangesThatAreNeverKeptAreBounded` in `internal/core/locktable/revocable_test.go`, and `TestARangeAtTheBoundNeverPassesIt` in `lab/sim/world/withdraw_test.go`.
+**Test.** `TestConcurrentRangesCannotAllTakeThePlaceOfTheSameKeys`, `TestRangesThatAreNeverKeptAreBounded` and `TestLocksOnAShardedTableThatAreNeverKeptAreBounded` in `internal/core/locktable/revocable_test.go`, and `TestARangeAtTheBoundNeverPassesIt` in `lab/sim/world/withdraw_test.go`.

@@ -235,8 +235,8 @@ func (s *Shard) putOffAbsorbing(h *holding, a *ask, p *plan) bool {
 	both := plan{addRange: true, cut: cut{cover: p.cut.cover, spares: p.cut.spares}}
 	both.count(h, a, keyCount{})
 	after, limits := &both.tally, s.config.Limits(h.table.id)
-	passes := after.entries() > max(limits.exact()+2, p.tally.entries()) || after.writing() > max(limits.Budget+2, p.tally.writing())
-	if passes && !h.table.id.IsSharded() { // there see holding.entries
+	passesBudget := !h.table.id.IsSharded() && after.writing() > max(limits.Budget+2, p.tally.writing())
+	if passesBudget || after.entries() > max(limits.exact()+2, p.tally.entries()) {
 		return false
 	}
 	p.cut, p.lost, p.tally = both.cut, append(emptied(p.lost), both.lost...), both.tally

@@ -295,6 +295,19 @@ func TestRangesThatAreNeverKeptAreBounded(t *testing.T) {
 	}
 }
 
+// Each has an earlier level than the last, so it fits in place of all the others and can share with none.
+func TestLocksOnAShardedTableThatAreNeverKeptAreBounded(t *testing.T) {
+	const budget, calls = 4, 100
+	r := newRig(t, budget, 1<<30)
+	txn, table := r.Begin(), keyspace.Sharded(1)
+	for i := range uint32(calls) {
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(1 + i), Table: table, Mode: keyspace.Exclusive, IsRange: true, Range: keyspace.AllKeys, Level: calls - i, Revocable: true}))
+		if n := txn.find(table).tally.entries(); n > budget+2 {
+			t.Fatalf("it retains %d entries", n)
+		}
+	}
+}
+
 // Each has room in place of the same two keys, and none lies in another.
 func TestConcurrentRangesCannotAllTakeThePlaceOfTheSameKeys(t *testing.T) {
 	const budget, calls = 10, 100
