@@ -6,8 +6,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** An owner tells a first call nothing of what it waits for until the client sends a `FORK`. The client sent one only if two calls were out at a tick, or the transaction had gained weight. Neither was so here.
 
-**Fix.** It also sends one after a call that may have coarsened has failed beside others.
+**Fix.** It also sends one after a call that may have coarsened has failed beside others. At first the call still did not yield if that `FORK` was lost in a break. When it was sent again it said that its transaction held nothing, so it was never told that its obstacle had turned long. It no longer says so.
 
 **Cost.** One message for each shard where such a transaction waits. Its waiting call then goes first, as a holder's does.
 
-**Test.** `TestAFirstCallYieldsForARangeThatAFailedCallHasLeft` in `lab/sim/world/yield_test.go`.
+**Test.** `TestAFirstCallYieldsForARangeThatAFailedCallHasLeft` and `TestAFirstCallYieldsForSuchARangeAfterABreak` in `lab/sim/world/yield_test.go`.

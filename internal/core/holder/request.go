@@ -291,7 +291,7 @@ func (h *Holder) describeTxn(r *request, out *wire.Request) {
 	if !r.alone {
 		h.weigh(t, out)
 		r.locked, out.Holds = out.Locked, r.branch.hasLocks()
-		out.EmptyHanded = r.opensCall && len(t.calls) == 1 && !slices.ContainsFunc(t.branches, (*branch).hasLocks)
+		out.EmptyHanded = r.opensCall && len(t.calls) == 1 && !t.failedBeside && !slices.ContainsFunc(t.branches, (*branch).hasLocks)
 	}
 }
 

@@ -504,35 +504,52 @@ func TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft(t *testing.T) {
 
 // A first call is told nothing of what it waits for, as its transaction holds nothing. Here a second fails at once, and leaves a range that it coarsened.
 func TestAFirstCallYieldsForARangeThatAFailedCallHasLeft(t *testing.T) {
-	const ms = time.Millisecond
 	for seed := range uint64(5) { // ticks fall differently
-		d := newBed(seed, ms)
-		idle, x, second := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
-		x.MayYield = true
-		idle.lock(1, keyspace.Exclusive, 0, ignore)
-		d.run(200 * ms)
-		var outcome error
-		x.lock(1, keyspace.Exclusive, 0, func(err error) { outcome = err })
-		d.begin(d.Clients[3]).lock(4, keyspace.Exclusive, 0, ignore)
-		d.run(50 * ms)
-		var keys []keyspace.Key
-		for k := range int64(keyspace.DefaultBudget + 1) {
-			keys = append(keys, keyspace.Int(k))
-		}
-		x.start(second, second.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: keys}, {Table: 4, Mode: keyspace.Exclusive, Keys: keys[:1]}}), ignore)
-		for i := 0; i < 1000 && d.entries(x, 3) == 0; i++ {
-			d.run(ms / 10)
-		}
-		x.timeOut(second, 0)
-		d.run(100 * ms)
-		if second.Err == nil || d.entries(x, 3) != 2 {
-			t.Fatalf("seed %d: the second call returned %v, and left %d entries", seed, second.Err, d.entries(x, 3))
-		}
-		d.begin(d.Clients[2]).lock(3, keyspace.Exclusive, 5, ignore)
-		d.run(time.Second)
-		if !errors.Is(outcome, holder.ErrYield) {
-			t.Errorf("seed %d: the first call has not yielded: %v", seed, outcome)
-		}
+		wantYieldForRangeLeft(t, seed, 200*time.Millisecond, func(*bed, *txn) {})
+	}
+}
+
+// The word to the first call's owner is lost with the connection, and what that call waits for turns long only afterwards.
+func TestAFirstCallYieldsForSuchARangeAfterABreak(t *testing.T) {
+	for seed := range uint64(6) {
+		wantYieldForRangeLeft(t, seed, 5*time.Millisecond, func(d *bed, x *txn) {
+			k := d.connection(x.client, d.etcd.shards[1].owner.node)
+			k.up.sever(0)
+			k.down.sever(0)
+		})
+	}
+}
+
+func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, afterFailure func(*bed, *txn)) {
+	t.Helper()
+	const ms = time.Millisecond
+	d := newBed(seed, ms)
+	idle, x, second := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+	x.MayYield = true
+	idle.lock(1, keyspace.Exclusive, 0, ignore)
+	d.run(idleBefore)
+	var outcome error
+	x.lock(1, keyspace.Exclusive, 0, func(err error) { outcome = err })
+	d.begin(d.Clients[3]).lock(4, keyspace.Exclusive, 0, ignore)
+	d.run(50 * ms)
+	var keys []keyspace.Key
+	for k := range int64(keyspace.DefaultBudget + 1) {
+		keys = append(keys, keyspace.Int(k))
+	}
+	x.start(second, second.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: keys}, {Table: 4, Mode: keyspace.Exclusive, Keys: keys[:1]}}), ignore)
+	for i := 0; i < 1000 && d.entries(x, 3) == 0; i++ {
+		d.run(ms / 10)
+	}
+	x.timeOut(second, 0)
+	afterFailure(d, x)
+	d.run(100 * ms)
+	if second.Err == nil || d.entries(x, 3) != 2 {
+		t.Fatalf("seed %d: the second call returned %v, and left %d entries", seed, second.Err, d.entries(x, 3))
+	}
+	d.begin(d.Clients[2]).lock(3, keyspace.Exclusive, 5, ignore)
+	d.run(time.Second)
+	if !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("seed %d: the first call has not yielded: %v", seed, outcome)
 	}
 }
 
