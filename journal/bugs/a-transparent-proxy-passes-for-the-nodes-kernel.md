@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** [The first fix for the storm of dials](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) brought this. The client believed TCP's acknowledgements if the node saw the connection come from the client's own address and port. Such a proxy meets that test, and acknowledges what it never passes on.
 
-**Fix.** The client no longer tries to tell a proxy from the node, and the welcome has lost the field for that. Acknowledgements now only put a dial off until a request has gone unanswered for a second, when any break that rule 17 covers is over. A second attempt follows 200 ms later, in case the break began after the request arrived, and then about one a second. Over a long route one attempt is made four round trips earlier.
+**Fix.** The client no longer tries to tell a proxy from the node, and the welcome has lost the field for that. Acknowledgements now only put a dial off until a request has gone unanswered for a second, when any break that rule 17 covers is over. A second attempt follows 200 ms later, in case the break began after the request arrived, and then about one a second. Over a long route [attempts begin four round trips earlier](one-early-dial-was-lost-in-a-break-beyond-a-proxy.md).
 
 Two other rules were tried, with 200 clients on [a thin path](../dial-storms.md#trials) and an owner paused for a second. One dial after 0.6 s, besides the later ones, aborted the settlement in 3 runs of 3. Counting only the attempts that had been accepted aborted it in 2 of 15, since a full path delays the acceptance too. The rule that was kept aborted it in none of 21.
 

@@ -105,8 +105,9 @@ func (a *attempts) mayHelp(addr string, c *conn, now clock.Time) bool {
 	})
 	switch {
 	case now < breakOver:
-		// Over a long route a connection takes too long to make. So one is begun earlier, in case the way is open already.
-		return latest == 0 && breakOver.Sub(now) <= patiencePerHandshake*c.roundTrip
+		// Over a long route a connection takes too long to make. So attempts begin earlier, in case the way is open already.
+		// One would not do: a proxy accepts it even during the break.
+		return breakOver.Sub(now) <= patiencePerHandshake*c.roundTrip
 	case since >= 2 || now.Sub(breakOver) >= handshakePatience:
 		return !a.inQueue(addr, now)
 	}

@@ -114,7 +114,9 @@ func TestAttemptsBesideASoundConnectionAreFewAndOutlastABreak(t *testing.T) {
 		{asked: 0, want: []time.Duration{1000, 1200, 2200}},
 		{asked: wire.RenewEvery, want: []time.Duration{1200, 1400, 2400}},
 		{asked: 2 * wire.RenewEvery, want: []time.Duration{1200, 1400, 2400}},
-		{roundTrip: 100 * time.Millisecond, want: []time.Duration{600, 1000, 1200, 2200}},
+		{roundTrip: 10 * time.Millisecond, want: []time.Duration{1000, 1200, 2200}},
+		// An attempt after a second would be too late, and the break can end at any time before.
+		{roundTrip: 100 * time.Millisecond, want: []time.Duration{600, 650, 700, 750, 800, 850, 900, 950, 1000, 1200, 2200}},
 	} {
 		var a attempts
 		var began []time.Duration
