@@ -458,3 +458,43 @@ func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.
 		}
 	}
 }
+
+// As above, but the leader stays paused.
+func TestACycleEndsInTimeThoughItsShardsMoveAndItsSweepsLeaderStaysPaused(t *testing.T) {
+	suite.KnownIssue(t)
+	rehearsal, verdict := newPassing(), time.Duration(0)
+	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
+	rehearsal.run(wire.CycleBound)
+	s := newPassing()
+	closed := s.Now
+	for s.Now < verdict-1200*time.Microsecond {
+		s.Step()
+	}
+	s.Pause(&s.Nodes[0].Process, 2*time.Second)
+	for _, table := range s.tables[:2] {
+		s.MoveHeavy(time.Millisecond, table, s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
+	}
+	for s.silent.Cause() == nil && s.readers[0].Cause() == nil && s.Now < closed+time.Minute {
+		s.Step()
+	}
+	if stood := s.Now - closed; stood > wire.CycleBound {
+		t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
+	}
+}
+
+// No answer comes in time to be believed. A first call then fails after five tries, and so should one of a transaction in doubt.
+func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
+	suite.KnownIssue(t)
+	const table, lease = 3, 10 * time.Second
+	d := newBed(1, time.Millisecond)
+	far := d.AddClient(lease)
+	d.run(time.Second)
+	x, ended := d.begin(far), false
+	d.take(x, table, 1)
+	d.slowRoute(far, table, 1600*time.Millisecond, Forever)
+	d.run(5 * time.Second)
+	x.lock(table, keyspace.Exclusive, 2, func(error) { ended = true })
+	if d.run(3 * lease); !ended {
+		t.Error("after three leases, a call for a free key still waits")
+	}
+}

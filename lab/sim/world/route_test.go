@@ -445,3 +445,20 @@ func TestTwoCallsDoNotKeepGivingWayToEachOther(t *testing.T) {
 		}
 	}
 }
+
+// Rule 17. A new connection needs several round trips, and the default lease has half a second to spare.
+func TestABreakOnALongRouteLosesNothing(t *testing.T) {
+	suite.KnownIssue(t)
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	x := d.begin(d.Clients[0])
+	d.take(x, table, 1)
+	d.slowRoute(x.client, table, 200*time.Millisecond, Forever)
+	if d.run(5 * time.Second); x.Cause() != nil {
+		t.Fatalf("the scene has gone wrong: %v", x.Cause())
+	}
+	d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 900*time.Millisecond)
+	if d.run(5 * time.Second); x.Cause() != nil {
+		t.Error(x.Cause())
+	}
+}
