@@ -47,6 +47,21 @@ func TestABreakInAFloodLosesNothing(t *testing.T) { breakInAFlood(t, 900*time.Mi
 // The lease then has no room for the owner's queue as well.
 func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Millisecond) }
 
+// The owner is slow but all but idle, until every client needs a new connection at once.
+func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) {
+	suite.KnownIssue(t)
+	o := newCrowd(200)
+	node, idle := o.Nodes[1], o.holdIdly()
+	node.Cost = 100 * time.Microsecond
+	if o.run(2 * time.Second); idle() > 0 {
+		t.Fatal("the scene has gone wrong: locks are lost before the break")
+	}
+	o.cut(o.Clients, node, 900*time.Millisecond)
+	if o.run(5 * time.Second); idle() > 0 {
+		t.Errorf("%d idle holders lost their locks", idle())
+	}
+}
+
 func breakInAFlood(t *testing.T, length time.Duration) {
 	o := newCrowd(200)
 	node, idle, blamed := o.Nodes[1], o.holdIdly(), 0
