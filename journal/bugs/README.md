@@ -16,13 +16,17 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
+|  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
+|  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
 |  | [A busy scan can still hide a cycle, beside a LockAll or from a call whose need has changed](a-busy-scan-can-still-hide-a-cycle.md) |
+|  | [A call of a transaction in doubt waits for as long as its route is too slow](a-call-in-doubt-waits-while-its-route-is-too-slow.md) |
 |  | [A call that waits for credit yields to a shard that is well](a-call-that-waits-for-credit-yields-to-a-shard-that-is-well.md) |
 |  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
 |  | [A caller with many clients gets a new ration of lock memory when its shard moves](a-caller-of-many-clients-gains-a-ration-by-a-move.md) |
 |  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
 |  | [A client that cannot ask its kernel dials an owner that is only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
+|  | [A cycle through a silent member stands for 2.3 s if both its shards move while the sweep's leader is paused](a-cycle-outlasts-two-moves-and-a-paused-sweep.md) |
 |  | [A cycle through a part of a silent client's LockAll stands for its long lease](a-cycle-through-a-silent-clients-part-stands.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
@@ -216,6 +220,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
 |  | [Thousands of one transaction's calls for one key held their owner for so long that leases ran out](many-calls-for-one-key-held-their-owner.md) |
 |  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
+|  | [Behind a proxy and over a long route, the one early dial was lost in the break, and the next came too late](one-early-dial-was-lost-in-a-break-beyond-a-proxy.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
