@@ -31,10 +31,16 @@ func WithLease(lease time.Duration) Option { return func(o *options) { o.lease =
 
 // WithCluster makes the client ignore any seed that is not a node of the cluster with this name, the nodes' --cluster.
 // Without it, a wrong seed that answers first decides which cluster the client locks in.
+//
+// It is off by default because only the caller knows the name. Give it wherever more than one cluster can be reached. It gains
+// safety, so there is no figure. journal/named-coordinators.md tells why clusters have names; none is about this option.
 func WithCluster(name string) Option { return func(o *options) { o.cluster = name } }
 
 // WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.
 // A nil config is the default one, as in crypto/tls.
+//
+// It is off by default because the nodes must have certificates too. WithCerts says what it gains and when to use it
+// (journal/trust-model.md).
 func WithTLS(config *tls.Config) Option {
 	if config == nil {
 		config = new(tls.Config)
@@ -44,6 +50,10 @@ func WithTLS(config *tls.Config) Option {
 
 // WithCerts makes the client connect with mutual TLS, by the ca.crt, tls.crt and tls.key in dir, as
 // "rowlock certs" writes them. New connections follow changes to those files. An empty dir does nothing.
+//
+// TLS keeps strangers from reading or forging calls. It is off by default because it needs certificates, so turn it on when the
+// nodes have --certs. On older code it cost a client 199 µs of CPU a transaction in place of 195
+// (journal/earlier-runs-on-one-machine.md). journal/trust-model.md has the design.
 func WithCerts(dir string) Option { return func(o *options) { o.certs = dir } }
 
 // WithDialer replaces the way that TCP connections are made.
@@ -69,6 +79,10 @@ func WithLabel(label string) TxnOption {
 
 // WithLockTimeout limits how long each call for locks may take. One that takes longer is withdrawn
 // and fails with ErrTimeout, and the transaction lives on.
+//
+// It is off by default because deadlocks are broken without it, and a wait for a settlement is rightly long. Set it for work that
+// had better fail than be late. Its gain was not measured, and no journal entry is about it; in journal/runs-at-scale.md one of 2
+// s failed the transactions that waited for a settlement.
 func WithLockTimeout(timeout time.Duration) TxnOption {
 	return func(t *Txn) { t.lockTimeout = timeout }
 }
@@ -79,6 +93,9 @@ func WithLockTimeout(timeout time.Duration) TxnOption {
 // (a settlement, an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock
 // that the transaction holds, the call fails. Undo, release, and begin again WithRetryOf. A transaction never yields
 // if it has a priority above 0, has locked 1,000 keys, or has yielded three times, counting its earlier attempts.
+//
+// Yielding spares bystanders: without it, when one transfer in 1,000 waited for a settlement, 9,214 of them timed out in 25 s
+// (journal/yielding.md). It is off under Begin because the caller must then retry by itself. Turn it on if yours does.
 func WithYield(on bool) TxnOption {
 	return func(t *Txn) { t.state.MayYield = on }
 }

@@ -68,6 +68,10 @@ type Table = keyspace.Table
 
 // Sharded returns a table that spreads its keys over all shards, for traffic that one owner cannot carry.
 // It takes no ranges, except by LockTable, and is never coarsened. It is a different table from Table(id).
+//
+// Tables are whole by default because of those limits, and because a call of many keys then needs one owner. On older code and
+// four nodes, sharding took transactions of one key from 38,000 a second to 156,000, and those of 1 to 30 keys from 37,000 down to
+// 20,000. So shard a table whose calls are small once its owner's core is full (journal/earlier-runs-on-one-machine.md).
 func Sharded(id uint64) Table { return keyspace.Sharded(id) }
 
 // A Mode is the strength of a lock. A stronger one does for any weaker one, and a key counts once, in its strongest.

@@ -18,6 +18,10 @@ type Tracer interface {
 }
 
 // WithTracer has the client tell tracer of its transactions' waits. Without one, nothing is measured or sent for that.
+//
+// A tracer shows whom a slow request waited for. It is off by default because it needs somewhere to report to, and each traced
+// wait costs a message. Turn it on if the application is traced. Neither that gain nor that cost was measured; without a tracer a
+// short transaction took 4.7 to 4.9 µs, as it did before there was one (journal/tracing-waits.md).
 func WithTracer(tracer Tracer) Option { return func(o *options) { o.tracer = tracer } }
 
 // A LockWait describes one call that waited.

@@ -45,6 +45,8 @@ func init() {
 	f.IntVar(&cfg.Nodes, "nodes", 7, "node processes")
 	f.IntVar(&cfg.Clients, "clients", 0, "client processes (default: one for each 10,000 transactions a second, and at least 3)")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
+	// --sharded and --run check more of the system, by a gain that was not measured. They are off so that a seed keeps its workload.
+	// Turn them on after a change to sharded tables, or to yields and retries (journal/checking-histories.md).
 	f.BoolVar(&cfg.Sharded, "sharded", false, "add traffic on sharded tables")
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
 	f.BoolVar(&cfg.Retry, "run", false, runUsage)

@@ -56,11 +56,21 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringVar(&cfg.Name, "name", "", "its name (default: its advertised address)")
 	f.StringVar(&cfg.Cluster, "cluster", "", "the `name` of its cluster, the same on every node: it joins no cluster with another")
 	f.StringSliceVar(&cfg.Join, "join", nil, "addresses of nodes of that cluster, best its coordinators'")
+	// --single spares a trial the step "rowlock init". It is off because a node that has lost its folder must not found a second
+	// cluster, and a restart of a lone node aborts everyone. Use it for development and tests. Its gain was not measured
+	// (journal/named-coordinators.md).
 	f.BoolVar(&cfg.Single, "single", false, "be a cluster of this node alone, and found that if the folder is empty")
+	// --etcd spares the operator the choice and care of coordinators. It is off because it needs an etcd to be run beside the cluster.
+	// Use it if you already run one well. No gain was measured (journal/leases-finished.md).
 	f.StringSliceVar(&cfg.Etcd, "etcd", nil, "addresses of an external etcd, to use instead of embedding one")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
+	// --idle-limit ends a forgotten transaction that others wait for, with no operator. It is off because it also aborts one that only
+	// works long between two calls. Turn it on once you know the longest such pause, and set it above that. Its gain was not measured,
+	// and it costs each call one store (journal/looking-at-a-live-node.md).
 	f.DurationVar(&cfg.IdleLimit, "idle-limit", 0, "end a transaction that makes no call for this long while others wait for it here (default: never)")
+	// --log-json lets a collector parse the log. It is off because people read key=value more easily, so turn it on where a program
+	// reads the log. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&logJSON, "log-json", false, "log JSON, not key=value")
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the `level` to log from: debug, info, warn or error")
 
@@ -75,7 +85,12 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 func networkFlags(cmd *cobra.Command, cfg *node.Config) {
 	f := cmd.Flags()
 	f.StringVar(&cfg.Listen.Addr, "listen", defaultAddr, "where it listens for clients and other nodes")
+	// --certs gives every caller a role, and keeps strangers out. It is off because it needs a CA, which a trial on loopback does not.
+	// Turn it on for any node that other machines can reach (journal/trust-model.md). On older code it cost a node 88 µs of CPU a
+	// transaction in place of 87, at the same p99 (journal/earlier-runs-on-one-machine.md).
 	f.StringVar(&cfg.Certs, "certs", "", "a `folder` from \"rowlock certs node\": every port then speaks mutual TLS")
+	// --insecure spares the work of certificates, and gains no speed that showed in the figures above. It is off because whoever
+	// connects can then free any lock. Use it only on a network where everyone may be an admin (journal/trust-model.md).
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can connect is an admin")
 	f.StringSliceVar(&cfg.HTTPNames, "http-names", nil, "host names for HTTP to answer to, besides IP addresses, this machine's, and those advertised or certified")
 	f.IntVar(&cfg.MaxTxns, "max-txns", owner.DefaultMaxTxns, "the most transactions of one client, each counted once for each of its shards here")

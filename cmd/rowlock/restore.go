@@ -55,6 +55,9 @@ or say that there is none. FILE is updated with the epoch that was chosen, so th
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "that node's data folder")
 	cmd.Flags().Int64Var(&fence, "above-fence", 0, "make every new fence larger than this one")
+	// --no-storage-keeps-fences spares the search for the largest stored fence, a gain that was not measured. It is off because new
+	// fences may then be lower than stored ones, which no longer guard anything. Use it only if nothing has ever stored a fence, or
+	// all that did is gone (journal/bugs/fences-fell-when-an-old-backup-was-restored.md).
 	cmd.Flags().BoolVar(&noFences, "no-storage-keeps-fences", false, "nothing has kept a fence of the old cluster, so the new ones may be lower")
 	cmd.Flags().Uint64Var(&skip, "skip-epochs", 10_000, "how many epochs to leave out after the backup's and that fence's, for fences that were granted and not yet stored")
 	cmd.MarkFlagRequired("dir")

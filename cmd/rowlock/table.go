@@ -29,6 +29,7 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 	name := f.String("name", "", "a name for people")
 	budget := f.Int("budget", 0, "the keys that a transaction keeps exact")
 	limit := f.Int("exact-limit", 0, "the cap on keys that cannot be coarsened; never below the budget")
+	// keep-gaps is off by default: record.KeepGaps says what it gains and costs, and when to use it (journal/keeping-gaps.md).
 	policy := f.String("policy", "", "how to coarsen: "+record.SingleRange+" or "+record.KeepGaps)
 	adminCommand(cmd, 10*time.Second, func(ctx context.Context, t target, args []string) error {
 		change := api.TableChange{Name: given(cmd, "name", name), Budget: given(cmd, "budget", budget),

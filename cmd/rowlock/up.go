@@ -51,7 +51,11 @@ Once every shard serves, DIR/cluster.json lists them. A folder that was used bef
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes")
 	f.StringVar(&cfg.Dir, "dir", "", "the folder for cluster.json, and the nodes' data and logs")
 	f.Var(&memory, "lock-memory", "the most memory that each node spends on locks")
+	// --no-restart shows how the cluster does without a node. It is off so that a trial cluster heals by itself; turn it on to
+	// practise a failure that lasts. There is nothing to measure, and it has no journal entry.
 	f.BoolVar(&noRestart, "no-restart", false, "leave a node down once it has ended")
+	// --tls is a node's --certs, whose comment has the figures. It is off so that a first program needs no certificate. Turn it on to
+	// try roles, or a client as it will run in production (journal/trust-model.md).
 	f.BoolVar(&cfg.TLS, "tls", false, "use mutual TLS, with a CA and certificates that it makes in DIR/certs")
 	clusterFlags(cmd, &cfg.Shards, &cfg.Budget, &cfg.ExactLimit)
 	cmd.MarkFlagRequired("dir")

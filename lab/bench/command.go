@@ -107,6 +107,8 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 		c.LockMemory = int64(n)
 		return err
 	})
+	// --tls and --public-api gain nothing: they measure what those paths cost. They are off because the published figures are of plain
+	// links. Turn them on to size a cluster that uses them (journal/earlier-runs-on-one-machine.md has the figures of TLS).
 	f.BoolVar(&c.TLS, "tls", false, "start the cluster with mutual TLS")
 	f.BoolVar(&c.PublicAPI, "public-api", false, "lock through the public API, by gRPC, with each client at one node and no retries")
 	f.StringVar(&c.Certs, "certs", "", "the `folder` of an admin's certificate for the cluster at --addr")
@@ -115,6 +117,8 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
 	f.StringVar(&c.ServerCores, "server-cores", "", "pin the nodes to these `cores`: 0-3 to share them, 0-1/2-3 to deal them out")
 	f.StringVar(&c.GeneratorCores, "generator-cores", "", "pin this process to these `cores`")
+	// --keep-awake took the p99 of the generator's lateness from 512-1,587 µs to 98-240 µs. It is off because it burns the cores, and
+	// slows all else on a busy host. Turn it on to compare systems on idle virtual cores (journal/measuring-the-headline.md).
 	f.BoolVar(&c.KeepAwake, "keep-awake", false, "spin on those cores while they are idle: a halted virtual core is slow to wake")
 }
 
@@ -142,6 +146,10 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&c.TableSkew, "table-skew", c.TableSkew, "the exponent of the Zipf distribution of their tables; with 0 all are equally busy")
 	f.Float64Var(&c.KeySkew, "key-skew", c.KeySkew, "the same for their keys; with 0 no key is hot")
 	f.IntVar(&c.Partitions, "partitions", 0, "lock each table as this many range partitions, which are tables of their own")
+	// The switches from here on choose another workload, and are off so that a benchmark's name means one workload. Turn one on if
+	// your application works that way. rowlock.Sharded says what sharding gains. With --lock-all, "hot" did 1.97 times Redis's rate
+	// (both in journal/earlier-runs-on-one-machine.md). journal/fewer-frames.md has the figures of --validate and --trust-lease, and
+	// journal/four-modes.md is about --no-key-update.
 	f.BoolVar(&c.Sharded, "sharded", false, "make those tables sharded")
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", c.LockTimeout, "fail a short transaction's call after this long")

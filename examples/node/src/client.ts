@@ -6,7 +6,11 @@ import { Txn } from './txn.js';
 import { int32 } from './values.js';
 
 export interface ClientOptions {
-  /** For a cluster with TLS: `grpc.credentials.createSsl(ca, key, certificate)`. */
+  /**
+   * For a cluster with TLS: `grpc.credentials.createSsl(ca, key, certificate)`.
+   * TLS keeps strangers out, and is off by default because it needs certificates (journal/trust-model.md). Its cost here was not
+   * measured.
+   */
   credentials?: ChannelCredentials;
 }
 
@@ -17,9 +21,17 @@ export interface TxnOptions {
   priority?: number;
   /** How long its locks are kept while this process is silent: 1,500 by default. A blocked event loop is silent. */
   leaseMs?: number;
-  /** How long each call for locks may take before it fails with `timeout`. */
+  /**
+   * How long each call for locks may take before it fails with `timeout`.
+   * There is no limit by default, since deadlocks are broken without one. Set it for work that had better fail than be late. Its
+   * gain was not measured, and it has no journal entry.
+   */
   lockTimeoutMs?: number;
-  /** Whether its calls may fail with `yield`. It is on under `run`, and off under `begin`. */
+  /**
+   * Whether its calls may fail with `yield`. It is on under `run`, and off under `begin`.
+   * Without yields, 9,214 bystanders of one settlement timed out in 25 s (journal/yielding.md). Under `begin` the caller must retry
+   * by itself, so turn it on there if yours does.
+   */
   mayYield?: boolean;
   /** An earlier attempt at the same work, whose age it keeps. `run` sets this itself. */
   retryOf?: Txn;

@@ -13,7 +13,11 @@ import (
 // The coarsening policies.
 const (
 	SingleRange = "single-range"
-	KeepGaps    = "keep-gaps"
+	// KeepGaps coarsens into up to 512 ranges, and leaves the widest gaps open. Beside 100 clusters of rows, one range blocked 96% of
+	// the other transactions and this none. It is off by default because it takes 7 to 21 times as much of the shard's time, and gains
+	// nothing for dense or evenly scattered rows. Turn it on for a table whose settlements lock clusters of rows, or a block and an
+	// outlier (journal/keeping-gaps.md).
+	KeepGaps = "keep-gaps"
 )
 
 // Default stands in for a table, and names the settings of the whole cluster.

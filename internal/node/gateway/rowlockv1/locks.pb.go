@@ -210,9 +210,13 @@ type BeginRequest struct {
 	// an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock that the
 	// transaction holds, the call fails with a Yield. Undo the work, release, and begin again with retry_of and may_yield.
 	// A transaction never yields if its priority is above 0, it has locked 1,000 keys, or its work has yielded three times.
+	// Without yields, 9,214 bystanders timed out in 25 s when one transfer in 1,000 waited for a settlement (journal/yielding.md). It
+	// is off by default because the caller must retry. Set it if yours does.
 	MayYield bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	// The caller will say when it knows that the transaction has ended: see KeepAliveRequest.acknowledged. As a deadlock's victim
 	// it then keeps its locks until it knows, for up to 1.5 s after its last request. Set this in HTTP/1, and behind a proxy.
+	// It is off by default because the caller must then send acknowledgements, which older ones do not. Without it, a victim whose
+	// answers stalled lost its key after 0.92 s, before it knew (journal/bugs/a-victim-that-does-not-acknowledge-is-guessed-at.md).
 	Acknowledges  bool `protobuf:"varint,7,opt,name=acknowledges,proto3" json:"acknowledges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -357,6 +361,9 @@ type LockRequest struct {
 	// Any number below 2^63.
 	Table uint64 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
 	// A sharded table spreads its keys over all shards. It is a different table from the whole one of that number.
+	// It is off by default because such a table takes no ranges and is never coarsened, and calls of many keys get slower. Use it for
+	// small calls that one owner cannot carry: on older code those went from 38,000 a second to 156,000 on four nodes
+	// (journal/earlier-runs-on-one-machine.md).
 	Sharded bool `protobuf:"varint,3,opt,name=sharded,proto3" json:"sharded,omitempty"`
 	Mode    Mode `protobuf:"varint,4,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
 	// In any order, with duplicates. A request has at most 1 MiB, so lock more keys in several calls.
