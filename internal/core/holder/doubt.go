@@ -3,6 +3,7 @@ package holder
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"rowlock/internal/net/wire"
 )
@@ -93,8 +94,12 @@ func (h *Holder) tendRelease(t *Txn) {
 		return
 	}
 	for br := t.doubt(); br != nil; br = t.doubt() {
-		h.lose(br, fmt.Errorf("shard %d did not say in time whether it kept its locks", br.shard.number))
+		h.giveUpDoubt(br)
 	}
+}
+
+func (h *Holder) giveUpDoubt(br *branch) {
+	h.lose(br, fmt.Errorf("shard %d did not say in time whether it kept its locks", br.shard.number))
 }
 
 // doubt returns a branch that is in doubt, or nil.
@@ -113,10 +118,53 @@ func (h *Holder) finishIfAnswered(c *Call) {
 		return
 	}
 	t := c.txn
-	c.answered = true
+	if !c.answered {
+		c.answered = true
+		t.heldUp.calls++
+	}
 	if t.Safe(h.now) {
 		h.finish(c, nil)
 	} else if err := h.ended(t); err == nil && t.doubt() == nil { // ended can abort t, which finishes c
 		h.finish(c, nil)
+	} else if err == nil {
+		h.watch(t)
+	}
+}
+
+// heldUp is about the calls of a transaction that have succeeded, and wait only for the end of its doubts.
+type heldUp struct {
+	calls int
+	by    map[*shard]time.Duration // how long each shard has been in doubt since there was no such call
+}
+
+func (u *heldUp) remove() {
+	if u.calls--; u.calls == 0 {
+		u.by = nil
+	}
+}
+
+// tendHeldUp gives up a doubt once its shard has held up calls for a lease, as tendRelease does. They cannot just fail,
+// since what they were granted is the transaction's by now, and a call that fails must leave nothing.
+//
+// A shard's doubts add up: owners that are each trusted only for a moment after an answer may never all be trusted at once.
+// Those of different shards do not, or short breaks to one owner after another would cost the locks (rule 17).
+func (h *Holder) tendHeldUp(t *Txn) {
+	u := &t.heldUp
+	if u.calls == 0 {
+		return
+	}
+	if u.by == nil {
+		u.by = map[*shard]time.Duration{}
+	}
+	h.watch(t)
+	for _, br := range t.branches {
+		if br.belief != doubted {
+			continue
+		}
+		u.by[br.shard] += TickEvery // and not the time since the last tick, which may have been the client's own pause
+		if u.by[br.shard] > h.config.Lease {
+			h.giveUpDoubt(br)
+			return
+		}
 	}
 }

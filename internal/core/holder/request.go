@@ -415,6 +415,9 @@ func (h *Holder) failCalls(t *Txn, err error, which func(*Call) bool) {
 func (h *Holder) finish(c *Call, err error) {
 	t := c.txn
 	t.removeCall(c)
+	if c.answered {
+		t.heldUp.remove()
+	}
 	c.keepRounds()
 	if t.heldBack != nil && !slices.ContainsFunc(t.calls, (*Call).locks) {
 		t.leaveBacklog()

@@ -41,6 +41,7 @@ type Txn struct {
 	releaseAt clock.Time
 	safeUntil atomic.Int64 // see Safe
 	doubts    int          // its branches that are in doubt
+	heldUp    heldUp       // by those
 	releasing bool
 	lostLocks bool
 
@@ -403,6 +404,7 @@ func (h *Holder) tendTxn(t *Txn) {
 		h.tendKeptParts(t)
 		h.startRecount(t)
 		h.tendWaits(t)
+		h.tendHeldUp(t)
 	case t.releasing:
 		h.tendRelease(t)
 	case !h.endGraceIfOver(t):

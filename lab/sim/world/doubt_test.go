@@ -73,3 +73,81 @@ func TestAShardThatWasEmptiedInDoubtCanBeLost(t *testing.T) {
 		}
 	}
 }
+
+// Whatever the call and wherever it goes, it waits for a lease and no longer. Until it is made, the transaction keeps its lock.
+func TestEveryCallGivesUpADoubtThatOutlastsTheLease(t *testing.T) {
+	const far, near, lease = 3, 4, 10 * time.Second
+	key := []keyspace.Key{keyspace.Int(2)}
+	for name, set := range map[string]func(*holder.Call, uint32) error{
+		"Lock":        func(c *holder.Call, _ uint32) error { return c.SetLock(64, far, keyspace.Exclusive, false, key) },
+		"Lock nearby": func(c *holder.Call, _ uint32) error { return c.SetLock(64, near, keyspace.Exclusive, false, key) },
+		"Unlock":      func(c *holder.Call, since uint32) error { return c.SetUnlock(64, far, since, key) },
+		"RollbackTo":  func(c *holder.Call, since uint32) error { c.SetRollback(since); return nil },
+		"Validate":    func(c *holder.Call, _ uint32) error { c.SetValidate(); return nil },
+	} {
+		for _, roundTrip := range []time.Duration{1500 * time.Millisecond, 1700 * time.Millisecond} {
+			d := newBed(1, time.Millisecond)
+			client := d.AddClient(lease)
+			d.run(time.Second)
+			x, c, took, free := d.begin(client), new(holder.Call), Forever, false
+			d.take(x, far, 1)
+			d.slowRoute(client, far, roundTrip, Forever)
+			if d.run(2 * lease); x.Cause() != nil {
+				t.Fatalf("with round trips of %v, an idle transaction has ended with: %v", roundTrip, x.Cause())
+			}
+			began := d.Now
+			x.start(c, set(c, x.Savepoint()), func(error) {
+				took = d.Now - began
+				x.release()
+			})
+			d.begin(d.Clients[1]).lock(far, keyspace.Exclusive, 1, func(err error) { free = err == nil })
+			d.run(3 * lease)
+			if failed := errors.Is(c.Err, holder.ErrAborted) || errors.Is(c.Err, holder.ErrUnavailable); !failed || took < lease || !free {
+				t.Errorf("%s, with round trips of %v: after %v it returned %v; its key is free: %t", name, roundTrip, took, c.Err, free)
+			}
+			d.Close()
+		}
+	}
+}
+
+// Rule 17. Each doubt is shorter than the lease, though together they hold the call up for longer.
+func TestACallOutlastsShortBreaksToOneOwnerAfterAnother(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	x, tables, outcome := d.begin(d.Clients[0]), d.apart(9), errors.New("it has not returned")
+	for _, table := range tables {
+		d.take(x, table, 1)
+	}
+	for i, table := range tables[1:] {
+		d.After(time.Duration(i)*300*time.Millisecond, func() { d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 950*time.Millisecond) })
+	}
+	d.run(600 * time.Millisecond)
+	began, took := d.Now, Forever
+	x.lock(tables[0], keyspace.Exclusive, 2, func(err error) { outcome, took = err, d.Now-began })
+	if d.run(5 * time.Second); outcome != nil || took < holder.DefaultLease {
+		t.Errorf("after %v, the call returned: %v", took, outcome)
+	}
+}
+
+// Each owner is trusted only for a moment after its answer, and a call needs all of them to be trusted at one instant.
+func TestACallEndsThoughItsOwnersAreInDoubtByTurns(t *testing.T) {
+	for roundTrip := 1020 * time.Millisecond; roundTrip <= 1200*time.Millisecond; roundTrip += 30 * time.Millisecond {
+		d := newBed(1, time.Millisecond)
+		client := d.AddClient(3 * time.Second)
+		d.run(time.Second)
+		x, tables, took := d.begin(client), d.apart(9), Forever
+		for _, table := range tables {
+			d.take(x, table, 1)
+			d.run(23 * time.Millisecond) // so that the renewals are out of step
+		}
+		for _, table := range tables[1:] {
+			d.Reroute(client.Host, d.etcd.shards[table].owner.node.Host, roundTrip)
+		}
+		d.run(5 * time.Second)
+		began := d.Now
+		x.lock(tables[0], keyspace.Exclusive, 2, func(error) { took = d.Now - began })
+		if d.run(30 * time.Second); took == Forever {
+			t.Errorf("with round trips of %v, the call still waits", roundTrip)
+		}
+		d.Close()
+	}
+}

@@ -482,9 +482,8 @@ func TestACycleEndsInTimeThoughItsShardsMoveAndItsSweepsLeaderStaysPaused(t *tes
 	}
 }
 
-// No answer comes in time to be believed. A first call then fails after five tries, and so should one of a transaction in doubt.
+// No answer comes in time to be believed, and each renews the client's lease.
 func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
-	suite.KnownIssue(t)
 	const table, lease = 3, 10 * time.Second
 	d := newBed(1, time.Millisecond)
 	far := d.AddClient(lease)
