@@ -7,7 +7,7 @@ A plain call that timed out while its grant was on the way had the same fault.
 
 **Cause.** `Shard.cover` took in provisional and revocable claims, and the cut then removed them, so `takeBack` found nothing to free.
 
-**Fix.** A replacement leaves out what other calls may yet give back, and those keys stay exact. Parts now name their call, so the parts of one call are still covered together. [Two narrower cases remain](a-replacement-can-still-take-in-a-call-that-fails.md).
+**Fix.** A replacement leaves out what other calls may yet give back, and those keys stay exact. Parts now name their call, so the parts of one call are still covered together. Two narrower cases were left: [one has been fixed since](a-replacement-that-waited-took-in-a-call-that-failed.md), and [one remains](a-replacement-can-still-take-in-a-call-that-fails.md).
 
 A call that has returned must still be covered, so an owner has to know of it. The client now repeats that word after a break or a move, sends all of it ahead of its next request, and sends it at once when a `LockAll` returns beside another call.
 An owner also used to pin the parts of every call in the table when one waited for a replacement. Now it pins only that call's.

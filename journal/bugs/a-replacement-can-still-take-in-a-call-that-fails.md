@@ -1,19 +1,25 @@
-# A replacement that has waited, or has no room otherwise, takes in the keys of a call that then fails
+# A replacement that has no room otherwise takes in the keys of a call that then fails
 
 Ids: none (found later). State: open.
 
-**How it showed.** It is what remains of [a failed call's key in another call's range](a-failed-calls-key-stays-in-another-calls-range.md), and was found by reading. One call has been granted, and its caller has not heard so.
-Another call of that transaction coarsens in the same table. Then the first fails, and its keys stay inside the range until `Release`. No key is held twice.
+**How it showed.** It is what remains of [a failed call's key in another call's range](a-failed-calls-key-stays-in-another-calls-range.md), and a reader of that fix found it. One call has been granted, and its caller has not heard so.
+Another call of that transaction coarsens in the same table. Then the first fails, and its keys stay inside the range until `Release`. No key is held twice. The case of [a replacement that has waited](a-replacement-that-waited-took-in-a-call-that-failed.md) is fixed.
 
-**Cause.** There are two cases. A replacement that has *waited* takes in revocable grants, since their calls have most likely returned without a word, and rule 7 wants it to cover what was gained meanwhile.
-And if the first call's keys fill the limit, the second may have *no room* unless those are coarsened. Beside 64 or more unsettled calls, [hardly any room](each-call-beyond-a-full-budget-made-a-replacement.md) counts as none.
+**Cause.** If the first call's keys fill the limit, the second may have no room unless those are coarsened. Beside 64 or more unsettled calls, [hardly any room](each-call-beyond-a-full-budget-made-a-replacement.md) counts as none.
 
-**Fix.** For the first case, leaving those grants out was tried. A replacement could then miss a key whose call had returned while it waited, which `lab/check` rightly takes for a stale one. A prompt word from the client only narrows that race.
-What is left to try is a second round trip for a call that is granted beside a waiting replacement, so that it returns only once its owner knows that it will.
+**Fix.** None keeps every rule. Let the limit be n. A transaction has a coarsened range and n − k shared keys. Call F asks for k exclusive keys outside the range, and is granted them. Before F's caller has heard, call S asks for k more shared keys.
+Nobody else wants anything. Both calls fit, in either order, if the range is widened over F's keys. Consider the owner when S comes. It cannot know whether F will return or fail, for its answer may be under way or lost.
 
-For the second case no answer keeps every rule. To keep the keys exact passes the bound for good if the first call succeeds. To refuse the second call is a false `ErrLimit`. To make it wait for the first call's outcome can take as long as another shard's queue,
-which `TryLock` may not. And a range cannot shrink once its caller has been shown it. The bound is one of the four promises, so it comes first.
+1. If it refuses S, that is a false `ErrLimit` (rule 9), whichever way F goes.
+2. If it puts S off until it knows, S takes more than the one round trip of rule 2. If F is a part of a `LockAll`, that lasts as long as F waits in another shard, which a `TryLock` may not (rule 4).
+3. So it grants S. It must then keep n shared keys exact (rule 9), which leaves two endpoints (the brief's bound). F's keys must stay held, since F may have returned, so those are the ends of the widened range.
+   If F then fails, rule 2 wants the old ends back. They can be any keys between the new ones, so to remember them is to retain more than the bound allows.
+
+The bound is one of the four promises, so it comes first. Of the other rules, the one that is given up costs least: a range is wider than it need be, where the others would fail a call or hold it up.
+
+The argument needs both endpoints to be in use. A transaction that has no range yet, and just one unsettled call, as in the test, could be given a coarsened range that goes if that call fails.
+That was weighed and not built. No snapshot can say that a coarsened range is revocable, S's caller must not be shown it, and it would not help a second such call.
 
 **Cost.** None.
 
-**Test.** `TestAFailedCallLeavesNothingInAReplacementThatHasWaited` and `TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing` in `internal/core/locktable/policy_test.go`.
+**Test.** `TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing` in `internal/core/locktable/policy_test.go`.

@@ -166,11 +166,11 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 
 // mayHaveBeenOutBeside reports whether the call of cl may not have returned when another began that can have made the replacement
 // of which k tells. That leaves out its keys, since it might yet fail (rule 7). The requests of one LockAll are covered together,
-// and a call that has waited in one queue until its grant leaves out only those of a LockAll.
+// and a call that has waited in one queue leaves out only those of a LockAll, or of a call that had not returned when that wait ended.
 func (cl *claim) mayHaveBeenOutBeside(k *call) bool {
 	beside := func(o *call) bool {
 		another := o != nil && o.holding == k.holding && o != cl.call && (!o.joined() || o.together != cl.together)
-		return another && o.asked <= cl.answer.At.Latest && (cl.joined() || o.joined() || o.waited() == 0 || !o.granted())
+		return another && o.asked <= cl.answer.At.Latest && (cl.joined() || o.joined() || !o.granted() || o.asked.Add(o.waited()) <= cl.answer.At.Latest)
 	}
 	return beside(k) || beside(k.untold) || slices.ContainsFunc(k.txn.open, beside)
 }

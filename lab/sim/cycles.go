@@ -411,6 +411,9 @@ func (r *run) auditQueues() {
 			if !v.served() || w.ask.passive || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
+			if slices.ContainsFunc(v.waits, func(o wait) bool { return o.ask.table == w.ask.table && r.faultDelaysAnswer(o) }) {
+				continue
+			}
 			if idle == nil {
 				idle = map[*ask]time.Duration{}
 			}
@@ -421,4 +424,10 @@ func (r *run) auditQueues() {
 		}
 	}
 	r.graph.idle = idle
+}
+
+// faultDelaysAnswer reports whether w is a replacement that would be granted if its owner and its client could talk.
+func (r *run) faultDelaysAnswer(w wait) bool {
+	t := w.ask.txn
+	return w.asks && (t.client.Dead || r.disturbed(r.Now-spanBound, t.hosts) || r.stalled(t.client, r.Now))
 }

@@ -46,6 +46,7 @@ type wait struct {
 	need     claim
 	outside  bool
 	replaces bool // which makes edges hard, even if it adds nothing to the need
+	asks     bool // its client has yet to say which calls have returned
 }
 
 // An ask is a call as one owner gets it: of one that spans, a single part.
@@ -275,7 +276,7 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			a.wasOutside = true
 			r.counts.KeptOut++
 		}
-		s.waits = append(s.waits, wait{a, need, w.Outside, replaces})
+		s.waits = append(s.waits, wait{a, need, w.Outside, replaces, locks.AwaitsAnswer(w.Call)})
 	})
 }
 

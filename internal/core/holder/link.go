@@ -206,6 +206,8 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.notified(t, r.Fresh)
 	case wire.Kind_CONTESTED:
 		h.contested(t, r)
+	case wire.Kind_WHICH_KEPT:
+		h.answerWhichKept(t, r)
 	case wire.Kind_QUEUED:
 		h.queued(t, r)
 	case wire.Kind_BLOCKED_BY:

@@ -94,6 +94,20 @@ func (h *Holder) tellAllKept(br *branch) {
 	}
 }
 
+// answerWhichKept is for an owner that is about to grant a replacement which has waited, and must know which calls to cover.
+func (h *Holder) answerWhichKept(t *Txn, question *wire.Reply) {
+	r := t.request(question.Id)
+	if r == nil {
+		return
+	}
+	if len(r.branch.kept) > wire.MaxKept {
+		h.tellAllKept(r.branch)
+	}
+	out := h.newRequest(wire.Op_KEEP)
+	out.Id, out.Question = question.Id, question.Question
+	h.sendFor(r.branch, out)
+}
+
 // A round is what a LockAvailable has taken in one request.
 type round struct {
 	shard       *shard

@@ -72,7 +72,7 @@
 // # No wake-up is missed
 //
 // Each waiting call stands in exactly one line: that of a held claim, another call's followers, companions or tail, a gate's,
-// the wake queue, or Work's. Suppose that there is no wake queue, and Work has nothing to do. We show that no call inside can be granted.
+// the wake queue, or Work's. (One that awaits its client's answer is woken by that: see question.go.) Suppose that there is no wake queue, and Work has nothing to do. We show that no call inside can be granted.
 // A companion needs the key at which a holder stops the call that it accompanies, and is woken in its turn when that is no longer so.
 // The same goes for a call in a tail, and the key that its leader waits for.
 // So take any other call. At its last look a call c found an obstacle o in

@@ -59,6 +59,7 @@ type Result struct {
 	Limit     int   // the limit that refused it
 	Gap       bool  // it waits only because of someone's coarsened range, held or awaited
 	Coarsened bool  // this grant made a replacement
+	Answered  bool  // its wait had ended with the question that its client has answered
 }
 
 // takesRange reports whether a table can be locked over r. A sharded one has its keys in no order, so it must be all of them.

@@ -138,6 +138,9 @@ func (c *call) noteCause(o obstacle) (changed bool) {
 
 // dueScope returns where c, which has just been parked on o, may reserve.
 func (c *call) dueScope(o obstacle) scope {
+	if c.question == late {
+		return scope{confined: true, stuck: true, empty: true}
+	}
 	rangeDecides := o.scope.confined && !o.instead     // rule 6 comes first
 	reservesAll := c.outOfPatience() && !o.scope.empty // rule 7 has ended
 	if c.stuck() && !rangeDecides && !reservesAll {

@@ -247,6 +247,10 @@ func (w *partsWorld) carryOn(t *party, r *request) {
 		w.withdraw(t, r)
 	case n == 1 && r.status == Waiting:
 		w.shard.Pass(t.real, r.ID)
+	case n == 2 && t.real.AwaitsAnswer(r.ID):
+		w.shard.AnswerIsLate(t.real, r.ID)
+	case t.real.AwaitsAnswer(r.ID):
+		w.shard.Answer(t.real, r.ID)
 	case r.status != Granted:
 		w.send(t, r)
 	case n == 1:

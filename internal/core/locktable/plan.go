@@ -21,7 +21,7 @@ type ask struct {
 	isRange bool
 
 	revocable bool // see revocable.go
-	waited    bool // this is not its first look
+	waited    bool // what its client has said of other calls is old news: see question.go
 }
 
 // isPart reports whether a is one part of a call that may wait for others, and give this one back meanwhile.
@@ -252,7 +252,7 @@ func (p *plan) hasRoomFor(n int, l Limits) bool {
 // coarsen leaves out of the replacement what other calls have been granted and may yet give back, for a range never shrinks (rule 2).
 // If that leaves no room, or hardly any, the bound comes first.
 func (s *Shard) coarsen(p *plan, h *holding, a *ask, limits Limits) {
-	others := unsettled{asking: true, call: a.call, part: a.part, isPart: a.isPart(), waited: a.waited}
+	others := a.others()
 	spared := 0
 	if len(h.txn.provisions) > 0 {
 		for _, m := range h.claims {

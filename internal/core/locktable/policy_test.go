@@ -294,14 +294,61 @@ func TestCallsBeyondABudgetThatIsFullOfUnsettledOnesDoNotEachMakeAReplacement(t 
 	}
 }
 
-// The replacement has waited, so its owner takes the other call to have returned.
+// The replacement has waited, so its owner does not know whether the other call has returned.
 func TestAFailedCallLeavesNothingInAReplacementThatHasWaited(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 3, 1<<20)
 	txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
 	r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 4)...))
 	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Revocable: true}))
 	r.finish(rival)
 	r.Revoke(txn, 100)
+	r.drain()
 	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1000)))
+}
+
+func TestAReplacementThatHasWaitedCoversJustTheCallsThatItsClientNames(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		r, questions := newRig(t, 4, 1<<20), 0
+		r.config.Ask = func(*Txn, uint64) { questions++ }
+		txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
+		r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 5)...))
+		replacement := r.calls
+		gain := func(key int64) {
+			r.want(Granted, r.Lock(txn, &Request{ID: uint64(key), Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, key, key), Revocable: true}))
+			r.drain()
+		}
+		gain(100)
+		if r.finish(rival); moves {
+			questions = 0
+			txn = r.move()[0]
+		}
+		gain(200)
+		r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(50)))
+		r.Keep(txn, 100)
+		r.Answer(txn, replacement)
+		r.drain()
+		if ranges := r.Ranges(txn, 1, nil); questions != 1 || len(ranges) != 1 || ranges[0].Range.Hi != keyspace.Int(100) {
+			t.Errorf("with a move: %t, after %d questions it holds %v", moves, questions, ranges)
+		}
+	}
+}
+
+// Rule 4. Each time, a newcomer takes a gap while the answer is late.
+func TestAReplacementWhoseAnswersAreLateStandsAsideOnlyThreeTimes(t *testing.T) {
+	r := newRig(t, 3, 1<<20)
+	txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
+	r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 4)...))
+	replacement := r.calls
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Revocable: true}))
+	for _, status := range []Status{Granted, Granted, Granted, Waiting} {
+		r.finish(rival)
+		r.AnswerIsLate(txn, replacement)
+		r.drain()
+		rival = r.open(status, keyspace.Int(2))
+		r.Answer(txn, replacement)
+		r.drain()
+	}
+	if !txn.Holds(1, keyspace.Int(2)) {
+		t.Error("it has not been granted")
+	}
 }

@@ -66,10 +66,14 @@ func (c *claim) serves(id uint64) bool {
 
 // unsettled names the held claims that may yet be given back by other calls than one which is asking. The zero value names none.
 // A request says which calls have returned, so that is known at its first look. Later, a revocable grant has most likely returned
-// without a word, and a replacement must cover what its transaction has gained while it waited (rule 7). Of a part the client does say so.
+// without a word, so a replacement waits as if it had, and then asks (question.go). Of a part the client does say so.
 type unsettled struct {
 	call, part             uint64 // as in its ask
 	asking, isPart, waited bool
+}
+
+func (a *ask) others() unsettled {
+	return unsettled{asking: true, call: a.call, part: a.part, isPart: a.isPart(), waited: a.waited}
 }
 
 func (u *unsettled) has(c *claim) bool {

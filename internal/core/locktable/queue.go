@@ -46,6 +46,7 @@ type call struct {
 	laterRanges   uint8  // see noteLaterRange
 	longHolders   uint8  // see noteCause
 	causeCounted  bool   // likewise
+	lateAnswers   uint8  // see AnswerIsLate
 	passes        bool   // it ignores reservations
 	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
@@ -55,6 +56,7 @@ type call struct {
 	inTail        bool
 	wasStuck      bool // see givesWay and rank
 	side          side
+	question      question
 	deep          bool // the holder in its way was waiting too
 	blocked       bool // see isBlockedBy
 	gap           bool
@@ -65,13 +67,15 @@ type call struct {
 func (s *Shard) look(c *call) {
 	h, a := c.holding, c.ask
 	defer s.entered(h.gate, c)
+	a.waited = c.question != answered
 	p := s.plan(h, &a)
 	s.addJointNeed(c, p)
 	var r Result
+	asks := p.takesInUnsettled(h, &a)
 	if p.limit != 0 {
 		s.withdraw(c)
 		r = h.refuse(p)
-	} else if o := c.obstacleUnlessPassive(p.need); !s.admitGrowth(c, p, c.passive || o.claim != nil) {
+	} else if o := c.obstacleUnlessPassive(p.need); !s.admitGrowth(c, p, c.passive || o.claim != nil || asks) {
 		s.withdraw(c)
 		r = h.result(OverMemory)
 	} else if c.passive {
@@ -81,12 +85,17 @@ func (s *Shard) look(c *call) {
 		s.keepOut(c, &a, p) // it is now charged for a whole reservation, so with no memory left it stays inside
 		return
 	} else if o.claim != nil {
+		c.question = unasked
 		s.park(c, &a, p, o)
+		return
+	} else if asks {
+		s.askClient(c, &a, p)
 		return
 	} else {
 		s.countPasses(c, p.need)
 		s.withdraw(c) // which frees about as much memory as the grant takes: see want
 		r = s.grant(h, &a, p)
+		r.Answered = c.question == answered
 	}
 	s.config.Done(h.txn, c.id, r)
 }
@@ -177,6 +186,8 @@ func (s *Shard) join(c *call, o obstacle, newCause bool) {
 	}
 	c.key, c.leads, c.accompanies, c.behind = o.key, leads, false, nil
 	switch {
+	case c.question.isOpen():
+		c.link.leave()
 	case o.claim == nil:
 		s.wake(c)
 	case o.claim.call != nil:

@@ -43,6 +43,8 @@ type Config struct {
 	Wanted func(holder, waiter *Txn, at Stop)
 	// Contested, unless nil, is told that a provisional grant is in the way of a call. It must not re-enter the shard.
 	Contested func(holder *Txn, id uint64, insists bool)
+	// Ask, unless nil, is told that a call now waits only for [Shard.Answer]. It must not re-enter the shard.
+	Ask func(t *Txn, call uint64)
 	// Now, unless nil, dates what ClosedGates reports. It decides nothing.
 	Now func() clock.Time
 }

@@ -156,6 +156,9 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		} else if !r.Alone {
 			o.tellAgain(rec, w, askedAgain)
 		}
+		if rec.locks.AwaitsAnswer(req.ID) {
+			o.askWhichKept(rec.locks, req.ID) // the question, or its answer, may have been lost
+		}
 		o.stand(rec, w, r)
 		return
 	}
@@ -215,6 +218,9 @@ func (o *Owner) waitEnded(t *locktable.Txn, id uint64, result locktable.Result) 
 	w := o.stopWaiting(rec, id)
 	reply := o.outcome(rec, id, w.table, result)
 	reply.WaitedNs = int64(o.now.Sub(w.since))
+	if result.Answered {
+		reply.WaitedNs = int64(w.questioned.Sub(w.since))
+	}
 	rec.letGo = rec.shard.pace.gap > 0
 	rec.steerWakeQueue()
 	o.send(w.link, reply)

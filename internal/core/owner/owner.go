@@ -80,6 +80,7 @@ type Owner struct {
 
 	relay      *deadlock.Relay
 	newWaits   []newWait         // oldest first
+	questions  []openQuestion    // oldest first
 	unlisted   []*shard          // those whose blockers this round has yet to find
 	listing    locktable.Listing // of the first
 	lister     task
@@ -149,6 +150,9 @@ func (o *Owner) Due() clock.Time {
 	if first := o.timers.next; first.record != nil {
 		due = min(due, first.ends.Add(time.Millisecond)) // likewise
 	}
+	if len(o.questions) > 0 {
+		due = min(due, o.questions[0].lateAt.Add(time.Millisecond))
+	}
 	if len(o.closed) > 0 {
 		due = min(due, o.nextAdmit)
 	}
@@ -176,6 +180,7 @@ func (o *Owner) Tick(now clock.Time) {
 		o.reap()
 	}
 	o.reviewHolders()
+	o.noteLateAnswers()
 	o.tellUntold()
 	o.letReturn()
 	if len(o.closed) > 0 && now >= o.nextAdmit {
@@ -277,6 +282,9 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	}
 	switch r.Op {
 	case wire.Op_KEEP:
+		if rec != nil && r.Question != 0 && rec.stillAsks(r.Id, r.Question) {
+			s.locks.Answer(rec.locks, r.Id)
+		}
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT:
 		o.call(l, s, rec, r)
 	case wire.Op_WITHDRAW:

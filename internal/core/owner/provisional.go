@@ -21,7 +21,7 @@ func (o *Owner) keep(rec *record, r *wire.Request) {
 	for _, id := range r.Kept[:min(len(r.Kept), wire.MaxKept)] {
 		kept = rec.shard.locks.Keep(rec.locks, id) || kept
 	}
-	if kept && r.Id != 0 && r.Op == wire.Op_KEEP && o.mayProbe(false) {
+	if kept && r.Id != 0 && r.Question == 0 && r.Op == wire.Op_KEEP && o.mayProbe(false) {
 		o.notify(rec, true, &o.probes)
 	}
 }

@@ -71,6 +71,9 @@ type waitingCall struct {
 	toldNext bool
 	passed   bool // it has been let pass those ahead of it
 
+	question   int64 // the number of the latest WHICH_KEPT
+	questioned clock.Time
+
 	pairing
 	asked, answered uint32 // the numbers of the latest roll calls
 }

@@ -85,7 +85,7 @@ func (o *Owner) vouchesFor(s *shard) bool { return s != nil && s.vouched && !o.l
 func (o *Owner) tableConfig() locktable.Config {
 	return locktable.Config{
 		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Bounds: o.config.Bounds, Done: o.waitEnded,
-		Queuing: o.queuingChanged, Wanted: o.wanted, Contested: o.contested, Now: func() clock.Time { return o.now },
+		Queuing: o.queuingChanged, Wanted: o.wanted, Contested: o.contested, Ask: o.askWhichKept, Now: func() clock.Time { return o.now },
 		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
 	}
 }

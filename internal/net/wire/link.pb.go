@@ -52,7 +52,7 @@ const (
 	Op_FORK Op = 12
 	// With an id and no probe, it says that the transaction has refused the verdict on that call. Not answered.
 	Op_PROBE Op = 13
-	// Carries only kept. With an id it follows a CONTESTED that insists. Not answered.
+	// Carries only kept. With an id it follows a CONTESTED that insists, or a WHICH_KEPT. Not answered.
 	Op_KEEP Op = 80
 	// Tells a shard where the transaction holds locks how it is getting on. Not answered.
 	Op_PROGRESS Op = 15
@@ -238,6 +238,9 @@ const (
 	Kind_ROOT_GONE Kind = 60
 	// Someone waits for the provisional grant with this id.
 	Kind_CONTESTED Kind = 80
+	// The call with this id has waited for a replacement, and is granted once the client has said which other calls have returned.
+	// Answered by KEEP. Only a client that has asked for revocable grants is sent this.
+	Kind_WHICH_KEPT Kind = 89
 )
 
 // Enum value maps for Kind.
@@ -259,6 +262,7 @@ var (
 		110: "BLOCKED_BY",
 		60:  "ROOT_GONE",
 		80:  "CONTESTED",
+		89:  "WHICH_KEPT",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -277,6 +281,7 @@ var (
 		"BLOCKED_BY":       110,
 		"ROOT_GONE":        60,
 		"CONTESTED":        80,
+		"WHICH_KEPT":       89,
 	}
 )
 
@@ -628,6 +633,8 @@ type Request struct {
 	KeptBelow uint64 `protobuf:"varint,85,opt,name=kept_below,json=keptBelow,proto3" json:"kept_below,omitempty"`
 	// With a part, or a round of LOCK_AVAILABLE: a number that the requests of its call share. A replacement covers those together.
 	Call uint64 `protobuf:"varint,88,opt,name=call,proto3" json:"call,omitempty"`
+	// KEEP: this answers the WHICH_KEPT with that number and id. All calls that have returned have now been named.
+	Question int64 `protobuf:"fixed64,289,opt,name=question,proto3" json:"question,omitempty"`
 	// WITHDRAW: the id of another part of the same call, in the same table. If that waits for a replacement, it is to go on doing so.
 	Lead uint64 `protobuf:"varint,190,opt,name=lead,proto3" json:"lead,omitempty"`
 	// With a call for locks that is not alone: the transaction holds nothing and has no other call out, so it does not go first.
@@ -886,6 +893,13 @@ func (x *Request) GetCall() uint64 {
 	return 0
 }
 
+func (x *Request) GetQuestion() int64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
 func (x *Request) GetLead() uint64 {
 	if x != nil {
 		return x.Lead
@@ -1128,7 +1142,7 @@ type Reply struct {
 	Obstacle *Obstacle `protobuf:"bytes,25,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// WANTED: who waits, and for what.
 	Waiter *Wait `protobuf:"bytes,26,opt,name=waiter,proto3" json:"waiter,omitempty"`
-	// WANTED and CONTESTED: where.
+	// WANTED, CONTESTED and WHICH_KEPT: where.
 	Shard uint32 `protobuf:"varint,27,opt,name=shard,proto3" json:"shard,omitempty"`
 	// QUEUED: the holder in the way is waiting too.
 	Deep bool `protobuf:"varint,28,opt,name=deep,proto3" json:"deep,omitempty"`
@@ -1149,7 +1163,9 @@ type Reply struct {
 	// WITHDRAWN: a revocable grant came first, and stands unless the client withdraws that too.
 	Stands bool `protobuf:"varint,84,opt,name=stands,proto3" json:"stands,omitempty"`
 	// WITHDRAWN: the transaction has no locks left in this shard.
-	HoldsNothing  bool `protobuf:"varint,85,opt,name=holds_nothing,json=holdsNothing,proto3" json:"holds_nothing,omitempty"`
+	HoldsNothing bool `protobuf:"varint,85,opt,name=holds_nothing,json=holdsNothing,proto3" json:"holds_nothing,omitempty"`
+	// WHICH_KEPT: its number.
+	Question      int64 `protobuf:"fixed64,289,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1506,6 +1522,13 @@ func (x *Reply) GetHoldsNothing() bool {
 	return false
 }
 
+func (x *Reply) GetQuestion() int64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
 type Retained struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1767,7 +1790,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xbe\t\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xdb\t\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1798,7 +1821,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\trevocable\x18T \x01(\bR\trevocable\x12\x1d\n" +
 	"\n" +
 	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x12\n" +
-	"\x04call\x18X \x01(\x04R\x04call\x12\x13\n" +
+	"\x04call\x18X \x01(\x04R\x04call\x12\x1b\n" +
+	"\bquestion\x18\xa1\x02 \x01(\x10R\bquestion\x12\x13\n" +
 	"\x04lead\x18\xbe\x01 \x01(\x04R\x04lead\x12\"\n" +
 	"\fempty_handed\x18\xbf\x01 \x01(\bR\vemptyHanded\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
@@ -1824,7 +1848,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\x8c\v\n" +
+	"wantRoutes\"\xa9\v\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1877,7 +1901,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04next\x18S \x01(\bR\x04next\x12\x18\n" +
 	"\ainsists\x18Q \x01(\bR\ainsists\x12\x16\n" +
 	"\x06stands\x18T \x01(\bR\x06stands\x12#\n" +
-	"\rholds_nothing\x18U \x01(\bR\fholdsNothingJ\x04\b\x17\x10\x18\":\n" +
+	"\rholds_nothing\x18U \x01(\bR\fholdsNothing\x12\x1b\n" +
+	"\bquestion\x18\xa1\x02 \x01(\x10R\bquestionJ\x04\b\x17\x10\x18\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +
@@ -1928,7 +1953,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bYIELDING\x10\x03\x12\t\n" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STUCK_DEEP\x10\x05*\xdc\x01\n" +
+	"STUCK_DEEP\x10\x05*\xec\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1952,7 +1977,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"BLOCKED_BY\x10n\x12\r\n" +
 	"\tROOT_GONE\x10<\x12\r\n" +
-	"\tCONTESTED\x10P*{\n" +
+	"\tCONTESTED\x10P\x12\x0e\n" +
+	"\n" +
+	"WHICH_KEPT\x10Y*{\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +

@@ -228,6 +228,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Question != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Question))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.EmptyHanded {
 		i--
 		if m.EmptyHanded {
@@ -716,6 +724,14 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Question != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Question))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x89
 	}
 	if m.AskedFor {
 		i--
@@ -1602,6 +1618,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.EmptyHanded {
 		n += 3
 	}
+	if m.Question != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1801,6 +1820,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.AskedFor {
 		n += 3
+	}
+	if m.Question != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3417,6 +3439,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EmptyHanded = bool(v != 0)
+		case 289:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
+			}
+			m.Question = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Question = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4813,6 +4845,16 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AskedFor = bool(v != 0)
+		case 289:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
+			}
+			m.Question = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Question = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6829,6 +6871,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EmptyHanded = bool(v != 0)
+		case 289:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
+			}
+			m.Question = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Question = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8217,6 +8269,16 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AskedFor = bool(v != 0)
+		case 289:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
+			}
+			m.Question = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Question = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -477,6 +477,54 @@ func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
 	}
 }
 
+// Rule 2. The far key is granted while the replacement waits, but its caller never hears of that.
+func TestAReplacementThatHasWaitedLeavesOutACallThatFails(t *testing.T) {
+	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
+	for _, breaks := range []bool{false, true} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, rival, failing := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+		owner := d.etcd.shards[table].owner.node
+		d.take(rival, table, 1)
+		big := x.lockEach(table, 0, budget)
+		d.run(50 * ms)
+		d.Deafen(owner.Host, x.client.Host, 400*ms)
+		x.start(failing, failing.SetLock(64, table, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(far)}), ignore)
+		x.timeOut(failing, 20*ms)
+		d.run(5 * ms)
+		rival.release()
+		d.run(200 * ms)
+		for _, k := range d.conns {
+			if breaks && k.node == owner {
+				k.up.sever(0)
+			}
+		}
+		d.run(2 * time.Second)
+		if shown := big.Grant(0).Ranges; failing.Err == nil || len(shown) != 1 || !d.canTake(table, keyspace.Int(far)) || !d.canTake(table, keyspace.Int(far/2)) {
+			t.Errorf("with a break: %t, it returned %v, and the other shows %v", breaks, failing.Err, shown)
+		}
+	}
+}
+
+// Its owner asks which calls have returned, and the client cannot hear. Those who queued would wait for no holder, and never yield.
+func TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer(t *testing.T) {
+	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
+	d := newBed(1, ms)
+	d.slowFailovers()
+	x, rival, granted := d.begin(d.Clients[0]), d.begin(d.Clients[1]), false
+	d.take(rival, table, 1)
+	x.lockEach(table, 0, budget)
+	d.run(50 * ms)
+	d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 600*ms)
+	x.lock(table, keyspace.Exclusive, 1_000_000, ignore)
+	d.run(5 * ms)
+	rival.release()
+	d.begin(d.Clients[2]).lock(table, keyspace.Exclusive, 5, func(err error) { granted = err == nil })
+	if d.run(150 * ms); !granted {
+		t.Error("a call for a key in its range still waits")
+	}
+}
+
 // A sweep reads its cycles off the owners too. Here A's rollback is held up, and there are sweeps meanwhile.
 func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
 	d := newBed(1, time.Millisecond)

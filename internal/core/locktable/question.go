@@ -1,0 +1,75 @@
+package locktable
+
+import "slices"
+
+// A replacement must cover every call that has returned (rule 7), and nothing of one that fails (rule 2). A request says which calls
+// have returned, but by the end of a wait that is old news. So a replacement that has waited, and would take in another call's
+// revocable grant, is not granted when its way is clear. Its client is asked first, and the answer serves as a request would:
+//
+//   - Until the answer the call keeps its reservation, and stands in no line. It holds nothing more than before.
+//   - After it, the call leaves out the grants that are still not kept. None of their calls had returned when its wait ended.
+//     So it asks only once, however many other calls are granted meanwhile.
+//   - If it meets another obstacle first, the question is void.
+//   - Whoever queues behind it waits for no holder, and so would never yield. If the answer is late it therefore reserves nothing.
+//     It does that only three times, as under rule 7 of this package, so a slow route does not starve it.
+//
+// A question does not move with its shard. The next owner's first look asks it again.
+type question uint8
+
+const (
+	unasked question = iota
+	asked
+	late
+	answered
+)
+
+func (q question) isOpen() bool { return q == asked || q == late }
+
+// takesInUnsettled reports whether the replacement in p is wider for a grant that a first look would have left out.
+func (p *plan) takesInUnsettled(h *holding, a *ask) bool {
+	if !a.waited || len(p.cut.cover) == 0 || len(h.txn.provisions) == 0 {
+		return false
+	}
+	others := a.others()
+	others.waited = false
+	return slices.ContainsFunc(h.claims, func(m member[*claim]) bool {
+		c := m.value
+		return p.cut.cover.replaces(c.mode) && c.revocable() && others.has(c)
+	})
+}
+
+// askClient parks a call that nothing stands in the way of until its client has answered.
+func (s *Shard) askClient(c *call, a *ask, p *plan) {
+	first := c.question == unasked
+	if first {
+		c.question = asked
+	}
+	s.park(c, a, p, obstacle{})
+	if first && s.config.Ask != nil {
+		s.config.Ask(c.holding.txn, c.id)
+	}
+}
+
+// AwaitsAnswer reports whether a call waits for [Shard.Answer].
+func (t *Txn) AwaitsAnswer(call uint64) bool {
+	c := t.call(call)
+	return c != nil && c.question.isOpen()
+}
+
+// Answer says that the client of t has heard the question about a call, and has since named all grants whose calls had returned.
+// Work must follow.
+func (s *Shard) Answer(t *Txn, call uint64) {
+	if t.AwaitsAnswer(call) {
+		c := t.call(call)
+		c.question = answered
+		s.wake(c)
+	}
+}
+
+// AnswerIsLate says that the question about a call has been open for long. Work must follow.
+func (s *Shard) AnswerIsLate(t *Txn, call uint64) {
+	if c := t.call(call); c != nil && c.question == asked && c.lateAnswers < maxLongHolders {
+		c.question, c.lateAnswers = late, c.lateAnswers+1
+		s.wake(c)
+	}
+}
