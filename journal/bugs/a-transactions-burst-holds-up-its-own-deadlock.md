@@ -8,8 +8,23 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Fix.** A probe now passes the calls that wait for a link's window, since it changes no lock. A release passes them too, and they are then never sent (`holder/waiting.go`). That is not done for a transaction in doubt, which must first ask whether its locks have lasted.
 
-What is open: if the call on the cycle is itself behind the burst, no owner has its edge until the burst has been read. That is also so for a call that is asked again because the transaction has outgrown a verdict. A client cannot know which of its unsent calls will close a cycle, so the first could only be met by refusing or delaying the calls of a burst that cannot be read in 2 s. The second call could pass, but owners rely on the ids of a transaction's calls rising, for one thing to tell a repeated rollback from a new one. Neither was tried. Bursts by very many transactions, each of 16 requests or fewer, hold up other transactions in the same way as before.
+Two more kinds of request waited behind the burst, and now pass it. Reading the first fix found one, and the search for its twins the other.
 
-**Cost.** None.
+- A call that is asked again, because its transaction has outgrown a verdict. A burst that is being granted makes that the usual case. Under a new id the call could not pass, since an owner would then take a rollback or an unlock that it had passed for a repeated one. So beside a burst it goes again under its old id, as it would if the verdict had been lost with a connection, and passes only what it was ahead of the first time (`askAfterVerdict`). An owner keeps the greatest weight that it has been shown, since older ones now arrive later.
+- The first `FORK`, without which an owner cannot see a cycle that only the order of its queue has made. A copy of it passes, and it is still sent in order too, for the calls that have yet to leave.
 
-**Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction` and `TestNorDoTheyIfItIsTheVictim`, and for the open case `TestNorDoTheyIfItsCallOnTheCycleComesAfterThem`, in `lab/sim/world/window_test.go`.
+The simulator's seeds never fill a window. With the old id used after every refused verdict, 12,000 of them broke no promise.
+
+**What is open.** If the call on the cycle is itself behind the burst, no owner has its edge until the burst has been read. A large call goes in requests of 1,600 integers, and each waits for the window to be read, so asking again for 9,000 keys beside the burst above took the cycle 2.9 s. Bursts by very many transactions, each of 16 requests or fewer, hold up other transactions in the same way as before.
+
+**Why no order of sending can end the first of those.** Let T have calls out for a set A of keys, which have not left its client. Let transactions that wait for T hold a set H. There is a cycle exactly if A and H share a key. Only T's client knows A, and it knows nothing of H.
+
+1. That is the problem of set disjointness. For sets of n keys, every protocol needs a number of bits proportional to n to cross between the client and the rest, in one direction or the other. That holds even if it may err a third of the time (Kalyanasundaram and Schnitger, 1992).
+2. A link carries only so many bits in 2 s, and the contract bounds neither set: a transaction may make any number of calls, and any number may wait for it. So for a large enough n nobody can tell, within 2 s, some case with a cycle from one without.
+3. In both the system must then do the same. If it aborts someone, it breaks rule 13 in the case without a cycle. If it lets all calls stand, it breaks rule 12 in the other.
+
+All that is left is to fail calls without knowing of a cycle, whenever someone waits for a transaction whose burst takes over 2 s. Someone always waits for a settlement, so each of its attempts would fail in the same way, against rule 4. A cycle that ends when the burst has been read is the lesser harm. A caller avoids it by putting more keys into fewer calls, or by having only some hundreds out at once.
+
+**Cost.** One more message for each shard where a transaction waits during its own burst.
+
+**Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction`, `TestNorDoTheyIfItIsTheVictim`, `TestNorDoTheyIfItOutgrowsAVerdictMeanwhile` and `TestNorOneThatOnlyTheOrderOfAQueueHasMade`, and for the open case `TestNorDoTheyIfItsCallOnTheCycleComesAfterThem`, in `lab/sim/world/window_test.go`.

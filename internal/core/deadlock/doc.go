@@ -74,6 +74,8 @@
 // A transaction that has outgrown a verdict asks again, from the back of the queue. It then shows one weight for 2 s,
 // so it cannot outgrow the next, unless that is for a call that it began when it was already heavier. It also refuses
 // a verdict on that weight if it has more than doubled since, or, up to three times, if the cycle has other members.
+// Beside a burst of its own it asks under the old id, as it does if a verdict is lost. An edge of that call can then be out of the
+// lock table for a round trip between its two sightings, but the call has not returned meanwhile.
 //
 // # Why every cycle is broken in time
 //

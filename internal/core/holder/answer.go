@@ -170,10 +170,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		}
 	case reply.Status == wire.Status_DEADLOCK:
 		if victim := h.isTimely(r.branch.shard.link, reply) && h.judged(c, reply.Probe); !victim {
-			h.tellSpared(r)
-			h.forgetAnswers(r)
-			r.remove()
-			h.askPart(c, p, r.passive)
+			h.askAfterVerdict(r)
 		}
 	case reply.Status == wire.Status_OVER_LIMIT:
 		h.overLimit(r, reply)
@@ -181,6 +178,21 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		h.dropRefused(r)
 		h.fail(c, failure(p.ask.table, reply))
 	}
+}
+
+// askAfterVerdict follows one that was refused. Under a new id the call would have to follow all that its transaction has asked
+// meanwhile, and its cycle would be hidden for as long as a burst takes. So beside a burst it goes again as if the verdict had been lost.
+func (h *Holder) askAfterVerdict(r *request) {
+	c, p := r.call, r.part
+	h.tellSpared(r)
+	h.forgetAnswers(r)
+	if r.branch.isBehindBurst() {
+		r.hurried = true
+		h.resend(r)
+		return
+	}
+	r.remove()
+	h.askPart(c, p, r.passive)
 }
 
 // dropRefused ends a request that its owner has refused. One that may have been granted when it was sent before is left to be given back.

@@ -89,6 +89,7 @@ type Holder struct {
 	also      []byte
 	gathering wire.Op // see together
 	gathered  []*Link
+	hurrying  bool // see sendHurried
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.

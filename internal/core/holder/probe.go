@@ -251,10 +251,17 @@ func (h *Holder) fork(t *Txn) {
 			h.watch(t)
 			continue
 		}
+		if br.forkedUpTo == 0 && br.isBehindBurst() {
+			h.sendHurried(br, h.newFork(t)) // for the calls that have left; the others need one that follows them
+		}
 		br.forkedUpTo, br.forkedWeight = h.lastID, weight
-		out := h.newRequest(wire.Op_FORK)
-		h.weigh(t, out)
-		h.sendFor(br, out)
+		h.sendFor(br, h.newFork(t))
 		t.forked = h.now
 	}
+}
+
+func (h *Holder) newFork(t *Txn) *wire.Request {
+	out := h.newRequest(wire.Op_FORK)
+	h.weigh(t, out)
+	return out
 }

@@ -26,6 +26,7 @@ type request struct {
 	passive   bool  // see span.go
 	granted   bool  // provisionally, on the present connection
 	repeated  bool  // it has been sent again, and may have been granted the first time
+	hurried   bool  // it has been sent again after a verdict, and all its chunks pass a burst: see waiting.go
 	givenUp   bool  // it is being withdrawn, and its grant can no longer win the race
 	locked    int64 // the weight that it showed
 	tooSlow   uint8 // how many of its answers in a row have taken longer than their leases
@@ -261,7 +262,11 @@ func (h *Holder) sendRequest(r *request) {
 		h.describeTxn(r, out)
 	}
 	r.sent, r.putOff, r.since, r.branch.asked = true, false, h.now, true
-	h.sendFor(r.branch, out)
+	if r.hurried && r.op != wire.Op_WITHDRAW {
+		h.sendHurried(r.branch, out)
+	} else {
+		h.sendFor(r.branch, out)
+	}
 }
 
 // describeKeys puts in out the next chunk of a part, or the question of a recount.

@@ -348,7 +348,7 @@ func (h *Holder) resendAll(s *shard) bool {
 	var all []*request
 	for _, br := range s.branches {
 		for _, r := range br.requests {
-			all, r.putOff = append(all, r), false
+			all, r.putOff, r.hurried = append(all, r), false, false
 		}
 		br.txn.missedProbes = br.txn.missedProbes || br.asked
 		h.reportAgain(br)

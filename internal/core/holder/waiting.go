@@ -8,6 +8,8 @@ import "rowlock/internal/net/wire"
 //
 // Nor must that burst hold up the cycles of its own transaction. So a probe always joins the first line: it changes no lock,
 // and only follows the calls that have left. So does a release, once it has made void all that it would pass.
+// So do two that their senders hurry. One is a FORK, which changes no lock either. The other is a call that is asked again after
+// a verdict, under its old id: it passes only what it was ahead of the first time.
 type waitingRoom struct {
 	few, bulk []waiter // each oldest first
 	bulksTurn bool
@@ -24,6 +26,7 @@ type waiter struct {
 
 	op             wire.Op
 	spends, search bool // what the window has counted it as
+	hurried        bool
 }
 
 // waiters counts a transaction's requests in each line.
@@ -35,6 +38,21 @@ type waiters struct {
 // fewWaiters covers a statement of a short transaction.
 const fewWaiters = 16
 
+// isBurst reports whether the transaction's next request would join the second line.
+func (n waiters) isBurst() bool { return n.bulk > 0 || n.few >= fewWaiters }
+
+// isBehindBurst reports whether what is sent next for br would wait behind a burst of its own transaction.
+func (br *branch) isBehindBurst() bool {
+	return br.shard.bound && br.shard.link.window.waiting.byTxn[br.txn.Seq].isBurst()
+}
+
+// sendHurried is sendFor, ahead of any such burst.
+func (h *Holder) sendHurried(br *branch, out *wire.Request) {
+	h.hurrying = true
+	h.sendFor(br, out)
+	h.hurrying = false
+}
+
 func (q *waitingRoom) empty() bool { return len(q.few)+len(q.bulk) == 0 }
 
 func (q *waitingRoom) push(w waiter) {
@@ -44,8 +62,8 @@ func (q *waitingRoom) push(w waiter) {
 	q.arrivals++
 	w.arrival = q.arrivals
 	n := q.byTxn[w.txn]
-	passes := w.op == wire.Op_PROBE || w.op == wire.Op_RELEASE && n.void
-	if passes || w.resent == nil && n.bulk == 0 && n.few < fewWaiters {
+	passes := w.hurried || w.op == wire.Op_PROBE || w.op == wire.Op_RELEASE && n.void
+	if passes || w.resent == nil && !n.isBurst() {
 		q.few, n.few = append(q.few, w), n.few+1
 	} else {
 		q.bulk, n.bulk = append(q.bulk, w), n.bulk+1

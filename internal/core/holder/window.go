@@ -52,7 +52,7 @@ func (h *Holder) send(l *Link, r *wire.Request) {
 		return
 	}
 	encoded, _ := r.MarshalVT() // it never fails
-	w.waiting.push(waiter{txn: r.Txn, request: encoded, op: r.Op, spends: r.SpendsCredit(), search: isSearch(r)})
+	w.waiting.push(waiter{txn: r.Txn, request: encoded, op: r.Op, spends: r.SpendsCredit(), search: isSearch(r), hurried: h.hurrying})
 	r.Keys = nil
 	if r.SpendsCredit() {
 		w.spending++

@@ -88,7 +88,8 @@ func (rec *record) weigh(r *wire.Request) {
 	if !r.Weighed {
 		return
 	}
-	rec.weight = weight{true, r.Priority, r.Locked, r.Born}
+	// A shown weight never falls, but a request that shows it can have passed older ones in its client.
+	rec.weight = weight{true, r.Priority, max(rec.weight.locked, r.Locked), r.Born}
 	rec.listForSweeps()
 }
 

@@ -455,3 +455,55 @@ func TestNorDoTheyIfItsCallOnTheCycleComesAfterThem(t *testing.T) {
 		t.Error("the cycle still stands")
 	}
 }
+
+// burstOfGrants has the wide transaction make calls that take the owner of table 1000 four seconds.
+func (s *burst) burstOfGrants() {
+	s.slowDown()
+	for key := range 20_000 {
+		s.wide.lock(1000, keyspace.Exclusive, key, ignore)
+	}
+}
+
+// The burst makes it heavier all the time, so it refuses the first verdict, and must ask again over the link that the burst fills.
+func TestNorDoTheyIfItOutgrowsAVerdictMeanwhile(t *testing.T) {
+	for name, keys := range map[string]int{"one key": 1, "a call in two requests": wire.MaxKeyBytes / 8} {
+		s := newBurst()
+		y, c, verdicts := s.begin(s.Clients[1]), new(holder.Call), 0
+		s.wide.Priority, s.onVerdict = -1, func(*Node, *Client) { verdicts++ }
+		s.take(s.wide, 1001, -2)
+		s.take(y, 1064, 0)
+		s.wide.start(c, c.SetLock(64, 1064, keyspace.Exclusive, false, consecutive(0, keys)), ignore)
+		s.run(100 * time.Millisecond)
+		s.burstOfGrants()
+		s.run(10 * time.Millisecond)
+		y.lock(1001, keyspace.Exclusive, -2, ignore)
+		if s.run(wire.CycleBound); !errors.Is(s.wide.Cause(), deadlock.Err) || y.Cause() != nil || verdicts < 2 {
+			t.Errorf("%s: after %d verdicts, the weaker has ended with %v, and the other with %v", name, verdicts, s.wide.Cause(), y.Cause())
+		}
+		s.Close()
+	}
+}
+
+// Y queues behind an upgrade by the wide transaction, and holds what another of its calls wants elsewhere.
+// The first owner lets Y pass once it hears of that other call.
+func TestNorOneThatOnlyTheOrderOfAQueueHasMade(t *testing.T) {
+	s := newBurst()
+	defer s.Close()
+	y, reader, granted := s.begin(s.Clients[1]), s.begin(s.Clients[1]), false
+	s.take(s.wide, 1001, -2)
+	s.take(y, 1001, -3)
+	reader.lock(1064, keyspace.Shared, 0, ignore)
+	s.wide.lock(1064, keyspace.Shared, 0, ignore)
+	s.run(10 * time.Millisecond)
+	s.wide.lock(1064, keyspace.Exclusive, 0, ignore)
+	s.run(10 * time.Millisecond)
+	y.lock(1064, keyspace.Shared, 0, func(err error) { granted = err == nil })
+	if s.run(10 * time.Millisecond); granted {
+		t.Fatal("the scene has gone wrong: Y does not queue")
+	}
+	s.burstOfGrants()
+	s.wide.lock(1001, keyspace.Exclusive, -3, ignore)
+	if s.run(wire.CycleBound); !granted {
+		t.Error("the cycle still stands")
+	}
+}
