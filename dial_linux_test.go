@@ -11,7 +11,6 @@ import (
 	"rowlock"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/suite"
 )
 
 // dialsDuringAPause has ten clients hold a lock each at an owner that then pauses, and counts the connections that they ask for meanwhile.
@@ -113,7 +112,6 @@ func TestClientsBehindAProxyDoNotStormAPausedOwner(t *testing.T) {
 
 // The kernel cannot be asked about a connection that a dialer has wrapped.
 func TestClientsWithWrappedConnectionsDoNotStormAPausedOwner(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	wrapped := func(addr string) (net.Conn, error) {
 		conn, err := net.Dial("tcp", addr)
 		return struct{ net.Conn }{conn}, err

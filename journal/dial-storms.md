@@ -4,7 +4,7 @@
 - **Options.** Never dial beside an open connection; slow every dial down; or slow them down only once no lease can be saved.
 - **Choice.** The last. Each attempt under way then doubles the wait for the next, and a connection that was slow to make is given time to answer.
 - **Deciding number.** On a path of 6,000 packets a second, 200 clients never recovered from their owner's pause of one or two seconds, in four runs. Now they do in 8 to 11 s, in six runs of six.
-- **Status.** It stands. The first second and a half was still a storm, and could cost locks. [That is mended](bugs/clients-dialled-a-paused-owner-until-their-leases-ran-out.md) where the client can ask its kernel.
+- **Status.** It stands. The first second and a half was still a storm, and could cost locks. [That is mended](bugs/clients-dialled-a-paused-owner-until-their-leases-ran-out.md), also [where the client cannot ask its kernel](bugs/a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md).
 
 *The code of what lost.* The old rules are in the parent of 63a8032. The trials below were switches of a few lines, and have no commit.
 

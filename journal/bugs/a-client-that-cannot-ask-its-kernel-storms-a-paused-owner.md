@@ -1,13 +1,26 @@
-# A client that cannot ask its kernel dials an owner that is only paused every 80 ms
+# A client that could not ask its kernel dialled an owner that was only paused every 80 ms
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** Ten clients whose dialer wraps its connections make well over a hundred while their owner pauses for 2 s. With 200 clients on a thin path, [such a storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) made a pause of a second abort a settlement. The test counts the dials, and does not show that abort.
+**How it showed.** Ten clients whose dialer wraps its connections made well over a hundred while their owner paused for 2 s. With 200 such clients on [a thin path](../dial-storms.md#trials), a pause of a second aborted a settlement in every run.
 
-**Cause.** A client spares a silent owner only if its kernel shows that what is sent is acknowledged. It can ask only on Linux, and only about a plain TCP connection.
+**Who found it.** A reader of [the first fix for that storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md).
 
-**Fix.** Not tried. Such a client could keep [the same pace](a-transparent-proxy-passes-for-the-nodes-kernel.md) without the evidence, but would then be up to 0.4 s slower to recover from every silent break.
+**Cause.** A client spared a silent owner only if its kernel showed that what is sent is acknowledged. It can ask only on Linux, and only about a plain TCP connection.
 
-**Cost.** While it is open, availability: transactions can be aborted after a pause that should cost nothing.
+**Fix.** Such a client now waits, like the others, until a request has gone unanswered for a second. It then dials every 80 ms, as after a break, until an attempt is accepted. That shows on any system that the other kernel is there, so it keeps [the slow pace](a-transparent-proxy-passes-for-the-nodes-kernel.md) from then on (`mayHelpUnseen` in `driver/dial.go`). A client whose lease is shorter than the default cannot wait for that second, and dials as before.
 
-**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` in `dial_linux_test.go`.
+The trial on the thin path was run again, with clients that did not ask their kernel:
+
+| rule | runs in which the settlement failed | connections asked for |
+| --- | --- | --- |
+| as it was | 4 of 4 | about 2,100 |
+| dial after 0.6 s as before, and slow down once an attempt is accepted | 1 of 4 | 400 to 800 |
+| wait for the second, and slow down once an attempt is accepted (**kept**) | 0 of 15 | 70 to 125 |
+| wait for the second, and keep the slow pace in any case | 0 of 6 | 60 to 160 |
+
+The last rule would leave only 70 ms of the lease after some breaks of just under a second.
+
+**Cost.** Such a client replaces a dead connection 0.4 s later than before. After any silent break it then has only the 0.2 to 0.5 s of its lease that it used to have after the longest.
+
+**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` in `internal/client/driver/dial_test.go`.

@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Fix.** While its lease may still be saved, the client asks its kernel about the old connection. If the node's kernel has acknowledged everything, and nothing has been lost since before the silence, a new connection is unlikely to help. At first none was made, which cut the connections of those three runs to 2 at most, and aborted nothing. But [a proxy can pass for the node](a-transparent-proxy-passes-for-the-nodes-kernel.md), so now a few are made after a second of silence. Dropping packets still draws dials at once.
 
-With a dialer that wraps its connections, and on other systems than Linux, the client has no such evidence, and dials as before. [That storm](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) is still open. The simulator has no kernel, so its clients dial as before too.
+With a dialer that wraps its connections, and on other systems than Linux, the client has no such evidence, and went on dialling as before. [That storm](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) was mended later. The simulator has no kernel, so its clients still dial a paused owner every 80 ms.
 
 **Cost.** One system call a second for each link in use.
 

@@ -30,6 +30,9 @@ import (
 // and those of hundreds of clients would cost a node that has paused for a second the rest of their leases. But it may be a proxy that
 // acknowledges, whose own connection is dead, and which accepts attempts that lead nowhere. So one is made when the longest break would be over,
 // and another a little later, since the break may have begun after the request arrived. Then the three rules hold.
+//
+// A client that cannot ask its kernel whether the connection is sound waits for that moment too. It then dials at the holder's pace,
+// as after a break, until an attempt is accepted. That shows as much as its kernel could have.
 const (
 	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
 	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
@@ -91,9 +94,39 @@ func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
 	return queued
 }
 
+// maySave reports whether another attempt is worth its cost while a lease may be saved. It must be called with the holder.
+func (a *attempts) maySave(addr string, lease time.Duration, now clock.Time) bool {
+	var c *conn
+	a.with(addr, func(t *target) { c = t.latest })
+	if c == nil || c.echo == 0 || c.closing.Load() {
+		return true
+	}
+	if path, known := c.stream.Path(); known {
+		return !c.sound(path) || a.mayHelp(addr, c, now)
+	}
+	// A shorter lease would be over before the longest break.
+	return lease < wire.DefaultLease || a.mayHelpUnseen(addr, c, now)
+}
+
+// mayHelpUnseen is mayHelp for a connection of which the kernel says nothing.
+func (a *attempts) mayHelpUnseen(addr string, c *conn, now clock.Time) bool {
+	accepted := false
+	a.with(addr, func(t *target) {
+		for p := range t.pending {
+			accepted = accepted || p.accepted != 0
+		}
+	})
+	return now >= c.breakOver() && !accepted || a.mayHelp(addr, c, now)
+}
+
+// breakOver is when a break that has silenced c would end at the latest, if it began before the first request that is unanswered.
+func (c *conn) breakOver() clock.Time {
+	return min(c.asked, c.echo.Add(wire.RenewEvery)).Add(wire.LongestBreak)
+}
+
 // mayHelp reports whether another attempt is worth its cost though c, the silent connection, is sound.
 func (a *attempts) mayHelp(addr string, c *conn, now clock.Time) bool {
-	breakOver := min(c.asked, c.echo.Add(wire.RenewEvery)).Add(wire.LongestBreak)
+	breakOver := c.breakOver()
 	latest, since := clock.Time(0), 0 // of the attempts that are under way: the last to begin, and how many did after breakOver
 	a.with(addr, func(t *target) {
 		for p := range t.pending {
@@ -114,26 +147,13 @@ func (a *attempts) mayHelp(addr string, c *conn, now clock.Time) bool {
 	return since == 0 || now.Sub(latest) >= wire.RenewEvery
 }
 
-// soundConn returns the connection in use if it is sound, or else nil. It must be called with the holder.
-func (a *attempts) soundConn(addr string) (c *conn) {
-	a.with(addr, func(t *target) { c = t.latest })
-	if c == nil || !c.sound() {
-		return nil
-	}
-	return c
-}
-
 // A silent link is sent a renewal every wire.RenewEvery, and TCP may delay its acknowledgement.
 const ackPatience = wire.RenewEvery + wire.LongAfter
 
 // sound reports whether the node's kernel, or a proxy, has acknowledged all that c has carried, with no loss, since before the node fell silent.
 // After a loss, TCP may keep the node's answers back for longer than a lease has left.
-func (c *conn) sound() bool {
-	if c.echo == 0 || c.closing.Load() {
-		return false
-	}
-	p, known := c.stream.Path()
-	return known && !p.Stalled && p.Losses == c.losses && p.Unacknowledged < ackPatience
+func (c *conn) sound(p transport.Path) bool {
+	return !p.Stalled && p.Losses == c.losses && p.Unacknowledged < ackPatience
 }
 
 // noteLosses follows replies, and forgets the losses that came before them. It costs a system call, so it is not done for each.

@@ -133,6 +133,36 @@ func TestAttemptsBesideASoundConnectionAreFewAndOutlastABreak(t *testing.T) {
 	}
 }
 
+// If attempts are accepted, the node is most likely paused. If not, the way is broken, and may be back at any moment.
+func TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted(t *testing.T) {
+	const answered = clock.Time(time.Hour)
+	for _, c := range []struct {
+		acceptedFrom time.Duration
+		want         []time.Duration
+	}{
+		{0, []time.Duration{1000, 1200}},
+		{1150 * time.Millisecond, []time.Duration{1000, 1100, 1200}},
+		{time.Hour, []time.Duration{1000, 1100, 1200, 1300, 1400}},
+	} {
+		var a attempts
+		var began []time.Duration
+		silent := &conn{echo: answered, asked: answered}
+		for since := time.Duration(0); since < wire.DefaultLease; since += 100 * time.Millisecond {
+			if now := answered.Add(since); a.mayHelpUnseen("node:1", silent, now) {
+				next := &attempt{began: now}
+				if since >= c.acceptedFrom {
+					next.accepted = now
+				}
+				a.with("node:1", func(t *target) { t.pending[next] = struct{}{} })
+				began = append(began, since/time.Millisecond)
+			}
+		}
+		if !slices.Equal(began, c.want) {
+			t.Errorf("accepted after %v: attempts began after %d ms, and should have after %d", c.acceptedFrom, began, c.want)
+		}
+	}
+}
+
 // A node whose queue is a second long would otherwise see each connection replaced before it had read anything from it.
 func TestAConnectionThatWasSlowToMakeIsSparedOnlyWhileItIsOpen(t *testing.T) {
 	var a attempts

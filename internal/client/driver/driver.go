@@ -190,8 +190,7 @@ func (e *env) Dial(addr string) {
 	now := clock.Now()
 	mayDial := !e.attempts.inQueue(addr, now)
 	if e.holder.MaySaveLease(addr) {
-		sound := e.attempts.soundConn(addr)
-		mayDial = sound == nil || e.attempts.mayHelp(addr, sound, now)
+		mayDial = e.attempts.maySave(addr, e.config.Lease, now)
 	}
 	if mayDial && e.ctx.Err() == nil {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
