@@ -1,6 +1,6 @@
 # Asking again for a key inside its own range made a transaction heavier
 
-Ids: d19. State: fixed, but for two cases that are open.
+Ids: d19. State: fixed.
 
 **How it showed.** A locked a range of two keys, and then asked for one of them 20 times. It then weighed more than 20 keys, and B, which had locked 10 different ones, was the victim of their cycle. That breaks rules 1 and 14.
 
@@ -10,7 +10,7 @@ Ids: d19. State: fixed, but for two cases that are open.
 
 To count nothing inside a range that was asked for would have been simpler, but a job that locks a table and then a million of its rows would lose to a transaction of three keys.
 
-No exact count is possible beyond the budget. Two transactions may have named different sets of keys inside the same range. To weigh the next key rightly for both, an owner must tell any two such sets apart, which takes memory in proportion to the keys. The brief allows the budget and two endpoints. Rule 14 of the contract states the bound. The argument holds for any range, but not for fewer keys than the budget, nor for a short transaction at 80% of the memory: those are [an open bug](asking-again-adds-weight-within-the-budget.md).
+No exact count is possible beyond the budget. Two transactions may have named different sets of keys inside the same range. To weigh the next key rightly for both, an owner must tell any two such sets apart, which takes memory in proportion to the keys. The brief allows the budget and two endpoints. Rule 14 of the contract states the bound. The argument holds for any range, but not for fewer keys than the budget, nor for a short transaction at 80% of the memory: those were [fixed later](asking-again-adds-weight-within-the-budget.md).
 
 **Cost.** A key inside a range is hashed once. A holding with ranges takes up to 8 KiB more, which is charged to lock memory. The snapshot has new fields, which 0.1.0 ignores.
 

@@ -8,8 +8,8 @@ import (
 
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
+	s.noteUpgradesInRange(h, a, p)
 	p.locked += h.sketch.count(a.inRange)
-	s.noteAbsorbed(h, p.lost)
 	o, absorbs := origin{level: a.level, part: a.part}, 0
 	var repeats []repeat
 	if a.revocable {
@@ -21,6 +21,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		}
 		absorbs = h.entriesOf(&p.tally) - h.entriesOf(&absorbed)
 	}
+	s.noteAbsorbed(h, &p.cut, p.lost, &p.tally)
 	if o.part != 0 {
 		s.provide(h, a, p, len(repeats) > 0)
 	}
@@ -44,6 +45,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 		h.open[a.mode.Index()] = open // which c joins when it is kept
 	}
 	h.tally = p.tally
+	s.boundSketch(h)
 	for i := range p.need {
 		if p.need[i].kind != exactKeys {
 			s.confine(h, &p.need[i], 0)

@@ -61,7 +61,7 @@ func (s *Shard) keepWithEffort(t *Txn, p *provision) (effort int) {
 	if s.Keep(t, p.id); recounts && h.records < had {
 		effort += had / fewClaims
 	}
-	return effort
+	return effort + max(had-h.records, 0)/16 // see noteAbsorbed
 }
 
 // keepFurther is Work's.
@@ -252,8 +252,10 @@ func (s *Shard) settle(c *claim) {
 	h, x := c.holding, c.absorbs()
 	if lost := slices.DeleteFunc(x.lost(nil, h), func(o *claim) bool { return o == c }); len(lost) > 0 {
 		after := x.tally(h, lost)
+		s.noteAbsorbed(h, &x, lost, &after)
 		s.apply(&x, h, lost)
 		h.tally = after
+		s.boundSketch(h)
 		s.replan(h)
 		s.reclassify(h)
 	}

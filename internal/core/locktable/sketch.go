@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"unsafe"
@@ -9,128 +10,241 @@ import (
 )
 
 // A key that is named inside a range of its own transaction adds to its weight (rule 14), or a settlement would stop gaining any.
-// To ask for it again must not (rule 1), but a range cannot tell a new key from an old one. So a holding keeps a sketch of fixed size:
-// the smallest hashes of the keys that its ranges have taken in. Up to sketchSize keys it knows them all. Beyond that,
-// how small the hashes are says how many distinct keys there have been, to about 3%.
+// To ask for it again must not (rule 1), but a range cannot tell a new key from an old one. So a holding keeps a sketch:
+// the hashes of the keys that its ranges have taken in. It has them all while they and the exact keys are within the budget.
+// Beyond that it keeps the sketchSize smallest, and how small those are says how many distinct keys there have been, to about 3%.
 //
-// The sketch only caps the count, and with a margin of many times that error. So a job that names each key once is weighed exactly.
+// That estimate only caps the count, and with a margin of many times its error. So a job that names each key once is weighed exactly.
 type sketch struct {
-	hashes  []uint64 // ascending
-	counted int64    // how many of its keys have added to the weight
+	hashes  []uint64            // the smallest, ascending
+	rest    map[uint64]struct{} // the others, while it is whole
+	counted int64               // how many of its keys have added to the weight
+	overlap int                 // at most so many of them are held exact too
+	form    sketchForm
 }
+
+type sketchForm uint8
+
+const (
+	capping sketchForm = iota // the keys have passed the budget
+	whole
+	// There was no memory for the rest. The estimate is then the count, since asking again cannot change it.
+	estimating
+)
 
 const (
 	sketchSize  = 1024
 	sketchBytes = int64(unsafe.Sizeof(sketch{}))
+	restBytes   = 40 // for each hash, in a map that has just grown
 )
 
 func (k *sketch) cost() int64 {
 	if k == nil {
 		return 0
 	}
-	return sketchBytes + 8*int64(cap(k.hashes))
+	return sketchBytes + 8*int64(cap(k.hashes)) + restBytes*int64(len(k.rest))
 }
 
-// distinct estimates how many keys have been added.
+func (k *sketch) isWhole() bool { return k != nil && k.form == whole }
+
+// hashOf mixes again, since the keys of a sharded table that lie in one shard have some of their hash in common.
+func hashOf(key keyspace.Key) uint64 { return keyspace.Mix(key.Hash()) }
+
+func (k *sketch) has(hash uint64) bool {
+	_, found := slices.BinarySearch(k.hashes, hash)
+	_, inRest := k.rest[hash]
+	return found || inRest
+}
+
+// distinct returns how many keys have been added, or an estimate of that.
 func (k *sketch) distinct() int64 {
 	switch {
 	case k == nil:
 		return 0
-	case len(k.hashes) < sketchSize:
-		return int64(len(k.hashes))
+	case k.isWhole():
+		return int64(len(k.hashes) + len(k.rest))
 	}
 	const most = 1 << 50 // hashes can be forged
 	share := (float64(k.hashes[sketchSize-1]) + 1) / math.MaxUint64
 	return int64(min(max(sketchSize/share, sketchSize), most))
 }
 
-// count returns how many of so many keys, which have been added, may be new. They count from now on.
+// count returns how much weight so many keys add, which have been added. They count from now on.
 func (k *sketch) count(named int64) int64 {
-	if k == nil {
+	if k == nil || named == 0 {
 		return 0
 	}
 	most := k.distinct()
-	if most >= sketchSize {
+	switch k.form {
+	case capping:
 		most += most / 4
+	case estimating:
+		named = most
 	}
 	named = max(min(named, most-k.counted), 0)
 	k.counted += named
 	return named
 }
 
-// addToSketch reports false if there is no memory for key. The sketch is the first thing to do without.
-func (s *Shard) addToSketch(h *holding, key keyspace.Key) (added bool) {
-	hash := keyspace.Mix(key.Hash()) // the keys of a sharded table that lie in one shard have some of their hash in common
+// addToSketch reports false if there is no memory for key. beside is what else h retains.
+func (s *Shard) addToSketch(h *holding, key keyspace.Key, beside *tally) (added bool) {
+	k, hash := h.sketch, hashOf(key)
+	if k == nil || len(k.hashes) < sketchSize {
+		return s.addToSmallSketch(h, hash)
+	}
+	largest := k.hashes[sketchSize-1]
+	if hash >= largest && !k.isWhole() || k.has(hash) {
+		return true
+	}
+	if hash < largest {
+		at, _ := slices.BinarySearch(k.hashes, hash)
+		k.hashes = slices.Insert(k.hashes[:sketchSize-1], at, hash)
+	}
+	switch {
+	case !k.isWhole():
+	case !s.hasRoomForRest(h, beside, 1):
+		s.dropRest(k, capping)
+	case !s.admit(restBytes, h.txn.entries+int(k.distinct())):
+		s.dropRest(k, estimating)
+	default:
+		s.addToRest(k, max(hash, largest))
+	}
+	return true
+}
+
+func (s *Shard) addToSmallSketch(h *holding, hash uint64) (added bool) {
 	var hashes []uint64
 	if h.sketch != nil {
 		hashes = h.sketch.hashes
 	}
-	if len(hashes) == sketchSize && hash >= hashes[sketchSize-1] {
-		return true
-	}
 	at, known := slices.BinarySearch(hashes, hash)
-	switch {
-	case known:
+	if known {
 		return true
-	case len(hashes) == sketchSize:
-		hashes = hashes[:sketchSize-1]
-	case len(hashes) == cap(hashes):
-		if !s.growSketch(h, min(max(2*len(hashes), 4), sketchSize)) {
-			return false
-		}
-		hashes = h.sketch.hashes
 	}
-	h.sketch.hashes = slices.Insert(hashes, at, hash)
+	if len(hashes) == cap(hashes) && !s.growSketch(h, min(max(2*len(hashes), 4), sketchSize)) {
+		return false
+	}
+	h.sketch.hashes = slices.Insert(h.sketch.hashes, at, hash)
 	return true
 }
 
+// growSketch is admitted as a short transaction's growth is. All the smallest hashes take less than its keys may.
 func (s *Shard) growSketch(h *holding, room int) (grown bool) {
 	growth := sketchBytes + 8*int64(room) - h.sketch.cost()
-	if !s.admit(growth, mostEntries) {
+	if !s.admit(growth, 0) {
 		return false
 	}
 	if h.sketch == nil {
-		h.sketch = new(sketch)
+		h.sketch = &sketch{form: whole}
 	}
 	h.sketch.hashes = append(make([]uint64, 0, room), h.sketch.hashes...)
 	s.used += growth
 	return true
 }
 
-// noteInRange follows when a has named a key that h has only in a range.
-func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
-	if s.addToSketch(h, key) {
-		a.inRange++
-	} else {
-		a.locked++
+// hasRoomForRest reports whether the keys that h remembers in any way are within the budget, with so many more.
+func (s *Shard) hasRoomForRest(h *holding, beside *tally, more int) bool {
+	remembered := int(h.sketch.distinct()) + max(beside.keys.all()-h.sketch.overlap, 0)
+	return beside.coarse == 0 && remembered+more <= s.config.Limits(h.table.id).Budget
+}
+
+func (s *Shard) addToRest(k *sketch, hash uint64) {
+	if k.rest == nil {
+		k.rest = map[uint64]struct{}{}
+	}
+	k.rest[hash] = struct{}{}
+	s.used += restBytes
+}
+
+func (s *Shard) dropRest(k *sketch, form sketchForm) {
+	s.used -= restBytes * int64(len(k.rest))
+	k.rest, k.form = nil, form
+}
+
+// boundSketch must follow when the tally of h has changed.
+func (s *Shard) boundSketch(h *holding) {
+	if k := h.sketch; k != nil && k.rest != nil && !s.hasRoomForRest(h, &h.tally, 0) {
+		s.dropRest(k, capping)
 	}
 }
 
-// noteAbsorbed must come before a range takes the place of claims. Their keys have been counted.
-// Under a raised budget they can be millions, too many for one step. Those that it leaves out may count once more.
-func (s *Shard) noteAbsorbed(h *holding, lost []*claim) {
-	before, left := h.sketch.distinct(), keyspace.DefaultBudget
-	for _, c := range lost {
-		if c.provisional() {
-			continue // it may yet be taken back, with its weight
-		}
-		for i := 0; i < c.len() && left > 0; i, left = i+1, left-1 {
-			s.addToSketch(h, c.key(i))
+// noteInRange follows when a has named a key that h has only in a range. With no memory even for a short transaction,
+// that adds no weight: it would do so each time.
+func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
+	if s.addToSketch(h, key, &h.tally) {
+		a.inRange++
+	}
+}
+
+// noteUpgradesInRange must come before p is carried out. A key that has been named inside a range is not new when it comes to be held exact.
+func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
+	if !h.sketch.isWhole() {
+		return
+	}
+	var known []keyspace.Key
+	for _, key := range p.keys {
+		if h.sketch.has(hashOf(key)) {
+			known = append(known, key)
 		}
 	}
-	if h.sketch != nil {
-		h.sketch.counted += h.sketch.distinct() - before
+	fresh := s.notExact(h, known)
+	p.locked, a.inRange = p.locked-int64(fresh.all()), a.inRange+int64(fresh.all())
+	h.sketch.overlap += fresh.all()
+}
+
+// noteAbsorbed must come before a range takes the place of claims, and leaves h with that tally. Their keys have been counted.
+// Under a raised budget they can be millions, too many for one step. Those that it leaves out may count once more.
+func (s *Shard) noteAbsorbed(h *holding, x *cut, lost []*claim, after *tally) {
+	before, left := h.sketch.distinct(), keyspace.DefaultBudget
+	beside := *after
+	if h.tally.twice {
+		beside.keys = keyCount{} // they may be these very keys, so that is left to boundSketch
+	}
+	for _, c := range lost {
+		all := x.takes(c, c.span)
+		for i := 0; i < c.len() && left > 0; i++ {
+			if key := c.key(i); all || x.takes(c, only(key)) {
+				s.addToSketch(h, key, &beside)
+				left--
+			}
+		}
+	}
+	if k := h.sketch; k != nil {
+		k.counted += k.distinct() - before
+		if h.tally.twice {
+			k.overlap += keyspace.DefaultBudget - left // a stronger record of each may stay
+		}
+	}
+}
+
+func (k *sketch) save(saved *savedHolding) {
+	if k != nil {
+		saved.Sketch, saved.Sketched, saved.SketchForm, saved.SketchOverlap = k.hashes, k.counted, k.form, k.overlap
+		saved.SketchRest = slices.Sorted(maps.Keys(k.rest))
 	}
 }
 
 // restoreSketch leaves h without one if there is no memory for it. Its keys may then count once more.
 func (s *Shard) restoreSketch(h *holding, saved savedHolding) error {
-	hashes := saved.Sketch
-	if len(hashes) > sketchSize || !slices.IsSorted(hashes) {
+	hashes, rest := saved.Sketch, slices.Compact(saved.SketchRest)
+	if len(hashes) < sketchSize {
+		saved.SketchForm = whole
+	}
+	misplaced := len(rest) > 0 && (len(hashes) < sketchSize || saved.SketchForm != whole)
+	if len(hashes) > sketchSize || !slices.IsSorted(hashes) || !slices.IsSorted(rest) || misplaced || saved.SketchForm > estimating {
 		return errSnapshot
 	}
-	if len(hashes) > 0 && s.growSketch(h, len(hashes)) {
-		h.sketch.hashes, h.sketch.counted = append(h.sketch.hashes, hashes...), saved.Sketched
+	if len(hashes) == 0 || !s.growSketch(h, len(hashes)) {
+		return nil
+	}
+	k := h.sketch
+	k.hashes, k.counted, k.form, k.overlap = append(k.hashes, hashes...), saved.Sketched, saved.SketchForm, saved.SketchOverlap
+	if len(rest) > 0 && !s.admit(restBytes*int64(len(rest)), 0) {
+		k.form = estimating
+		return nil
+	}
+	for _, hash := range rest {
+		s.addToRest(k, hash)
 	}
 	return nil
 }

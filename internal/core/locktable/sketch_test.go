@@ -31,7 +31,6 @@ func TestAKeyInsideARangeCountsOnce(t *testing.T) {
 
 // Rules 1 and 14. Short transactions are served until memory is 96% full.
 func TestAKeyInsideARangeCountsOnceThoughMemoryIsNearlyFull(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 10_000, 1<<30)
 	r.memory.Reserve(r.memory.Limit() / 100 * 81)
 	short := r.Begin()
@@ -56,5 +55,67 @@ func TestASettlementIsWeighedExactlyAndGainsLittleByAskingAgain(t *testing.T) {
 				t.Fatalf("after %d batches, %d keys weigh %d", n+1, distinct, got)
 			}
 		}
+	}
+}
+
+// Rule 14, at the very budget: in ranges, exact beside them, absorbed when a revocable range is kept, and upgraded.
+func TestAllTheKeysOfABudgetCountOnce(t *testing.T) {
+	r := newRig(t, 10_000, 1<<30)
+	job := r.open(Granted, rowsFrom(-1000, 1000)...)
+	span := keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(1 << 40)}
+	r.want(Granted, r.Lock(job, &Request{ID: 1000, Table: 1, Mode: keyspace.Shared, IsRange: true, Range: span, Revocable: true}))
+	r.want(Granted, r.lock(job, keyspace.Shared, rowsFrom(0, 2000)...))
+	r.Keep(job, 1000)
+	for _, mode := range []keyspace.Mode{keyspace.Shared, keyspace.Shared, keyspace.Exclusive} {
+		r.want(Granted, r.lock(job, mode, rowsFrom(1000, 8000)...))
+		if got := r.lock(job, keyspace.Shared, rowsFrom(-1000, 10_000)...).Locked; got != 10_002 {
+			t.Fatalf("after asking %v, 10,000 keys and a range weigh %d", mode, got)
+		}
+		job = r.move()[0]
+	}
+	if r.finish(job); r.memory.Used() != 0 {
+		t.Errorf("%d bytes are left", r.memory.Used())
+	}
+}
+
+// The brief's bound: what a holding remembers of the keys in its ranges counts against the budget, with its exact keys.
+func TestASketchIsSmallOnceTheBudgetIsPassed(t *testing.T) {
+	for _, last := range []int64{-5000, 5000} { // exact, or in the range
+		r := newRig(t, 10_000, 1<<30)
+		job := r.open(Granted, rowsFrom(-4999, 4999)...)
+		r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+		r.want(Granted, r.lock(job, keyspace.Exclusive, append(rowsFrom(0, 5000), keyspace.Int(6000))...))
+		k := job.find(1).sketch
+		before := k.cost()
+		if r.lock(job, keyspace.Exclusive, keyspace.Int(last)); before <= sketchBytes+8*sketchSize || k.cost() > sketchBytes+8*sketchSize {
+			t.Errorf("key %d has taken it from %d bytes to %d", last, before, k.cost())
+		}
+	}
+}
+
+// There is no memory to remember so many. The weight is then an estimate, but asking again still adds nothing.
+func TestThousandsOfKeysInsideARangeCountOnceThoughMemoryIsNearlyFull(t *testing.T) {
+	for first := int64(0); first < 10<<32; first += 1 << 32 {
+		r := newRig(t, 10_000, 1<<30)
+		r.memory.Reserve(r.memory.Limit() / 100 * 90)
+		job := r.Begin()
+		r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+		once := r.lock(job, keyspace.Exclusive, rowsFrom(first, 5000)...).Locked
+		again := r.lock(r.move()[0], keyspace.Exclusive, rowsFrom(first, 5000)...).Locked
+		if once < 4500 || once > 5500 || again != once {
+			t.Errorf("5,000 keys weigh %d, and then %d", once, again)
+		}
+	}
+}
+
+// Rule 14 under a raised budget. One step notes only 10,000 of the keys that a range absorbs.
+func TestAllTheKeysThatARangeAbsorbsUnderARaisedBudgetCountOnce(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 100_000, 1<<30)
+	job := r.open(Granted, rowsFrom(0, 30_000)...)
+	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+	r.drain()
+	if got := r.lock(job, keyspace.Exclusive, rowsFrom(0, 30_000)...).Locked; got != 30_002 {
+		t.Errorf("30,000 keys and a range weigh %d", got)
 	}
 }

@@ -35,8 +35,10 @@ type savedHolding struct {
 	Locked int64
 	Claims []savedClaim
 
-	Sketch   []uint64
-	Sketched int64
+	Sketch, SketchRest []uint64
+	Sketched           int64
+	SketchOverlap      int
+	SketchForm         sketchForm
 
 	// The records that differ from an earlier one only in Revocable. Version 0.1.0 would take them for twins, and must not see them.
 	// And the ranges that a revocable one is about to absorb, which it would keep for good.
@@ -141,9 +143,7 @@ func (c *call) travels() bool { return c.age != 0 && !c.isAbsorbed() }
 func (h *holding) save() savedHolding {
 	saved, absorbed, seen := savedHolding{Table: h.table.id, Locked: h.locked}, h.aboutToBeAbsorbed(), twins{}
 	var keys, repeats []keyspace.Key
-	if h.sketch != nil {
-		saved.Sketch, saved.Sketched = h.sketch.hashes, h.sketch.counted
-	}
+	h.sketch.save(&saved)
 	for _, m := range h.claims {
 		c := m.value
 		like := c.saved()

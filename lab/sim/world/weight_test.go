@@ -8,7 +8,6 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // Rule 14: the victim has locked the fewest keys. A has all of its keys well before the second cycle closes.
@@ -72,7 +71,6 @@ func TestAskingAgainInsideARangeAddsNoWeight(t *testing.T) {
 
 // Rules 1 and 14. A's keys are far fewer than the budget, so an owner may remember them all.
 func TestAskingAgainForThousandsOfKeysInsideARangeAddsNoWeight(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
 	takeRows := func(x *txn, table, n int) {
