@@ -260,7 +260,7 @@ func (s *Shard) setAside(c *call, a *ask, p *plan) {
 	s.keep(c, a)
 	c.needCost = cost(p.need)
 	c.need, c.cover, c.behind, c.cause.age, c.gap = nil, nil, nil, 0, false
-	c.joint, c.question = nil, unasked
+	c.joint, c.former, c.question = nil, nil, unasked
 	c.shrunk++
 }
 

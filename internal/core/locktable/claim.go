@@ -57,8 +57,11 @@ type claim struct {
 	bytes   int64
 	part    uint64 // the id of its grant, if that was provisional
 	count   *count // see counted.go
+
+	nextOfPart *claim // see provision.claims
+
 	level   uint32
-	lapses  uint32 // its transaction's, when it came to be held: see stamp.go
+	lapses  uint32 // its holding's, when edges to it became hard: see stamp.go
 	id      uint32 // in index.claims
 	slot    slot   // in holding.claims
 	awaited slot   // in holding.awaited

@@ -45,6 +45,7 @@ type holding struct {
 	records      int // the entries of all claims
 	locked       int64
 	sketch       *sketch // of the keys in its ranges
+	lapses       uint32  // its transaction's, at the last one here: see stamp.go
 	topLevel     uint32  // no claim is of a later one, but for the first few:
 	unexamined   int     // those that a rollback has yet to come to
 	unmerged     int     // likewise for mergeKept
@@ -169,7 +170,7 @@ func (s *Shard) holdKeys(h *holding, keys []keyspace.Key, mode keyspace.Mode, o 
 // Nor may they have come since a lapse: see stamp.go.
 func (c *claim) sharesOrigin(o origin) bool {
 	older := o.since != 0 && o.since < c.age
-	return c.level == o.level && c.part == o.part && !older && c.lapses == c.holding.txn.lapses
+	return c.level == o.level && c.part == o.part && !older && c.lapses == c.holding.lapses
 }
 
 // hasRoomFor reports whether keys may be added to c, which is open. Enough for a run get a claim of their own,
@@ -182,8 +183,9 @@ func (c *claim) hasRoomFor(keys []keyspace.Key, tails int64) bool {
 // hold gives h a new claim.
 func (s *Shard) hold(h *holding, p *piece, o origin) *claim {
 	c := s.newClaim(&h.table.held, h, p, cmp.Or(o.since, s.tick()))
-	c.lapses = h.txn.lapses
+	c.lapses = h.lapses
 	c.level, c.part, h.topLevel = o.level, o.part, max(h.topLevel, o.level)
+	c.joinPart()
 	if len(h.claims) == 0 {
 		h.bounds = p.span
 	}

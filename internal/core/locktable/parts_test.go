@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/gob"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -53,6 +54,7 @@ type partsWorld struct {
 	parties []*party
 	ballast int64 // the lock memory that other shards use
 	bursts  bool
+	seen    map[edgeOf]seenEdge
 }
 
 // A party is a transaction as its client knows it.
@@ -72,7 +74,7 @@ type request struct {
 }
 
 func newPartsWorld(t *rapid.T, keys, budget int) *partsWorld {
-	w := &partsWorld{world: newWorld(t, keys, budget)}
+	w := &partsWorld{world: newWorld(t, keys, budget), seen: map[edgeOf]seenEdge{}}
 	w.shard.Close()
 	w.config.Memory, w.config.Bounds.LaterRanges = NewMemory(4<<20), 1
 	w.config.Done, w.config.Queuing, w.config.Wanted = w.done, nil, nil
@@ -88,11 +90,13 @@ func (w *partsWorld) run() {
 	for _, dice := range slices.Concat(rapid.SliceOfN(rapid.SliceOf(rapid.Uint32()), 15, 15).Draw(w.T, "steps")...) {
 		w.dice = w.config.Seed + uint64(dice)<<32
 		w.step(w.parties[w.number(len(w.parties))])
+		w.checkStamps()
 		if w.oneIn(2) {
 			w.work()
 		} else if w.oneIn(2) {
 			w.shard.Work()
 		}
+		w.checkStamps()
 		w.checkLocks()
 		w.checkIndexes()
 	}
@@ -325,6 +329,7 @@ func (w *partsWorld) release(t *party) {
 	}
 	w.shard.Release(t.real)
 	*t = party{mtxn: mtxn{name: t.name}}
+	maps.DeleteFunc(w.seen, func(e edgeOf, _ seenEdge) bool { return e.holder == t })
 }
 
 // fillMemory leaves lock memory empty, or so full that some sizes of transaction are refused, or all.
@@ -364,6 +369,7 @@ func (w *partsWorld) move() {
 	}
 	w.shard.Close()
 	w.shard = shard
+	clear(w.seen) // a confirmation does not outlast an epoch
 	if w.oneIn(2) {
 		w.survey()
 	}
@@ -457,6 +463,42 @@ func (w *partsWorld) checkLocks() {
 	}
 	if used := w.config.Memory.Used() - w.ballast; used != w.shard.Memory() {
 		w.Fatalf("the shard uses %d bytes, and has been charged %d", w.shard.Memory(), used)
+	}
+}
+
+type edgeOf struct {
+	call   uint64
+	holder *party
+}
+
+// A seenEdge has the stamps that an edge has shown: the first few before it last lapsed, and the rest since.
+type seenEdge struct {
+	stamps []uint32
+	lapsed int
+}
+
+// checkStamps: an edge never shows a stamp that it had before it lapsed, or was soft.
+func (w *partsWorld) checkStamps() {
+	for _, t := range w.parties {
+		for i := 0; t.real != nil && i < len(t.real.calls); i++ {
+			c := t.real.calls[i]
+			for _, o := range w.parties {
+				if o.real == nil || !c.hasNeed() {
+					continue
+				}
+				e, hard := t.real.EdgeTo(o.real, c.id)
+				seen := w.seen[edgeOf{c.id, o}]
+				switch {
+				case !hard:
+					seen.lapsed = len(seen.stamps)
+				case slices.Contains(seen.stamps[:seen.lapsed], e.Stamp):
+					w.Fatalf("the edge from call %d to txn %d has lapsed, and shows an earlier stamp", c.id, o.name)
+				case !c.inTail:
+					seen.stamps = append(seen.stamps, e.Stamp)
+				}
+				w.seen[edgeOf{c.id, o}] = seen
+			}
+		}
 	}
 }
 

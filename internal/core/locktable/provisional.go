@@ -31,6 +31,7 @@ type provision struct {
 	locked            int64
 	shed              uint32 // its transaction's, at the time
 	contested, pinned bool
+	claims            *claim // of a part: the first in their list
 
 	revocable bool
 	claim     *claim   // of a revocable grant: its range, or its keys if they are few. It is nil once that is dropped.
@@ -96,8 +97,10 @@ func (c *claim) soft() bool {
 
 func (h *holding) pin(call uint64) {
 	for i := range h.txn.provisions {
-		p := &h.txn.provisions[i]
-		p.pinned = p.pinned || p.holding == h && p.call == call
+		if p := &h.txn.provisions[i]; p.holding == h && p.call == call {
+			p.harden()
+			p.pinned = true
+		}
 	}
 }
 
@@ -135,6 +138,7 @@ func (s *Shard) endProvision(t *Txn, id uint64) (p provision, found bool) {
 func (s *Shard) Keep(t *Txn, id uint64) bool {
 	defer s.reconcile()
 	p, found := s.endProvision(t, id)
+	p.harden()
 	t.partsPass = t.partsPass && (!found || p.revocable)
 	if h := p.holding; found && h.leftOut {
 		h.leftOut = false
@@ -209,7 +213,7 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 		return
 	}
 	for _, c := range lost {
-		if p.revocable && h.table.waiters > 0 {
+		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 		}
 		s.uncountAndLetGo(h, c)
@@ -222,7 +226,6 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	}
 	if p.pinned {
 		t.shed++
-		t.changeAllStamps() // otherwise no hard edge has lapsed
 	}
 	s.replan(h)
 	s.reclassify(h)
@@ -305,6 +308,6 @@ func (s *Shard) tryPassive(h *holding, a *ask, p *plan, id uint64) Result {
 func (s *Shard) keepPassive(c *call, a *ask, p *plan) {
 	c.link.leave()
 	c.stale = false
-	c.noteCover(p)
+	s.noteCover(c, p)
 	s.want(c, a, p)
 }

@@ -19,10 +19,11 @@ type call struct {
 	parts uint32       // how many have been staged
 	last  keyspace.Key // the last key that they had
 
-	need     []piece      // as of the last look
-	cover    cover        // likewise: the replacement
-	joint    *jointNeed   // see together.go
-	key      keyspace.Key // likewise: where it was stopped
+	need     []piece       // as of the last look
+	cover    cover         // likewise: the replacement
+	former   []formerCover // see stamp.go
+	joint    *jointNeed    // see together.go
+	key      keyspace.Key  // likewise: where it was stopped
 	cause    cause
 	scope    scope
 	band     band
@@ -39,7 +40,7 @@ type call struct {
 	passedBy      uint64 // the last grant that was counted in passed
 	lastRange     uint64 // the last that was counted in laterRanges
 	inquiry       uint64 // the shard's, when blocked was worked out
-	shrunk        uint32
+	shrunk        uint32 // changes all its stamps
 	gathered      uint32 // the shard's, at the last look
 	passed        uint8  // see countPasses
 	passedOutside uint8  // see countPassOutside
@@ -51,7 +52,7 @@ type call struct {
 	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
-	altered       bool   // its need has changed while it waited
+	replaced      bool   // it has needed a replacement while it waited
 	accompanies   bool
 	inTail        bool
 	wasStuck      bool // see givesWay and rank
@@ -131,7 +132,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	c.leaveTail()
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
 	stood := c.standing()
-	c.noteCover(p)
+	s.noteCover(c, p)
 	if a.isPart() && len(c.cover) > 0 {
 		c.holding.pin(a.call)
 	}
@@ -164,18 +165,6 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	if !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
 		s.config.Wanted(o.claim.holding.txn, c.holding.txn, c.stop())
 	}
-}
-
-// noteCover changes the stamps of c if its replacement has shrunk.
-func (c *call) noteCover(p *plan) {
-	awaited := p.cut.cover
-	if c.joint != nil {
-		awaited = c.joint.cover
-	}
-	if !awaited.includes(c.cover) {
-		c.shrunk++
-	}
-	c.cover = awaited
 }
 
 // join puts c in the line of its obstacle. It keeps its companions only if nothing has changed that concerns them.
@@ -252,7 +241,6 @@ func (s *Shard) keep(c *call, a *ask) {
 
 // want does that for what it needs too.
 func (s *Shard) want(c *call, a *ask, p *plan) {
-	c.altered = c.altered || c.need != nil && !slices.EqualFunc(c.need, p.need, samePiece)
 	c.need = append([]piece{}, p.need...)
 	s.keep(c, a)
 	if len(p.keys) > 0 && len(p.cut.cover) == 0 {
@@ -260,7 +248,7 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 	}
 	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need, inTurn)
 	c.needCost = cost(c.need)
-	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size()) + c.joint.cost()
+	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size()) + c.joint.cost() + c.formerCost()
 	if len(p.cut.cover) > 0 {
 		bytes += keyBytes * int64(cap(p.keys)) // a copy
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // Under traffic that never leaves its keys free, a call is granted once those ahead of it have gone (rule 4).
@@ -166,7 +165,6 @@ func TestMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 
 // A stamp that changed with each row of the holder's scan would fail the confirmations of a cycle through this edge.
 func TestAnEdgeKeepsItsStampThroughAScanThoughItsCallsNeedHasChanged(t *testing.T) {
-	suite.KnownIssue(t)
 	r, row := newRig(t, 100, 1<<30), []keyspace.Key{keyspace.Int(1000)}
 	job, waiter := r.open(Granted, keyspace.Int(9)), r.Begin()
 	r.want(Waiting, r.lockRange(waiter, keyspace.Exclusive, 0, 9))
@@ -182,6 +180,81 @@ func TestAnEdgeKeepsItsStampThroughAScanThoughItsCallsNeedHasChanged(t *testing.
 	}
 	if len(stamps) != 3 || len(slices.Compact(slices.Clone(stamps))) != 1 {
 		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+// The job's key lies in a gap, which the replacement comes to cover only after a while. It goes on growing, or grows and shrinks.
+func TestAnEdgeKeepsItsStampThroughAScanWhileItsReplacementKeepsChanging(t *testing.T) {
+	const rounds = 1000
+	for _, shrinks := range []bool{false, true} {
+		r, row := newRig(t, 3, 1<<30), []keyspace.Key{keyspace.Int(-1000)}
+		r.limits.ExactLimit = 100
+		r.open(Granted, keyspace.Int(2))
+		job, waiter := r.open(Granted, keyspace.Int(50)), r.Begin()
+		r.want(Waiting, r.lock(waiter, keyspace.Exclusive, keysEvery(1, 1, 4)...))
+		call := r.calls
+		lockAt := func(txn *Txn, level uint32, keys ...keyspace.Key) {
+			r.calls++
+			r.want(Granted, r.Lock(txn, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: keys, Level: level, Holder: true}))
+			r.drain()
+		}
+		lockAt(waiter, 0, keyspace.Int(60))
+		var stamps []uint32
+		for i := range int64(rounds) {
+			lockAt(job, 1, row...)
+			payer := r.open(Waiting, row...)
+			r.Unlock(job, 1, row, 0)
+			r.finish(payer)
+			if shrinks {
+				r.Rollback(waiter, 0)
+				r.drain()
+			}
+			lockAt(waiter, 1, keyspace.Int(100+i))
+			e, found := waiter.EdgeTo(job, call)
+			if !found {
+				t.Fatal("the edge has lapsed")
+			}
+			stamps = append(stamps, e.Stamp)
+		}
+		if changes := len(slices.Compact(stamps)) - 1; changes > 0 {
+			t.Errorf("shrinking: %t, the stamp of an edge that never lapsed changed %d times in %d rounds", shrinks, changes, rounds)
+		}
+	}
+}
+
+// Each replacement is a new claim.
+func TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansAnotherTable(t *testing.T) {
+	r, row := newRig(t, 3, 1<<30), []keyspace.Key{keyspace.Int(1)}
+	job := r.open(Granted, keysEvery(1, 1, 4)...)
+	waiter := r.open(Waiting, keyspace.Int(2))
+	var stamps []uint32
+	for i := range int64(3) {
+		r.calls++
+		r.want(Granted, r.Lock(job, &Request{ID: r.calls, Table: 2, Mode: keyspace.Exclusive, Keys: row, Level: 1}))
+		payer, _ := r.lockAs(true, 2, 1)
+		r.Unlock(job, 2, row, 0)
+		r.finish(payer)
+		r.want(Granted, r.lock(job, keyspace.Exclusive, keysEvery(1, 10*i+10, 10*i+14)...))
+		r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+	}
+	if len(stamps) != 3 || len(slices.Compact(slices.Clone(stamps))) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+// The part is older than the key that is given back, and the edge is soft until it is kept.
+func TestAnEdgeThatTurnsHardAgainHasAnotherStamp(t *testing.T) {
+	r, row := newRig(t, 100, 1<<30), []keyspace.Key{keyspace.Int(2)}
+	job := r.Begin()
+	r.want(Granted, r.Lock(job, &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1, 1), Provisional: true}))
+	r.want(Granted, r.Lock(job, &Request{ID: 2, Table: 1, Mode: keyspace.Exclusive, Keys: row, Level: 1}))
+	waiter := r.open(Waiting, keysEvery(1, 1, 2)...)
+	before, _ := waiter.EdgeTo(job, 0)
+	r.Rollback(job, 0)
+	r.drain()
+	r.Keep(job, 1)
+	if after, hard := waiter.EdgeTo(job, 0); !hard || after.Stamp == before.Stamp {
+		t.Errorf("it was %+v, and is %+v", before, after)
 	}
 }
 

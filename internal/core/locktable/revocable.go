@@ -163,6 +163,8 @@ func (p *provision) heldRange() *claim {
 func (c *claim) leaveProvision() {
 	if p := c.provision(); p != nil && p.claim == c {
 		p.claim = nil
+	} else if p != nil {
+		p.unlist(c)
 	}
 	c.uncount()
 }

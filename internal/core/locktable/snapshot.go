@@ -281,7 +281,7 @@ func (c *call) save() savedCall {
 	if c.isRange {
 		saved.Ranges = packRanges(c.span)
 	}
-	if len(c.cover) > 0 {
+	if c.replaced {
 		saved.Shrunk++ // its replacement is worked out afresh
 	}
 	return saved
@@ -337,6 +337,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 		}
 		txns = append(txns, t)
 	}
+	hidden := hideRepeats(txns, snap.Calls)
 	for _, saved := range snap.Calls {
 		if saved.Txn < 0 || saved.Txn >= len(txns) {
 			return nil, errSnapshot
@@ -345,6 +346,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 			return nil, err
 		}
 	}
+	s.showRepeats(hidden)
 	return txns, nil
 }
 

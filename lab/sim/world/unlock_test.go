@@ -11,7 +11,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // A large Unlock leaves in batches. A call for its last key begins after the first of them, and so comes after the whole Unlock.
@@ -109,7 +108,6 @@ func TestAndOneThroughAScanThatRollsSuchRowsBack(t *testing.T) {
 // The job gives back rows that others want, in so many tables of one shard that no confirmation fits between two of those.
 // It also makes one LockAll after another with a part in that shard.
 func TestAndOneThroughSuchScansBesideOneLockAllAfterAnother(t *testing.T) {
-	suite.KnownIssue(t)
 	d, broken := newBed(1, time.Millisecond), false
 	tables, job, rival := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	ended := func(err error) { broken = broken || errors.Is(err, deadlock.Err) }
