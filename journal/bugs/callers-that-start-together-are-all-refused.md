@@ -1,13 +1,13 @@
 # When too many callers of the public API start together, all of them can be refused
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** The smallest node has room for more than ten callers that use six owners under TLS. Twenty went through the same tables in step, and each released its transaction when it was refused. None reached the last table.
+**How it showed.** The smallest node has room for more than ten callers that use six owners under TLS. Twenty went through the same tables in step, and each released its transaction when it was refused. None reached the last table. A reader of the fix that charges for links found it.
 
-**Cause.** A caller pays for a link before its first call at an owner. So all are admitted, and the room is spent before any has all its links. One that is refused keeps its links until it has had no transaction for 10 s, so to retry at once frees nothing. That the room is bounded is no bug: [the guide](../../docs/api.md#limits) has the limit, which is 25 callers of 64 owners with TLS at the default.
+**Cause.** A caller pays for a link before its first call at an owner. So all are admitted, and the room is spent before any has all its links. One that was refused kept its links until it had had no transaction for 10 s, so to retry at once freed nothing. That the room is bounded is no bug: [the guide](../../docs/api.md#limits) has the limit, which is 25 callers of 64 owners with TLS at the default.
 
-**Fix.** Not tried. To close idle clients at once when a link is refused would let the last callers through. To charge for every owner at `Begin` does so too, but [refused callers that use few](the-links-of-the-gateways-clients-are-not-charged.md).
+**Fix.** A link that no open transaction needs is only a cache. Before a caller is refused, the node closes such links, and idle clients, the longest idle first (`internal/node/gateway/reclaim.go`). So the room of a caller that gives up goes at once to those that are left. That does not help if all are refused before any has released. So one caller at a time may also overdraw by a sixteenth of the room for transactions, which at the default is links to 120 owners with TLS. To charge for every owner at `Begin` would do too, but [refused callers that use few](the-links-of-the-gateways-clients-are-not-charged.md).
 
-**Cost.** None.
+**Cost.** None until the room is spent. Then a call can wait for the search, which takes a turn of other callers' clients, and a call whose link was closed waits for a dial. At most 200 links a second are closed, after the first 2,000, or callers that take turns could use up the node's ports; past that a caller is refused as before. Transactions are sure of only a sixteenth of the room, and not an eighth. On the smallest node the overdraft is seven links with TLS, so callers of more owners can still all be refused if none releases first.
 
-**Test.** `TestSomeCallersAreServedThoughTooManyStartTogether` in `internal/node/gateway/callers_test.go`.
+**Test.** `TestSomeCallersAreServedThoughTooManyStartTogether`, `TestOneCallerIsServedThoughAllWhoStartTogetherKeepWhatTheyHave` and `TestOnlyTheLinksThatHaveNoLocksAreReclaimed` in `internal/node/gateway/callers_test.go`.

@@ -14,6 +14,6 @@ The first form of this fix caused three bugs, which are mended.
 - Links could fill the whole room. On the smallest node, fifteen callers with one transaction each left no room for 300 more. Links now leave an eighth of it.
 - A client that was closed took its aborted and yielded transactions with it, since each would keep some 60 KiB. So `retry_of` was ignored after 10 s of idleness, and the retry lost its age and its weight. What a retry needs is now copied out.
 
-**Cost.** At the default and with TLS, 256 callers fit only if each uses 4 owners or fewer, and 25 if each uses 64; without TLS, 11 owners and 59 callers. These are calculated. A better count would not remove the limit: at the measured 45 KiB a link, 256 callers of 64 owners take 720 MiB, and all of HTTP has 512. When too many callers start together, [each can be refused some owners](callers-that-start-together-are-all-refused.md), where before the late ones were refused altogether. And a caller [pays for the links of the client that it is given](a-caller-pays-for-an-earlier-callers-links.md). The smallest node cannot serve a caller of more than about 90 owners with TLS. After 10 s without a transaction a caller's next `Begin` dials anew.
+**Cost.** At the default and with TLS, 256 callers fit only if each uses 4 owners or fewer, and 25 if each uses 64; without TLS, 11 owners and 59 callers. These are calculated. A better count would not remove the limit: at the measured 45 KiB a link, 256 callers of 64 owners take 720 MiB, and all of HTTP has 512. At first callers that started together [could all be refused](callers-that-start-together-are-all-refused.md), and a caller [paid for the links of an earlier one](a-caller-pays-for-an-earlier-callers-links.md). Since those were fixed, only the links that open transactions need count towards the limit. The smallest node cannot serve a caller of more than about 90 owners with TLS. After 10 s without a transaction a caller's next `Begin` dials anew.
 
 **Test.** `TestTheLinksOfCallersClientsAreCharged`, `TestCallersClientsStayWithinTheirRoomAndGiveItBack`, `TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions` and `TestARetryKeepsItsWeightThoughItsCallersClientHasBeenClosed` in `internal/node/gateway/callers_test.go`.

@@ -70,6 +70,18 @@ func (p *Pool) Footprint(shards []bool) (bytes int64) {
 	return bytes
 }
 
+// HangUpUnused is holder.Holder.HangUpUnused for each driver. It also returns how many transactions they have open.
+func (p *Pool) HangUpUnused(shards []bool) (closed, open int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.all {
+		d.With(func(h *holder.Holder, now clock.Time) {
+			closed, open = closed+h.HangUpUnused(shards, now), open+h.Open()
+		})
+	}
+	return closed, open
+}
+
 // KeepOneDriver must come before the first transaction.
 func (p *Pool) KeepOneDriver() { p.nextReview.Store(math.MaxInt64) }
 

@@ -41,6 +41,35 @@ func (h *Holder) MostLinks(shards []bool) int {
 	return len(links)
 }
 
+// HangUpUnused closes the connections that lead to no seed, and to no shard that is marked or in use. It marks the shards that are
+// in use, and returns how many it has closed. An owner may do the same at any time, and the next call connects again.
+func (h *Holder) HangUpUnused(shards []bool, now clock.Time) (closed int) {
+	h.now = now
+	for _, s := range h.wanted {
+		if !s.inUse() && s.healthy(now) {
+			s.downSince = 0 // as the next tick would find
+		}
+	}
+	h.wanted = slices.DeleteFunc(h.wanted, func(s *shard) bool { return !s.stillWanted(now) })
+	needed := map[*Link]bool{}
+	for _, seed := range h.config.Seeds {
+		needed[h.links[seed]] = true
+	}
+	for i := range min(len(shards), len(h.shards)) {
+		if shards[i] = shards[i] || h.shards[i].wanted; shards[i] {
+			needed[h.shards[i].link] = true
+		}
+	}
+	for _, l := range h.linkList {
+		if l.conn != nil && !needed[l] {
+			h.hangup(l)
+			l.nextDial = 0
+			closed++
+		}
+	}
+	return closed
+}
+
 // Learn takes in another Holder's Directory. A new Holder then needs no seed, which may have died
 // or may lead to another cluster by now: it follows only the cluster that the other does.
 func (h *Holder) Learn(d Directory, now clock.Time) {

@@ -226,6 +226,13 @@ func (c *Charge) Grow(bytes int64) error {
 	return nil
 }
 
+// Shrink takes back some of what a charge has.
+func (c *Charge) Shrink(bytes int64) {
+	c.account.pool.mu.Lock()
+	defer c.account.pool.mu.Unlock()
+	c.set(max(0, c.bytes-bytes), c.kind)
+}
+
 // Reserve keeps a call and its connection from being revoked, until Unreserve. It fails with ErrFull, but only for a caller
 // that has most of the room. The call of any other stays revocable and goes on, or a flood that filled the room would get it refused.
 func (c *Charge) Reserve() error { return c.reserve(calls) }

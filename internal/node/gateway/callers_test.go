@@ -325,7 +325,6 @@ func TestACallerPaysOnlyForTheOwnersThatItUsesAndLinksLeaveRoomForTransactions(t
 
 // There is room for more than ten callers that use every owner. Twenty go through the same tables in step, and each leaves when it is refused.
 func TestSomeCallersAreServedThoughTooManyStartTogether(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	_, caller := listenAsSmallest(t)
 	txns := map[int]string{}
 	for n := range 20 {
@@ -345,9 +344,49 @@ func TestSomeCallersAreServedThoughTooManyStartTogether(t *testing.T) {
 	}
 }
 
+// All are refused, if at all, before any has released. So nothing can be reclaimed.
+func TestOneCallerIsServedThoughAllWhoStartTogetherKeepWhatTheyHave(t *testing.T) {
+	suite.Long(t)
+	_, caller := listenAsSmallest(t)
+	txns := map[int]string{}
+	for n := range 25 {
+		txns[n] = begin(t, caller(n), 10*minute)
+	}
+	for table := range uint64(64) {
+		for n, txn := range txns {
+			if _, err := caller(n).Lock(soon(t), exclusive(txn, 1+table, int64(n))); err != nil {
+				wantCode(t, err, connect.CodeResourceExhausted)
+				delete(txns, n)
+			}
+		}
+	}
+	if len(txns) == 0 {
+		t.Error("none of 25 callers was served")
+	}
+}
+
+// Twenty callers use every owner in turn, which is more than fit at once. Each keeps one lock throughout, so none is ever idle.
+func TestOnlyTheLinksThatHaveNoLocksAreReclaimed(t *testing.T) {
+	suite.Long(t)
+	_, caller := listenAsSmallest(t)
+	var lasting []string
+	for n := range 20 {
+		lasting = append(lasting, begin(t, caller(n), 10*minute))
+		must(caller(n).Lock(soon(t), exclusive(lasting[n], uint64(100+n), 1)))(t)
+	}
+	for n := range 2 * len(lasting) {
+		locks := caller(n % len(lasting))
+		txn := begin(t, locks, 10*minute)
+		must(locks.LockTable(soon(t), &pb.LockTableRequest{Txn: txn, Table: 1, Sharded: true, Mode: pb.Mode_EXCLUSIVE}))(t)
+		must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
+	}
+	for n, txn := range lasting {
+		must(caller(n).Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t)
+	}
+}
+
 // A fresh node has room for twenty callers of one table. Here they are given the idle clients of callers that used every owner.
 func TestACallerDoesNotPayForTheOwnersThatAnEarlierCallerUsed(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	_, caller := listenAsSmallest(t)
 	var earlier []string
 	for n := range 13 {

@@ -39,15 +39,18 @@ const measureEvery = 100 * time.Millisecond
 // share of each owner's credit. So calls of thousands of parts would hold up the calls of all who shared it, and their leases too.
 //
 // Before its first call in a shard, the caller pays for a link to the owner. The link itself cannot be refused, for a transaction
-// whose shard has moved would lose its locks.
+// whose shard has moved would lose its locks. reclaim.go says what is done when the room for links is spent.
 type clients struct {
 	config  Config
 	closed  atomic.Bool
 	closing func(*client) // is told of one that has been idle
-	paid    atomic.Int64  // for all of them
 
-	mu  sync.Mutex
-	all []*client
+	reclaimer
+
+	mu        sync.Mutex
+	all       []*client
+	paid      int64   // for all of them
+	overdrawn *client // the one that may go past the room for links, or nil: see admit
 }
 
 type client struct {
@@ -57,9 +60,13 @@ type client struct {
 	idleSince time.Time
 	closer    *time.Timer // nil unless it is running
 
+	mayHaveUnused atomic.Bool // a call or a transaction has ended since its links were last looked at
+
 	preparing sync.Mutex
 	*rowlock.Client
-	reached         []bool // the shards that it has been asked for
+	reached         []bool // the shards that it has been asked for, unless their links have been reclaimed
+	asking          []int  // by shard, the requests of the calls that are under way
+	askingAll       int    // and those for sharded tables
 	footprint, paid int64
 	measured        time.Time
 	charge          *callers.Charge // of what has been paid, or nil
@@ -76,7 +83,7 @@ func (cs *clients) take(ctx context.Context) (*client, error) {
 	}
 	c.caller, c.txns = caller, c.txns+1
 	cs.mu.Unlock()
-	if err := cs.prepare(ctx, c); err != nil {
+	if err := cs.withRoom(ctx, func() error { return cs.prepare(ctx, c) }); err != nil {
 		cs.giveBack(c)
 		return nil, err
 	}
@@ -101,24 +108,30 @@ func (cs *clients) choose(caller string) *client {
 }
 
 func (cs *clients) giveBack(c *client) {
+	c.mayHaveUnused.Store(true)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if c.txns--; c.txns > 0 {
 		return
 	}
 	if c.idleSince = time.Now(); c.closer == nil {
-		c.closer = time.AfterFunc(closeIdleAfter, func() { cs.closeIfIdle(c) })
+		c.closer = time.AfterFunc(closeIdleAfter, func() { cs.closeIfIdle(c, closeIdleAfter) })
 	}
 }
 
-func (cs *clients) closeIfIdle(c *client) {
+// closeIfIdle closes c if it has had no transaction for so long, and reports whether it did.
+func (cs *clients) closeIfIdle(c *client, after time.Duration) bool {
 	cs.mu.Lock()
-	left := closeIdleAfter - time.Since(c.idleSince)
-	closes := c.txns == 0 && left <= 0
+	left := after - time.Since(c.idleSince)
+	closes := c.closer != nil && c.txns == 0 && left <= 0
 	switch {
+	case c.closer == nil: // it is in use, or has been closed
 	case c.txns > 0:
+		c.closer.Stop()
 		c.closer = nil
 	case closes:
+		c.closer.Stop()
+		c.closer = nil
 		cs.all = slices.DeleteFunc(cs.all, func(other *client) bool { return other == c })
 	default:
 		c.closer.Reset(left)
@@ -128,6 +141,7 @@ func (cs *clients) closeIfIdle(c *client) {
 		cs.closing(c)
 		cs.closeOne(c)
 	}
+	return closes
 }
 
 // prepare connects c and has its caller pay for it, unless that has been done.
@@ -147,7 +161,7 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 		// Owners ration scarce memory by driver, and take all of the gateway's for one caller's. Three could spend its whole ration.
 		// One is enough: a request takes the node some forty times as long as it does the driver.
 		driver.UnwrapClient(c.Client).KeepOneDriver()
-		c.reached = make([]bool, c.Shards())
+		c.reached, c.asking = make([]bool, c.Shards()), make([]int, c.Shards())
 	}
 	if time.Since(c.measured) > measureEvery {
 		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(c.reached), time.Now()
@@ -156,11 +170,35 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 	if c.charge != nil && c.charge.Caller() != request.Caller() {
 		cs.refund(c)
 	}
-	return exhausted(cs.pay(c, c.footprint, request))
+	return exhausted(cs.pay(c, c.footprint, request, false))
+}
+
+// countAsking comes before a call with 1, and after it with -1. In between, the links that it has paid for are not reclaimed.
+func (c *client) countAsking(requests []rowlock.Request, change int) {
+	c.preparing.Lock()
+	defer c.preparing.Unlock()
+	for _, r := range requests {
+		if r.Table.IsSharded() {
+			c.askingAll += change
+		} else {
+			c.asking[r.Table.Shard(len(c.asking))] += change
+		}
+	}
+	if change < 0 {
+		c.mayHaveUnused.Store(true)
+	}
 }
 
 // reach comes before a call, and pays for the links that it may open. A sharded table is taken to need every shard.
 func (cs *clients) reach(ctx context.Context, c *client, requests []rowlock.Request) error {
+	err := cs.withRoom(ctx, func() error { return cs.payToReach(ctx, c, requests, false) })
+	if errors.Is(err, errNoLinks) {
+		return cs.payToReach(ctx, c, requests, true)
+	}
+	return err
+}
+
+func (cs *clients) payToReach(ctx context.Context, c *client, requests []rowlock.Request, overdraw bool) error {
 	c.preparing.Lock()
 	defer c.preparing.Unlock()
 	sharded := slices.ContainsFunc(requests, func(r rowlock.Request) bool { return r.Table.IsSharded() })
@@ -178,39 +216,66 @@ func (cs *clients) reach(ctx context.Context, c *client, requests []rowlock.Requ
 		reached[r.Table.Shard(len(reached))] = true
 	}
 	footprint := driver.UnwrapClient(c.Client).Footprint(reached)
-	if err := cs.pay(c, footprint, callers.ChargeOf(ctx)); err != nil {
+	if err := cs.pay(c, footprint, callers.ChargeOf(ctx), overdraw); err != nil {
 		return exhausted(err)
 	}
 	c.reached, c.footprint = reached, footprint
 	return nil
 }
 
-// pay brings c's charge up to a footprint. The clients leave an eighth of their room to transactions, or none could begin. c.preparing is held.
-func (cs *clients) pay(c *client, footprint int64, request *callers.Charge) (err error) {
+// pay brings c's charge up to a footprint. c.preparing is held.
+func (cs *clients) pay(c *client, footprint int64, request *callers.Charge, overdraw bool) (err error) {
 	more := footprint - c.paid
 	switch {
 	case more <= 0:
 		return nil
-	case cs.paid.Add(more) > request.RoomForTransactions()/8*7:
-		err = errNoLinks
+	case !cs.admit(c, more, request.RoomForTransactions(), overdraw):
+		return errNoLinks
 	case c.charge == nil:
 		c.charge, err = request.Transaction(more)
 	default:
 		err = c.charge.Grow(more)
 	}
 	if err != nil {
-		cs.paid.Add(-more)
+		cs.deduct(more)
 		return err
 	}
 	c.paid = footprint
 	return nil
 }
 
+// admit adds to what the clients have paid, if that leaves an eighth of their room to transactions, or none could begin.
+// One client at a time may overdraw half of that eighth. Otherwise callers that start together could spend the room with
+// some links each, and all be refused their next one in the same instant.
+func (cs *clients) admit(c *client, more, room int64, overdraw bool) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	limit := room / 8 * 7
+	if cs.paid <= limit {
+		cs.overdrawn = nil
+	}
+	if cs.paid+more > limit {
+		anotherHas := cs.overdrawn != nil && cs.overdrawn != c
+		if !overdraw || anotherHas || cs.paid+more > limit+room/16 {
+			return false
+		}
+		cs.overdrawn = c
+	}
+	cs.paid += more
+	return true
+}
+
+func (cs *clients) deduct(bytes int64) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.paid -= bytes
+}
+
 // refund ends c's charge. c.preparing is held.
 func (cs *clients) refund(c *client) {
 	if c.charge != nil {
 		c.charge.Free()
-		cs.paid.Add(-c.paid)
+		cs.deduct(c.paid)
 		c.charge, c.paid = nil, 0
 	}
 }

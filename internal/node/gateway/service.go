@@ -72,6 +72,8 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 	if err := s.admitCall(r.GetRollbacks(), parts); err != nil {
 		return nil, 0, status(err)
 	}
+	s.client.countAsking(requests, 1)
+	defer s.client.countAsking(requests, -1)
 	if err := g.clients.reach(ctx, s.client, requests); err != nil {
 		return nil, 0, err
 	}
