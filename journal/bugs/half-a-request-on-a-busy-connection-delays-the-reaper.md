@@ -1,13 +1,13 @@
 # Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** A caller sent the head of a `KeepAlive` and stopped. It shared its connection, as behind a proxy that passes requests on as they come, and the others always had a request waiting for a turn. Its locks outlasted its lease until the node gave up that request, which it does after 30 s.
+**How it showed.** A caller sent the head of a `KeepAlive` and stopped. It shared its connection, as behind a proxy that passes requests on as they come, and the others always had a request waiting for a turn. Its locks outlasted its lease until the node gave up that request, which it does after 30 s. A reader of the fix for dead callers found it.
 
-**Cause.** A lease ends once [all that was sent in time has been heard](a-busy-connection-keeps-a-dead-callers-locks.md). A body that has not come is given up at once if the node has nothing else to do for that connection. Otherwise it may be the node that holds it up, since all bodies of a connection share one window, and one socket.
+**Cause.** A lease ends once [all that was sent in time has been heard](a-busy-connection-keeps-a-dead-callers-locks.md). A body that has not come was given up only if the node had nothing else to do for that connection. Otherwise it may be the node that holds it up, since all bodies of a connection share one window, and one socket.
 
-**Fix.** The node cannot tell such a body from one that will never come. To give it up once the peer has had window to spare was worked through and not built: some libraries write all the heads of a burst before any body, and answer pings ahead of both, so a live caller would lose its locks again. A delay that needs a death in mid-request on a saturated, shared connection is the lesser harm.
+**Fix.** The node now sees whether it does. It counts the window that it has granted and that the peer has used, and pings. The body is given up once every answer for 100 ms has shown 16 KiB of window unused, and the node has [kept the socket empty](a-keepalive-queued-in-its-library-comes-too-late.md) meanwhile. Without the second condition this was unsafe: some libraries write all the heads of a burst before any body, so a full socket holds bodies back whatever the window. [A window that is always full](half-a-request-behind-a-full-window-delays-the-reaper.md) is left.
 
-**Cost.** None yet.
+**Cost.** On such a connection a dead caller's locks go about 0.2 s after its lease. A caller whose lease has run out, and which then holds back the body of its renewal for 100 ms though it is free to send it, loses its locks on a busy connection as it does on an idle one.
 
-**Test.** `TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection` in `internal/node/gateway/callers_test.go`.
+**Test.** `TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection`, `TestHalfAKeepAliveIsGivenUpThoughOthersRequestsHaveBodies` and `TestAKeepAliveWhoseBodyHasNoWindowIsWaitedFor` in `internal/node/gateway/callers_test.go`.

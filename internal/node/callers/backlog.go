@@ -1,6 +1,7 @@
 package callers
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -15,8 +16,10 @@ import (
 //
 //  1. All that was sent has been read when the answer to a later ping has, or when the socket is empty and the reader waits for more.
 //     A dead peer sends nothing, so the second comes. A live one answers, so the first comes, whatever it goes on to send.
+//     The peer has had no cause to hold anything back: see spool.
 //  2. Each request that has been read reaches its handler, and has a Charge.
-//  3. Each of those is heard, or else it is the node that waits: for a body, with nothing else of the connection's left to do.
+//  3. Each of those is heard, or else it is the node that waits: for a body, with nothing else of the connection's left to do,
+//     or which the peer has long been free to send.
 //
 // So the time that this adds to a lease is that in which the node does what it had been sent by then.
 type backlog struct {
@@ -25,6 +28,8 @@ type backlog struct {
 
 	reads    atomic.Uint64 // counts the starts and the ends of reads from the stream, so it is odd during one
 	starting atomic.Int64  // HTTP/2 requests that have been read, and have no Charge yet
+
+	bodiesSent atomic.Int64 // how much of the connection's window the frames that have been read have taken
 }
 
 const lookEvery = 2 * time.Millisecond
@@ -89,17 +94,63 @@ func (c *webConn) awaitCharges() {
 
 func (c *webConn) awaitHeard() {
 	unheard := c.account.unheard()
+	var window windowWatch
 	for began := clock.Now(); ; {
 		for len(unheard) > 0 && !unheard[0].unheard.Load() {
 			unheard = unheard[1:]
 		}
 		// The window for a body is shared, so while other requests wait for turns, it may be they that hold it up.
-		waitsForBodies := !c.account.waitsForTurn() && !slices.ContainsFunc(unheard, (*Charge).waitsForNode) && c.drained()
-		if len(unheard) == 0 || waitsForBodies || !c.lookAgain(began) {
+		onlyBodies := len(unheard) > 0 && !slices.ContainsFunc(unheard, (*Charge).waitsForNode)
+		if onlyBodies && c.http2 {
+			window.look(c)
+		} else {
+			window = windowWatch{}
+		}
+		freeToSend := window.longSpare() || !c.account.waitsForTurn() && c.drained()
+		if len(unheard) == 0 || onlyBodies && freeToSend || !c.lookAgain(began) {
 			return
 		}
 	}
 }
+
+// A windowWatch finds out whether a peer leaves the connection's window unused. When it answers a ping it knows of all the window
+// that was granted before, and all that it has used precedes the answer. One answer is not enough, for it may have had no time to use the rest.
+type windowWatch struct {
+	granted  int64      // as of the look before the ping
+	looked   clock.Time // when that was; 0 before the first
+	answered <-chan struct{}
+
+	firstSpare, lastSpare clock.Time // the looks before the first and the last ping of a run of answers with window to spare
+}
+
+const (
+	initialWindow = 1<<16 - 1
+	spareWindow   = 16 << 10 // the largest frame, which a library might not split
+)
+
+// look does not block.
+func (w *windowWatch) look(c *webConn) {
+	if w.looked != 0 && w.answered == nil {
+		w.answered = c.ping()
+		return
+	} else if w.answered != nil {
+		select {
+		case <-w.answered:
+		default:
+			return
+		}
+		// A peer whose socket was full may have had heads to write first.
+		heldUp := c.proven.Load() == 0 || clock.Time(c.spool.full.Load()) >= w.looked.Add(-2*longestPause)
+		if spare := initialWindow+w.granted-c.bodiesSent.Load() >= spareWindow; spare && !heldUp {
+			w.firstSpare, w.lastSpare = cmp.Or(w.firstSpare, w.looked), w.looked
+		} else {
+			w.firstSpare, w.lastSpare = 0, 0
+		}
+	}
+	w.granted, w.looked, w.answered = c.written.granted.Load(), clock.Now(), nil
+}
+
+func (w *windowWatch) longSpare() bool { return w.lastSpare.Sub(w.firstSpare) >= longestPause }
 
 func (a *account) unheard() (requests []*Charge) {
 	a.pool.mu.Lock()
@@ -121,7 +172,7 @@ func (c *Charge) waitsForNode() bool {
 // drained reports whether the reader wants more, and the socket has none.
 func (c *webConn) drained() bool {
 	socket, ok := c.socket.(transport.Incoming)
-	return c.reads.Load()%2 == 1 && !(ok && socket.HasUnread())
+	return c.reads.Load()%2 == 1 && c.spool.empty() && !(ok && socket.HasUnread())
 }
 
 // countedReads is what a webConn reads its stream through.

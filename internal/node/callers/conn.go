@@ -41,6 +41,7 @@ type webConn struct {
 	deadlineSet atomic.Int64  // the clock.Time
 
 	backlog
+	spool   spool
 	pings   pings
 	writing sync.Mutex // the server and the pings share the stream
 	written writtenFrames
@@ -172,6 +173,9 @@ func (c *webConn) beginFrame() error {
 	if head[3] == pingFrame && head[4]&ackFlag != 0 {
 		c.pingAnswered() // the server sends none of its own, and ignores this
 	}
+	if head[3] == dataFrame {
+		c.bodiesSent.Add(int64(length))
+	}
 	switch {
 	case head[3] == headersFrame && stream <= c.lastStream:
 		// These are trailers, which no caller needs, or a request: net/http forgets the number of a stream that was malformed.
@@ -240,12 +244,9 @@ func (c *webConn) awaitHandlers() {
 		c.lost = c.lost[1:]
 	}
 	for c.unseen.Load() > min(c.proven.Load(), mostAhead) {
-		c.late.Reset(longestPause)
-		select {
-		case <-c.seen:
-		case <-c.closed:
+		if timedOut := c.await(longestPause, c.seen); c.err() != nil {
 			return
-		case <-c.late.C:
+		} else if timedOut {
 			if charge := c.account.request(requestCost + maxHeaderBytes); charge != nil {
 				c.lost = append(c.lost, charge)
 				c.unseen.Add(-1)
@@ -257,7 +258,9 @@ func (c *webConn) awaitHandlers() {
 func (c *webConn) step() { c.resume.Store(int64(c.account.step())) }
 
 func (c *webConn) pause() {
-	if wait := clock.Time(c.resume.Load()).Sub(clock.Now()); wait > 0 {
+	if wait := clock.Time(c.resume.Load()).Sub(clock.Now()); wait > 0 && c.http2 {
+		c.await(wait, nil)
+	} else if wait > 0 {
 		select {
 		case <-time.After(wait):
 		case <-c.closed:

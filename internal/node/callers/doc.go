@@ -21,7 +21,8 @@
 // It is reserved while the caller waits for the node, or relies on it: an open transaction, a call that waits for a lock,
 // a link that is in use. That cannot be taken back, so it can be refused. Each kind of reservation stops at a ceiling, and a little sooner
 // for a caller, and for a connection, that already has much of it. So one caller may use nearly all, and yet another finds room.
-// If another's calls outgrow that, they are not refused but stay revocable.
+// If another's calls outgrow that, they are not refused but stay revocable. Requests that lie behind others on their connection are
+// taken out of its socket, and kept unparsed in the room for calls, so that the caller's library need not hold back its renewals.
 //
 // To keep a transaction alive, or to release it, takes only a revocable charge, and an eighth of the pool cannot
 // be reserved. So there is always room for both, whatever anyone else does.

@@ -83,7 +83,7 @@ func (f *Frontend) Serve(l net.Listener) {
 			return
 		}
 		s.admit()
-		f.web.serve(f.http, name, stream, s.Conn, state)
+		f.web.serve(f.http, name, stream, s, state)
 	})
 }
 

@@ -58,9 +58,10 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 	return w
 }
 
-func (w *webServer) serve(p *pool, name string, stream, socket net.Conn, state *tls.ConnectionState) {
-	c := newWebConn(stream, socket, state, w.ignored)
-	c.account = p.open(name, socket.RemoteAddr(), c.footprint, c.hangUp)
+func (w *webServer) serve(p *pool, name string, stream net.Conn, beneath *stranger, state *tls.ConnectionState) {
+	c := newWebConn(stream, beneath.Conn, state, w.ignored)
+	c.account = p.open(name, beneath.RemoteAddr(), c.footprint, c.hangUp)
+	c.spool.account, beneath.spool = c.account, &c.spool
 	c.account.attach(c)
 	select {
 	case w.conns <- c:

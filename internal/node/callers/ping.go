@@ -3,6 +3,7 @@ package callers
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -13,6 +14,7 @@ import (
 const (
 	pushPromiseFrame  = 5
 	pingFrame         = 6
+	windowUpdateFrame = 8
 	continuationFrame = 9
 	ackFlag           = 1
 	endHeadersFlag    = 4
@@ -69,18 +71,35 @@ type writtenFrames struct {
 	headLen int                // how much of it has been written, if not all
 	left    int                // of its payload
 	any     bool
+
+	increment uint32       // what has been written of the payload, if it is an update of the connection's window
+	granted   atomic.Int64 // the sum of those that are complete
 }
 
 func (w *writtenFrames) follow(b []byte) {
 	for len(b) > 0 {
 		n := min(w.left, len(b))
-		if w.left -= n; n == 0 {
+		if w.left -= n; n > 0 {
+			w.followPayload(b[:n])
+		} else {
 			n = copy(w.head[w.headLen:], b)
 			if w.headLen += n; w.headLen == frameHeadLen {
 				w.headLen, w.left, w.any = 0, frameLen(w.head[:]), true
 			}
 		}
 		b = b[n:]
+	}
+}
+
+func (w *writtenFrames) followPayload(part []byte) {
+	if w.head[3] != windowUpdateFrame || [4]byte(w.head[5:]) != [4]byte{} {
+		return
+	}
+	for _, b := range part {
+		w.increment = w.increment<<8 | uint32(b) // its four bytes push out those of the last
+	}
+	if w.left == 0 {
+		w.granted.Add(int64(w.increment))
 	}
 }
 

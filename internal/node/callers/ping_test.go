@@ -2,11 +2,31 @@ package callers
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"golang.org/x/net/http2"
 )
+
+func TestOnlyUpdatesOfTheConnectionsWindowAreCountedHoweverTheyAreCut(t *testing.T) {
+	var stream bytes.Buffer
+	frames := http2.NewFramer(&stream, nil)
+	if err := errors.Join(frames.WriteWindowUpdate(0, 0x01020304), frames.WriteWindowUpdate(1, 77),
+		frames.WriteData(1, false, make([]byte, 4)), frames.WriteWindowUpdate(0, 5)); err != nil {
+		t.Fatal(err)
+	}
+	for size := 1; size <= stream.Len(); size++ {
+		var written writtenFrames
+		for part := range slices.Chunk(stream.Bytes(), size) {
+			written.follow(part)
+		}
+		if got := written.granted.Load(); got != 0x01020304+5 {
+			t.Fatalf("in writes of %d bytes it counts %#x", size, got)
+		}
+	}
+}
 
 // The server's writes are cut wherever its buffer is full.
 func TestAPingGoesOnlyBetweenFramesAndNotInsideHeaders(t *testing.T) {

@@ -92,6 +92,7 @@ type account struct {
 	caller  *caller
 	from    net.Addr
 	own     Charge               // for the connection itself; it is reserved while any of its requests is
+	spooled Charge               // for what has been read ahead: see spool
 	charges map[*Charge]struct{} // those that end with the connection, own among them
 	sums    sums
 	waiting int      // requests that are reserved
@@ -140,7 +141,7 @@ func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func(again b
 		p.callers[name] = c
 	}
 	a := &account{pool: p, caller: c, from: from, hangUp: hangUp}
-	a.own = Charge{account: a, since: clock.Now()}
+	a.own, a.spooled = Charge{account: a, since: clock.Now()}, Charge{account: a}
 	a.charges, c.accounts[a] = map[*Charge]struct{}{&a.own: {}}, struct{}{}
 	a.own.set(max(bytes, p.fileBytes), revocable)
 	p.makeRoom(a)
@@ -345,6 +346,7 @@ func (a *account) closeLocked(why offence) {
 	for c := range a.charges {
 		c.set(0, revocable)
 	}
+	a.spooled.set(0, revocable)
 	a.charges, a.hangUp, a.conn = nil, nil, nil
 	delete(a.pool.unused, a)
 	delete(a.caller.accounts, a)

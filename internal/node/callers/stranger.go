@@ -38,6 +38,7 @@ type stranger struct {
 	deadline time.Time
 	unread   []byte // what has been read to tell the protocols apart, and is yet to be passed on
 	left     int    // of strangerBytes
+	spool    *spool // nil unless it has been admitted for HTTP
 
 	turns     *handshakeTurns // not nil during a handshake
 	turnBegan clock.Time      // 0 unless it has a turn
@@ -75,6 +76,8 @@ func (s *stranger) Read(b []byte) (n int, err error) {
 		n = copy(b, s.unread)
 		s.unread = s.unread[n:]
 		return n, nil
+	} else if s.spool != nil && !s.spool.empty() {
+		return s.spool.read(b), nil
 	} else if s.account == nil {
 		return s.Conn.Read(b)
 	} else if s.left == 0 {

@@ -31,9 +31,13 @@ import (
 
 // listen runs a gateway to the shared cluster in this process, beside what mux has already. It has TLS unless folder is nil.
 func listen(t testing.TB, mux *http.ServeMux, folder *certs.Folder) (_ *callers.Frontend, addr string) {
+	return listenWithMemory(t, mux, folder, 1<<30)
+}
+
+func listenWithMemory(t testing.TB, mux *http.ServeMux, folder *certs.Folder, lockMemory int64) (_ *callers.Frontend, addr string) {
 	g := gateway.New(gateway.Config{Seeds: shared.Seeds()})
 	g.Mount(mux)
-	front := callers.New(callers.Config{LockMemory: 1 << 30, Certs: folder, Handler: mux, Essential: gateway.Serves})
+	front := callers.New(callers.Config{LockMemory: lockMemory, Certs: folder, Handler: mux, Essential: gateway.Serves})
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
 	t.Cleanup(func() {
@@ -46,15 +50,22 @@ func listen(t testing.TB, mux *http.ServeMux, folder *certs.Folder) (_ *callers.
 
 // listenWithHogs is listen for a gateway whose turns can all be taken, for a time. The context says when that is over.
 func listenWithHogs(t *testing.T) (addr string, hog func(time.Duration) context.Context) {
+	return listenWithHogsAndMemory(t, 1<<30)
+}
+
+func listenWithHogsAndMemory(t *testing.T, lockMemory int64) (addr string, hog func(time.Duration) context.Context) {
 	mux, taken := http.NewServeMux(), make(chan struct{})
 	hogging, stop := context.WithCancel(t.Context())
 	mux.HandleFunc("/hog", func(_ http.ResponseWriter, r *http.Request) {
 		callers.ChargeOf(r.Context()).TakeTurn()
-		taken <- struct{}{}
+		select {
+		case taken <- struct{}{}:
+		case <-hogging.Done():
+		}
 		<-hogging.Done()
 	})
 	t.Cleanup(stop)
-	_, addr = listen(t, mux, nil)
+	_, addr = listenWithMemory(t, mux, nil, lockMemory)
 	return addr, func(howLong time.Duration) context.Context {
 		for range max(1, runtime.GOMAXPROCS(0)-1) {
 			go h2c(t).Get("http://" + addr + "/hog")
@@ -98,11 +109,20 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
-// The burst is more than the sockets hold, so the KeepAlives wait inside net/http, which answers the node's ping before it writes them.
+// The burst is more than the sockets hold, so the KeepAlives would wait inside net/http, which answers the node's ping before it writes them.
 func TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst(t *testing.T) {
+	keepAliveBehindABurst(t, 1<<30, 3500)
+}
+
+// The smallest node has room for 8 of its 140 MB.
+func TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor(t *testing.T) {
 	suite.KnownIssueByTiming(t)
+	keepAliveBehindABurst(t, 0, 20_000)
+}
+
+func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int) {
 	const lease = 3 * time.Second
-	addr, hog := listenWithHogs(t)
+	addr, hog := listenWithHogsAndMemory(t, lockMemory)
 	web := h2c(t)
 	locks := pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
 	txn := begin(t, locks, uint32(lease.Milliseconds()))
@@ -110,7 +130,7 @@ func TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst(t *
 	hog(lease + time.Second)
 	var asking sync.WaitGroup
 	padding := strings.Repeat("~", 7<<10)
-	for range 3500 {
+	for range requests {
 		asking.Go(func() {
 			r, _ := http.NewRequestWithContext(t.Context(), "POST", "http://"+addr+pb.LocksBeginProcedure, strings.NewReader("{}"))
 			r.Header = http.Header{"Content-Type": {"application/json"}, "Padding": {padding}}
@@ -167,6 +187,25 @@ func TestAKeepAliveWhoseBodyIsOvertakenIsNotTakenForHandled(t *testing.T) {
 	}
 }
 
+// Here the window really is taken, by a body that is not read for longer than a lease. The node has nothing else to do for the KeepAlive.
+func TestAKeepAliveWhoseBodyHasNoWindowIsWaitedFor(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	const lease = 3 * time.Second
+	addr, hog := listenWithHogs(t)
+	web := h2c(t)
+	locks := pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
+	txn := begin(t, locks, uint32(lease.Milliseconds()))
+	finish := sendKeepAliveLate(t, web, addr, txn)
+	begin(t, locks, 0)
+	hog(lease + time.Second)
+	go web.Post("http://"+addr+"/hog", "", bytes.NewReader(make([]byte, 1<<20)))
+	time.Sleep(lease / 3)
+	if answer := finish(); answer != `{"renewals":[{}]}` {
+		t.Fatalf("the KeepAlive was answered with %q", answer)
+	}
+}
+
 func TestACallerThatStopsHalfwayThroughAKeepAliveLosesItsLocks(t *testing.T) {
 	t.Parallel()
 	for name, web := range map[string]*http.Client{"HTTP/2": h2c(t), "HTTP/1": {Transport: &http.Transport{MaxConnsPerHost: 1}}} {
@@ -200,16 +239,26 @@ func TestACallerThatLeavesAnAnswerUnreadLosesItsLocksAfterItsLease(t *testing.T)
 
 // Behind a proxy, the connection of a caller that has died carries others' work, and always has a request that waits for a turn.
 func TestADeadCallerOnABusyConnectionLosesItsLocksAfterItsLease(t *testing.T) {
-	dieOnABusyConnection(t, 8, false)
+	dieOnABusyConnection(t, 8, false, 0)
 }
 
 func TestADeadCallerLosesItsLocksThoughNobodyBeginsOnItsBusyConnection(t *testing.T) {
-	dieOnABusyConnection(t, 0, false)
+	dieOnABusyConnection(t, 0, false, 0)
 }
 
 func TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection(t *testing.T) {
+	dieOnABusyConnection(t, 0, true, 0)
+}
+
+// Many windows' worth of bodies pass meanwhile, but never most of one at once.
+func TestHalfAKeepAliveIsGivenUpThoughOthersRequestsHaveBodies(t *testing.T) {
+	suite.Long(t)
+	dieOnABusyConnection(t, 0, true, 8<<10/runtime.GOMAXPROCS(0))
+}
+
+func TestHalfAKeepAliveIsGivenUpThoughOthersBodiesAlwaysFillTheWindow(t *testing.T) {
 	suite.KnownIssueByTiming(t)
-	dieOnABusyConnection(t, 0, true)
+	dieOnABusyConnection(t, 0, true, 64<<10/runtime.GOMAXPROCS(0))
 }
 
 // The node never finds this connection's socket empty, so only the answer to a ping shows that it hides no renewal.
@@ -232,11 +281,13 @@ func TestADeadCallerLosesItsLocksThoughItsConnectionIsNeverReadToTheEnd(t *testi
 	rival(t, native(t, shared).Begin(), table, 1)()
 }
 
-func dieOnABusyConnection(t *testing.T, beginners int, halfway bool) {
+func dieOnABusyConnection(t *testing.T, beginners int, halfway bool, bodyBytes int) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/compute", func(_ http.ResponseWriter, r *http.Request) {
 		callers.ChargeOf(r.Context()).TakeTurn()
 		time.Sleep(20 * time.Millisecond)
+		callers.ChargeOf(r.Context()).EndTurn()
+		_, _ = io.Copy(io.Discard, r.Body)
 	})
 	_, addr := listen(t, mux, nil)
 	ctx, stop := context.WithCancel(t.Context())
@@ -261,7 +312,8 @@ func dieOnABusyConnection(t *testing.T, beginners int, halfway bool) {
 		sendKeepAliveLate(t, proxy, addr, txn)
 	}
 	repeat(4*runtime.GOMAXPROCS(0), func() {
-		if answer, err := proxy.Get("http://" + addr + "/compute"); err == nil {
+		r, _ := http.NewRequest("GET", "http://"+addr+"/compute", bytes.NewReader(make([]byte, bodyBytes)))
+		if answer, err := proxy.Do(r); err == nil {
 			answer.Body.Close()
 		}
 	})

@@ -1,0 +1,15 @@
+# A burst that a stalled node has no room for hides the KeepAlives behind it
+
+Ids: none (found later). State: open.
+
+**How it showed.** Others had all the turns of the smallest node for 4 s. A caller sent 140 MB of requests on its one connection, and then a `KeepAlive` every 100 ms. Its transaction, whose lease was 3 s, was aborted. The author of [the fix for smaller bursts](a-keepalive-queued-in-its-library-comes-too-late.md) found it.
+
+**Cause.** The node takes in only what it has room for. The rest waits in the caller's library, which answers a ping ahead of it.
+
+**Fix.** None is possible that also ends dead callers' leases. Take a node that keeps a bounded number of bytes, and these two runs. In the first a caller dies, and others keep its connection full for ever, so that the node never finds the socket empty. Its locks must go at some time, by when the node has read some number N of bytes. In the second the caller lives. Its library was given the same first N bytes at once, and a `KeepAlive` behind them, well within the lease. It writes them as fast as the node reads, and answers pings at the same places. Until it has read N bytes the node sees the same in both runs, so it aborts the live caller too. A node can only choose N, and the larger that is, the longer a dead caller's locks can stay. Here it is what the node has handled by the end of the lease, with its room and the sockets.
+
+The caller is told `ABORTED`, and its trust has ended before anyone else has its locks. One that follows the guide, and sends unanswered `KeepAlive`s on a new connection too, does not queue them behind the burst.
+
+**Cost.** None.
+
+**Test.** `TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor` in `internal/node/gateway/callers_test.go`.
