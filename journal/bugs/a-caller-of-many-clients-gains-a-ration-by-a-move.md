@@ -1,13 +1,13 @@
 # A caller with many clients gets a new ration of lock memory when its shard moves
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** A caller filled a node's lock memory as far as its ration allowed. After each move of the shard it took more, with new clients. After two moves another caller's transaction of one key was refused.
+**How it showed.** A caller filled a node's lock memory as far as its ration allowed. After each move of the shard it took more, with new clients. After two moves another caller's transaction of one key was refused. A reader of the fix for clients found it.
 
-**Cause.** Scarce memory [is rationed](small-transactions-filled-lock-memory.md) by client and by caller. A snapshot names no callers, so what arrives counts against a caller only from each transaction's next call, and these made none.
+**Cause.** Scarce memory [is rationed](small-transactions-filled-lock-memory.md) by client and by caller. A snapshot named no callers, so what arrived counted against a caller only from each transaction's next call, and these made none.
 
-**Fix.** Not tried. Each record of a snapshot could name its caller, in a new field.
+**Fix.** The first record of each client in a snapshot names its caller, and an owner remembers that until the client connects, so the name also survives further moves. The scarce memory that arrives counts against that caller at once.
 
-**Cost.** None.
+**Cost.** A new field in a snapshot. A node of 0.1.0 drops it, so a move from there can still bring a new ration. A caller whose transactions fill the new owner is refused there from the move on, and not only from their next calls.
 
 **Test.** `TestACallerWithManyClientsGetsNoNewRationWhenItsShardMoves` in `internal/core/owner/memory_share_test.go`.

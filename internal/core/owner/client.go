@@ -55,7 +55,8 @@ func (l *Link) Open() bool { return l.client != nil && !l.closed }
 // A client outlives its connections for as long as it has records here.
 type client struct {
 	id         uint64
-	link       *Link // nil between connections
+	link       *Link  // nil between connections
+	caller     string // of its latest link, here or where a shard of its locks came from
 	generation uint64
 	lease      time.Duration
 	expires    clock.Time
@@ -99,6 +100,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 		return
 	}
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
+	c.caller = l.Caller
 	o.renew(l, r)
 	o.openCredit(l)
 

@@ -8,7 +8,6 @@ import (
 
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // A taker asks for one new key at a time.
@@ -36,7 +35,9 @@ func (k *taker) release(txn uint64) {
 }
 
 // leak has one client open transactions of one key until it is refused, as a program does that forgets to release.
-func leak(t *testing.T) (hog, bystander *taker, leaked uint64) {
+func leak(t *testing.T) (hog, bystander *taker, leaked uint64) { return leakAs(t, "") }
+
+func leakAs(t *testing.T, caller string) (hog, bystander *taker, leaked uint64) {
 	o := New(Config{Shards: 1, Memory: locktable.NewMemory(16 << 20)})
 	o.SetLease(at(time.Hour), at(0))
 	if err := o.Open(0, 1, false, at(0)); err != nil {
@@ -44,6 +45,7 @@ func leak(t *testing.T) (hog, bystander *taker, leaked uint64) {
 	}
 	hog, bystander = &taker{owner: o, table: 1}, &taker{owner: o, table: 2}
 	hog.link, hog.inbox = connect(o, 1, at(0))
+	hog.link.Caller, hog.link.client.caller = caller, caller
 	bystander.link, bystander.inbox = connect(o, 2, at(0))
 	for hog.take(leaked + 1) {
 		leaked++
@@ -170,23 +172,21 @@ func moveTo(t *testing.T, from *Owner, epoch uint64, inUse int64) *Owner {
 
 // After each move the caller fills its ration with new clients, and the earlier ones make no call.
 func TestACallerWithManyClientsGetsNoNewRationWhenItsShardMoves(t *testing.T) {
-	suite.KnownIssue(t)
-	hog, _, _ := leak(t)
-	o, client, epoch := hog.owner, 10, uint64(1)
-	for range 2 {
-		epoch++
+	hog, _, _ := leakAs(t, "hog")
+	o, client := hog.owner, 10
+	for epoch := uint64(2); epoch < 10; epoch++ {
 		o = moveTo(t, o, epoch, 0)
 		for range 100 {
 			client++
-			k := connectAs(o, "", client)
+			k := connectAs(o, "hog", client)
 			k.epoch = epoch
 			for txn := uint64(1); k.link.Open() && k.take(txn); txn++ {
 			}
 		}
-	}
-	bystander := connectAs(o, "another", 3)
-	if bystander.epoch = epoch; !bystander.link.Open() || !bystander.take(1) {
-		t.Fatalf("another caller got %v", bystander.inbox.last())
+		bystander := connectAs(o, "another", 3)
+		if bystander.epoch, bystander.calls = epoch, epoch; !bystander.link.Open() || !bystander.take(epoch) {
+			t.Fatalf("after %d moves another caller got %v", epoch-1, bystander.inbox.last())
+		}
 	}
 }
 

@@ -80,8 +80,12 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 	var txns []*locktable.Txn
 	snapshot := &wire.Snapshot{Version: wire.OldestVersion, Shard: uint32(number), Epoch: s.epoch, Origin: s.origin}
 	o.concurrently(func() { txns, snapshot.LockTable = s.locks.Export() })
+	named := map[*client]bool{}
 	for _, t := range txns {
 		saved := o.save(recordOf(t), work)
+		if c := recordOf(t).client; !named[c] {
+			saved.Caller, named[c] = c.caller, true
+		}
 		if vouch {
 			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(recordOf(t).client.longestPromise()+reapGrace))
 		}
@@ -178,6 +182,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, scar
 	work.did(1)
 	id := deadlock.IDOf(saved.Id)
 	c := o.client(id.Client)
+	c.caller = cmp.Or(c.caller, saved.Caller)
 	s.leasesLeft[c] = leaseLeft{max(s.leasesLeft[c].lease, stretch(saved.LeaseLeftNs)), time.Duration(saved.SilenceNs)}
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks

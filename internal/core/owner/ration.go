@@ -92,10 +92,10 @@ func (o *Owner) ration(l *Link, s *shard, txn uint64) (done func()) {
 }
 
 // rationArrival counts a record's part of the scarce memory that its shard has taken by moving here, or each move would bring its client
-// a new ration. A snapshot names no callers, so until its next call the client stands for its caller.
+// and its caller a new ration. A snapshot of version 0.1.0 names no callers. The caller may then be unknown until the record's next call.
 func (o *Owner) rationArrival(rec *record, c *client, bytes int64) {
 	if bytes > 0 {
-		rec.draw = o.rations.count(nil, [2]drawer{{client: c.id}, {isCaller: true, client: c.id}}, bytes)
+		rec.draw = o.rations.count(nil, [2]drawer{{client: c.id}, {isCaller: true, caller: c.caller}}, bytes)
 	}
 }
 
