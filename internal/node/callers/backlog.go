@@ -95,6 +95,7 @@ func (c *webConn) awaitCharges() {
 func (c *webConn) awaitHeard() {
 	unheard := c.account.unheard()
 	var window windowWatch
+	var idle idleWatch
 	for began := clock.Now(); ; {
 		for len(unheard) > 0 && !unheard[0].unheard.Load() {
 			unheard = unheard[1:]
@@ -106,12 +107,31 @@ func (c *webConn) awaitHeard() {
 		} else {
 			window = windowWatch{}
 		}
-		freeToSend := window.longSpare() || !c.account.waitsForTurn() && c.drained()
+		idle.look(c)
+		freeToSend := window.longSpare() || idle.long()
 		if len(unheard) == 0 || onlyBodies && freeToSend || !c.lookAgain(began) {
 			return
 		}
 	}
 }
+
+// An idleWatch is for a peer that answers no ping. It finds out whether the node has had nothing to do for the connection, and no body
+// has come. One look is not enough: the node may just have caught up, and freed the window for which a body has waited.
+type idleWatch struct {
+	bodiesSent  int64
+	first, last clock.Time // of a run of such looks
+}
+
+func (w *idleWatch) look(c *webConn) {
+	if sent := c.bodiesSent.Load(); sent != w.bodiesSent || c.account.waitsForTurn() || !c.drained() {
+		*w = idleWatch{bodiesSent: sent}
+		return
+	}
+	w.last = clock.Now()
+	w.first = cmp.Or(w.first, w.last)
+}
+
+func (w *idleWatch) long() bool { return w.last.Sub(w.first) >= longestPause }
 
 // A windowWatch finds out whether a peer leaves the connection's window unused. When it answers a ping it knows of all the window
 // that was granted before, and all that it has used precedes the answer. One answer is not enough, for it may have had no time to use the rest.
