@@ -352,3 +352,29 @@ func TestAReplacementWhoseAnswersAreLateStandsAsideOnlyThreeTimes(t *testing.T) 
 		t.Error("it has not been granted")
 	}
 }
+
+// A joint need that outlasted its cause would invent a wait, and a cycle. Only the rollback lets the two parts fit.
+func TestAPartWaitsForAJointReplacementJustAsLongAsItsCallNeedsThat(t *testing.T) {
+	r := newRig(t, 4, 1<<20)
+	txn := r.Begin()
+	r.open(Granted, keyspace.Int(50))
+	part := func(id uint64, from, to int64) Result {
+		return r.Lock(txn, &Request{ID: id, Call: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, from, to), Provisional: true})
+	}
+	lockAt := func(level uint32, key int64) {
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(key), Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, key, key), Level: level}))
+	}
+	lockAt(1, 20)
+	r.want(Granted, part(1, 1, 2))
+	r.want(Waiting, part(2, 99, 100))
+	r.WithdrawPart(txn, 1, 2)
+	lockAt(2, 21)
+	r.Rollback(txn, 1)
+	if r.drain(); len(r.granted) > 0 || txn.Holds(1, keyspace.Int(1)) || txn.Entries(1) != 1 {
+		t.Fatalf("the part that waits has been granted, or %d entries are retained", txn.Entries(1))
+	}
+	r.Rollback(txn, 0)
+	if r.drain(); len(r.granted) != 1 || txn.Entries(1) != 2 {
+		t.Errorf("%d calls have been granted, and %d entries are retained", len(r.granted), txn.Entries(1))
+	}
+}

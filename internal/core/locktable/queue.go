@@ -69,8 +69,7 @@ func (s *Shard) look(c *call) {
 	h, a := c.holding, c.ask
 	defer s.entered(h.gate, c)
 	a.waited = c.question != answered
-	p := s.plan(h, &a)
-	s.addJointNeed(c, p)
+	p := s.planJointly(c, &a)
 	var r Result
 	asks := p.takesInUnsettled(h, &a)
 	if p.limit != 0 {
@@ -332,7 +331,6 @@ func (s *Shard) replan(h *holding) {
 	}
 	for _, c := range h.txn.calls {
 		if c.holding == h {
-			c.joint = nil
 			s.outdate(c)
 		}
 	}
@@ -340,7 +338,7 @@ func (s *Shard) replan(h *holding) {
 
 // replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
 // Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
-func (s *Shard) replanAfterGain(h *holding, gained *plan) {
+func (s *Shard) replanAfterGain(h *holding) {
 	if h.txn.waiting == 0 || h.txn.ending {
 		return
 	}
@@ -348,9 +346,6 @@ func (s *Shard) replanAfterGain(h *holding, gained *plan) {
 	for _, c := range h.txn.calls {
 		if c.holding != h {
 			continue
-		}
-		if c.joint != nil && !c.joint.standsAfter(gained) {
-			c.joint = nil
 		}
 		onHolder, staysExact := c.behind == nil && !c.accompanies, !c.isRange && c.cover == nil && len(c.keys) <= room
 		if !onHolder || !staysExact {

@@ -71,7 +71,7 @@ func (p *provision) harden() {
 // noteCover follows each look at a call that goes on waiting.
 func (s *Shard) noteCover(c *call, p *plan) {
 	c.cover = p.cut.cover
-	if c.joint != nil {
+	if c.joint != nil && len(c.joint.cover) > 0 {
 		c.cover = c.joint.cover
 	}
 	if len(c.cover)+len(c.former) == 0 {

@@ -40,7 +40,7 @@ func (s *Shard) lookAtDue() (effort int) {
 		s.wake(c) // so that the run queue moves however many others fall due
 	}
 	for c := s.nextDue(); c != nil && effort > 0; c = s.nextDue() {
-		keys := len(c.keys)
+		keys := len(c.keys) + c.joint.size()
 		s.look(c)
 		effort -= 32 + 6*keys
 		// While many calls wait to be granted, tidying up after them can wait, unless memory is short.

@@ -12,7 +12,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -173,7 +172,7 @@ func cycleThroughRequestsThatPassTogether(t *testing.T, oldOwner bool) {
 	}
 }
 
-// Each of these changes the job's locks in table 3 so that its owner forgets what a waiting part needed together with others.
+// Each of these changes the job's locks in table 3 so that its owner must work out afresh what a waiting part needs together with others.
 var scans = map[string]func(job *txn, key int, then func(error)){
 	"keys in the other writing mode": func(job *txn, key int, then func(error)) { job.lock(3, keyspace.NoKeyUpdate, key, then) },
 	"ranges": func(job *txn, key int, then func(error)) {
@@ -254,11 +253,12 @@ func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
 }
 
 func TestDuringSuchAScanItFailsNoTryLock(t *testing.T) {
-	suite.KnownIssue(t)
-	d := newBed(1, time.Millisecond)
-	d.scanningJob(scans["rollbacks"], time.Minute)
-	if d.run(100 * time.Millisecond); !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
-		t.Error("it keeps a part")
+	for name, step := range scans {
+		d := newBed(1, time.Millisecond)
+		d.scanningJob(step, time.Minute)
+		if d.run(100 * time.Millisecond); !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
+			t.Errorf("%s: it keeps a part", name)
+		}
 	}
 }
 
