@@ -169,10 +169,12 @@ func (s *Shard) boundSketch(h *holding) {
 }
 
 // noteInRange follows when a has named a key that h has only in a range. With no memory even for a short transaction,
-// that adds no weight: it would do so each time.
+// it is taken to be new.
 func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
 	if s.addToSketch(h, key, &h.tally) {
 		a.inRange++
+	} else {
+		a.locked++
 	}
 }
 

@@ -119,3 +119,25 @@ func TestAllTheKeysThatARangeAbsorbsUnderARaisedBudgetCountOnce(t *testing.T) {
 		t.Errorf("30,000 keys and a range weigh %d", got)
 	}
 }
+
+// Rule 14. The range was granted before memory ran out.
+func TestAKeyInsideARangeCountsThoughMemoryIsFull(t *testing.T) {
+	if once, _ := weighWithMemoryFull(t); once != 3 {
+		t.Errorf("a range and a key weigh %d", once)
+	}
+}
+
+func TestAKeyInsideARangeCountsOnceThoughMemoryIsFull(t *testing.T) {
+	suite.KnownIssue(t)
+	if once, again := weighWithMemoryFull(t); again != once {
+		t.Errorf("asking again for one key has taken the weight from %d to %d", once, again)
+	}
+}
+
+func weighWithMemoryFull(t *testing.T) (once, again int64) {
+	r := newRig(t, 10_000, 1<<30)
+	short := r.Begin()
+	r.want(Granted, r.lockRange(short, keyspace.Exclusive, 1, 2))
+	r.memory.Reserve(r.memory.Left())
+	return r.lock(short, keyspace.Exclusive, keyspace.Int(1)).Locked, r.lock(short, keyspace.Exclusive, keyspace.Int(1)).Locked
+}
