@@ -49,7 +49,6 @@ func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Mil
 
 // The owner is slow but all but idle, until every client needs a new connection at once.
 func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) {
-	suite.KnownIssue(t)
 	o := newCrowd(200)
 	node, idle := o.Nodes[1], o.holdIdly()
 	node.Cost = 100 * time.Microsecond
