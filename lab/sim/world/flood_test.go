@@ -48,8 +48,16 @@ func TestABreakInAFloodLosesNothing(t *testing.T) { breakInAFlood(t, 900*time.Mi
 func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Millisecond) }
 
 // The owner is slow but all but idle, until every client needs a new connection at once.
-func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) {
-	o := newCrowd(200)
+func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) { breakOfAllClients(t, 200) }
+
+// One connection for each takes the owner longer than any of their leases has left.
+func TestNorDoesOneOfMoreClientsThanItCanAcceptInTime(t *testing.T) {
+	suite.KnownIssue(t)
+	breakOfAllClients(t, 300)
+}
+
+func breakOfAllClients(t *testing.T, clients int) {
+	o := newCrowd(clients)
 	node, idle := o.Nodes[1], o.holdIdly()
 	node.Cost = 100 * time.Microsecond
 	if o.run(2 * time.Second); idle() > 0 {
