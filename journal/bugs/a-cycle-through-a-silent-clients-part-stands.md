@@ -1,13 +1,15 @@
 # A cycle through a part of a silent client's LockAll stands for its long lease
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** A client with a lease of 30 s died during a `LockAll`. One part had been granted, and the other waited for a second transaction, which then asked for the granted part. Neither call ended within 2 s.
+**How it showed.** A client with a lease of 30 s died during a `LockAll`. One part had been granted, and the other waited for a second transaction, which then asked for the granted part. Neither call ended within 2 s. The review found it.
 
-**Cause.** An edge to a part is soft: a live client gives the part back, and the cycle needs no victim. A silent one cannot. Nor may the owner take the part, since the call may have returned for all that it knows. The simulator allows this wait (`awaitsSilentPart`).
+**Cause.** An edge to a part is soft: a live client gives the part back, and the cycle needs no victim. A silent one cannot. Nor may the owner take the part, since the call may have returned for all that it knows. The simulator allowed this wait (`awaitsSilentPart`). The same happened if the call had returned, and the word that its part was kept had been lost.
 
-**Fix.** Not tried. A sweep could take an edge to a silent client's part for hard, and abort another member. Such edges have no stamp yet. And where both members make just one call, the victim would break rule 2, unless it gave its own parts back instead.
+**Fix.** A sweep takes an edge to a silent client's part for hard, and aborts a member as rule 12 says. Such an edge is stamped with the id of the part (`EdgeToPart`), and counts only if the client is still silent when it is checked. Until then the cycle is left for the client to end. A transaction that makes just one call is still never the victim: an edge to a live client's part stays soft, a silent member is passed over, and where an owner hears the member that has the part, the edge leads to it only if it holds a key for good. The simulator's excuse is gone. It and the checker of real processes now accept a victim of such a cycle, and only while that client can have been silent.
 
-**Cost.** None.
+To take the part back instead would need no victim. But it would rest mutual exclusion on one owner's word to another that the call has not returned, and would not help when it has.
 
-**Test.** `TestACycleThroughASilentClientsPartEndsInTime` in `lab/sim/world/longlease_test.go`.
+**Cost.** Such a cycle costs a transaction a retry. The sweep's messages have three more fields, and a request has one, which only a retry sets. A sweep that 0.1.0 leads leaves the cycle standing as before.
+
+**Test.** `TestACycleThroughASilentClientsPartEndsInTime` and `TestACycleThroughAPartThatIsKeptUnheardEndsInTime` in `lab/sim/world/longlease_test.go`. The first had to be mended: its client had no link to the second owner yet, so the part that was to wait never left, and there was no cycle. It now checks that the part waits. The two tests after those show that rule 2 still holds.

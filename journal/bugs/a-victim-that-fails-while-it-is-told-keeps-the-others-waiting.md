@@ -6,8 +6,19 @@ Ids: none (found later). State: open.
 
 **Cause.** The verdict withdraws the victim's call, so no cycle is left for a sweep to find. The victim's locks must last for its lease (rules 15 and 17).
 
-**Fix.** Not tried. The owner could keep the edge until the client acknowledges the verdict, and pass the member over once it is silent. But a client that has accepted the verdict and is then cut off looks the same to every owner as one that never got it, and its cycle would have two victims. So a fix trades rule 12's one victim for its 2 s.
+**Fix.** None is possible while rules 12, 14, 15 and 17 all stand, whatever the protocol. Let A and B form a lone cycle, with A the weaker, and with a lease of 30 s on A's client.
+
+1. In a run without faults, rules 12 and 14 make A the victim. So there is an instant t at which A's client fails A's call with `ErrDeadlock`. Any number of messages and acknowledgements may come before it.
+2. In run X all is the same until t. The call fails, and A's client is paused for 20 s before anything more has left it.
+3. In run Y all is the same too, but the pause begins just before the call fails. Whatever the client had sent by then, it has sent in both.
+4. So everyone but A's client has received the same messages in X and Y, and for those 20 s they all act alike in both.
+5. They cannot abort B, for in X the cycle would have two victims (rule 12). Nor can they grant B the key, for in Y the client of A does not know, and its lease has not ended (rules 15 and 17).
+6. So in Y no caller is told, and B waits, for the whole pause. The same holds with a crash in place of the pause.
+
+To keep the edge until the client acknowledges the verdict, and to pass the member over once it is silent, only picks the other side of step 5: it gives X a second victim. To reap a victim that has fallen silent frees its locks before it can undo its work, and takes them from a client that would have refused the verdict. Both give a wrong answer to save a wait, so neither was built. As it stands the owner has chosen exactly one victim within 2 s, and B waits as it would for any lock of a failed client. Under the default lease that wait ends in time.
+
+The simulator has shown the other side of that choice, at seeds 6002758 and 2007003362 of an earlier commit. There the victim had a second call on the cycle, accepted the verdict, and was cut off before it could withdraw that call. Its owner passed the call over, and the cycle had two victims. The same scene with the verdict lost is `TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim`, which needs that victim for its 2 s.
 
 **Cost.** None.
 
-**Test.** `TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold` in `lab/sim/world/longlease_test.go`.
+**Test.** `TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold` and `TestACycleHasOneVictimThoughThatFallsSilentOnceItIsTold` in `lab/sim/world/longlease_test.go`.

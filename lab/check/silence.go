@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -43,6 +44,16 @@ func (c *Checker) leaseOf(p *pulse) time.Duration {
 		return p.lease
 	}
 	return cmp.Or(c.config.Lease, defaultLease)
+}
+
+// mayBeSilent reports whether an owner can have kept t's locks during p though it had not heard its client for the default lease (rule 14).
+// That takes a fault, and a longer lease or else a move, during which a lease does not run.
+func (c *Checker) mayBeSilent(t *txn, p period) bool {
+	pulse := c.pulses[t.source]
+	p.from = p.from.Add(-defaultLease)
+	own := pulse != nil && pulse.dead || slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host != 0 && s.host == t.host && s.overlaps(p) })
+	nodes, long := c.nodeFaultNear(p, 0), c.leaseOf(pulse) > defaultLease
+	return long && (own || nodes) || own && (nodes || c.config.Moves)
 }
 
 // silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.

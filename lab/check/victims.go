@@ -44,7 +44,7 @@ func (c *Checker) judgeVictim(k *call) {
 				}
 			}
 			c.violate(RealVictim, fmt.Sprintf("%v was aborted, but was on no possible cycle of two or more", t.id), proof...)
-		} else if told := k.answer.More(); (told.Cycle != nil || c.config.Strict) && !isPossible(t, told.Cycle, told.Unlisted, wait.to) {
+		} else if told := k.answer.More(); (told.Cycle != nil || c.config.Strict) && !c.isPossible(t, told.Cycle, told.Unlisted, wait.to) {
 			c.violate(RealVictim, fmt.Sprintf("the cycle that %v was told of cannot have stood", t.id), k.ask, k.answer)
 		}
 		c.countVictim(k, ring)
@@ -55,14 +55,14 @@ func (c *Checker) judgeVictim(k *call) {
 const leastListed = 20
 
 // isPossible reports whether the waits that a victim was told of follow one another, and can all have stood at one instant by then.
-func isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, by clock.Time) bool {
+func (c *Checker) isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, by clock.Time) bool {
 	t, common := victim, period{0, by}
 	for _, w := range waits {
 		if w[0] != t.id {
 			return false
 		}
 		var span period
-		t, span = t.waitFor(w[1])
+		t, span = c.waitFor(t, w[1])
 		if t == nil {
 			return false
 		}
@@ -73,16 +73,26 @@ func isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, by clock.Ti
 }
 
 // waitFor returns the transaction of that name if t may have waited for it, and from when to when.
-func (t *txn) waitFor(id history.TxnID) (holder *txn, span period) {
+func (c *Checker) waitFor(t *txn, id history.TxnID) (holder *txn, span period) {
 	span = period{never, 0}
 	for _, k := range t.waits {
 		for b := range k.blockers {
 			if b.txn.id == id && k.queues() {
-				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(k.possiblyWaiting().to, b.txn.gone))}
+				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(c.possiblyOut(k).to, b.txn.gone))}
 			}
 		}
 	}
 	return holder, span
+}
+
+// possiblyOut is when k may have been on a victim's cycle. By rule 13 that ends when it returns, though its owner may hear of that later.
+// A silent client is not asked, an owner of version 0.1.0 does not ask, and a caller of the public API is not its transaction's client.
+func (c *Checker) possiblyOut(k *call) period {
+	p := k.possiblyWaiting()
+	if k.answer != nil && k.answer.At.Latest < p.to && !c.config.OldOwners && k.txn.via == "" && !c.mayBeSilent(k.txn, p) {
+		p.to = k.answer.At.Latest
+	}
+	return p
 }
 
 // explore follows every possible edge from a victim during its wait. It reports whether one leads back, if that is not known,
@@ -92,7 +102,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if (holding == nil || c.possiblyHeldDuring(holding, k)) && k.search != search && k.possiblyWaiting().overlaps(wait) && k.firstBlocker() != nil {
+			if (holding == nil || c.possiblyHeldDuring(holding, k)) && k.search != search && c.possiblyOut(k).overlaps(wait) && k.firstBlocker() != nil {
 				k.search, ring = search, append(ring, k)
 			}
 		}
@@ -128,10 +138,13 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
 // But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another needs the replacement.
+// And a silent client cannot give a part back.
 func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
+	case (cl.call == k && k.table.id.IsSharded() || cl.call != k && k.joined() && cl.together == k.together) && c.mayBeSilent(k.txn, k.possiblyWaiting()):
+		return true
 	case cl.call == k:
 		return false
 	case k.joined() && cl.together == k.together:

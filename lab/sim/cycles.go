@@ -40,7 +40,7 @@ func (r *run) findEdges() {
 	old, edges, fresh := g.edges, g.spare[:0], false
 	for shard, v := range r.views {
 		for _, w := range v.waits {
-			w.ask.txn.involved = r.version + 1
+			w.ask.txn.involved, w.ask.txn.firstWait = r.version+1, cmp.Or(w.ask.txn.firstWait, r.Now)
 			for i := range v.holds {
 				h := &v.holds[i]
 				if h.table != w.ask.table || h.txn == w.ask.txn || !h.conflicts(w.need) {
@@ -63,10 +63,20 @@ func (r *run) findEdges() {
 		}
 	}
 	g.edges, g.spare = edges, old
-	if !fresh {
-		return
+	if fresh {
+		r.showKnots()
 	}
-	for _, edges := range knots(where(edges, func(e edge) bool { return !e.soft })) {
+}
+
+// isHard reports whether e can end only with a victim. A silent client cannot give a part back (rule 2).
+func (r *run) isHard(e edge) bool { return !e.soft || e.holder.isOutOfReach(r.Now) }
+
+func (t *txn) isOutOfReach(at time.Duration) bool {
+	return t.outOfReachAt != 0 && t.outOfReachAt >= at-2*deadlock.SweepPatience
+}
+
+func (r *run) showKnots() {
+	for _, edges := range knots(where(r.graph.edges, r.isHard)) {
 		k := &knot{edges}
 		for _, e := range edges {
 			if n := len(e.ask.cycles); n == 0 || !slices.Equal(e.ask.cycles[n-1].edges, edges) {
@@ -97,7 +107,10 @@ func (r *run) noteSilent(n *world.Node) {
 		}
 		for i := range v.holds {
 			if t := v.holds[i].txn; silent(t) {
-				t.outOfReachAt = r.Now
+				was := t.isOutOfReach(r.Now)
+				if t.outOfReachAt = r.Now; !was {
+					r.showKnots()
+				}
 			}
 		}
 	}
@@ -111,15 +124,14 @@ func (t *txn) wasSilent(at time.Duration) bool {
 	return t.silentAt != 0 && t.silentAt >= at-passedOverFor
 }
 
-// checkLive is rule 13 as callers see it: none of the cycle's calls had returned. Its exceptions are a silent member,
-// and a sweep that could not wait for a link which was slow or overloaded.
+// checkLive is rule 13 as callers see it: none of the cycle's calls had returned. Its one exception is a silent member.
 func (r *run) checkLive(a *ask) {
 	if a.live {
 		return
 	}
 	for _, k := range a.cycles {
 		for _, e := range k.edges {
-			if t := e.ask.txn; e.ask.returned() && (t.wasSilent(a.failedAt) || a.swept && (r.Lateness > 0 || r.disturbed(e.since, t.hosts))) {
+			if e.ask.returned() && e.ask.txn.wasSilent(a.failedAt) {
 				return
 			}
 		}
@@ -227,7 +239,7 @@ func (a *ask) isWeakestAt(weight int64) bool {
 	v := a.txn
 	stronger := func(e edge) bool {
 		t := e.ask.txn
-		if t != v && t.wasSilent(a.failedAt) {
+		if t != v && t.wasSilent(a.failedAt) && v.firstWait <= t.silentAt { // otherwise the cycle has closed since it was back
 			return true
 		}
 		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
@@ -331,23 +343,7 @@ func (r *run) auditCycles() {
 		// Without an owner to free them, locks end when their clients stop trusting them. A part was never trusted.
 		return r.views[e.shard].served() || w.trusted() && h.trusted() && h.believed[e.ask.table].all != 0
 	}
-	edges := where(r.graph.edges, stands)
-	r.auditKnots(where(edges, func(e edge) bool { return !e.awaitsSilentPart() }))
-	r.auditKnots(edges)
-}
-
-// awaitsSilentPart reports whether e is to a part of a call that has not returned, which only a client that is out of reach can give back.
-// A cycle through it is no deadlock, and must have no victim.
-func (e edge) awaitsSilentPart() bool {
-	h := e.holder
-	if h.outOfReachAt < e.since || h.client.Lease <= holder.DefaultLease {
-		return false
-	}
-	// An edge counts as hard if any plain call has asked for the key, though it may be a part that has it.
-	asksInParts := func(q *request) bool {
-		return q.spans && !q.done && q.table == e.ask.table && q.claim().conflicts(e.ask.claim)
-	}
-	return e.soft || !h.believed[e.ask.table].conflicts(e.ask.claim) && slices.ContainsFunc(h.allowed, asksInParts)
+	r.auditKnots(where(r.graph.edges, stands))
 }
 
 func (r *run) auditKnots(edges []edge) {
@@ -364,7 +360,7 @@ func (r *run) auditKnots(edges []edge) {
 			bound := cycleBound
 			if faults == 0 {
 				r.counts.LongestCycle = max(r.counts.LongestCycle, r.Now-since)
-			} else if faults > 1 || !slices.ContainsFunc(k, canBeTold) || slices.ContainsFunc(k, edge.awaitsSilentPart) {
+			} else if faults > 1 || !slices.ContainsFunc(k, canBeTold) {
 				bound += stalls + time.Duration(faults)*aftermath
 			}
 			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {

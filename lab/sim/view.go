@@ -66,7 +66,6 @@ type ask struct {
 	earlier  []edge        // the same of the ask that it repeats, whose verdict was outgrown
 	live     bool          // it has been on a cycle none of whose calls had returned
 	failedAt time.Duration // when an owner failed it
-	swept    bool          // a sweep has failed it
 	wrong    string        // why it should not have been failed
 }
 
@@ -92,6 +91,7 @@ type standing struct {
 	outgrew      bool              // it has refused a verdict
 	spared       bool              // it may have: it has outlived one, perhaps for a call that had ended
 	refusedAt    time.Duration     // when it last has
+	firstWait    time.Duration     // when a call of it first waited at an owner
 	silentAt     time.Duration     // when an owner where it waited had last not heard its client for the default lease
 	outOfReachAt time.Duration     // the same where it held something
 	searches     map[search]int64  // that have passed it, with its weight then
@@ -165,7 +165,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		if t.victim.passive {
 			r.counts.Passive++
 		}
-		if t.victim.swept = n.Sweeping; n.Sweeping {
+		if n.Sweeping {
 			r.counts.Swept++
 		}
 	case m.Kind == wire.Kind_QUEUED && m.Obstacle != nil:

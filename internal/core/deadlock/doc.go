@@ -44,6 +44,7 @@
 //
 // No probe passes a client that has failed. The default lease ends its cycles in time. If it has a longer one, its owners
 // ask for sweeps, in which its calls count without a roll call, and rank above all others (Silent).
+// It cannot give a part back, so those sweeps take an edge to one for hard.
 //
 // A range can wait for 100,000 holders, of which hardly any wait themselves. Step 1 reads only the first few hundred edges
 // of such a waiter. Afterwards the three steps are taken again, with its edges to just those that were found to wait.
@@ -57,7 +58,9 @@
 // to step 1 is not read. Owners never report an edge from a transaction to itself.
 //
 // A call can return before its owner knows. But after that instant each client passes on the confirmation, answers the
-// roll call or accepts the verdict, and does so only for a call that has not returned. Rule 13 has the two exceptions.
+// roll call or accepts the verdict, and does so only for a call that has not returned. Rule 13 has the one exception.
+// A slow client's answer comes after its sweep has ended. It counts in a later one that finds the same edges under the same stamps,
+// and the instant is then that of the earliest sweep whose roll call counts.
 //
 // # Why a cycle has one victim
 //
@@ -68,8 +71,8 @@
 //
 // Suppose that A and B both accept one, at last weights a and b. Whoever chose A saw B as stronger, and at no more than b,
 // so a < b. Likewise b < a. No two transactions weigh the same, so that cannot be.
-// A silent member is outside this order, so its owner refuses verdicts on it until the one in its place can no longer be taken,
-// and its client refuses one that has been under way for the default lease.
+// A silent member is outside this order, so its owner refuses verdicts on it for the same members until the one in its place
+// can no longer be taken, and its client refuses one that has been under way for the default lease.
 //
 // A transaction that has outgrown a verdict asks again, from the back of the queue. It then shows one weight for 2 s,
 // so it cannot outgrow the next, unless that is for a call that it began when it was already heavier. It also refuses
@@ -91,7 +94,7 @@
 // A probe that meets either waits its turn, and a sweep follows within half a second. A sweep also follows a periodic probe
 // that comes upon a chain of old waits, in case its other hops are slow, as on a network that loses packets.
 // So it does any search that comes on an overloaded link, where each hop waits its turn.
-// A probe that multiplies is dropped, and a sweep asked for, if it is for a client that is hundreds of probes behind.
+// A probe that multiplies is dropped, and a sweep asked for, if it is for a client that is hundreds of probes behind, or late with a roll call.
 // Sweeps go on until one finds nothing, and each leaves no cycle among the edges that it gathered and saw again.
 // What no sweep can see (members on owners that cannot reach its leader) is left to the probes, shortest first.
 // A tangle of thousands or a long ring of that kind can outlast the 2 s.

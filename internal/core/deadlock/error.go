@@ -88,6 +88,17 @@ func ErrorOf(p *wire.Probe) *Error {
 	return &Error{Cycle: slices.Concat(waits[first:], waits[:first]), Length: length}
 }
 
+// Members names the cycle as wire.Sighting.Members does. It returns 0 if the report has been cut short.
+func (e *Error) Members() (members uint64) {
+	if !isWhole(e.Cycle) {
+		return 0
+	}
+	for _, w := range e.Cycle {
+		members += w.Waiter.hash()
+	}
+	return members
+}
+
 // isWhole reports whether each wait leads to the next, and the last to the first.
 func isWhole(cycle []Wait) bool {
 	for i, w := range cycle {

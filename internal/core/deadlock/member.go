@@ -36,8 +36,10 @@ func (id TxnID) Wire() *wire.TxnID { return &wire.TxnID{Client: id.Client, Seq: 
 // outranks is a hashed order, not the order of victims: a ring is often built in order of age,
 // and there each probe would pass all of those before it.
 func (id TxnID) outranks(o TxnID) bool {
-	return cmp.Or(cmp.Compare(mix(id.Client, id.Seq), mix(o.Client, o.Seq)), id.Compare(o)) > 0
+	return cmp.Or(cmp.Compare(id.hash(), o.hash()), id.Compare(o)) > 0
 }
+
+func (id TxnID) hash() uint64 { return mix(id.Client, id.Seq) }
 
 func mix(a, b uint64) uint64 { return keyspace.Mix(a ^ keyspace.Mix(b)) }
 

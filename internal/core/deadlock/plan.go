@@ -19,6 +19,7 @@ type vertex struct {
 	*wire.Member          // the heaviest that it was seen
 	calls        []waiter // whose edges lead from here
 	soft         bool
+	holds        bool // it has been granted a key for good
 }
 
 type waiter struct {
@@ -32,11 +33,16 @@ type cycle struct {
 }
 
 // A check is a place in plan.checks.
-type check struct{ owner, index int }
+type check struct {
+	owner, index int
+	perCycle     bool // no other cycle may share it
+}
+
+func (p *plan) sighting(c check) *wire.Sighting { return p.checks[c.owner].Checks[c.index] }
 
 func newPlan(gathered []*wire.SweepReply) *plan {
 	p := &plan{vertices: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
-	asked := map[[2]int32]check{}
+	asked := map[[2]int32]check{} // the latest check of each edge
 	silent := 0
 	for silent < len(p.vertices) && !p.vertices[silent].soft && isSilent(p.vertices[silent].Member) {
 		silent++
@@ -53,14 +59,18 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 		var checks []check
 		for i, v := range members {
 			edge := [2]int32{v, members[(i+1)%len(members)]}
-			if _, known := asked[edge]; !known {
+			if c, known := asked[edge]; !known {
 				asked[edge] = p.ask(p.vertices[v], p.vertices[edge[1]].Id)
+			} else if c.perCycle {
+				asked[edge] = p.askAgain(c)
 			}
 			checks = append(checks, asked[edge])
 		}
 		if slices.ContainsFunc(members, func(v int32) bool { return isSilent(p.vertices[v].Member) }) {
-			p.checks[checks[0].owner].Checks[checks[0].index].StandsIn = true
+			p.sighting(checks[0]).StandsIn = true
 		}
+		p.sighting(checks[0]).OfVictim = true
+		p.name(checks)
 		p.cycles = append(p.cycles, cycle{victim.Member, checks})
 	}
 	return p
@@ -93,8 +103,9 @@ func rank(gathered []*wire.SweepReply) []vertex {
 			} else if Weaker(txns[i].Member, w.Member) {
 				txns[i].Member = w.Member
 			}
+			txns[i].holds = txns[i].holds || w.Holds
 			if w.Soft {
-				queued = append(queued, vertex{w.Member, []waiter{{w, owner}}, true})
+				queued = append(queued, vertex{Member: w.Member, calls: []waiter{{w, owner}}, soft: true})
 			} else {
 				txns[i].calls = append(txns[i].calls, waiter{w, owner})
 			}
@@ -129,7 +140,8 @@ func (p *plan) graph() graph {
 	for v, n := range p.vertices {
 		for _, w := range n.calls {
 			for i := range w.Stamps {
-				if h, waits := places[role{w.holder(i), false}]; waits {
+				// One that has nothing but parts must not be a victim (rule 2). If some owner hears it, it gives up its place there by itself.
+				if h, waits := places[role{w.holder(i), false}]; waits && (!w.ToSilentParts || p.vertices[h].holds) {
 					g[v] = append(g[v], h)
 				}
 				if !someSilent {
@@ -151,11 +163,35 @@ func (p *plan) ask(n vertex, holder *wire.TxnID) check {
 			if w.holder(i) == IDOf(holder) {
 				hop, r := w.hop(), requestTo(p.checks, w.owner)
 				hop.Stamp, r.Checks = stamp, append(r.Checks, &wire.Sighting{Hop: hop, Holder: holder, PassedOver: isSilent(n.Member)})
-				return check{w.owner, len(r.Checks) - 1}
+				return check{w.owner, len(r.Checks) - 1, w.PerCycle}
 			}
 		}
 	}
 	panic("no such edge")
+}
+
+// askAgain adds a check of the same edge as c.
+func (p *plan) askAgain(c check) check {
+	r, was := p.checks[c.owner], p.sighting(c)
+	r.Checks = append(r.Checks, &wire.Sighting{Hop: was.Hop, Holder: was.Holder, PassedOver: was.PassedOver})
+	return check{c.owner, len(r.Checks) - 1, true}
+}
+
+// name lets the owners of a cycle's edges know it again in a later sweep, whoever leads that.
+func (p *plan) name(cycle []check) {
+	var edges, members uint64
+	for _, c := range cycle {
+		s := p.sighting(c)
+		call := mix(IDOf(s.Hop.Waiter).hash(), mix(s.Hop.Call, uint64(s.Hop.Shard)))
+		edges += mix(mix(call, IDOf(s.Holder).hash()), mix(s.Hop.Epoch, uint64(s.Hop.Stamp)))
+		members += IDOf(s.Hop.Waiter).hash()
+	}
+	for _, c := range cycle {
+		s := p.sighting(c)
+		if s.Edges += mix(edges, 0); s.PassedOver {
+			s.Members = members
+		}
+	}
 }
 
 func requestTo(requests []*wire.SweepRequest, owner int) *wire.SweepRequest {
@@ -171,7 +207,7 @@ func (p *plan) verdicts(checked []*wire.SweepReply) []*wire.SweepRequest {
 	for _, c := range p.cycles {
 		if report, stands := retell(c.checks, checked); stands {
 			first := c.checks[0]
-			edge := p.checks[first.owner].Checks[first.index]
+			edge := p.sighting(first)
 			proof := &wire.Probe{Target: c.victim, Length: uint32(len(c.checks)), Confirmation: &wire.Confirmation{Report: report}}
 			r := requestTo(verdicts, first.owner)
 			r.Verdicts = append(r.Verdicts, &wire.Sighting{Hop: edge.Hop, Holder: edge.Holder, Proof: proof, StandsIn: edge.StandsIn})

@@ -42,7 +42,7 @@ const (
 
 // NewSweep returns a Sweep of so many owners, and its first requests.
 func NewSweep(owners int) (*Sweep, []*wire.SweepRequest) {
-	return new(Sweep), slices.Repeat([]*wire.SweepRequest{{Gather: true}}, owners)
+	return new(Sweep), slices.Repeat([]*wire.SweepRequest{{Gather: true, SilentParts: true}}, owners)
 }
 
 // Next returns the requests that follow from the replies to the last, or nil at the end.
@@ -88,7 +88,7 @@ func (s *Sweep) narrow() []*wire.SweepRequest {
 	among, requests := allWaiters(s.gathered), make([]*wire.SweepRequest, len(s.gathered))
 	for owner, reply := range s.gathered {
 		if wide := reply.GetWide(); len(wide) > 0 {
-			requests[owner] = &wire.SweepRequest{Gather: true, Wide: wide, Among: among}
+			requests[owner] = &wire.SweepRequest{Gather: true, SilentParts: true, Wide: wide, Among: among}
 		}
 	}
 	return requests
@@ -125,6 +125,11 @@ func (s *Sweep) Rest(last time.Duration) time.Duration {
 	}
 	return min(rest, 2*max(last, shortestRest/2), longestRest)
 }
+
+// TakesOver reports whether a node that begins a sweep, so long after it ended its last, has just been asked in place of the nodes
+// before it in the order of leaders. Those have then failed to answer someone, so the sweep should not wait to gather from them.
+// A node that has been leading knows for itself which owners answer it.
+func TakesOver(idle time.Duration) bool { return idle > longestRest+SweepPatience }
 
 // SweepGap is the least time between two of one node's requests for a sweep. All owners may be asking the same leader.
 func SweepGap(owners int) time.Duration {

@@ -217,6 +217,35 @@ func (t *Txn) EdgeTo(blocker *Txn, id uint64) (Edge, bool) {
 	return Edge{}, false
 }
 
+// EdgeToPart returns a soft edge from a call of t to a provisional grant of blocker as if it were hard. That is for a grant which
+// nobody can give back. Its stamp names the grant, whose id is not used again once it has been given back,
+// and the replacement that the call waits for now.
+func (t *Txn) EdgeToPart(blocker *Txn, id uint64) (e Edge, found bool) {
+	c := t.call(id)
+	if c == nil || !c.hasNeed() || blocker == t {
+		return Edge{}, false
+	}
+	h, replacement := blocker.find(c.holding.table.id), uint64(0)
+	if n := len(c.former); n > 0 {
+		replacement = c.former[n-1].since
+	}
+	for i := 0; h != nil && i < len(c.need) && !found; i++ {
+		p := &c.need[i]
+		h.meet(p, func(held *claim, at keyspace.Range) step {
+			if !held.mode.Conflicts(p.mode) || !held.soft() {
+				return next
+			}
+			if p.kind == exactKeys {
+				at.Hi = at.Lo
+			}
+			stamp := keyspace.Mix(held.part ^ keyspace.Mix(uint64(c.stamp(replacement, blocker.lapses))))
+			e, found = Edge{Call: c.id, Blocker: blocker, Stamp: uint32(stamp), Table: h.table.id, Mode: c.mode, Keys: at}, true
+			return stop
+		})
+	}
+	return e, found
+}
+
 // meeting returns a place where c meets the reservation of w.
 func (c *call) meeting(w *call) (where keyspace.Range) {
 	for i := range c.need {

@@ -203,7 +203,9 @@ func (o *Owner) refuseToWait(l *Link, rec *record, r *wire.Request) {
 // so a cycle that closed meanwhile would be left to the periodic probes, which an overloaded node gets to last.
 func (o *Owner) stand(rec *record, w *waitingCall, r *wire.Request) {
 	rec.weigh(r)
-	w.pairing = pairing{} // a roll call may have been lost with a connection
+	w.pairing, w.owesAnswer, w.askedAt = pairing{}, false, 0 // a roll call may have been lost with a connection
+	// A client asks for nothing on a link until it is welcomed, so this answers the roll calls that a break may have lost.
+	w.answered = max(w.answered, w.link.rolls)
 	if r.Holds {
 		o.breakPairs(rec)
 	}

@@ -34,6 +34,7 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
+	rolls      uint32 // the number of the latest roll call when it was welcomed
 	told       uint64 // how many changes of shards it has been told of
 	unanswered int    // requests since the last reply
 	credit     *credit
@@ -62,6 +63,7 @@ type client struct {
 	expires    clock.Time
 	heard      clock.Time // when its lease was last renewed, here or where a shard of its locks came from
 	missedRoll bool       // it has not been heard since a sweep gave up waiting for it
+	lateAt     clock.Time // when a sweep last waited in vain for its answer
 	itsClock   clock.Remote
 	credit     *credit // of its latest link
 	tally      *tally
@@ -101,6 +103,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	}
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
 	c.caller = l.Caller
+	l.rolls = o.rolls
 	o.renew(l, r)
 	o.openCredit(l)
 

@@ -119,9 +119,9 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
-		SilenceNs: int64(o.silence(rec.client)), ProtectedNs: int64(max(0, rec.passing.protected.Sub(o.now))),
-		OutranksNs: int64(max(0, rec.passing.outranks.Sub(o.now))),
+		SilenceNs: int64(o.silence(rec.client)),
 	}
+	rec.passing.save(saved, o.now)
 	for i := range rec.waiting {
 		w := &rec.waiting[i]
 		if rec.locks.Travels(w.id) {
@@ -187,7 +187,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, scar
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
 	rec.timesLetGo = saved.LetGo
-	rec.passing.protected, rec.passing.outranks = o.now.Add(time.Duration(saved.ProtectedNs)), o.now.Add(time.Duration(saved.OutranksNs))
+	rec.passing.restore(saved, o.now)
 	o.chargePicks(rec)
 	o.rationArrival(rec, c, scarce)
 	o.setSettlement(rec, saved.Settlement)

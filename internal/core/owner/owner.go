@@ -88,6 +88,7 @@ type Owner struct {
 	watched    []blocker // for the next round
 	rounds     uint64
 	rolls      uint32 // the number of the latest roll call
+	unanswered unansweredCycles
 	postponed  postponedProbes
 	wantsSweep bool
 	killed     []killing

@@ -71,6 +71,7 @@ func (o *Owner) notifyForNewWaits() {
 // One that has too many blockers to finish in time goes on, in place of the next.
 func (o *Owner) notifyBlockers() {
 	o.relay.Forget()
+	o.unanswered.expire(o.now)
 	if !o.afford(len(o.unlisted) == 0 && len(o.unnotified) == 0) {
 		return
 	}
@@ -140,13 +141,19 @@ func (o *Owner) sendProbe(to *record, reply *wire.Reply, payer *deadlock.Allowan
 // tell sends what may be dropped.
 func (o *Owner) tell(to *record, reply *wire.Reply) {
 	if l := to.client.link; l != nil && o.afford(!l.conn.Congested()) {
-		reply.Txn = to.txn
-		o.counts.Probes++
-		if reply.Kind == wire.Kind_PROBED {
-			l.credit.probes.Add(1)
-		}
-		o.send(l, reply)
+		o.tellSurely(to, reply)
 	}
+}
+
+// tellSurely is for a client that has a link.
+func (o *Owner) tellSurely(to *record, reply *wire.Reply) {
+	l := to.client.link
+	reply.Txn = to.txn
+	o.counts.Probes++
+	if reply.Kind == wire.Kind_PROBED {
+		l.credit.probes.Add(1)
+	}
+	o.send(l, reply)
 }
 
 func (o *Owner) forwardProbe(to *record, p *wire.Probe) {
@@ -213,12 +220,12 @@ func (o *Owner) pass(rec *record, call uint64) {
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.
 func (o *Owner) abort(victim *record, call uint64, proof *wire.Probe) {
-	if l := victim.waitingCall(call).link; l != nil && !l.closed && !o.protects(victim) {
+	if l, cycle := victim.waitingCall(call).link, deadlock.ErrorOf(proof); l != nil && !l.closed && !o.protects(victim, cycle) {
 		reply := o.newAnswer(victim.txn, call, wire.Status_DEADLOCK)
 		reply.Probe = proof
 		o.send(l, reply) // first, so that the simulator can see the cycle as it stands
 		o.withdraw(victim, call)
-		o.remember(victim, call, deadlock.ErrorOf(proof))
+		o.remember(victim, call, cycle)
 	}
 }
 

@@ -74,13 +74,18 @@ type waitingCall struct {
 	question   int64 // the number of the latest WHICH_KEPT
 	questioned clock.Time
 
+	late       bool // a sweep has given up waiting for its answer
+	owesAnswer bool // to a roll call that was sent though the link was congested
+
 	pairing
-	asked, answered uint32 // the numbers of the latest roll calls
+	asked, answered uint32     // the numbers of the latest roll calls
+	askedAt         clock.Time // or 0, if that one may have been lost with a connection
 }
 
 // A weight is what ranks a transaction as a victim, as its client last showed it.
 type weight struct {
 	known                  bool
+	holds                  bool // it has been granted a key for good, in any shard
 	priority, locked, born int64
 }
 
@@ -89,7 +94,7 @@ func (rec *record) weigh(r *wire.Request) {
 		return
 	}
 	// A shown weight never falls, but a request that shows it can have passed older ones in its client.
-	rec.weight = weight{true, r.Priority, max(rec.weight.locked, r.Locked), r.Born}
+	rec.weight = weight{true, rec.weight.holds || r.Locked > 0 && !r.OnlyCarried, r.Priority, max(rec.weight.locked, r.Locked), r.Born}
 	rec.listForSweeps()
 }
 

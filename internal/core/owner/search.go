@@ -69,7 +69,7 @@ func (o *Owner) search(rec *record, walk locktable.Walk, p *wire.Probe) (effort 
 		edges, effort = o.readEdgesForProbes(rec, &walk)
 		for _, e := range edges {
 			// One that comes home is worth its place in any queue.
-			if to := recordOf(e.Blocker); rec.fans && to.id() != deadlock.IDOf(p.Origin) && !o.afford(to.client.credit.takesProbes()) {
+			if to := recordOf(e.Blocker); rec.fans && to.id() != deadlock.IDOf(p.Origin) && !o.afford(o.takesProbes(to.client)) {
 				continue
 			}
 			if next := o.relay.Cross(p, describe(rec, e), rec.fans); next != nil {
@@ -82,6 +82,9 @@ func (o *Owner) search(rec *record, walk locktable.Walk, p *wire.Probe) (effort 
 	}
 	return effort
 }
+
+// takesProbes reports whether c may be sent those that multiply. If it is late with a roll call, they would hold up the next one too.
+func (o *Owner) takesProbes(c *client) bool { return c.credit.takesProbes() && !o.lately(c.lateAt) }
 
 // shortcut returns the edge from rec to the origin of p, if it has one and its other edges cannot be afforded.
 // That closes a cycle, and once it is broken another probe looks for the next.

@@ -90,8 +90,8 @@ func (o *Owner) beginCheck(j *SweepJob, was *wire.Sighting) {
 		j.began, j.roll = o.now, o.rolls
 	}
 	if rec := o.waiterOf(was.GetHop()); rec != nil && !was.PassedOver {
-		if w := rec.waitingCall(was.Hop.Call); w.asked < j.roll {
-			o.callRoll(rec, w)
+		if w := rec.waitingCall(was.Hop.Call); o.needsRollCall(j, was, w) {
+			o.callRollForSweep(rec, w)
 		}
 	}
 }
@@ -99,12 +99,12 @@ func (o *Owner) beginCheck(j *SweepJob, was *wire.Sighting) {
 // check returns the wait of an edge that has stood, an empty one if it may not have, and nil if it is too soon to say.
 func (o *Owner) check(j *SweepJob, was *wire.Sighting) *wire.Wait {
 	waiter, e := o.sightAgain(was)
-	if waiter == nil || was.PassedOver && !o.passesOver(waiter) {
+	if waiter == nil || was.PassedOver && !o.passesOver(waiter, was.Members) {
 		return new(wire.Wait)
 	}
 	if was.PassedOver {
-		o.protect(waiter)
-	} else if waited, known := o.attendance(j, waiter, waiter.waitingCall(e.Call)); !known {
+		o.protect(waiter, was.Members)
+	} else if waited, known := o.attendance(j, was, waiter); !known {
 		return nil
 	} else if !waited {
 		return new(wire.Wait)
@@ -200,15 +200,21 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 	if taken < len(edges) {
 		first = (j.turn + rec.txn) * uint64(taken) // so that each sweep takes the next so many, round and round
 	}
-	passedOver := o.passesOver(rec) || o.isNearlySilent(rec.client)
+	passedOver := o.passesOver(rec, anyCycle) || o.isNearlySilent(rec.client)
 	for i := range uint64(taken) {
 		e := edges[(first+i)%uint64(len(edges))]
-		if e.Soft && o.isSilent(recordOf(e.Blocker).client) && rec.waitingCall(e.Call).passed {
-			continue // a provisional grant that nobody can give back: every sweep would find it, and call for another
+		holder, toPart := recordOf(e.Blocker).client, false
+		if e.Soft && j.Request.SilentParts && o.isNearlySilent(holder) {
+			if hard, found := rec.locks.EdgeToPart(e.Blocker, e.Call); found {
+				e, toPart = hard, true
+			}
+		}
+		if e.Soft && o.isSilent(holder) && rec.waitingCall(e.Call).passed {
+			continue // a pass has not ended it: every sweep would find it, and call for another
 		}
 		// One that has missed a roll call would only hide other cycles. Sweeps go on until its client is back, or silent.
 		if passedOver || rec.mayChoose(e.Call) && o.afford(!rec.client.missedRoll) {
-			j.add(rec, e, passedOver)
+			j.add(rec, e, passedOver, toPart)
 		}
 	}
 	j.room -= taken
@@ -222,13 +228,16 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 }
 
 // add reports one edge, with the others of its call if it follows them.
-func (j *SweepJob) add(rec *record, e locktable.Edge, passedOver bool) {
+func (j *SweepJob) add(rec *record, e locktable.Edge, passedOver, toPart bool) {
 	var w *wire.Waiter
 	if n := len(j.Reply.Waiters); n > 0 {
 		w = j.Reply.Waiters[n-1]
 	}
-	if w == nil || w.Call != e.Call || w.Soft != e.Soft || deadlock.IDOf(w.Member.Id) != rec.id() {
+	if w == nil || w.Call != e.Call || w.Soft != e.Soft || w.ToSilentParts != toPart || deadlock.IDOf(w.Member.Id) != rec.id() {
 		w = &wire.Waiter{Member: rec.member(), Call: e.Call, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch, Soft: e.Soft}
+		w.ToSilentParts, w.Holds = toPart, rec.weight.holds
+		// If cycles shared the check of a late call, each new one would have the older ones wait for another answer.
+		w.PerCycle = passedOver || rec.waitingCall(e.Call).late
 		if passedOver {
 			w.Member = deadlock.Silent(rec.id())
 		}
@@ -244,6 +253,12 @@ func (o *Owner) sightAgain(was *wire.Sighting) (*record, locktable.Edge) {
 	if waiter := o.waiterOf(was.GetHop()); waiter != nil && (was.PassedOver || waiter.mayChoose(was.Hop.Call)) {
 		if holder := o.find(deadlock.IDOf(was.Holder), waiter.shard); holder != nil {
 			if e, found := waiter.locks.EdgeTo(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
+				return waiter, e
+			}
+			if !o.isSilent(holder.client) {
+				return nil, locktable.Edge{} // it can give a part back
+			}
+			if e, found := waiter.locks.EdgeToPart(holder.locks, was.Hop.Call); found && e.Stamp == was.Hop.Stamp {
 				return waiter, e
 			}
 		}

@@ -617,6 +617,8 @@ type Request struct {
 	Priority int64 `protobuf:"zigzag64,27,opt,name=priority,proto3" json:"priority,omitempty"`
 	Locked   int64 `protobuf:"varint,28,opt,name=locked,proto3" json:"locked,omitempty"`
 	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
+	// All of locked is carried over from earlier attempts.
+	OnlyCarried bool `protobuf:"varint,230,opt,name=only_carried,json=onlyCarried,proto3" json:"only_carried,omitempty"`
 	// The transaction holds locks in this shard.
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
 	// This is one part of a call that has several. WITHDRAW frees its grant, until a later request says that it is kept.
@@ -842,6 +844,13 @@ func (x *Request) GetBorn() int64 {
 		return x.Born
 	}
 	return 0
+}
+
+func (x *Request) GetOnlyCarried() bool {
+	if x != nil {
+		return x.OnlyCarried
+	}
+	return false
 }
 
 func (x *Request) GetHolds() bool {
@@ -1790,7 +1799,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xdb\t\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xff\t\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1813,7 +1822,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aweighed\x18\x1a \x01(\bR\aweighed\x12\x1a\n" +
 	"\bpriority\x18\x1b \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
-	"\x04born\x18\x1d \x01(\x10R\x04born\x12\x14\n" +
+	"\x04born\x18\x1d \x01(\x10R\x04born\x12\"\n" +
+	"\fonly_carried\x18\xe6\x01 \x01(\bR\vonlyCarried\x12\x14\n" +
 	"\x05holds\x18\x1e \x01(\bR\x05holds\x12 \n" +
 	"\vprovisional\x18P \x01(\bR\vprovisional\x12\x18\n" +
 	"\apassive\x18Q \x01(\bR\apassive\x12\x12\n" +

@@ -236,6 +236,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x89
 	}
+	if m.OnlyCarried {
+		i--
+		if m.OnlyCarried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.EmptyHanded {
 		i--
 		if m.EmptyHanded {
@@ -1616,6 +1628,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lead))
 	}
 	if m.EmptyHanded {
+		n += 3
+	}
+	if m.OnlyCarried {
 		n += 3
 	}
 	if m.Question != 0 {
@@ -3439,6 +3454,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EmptyHanded = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyCarried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyCarried = bool(v != 0)
 		case 289:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
@@ -6871,6 +6906,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EmptyHanded = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyCarried", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyCarried = bool(v != 0)
 		case 289:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)

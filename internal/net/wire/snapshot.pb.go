@@ -129,6 +129,8 @@ type Record struct {
 	ProtectedNs int64 `protobuf:"varint,31,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
 	// And for how much longer sweeps pass it over though it is back. Version 0.1.0 drops it.
 	OutranksNs int64 `protobuf:"varint,32,opt,name=outranks_ns,json=outranksNs,proto3" json:"outranks_ns,omitempty"`
+	// The cycles to which those two apply, as in Sighting.members. With none, or with a 0, they apply to all.
+	PassedOverIn []uint64 `protobuf:"fixed64,33,rep,packed,name=passed_over_in,json=passedOverIn,proto3" json:"passed_over_in,omitempty"`
 	// Whose client it is, in the first record of each client. Version 0.1.0 drops it.
 	Caller        string `protobuf:"bytes,50,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -254,6 +256,13 @@ func (x *Record) GetOutranksNs() int64 {
 		return x.OutranksNs
 	}
 	return 0
+}
+
+func (x *Record) GetPassedOverIn() []uint64 {
+	if x != nil {
+		return x.PassedOverIn
+	}
+	return nil
 }
 
 func (x *Record) GetCaller() string {
@@ -388,7 +397,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xc6\x03\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xec\x03\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -406,7 +415,8 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"silence_ns\x18\x1e \x01(\x03R\tsilenceNs\x12!\n" +
 	"\fprotected_ns\x18\x1f \x01(\x03R\vprotectedNs\x12\x1f\n" +
 	"\voutranks_ns\x18  \x01(\x03R\n" +
-	"outranksNs\x12\x16\n" +
+	"outranksNs\x12$\n" +
+	"\x0epassed_over_in\x18! \x03(\x06R\fpassedOverIn\x12\x16\n" +
 	"\x06caller\x182 \x01(\tR\x06caller\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

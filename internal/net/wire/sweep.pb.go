@@ -35,8 +35,10 @@ type SweepRequest struct {
 	// Lets these calls pass those ahead of them.
 	Passes []*Hop `protobuf:"bytes,4,rep,name=passes,proto3" json:"passes,omitempty"`
 	// With gather: asks only for these waiters, and only for their edges to those among.
-	Wide          []*Hop   `protobuf:"bytes,5,rep,name=wide,proto3" json:"wide,omitempty"`
-	Among         []*TxnID `protobuf:"bytes,6,rep,name=among,proto3" json:"among,omitempty"`
+	Wide  []*Hop   `protobuf:"bytes,5,rep,name=wide,proto3" json:"wide,omitempty"`
+	Among []*TxnID `protobuf:"bytes,6,rep,name=among,proto3" json:"among,omitempty"`
+	// With gather: the leader heeds Waiter.to_silent_parts. Otherwise such edges are reported as soft.
+	SilentParts   bool `protobuf:"varint,7,opt,name=silent_parts,json=silentParts,proto3" json:"silent_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *SweepRequest) GetAmong() []*TxnID {
 	return nil
 }
 
+func (x *SweepRequest) GetSilentParts() bool {
+	if x != nil {
+		return x.SilentParts
+	}
+	return false
+}
+
 type SweepReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Waiters []*Waiter              `protobuf:"bytes,1,rep,name=waiters,proto3" json:"waiters,omitempty"`
@@ -186,7 +195,13 @@ type Waiter struct {
 	HolderSeqs    []uint64               `protobuf:"varint,6,rep,packed,name=holder_seqs,json=holderSeqs,proto3" json:"holder_seqs,omitempty"`
 	Stamps        []uint32               `protobuf:"varint,7,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	// Only the order of a queue is in its way.
-	Soft          bool `protobuf:"varint,8,opt,name=soft,proto3" json:"soft,omitempty"`
+	Soft bool `protobuf:"varint,8,opt,name=soft,proto3" json:"soft,omitempty"`
+	// What its owner says in a check depends on the cycle, so no two cycles should share one.
+	PerCycle bool `protobuf:"varint,9,opt,name=per_cycle,json=perCycle,proto3" json:"per_cycle,omitempty"`
+	// Its edges are to provisional grants that their clients cannot give back, since this owner does not hear them.
+	ToSilentParts bool `protobuf:"varint,10,opt,name=to_silent_parts,json=toSilentParts,proto3" json:"to_silent_parts,omitempty"`
+	// Its transaction has been granted a key for good.
+	Holds         bool `protobuf:"varint,11,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +292,27 @@ func (x *Waiter) GetSoft() bool {
 	return false
 }
 
+func (x *Waiter) GetPerCycle() bool {
+	if x != nil {
+		return x.PerCycle
+	}
+	return false
+}
+
+func (x *Waiter) GetToSilentParts() bool {
+	if x != nil {
+		return x.ToSilentParts
+	}
+	return false
+}
+
+func (x *Waiter) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
+}
+
 // An edge as it was gathered.
 type Sighting struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +323,13 @@ type Sighting struct {
 	// In a check: the waiter was gathered as silent, and another member is to be the victim.
 	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// In a check or a verdict: the waiter is to be the victim of a cycle on which another is passed over.
-	StandsIn      bool `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	StandsIn bool `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	// In a check: a hash of all the edges, stamps included, of the cycles that it is for. Version 0.1.0 leaves it 0.
+	Edges uint64 `protobuf:"fixed64,6,opt,name=edges,proto3" json:"edges,omitempty"`
+	// In a check, with passed_over: a hash of the members of its cycle.
+	Members uint64 `protobuf:"fixed64,7,opt,name=members,proto3" json:"members,omitempty"`
+	// In a check: the waiter is to be the victim, and is on no other cycle of this sweep.
+	OfVictim      bool `protobuf:"varint,8,opt,name=of_victim,json=ofVictim,proto3" json:"of_victim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,23 +399,45 @@ func (x *Sighting) GetStandsIn() bool {
 	return false
 }
 
+func (x *Sighting) GetEdges() uint64 {
+	if x != nil {
+		return x.Edges
+	}
+	return 0
+}
+
+func (x *Sighting) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Sighting) GetOfVictim() bool {
+	if x != nil {
+		return x.OfVictim
+	}
+	return false
+}
+
 var File_rowlock_wire_sweep_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\n" +
-	"\x18rowlock/wire/sweep.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\x87\x02\n" +
+	"\x18rowlock/wire/sweep.proto\x12\frowlock.wire\x1a\x18rowlock/wire/probe.proto\"\xaa\x02\n" +
 	"\fSweepRequest\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12.\n" +
 	"\x06checks\x18\x02 \x03(\v2\x16.rowlock.wire.SightingR\x06checks\x122\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x16.rowlock.wire.SightingR\bverdicts\x12)\n" +
 	"\x06passes\x18\x04 \x03(\v2\x11.rowlock.wire.HopR\x06passes\x12%\n" +
 	"\x04wide\x18\x05 \x03(\v2\x11.rowlock.wire.HopR\x04wide\x12)\n" +
-	"\x05among\x18\x06 \x03(\v2\x13.rowlock.wire.TxnIDR\x05among\"\x91\x01\n" +
+	"\x05among\x18\x06 \x03(\v2\x13.rowlock.wire.TxnIDR\x05among\x12!\n" +
+	"\fsilent_parts\x18\a \x01(\bR\vsilentParts\"\x91\x01\n" +
 	"\n" +
 	"SweepReply\x12.\n" +
 	"\awaiters\x18\x01 \x03(\v2\x14.rowlock.wire.WaiterR\awaiters\x12,\n" +
 	"\achecked\x18\x02 \x03(\v2\x12.rowlock.wire.WaitR\achecked\x12%\n" +
-	"\x04wide\x18\x03 \x03(\v2\x11.rowlock.wire.HopR\x04wide\"\xea\x01\n" +
+	"\x04wide\x18\x03 \x03(\v2\x11.rowlock.wire.HopR\x04wide\"\xc5\x02\n" +
 	"\x06Waiter\x12,\n" +
 	"\x06member\x18\x01 \x01(\v2\x14.rowlock.wire.MemberR\x06member\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12\x14\n" +
@@ -383,14 +447,21 @@ const file_rowlock_wire_sweep_proto_rawDesc = "" +
 	"\vholder_seqs\x18\x06 \x03(\x04R\n" +
 	"holderSeqs\x12\x16\n" +
 	"\x06stamps\x18\a \x03(\rR\x06stamps\x12\x12\n" +
-	"\x04soft\x18\b \x01(\bR\x04soft\"\xc5\x01\n" +
+	"\x04soft\x18\b \x01(\bR\x04soft\x12\x1b\n" +
+	"\tper_cycle\x18\t \x01(\bR\bperCycle\x12&\n" +
+	"\x0fto_silent_parts\x18\n" +
+	" \x01(\bR\rtoSilentParts\x12\x14\n" +
+	"\x05holds\x18\v \x01(\bR\x05holds\"\x92\x02\n" +
 	"\bSighting\x12#\n" +
 	"\x03hop\x18\x01 \x01(\v2\x11.rowlock.wire.HopR\x03hop\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.rowlock.wire.ProbeR\x05proof\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
 	"passedOver\x12\x1b\n" +
-	"\tstands_in\x18\x05 \x01(\bR\bstandsInB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\tstands_in\x18\x05 \x01(\bR\bstandsIn\x12\x14\n" +
+	"\x05edges\x18\x06 \x01(\x06R\x05edges\x12\x18\n" +
+	"\amembers\x18\a \x01(\x06R\amembers\x12\x1b\n" +
+	"\tof_victim\x18\b \x01(\bR\bofVictimB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_sweep_proto_rawDescOnce sync.Once

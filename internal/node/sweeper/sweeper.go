@@ -9,6 +9,7 @@
 //     Two sweeps at once are wasteful, but agree on their victims.
 //  2. Doing a step twice is harmless, so a step that is not answered soon is sent again.
 //  3. An owner that missed its last step is still asked, but the others' waits are not held back for it.
+//  4. The same goes at first for the owners in whose place a node is asked to lead. If they do answer it, another sweep follows.
 package sweeper
 
 import (
@@ -48,8 +49,15 @@ type Config struct {
 type Sweeper struct {
 	cfg    Config
 	asked  notify.Signal
-	silent sync.Map // the addresses of the owners that missed their last step
+	silent sync.Map // a silence for the address of each owner that a gathering does not wait for
 }
+
+type silence int
+
+const (
+	missedAStep silence = iota // rule 3
+	suspected                  // rule 4
+)
 
 // New starts nothing.
 func New(cfg Config) *Sweeper { return &Sweeper{cfg: cfg, asked: notify.New()} }
@@ -85,12 +93,17 @@ func (s *Sweeper) askForSweeps(ctx context.Context) {
 			return
 		}
 		owners := s.cfg.Owners()
-		ahead, _ := slices.BinarySearch(owners, s.cfg.Addr)
-		if accepted := s.askInTurn(ctx, owners[:min(ahead, sweepersTried)]); !accepted {
+		if accepted := s.askInTurn(ctx, s.askedFirst(owners)); !accepted {
 			s.SweepSoon()
 		}
 		_ = clock.Sleep(ctx, deadlock.SweepGap(len(owners)))
 	}
+}
+
+// askedFirst returns the owners that are asked to lead before this node.
+func (s *Sweeper) askedFirst(owners []string) []string {
+	ahead, _ := slices.BinarySearch(owners, s.cfg.Addr)
+	return owners[:min(ahead, sweepersTried)]
 }
 
 func (s *Sweeper) askInTurn(ctx context.Context, addrs []string) (accepted bool) {
@@ -108,18 +121,29 @@ func (s *Sweeper) askInTurn(ctx context.Context, addrs []string) (accepted bool)
 // sweepWhenAsked goes on sweeping until one finds no cycle.
 func (s *Sweeper) sweepWhenAsked(ctx context.Context) {
 	var rest time.Duration
+	var ended time.Time
 	for {
 		select {
 		case <-s.asked:
 		case <-ctx.Done():
 			return
 		}
+		if deadlock.TakesOver(time.Since(ended)) {
+			s.takeOver()
+		}
 		sweep := s.sweep(ctx)
-		if sweep.Found() {
+		if ended = time.Now(); sweep.Found() {
 			s.SweepSoon()
 		}
 		rest = sweep.Rest(rest)
 		_ = clock.Sleep(ctx, rest)
+	}
+}
+
+// takeOver is rule 4.
+func (s *Sweeper) takeOver() {
+	for _, addr := range s.askedFirst(s.cfg.Owners()) {
+		s.silent.Store(addr, suspected)
 	}
 }
 
@@ -177,9 +201,9 @@ func (s *Sweeper) ask(ctx context.Context, owner string, r *wire.SweepRequest) *
 	}
 	reply, err := send(ctx, owner, r)
 	if err != nil {
-		s.silent.Store(owner, true)
-	} else {
-		s.silent.Delete(owner)
+		s.silent.Store(owner, missedAStep)
+	} else if why, _ := s.silent.LoadAndDelete(owner); why == suspected {
+		s.SweepSoon()
 	}
 	return reply
 }

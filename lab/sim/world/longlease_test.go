@@ -290,10 +290,23 @@ func TestAMemberThatIsBackIsSoonRankedAsItIs(t *testing.T) {
 
 // Rule 14. The second cycle closes when the weaker can be told again, and could wait out its protection within rule 12.
 func TestAMemberThatIsBackIsTheVictimOfACycleThatClosesAfterwards(t *testing.T) {
-	suite.KnownIssue(t)
 	s := newPassing()
 	s.Nodes[0].sweepEagerly()
 	s.run(s.back + 100*time.Millisecond - s.Now)
+	s.closeCycle(1)
+	s.run(wire.CycleBound)
+	if stronger := s.readers[1].Cause(); errors.Is(stronger, deadlock.Err) || !errors.Is(s.silent.Cause(), deadlock.Err) {
+		t.Errorf("the weaker has ended with %v, and the stronger with %v", s.silent.Cause(), stronger)
+	}
+}
+
+// The next owner knows too in which cycle the weaker was passed over.
+func TestAMemberThatIsBackIsTheVictimOfANewCycleThoughItsShardHasMoved(t *testing.T) {
+	s := newPassing()
+	s.Nodes[0].sweepEagerly()
+	s.run(s.back + 50*time.Millisecond - s.Now)
+	s.MoveHeavy(time.Millisecond, s.tables[1], s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
+	s.run(50 * time.Millisecond)
 	s.closeCycle(1)
 	s.run(wire.CycleBound)
 	if stronger := s.readers[1].Cause(); errors.Is(stronger, deadlock.Err) || !errors.Is(s.silent.Cause(), deadlock.Err) {
@@ -374,24 +387,127 @@ func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
 	}
 }
 
-// A's call has its part in one shard and waits for B in another. B asks for that part, which a live client would give back.
-func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
+// The same choice from its other side. The weaker has accepted the verdict on one call, and is cut off before it can withdraw another.
+func TestACycleHasOneVictimThoughThatFallsSilentOnceItIsTold(t *testing.T) {
 	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
-	tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
-	d.take(b, tables[1], 1)
+	tables, a, b := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	for _, table := range tables[1:] {
+		d.take(b, table, 1, 2)
+		a.lock(table, keyspace.Exclusive, 1, ignore)
+	}
+	d.run(50 * time.Millisecond)
+	d.onVerdict = func(*Node, *Client) {
+		d.onVerdict = nil
+		for _, n := range d.Nodes {
+			d.Deafen(patient.Host, n.Host, 5*time.Second)
+		}
+	}
+	b.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	if d.run(wire.CycleBound + time.Second); errors.Is(a.Cause(), deadlock.Err) && errors.Is(b.Cause(), deadlock.Err) {
+		t.Error("both are victims")
+	}
+}
+
+// A strandedPart is a LockAll of a client with a long lease. It has its part in the first of two tables, and waits for another transaction in the second.
+type strandedPart struct {
+	*bed
+	tables        []int
+	silent, other *txn
+	outcome       error
+}
+
+// newStrandedPart returns before the client has heard of either.
+func newStrandedPart(t *testing.T) *strandedPart {
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	s := &strandedPart{bed: d, tables: d.apart(2), silent: d.begin(patient), other: d.begin(d.Clients[1]), outcome: errors.New("it has not returned")}
+	earlier := d.begin(patient) // so that it has its links, and both parts leave at once
+	for _, table := range s.tables {
+		d.take(earlier, table, 9)
+	}
+	earlier.release()
+	d.take(s.other, s.tables[1], 1)
 	all, key := new(holder.Call), []keyspace.Key{keyspace.Int(1)}
-	a.start(all, all.SetLockAll(64, []holder.Request{
-		{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: key}, {Table: keyspace.Table(tables[1]), Mode: keyspace.Exclusive, Keys: key},
-	}), ignore)
+	s.silent.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(s.tables[0]), Mode: keyspace.Exclusive, Keys: key}, {Table: keyspace.Table(s.tables[1]), Mode: keyspace.Exclusive, Keys: key},
+	}), func(err error) { s.outcome = err })
 	d.run(750 * time.Microsecond)
-	d.Crash(&patient.Process, true)
-	ended := false
-	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
-	if d.run(wire.CycleBound); !ended {
-		t.Error("the cycle still stands")
+	if n := d.etcd.shards[s.tables[1]].owner.node; n.Owner.Stats(n.Clock()).Waiters != 1 {
+		t.Fatal("the second part does not wait")
+	}
+	return s
+}
+
+// The other asks for the part, which a live client would give back.
+func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
+	for _, fault := range []string{"dead", "paused"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newStrandedPart(t)
+			if fault == "dead" {
+				s.Crash(&s.silent.client.Process, true)
+			} else {
+				s.Pause(&s.silent.client.Process, 2500*time.Millisecond)
+			}
+			s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.other.release() })
+			if s.run(wire.CycleBound); !errors.Is(s.other.Cause(), deadlock.Err) {
+				t.Fatalf("after 2 s the other has ended with: %v", s.other.Cause())
+			}
+			if s.run(3 * time.Second); fault != "dead" && s.outcome != nil {
+				t.Errorf("the call of the one that is back: %v", s.outcome)
+			}
+		})
+	}
+}
+
+// The LockAll has returned, but one of its owners is cut off from the client before it hears of that. The next call waits at another.
+func TestACycleThroughAPartThatIsKeptUnheardEndsInTime(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+	a.Priority = 1
+	d.take(b, tables[1], 1)
+	all, key, returned := new(holder.Call), []keyspace.Key{keyspace.Int(1)}, false
+	a.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: key}, {Table: keyspace.Table(tables[2]), Mode: keyspace.Exclusive, Keys: key},
+	}), func(error) { returned = true })
+	for !returned {
+		d.Step()
+	}
+	d.Partition(patient.Host, d.etcd.shards[tables[0]].owner.node.Host, 5*time.Second)
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	b.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	if d.run(wire.CycleBound); a.Cause() != nil || !errors.Is(b.Cause(), deadlock.Err) {
+		t.Errorf("after 2 s the stronger has ended with %v, and the weaker with %v", a.Cause(), b.Cause())
+	}
+}
+
+// Rule 2. Until its client is silent, the cycle is left for that to end.
+func TestACycleThroughAPartHasNoVictimIfItsClientIsBackInTime(t *testing.T) {
+	s := newStrandedPart(t)
+	s.Pause(&s.silent.client.Process, 1400*time.Millisecond)
+	outcome := errors.New("it has not returned")
+	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(err error) {
+		outcome = err
+		s.other.release()
+	})
+	if s.run(wire.CycleBound); outcome != nil || s.outcome != nil {
+		t.Errorf("the paused one's call: %v; the other's: %v", s.outcome, outcome)
+	}
+}
+
+// Rule 2. It is heard where it waits and could be told, but it has made just one call.
+func TestATransactionThatHasOnlyAStrandedPartIsNoVictim(t *testing.T) {
+	s := newStrandedPart(t)
+	s.Partition(s.silent.client.Host, s.etcd.shards[s.tables[0]].owner.node.Host, 2500*time.Millisecond)
+	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.other.release() })
+	if s.run(5 * time.Second); s.outcome != nil {
+		t.Errorf("its call: %v", s.outcome)
 	}
 }
 
@@ -461,7 +577,6 @@ func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.
 
 // As above, but the leader stays paused.
 func TestACycleEndsInTimeThoughItsShardsMoveAndItsSweepsLeaderStaysPaused(t *testing.T) {
-	suite.KnownIssue(t)
 	rehearsal, verdict := newPassing(), time.Duration(0)
 	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
 	rehearsal.run(wire.CycleBound)

@@ -167,7 +167,6 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 
 // Rule 13. A's withdrawal is held up for 0.4 s, which leaves time to ask its client within rule 12.
 func TestASweepAtAnOverloadedOwnerChoosesNoVictimForACallThatHasReturned(t *testing.T) {
-	suite.KnownIssue(t)
 	o := newCrowd(4)
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[1])
 	o.take(a, o.other, -1)

@@ -13,8 +13,12 @@ import (
 // A sweeper is a node's part in leading sweeps.
 type sweeper struct {
 	asking, asked, busy bool
-	rest                time.Duration
+	rest, ended         time.Duration
+	suspected           []*Node // it has taken over from these, and does not wait to gather from them until they answer
 }
+
+// sweepersTried is as in package sweeper.
+const sweepersTried = 2
 
 // askForSweep goes to the first node that can answer. With EagerSweeps any will do, so that sweeps race each other.
 func (n *Node) askForSweep() {
@@ -46,6 +50,9 @@ func (n *Node) sweep() {
 	}
 	s.busy = true
 	owners := slices.Clone(w.Nodes)
+	if s.ended == 0 || deadlock.TakesOver(w.Now-s.ended) {
+		s.suspected = slices.Clone(owners[:min(max(slices.Index(owners, n), 0), sweepersTried)])
+	}
 	sweep, requests := deadlock.NewSweep(len(owners))
 	var goOn func([]*wire.SweepReply)
 	goOn = func(replies []*wire.SweepReply) {
@@ -58,7 +65,7 @@ func (n *Node) sweep() {
 		if sweep.Found() {
 			w.Logf("%s has swept, and found a cycle", n.Name)
 		}
-		s.rest = sweep.Rest(s.rest)
+		s.rest, s.ended = sweep.Rest(s.rest), w.Now
 		n.After(s.rest, func() {
 			s.busy = false
 			if sweep.Found() || s.asked {
@@ -82,14 +89,23 @@ func (n *Node) sweepStep(owners []*Node, requests []*wire.SweepRequest, then fun
 		if r == nil {
 			continue
 		}
-		awaited++
 		o := owners[i]
+		isAwaited := !r.Gather || !slices.Contains(n.sweeper.suspected, o)
+		if isAwaited {
+			awaited++
+		}
 		w.Post(&n.Process, &o.Process, func() {
 			jobs := o.Owner.shards.SweepJobs(r)
 			o.answerSweep(jobs, 0, func() {
 				w.Post(&o.Process, &n.Process, func() {
 					replies[i] = o.Owner.shards.SweepReply(jobs)
-					awaited--
+					if at := slices.Index(n.sweeper.suspected, o); at >= 0 {
+						n.sweeper.suspected = slices.Delete(n.sweeper.suspected, at, at+1)
+						defer n.sweep()
+					}
+					if isAwaited {
+						awaited--
+					}
 					if awaited == 0 {
 						finish()
 					}

@@ -12,7 +12,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
+	"rowlock/internal/net/wire"
 )
 
 // timeOut ends the context of c after d, as Driver.DoWithin does.
@@ -549,9 +549,43 @@ func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
 	}
 }
 
+// Probes would take 6 s to get round this ring, and no sweep waits as long as the far member's answer takes.
+func TestASweepBreaksALongRingThroughASlowRoute(t *testing.T) {
+	const n, farTable = 200, 0
+	for _, roundTrip := range []time.Duration{250 * time.Millisecond, 600 * time.Millisecond} {
+		d := newBed(1, 10*time.Millisecond)
+		far := d.AddClient(holder.DefaultLease)
+		d.run(time.Second)
+		ring, told := []*txn{d.begin(far)}, 0
+		for len(ring) < n {
+			ring = append(ring, d.begin(d.Clients[len(ring)%16]))
+		}
+		table := func(i int) int { return farTable + (i+n-1)%n }
+		for i, x := range ring {
+			d.take(x, table(i), 1)
+		}
+		waitForNext := func(i int) {
+			ring[i].lock(table(i+1), keyspace.Exclusive, 1, func(err error) {
+				if errors.Is(err, deadlock.Err) {
+					told++
+				}
+			})
+		}
+		for i := range n - 1 {
+			waitForNext(i)
+		}
+		d.run(50 * time.Millisecond)
+		d.slowRoute(far, farTable, roundTrip, Forever)
+		d.run(5 * time.Second)
+		waitForNext(n - 1)
+		if d.run(wire.CycleBound); told != 1 || ring[0].Cause() != nil {
+			t.Errorf("over a round trip of %v the ring has %d victims, and the far member has ended with: %v", roundTrip, told, ring[0].Cause())
+		}
+	}
+}
+
 // Rule 13. A's client is well, and its answer would come long before the 2 s of rule 12 are over.
 func TestASweepOverASlowRouteChoosesNoVictimForACallThatHasReturned(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	tables, a, b := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	d.take(a, tables[0], 1)
