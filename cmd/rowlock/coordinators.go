@@ -23,7 +23,7 @@ They must be running, with empty data folders and the same --cluster. Other node
 With an external etcd (--etcd) there are no coordinators: name any of the nodes, or all, and the cluster is founded in that etcd.
 
 It asks those nodes, their seeds, and the nodes that have them as seeds. It refuses if one of them belongs to a cluster of that name.
-If one of them was given a backup by "rowlock restore", the cluster starts from that.
+If one of them was given a backup by "rowlock restore", the cluster starts from that. Nodes that have just started get 3 s to find one another.
 
 Never run it for a cluster that exists, even if its coordinators have lost their folders: fences would start again from the bottom.
 That is what "rowlock recover" and "rowlock restore" are for.`,

@@ -148,6 +148,46 @@ func TestInitFindsABackupInANodeThatIsNobodysSeed(t *testing.T) {
 	}
 }
 
+// The other node has called its seed in vain for a while, and so calls seldom. It is paused to make sure that "rowlock init" comes first.
+func TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	startSeedBeside := func(t *testing.T, seed, other *process, flags ...string) {
+		seed.must(other.cmd.Process.Signal(syscall.SIGSTOP))
+		seed.run(flags...).awaitAnswers(seed.addr)
+		resume := time.AfterFunc(300*time.Millisecond, func() { other.cmd.Process.Signal(syscall.SIGCONT) })
+		t.Cleanup(func() { resume.Stop() })
+	}
+	t.Run("a backup", func(t *testing.T) {
+		t.Parallel()
+		old := start(t, local.Config{Shards: 3})
+		file, fences := old.backUp()
+		old.Stop()
+		c := cluster{TB: t}
+		seed, restored := c.newProcess(), c.newProcess()
+		c.restoreInto(restored.dir, file, fences)
+		c.awaitAnswers(restored.run("--cluster", "ledger", "--join", seed.addr).addr)
+		startSeedBeside(t, seed, restored, "--cluster", "ledger")
+		c.command("init", seed.addr)
+		seed.awaitReady(2)
+		if fence := c.fenceAt(seed.addr); fence <= fences[0] {
+			t.Errorf("the fence went from %#x to %#x", fences[0], fence)
+		}
+	})
+	t.Run("a live cluster", func(t *testing.T) {
+		t.Parallel()
+		c, etcd := cluster{TB: t}, etcdtest.Start(t)
+		seed, live := c.newProcess(), c.newProcess()
+		live.run("--cluster", "ledger", "--etcd", etcd, "--join", seed.addr)
+		c.command("init", "--shards", "1", live.addr)
+		live.awaitReady(1)
+		deleteEverything(t, etcd)
+		live.await("it has lost its quorum", func(s api.Status) bool { return !s.Quorum })
+		startSeedBeside(t, seed, live, "--cluster", "ledger", "--etcd", etcd)
+		localtest.WantMistake(t, "init "+seed.addr, "already belongs to the cluster")
+	})
+}
+
 func TestInitRefusesTwoDifferentBackups(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 3})

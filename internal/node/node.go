@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -134,7 +135,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, hande
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
-		Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store}
+		Started: clock.Now(), Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
@@ -178,6 +179,7 @@ func (n *node) run(ctx context.Context) error {
 		}
 		n.supervisor.Run(ctx)
 	})
+	n.tasks.Go(func() { n.greeter.CallSeeds(ctx, n.hearsEtcd) })
 	if err := n.discover(ctx); err != nil {
 		return err
 	}

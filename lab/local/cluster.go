@@ -136,7 +136,7 @@ func (c *Cluster) form(ctx context.Context) error {
 		}
 	}
 	if !resumed {
-		err = c.Init(ctx)
+		err = c.found(ctx, true)
 	}
 	if err == nil {
 		err = c.WaitReady(ctx)
@@ -176,8 +176,10 @@ func (c *Cluster) firstWith(file string) int {
 }
 
 // Init does what "rowlock init" does. Start has done it, so it is only for nodes that have all lost their folders since.
-func (c *Cluster) Init(ctx context.Context) error {
-	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes}
+func (c *Cluster) Init(ctx context.Context) error { return c.found(ctx, false) }
+
+func (c *Cluster) found(ctx context.Context, closed bool) error {
+	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes, Closed: closed}
 	// A node that has a backup is the one to ask, since it may be the last to start.
 	via := c.firstWith("restore.json")
 	if via < 0 {

@@ -112,6 +112,8 @@ type Init struct {
 	Shards       int             `json:"shards"`
 	Defaults     record.Settings `json:"defaults"`
 	Expect       int             `json:"expect"` // how many nodes must join before shards are placed; by default as many as there are coordinators
+	// Closed means that the caller has started every node itself, as "rowlock up" does, so no other can be about to greet them.
+	Closed bool `json:"closed,omitempty"`
 }
 
 // Founded describes a cluster whose coordinators have been told of it. It serves a moment later.

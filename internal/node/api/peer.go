@@ -33,6 +33,8 @@ type Hello struct {
 	Seen *record.Checkpoint `json:"seen,omitempty"`
 	// Empty means that its folder has never caught up. Disk.CaughtUp cannot say so, since release 0.1.0 sets that only in a coordinator's.
 	Empty bool `json:"empty,omitempty"`
+	// ListensMs is how much longer the nodes that have it as a seed may need to greet it, since it has only just started.
+	ListensMs int64 `json:"listens_ms,omitempty"`
 }
 
 // Latest returns all that the node knows of its cluster.

@@ -14,6 +14,7 @@
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
 //     With an external etcd, the first checkpoint is written there, and the nodes find it.
+//  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
 package bootstrap
 
 import (
@@ -61,6 +62,12 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	named, err := c.candidates(ctx, r.Coordinators)
 	if err != nil {
 		return api.Founded{}, err
+	}
+	self, _ := c.Hello(ctx, api.Greeting{}) // it never fails
+	if waited := discovery.AwaitCallers(ctx, append(named, self)); waited {
+		if named, err = c.candidates(ctx, r.Coordinators); err != nil {
+			return api.Founded{}, err
+		}
 	}
 	c.Greet(ctx, slices.Concat(c.Known(), r.Coordinators)) // this node may have an empty folder
 	latest := c.Supervisor.Disk()

@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/discovery"
 )
 
 // Init founds a cluster (rule 4).
@@ -21,11 +22,18 @@ func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
 	if c.External {
 		ask = c.askNamed
 	}
-	named, err := ask(ctx, r.Coordinators)
-	if err != nil {
-		return api.Founded{}, err
+	survey := func() (named, others []api.Hello, err error) {
+		if named, err = ask(ctx, r.Coordinators); err == nil {
+			others, err = c.inReach(ctx, r.Coordinators)
+		}
+		return named, others, err
 	}
-	others, err := c.inReach(ctx, r.Coordinators)
+	named, others, err := survey()
+	if err == nil && !r.Closed {
+		if waited := discovery.AwaitCallers(ctx, others); waited {
+			named, others, err = survey()
+		}
+	}
 	if err != nil {
 		return api.Founded{}, err
 	}

@@ -13,6 +13,8 @@
 //     If that lasts, a node that is no coordinator leaves etcd alone, most of the time, until one of them says that it serves.
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
+//  5. A node without a quorum also calls its seeds, which may have come back empty. So a node that has just started does not yet know
+//     who has it as a seed, and a command that founds or recovers a cluster waits until it does (reach.go).
 package discovery
 
 import (
@@ -47,9 +49,10 @@ var ErrOtherCluster = errors.New("belongs to another cluster")
 // A Greeter greets for one node, and answers greetings. Its fields do not change once it is in use.
 type Greeter struct {
 	Self       record.Node
-	Cluster    string   // the name of the only cluster that the node may belong to
-	Seeds      []string // from --join
-	External   bool     // the cluster has an external etcd, and so no coordinators
+	Cluster    string     // the name of the only cluster that the node may belong to
+	Seeds      []string   // from --join
+	Started    clock.Time // when its port was opened
+	External   bool       // the cluster has an external etcd, and so no coordinators
 	Supervisor *coordinator.Supervisor
 	Peers      api.Client
 	Etcd       *store.Store // which is left alone while no coordinator serves; it may be nil
@@ -71,6 +74,7 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	}
 	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Supervisor.Report()}
 	h.Empty = !h.Disk.CaughtUp
+	h.ListensMs = max(0, g.Started.Add(listenFor).Sub(clock.Now()).Milliseconds())
 	if h.Disk.Cluster.ID == "" {
 		h.Backup = g.Backup
 		if from.Name == g.Cluster {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/node/api"
 )
 
@@ -29,6 +32,33 @@ func (c *callers) list() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.addrs)
+}
+
+// listenFor has room for two calls of CallSeeds, each after a round that a silent seed has held up.
+const listenFor = 2 * (coordinator.CallAfter + greetWithin)
+
+// CallSeeds is rule 5, until ctx ends. hasQuorum may take until the quorum is lost to say that there was one.
+func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool) {
+	for ctx.Err() == nil {
+		// Coordinators are called anyway, and one that answers calls the seeds for everyone.
+		if !hasQuorum() && !g.HearsCoordinator() {
+			coordinators := g.coordinators()
+			g.compare(ctx, slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool { return slices.Contains(coordinators, addr) }))
+		}
+		clock.Sleep(ctx, coordinator.CallAfter)
+	}
+}
+
+// AwaitCallers returns once the nodes that gave these answers have heard from those that have them as seeds, and reports whether it had to wait.
+func AwaitCallers(ctx context.Context, hellos []api.Hello) (waited bool) {
+	var longest time.Duration
+	for _, h := range hellos {
+		longest = max(longest, time.Duration(h.ListensMs)*time.Millisecond)
+	}
+	if longest > 0 {
+		clock.Sleep(ctx, min(longest, listenFor))
+	}
+	return longest > 0
 }
 
 // Reach asks this node and those at addrs, then the nodes that they know of, and so on. It is for founding a cluster,
