@@ -2,6 +2,7 @@ package rowlock
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type Txn struct {
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
+	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
 }
 
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.

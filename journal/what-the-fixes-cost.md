@@ -47,6 +47,7 @@ So the loss is about what it was: 12% of the peak rate, and 7% on the night's p9
 ## Availability
 
 - A start after a full stop takes 1.5 s longer. With an empty folder among the coordinators, it also waits for every node in their `--join`.
+- `rowlock init` and `rowlock recover` take up to 3 s longer just after a node has started. A node that is told to stop while etcd is away waits for as long as its lease lasts.
 - A second move of a coordinator can be refused until the first has been heard of.
 - An idle node took about a third more CPU, and one without a quorum two thirds more, so that [300 of them on four cores got no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md). That has since been fixed.
 - `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.

@@ -66,9 +66,8 @@ func TestAFullDiskCostsACoordinatorOnlyItsVote(t *testing.T) {
 	wantKept()
 }
 
-// This disk is really full, at first when the coordinator starts, and then while it votes.
-func TestACoordinatorVotesAgainOnceItsDiskHasRoom(t *testing.T) {
-	t.Parallel()
+// startWithASmallDisk returns three nodes, of which n1 has a file system of its own. The test sees that at seen, and can remount it.
+func startWithASmallDisk(t *testing.T) (c cluster, seen string, remount func(options string)) {
 	dir := t.TempDir()
 	disk := filepath.Join(dir, "n1")
 	if err := os.Mkdir(disk, 0o700); err != nil {
@@ -85,16 +84,41 @@ func TestACoordinatorVotesAgainOnceItsDiskHasRoom(t *testing.T) {
 	}
 	t.Cleanup(func() { in.Close(); keeper.Wait() })
 	enter := []string{nsenter, "--target", itoa(keeper.Process.Pid), "--user", "--mount", "--preserve-credentials"}
-	seen := fmt.Sprintf("/proc/%d/root%s", keeper.Process.Pid, disk)
+	seen = fmt.Sprintf("/proc/%d/root%s", keeper.Process.Pid, disk)
 	if n, _ := out.Read(make([]byte, 8)); n == 0 || exec.Command(enter[0], append(enter[1:], "true")...).Run() != nil || unix.Access(seen, unix.W_OK) != nil {
 		t.Skip("this machine lets no test mount a small file system") // no package can mend that, so it is not localtest.Missing
 	}
-	c := start(t, local.Config{Dir: dir, Nodes: 3, Shards: 3, Wrap: func(i int, argv []string) []string {
+	c = start(t, local.Config{Dir: dir, Nodes: 3, Shards: 3, Wrap: func(i int, argv []string) []string {
 		if i == 1 {
 			return slices.Concat(enter, argv)
 		}
 		return argv
 	}})
+	return c, seen, func(options string) {
+		if out, err := exec.Command(enter[0], slices.Concat(enter[1:], []string{"mount", "-o", "remount,bind," + options, disk})...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+}
+
+func TestTheOthersStartBesideACoordinatorWhoseDiskIsReadOnly(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, _, remount := startWithASmallDisk(t)
+	fences := c.fences(3)
+	c.kill(0, 1, 2)
+	remount("ro")
+	c.start(0, 1, 2)
+	c.awaitUnwritable(1, func() {})
+	c.fencesRose(fences)
+	remount("rw")
+	c.status() // every coordinator votes
+}
+
+// This disk is really full, at first when the coordinator starts, and then while it votes.
+func TestACoordinatorVotesAgainOnceItsDiskHasRoom(t *testing.T) {
+	t.Parallel()
+	c, seen, _ := startWithASmallDisk(t)
 	ballast, err := os.Create(filepath.Join(seen, "ballast"))
 	c.must(err)
 	defer ballast.Close()

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 )
 
@@ -73,11 +75,16 @@ func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) err
 func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error {
 	fewest, progress := -1, time.Now()
 	for {
-		if err := n.awaitOtherNode(ctx, in); err != nil {
-			return err
-		}
+		err := n.awaitOtherNode(ctx, in)
 		m, _ := in.View.Map()
 		owned := len(m.Owned(in.ID))
+		if errors.Is(err, store.ErrNoQuorum) && owned > 0 && n.mayOutlastStall(ctx, in) {
+			fewest = -1 // the moves get their full time once etcd is back
+			clock.Sleep(ctx, drainPollEvery)
+			continue
+		} else if err != nil {
+			return err
+		}
 		if owned == 0 && !slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Next.ID == in.ID }) {
 			return nil
 		}
@@ -92,13 +99,38 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 	}
 }
 
+// mayOutlastStall reports whether a node that etcd does not answer has reason to wait for it: its locks are still good,
+// etcd has not said that the cluster is gone, and another node is staying to take them.
+func (n *node) mayOutlastStall(ctx context.Context, in *placement.Incarnation) bool {
+	if ctx.Err() != nil || in.Context().Err() != nil || n.lease.Left() <= 0 {
+		return false
+	}
+	if n.cfg.external() {
+		read, cancel := context.WithTimeout(ctx, coordinator.CallEvery) // one that is up answers at once
+		defer cancel()
+		if holds, err := placement.HoldsCluster(read, n.store); err == nil && !holds {
+			return false
+		}
+	}
+	answers, _ := n.greeter.Greet(ctx, slices.Concat(n.greeter.Known(), n.someOwners()))
+	return slices.ContainsFunc(answers, stays)
+}
+
+// someOwners draws a few, for a node beside an external etcd may know no other nodes.
+func (n *node) someOwners() []string {
+	owners := slices.Clone(n.owners())
+	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
+	return owners[:min(len(owners), 8)]
+}
+
+func stays(h api.Hello) bool { return !h.Leaving }
+
 // awaitOtherNode returns nil if there is a quorum, and a member that can take over from this one. In a hasty rolling restart
 // that node may be only just starting. So it is given a second to open its port, and then for as long as it answers, time to join.
 func (n *node) awaitOtherNode(ctx context.Context, in *placement.Incarnation) error {
 	canTakeOver := func(m record.Member) bool {
 		return m.Addr != n.self.Addr && !m.Draining && (m.Capacity > 0 || n.cfg.Capacity == 0)
 	}
-	stays := func(h api.Hello) bool { return !h.Leaving }
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		read, cancel := context.WithTimeout(ctx, placement.QuorumLasts)
 		memberList, err := placement.ReadMemberList(read, in.Store())

@@ -14,9 +14,12 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/proxy"
 	"rowlock/lab/suite"
 )
 
@@ -272,6 +275,56 @@ func TestTheManualsCheckBetweenUpgradesWaitsForTheRestartedNode(t *testing.T) {
 	c.status() // waits until the others are ready
 	if passes() {
 		t.Error("the check passes although the node has not started again")
+	}
+}
+
+func TestAStoppingNodeWaitsOutAStallOfEtcd(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	network, started := newProxies(t)
+	etcd := etcdtest.Start(t)
+	front, err := network.Front("etcd", etcd)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: front, Started: started})
+	c.awaitEven()
+	c.eventually("three nodes grant the leases", func() bool {
+		m, err := placement.NewView(etcdtest.Store(t, etcd), 4).Refresh(t.Context())
+		return err == nil && len(m.Chosen.Nodes) == 3
+	})
+	wantKept := c.holdEverywhere(4)
+	defer time.AfterFunc(2*placement.QuorumLasts, network.Add(proxy.Fault{Port: etcd, Block: true})).Stop()
+	c.term(3)
+	wantKept()
+}
+
+func TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster(t *testing.T) {
+	t.Parallel()
+	c, etcd := startOnExternalEtcd(t)
+	deleteEverything(t, etcd)
+	c.term(0)
+}
+
+func TestARecoveryUndoesNoDrain(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.must(c.admin.Drain(t.Context(), c.addr(3), api.Drain{}))
+	c.kill(1, 2)
+	c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(0)); return err == nil && !s.Quorum })
+	c.command("recover", c.addr(0), "--stopped", "n1,n2")
+	var n3 api.NodeStatus
+	c.eventually("n3 has joined the new cluster", func() bool {
+		s, err := c.admin.Status(t.Context(), c.addr(0))
+		i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == "n3" })
+		if err == nil && i >= 0 {
+			n3 = s.Nodes[i]
+		}
+		return n3.Name != ""
+	})
+	if !n3.Draining {
+		t.Errorf("the drained node is %+v", n3)
 	}
 }
 

@@ -28,9 +28,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/placement"
@@ -70,7 +70,7 @@ type node struct {
 	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first
 	grantor atomic.Pointer[grantor]       // the latest, which may have ended
 
-	drained  atomic.Bool // by an operator
+	drained  *atomic.Bool // by an operator, for as long as the process runs
 	stopping atomic.Bool
 	floor    atomic.Uint64 // record.Member.Floor
 	epochs   epochMemory
@@ -84,6 +84,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	release, err := folder.Claim(cfg.Dir)
+	if errors.Is(err, syscall.EROFS) && !cfg.Single {
+		// After a full stop the other coordinators wait for this one's word, which it can give without writing.
+		release, err = folder.ClaimReadOnly(cfg.Dir, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -91,9 +95,10 @@ func Run(ctx context.Context, cfg Config) error {
 	ended, overdue := make(chan error, 1), notify.New()
 	go func() {
 		var earlier []record.Checkpoint
+		var drained atomic.Bool
 		err := errRecovered
 		for errors.Is(err, errRecovered) {
-			earlier, err = runOnce(ctx, cfg, earlier, func() { time.AfterFunc(closeWithin, overdue.Send) })
+			earlier, err = runOnce(ctx, cfg, earlier, &drained, func() { time.AfterFunc(closeWithin, overdue.Send) })
 		}
 		ended <- err
 	}()
@@ -115,7 +120,7 @@ const closeWithin = 10 * time.Second
 
 // runOnce runs a node for as long as its cluster keeps its ID.
 // It takes and returns node.earlier: a node that has missed a recovery may have settings that the successor lacks.
-func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, handedOver func()) ([]record.Checkpoint, error) {
+func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drained *atomic.Bool, handedOver func()) ([]record.Checkpoint, error) {
 	saved, err := readDisk(cfg)
 	if err != nil {
 		return nil, err
@@ -125,7 +130,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, hande
 	if err != nil {
 		return nil, err
 	}
-	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier}
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier, drained: drained}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}
@@ -166,7 +171,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, hande
 
 func (n *node) run(ctx context.Context) error {
 	routes := n.routes()
-	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Options: []rowlock.Option{rowlock.WithCerts(n.cfg.Certs)}, Ready: n.ready})
+	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Options: n.clientOptions(), Ready: n.ready})
 	defer public.Close()
 	public.Mount(routes)
 	n.acceptCallers(routes)

@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/net/certs"
 )
 
@@ -31,6 +33,14 @@ func loadCerts(cfg Config) (*certs.Folder, error) {
 		}
 	}
 	return folder, nil
+}
+
+// clientOptions are for the gateway's clients. They share the node's certificates, which outlast files that are no good.
+func (n *node) clientOptions() []rowlock.Option {
+	if n.network.certs == nil {
+		return nil
+	}
+	return []rowlock.Option{driver.TLSOption(n.network.certs.Dialling).(rowlock.Option)}
 }
 
 // goesBy reports whether a browser may call the node by a name.

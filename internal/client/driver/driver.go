@@ -203,3 +203,6 @@ var Unwrap func(txn any) (*Driver, *holder.Txn)
 
 // UnwrapClient is Unwrap for a *rowlock.Client.
 var UnwrapClient func(client any) *Pool
+
+// TLSOption returns a rowlock.Option by which each connection gets a configuration of its own. That package sets it too.
+var TLSOption func(config func() *tls.Config) any

@@ -121,9 +121,9 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 
 // secure makes etcd dial its peers with TLS.
 func secure(cfg *embed.Config, c Config) {
-	in := func(name string) string { return filepath.Join(c.Certs.Dir, name) }
+	bundle, cert, key := c.Certs.Paths()
 	cfg.PeerTLSInfo = transport.TLSInfo{
-		CertFile: in(certs.CertFile), KeyFile: in(certs.KeyFile), TrustedCAFile: in(certs.BundleFile),
+		CertFile: cert, KeyFile: key, TrustedCAFile: bundle,
 		AllowedCNs: []string{certs.Node.CommonName()}, MinVersion: tls.VersionTLS13,
 	}
 	cfg.TlsMinVersion = "TLS1.3"

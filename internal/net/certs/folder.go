@@ -35,14 +35,15 @@ type Folder struct {
 	seen    files // good or not
 	refused bool  // those are tried again, for they may only be ahead of this machine's clock
 	current *contents
+	mirror  *mirror // nil until Paths is called
 }
 
 type files struct{ bundle, cert, key string }
 
 type contents struct {
-	bundle string
-	pair   tls.Certificate
-	roots  *x509.CertPool
+	files
+	pair  tls.Certificate
+	roots *x509.CertPool
 }
 
 // Load reads a folder. log, unless nil, is told whenever it changes, and if its key is Exposed.
@@ -92,7 +93,7 @@ func readFiles(dir string) (f files, err error) {
 }
 
 func (f files) parse(least Role) (_ *contents, err error) {
-	c := &contents{bundle: f.bundle, roots: x509.NewCertPool()}
+	c := &contents{files: f, roots: x509.NewCertPool()}
 	if !c.roots.AppendCertsFromPEM([]byte(f.bundle)) {
 		return nil, errors.New(BundleFile + " holds no certificate")
 	}
@@ -136,6 +137,11 @@ func (f *Folder) contents() *contents {
 		f.log.Warn("keeping the certificates in use: the new ones are no good", "dir", f.Dir, "why", err)
 	} else if !f.refused {
 		f.current = next
+		if f.mirror != nil {
+			if err := f.mirror.set(next.files); err != nil {
+				f.log.Warn("etcd keeps the earlier certificates", "why", err)
+			}
+		}
 		f.log.Info("reloaded the certificates", "dir", f.Dir, "expires", next.pair.Leaf.NotAfter)
 		f.warnIfExposed()
 	}
@@ -147,6 +153,21 @@ func (f *Folder) Leaf() *x509.Certificate { return f.contents().pair.Leaf }
 
 // Bundle returns the text of the CA bundle in use.
 func (f *Folder) Bundle() string { return f.contents().bundle }
+
+// Paths names files with the certificates in use, for etcd, which takes nothing else and reads them at every handshake.
+// They follow the folder for as long as the Folder is used. Where they cannot be kept in memory, they are the folder's own.
+func (f *Folder) Paths() (bundle, cert, key string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.mirror == nil {
+		var err error
+		if f.mirror, err = newMirror(f.current.files); err != nil {
+			f.log.Warn("etcd reads the certificates from their folder, and fails while they do not fit together", "why", err)
+			return filepath.Join(f.Dir, BundleFile), filepath.Join(f.Dir, CertFile), filepath.Join(f.Dir, KeyFile)
+		}
+	}
+	return f.mirror.paths()
+}
 
 // Listening returns the configuration for a connection, accepted now, to a port that is open to the given role and those above it.
 func (f *Folder) Listening(least Role, protocols ...string) *tls.Config {

@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -275,6 +277,28 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 	admin, err := api.NewClient(c.Certs("admin"))
 	must(t, errors.Join(err, admin.Drain(t.Context(), before[2].Addr, api.Drain{})))
 	must(t, txn.Validate(t.Context()))
+}
+
+// A renewal is left half done on two coordinators of three. They are then needed for the quorum, and one of them for a new connection.
+func TestCertificatesThatDoNotFitCostANodeNothing(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("elsewhere etcd reads the folder's own files")
+	}
+	c := localtest.Start(t, local.Config{TLS: true, Nodes: 3, Shards: 3})
+	renewed, err := os.ReadFile(filepath.Join(certstest.Issue(t, c.Authority(), certs.Node, time.Hour), certs.CertFile))
+	for _, n := range c.Nodes()[:2] {
+		must(t, errors.Join(err, os.WriteFile(filepath.Join(c.Certs(n.Name), certs.CertFile), renewed, 0o644)))
+	}
+	locks := pb.NewLocksClient(web(t, c.Certs("client")), "https://"+c.Nodes()[0].Addr, connect.WithGRPC())
+	if _, err := locks.Begin(t.Context(), &pb.BeginRequest{}); err != nil {
+		t.Errorf("the public API says %v", err)
+	}
+	must(t, c.Kill(2))
+	must(t, c.StartNode(2))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(t, c.WaitReady(ctx))
 }
 
 // A node sends a request with its own certificate to the address that an admin names. That must not choose the path too.
