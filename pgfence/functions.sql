@@ -1,3 +1,6 @@
+-- Two transactions cannot replace a function at once, so they take turns. The number is "rowlock" in ASCII.
+select pg_advisory_xact_lock(x'726f776c6f636b'::bigint);
+
 -- rowlock_fence returns the fence that a row is to have. A read may raise it, and a write must find its own.
 -- "Not lower" would not do for a write: a row that was deleted and inserted again starts from 0.
 create or replace function rowlock_fence(stamped bigint, mine bigint, writing boolean) returns bigint language plpgsql as $$
@@ -17,14 +20,41 @@ begin
     end if;
 end $$;
 
--- It guards against a mistake, and not against malice: anyone can change the setting.
-create or replace function rowlock_guard() returns trigger language plpgsql as $$
+-- A statement of pgfence can set off others, by a trigger, a cascade or a function, and those have no fence. Nothing tells a trigger
+-- which statement has changed its row: a function runs at the same depth, and may write to the same table. So the guard adds each
+-- row to rowlock.unfenced, the statement takes off each of its own, and rowlock_close refuses the transaction if any is left.
+create or replace function rowlock_own(n bigint) returns bigint language plpgsql as $$
 begin
-    if current_setting('rowlock.fenced', true) is distinct from 'on' then
+    perform set_config('rowlock.unfenced', (current_setting('rowlock.unfenced')::bigint - 1)::text, true);
+    return n;
+end $$;
+
+-- It guards against a mistake, and not against malice: anyone can change the settings.
+create or replace function rowlock_guard() returns trigger language plpgsql as $$
+declare
+    unfenced bigint := nullif(current_setting('rowlock.unfenced', true), '');
+begin
+    if current_setting('rowlock.fenced', true) is distinct from 'on' or unfenced is not null and tg_op = 'TRUNCATE' then
         raise object_not_in_prerequisite_state using message = format('%s on table %s has no fence', tg_op, tg_table_name),
             hint = 'Lock the rows in rowlock, and change them with package pgfence.';
+    elsif unfenced is not null and tg_level = 'ROW' then
+        perform set_config('rowlock.unfenced', (unfenced + 1)::text, true);
     end if;
     return null;
+end $$;
+
+-- rowlock_close follows each statement of pgfence. If that has given rows new keys, unstamp is run with those.
+create or replace function rowlock_close(unstamp text) returns void language plpgsql as $$
+begin
+    if current_setting('rowlock.new_keys') <> '' then
+        execute unstamp using current_setting('rowlock.new_keys');
+    end if;
+    if current_setting('rowlock.unfenced')::bigint > 0 then
+        raise object_not_in_prerequisite_state using
+            message = format('a change by a trigger, a cascade or a function has no fence (rows: %s)', current_setting('rowlock.unfenced')),
+            hint = 'Lock those rows in rowlock too, and change them with package pgfence.';
+    end if;
+    perform set_config('rowlock.fenced', 'off', true), set_config('rowlock.unfenced', '', true);
 end $$;
 
 -- rowlock_install guards a table and all that are below it. A trigger for each statement fires only for the table that the
@@ -40,8 +70,7 @@ begin
     loop
         execute format('create or replace trigger rowlock_guard before update or delete or truncate on %s execute function rowlock_guard()', guarded);
         if not inherits_triggers then
-            execute format($sql$create or replace trigger rowlock_guard_rows after update or delete on %s for each row
-                when (current_setting('rowlock.fenced', true) is distinct from 'on') execute function rowlock_guard()$sql$, guarded);
+            execute format('create or replace trigger rowlock_guard_rows after update or delete on %s for each row execute function rowlock_guard()', guarded);
         end if;
     end loop;
 end $$;

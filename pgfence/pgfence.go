@@ -29,6 +29,7 @@
 //   - Letting a write succeed for some of its rows. If any row has been stamped again or deleted, the statement fails,
 //     and so does the transaction that it is in.
 //   - A writer that knows nothing of fences. After [Table.Install], an UPDATE, DELETE or TRUNCATE from elsewhere is refused.
+//     So is one that a statement of this package sets off, by a trigger, a cascade or a function: change such rows yourself, first.
 //   - Repeating work that has committed, because Release then said that the locks were lost. See [Run].
 //
 // # What is left to you
@@ -37,6 +38,7 @@
 //   - If you lock and read a row twice, write it with the later Stamp.
 //   - Keep stamps as durable as writes: do not turn synchronous_commit off for them, or fail over to a replica that lags.
 //   - A row that does not exist cannot be stamped. Let a unique index refuse the second of two inserts.
+//   - Leave the column fence out of an INSERT. A fence that is copied from another key's row can be too high for every holder.
 //   - A row that is only read is protected until the read, and by Validate. If a commit must depend on it, update it too.
 //   - If the connection breaks during a commit, its outcome is unknown. Record an id for the work in the same transaction.
 package pgfence
@@ -72,7 +74,7 @@ type Table[ID any] struct {
 var functions string
 
 // Install gives the table a column named fence, and triggers that refuse every UPDATE, DELETE and TRUNCATE but this package's,
-// in its partitions and the tables that inherit from it too. Calling it again is harmless.
+// in its partitions and the tables that inherit from it too. Calling it again is harmless, also from several processes at once.
 //
 // Call it again after adding a partition or a table that inherits. PostgreSQL gives a new partition the guard against
 // UPDATE and DELETE by itself, but not that against TRUNCATE, and it gives a table that inherits neither.
@@ -109,13 +111,13 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 	var found []Row
 	var batch pgx.Batch
 	batch.Queue(openGuard)
-	batch.Queue(fmt.Sprintf(`with stamped as (update %[1]s set fence = rowlock_fence(fence, rowlock_mine, false) from %[2]s returning %[1]s.*, rowlock_n)
+	batch.Queue(fmt.Sprintf(`with stamped as (update %[1]s set fence = rowlock_fence(fence, rowlock_mine, false) from %[2]s returning %[1]s.*, rowlock_own(rowlock_n) as rowlock_n)
 		select %[3]s from stamped order by rowlock_n`, t.Name, s.rows(1), columns), s.ids, s.fences,
 	).Query(func(rows pgx.Rows) (err error) {
 		found, err = pgx.CollectRows(rows, scan)
 		return err
 	})
-	batch.Queue(closeGuard)
+	batch.Queue(closeGuard, s.unstamp())
 	// Nothing is returned before Close, which is when the stamps have committed.
 	if err := db.SendBatch(ctx, &batch).Close(); err != nil {
 		return nil, Stamp[ID]{}, err
@@ -129,21 +131,31 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 // row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
 //
 // A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
+//
+// To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
-	s.change(batch, fmt.Sprintf("update %s set %s, fence = rowlock_fence(fence, rowlock_mine, true) from %s returning 1", s.table.Name, set, s.rows(len(args)+1)), args)
+	s.change(batch, fmt.Sprintf("update %s set %s, fence = rowlock_fence(fence, rowlock_mine, true) from %s", s.table.Name, set, s.rows(len(args)+1)), args)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
 func (s Stamp[ID]) Delete(batch *pgx.Batch) {
-	s.change(batch, fmt.Sprintf("delete from %s using %s and fence = rowlock_mine returning 1", s.table.Name, s.rows(1)), nil)
+	s.change(batch, fmt.Sprintf("delete from %s using %s and fence = rowlock_mine", s.table.Name, s.rows(1)), nil)
 }
 
 // change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) change(batch *pgx.Batch, sql string, args []any) {
 	batch.Queue(openGuard)
-	batch.Queue(fmt.Sprintf("with changed as (%s) select rowlock_all(count(*), $%d) from changed", sql, len(args)+3),
+	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n), rowlock_id, %s as rowlock_key)
+		select rowlock_all(count(*), $%d),
+			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
+		from changed`, sql, s.table.Key, len(args)+3),
 		append(slices.Clip(args), s.ids, s.fences, len(s.ids))...)
-	batch.Queue(closeGuard)
+	batch.Queue(closeGuard, s.unstamp())
+}
+
+// unstamp is the statement for rows whose key has changed. The old key's fence may be of another shard, and higher than any that the new key gets.
+func (s Stamp[ID]) unstamp() string {
+	return fmt.Sprintf("update %s set fence = 0 where %s = any($1::%s[]) returning rowlock_own(0)", s.table.Name, s.table.Key, s.table.KeyType)
 }
 
 // rows joins the table to the ids and the fences, which are parameter number first and the next.
@@ -153,8 +165,8 @@ func (s Stamp[ID]) rows(first int) string {
 }
 
 const (
-	openGuard  = "select set_config('rowlock.fenced', 'on', true)"
-	closeGuard = "select set_config('rowlock.fenced', 'off', true)"
+	openGuard  = "select set_config('rowlock.fenced', 'on', true), set_config('rowlock.unfenced', '0', true), set_config('rowlock.new_keys', '', true)"
+	closeGuard = "select rowlock_close($1)"
 )
 
 // Stale reports whether err is the refusal of a fence. The transaction has lost its locks, and nothing was changed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -87,6 +88,20 @@ func (b bank) wantNoFence(statements ...string) {
 		if _, err := b.db.Exec(b.Context(), sql); err == nil || !strings.Contains(err.Error(), "has no fence") {
 			b.Fatalf("%s: got %v, want it refused for having no fence", sql, err)
 		}
+	}
+}
+
+// update reads the rows and sends one update of them.
+func (b bank) update(set string, ids ...int64) error {
+	var batch pgx.Batch
+	b.read(ids...).Update(&batch, set)
+	return b.db.SendBatch(b.Context(), &batch).Close()
+}
+
+func (b bank) wantRefused(what string, err error) {
+	b.Helper()
+	if err == nil || !strings.Contains(err.Error(), "has no fence") {
+		b.Fatalf("%s: got %v, want it refused for having no fence", what, err)
 	}
 }
 
@@ -191,6 +206,76 @@ var scenes = map[string]func(bank){
 		b.wantNoFence("update closed set balance = 0", "truncate closed", "delete from everything where id = 1", "truncate everything")
 		b.must(b.write(8, b.read(0)))
 		b.wantBalances(8, 10)
+	},
+	"what a fenced statement sets off by a trigger or a function has no fence": func(b bank) {
+		b.exec("create table totals (id bigint primary key); insert into totals values (1)")
+		defer b.exec("drop table totals; drop function meddle, meddle_after cascade")
+		b.must(pgfence.Table[int64]{Name: "totals"}.Install(b.Context(), b.db))
+		holder := b.read(2)
+		for _, sql := range []string{
+			"update accounts set balance = 120 where id = 2", "delete from accounts where id = 2", "update totals set id = 2", "truncate totals",
+			"insert into accounts values (2, 0) on conflict (id) do update set balance = 120",
+			"with gone as (delete from accounts where id = 2 returning id) insert into totals select id from gone",
+		} {
+			b.exec(`create or replace function meddle() returns bigint language plpgsql set work_mem = '1MB' as $$ begin ` + sql + `; return 7; end $$;
+				create or replace function meddle_after() returns trigger language plpgsql as $$ begin perform meddle(); return null; end $$`)
+			b.wantRefused(sql+", in SET", b.update("balance = meddle()", 1))
+			for _, ids := range [][]int64{{1}, {1, 99}} {
+				_, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(ids...), ids, "meddle()", pgx.RowTo[int64])
+				b.wantRefused(sql+", in a read", err)
+			}
+			for _, when := range []string{"not deferrable", "initially deferred"} {
+				b.exec("create constraint trigger meddle after update of balance on accounts " + when + " for each row when (new.id = 1) execute function meddle_after()")
+				b.wantRefused(sql+", in a trigger that is "+when, b.update("balance = 7", 1))
+				b.exec("drop trigger meddle on accounts")
+			}
+		}
+		b.wantBalances(10, 20)
+		b.must(b.write(21, holder))
+	},
+	"a cascade is refused if it reaches a guarded row, and only then": func(b bank) {
+		for i, action := range []string{"cascade", "set null"} {
+			parent, child := int64(2*i+1), int64(2*i+2)
+			b.exec("alter table accounts drop column if exists parent, add column parent bigint references accounts on update cascade on delete " + action)
+			b.must(b.update("parent = id - 1", child))
+			b.wantRefused(action, b.delete(b.read(parent)))
+			b.wantRefused("a new key", b.update("id = 100", parent))
+			b.must(b.delete(b.read(child)))
+			b.must(b.delete(b.read(parent)))
+		}
+	},
+	"a trigger may insert into a guarded table, and change one that is not guarded": func(b bank) {
+		b.exec(`create table changes as select 0 as n;
+			create function note() returns trigger language plpgsql as $$ begin update changes set n = n + 1; insert into accounts values (0, 5); return null; end $$;
+			create trigger note after update of balance on accounts for each row execute function note()`)
+		defer b.exec("drop table changes; drop function note cascade")
+		b.must(b.write(7, b.read(1)))
+		b.wantBalances(5, 7)
+	},
+	"a row whose key has changed can be used under a lower fence, also in another partition": func(b bank) {
+		b.exec(`drop table accounts;
+			create table accounts (id bigint primary key, balance bigint not null) partition by range (id);
+			create table low partition of accounts for values from (0) to (10);
+			create table high partition of accounts default;
+			insert into accounts values (1, 10), (2, 20), (3, 30)`)
+		b.must(accounts.Install(b.Context(), b.db))
+		lower := b.grant(1, 4, 14) // as that of another shard can be
+		b.must(b.update("id = (array[1, 4, 14])[rowlock_n]", 1, 2, 3))
+		_, _, err := pgfence.Read(b.Context(), b.db, accounts, lower, []int64{1}, "balance", pgx.RowTo[int64])
+		b.wantStale(err)
+		_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, lower, []int64{4, 14}, "balance", pgx.RowTo[int64])
+		b.must(err)
+		b.must(b.write(7, stamp))
+		b.wantBalances(10, 7, 7)
+	},
+	"several can install at once": func(b bank) {
+		errs := make([]error, 16)
+		var installs sync.WaitGroup
+		for i := range errs {
+			installs.Go(func() { errs[i] = accounts.Install(b.Context(), b.db) })
+		}
+		installs.Wait()
+		b.must(errors.Join(errs...))
 	},
 	"the table cannot be truncated": func(b bank) {
 		b.wantNoFence("truncate accounts")
