@@ -144,9 +144,12 @@ func (h *Holder) unanswered(c *Call) bool {
 }
 
 // dueSince returns since when the lack of an answer to r is its owner's doing. That leaves out the client's own pause,
-// and the time in which the answers to earlier requests were still coming in.
+// the time in which the answers to earlier requests were still coming in, and a pause that the owner has asked for.
 func (h *Holder) dueSince(r *request) clock.Time {
 	s, since := r.branch.shard, max(r.since, h.woke)
+	if s.bound && r.putOff {
+		return max(since, s.link.advanced, s.link.credit.pauseUntil)
+	}
 	// The requests of one step are stamped a little later than it began.
 	if l := s.link; s.bound && (l.echo < r.since.Add(TickEvery) || !l.window.waiting.empty()) {
 		return max(since, l.advanced)

@@ -615,7 +615,6 @@ func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
 
 // The owner reads and answers all the time, but gives little credit, and other calls of the client are ahead in the line for it.
 func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
-	suite.KnownIssue(t)
 	const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
 	d := newBed(1, roundTrip)
 	d.MostCredit = 1
@@ -639,4 +638,34 @@ func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
 	d.run(200 * time.Millisecond)
 	d.begin(d.Clients[0]).lock(held, keyspace.Exclusive, len(txns)-1, ignore)
 	d.run(2 * time.Second)
+}
+
+// The wait for credit excuses an owner only for as long as it answers.
+func TestACallThatWaitsForCreditYieldsToAnOwnerThatHasStopped(t *testing.T) {
+	d := newBed(1, 8*time.Millisecond)
+	d.MostCredit = 1
+	tables, client := d.apart(2), d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	var txns []*txn
+	for key := range 50 {
+		txns = append(txns, d.begin(client))
+		txns[key].MayYield = true
+		txns[key].lock(tables[0], keyspace.Exclusive, key, ignore)
+	}
+	d.begin(client).lock(tables[1], keyspace.Exclusive, -1, ignore)
+	d.run(2 * time.Second)
+	var outcome error // of the last in the line
+	for key, x := range txns {
+		x.lock(tables[1], keyspace.Exclusive, key, func(err error) {
+			if key == len(txns)-1 {
+				outcome = err
+			}
+		})
+	}
+	d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, len(txns)-1, ignore)
+	d.run(50 * time.Millisecond)
+	d.Deafen(client.Host, d.etcd.shards[tables[1]].owner.node.Host, 900*time.Millisecond)
+	if d.run(600 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("the call has not yielded: %v", outcome)
+	}
 }
